@@ -1,0 +1,16 @@
+cmake_minimum_required(VERSION 3.25)
+project(tidewright VERSION 0.1.0 LANGUAGES C CXX)
+
+include(cmake/settings.cmake)
+include(cmake/targets.cmake)
+
+# A folder may depend only on those before it. docs/architecture.md says what each one is.
+foreach(folder IN ITEMS base platform field job physics membership exchange placement supply store ledger
+                        traversal control node client export deploy cli)
+  add_subdirectory(src/${folder})
+endforeach()
+
+if(TIDEWRIGHT_TESTS)
+  enable_testing()
+  add_subdirectory(tests)
+endif()

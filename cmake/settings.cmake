@@ -1,0 +1,25 @@
+option(TIDEWRIGHT_TESTS "Build the tests" ON)
+set(TIDEWRIGHT_SANITIZE "" CACHE STRING "A value for -fsanitize=")
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+find_program(CCACHE ccache)
+if(CCACHE)
+  set(CMAKE_CXX_COMPILER_LAUNCHER ${CCACHE})
+endif()
+
+# Contraction would let the compiler, and not the source, decide how a result is rounded.
+add_compile_options(-ffp-contract=off -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
+add_compile_definitions(TIDEWRIGHT_VERSION="${PROJECT_VERSION}")
+if(TIDEWRIGHT_SANITIZE)
+  add_compile_options(-fsanitize=${TIDEWRIGHT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${TIDEWRIGHT_SANITIZE})
+endif()
+
+find_package(Threads REQUIRED)
+find_package(spdlog REQUIRED)

@@ -1,0 +1,11 @@
+# tidewright_library(NAME DEPENDENCY...): the sources of the current folder, as the library tw_NAME.
+function(tidewright_library name)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+  if(sources)
+    add_library(tw_${name} STATIC ${sources})
+    target_link_libraries(tw_${name} PUBLIC ${ARGN})
+  else()
+    add_library(tw_${name} INTERFACE)
+    target_link_libraries(tw_${name} INTERFACE ${ARGN})
+  endif()
+endfunction()

@@ -1,0 +1,13 @@
+// The commands. Each add_* declares its options and, if it was the one chosen, sets the action.
+#pragma once
+
+#include <CLI/CLI.hpp>
+#include <functional>
+
+#include "base/result.hpp"
+
+namespace tidewright::cli {
+
+using Action = std::function<Result<>()>;
+
+}  // namespace tidewright::cli

@@ -1,0 +1,24 @@
+#include <csignal>
+#include <cstdio>
+
+#include "cli/commands.hpp"
+
+int main(int argc, char** argv) {
+  using namespace tidewright;
+  std::signal(SIGPIPE, SIG_IGN);
+
+  CLI::App app("Traces particles through wind fields too large for one machine.", "tidewright");
+  app.set_version_flag("--version", TIDEWRIGHT_VERSION);
+  app.require_subcommand(1);
+  cli::Action action;
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  const Result<> result = action();
+  if (result) return 0;
+  std::fprintf(stderr, "tidewright: %s\n", result.error().message.c_str());
+  return result.error().kind == Error::Kind::bad_input ? 2 : 1;
+}

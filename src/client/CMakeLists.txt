@@ -1,0 +1,1 @@
+tidewright_library(client tw_control tw_physics)

@@ -1,0 +1,1 @@
+tidewright_library(control tw_store)

@@ -1,0 +1,31 @@
+// The part of a node that traces, as control sees it.
+#pragma once
+
+#include "job/activity.hpp"
+#include "job/job.hpp"
+#include "ledger/order.hpp"
+#include "membership/view.hpp"
+
+namespace tidewright::control {
+
+class Tracer {
+ public:
+  virtual ~Tracer() = default;
+  // Versions only rise. The first call comes before any other, and `self` never changes.
+  virtual void set_view(std::shared_ptr<const membership::View> view, NodeId self) = 0;
+  // Every node is told of each job that needs tracing, and when it no longer does. A job may start
+  // again after it was stopped, to repair it.
+  virtual void start(JobId id, job::SharedJob job) = 0;
+  virtual void stop(JobId id) = 0;
+  // For a started job. Ignored if this node is home to the shard already. A home that cannot get
+  // its checkpoint gives up, and the shard leaves its Activity.
+  virtual void trace(ledger::TraceOrder order) = 0;
+  virtual void abandon(JobId id, std::uint32_t shard) = 0;
+  // A few times a second, while the coordinator can be heard.
+  virtual void hear(const job::Pulse& pulse) = 0;
+
+  virtual std::vector<job::Activity> activities() const = 0;  // one for each started job
+  virtual job::TimeSpent time_spent() const = 0;
+};
+
+}  // namespace tidewright::control

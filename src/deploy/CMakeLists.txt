@@ -1,0 +1,1 @@
+tidewright_library(deploy tw_platform)

@@ -1,0 +1,1 @@
+tidewright_library(exchange tw_membership)

@@ -1,0 +1,1 @@
+tidewright_library(export tw_job)

@@ -1,0 +1,1 @@
+tidewright_library(field tw_base)

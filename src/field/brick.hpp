@@ -1,0 +1,75 @@
+// Bricks: the boxes in which a field is loaded, cached and served. No result depends on their size.
+#pragma once
+
+#include <compare>
+#include <memory>
+
+#include "base/result.hpp"
+#include "field/description.hpp"
+
+namespace tidewright::field {
+
+using BrickIndex = std::uint32_t;  // x varies fastest
+
+struct BrickKey {
+  std::uint32_t member = 0;
+  std::uint32_t snapshot = 0;
+  BrickIndex brick = 0;
+
+  auto operator<=>(const BrickKey&) const = default;
+  void serialize(auto& archive) { archive(member, snapshot, brick); }
+};
+
+// Grid points [first, first + size). On a periodic axis they may lie beyond either end, and wrap.
+struct Box {
+  Index first{};
+  Index size{};
+
+  std::size_t points() const { return std::size_t{1} * size[0] * size[1] * size[2]; }
+  void serialize(auto& archive) { archive(first, size); }
+};
+
+struct BrickShape {
+  Index cells{};  // the last brick of an axis may have fewer
+  Index halo{};   // cells beyond each face, so that a step that begins inside rarely reads another brick
+
+  void serialize(auto& archive) { archive(cells, halo); }
+};
+
+// How a grid is cut into bricks. It refers to the description, which must outlive it.
+//
+// A brick's values are floats, with fill values as NaN. First comes the wind: for each point of
+// box(), x fastest, its 2 or 3 components together. Then each scalar in turn, x fastest.
+class Bricks {
+ public:
+  Bricks(const Description& field, BrickShape shape);
+
+  const Description& field() const { return *field_; }
+  const BrickShape& shape() const { return shape_; }
+  const Index& counts() const { return counts_; }
+  BrickIndex count() const { return counts_[0] * counts_[1] * counts_[2]; }
+  Index place_of(BrickIndex brick) const;
+  BrickIndex at(Index place) const;
+  // The brick whose cells hold the position, or the nearest one. Any position will do, even NaN.
+  BrickIndex containing(const Vec& position) const;
+  Box box(BrickIndex brick) const;  // with its halo, which ends at a wall
+  // Room for the values of any brick, and for a wide load of the last of them.
+  std::size_t floats_max() const;
+
+ private:
+  const Description* field_;
+  BrickShape shape_;
+  Index counts_{};
+};
+
+// A brick's values. They stay in memory as long as this is held.
+using BrickValues = std::shared_ptr<const float>;
+
+// Where a stepper gets its bricks. Called on the stepper's thread, and waits if it must.
+class BrickProvider {
+ public:
+  virtual ~BrickProvider() = default;
+  virtual Result<BrickValues> get(BrickKey key) = 0;
+};
+
+}  // namespace tidewright::field

@@ -1,0 +1,1 @@
+tidewright_library(job tw_field)

@@ -1,0 +1,54 @@
+// What a node is doing for a job, and what it hears back about all the others.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/result.hpp"
+
+namespace tidewright::job {
+
+// Totals since the node began to work on the job.
+struct Counts {
+  std::uint64_t steps = 0;  // all that it took, useful or not
+  std::uint64_t hops = 0;
+  std::uint64_t messages = 0;
+  std::uint64_t field_bytes_loaded = 0;
+
+  void serialize(auto& archive) { archive(steps, hops, messages, field_bytes_loaded); }
+};
+
+// Seconds of a node's stepping threads, since it started.
+struct TimeSpent {
+  double stepping = 0, loading = 0, messaging = 0, storing = 0, idle = 0;
+
+  void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle); }
+};
+
+// For each member with particles waiting or being stepped: the first step of the oldest such window.
+using Frontier = std::map<std::uint32_t, Step>;
+
+struct Activity {
+  JobId job = 0;
+  Counts counts;
+  Frontier frontier;
+  // Shards that this node is home to. One stays here until its last chunk is stored twice.
+  std::vector<std::uint32_t> shards;
+  // `unavailable` pauses the job for as long as it is reported. Any other kind fails the job.
+  std::optional<Error> trouble;
+
+  void serialize(auto& archive) { archive(job, counts, frontier, shards, trouble); }
+};
+
+// The least of the latest frontiers of all living nodes. It misses particles between nodes, so it
+// is a hint, never a proof.
+struct Pulse {
+  JobId job = 0;
+  Frontier frontier;
+
+  void serialize(auto& archive) { archive(job, frontier); }
+};
+
+}  // namespace tidewright::job

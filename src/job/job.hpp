@@ -1,0 +1,130 @@
+// A checked job: everything that a node needs to trace any part of it, except a seed file's rows.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <optional>
+#include <variant>
+
+#include "base/bytes.hpp"
+#include "field/brick.hpp"
+#include "job/particle.hpp"
+
+namespace tidewright::job {
+
+struct Timeline {
+  double start = 0;
+  double dt = 0;  // negative when tracing backward
+  Step steps = 0;
+  Step record_every = 1;
+
+  double time_at(Step step) const { return start + step * dt; }
+  void serialize(auto& archive) { archive(start, dt, steps, record_every); }
+};
+
+struct Seeding {
+  std::uint64_t count = 0;  // for each member
+  std::uint64_t seed = 0;
+  std::array<std::array<double, 2>, 3> region{};
+  bool listed = false;  // positions come from a seed file
+
+  void serialize(auto& archive) { archive(count, seed, region, listed); }
+};
+
+// One recorded variable. A record is its columns' values, in order and unpadded.
+struct Column {
+  enum class Type : std::uint8_t { f64, f32, i64, i32 };
+  std::string name;
+  Type type = Type::f64;
+  std::string units;
+
+  std::size_t bytes() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }
+  void serialize(auto& archive) { archive(name, type, units); }
+};
+
+struct Physics {
+  using Parameter = std::variant<double, bool, std::string, std::vector<double>>;
+
+  std::string builtin;  // "rk4", "midpoint" or "euler"; empty for a user's file
+  std::string source;   // the user's file, for provenance
+  Bytes library;        // that file, compiled
+  std::map<std::string, Parameter> parameters;
+  std::uint32_t state_bytes = 0;  // a multiple of 8
+  std::vector<Column> columns;
+  double step_seconds_max = 20;  // a step that takes more processor time than this is an endless loop
+
+  void serialize(auto& archive) {
+    archive(builtin, source, library, parameters, state_bytes, columns, step_seconds_max);
+  }
+};
+
+// How the work is cut up. It is fixed at submission, and no record depends on it.
+// A job file's [tuning] may give any part; what is left at 0 is chosen to suit the cluster.
+struct Plan {
+  field::BrickShape bricks;
+  std::uint32_t shard_size = 0;  // trajectories; a member's last shard may have fewer
+  Step leg_steps = 0;
+
+  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps); }
+};
+
+struct TrajectoryRange {
+  Trajectory first = 0, end = 0;
+
+  std::uint64_t size() const { return end - first; }
+  void serialize(auto& archive) { archive(first, end); }
+};
+
+struct Job {
+  std::string name;
+  std::string engine;  // the version that checked it; another version must not trace it
+  std::string text;    // the job file after --set, for provenance
+  field::Description field;
+  Timeline timeline;
+  Seeding seeding;
+  Physics physics;
+  Plan plan;
+
+  std::uint64_t trajectories() const { return seeding.count * field.members; }
+  std::size_t particle_bytes() const { return sizeof(ParticleHeader) + physics.state_bytes; }
+  std::size_t record_bytes() const {
+    std::size_t bytes = 0;
+    for (const Column& column : physics.columns) bytes += column.bytes();
+    return bytes;
+  }
+  // Of the snapshots that the run spans, in all members.
+  std::uint64_t field_bytes() const;
+
+  // A shard is a range of one member's trajectories.
+  std::uint32_t shards_per_member() const { return (seeding.count + plan.shard_size - 1) / plan.shard_size; }
+  std::uint32_t shards() const { return shards_per_member() * field.members; }
+  std::uint32_t member_of_shard(std::uint32_t shard) const { return shard / shards_per_member(); }
+  std::uint32_t shard_of(Trajectory trajectory) const {
+    return trajectory / seeding.count * shards_per_member() + trajectory % seeding.count / plan.shard_size;
+  }
+  TrajectoryRange trajectories_of(std::uint32_t shard) const {
+    const Trajectory base = member_of_shard(shard) * seeding.count;
+    const std::uint64_t first = std::uint64_t{shard % shards_per_member()} * plan.shard_size;
+    return {base + first, base + std::min(first + plan.shard_size, seeding.count)};
+  }
+
+  // Leg n takes the steps that begin in [leg_begin(n), leg_end(n)), and makes the records at their
+  // ends and at the releases among them. A release at the very end of the run is in the last leg.
+  std::uint32_t legs() const { return (std::uint64_t{timeline.steps} + plan.leg_steps - 1) / plan.leg_steps; }
+  std::uint32_t leg_of(Step step) const { return std::min(step / plan.leg_steps, legs() - 1); }
+  Step leg_begin(std::uint32_t leg) const { return leg * plan.leg_steps; }
+  Step leg_end(std::uint32_t leg) const {
+    return std::min<std::uint64_t>((leg + std::uint64_t{1}) * plan.leg_steps, timeline.steps);
+  }
+
+  void serialize(auto& archive) { archive(name, engine, text, field, timeline, seeding, physics, plan); }
+};
+
+using SharedJob = std::shared_ptr<const Job>;
+
+struct Submission {
+  Job job;
+  std::vector<Seed> seeds;  // by particle id, if seeding.listed
+};
+
+}  // namespace tidewright::job

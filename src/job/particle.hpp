@@ -1,0 +1,33 @@
+// A particle and its records as they travel: fixed-width bytes that only the physics interprets.
+#pragma once
+
+#include "base/ids.hpp"
+#include "field/description.hpp"
+
+namespace tidewright::job {
+
+// Why a trajectory ended: the `status` flag of an export.
+enum class Ending : std::uint8_t { not_yet, reached_end, stopped, left_domain, missing_data };
+
+// Followed by the physics' State, with its padding cleared.
+struct ParticleHeader {
+  static constexpr std::uint8_t unrecorded = 1;  // the record at its release is still to be made
+
+  field::Vec position{};
+  Trajectory trajectory = 0;
+  Step step = 0;          // where it is on the job's clock, or will be released
+  NodeId home = no_node;  // where its results go; no part of any result
+  Ending ending = Ending::not_yet;
+  std::uint8_t flags = 0;
+};
+static_assert(sizeof(ParticleHeader) == 40);
+
+// One row of a seed file.
+struct Seed {
+  field::Vec position{};
+  Step release = 0;
+
+  void serialize(auto& archive) { archive(position, release); }
+};
+
+}  // namespace tidewright::job

@@ -1,0 +1,1 @@
+tidewright_library(ledger tw_store tw_exchange)

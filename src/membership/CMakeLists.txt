@@ -1,0 +1,1 @@
+tidewright_library(membership tw_platform)

@@ -1,0 +1,46 @@
+// Who is in the cluster. A view is a hint: acting on an old or wrong one costs only time.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tidewright::membership {
+
+enum class Standing : std::uint8_t {
+  absent,  // silent or gone: routed around in every role
+  slow,    // its copies count and can be read, but it is given no work while others can take it
+  present,
+};
+
+struct Member {
+  std::string address;  // "host:port"
+  std::string host;     // the machine: two copies of a chunk go to different ones, if there are several
+  DiskId disk = 0;
+  std::uint64_t incarnation = 0;  // drawn each time the process starts
+  std::uint16_t threads = 1;
+  std::uint64_t field_memory_bytes = 0;
+  Standing standing = Standing::absent;
+
+  bool operator==(const Member&) const = default;
+  void serialize(auto& archive) {
+    archive(address, host, disk, incarnation, threads, field_memory_bytes, standing);
+  }
+};
+
+struct View {
+  std::uint64_t version = 0;  // set by compare-and-swap, so one version is one view
+  NodeId coordinator = no_node;
+  std::vector<Member> members;  // by NodeId
+
+  bool alive(NodeId node) const {
+    return node < members.size() && members[node].standing != Standing::absent;
+  }
+  bool present(NodeId node) const {
+    return node < members.size() && members[node].standing == Standing::present;
+  }
+  void serialize(auto& archive) { archive(version, coordinator, members); }
+};
+
+}  // namespace tidewright::membership

@@ -1,0 +1,1 @@
+tidewright_library(node tw_traversal tw_control)

@@ -1,0 +1,38 @@
+// One node: all its protocols, wired together. It decides, and its shell acts: the real shell has
+// threads and sockets, and the simulator's has neither.
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "job/activity.hpp"
+#include "platform/platform.hpp"
+#include "traversal/task.hpp"
+
+namespace tidewright::node {
+
+struct Settings {
+  std::string address;  // "host:port"
+  std::string host;
+  std::uint16_t threads = 1;
+  std::uint64_t field_memory_bytes = 256 * MiB;
+  std::uint64_t particle_memory_bytes = 256 * MiB;  // for the shards that it is home to
+};
+
+// Called on the event loop only. After any callback from the platform there may be a new task.
+class Node {
+ public:
+  Node(platform::Platform platform, Settings settings);
+  ~Node();
+
+  // Work for an idle stepping thread, or null. At most `threads` tasks are out at once.
+  std::unique_ptr<traversal::Task> next_task();
+  // Takes back a task that has run for `took`.
+  void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidewright::node

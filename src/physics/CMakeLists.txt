@@ -1,0 +1,1 @@
+tidewright_library(physics tw_job)

@@ -1,0 +1,1 @@
+tidewright_library(placement tw_membership tw_job)

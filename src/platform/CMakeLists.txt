@@ -1,0 +1,1 @@
+tidewright_library(platform tw_base)

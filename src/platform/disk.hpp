@@ -1,0 +1,37 @@
+// One flat folder of append-only files. Changes are carried out in the order asked; a read sees
+// every change that has been answered, and does not wait behind the others.
+// Callers bound what they have outstanding.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace tidewright::platform {
+
+class Disk {
+ public:
+  struct File {
+    std::string name;
+    std::uint64_t size = 0;
+  };
+  template <class T = void>
+  using Done = std::function<void(Result<T>)>;
+
+  virtual ~Disk() = default;
+  virtual void list(Done<std::vector<File>> done) = 0;
+  // Fewer bytes than asked for only at the end of the file.
+  virtual void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) = 0;
+  // Creates the file if need be. After an error any part of `bytes` may have been written.
+  virtual void append(const std::string& name, SharedBytes bytes, Done<> done) = 0;
+  // Makes the file's name and earlier appends survive a power loss. After an error those appends
+  // may be lost even if a later sync succeeds, and even though they can still be read.
+  virtual void sync(const std::string& name, Done<> done) = 0;
+  virtual void remove(const std::string& name, Done<> done) = 0;
+  virtual std::uint64_t free_bytes() const = 0;
+};
+
+}  // namespace tidewright::platform

@@ -1,0 +1,47 @@
+// Frames between holders of the cluster's credentials. Connections are made on the first send,
+// shared by both directions and all channels, and closed when idle.
+//
+// A frame arrives whole or not at all, and at most once. Frames to a peer on one channel nearly
+// always keep their order, but no protocol may depend on it, nor on hearing of a loss.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.hpp"
+
+namespace tidewright::platform {
+
+// A node's address, or one client's connection, as a number. Never reused within a process.
+using Peer = std::uint64_t;
+
+// In order of priority: a waiting frame of an earlier channel is sent first.
+enum class Channel : std::uint8_t { control, exchange, store };
+constexpr std::size_t channel_count = 3;
+
+constexpr std::size_t frame_bytes_max = 16 * MiB;
+
+class Network {
+ public:
+  class Receiver {
+   public:
+    virtual ~Receiver() = default;
+    virtual void on_frame(Peer from, ByteView frame) = 0;  // the view ends with the call
+    // A connection was refused or broke, so frames may be lost. Silence is not reported.
+    virtual void on_broken(Peer peer) = 0;
+  };
+
+  virtual ~Network() = default;
+  virtual void listen(Channel channel, Receiver& receiver) = 0;
+  // Frames from the node that listens on "host:port" carry this same number.
+  virtual Peer peer(std::string_view address) = 0;
+  // False if the frame was dropped at once: the peer's queue is full, or it refused a moment ago.
+  // A node may send to itself.
+  virtual bool send(Peer to, Channel channel, Bytes frame) = 0;
+  virtual std::size_t queued_bytes(Peer to) const = 0;
+  // Frames written to sockets since the process began.
+  virtual std::uint64_t frames_sent() const = 0;
+};
+
+}  // namespace tidewright::platform

@@ -1,0 +1,35 @@
+// All that a node may know of the world. Protocols read no other clock, socket, file or source of
+// chance, and start no thread, so the same code runs in the simulator.
+#pragma once
+
+#include <spdlog/logger.h>
+
+#include <random>
+
+#include "platform/clock.hpp"
+#include "platform/disk.hpp"
+#include "platform/network.hpp"
+#include "platform/registry.hpp"
+
+namespace tidewright::platform {
+
+// Runs slow work, such as reading a wind file, away from the event loop, in the order asked.
+class Background {
+ public:
+  virtual ~Background() = default;
+  // `work` may touch only what it owns. `done` follows it, on the event loop.
+  virtual void run(std::function<void()> work, std::function<void()> done) = 0;
+};
+
+// Once a node is destroyed its platform makes no further callback.
+struct Platform {
+  Clock& clock;
+  Network& network;
+  Disk& disk;
+  Registry& registry;
+  Background& background;
+  std::mt19937_64& random;
+  spdlog::logger& log;
+};
+
+}  // namespace tidewright::platform

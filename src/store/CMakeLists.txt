@@ -1,0 +1,1 @@
+tidewright_library(store tw_membership tw_job)

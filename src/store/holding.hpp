@@ -1,0 +1,19 @@
+// A node's inventory is a list of holdings: only what it has synced, or has checked since it started.
+#pragma once
+
+#include "store/chunk.hpp"
+
+namespace tidewright::store {
+
+// Consecutive legs of one shard.
+struct Holding {
+  JobId job = 0;
+  std::uint32_t shard = 0;
+  std::uint32_t first_leg = 0, end_leg = 0;
+  Tally tally;  // of the last of them
+
+  bool operator==(const Holding&) const = default;
+  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, tally); }
+};
+
+}  // namespace tidewright::store

@@ -1,0 +1,1 @@
+tidewright_library(supply tw_exchange tw_placement)

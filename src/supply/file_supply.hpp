@@ -1,0 +1,34 @@
+// Fills bricks from wind files, so that each file chunk is read and inflated about once in the
+// whole cluster: one node reads it, and the others ask that node for the parts they need.
+#pragma once
+
+#include "exchange/post.hpp"
+#include "job/job.hpp"
+#include "membership/view.hpp"
+#include "platform/platform.hpp"
+
+namespace tidewright::supply {
+
+class FileSupply {
+ public:
+  // What it keeps of the files stays within `memory_bytes`, or one file chunk if that is larger.
+  FileSupply(platform::Platform platform, exchange::Post& post, std::size_t memory_bytes);
+  ~FileSupply();
+
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  void start(JobId id, job::SharedJob job);
+  void stop(JobId id);  // its unfinished fetches are never answered
+
+  // Fills `values`, which has room for Bricks::floats_max(), whatever happens to other nodes.
+  // The errors are read_brick's. Callers bound what is outstanding.
+  void fetch(JobId id, field::BrickKey key, std::shared_ptr<float> values,
+             std::function<void(Result<>)> done);
+  // Read from files or got from other nodes, at 4 bytes a value.
+  std::uint64_t bytes_loaded(JobId id) const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidewright::supply

@@ -1,0 +1,1 @@
+tidewright_library(traversal tw_physics tw_supply tw_ledger)

@@ -1,0 +1,22 @@
+// A millisecond or so of work for a stepping thread.
+#pragma once
+
+#include <cstdint>
+
+namespace tidewright::traversal {
+
+class Task {
+ public:
+  // What a task did, from which the simulator reckons its cost.
+  struct Effort {
+    std::uint64_t steps = 0;
+    std::uint64_t particles = 0;
+    std::uint64_t field_bytes_generated = 0;
+  };
+
+  virtual ~Task() = default;
+  // Called once, off the event loop, beside other tasks. It never waits for the event loop.
+  virtual Effort run() = 0;
+};
+
+}  // namespace tidewright::traversal
