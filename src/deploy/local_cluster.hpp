@@ -1,0 +1,30 @@
+// A whole cluster on this machine, in one folder:
+//   cluster.toml   settings.toml   etcd/<i>/{pid,log,data}   nodes/<i>/{pid,log,data}
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+#include "base/result.hpp"
+
+namespace tidewright::deploy {
+
+// What is left out keeps the value it had in the last `up`, or else its default.
+struct LocalOptions {
+  std::optional<std::uint32_t> nodes;  // at least 2, and never fewer than before
+  std::optional<std::uint16_t> threads;
+  std::optional<std::uint64_t> field_memory_bytes;
+  std::optional<std::uint64_t> particle_memory_bytes;
+};
+
+inline std::filesystem::path cluster_file_in(const std::filesystem::path& folder) {
+  return folder / "cluster.toml";
+}
+
+// Starts whatever is not running, as daemons, and returns once every node is in the cluster's view.
+Result<> up(const std::filesystem::path& folder, const LocalOptions& options);
+// Ends every process, paused or not, and keeps the data.
+Result<> down(const std::filesystem::path& folder);
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,34 @@
+// All that a node or a client needs to join a cluster: where etcd is, and the credentials.
+// Whoever can read it can run code on every node (docs/security.md).
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+
+namespace tidewright::platform {
+
+struct Credentials {
+  std::string key;          // 32 bytes in hex: the TLS pre-shared key of nodes and clients
+  std::string certificate;  // PEM, self-signed: etcd shows it, and demands it
+  std::string private_key;  // PEM
+};
+
+struct ClusterFile {
+  struct EtcdMember {
+    std::string client;  // "host:port"
+    std::string peer;    // "host:port"
+    std::string node;    // the address of the node that runs it; empty if `up` does
+  };
+  std::vector<EtcdMember> etcd;
+  Credentials credentials;
+
+  // Any fault is bad input.
+  static Result<ClusterFile> load(const std::filesystem::path& path);
+  // Draws new credentials, and writes the file durably, for its owner's eyes only.
+  static Result<ClusterFile> create(const std::filesystem::path& path, std::vector<EtcdMember> etcd);
+};
+
+}  // namespace tidewright::platform

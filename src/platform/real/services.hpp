@@ -1,0 +1,32 @@
+// The real implementations of platform/. Each calls back on its loop, and never once destroyed.
+// None may be destroyed from inside its own callback, except an Alarm.
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "platform/platform.hpp"
+#include "platform/real/cluster_file.hpp"
+#include "platform/real/event_loop.hpp"
+
+namespace tidewright::platform {
+
+std::unique_ptr<Clock> make_clock(EventLoop& loop);
+
+// Listens on `address`, "host:port", which is also the name by which the others must ask for it.
+Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const ClusterFile& cluster,
+                                                   const std::string& address, spdlog::logger& log);
+// Does not listen: nodes answer over the connections that it makes.
+std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster);
+
+// Creates the folder if need be, and fails if another process is using it. Subfolders are ignored.
+Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const std::filesystem::path& folder);
+
+// A call that no member of etcd can answer ends as `unavailable`.
+std::unique_ptr<Registry> make_registry(EventLoop& loop, const ClusterFile& cluster);
+
+// One thread, started by the first call. Destruction waits for the work in hand and drops the rest.
+std::unique_ptr<Background> make_background(EventLoop& loop);
+
+}  // namespace tidewright::platform
