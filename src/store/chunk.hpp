@@ -1,11 +1,12 @@
 // A chunk: one shard's records for one leg, and its particles at the end of that leg.
-// It is immutable, and the same bytes whoever computes it.
+// It is immutable, and the same bytes whoever computes it. docs/storage.md gives the format.
 #pragma once
 
 #include <compare>
 
 #include "job/digest.hpp"
 #include "job/job.hpp"
+#include "job/track.hpp"
 
 namespace tidewright::store {
 
@@ -31,15 +32,70 @@ struct Tally {
 // All that a home needs to begin the next leg.
 struct Checkpoint {
   Tally tally;
-  Bytes particles;  // every one of the shard's, in order, ended or not, with `home` cleared
+  Bytes particles;  // every one of the shard's, in order, ended or not, with `home` set to no_node
 };
 
+// A chunk is cut into slices of whole trajectories, at the same places in every leg. Each has its own
+// checksum, so one can be read and trusted without the others.
+struct SliceFormat {
+  std::uint32_t trajectories = 0;  // in each slice but perhaps the last
+  std::uint32_t record_bytes = 0;
+  std::uint32_t state_bytes = 0;
+
+  static SliceFormat of(const job::Job& job);
+};
+
+// A chunk begins with this, as it lies in memory. Then come the slices' ends, and the slices.
+struct ChunkHeader {
+  static constexpr std::uint64_t signature = 0x316b6e7568437754;  // "TwChunk1"
+
+  std::uint64_t magic = signature;
+  std::uint64_t checksum = 0;     // of the rest of the header
+  std::uint64_t fingerprint = 0;  // of the tally, the slices' ends and their checksums: it names the content
+  ChunkKey key;
+  Tally tally;
+  Trajectory first = 0;
+  std::uint32_t trajectories = 0;
+  std::uint32_t bytes = 0;  // of the whole chunk
+  std::uint32_t slices = 0;
+  SliceFormat format;
+};
+static_assert(std::has_unique_object_representations_v<ChunkHeader>);
+
+// A chunk is at most records * (record_bytes + 4) + particles * (particle_bytes + 16) + 4 KiB.
+// It is smallest when legs end at records, and records begin with the position as three doubles.
 class ChunkBuilder {
  public:
   ChunkBuilder(const job::Job& job, ChunkKey key);
   // In order of trajectory, and then of step.
   void add(Trajectory trajectory, Step step, ByteView values);
+  // The particles' `home` is ignored.
   SharedBytes seal(const Checkpoint& checkpoint) &&;
+
+ private:
+  ChunkHeader header_;
+  std::vector<std::uint32_t> counts_;  // of records, by trajectory
+  std::vector<Step> steps_;
+  Bytes values_;
+  Trajectory latest_ = 0;
 };
+
+// Everything below is safe on any bytes.
+
+// The header at the front of `bytes`, if it is intact. It says nothing of what follows.
+std::optional<ChunkHeader> read_header(ByteView bytes);
+// The header, if `chunk` is exactly one chunk and every byte of it is intact.
+std::optional<ChunkHeader> check_chunk(ByteView chunk);
+// For a checked chunk: where each slice begins, and then where the last one ends.
+std::vector<std::uint32_t> slice_offsets(ByteView chunk);
+bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice);
+
+// Checks a slice, and adds its records and endings to the tracks of all its trajectories.
+// False if it is damaged, and then the tracks may hold any part of it.
+bool read_slice(ChunkKey key, std::uint32_t number, ByteView slice, const SliceFormat& format,
+                std::span<job::Track> tracks);
+Result<Checkpoint> read_checkpoint(ByteView chunk);
+// For two checked chunks under one key: the first particle and step at which they part, in words.
+std::string describe_difference(ByteView one, ByteView other);
 
 }  // namespace tidewright::store

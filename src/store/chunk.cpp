@@ -1,0 +1,306 @@
+#include "store/chunk.hpp"
+
+#include <fmt/format.h>
+
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
+#include "job/plan.hpp"
+
+namespace tidewright::store {
+namespace {
+
+constexpr std::size_t slice_bytes_wanted = 8 * KiB;
+constexpr std::size_t checksum_bytes = sizeof(std::uint64_t);
+constexpr std::size_t position_bytes = sizeof(field::Vec);
+
+// The bits of the byte that begins each trajectory in a slice.
+constexpr std::uint8_t new_shape = 1;          // a Shape and its steps follow; else the last ones hold
+constexpr std::uint8_t position_recorded = 2;  // the position is how the last record begins
+
+// What most trajectories have in common with their neighbours, along with the steps of their records.
+struct [[gnu::packed]] Shape {
+  Step step = 0;
+  std::uint32_t records = 0;
+  job::Ending ending = job::Ending::not_yet;
+  std::uint8_t flags = 0;
+
+  bool operator==(const Shape&) const = default;
+};
+
+// One trajectory's part of a slice.
+struct Row {
+  Shape shape;
+  ByteView steps, values, position, state;
+};
+
+bool same(ByteView one, ByteView other) {
+  return one.size() == other.size() &&
+         (one.empty() || std::memcmp(one.data(), other.data(), one.size()) == 0);
+}
+
+std::uint64_t hash(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+std::uint64_t header_checksum(const ChunkHeader& header) {
+  return hash(bytes_of(header).subspan(offsetof(ChunkHeader, fingerprint)), 0);
+}
+
+// It covers where the slice belongs, so the right bytes in the wrong place fail too.
+std::uint64_t slice_checksum(ChunkKey key, std::uint32_t number, ByteView slice) {
+  return hash(bytes_of(key), hash(slice.subspan(checksum_bytes), 0) + number);
+}
+
+std::size_t front_bytes(const ChunkHeader& header) {
+  return sizeof header + std::size_t{header.slices} * sizeof(std::uint32_t);
+}
+
+std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<const std::uint32_t> offsets) {
+  std::uint64_t sum = hash(std::as_bytes(offsets), hash(bytes_of(header.tally), 0));
+  for (std::uint32_t i = 0; i < header.slices; ++i)
+    sum = hash(chunk.subspan(offsets[i], checksum_bytes), sum);
+  return sum;
+}
+
+void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_bytes) {
+  std::uint8_t tag = 0;
+  if (before == nullptr || before->shape != row.shape || !same(before->steps, row.steps)) tag |= new_shape;
+  if (row.shape.records > 0 && record_bytes >= position_bytes &&
+      same(row.values.last(record_bytes).first(position_bytes), row.position)) {
+    tag |= position_recorded;
+  }
+  to.push_back(std::byte{tag});
+  if (tag & new_shape) {
+    append(to, bytes_of(row.shape));
+    append(to, row.steps);
+  }
+  append(to, row.values);
+  if (!(tag & position_recorded)) append(to, row.position);
+  append(to, row.state);
+}
+
+// False unless the slice is exactly `count` rows.
+bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, auto&& visit) {
+  ByteView rest = slice.subspan(checksum_bytes);
+  const auto take = [&rest](ByteView& into, std::uint64_t size) {
+    if (size > rest.size()) return false;
+    into = rest.first(size);
+    rest = rest.subspan(size);
+    return true;
+  };
+  Row row;
+  for (std::size_t i = 0; i < count; ++i) {
+    ByteView part;
+    if (!take(part, 1)) return false;
+    const auto tag = load<std::uint8_t>(part.data());
+    if (tag & new_shape) {
+      if (!take(part, sizeof(Shape))) return false;
+      row.shape = load<Shape>(part.data());
+      if (row.shape.ending > job::Ending::missing_data) return false;
+      if (!take(row.steps, std::uint64_t{row.shape.records} * sizeof(Step))) return false;
+    }
+    if (!take(row.values, std::uint64_t{row.shape.records} * format.record_bytes)) return false;
+    if (tag & position_recorded) {
+      if (row.shape.records == 0 || format.record_bytes < position_bytes) return false;
+      row.position = row.values.last(format.record_bytes).first(position_bytes);
+    } else if (!take(row.position, position_bytes)) {
+      return false;
+    }
+    if (!take(row.state, format.state_bytes)) return false;
+    visit(i, row);
+  }
+  return rest.empty();
+}
+
+// Every row of a checked chunk, or nothing if they are malformed.
+std::optional<std::vector<Row>> all_rows(ByteView chunk) {
+  const auto header = load<ChunkHeader>(chunk.data());
+  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
+  std::vector<Row> rows;
+  for (std::uint32_t i = 0; i < header.slices; ++i) {
+    const auto count = std::min<std::size_t>(header.format.trajectories, header.trajectories - rows.size());
+    if (!read_rows(chunk.subspan(offsets[i], offsets[i + 1] - offsets[i]), header.format, count,
+                   [&](std::size_t, const Row& row) { rows.push_back(row); })) {
+      return std::nullopt;
+    }
+  }
+  return rows;
+}
+
+std::uint64_t slices_for(std::uint64_t trajectories, const SliceFormat& format) {
+  return (trajectories + format.trajectories - 1) / format.trajectories;
+}
+
+}  // namespace
+
+SliceFormat SliceFormat::of(const job::Job& job) {
+  const std::size_t records = std::min(job.plan.leg_steps, job.timeline.steps) / job.timeline.record_every;
+  const std::size_t row_bytes = records * job.record_bytes() + position_bytes + job.physics.state_bytes;
+  return {
+      .trajectories = static_cast<std::uint32_t>(std::max<std::size_t>(1, slice_bytes_wanted / row_bytes)),
+      .record_bytes = static_cast<std::uint32_t>(job.record_bytes()),
+      .state_bytes = job.physics.state_bytes};
+}
+
+ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key) {
+  const job::TrajectoryRange range = job.trajectories_of(key.shard);
+  header_.key = key;
+  header_.first = range.first;
+  header_.trajectories = static_cast<std::uint32_t>(range.size());
+  header_.format = SliceFormat::of(job);
+  header_.slices = static_cast<std::uint32_t>(slices_for(range.size(), header_.format));
+
+  counts_.resize(range.size());
+  const Step leg_steps = job.leg_end(key.leg) - job.leg_begin(key.leg);
+  const std::size_t likely_records =
+      std::min<std::size_t>(range.size() * (leg_steps / job.timeline.record_every + 1),
+                            job::chunk_bytes_max / (job.record_bytes() + 1));
+  steps_.reserve(likely_records);
+  values_.reserve(likely_records * job.record_bytes());
+}
+
+void ChunkBuilder::add(Trajectory trajectory, Step step, ByteView values) {
+  TW_CHECK(trajectory - header_.first < counts_.size() && values.size() == header_.format.record_bytes);
+  TW_CHECK(steps_.empty() || trajectory > latest_ || (trajectory == latest_ && step > steps_.back()));
+  latest_ = trajectory;
+  ++counts_[trajectory - header_.first];
+  steps_.push_back(step);
+  append(values_, values);
+}
+
+SharedBytes ChunkBuilder::seal(const Checkpoint& checkpoint) && {
+  const SliceFormat& format = header_.format;
+  const std::size_t particle_bytes = sizeof(job::ParticleHeader) + format.state_bytes;
+  TW_CHECK(checkpoint.particles.size() == counts_.size() * particle_bytes);
+
+  Bytes chunk(front_bytes(header_));
+  chunk.reserve(chunk.size() + values_.size() + checkpoint.particles.size());
+  std::vector<std::uint32_t> offsets = {static_cast<std::uint32_t>(chunk.size())};
+  std::size_t index = 0, record = 0;
+  for (std::uint32_t number = 0; number < header_.slices; ++number) {
+    const std::size_t begin = chunk.size();
+    chunk.resize(begin + checksum_bytes);
+    Row before;
+    for (std::size_t i = 0; i < format.trajectories && index < counts_.size(); ++i, ++index) {
+      const ByteView particle =
+          ByteView(checkpoint.particles).subspan(index * particle_bytes, particle_bytes);
+      const auto head = load<job::ParticleHeader>(particle.data());
+      TW_CHECK(head.trajectory == header_.first + index);
+      const std::size_t count = counts_[index];
+      const Row row = {
+          .shape = {head.step, counts_[index], head.ending, head.flags},
+          .steps = std::as_bytes(std::span(steps_).subspan(record, count)),
+          .values = ByteView(values_).subspan(record * format.record_bytes, count * format.record_bytes),
+          .position = particle.subspan(offsetof(job::ParticleHeader, position), position_bytes),
+          .state = particle.subspan(sizeof head)};
+      write_row(chunk, row, i == 0 ? nullptr : &before, format.record_bytes);
+      before = row;
+      record += count;
+    }
+    const std::uint64_t checksum = slice_checksum(header_.key, number, ByteView(chunk).subspan(begin));
+    std::memcpy(chunk.data() + begin, &checksum, sizeof checksum);
+    offsets.push_back(static_cast<std::uint32_t>(chunk.size()));
+  }
+  TW_CHECK(chunk.size() <= job::chunk_bytes_max);
+
+  header_.tally = checkpoint.tally;
+  header_.bytes = static_cast<std::uint32_t>(chunk.size());
+  header_.fingerprint = fingerprint(header_, chunk, offsets);
+  header_.checksum = header_checksum(header_);
+  std::memcpy(chunk.data(), &header_, sizeof header_);
+  std::memcpy(chunk.data() + sizeof header_, offsets.data() + 1, header_.slices * sizeof(std::uint32_t));
+  return std::make_shared<const Bytes>(std::move(chunk));
+}
+
+std::optional<ChunkHeader> read_header(ByteView bytes) {
+  if (bytes.size() < sizeof(ChunkHeader)) return std::nullopt;
+  const auto header = load<ChunkHeader>(bytes.data());
+  if (header.magic != ChunkHeader::signature || header.checksum != header_checksum(header))
+    return std::nullopt;
+  if (header.format.trajectories == 0 || header.slices != slices_for(header.trajectories, header.format) ||
+      header.bytes < front_bytes(header) || header.bytes > job::chunk_bytes_max) {
+    return std::nullopt;
+  }
+  return header;
+}
+
+std::optional<ChunkHeader> check_chunk(ByteView chunk) {
+  const std::optional<ChunkHeader> header = read_header(chunk);
+  if (!header || header->bytes != chunk.size()) return std::nullopt;
+  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
+  if (!std::ranges::is_sorted(offsets) || offsets.back() != chunk.size()) return std::nullopt;
+  for (std::uint32_t i = 0; i < header->slices; ++i) {
+    if (!check_slice(header->key, i, chunk.subspan(offsets[i], offsets[i + 1] - offsets[i])))
+      return std::nullopt;
+  }
+  if (header->fingerprint != fingerprint(*header, chunk, offsets)) return std::nullopt;
+  return header;
+}
+
+std::vector<std::uint32_t> slice_offsets(ByteView chunk) {
+  const auto header = load<ChunkHeader>(chunk.data());
+  std::vector<std::uint32_t> offsets(header.slices + 1);
+  offsets[0] = static_cast<std::uint32_t>(front_bytes(header));
+  std::memcpy(offsets.data() + 1, chunk.data() + sizeof header, header.slices * sizeof(std::uint32_t));
+  return offsets;
+}
+
+bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice) {
+  return slice.size() >= checksum_bytes &&
+         load<std::uint64_t>(slice.data()) == slice_checksum(key, number, slice);
+}
+
+bool read_slice(ChunkKey key, std::uint32_t number, ByteView slice, const SliceFormat& format,
+                std::span<job::Track> tracks) {
+  return check_slice(key, number, slice) &&
+         read_rows(slice, format, tracks.size(), [&](std::size_t i, const Row& row) {
+           job::Track& track = tracks[i];
+           track.ending = row.shape.ending;
+           for (std::size_t at = 0; at < row.steps.size(); at += sizeof(Step)) {
+             track.steps.push_back(load<Step>(row.steps.data() + at));
+           }
+           append(track.values, row.values);
+         });
+}
+
+Result<Checkpoint> read_checkpoint(ByteView chunk) {
+  const std::optional<ChunkHeader> header = check_chunk(chunk);
+  const auto rows = header ? all_rows(chunk) : std::nullopt;
+  if (!rows) return unavailable("the chunk is damaged");
+
+  Checkpoint checkpoint{.tally = header->tally};
+  checkpoint.particles.reserve(rows->size() * (sizeof(job::ParticleHeader) + header->format.state_bytes));
+  Trajectory trajectory = header->first;
+  for (const Row& row : *rows) {
+    const job::ParticleHeader head = {.position = load<field::Vec>(row.position.data()),
+                                      .trajectory = trajectory++,
+                                      .step = row.shape.step,
+                                      .ending = row.shape.ending,
+                                      .flags = row.shape.flags};
+    append(checkpoint.particles, bytes_of(head));
+    append(checkpoint.particles, row.state);
+  }
+  return checkpoint;
+}
+
+std::string describe_difference(ByteView one, ByteView other) {
+  const auto header = load<ChunkHeader>(one.data());
+  const auto ours = all_rows(one), theirs = all_rows(other);
+  for (std::size_t i = 0; ours && theirs && i < std::min(ours->size(), theirs->size()); ++i) {
+    const Row &a = (*ours)[i], &b = (*theirs)[i];
+    if (a.shape == b.shape && same(a.steps, b.steps) && same(a.values, b.values) &&
+        same(a.position, b.position) && same(a.state, b.state)) {
+      continue;
+    }
+    const auto parted = std::ranges::mismatch(a.values, b.values).in1;
+    const Step step =
+        parted == a.values.end()
+            ? a.shape.step
+            : load<Step>(&a.steps[(parted - a.values.begin()) / header.format.record_bytes * sizeof(Step)]);
+    return fmt::format("trajectory {} by step {}", header.first + i, step);
+  }
+  return fmt::format("one of trajectories {} to {}", header.first, header.first + header.trajectories - 1);
+}
+
+}  // namespace tidewright::store

@@ -1,0 +1,83 @@
+#include "store/holders.hpp"
+
+#include <algorithm>
+
+namespace tidewright::store {
+namespace {
+
+using membership::Member;
+using membership::Standing;
+using membership::View;
+
+bool several_hosts_alive(const View& view) {
+  const Member* first = nullptr;
+  for (const Member& member : view.members) {
+    if (member.standing == Standing::absent) continue;
+    if (first == nullptr) first = &member;
+    if (member.host != first->host) return true;
+  }
+  return false;
+}
+
+// The anchor, its three partners, and then everyone, starting opposite the anchor.
+NodeId first_in_order(std::size_t nodes, NodeId anchor, const auto& fits) {
+  const std::size_t near[] = {0, nodes / 2, nodes / 4, nodes / 2 + nodes / 4};
+  for (std::size_t i = 0; i < std::size(near) + nodes; ++i) {
+    const std::size_t distance = i < std::size(near) ? near[i] : nodes / 2 + i - std::size(near);
+    const auto node = static_cast<NodeId>((anchor + distance) % nodes);
+    if (fits(node)) return node;
+  }
+  return no_node;
+}
+
+}  // namespace
+
+bool stored_twice(const View& view, std::span<const NodeId> holders) {
+  bool two_disks = false;
+  for (const NodeId one : holders) {
+    for (const NodeId other : holders) {
+      if (std::max(one, other) >= view.members.size()) continue;
+      if (view.members[one].disk == view.members[other].disk) continue;
+      if (view.members[one].host != view.members[other].host) return true;
+      two_disks = true;
+    }
+  }
+  return two_disks && !several_hosts_alive(view);
+}
+
+NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
+                   const std::function<bool(NodeId)>& usable) {
+  if (view.members.empty()) return no_node;
+  const auto shares = [&](NodeId node, auto part) {
+    return std::ranges::any_of(holders, [&](NodeId holder) {
+      return holder < view.members.size() && view.members[holder].*part == view.members[node].*part;
+    });
+  };
+  const auto search = [&](bool other_host) {
+    for (const Standing standing : {Standing::present, Standing::slow}) {
+      const NodeId found = first_in_order(view.members.size(), anchor, [&](NodeId node) {
+        return view.members[node].standing == standing && !shares(node, &Member::disk) &&
+               !(other_host && shares(node, &Member::host)) && usable(node);
+      });
+      if (found != no_node) return found;
+    }
+    return no_node;
+  };
+
+  if (!several_hosts_alive(view)) return search(false);
+  const NodeId apart = search(true);
+  return apart == no_node && stored_twice(view, holders) ? search(false) : apart;
+}
+
+std::vector<NodeId> preferred_holders(const View& view, NodeId anchor, std::size_t count) {
+  std::vector<NodeId> holders;
+  if (count > 0 && view.alive(anchor)) holders.push_back(anchor);
+  while (holders.size() < count) {
+    const NodeId next = next_holder(view, anchor, holders);
+    if (next == no_node) break;
+    holders.push_back(next);
+  }
+  return holders;
+}
+
+}  // namespace tidewright::store

@@ -1,0 +1,28 @@
+// Which nodes should hold a chunk. Pure functions of the view.
+//
+// A node's partners are those a half, a quarter and three quarters of the way round the ring of ids.
+// That is far enough to be on another machine, spreads copies evenly, and keeps them within sets of
+// four, so that few pairs of losses take both copies of anything. The rest of the ring follows.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "membership/view.hpp"
+
+namespace tidewright::store {
+
+// Whether two of these nodes have different disks, on different hosts if several hosts are alive.
+bool stored_twice(const membership::View& view, std::span<const NodeId> holders);
+
+// The best living node for one more copy, or no_node. `anchor` is the shard's home, or any one of its
+// holders. The node has a disk that none of `holders` has, and another host if possible; a second copy
+// never shares a host while several are alive. Present nodes come before slow ones.
+NodeId next_holder(
+    const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
+    const std::function<bool(NodeId)>& usable = [](NodeId) { return true; });
+
+// Where up to `count` copies go when all is well: `anchor`, if it is alive, and then its partners.
+std::vector<NodeId> preferred_holders(const membership::View& view, NodeId anchor, std::size_t count);
+
+}  // namespace tidewright::store

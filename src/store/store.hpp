@@ -1,0 +1,79 @@
+// A node's store: the chunks on its disk, and the copies that it sends to others. It speaks on
+// Channel::store, where it also serves readers. docs/storage.md describes the formats.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+
+#include "membership/view.hpp"
+#include "platform/platform.hpp"
+#include "store/holding.hpp"
+#include "store/keeper.hpp"
+
+namespace tidewright::store {
+
+struct DiskHealth {
+  std::uint64_t free_bytes = 0;
+  std::uint64_t held_bytes = 0;
+  // Until the files found at start have been read, the inventory lacks some of what is there.
+  bool checked = false;
+  std::string fault;  // why it takes no chunks just now; empty if it does. It clears by itself.
+
+  bool operator==(const DiskHealth&) const = default;
+  void serialize(auto& archive) { archive(free_bytes, held_bytes, checked, fault); }
+};
+
+// Asks a holder to give another node the legs of a shard that it lacks.
+struct CopyOrder {
+  JobId job = 0;
+  std::uint32_t shard = 0;
+  std::uint32_t first_leg = 0, end_leg = 0;
+  NodeId to = no_node;
+  bool spare = false;  // a third copy: it goes slowly, and gives way to everything else
+
+  auto operator<=>(const CopyOrder&) const = default;
+  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, to, spare); }
+};
+
+class Store final : public Keeper {
+ public:
+  explicit Store(platform::Platform platform);
+  ~Store() override;
+
+  // Nothing until the data folder has been listed, which takes a moment. Then it never changes.
+  std::optional<DiskId> disk() const;
+  // Called from the event loop soon after disk(), holdings(), jobs(), troubles(), or the health's
+  // `checked` or `fault` have changed. One call may stand for many changes.
+  void on_change(std::function<void()> changed);
+  // Comes before any keep, fetch or copy.
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+
+  void keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) override;
+  void fetch_checkpoint(ChunkKey key, std::vector<NodeId> holders,
+                        std::function<void(Result<Checkpoint>)> done) override;
+  // The job is no longer traced: its keeps and fetches are dropped, and never call back.
+  // Nothing need be said when a job starts. Any job's chunks are taken unless it was just erased.
+  void stop(JobId job);
+  // The job is deleted: stops it and removes its files. A straggling chunk may bring it back into
+  // jobs() later, so erase whatever is there and is known not to exist.
+  void erase(JobId job);
+  // Best effort, and paced. Repeating an order is harmless and cheap; one that fails, or finds the
+  // queue full, is forgotten. It has worked when the other node's holdings say so.
+  void copy(const CopyOrder& order);
+
+  // All that have files here, in order.
+  std::vector<JobId> jobs() const;
+  // In order. A copy that is found damaged or missing leaves them.
+  std::vector<Holding> holdings() const;
+  DiskHealth health() const;
+  // `unavailable` while one of a job's chunks can find no two disks; `failure`, for good, once two
+  // different chunks were seen under one key.
+  std::map<JobId, Error> troubles() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidewright::store
