@@ -1,0 +1,112 @@
+#include "field/calendar.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <boost/algorithm/string/case_conv.hpp>
+#include <cmath>
+#include <cstdint>
+#include <regex>
+#include <tuple>
+
+namespace tidewright::field {
+namespace {
+
+constexpr double day_seconds = 86400;
+
+// The first name of each calendar is the one that we write.
+constexpr std::pair<std::string_view, Calendar> names[] = {
+    {"standard", Calendar::standard}, {"proleptic_gregorian", Calendar::proleptic_gregorian},
+    {"julian", Calendar::julian},     {"noleap", Calendar::noleap},
+    {"all_leap", Calendar::all_leap}, {"360_day", Calendar::days_360},
+    {"365_day", Calendar::noleap},    {"gregorian", Calendar::standard},
+    {"no_leap", Calendar::noleap},    {"366_day", Calendar::all_leap}};
+
+std::int64_t floor_divide(std::int64_t a, std::int64_t b) { return a / b - (a % b < 0); }
+
+// The rest of this namespace is for calendars with one rule, which is all but the standard one.
+std::int64_t days_before_year(std::int64_t year, Calendar calendar) {
+  const auto multiples = [&](int of) { return floor_divide(year - 1, of) - 1969 / of; };
+  const std::int64_t years = year - 1970;
+  switch (calendar) {
+    case Calendar::days_360: return 360 * years;
+    case Calendar::noleap: return 365 * years;
+    case Calendar::all_leap: return 366 * years;
+    case Calendar::julian: return 365 * years + multiples(4);
+    default: return 365 * years + multiples(4) - multiples(100) + multiples(400);
+  }
+}
+
+int days_in_month(int year, int month, Calendar calendar) {
+  constexpr std::array days{31, 28, 31, 30, 31, 30, 31, 31, 30, 31, 30, 31};
+  if (calendar == Calendar::days_360) return 30;
+  const bool leap = days_before_year(year + 1, calendar) - days_before_year(year, calendar) == 366;
+  return days[month - 1] + (leap && month == 2);
+}
+
+// The standard calendar is Julian until 1582-10-04, and the next day is the Gregorian 1582-10-15.
+constexpr double reform_seconds = -141427 * day_seconds;
+constexpr double julian_lag_seconds = 13 * day_seconds;  // in 1970
+
+}  // namespace
+
+std::optional<Calendar> calendar_named(std::string_view name) {
+  const std::string lower = boost::to_lower_copy(std::string(name));
+  for (const auto& [known, calendar] : names)
+    if (known == lower) return calendar;
+  return std::nullopt;
+}
+
+std::string name_of(Calendar calendar) { return std::string(names[static_cast<int>(calendar)].first); }
+
+std::optional<Date> parse_date(std::string_view text) {
+  static const std::regex form(R"(\s*(-?\d{1,6})-(\d\d?)-(\d\d?))"
+                               R"((?:(?:T|\s+)(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
+                               R"((?:\s*(?:Z|UTC|GMT)|(?:\s*([+-])|\s+)(\d\d?)(?::?(\d\d))?)?\s*)",
+                               std::regex::icase);
+  std::match_results<std::string_view::const_iterator> match;
+  if (text.size() > 100 || !std::regex_match(text.begin(), text.end(), match, form)) return std::nullopt;
+  const auto part = [&](int i) { return match[i].matched ? std::stod(match[i]) : 0.0; };
+  if (part(2) < 1 || part(2) > 12 || part(3) < 1 || part(3) > 31) return std::nullopt;
+  if (part(4) > 24 || part(5) >= 60 || part(6) >= 61) return std::nullopt;
+  const double zone = (match[7] == "-" ? -1 : 1) * (part(8) * 3600 + part(9) * 60);
+  return Date{int(part(1)), int(part(2)), int(part(3)), part(4) * 3600 + part(5) * 60 + part(6) - zone};
+}
+
+std::string to_string(const Date& date) {
+  const int minutes = static_cast<int>(date.seconds / 60);
+  return fmt::format("{:04}-{:02}-{:02}T{:02}:{:02}:{:02g}Z", date.year, date.month, date.day, minutes / 60,
+                     minutes % 60, date.seconds - 60 * minutes);
+}
+
+std::optional<double> seconds_since_1970(const Date& date, Calendar calendar) {
+  if (calendar == Calendar::standard) {
+    const std::tuple day{date.year, date.month, date.day};
+    if (day >= std::tuple{1582, 10, 15}) return seconds_since_1970(date, Calendar::proleptic_gregorian);
+    const auto julian = seconds_since_1970(date, Calendar::julian);
+    if (!julian || day > std::tuple{1582, 10, 4}) return std::nullopt;
+    return *julian + julian_lag_seconds;
+  }
+  if (date.month < 1 || date.month > 12) return std::nullopt;
+  if (date.day < 1 || date.day > days_in_month(date.year, date.month, calendar)) return std::nullopt;
+  std::int64_t days = days_before_year(date.year, calendar) + date.day - 1;
+  for (int month = 1; month < date.month; ++month) days += days_in_month(date.year, month, calendar);
+  return days * day_seconds + date.seconds;
+}
+
+Date date_at(double seconds, Calendar calendar) {
+  if (calendar == Calendar::standard)
+    return seconds >= reform_seconds ? date_at(seconds, Calendar::proleptic_gregorian)
+                                     : date_at(seconds - julian_lag_seconds, Calendar::julian);
+  auto days = static_cast<std::int64_t>(std::floor(seconds / day_seconds));
+  Date date{static_cast<int>(1970 + days / 365), 1, 1, seconds - days * day_seconds};
+  while (days_before_year(date.year, calendar) > days) --date.year;
+  while (days_before_year(date.year + 1, calendar) <= days) ++date.year;
+  days -= days_before_year(date.year, calendar);
+  while (days >= days_in_month(date.year, date.month, calendar))
+    days -= days_in_month(date.year, date.month++, calendar);
+  date.day += static_cast<int>(days);
+  return date;
+}
+
+}  // namespace tidewright::field
