@@ -23,6 +23,8 @@ struct ClusterFile {
     std::string node;    // the address of the node that runs it; empty if `up` does
   };
   std::vector<EtcdMember> etcd;
+  // A few nodes, "host:port", through which clients get answers while etcd has no quorum.
+  std::vector<std::string> contacts;
   Credentials credentials;
 
   // Any fault is bad input.

@@ -1,0 +1,16 @@
+// Arguments that several commands share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "client/client.hpp"
+
+namespace tidewright::cli {
+
+// --cluster FILE, or else TIDEWRIGHT_CLUSTER.
+void add_cluster_option(CLI::App& command, std::string& cluster_file);
+// Bad input if neither was given.
+Result<std::unique_ptr<client::Client>> open_client(const std::string& cluster_file);
+Result<JobId> job_id_in(const std::string& text);
+
+}  // namespace tidewright::cli

@@ -1,0 +1,49 @@
+// Jobs, from a client's side. Each call blocks, finds the coordinator, retries through a change of
+// coordinator, and ends as `unavailable` after some seconds without an answer.
+#pragma once
+
+#include "client/connection.hpp"
+#include "control/status.hpp"
+
+namespace tidewright::client {
+
+class Enquirer;
+
+class Client {
+ public:
+  static Result<std::unique_ptr<Client>> open(const std::filesystem::path& cluster_file);
+  ~Client();
+
+  Connection& connection() { return *connection_; }
+
+  // Completes the plan to suit the cluster, and returns once the job is durable.
+  Result<JobId> submit(job::Submission submission);
+
+  // These four also answer when there is no coordinator, from what the other nodes last heard.
+  // An unknown id is bad input.
+  Result<control::JobStatus> status(JobId id);
+  Result<control::ClusterStatus> cluster_status();
+  Result<job::Job> definition(JobId id);
+  // Of shards [first_shard, end_shard). To read a finished job, ask for its status first, and then
+  // treat a leg with no copy as an error or as a reason to ask again.
+  Result<control::Locations> locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
+
+  Result<control::LoadHistory> load_history();
+
+  // Calls `watch` a few times a second, with an error while the cluster cannot be reached, until the
+  // job has ended or `watch` returns false. Returns the last status. It outlasts any outage that begins
+  // after its first answer.
+  using Watcher = std::function<bool(const Result<control::JobStatus>&)>;
+  Result<control::JobStatus> wait(JobId id, const Watcher& watch);
+
+  Result<> cancel(JobId id);
+  Result<> erase(JobId id);
+
+ private:
+  explicit Client(std::unique_ptr<Connection> connection);
+
+  std::unique_ptr<Connection> connection_;
+  std::unique_ptr<Enquirer> enquirer_;
+};
+
+}  // namespace tidewright::client

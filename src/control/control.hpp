@@ -1,0 +1,26 @@
+// A node's part in running the cluster: it joins, reports, relays, obeys, answers clients, and takes
+// its turn as coordinator. It speaks on Channel::control. docs/control.md describes the protocol.
+#pragma once
+
+#include <memory>
+
+#include "control/tracer.hpp"
+#include "platform/platform.hpp"
+#include "store/store.hpp"
+
+namespace tidewright::control {
+
+// It drives the store: on_change, set_view, stop, erase and copy are called here and nowhere else.
+// The store hears of a view before the tracer does, and of a stop after.
+class Control {
+ public:
+  // Fills in the disk, incarnation and standing of `self`. Calls nothing of the tracer's before it returns.
+  Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer);
+  ~Control();
+
+ private:
+  class Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tidewright::control

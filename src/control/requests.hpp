@@ -1,0 +1,114 @@
+// What clients ask, on Channel::control. Any request may be repeated, and any may go unanswered.
+//
+// Only the coordinator changes anything or gives a `confirmed` answer. Any other node answers with
+// the coordinator's address and whatever it last heard, which a client falls back on when it can get
+// nothing better.
+#pragma once
+
+#include <variant>
+
+#include "control/status.hpp"
+
+namespace tidewright::control {
+
+constexpr std::size_t definition_bytes_max = 6 * MiB;
+constexpr std::size_t seeds_per_piece = 16384;
+
+namespace ask {
+
+// Answer: job::ClusterShape.
+struct Shape {
+  void serialize(auto&) {}
+};
+// Before Submit, for a job with a seed file: its rows, in pieces, in order. Answer: Accepted.
+struct UploadSeeds {
+  JobId job = 0;
+  std::uint32_t piece = 0;
+  std::vector<job::Seed> seeds;  // seeds_per_piece of them, except in the last piece
+
+  void serialize(auto& archive) { archive(job, piece, seeds); }
+};
+// Answer: Accepted, once the job is durable. Its plan must be complete.
+struct Submit {
+  JobId job = 0;
+  job::Job definition;
+
+  void serialize(auto& archive) { archive(job, definition); }
+};
+// Answer: JobStatus.
+struct Status {
+  JobId job = 0;
+  bool linger = false;  // answer when the job ends, or else in a quarter of a second
+
+  void serialize(auto& archive) { archive(job, linger); }
+};
+// Answer: ClusterStatus.
+struct Cluster {
+  void serialize(auto&) {}
+};
+// Answer: LoadHistory.
+struct Load {
+  void serialize(auto&) {}
+};
+// Answer: job::Job.
+struct Definition {
+  JobId job = 0;
+
+  void serialize(auto& archive) { archive(job); }
+};
+// Answer: Locations. A node that is not the coordinator lists its own copies, and only if `own`.
+struct Locate {
+  JobId job = 0;
+  std::uint32_t first_shard = 0, end_shard = 0;
+  bool own = false;
+
+  void serialize(auto& archive) { archive(job, first_shard, end_shard, own); }
+};
+// Answer: Accepted.
+struct Cancel {
+  JobId job = 0;
+
+  void serialize(auto& archive) { archive(job); }
+};
+// Answer: Accepted, once the living nodes have erased it or have had a few seconds to.
+struct Delete {
+  JobId job = 0;
+  bool repeated = false;  // an earlier attempt may have worked, so "already deleted" is success
+
+  void serialize(auto& archive) { archive(job, repeated); }
+};
+
+}  // namespace ask
+
+using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
+                              ask::Definition, ask::Locate, ask::Cancel, ask::Delete>;
+
+struct Accepted {
+  void serialize(auto&) {}
+};
+
+// An Error that is `unavailable` means "ask again". Any other is final.
+using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, ClusterStatus, LoadHistory,
+                            job::Job, Locations>;
+
+struct Request {
+  std::uint64_t number = 0;  // repeated in the reply
+  Question question;
+
+  void serialize(auto& archive) { archive(number, question); }
+};
+
+struct Reply {
+  std::uint64_t number = 0;
+  bool confirmed = false;
+  std::uint64_t version = 0;  // of two unconfirmed answers, the one with the higher version is newer
+  std::string coordinator;    // its address, as far as this node knows; or empty
+  Answer answer;
+
+  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer); }
+};
+
+Bytes frame_of(Request request);
+std::optional<Reply> reply_in(ByteView frame);
+
+}  // namespace tidewright::control

@@ -1,0 +1,94 @@
+// What a cluster says about its jobs and its nodes.
+#pragma once
+
+#include <string_view>
+
+#include "job/activity.hpp"
+#include "job/digest.hpp"
+#include "job/plan.hpp"
+#include "membership/view.hpp"
+#include "store/store.hpp"
+
+namespace tidewright::control {
+
+// Clients are never shown `deleted`: for them the job does not exist.
+enum class JobState : std::uint8_t { queued, running, paused, done, repairing, failed, cancelled, deleted };
+
+std::string_view name_of(JobState state);
+// Whether there is nothing more to wait for.
+inline bool has_ended(JobState state) { return state == JobState::done || state >= JobState::failed; }
+
+// Sixteen hex digits.
+std::string job_id_text(JobId id);
+std::optional<JobId> parse_job_id(std::string_view text);
+
+struct JobStatus {
+  JobId id = 0;
+  std::string name;
+  JobState state = JobState::queued;
+  std::string reason;
+  std::uint64_t trajectories = 0, finished = 0;
+  double submitted_at = 0;  // seconds since 1970
+  double elapsed_s = 0;
+  double stored_until = 0;
+  double share_done = 0;             // 1 only when every leg is traced
+  std::uint64_t steps = 0;           // those that stored chunks account for
+  std::uint64_t steps_repeated = 0;  // a lower bound until the job is done
+  job::Counts counts;
+  std::uint64_t field_bytes = 0;
+  std::optional<job::Digest> digest;  // once it has been done
+
+  void serialize(auto& archive) {
+    archive(id, name, state, reason, trajectories, finished, submitted_at, elapsed_s, stored_until,
+            share_done, steps, steps_repeated, counts, field_bytes, digest);
+  }
+};
+
+struct NodeStatus {
+  bool ready = false;       // this incarnation has reported, and the coordinator has its whole inventory
+  std::uint32_t homes = 0;  // shards that it is home to
+  job::TimeSpent time_spent;
+  store::DiskHealth disk;
+
+  void serialize(auto& archive) { archive(ready, homes, time_spent, disk); }
+};
+
+struct ClusterStatus {
+  membership::View view;
+  std::vector<NodeStatus> nodes;  // by NodeId
+  std::vector<JobStatus> jobs;    // oldest first
+  std::string trouble;            // why no job can be taken or finished just now; empty if all is well
+
+  void serialize(auto& archive) { archive(view, nodes, jobs, trouble); }
+};
+
+// How busy each node was while jobs ran: the latest few hundred samples by the present coordinator.
+struct LoadHistory {
+  struct Sample {
+    double at = 0;                       // seconds since 1970, at the end of the interval
+    std::vector<std::uint8_t> stepping;  // by NodeId: percent of its threads' time
+
+    void serialize(auto& archive) { archive(at, stepping); }
+  };
+  std::vector<Sample> samples;
+
+  void serialize(auto& archive) { archive(samples); }
+};
+
+// Where a job's chunks lie, on living nodes. A hint: a holder may have died since.
+struct Locations {
+  struct Copy {
+    std::uint32_t shard = 0;
+    std::uint32_t first_leg = 0, end_leg = 0;
+    NodeId node = no_node;
+
+    void serialize(auto& archive) { archive(shard, first_leg, end_leg, node); }
+  };
+  std::vector<Copy> copies;                    // by shard
+  std::map<NodeId, membership::Member> nodes;  // every node named above
+  bool several_hosts = false;                  // are alive, so two copies must be on two of them
+
+  void serialize(auto& archive) { archive(copies, nodes, several_hosts); }
+};
+
+}  // namespace tidewright::control
