@@ -1,11 +1,13 @@
 find_package(GTest REQUIRED)
 
+add_subdirectory(sim)
+
 # tests/unit/FOLDER tests src/FOLDER.
 file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)
 foreach(folder IN LISTS folders)
   file(GLOB sources CONFIGURE_DEPENDS unit/${folder}/*.cpp)
   add_executable(${folder}_test ${sources})
   target_include_directories(${folder}_test PRIVATE .)
-  target_link_libraries(${folder}_test PRIVATE tw_${folder} GTest::gtest_main)
+  target_link_libraries(${folder}_test PRIVATE tw_${folder} tw_simworld GTest::gtest_main)
   add_test(NAME ${folder} COMMAND ${folder}_test)
 endforeach()

@@ -1,0 +1,86 @@
+#include "sim/world/disk.hpp"
+
+namespace tidewright::sim {
+
+Disk::Disk(Scheduler& scheduler, EventLoop& loop, Drive& drive, const DiskConditions& conditions, Dice dice)
+    : scheduler_(scheduler), loop_(loop), drive_(drive), conditions_(conditions), dice_(dice) {}
+
+Duration Disk::time_for(Duration latency, std::size_t bytes) {
+  const Duration transfer = scaled(1s, bytes / conditions_.bytes_per_second);
+  return scaled(dice_.between(latency / 2, latency * 3 / 2) + transfer, slowdown_);
+}
+
+void Disk::list(Done<std::vector<File>> done) {
+  loop_.after(time_for(conditions_.latency, 0), [this, done = std::move(done)] {
+    std::vector<File> files;
+    for (const auto& [name, file] : drive_.files()) files.push_back({name, file.bytes.size()});
+    dice_.shuffle(files);
+    done(std::move(files));
+  });
+}
+
+void Disk::read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) {
+  const auto known = drive_.files().find(name);
+  const std::size_t expected = known == drive_.files().end() ? 0 : std::min(size, known->second.bytes.size());
+  loop_.after(time_for(conditions_.latency, expected), [=, this, done = std::move(done)] {
+    const auto found = drive_.files().find(name);
+    if (found == drive_.files().end()) return done(failure(name + ": No such file or directory"));
+    const ByteView all = found->second.bytes;
+    const ByteView rest = all.subspan(std::min<std::uint64_t>(offset, all.size()));
+    done(Bytes(rest.begin(), rest.begin() + std::min(size, rest.size())));
+  });
+}
+
+void Disk::append(const std::string& name, SharedBytes bytes, Done<> done) {
+  ask({Change::Kind::append, name, std::move(bytes), std::move(done)});
+}
+
+void Disk::sync(const std::string& name, Done<> done) {
+  ask({Change::Kind::sync, name, nullptr, std::move(done)});
+}
+
+void Disk::remove(const std::string& name, Done<> done) {
+  ask({Change::Kind::remove, name, nullptr, std::move(done)});
+}
+
+void Disk::ask(Change change) {
+  if (loop_.stopped()) return;
+  if (change.bytes) queued_bytes_ += change.bytes->size();
+  changes_.push_back(std::move(change));
+  if (changes_.size() == 1) begin_next();
+}
+
+void Disk::begin_next() {
+  const Change& change = changes_.front();
+  const Duration latency = change.kind == Change::Kind::sync ? conditions_.sync_latency : conditions_.latency;
+  scheduler_.after(
+      time_for(latency, change.bytes ? change.bytes->size() : 0), [this] { finish_first(); }, this);
+}
+
+void Disk::finish_first() {
+  Change change = std::move(changes_.front());
+  changes_.pop_front();
+  Result<> result;
+  switch (change.kind) {
+    case Change::Kind::append:
+      queued_bytes_ -= change.bytes->size();
+      scheduler_.note(change.bytes->size());
+      result = drive_.append(change.name, *change.bytes);
+      break;
+    case Change::Kind::sync: result = drive_.sync(change.name); break;
+    case Change::Kind::remove: drive_.remove(change.name); break;
+  }
+  if (!changes_.empty()) begin_next();
+  loop_.deliver([result, done = std::move(change.done)] { done(result); });
+}
+
+void Disk::stop() {
+  scheduler_.cancel_all_of(this);
+  if (!changes_.empty() && changes_.front().kind == Change::Kind::append) {
+    const ByteView bytes = *changes_.front().bytes;
+    std::ignore = drive_.append(changes_.front().name, bytes.first(dice_.below(bytes.size() + 1)));
+  }
+  changes_.clear();
+}
+
+}  // namespace tidewright::sim

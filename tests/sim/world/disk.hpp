@@ -1,0 +1,51 @@
+// One process's use of its machine's drive: calls take time, and changes keep their order.
+#pragma once
+
+#include <deque>
+
+#include "platform/disk.hpp"
+#include "sim/world/conditions.hpp"
+#include "sim/world/drive.hpp"
+#include "sim/world/event_loop.hpp"
+
+namespace tidewright::sim {
+
+class Disk : public platform::Disk {
+ public:
+  Disk(Scheduler& scheduler, EventLoop& loop, Drive& drive, const DiskConditions& conditions, Dice dice);
+
+  void list(Done<std::vector<File>> done) override;
+  void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) override;
+  void append(const std::string& name, SharedBytes bytes, Done<> done) override;
+  void sync(const std::string& name, Done<> done) override;
+  void remove(const std::string& name, Done<> done) override;
+  std::uint64_t free_bytes() const override { return drive_.free_bytes(); }
+
+  // The process died: an append under way is cut short, and later changes never happen.
+  void stop();
+  void slow_down(double factor) { slowdown_ = factor; }
+  std::size_t queued_bytes() const { return queued_bytes_; }
+
+ private:
+  struct Change {
+    enum class Kind { append, sync, remove } kind;
+    std::string name;
+    SharedBytes bytes;
+    Done<> done;
+  };
+  void ask(Change change);
+  void begin_next();
+  void finish_first();
+  Duration time_for(Duration latency, std::size_t bytes);
+
+  Scheduler& scheduler_;
+  EventLoop& loop_;
+  Drive& drive_;
+  const DiskConditions& conditions_;
+  Dice dice_;
+  std::deque<Change> changes_;
+  std::size_t queued_bytes_ = 0;
+  double slowdown_ = 1;
+};
+
+}  // namespace tidewright::sim

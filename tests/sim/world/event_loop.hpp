@@ -1,0 +1,64 @@
+// A process's share of the processor. As in the real shell, callbacks run only while one of its
+// threads is between tasks, and the time that they take is taken from that thread.
+#pragma once
+
+#include <deque>
+
+#include "sim/world/scheduler.hpp"
+
+namespace tidewright::sim {
+
+// Cores, which several processes may share. When they are too few, work takes longer in proportion.
+struct Cores {
+  unsigned count = 1;
+  unsigned wanted = 0;  // threads that are running now
+};
+
+class EventLoop {
+ public:
+  using Action = Scheduler::Action;
+
+  EventLoop(Scheduler& scheduler, std::shared_ptr<Cores> cores, unsigned threads);
+
+  // Runs `callback` on this loop after `delay`, or as soon after that as it can. Never after stop().
+  void after(Duration delay, Action callback);
+  // The same with no delay, for callers that are events of the world and not callbacks of a process.
+  void deliver(Action callback);
+  // Is called after each run of callbacks, while a thread is free.
+  void when_idle(Action look_for_work) { look_for_work_ = std::move(look_for_work); }
+
+  // Charges processor time to the callback that is running.
+  void spend(Duration cpu) { spent_ += cpu; }
+  // How far the callback that is running is ahead of true time, by what has been charged to it.
+  Duration ahead() const { return stretched(spent_); }
+  bool has_free_thread() const { return threads_busy_ < threads_; }
+  // Takes a free thread for `cpu`. Then `done` runs on the loop, and is told how long it took.
+  void occupy_thread(Duration cpu, std::function<void(Duration)> done);
+
+  void pause() { paused_ = true; }
+  void resume();
+  void slow_down(double factor) { slowdown_ = factor; }
+  void stop();
+
+  bool paused() const { return paused_; }
+  bool stopped() const { return stopped_; }
+  Duration callback_cpu() const { return callback_cpu_; }
+  Duration task_cpu() const { return task_cpu_; }
+
+ private:
+  bool can_turn() const { return !stopped_ && !paused_ && !turning_ && has_free_thread(); }
+  void turn();
+  Duration stretched(Duration cpu) const;
+
+  Scheduler& scheduler_;
+  std::shared_ptr<Cores> cores_;
+  const unsigned threads_;
+  unsigned threads_busy_ = 0;
+  std::deque<Action> ready_;
+  Action look_for_work_;
+  Duration spent_{}, callback_cpu_{}, task_cpu_{};
+  double slowdown_ = 1;
+  bool turning_ = false, paused_ = false, stopped_ = false;
+};
+
+}  // namespace tidewright::sim

@@ -1,0 +1,240 @@
+#include "sim/world/network.hpp"
+
+#include <xxhash.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/result.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+constexpr platform::Peer first_client_peer = platform::Peer{1} << 32;
+constexpr Duration refusal_memory = 100ms;
+constexpr Duration first_retransmission = 200ms;
+
+}  // namespace
+
+Fabric::Fabric(Scheduler& scheduler, const NetworkConditions& conditions, Dice dice)
+    : scheduler_(scheduler), conditions_(conditions), dice_(dice) {}
+
+std::size_t Fabric::machine_at(std::string_view address) {
+  if (const auto found = machines_.find(address); found != machines_.end()) return found->second;
+  sockets_.emplace_back();
+  return machines_[std::string(address)] = sockets_.size() - 1;
+}
+
+void Fabric::mend(std::size_t from, std::size_t to) {
+  if (const auto found = cuts_.find({from, to}); found != cuts_.end()) cuts_.erase(found);
+}
+
+struct Network::Frame {
+  Channel channel;
+  Bytes bytes;
+};
+
+struct Network::Connection {
+  struct End {
+    Network* network = nullptr;  // null if nobody answered
+    std::size_t machine = 0;
+    Peer calls_the_other = 0;
+    std::size_t unhandled_bytes = 0;  // of what this end sent
+    std::array<Duration, platform::channel_count> last_arrival{};
+    std::vector<Frame> stalled;
+  };
+  std::array<End, 2> ends;
+  bool open = true;
+  Duration last_used{};
+
+  End& end_of(const Network* network) { return ends[ends[0].network == network ? 0 : 1]; }
+  End& other_than(const Network* network) { return ends[ends[0].network == network ? 1 : 0]; }
+};
+
+Network::Network(Fabric& fabric, EventLoop& loop, std::size_t machine, bool listens)
+    : fabric_(fabric), loop_(loop), machine_(machine), listens_(listens) {
+  if (listens) fabric_.sockets_[machine].listener = this;
+}
+
+void Network::listen(Channel channel, Receiver& receiver) {
+  receivers_[static_cast<std::size_t>(channel)] = &receiver;
+}
+
+bool Network::send(Peer to, Channel channel, Bytes frame) {
+  TW_CHECK(frame.size() <= platform::frame_bytes_max);
+  const SharedConnection connection = loop_.stopped() ? nullptr : connect(to);
+  if (!connection) return false;
+  const NetworkConditions& conditions = fabric_.conditions_;
+  if (queued_bytes(to) >= conditions.queue_bytes_max) {
+    ++traffic_.frames_refused;
+    return false;
+  }
+  ++traffic_.frames_sent[static_cast<std::size_t>(channel)];
+  traffic_.bytes_sent[static_cast<std::size_t>(channel)] += frame.size();
+  loop_.spend((conditions.frame_cpu + scaled(1ns, frame.size() * conditions.byte_cpu_ns)) / 2);
+  fabric_.scheduler_.note(XXH3_64bits_withSeed(frame.data(), frame.size(), to));
+  if (fabric_.tap && !fabric_.tap(machine_, connection->other_than(this).machine, channel, frame))
+    return true;
+  if (!fabric_.dice_.chance(conditions.loss_chance)) transmit(connection, channel, std::move(frame));
+  return true;
+}
+
+Network::SharedConnection Network::connect(Peer to) {
+  if (const auto found = connections_.find(to); found != connections_.end()) return found->second;
+  if (to >= first_client_peer) return nullptr;  // only a client can make its connection
+  TW_CHECK(to > 0 && to <= fabric_.sockets_.size());
+  const auto refused = refused_until_.find(to);
+  if (refused != refused_until_.end() && fabric_.scheduler_.now() < refused->second) return nullptr;
+
+  Network* const listener = fabric_.sockets_[to - 1].listener;
+  const auto connection = std::make_shared<Connection>();
+  connection->ends[0] = {this, machine_, to};
+  connection->ends[1] = {listener, to - 1,
+                         listens_ ? machine_ + 1 : first_client_peer + fabric_.client_connections_++};
+  // A new connection takes the place of one that the listener has not yet found to be dead.
+  if (listener && listener != this) {
+    const Peer self = connection->ends[1].calls_the_other;
+    const auto old = listener->connections_.find(self);
+    if (old != listener->connections_.end()) listener->reset(old->second);
+    listener->connections_[self] = connection;
+  }
+  return connections_[to] = connection;
+}
+
+void Network::transmit(const SharedConnection& connection, Channel channel, Bytes bytes) {
+  const NetworkConditions& conditions = fabric_.conditions_;
+  const auto lane = static_cast<std::size_t>(channel);
+  const Duration now = fabric_.scheduler_.now();
+  Connection::End& mine = connection->end_of(this);
+  Network* const other = connection->other_than(this).network;
+  connection->last_used = now;
+  mine.unhandled_bytes += bytes.size();
+  traffic_.queued_bytes += bytes.size();
+  traffic_.queued_bytes_peak = std::max(traffic_.queued_bytes_peak, traffic_.queued_bytes);
+
+  Duration arrival = now + loop_.ahead();
+  if (other != this) {
+    // A frame waits for those of its own and earlier channels, and holds up those of later ones.
+    const Duration on_wire = scaled(1s, bytes.size() / conditions.bytes_per_second);
+    for (std::size_t later = lane; later < platform::channel_count; ++later) {
+      wire_free_at_[later] = std::max(wire_free_at_[later], arrival) + on_wire;
+    }
+    arrival = wire_free_at_[lane];
+    if (other && channel != Channel::control) {
+      other->inlet_free_at_ = std::max(other->inlet_free_at_, now) + on_wire;
+      arrival = std::max(arrival, other->inlet_free_at_);
+    }
+    arrival += conditions.latency + fabric_.dice_.between(Duration{}, conditions.jitter);
+  }
+  arrival = mine.last_arrival[lane] = std::max(arrival, mine.last_arrival[lane]);
+  if (fabric_.dice_.chance(conditions.reorder_chance)) arrival += fabric_.dice_.any_scale(1ms, 2s);
+  fabric_.scheduler_.after(arrival - now,
+                           [this, connection, frame = Frame{channel, std::move(bytes)}]() mutable {
+                             arrive(connection, std::move(frame));
+                           });
+}
+
+void Network::arrive(const SharedConnection& connection, Frame frame) {
+  if (!connection->open) return;
+  std::vector<Frame>& stalled = connection->end_of(this).stalled;
+  const std::size_t there = connection->other_than(this).machine;
+  if (stalled.empty() && fabric_.is_open(machine_, there) && fabric_.sockets_[there].powered) {
+    return hand_over(connection, std::move(frame));
+  }
+  stalled.push_back(std::move(frame));
+  if (stalled.size() == 1) retransmit(connection, first_retransmission, fabric_.dice_.any_scale(1s, 30s));
+}
+
+void Network::retransmit(const SharedConnection& connection, Duration backoff, Duration patience) {
+  fabric_.scheduler_.after(backoff, [=, this] {
+    if (!connection->open) return;
+    const std::size_t there = connection->other_than(this).machine;
+    if (fabric_.is_open(machine_, there) && fabric_.sockets_[there].powered) {
+      for (Frame& frame : std::exchange(connection->end_of(this).stalled, {})) {
+        if (connection->open) hand_over(connection, std::move(frame));
+      }
+    } else if (patience <= backoff) {
+      reset(connection);
+    } else {
+      retransmit(connection, std::min<Duration>(2 * backoff, 4s), patience - backoff);
+    }
+  });
+}
+
+void Network::hand_over(const SharedConnection& connection, Frame frame) {
+  const Connection::End& theirs = connection->other_than(this);
+  Network* const other = theirs.network;
+  if (!other || other->loop_.stopped()) {
+    if (!fabric_.sockets_[theirs.machine].listener) {
+      refused_until_[connection->end_of(this).calls_the_other] = fabric_.scheduler_.now() + refusal_memory;
+    }
+    return reset(connection);
+  }
+  other->loop_.deliver([this, other, connection, frame = std::move(frame)] {
+    if (!connection->open) return;
+    const NetworkConditions& conditions = fabric_.conditions_;
+    const auto lane = static_cast<std::size_t>(frame.channel);
+    connection->end_of(this).unhandled_bytes -= frame.bytes.size();
+    traffic_.queued_bytes -= frame.bytes.size();
+    ++other->traffic_.frames_received[lane];
+    other->loop_.spend((conditions.frame_cpu + scaled(1ns, frame.bytes.size() * conditions.byte_cpu_ns)) / 2);
+    if (Receiver* receiver = other->receivers_[lane]) {
+      receiver->on_frame(connection->end_of(other).calls_the_other, frame.bytes);
+    }
+  });
+}
+
+void Network::reset(SharedConnection connection) {
+  if (!std::exchange(connection->open, false)) return;
+  Network* const other = connection->other_than(this).network;
+  forget(connection, {});
+  if (!other || other == this) return;
+  other->forget(connection, fabric_.conditions_.latency);
+}
+
+void Network::forget(const SharedConnection& connection, Duration noticed_after) {
+  Connection::End& mine = connection->end_of(this);
+  traffic_.queued_bytes -= mine.unhandled_bytes;
+  mine.stalled.clear();
+  connections_.erase(mine.calls_the_other);
+  loop_.after(noticed_after, [this, peer = mine.calls_the_other] {
+    for (Receiver* receiver : receivers_) {
+      if (receiver) receiver->on_broken(peer);
+    }
+  });
+}
+
+void Network::reset_connections(double chance) {
+  for (const auto& [peer, connection] : std::map(connections_)) {
+    if (fabric_.dice_.chance(chance)) reset(connection);
+  }
+}
+
+void Network::stop() {
+  if (listens_) fabric_.sockets_[machine_].listener = nullptr;
+  if (!fabric_.sockets_[machine_].powered) return;
+  for (const auto& [peer, connection] : connections_) {
+    if (!fabric_.is_open(machine_, connection->other_than(this).machine)) continue;
+    // What it had already written may yet arrive, ahead of the reset.
+    const Duration delay = fabric_.dice_.between(Duration{}, 4 * fabric_.conditions_.latency);
+    fabric_.scheduler_.after(delay, [this, dead = connection] { reset(dead); });
+  }
+}
+
+std::size_t Network::queued_bytes(Peer to) const {
+  const auto found = connections_.find(to);
+  if (found == connections_.end()) return 0;
+  const std::size_t unhandled = found->second->end_of(this).unhandled_bytes;
+  return unhandled - std::min(unhandled, fabric_.conditions_.socket_bytes);
+}
+
+std::uint64_t Network::frames_sent() const {
+  return std::accumulate(traffic_.frames_sent.begin(), traffic_.frames_sent.end(), std::uint64_t{});
+}
+
+std::size_t Network::connections_used_since(Duration time) const {
+  return std::ranges::count_if(connections_,
+                               [&](const auto& entry) { return entry.second->last_used >= time; });
+}
+
+}  // namespace tidewright::sim

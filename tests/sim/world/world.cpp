@@ -1,0 +1,125 @@
+#include "sim/world/world.hpp"
+
+#include <spdlog/details/null_mutex.h>
+#include <spdlog/sinks/base_sink.h>
+
+namespace tidewright::sim {
+namespace {
+
+class ReaderSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+ public:
+  explicit ReaderSink(World::LogReader reader) : reader_(std::move(reader)) {}
+
+ private:
+  void sink_it_(const spdlog::details::log_msg& message) override {
+    reader_({message.logger_name.data(), message.logger_name.size()},
+            {message.payload.data(), message.payload.size()});
+  }
+  void flush_() override {}
+
+  World::LogReader reader_;
+};
+
+Clock drifting_clock(World& world, EventLoop& loop) {
+  const Duration origin = world.dice.between(Duration{1s}, Duration{1000h});
+  const double rate = 1 + (2 * world.dice.fraction() - 1) * world.conditions.clock_drift_max;
+  return {world.scheduler, loop, origin, rate};
+}
+
+}  // namespace
+
+Process::Process(World& world, Machine& machine, unsigned threads, bool listens)
+    : loop(world.scheduler, machine.cores, threads),
+      clock(drifting_clock(world, loop)),
+      network(world.fabric, loop, machine.number, listens),
+      disk(world.scheduler, loop, machine.drive, world.conditions.disk, world.dice.fork()),
+      registry(world.scheduler, loop, world.registry, machine.number, world.conditions.registry,
+               world.dice.fork()),
+      random(world.dice.bits()),
+      log(machine.address, world.log_sinks_.begin(), world.log_sinks_.end()),
+      world_(world) {
+  log.set_level(spdlog::level::off);
+  for (const spdlog::sink_ptr& sink : log.sinks()) log.set_level(std::min(log.level(), sink->level()));
+}
+
+void Process::kill() {
+  if (!alive()) return;
+  loop.stop();
+  disk.stop();
+  network.stop();
+  while (!hosted_.empty()) hosted_.pop_back();
+}
+
+void Process::run(std::function<void()> work, std::function<void()> done) {
+  background_free_at_ = std::max(background_free_at_, world_.now()) + world_.conditions.background_latency;
+  loop.after(background_free_at_ - world_.now(), [work = std::move(work), done = std::move(done)] {
+    work();
+    done();
+  });
+}
+
+Machine::Machine(World& world, std::string its_address, std::shared_ptr<Cores> its_cores)
+    : address(std::move(its_address)),
+      number(world.fabric.machine_at(address)),
+      cores(std::move(its_cores)),
+      drive(world.dice.fork()),
+      world_(world) {}
+
+Process& Machine::launch(unsigned threads, bool listens) {
+  TW_CHECK(!running());
+  world_.fabric.set_power(number, true);
+  return *processes_.emplace_back(std::make_unique<Process>(world_, *this, threads, listens));
+}
+
+Process* Machine::running() const {
+  return !processes_.empty() && processes_.back()->alive() ? processes_.back().get() : nullptr;
+}
+
+void Machine::kill() {
+  if (Process* process = running()) process->kill();
+}
+
+void Machine::lose_power() {
+  world_.fabric.set_power(number, false);
+  kill();
+  drive.lose_power();
+}
+
+World::World(std::uint64_t seed, Conditions initial)
+    : conditions(initial), dice(seed), fabric(scheduler, conditions.network, dice.fork()) {}
+
+World::~World() {
+  for (const auto& machine : machines_) machine->kill();
+}
+
+Machine& World::add_machine(std::string address, std::shared_ptr<Cores> cores) {
+  if (!cores) cores = std::make_shared<Cores>(Cores{.count = 1024});
+  return *machines_.emplace_back(std::make_unique<Machine>(*this, std::move(address), std::move(cores)));
+}
+
+void World::run_for(Duration duration) {
+  const Duration end = now() + duration;
+  while (scheduler.step(end)) {
+  }
+}
+
+bool World::run_until(const std::function<bool()>& condition, Duration limit) {
+  const Duration end = now() + limit;
+  while (!condition()) {
+    if (!scheduler.step(end)) return condition();
+  }
+  return true;
+}
+
+void World::show_logs(spdlog::level::level_enum least) {
+  read_logs(least, [this](std::string_view address, std::string_view text) {
+    fmt::print(stderr, "{:11.6f} {:<10} {}\n", platform::seconds(now()), address, text);
+  });
+}
+
+void World::read_logs(spdlog::level::level_enum least, LogReader reader) {
+  log_sinks_.push_back(std::make_shared<ReaderSink>(std::move(reader)));
+  log_sinks_.back()->set_level(least);
+}
+
+}  // namespace tidewright::sim
