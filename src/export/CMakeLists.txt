@@ -1,1 +1,2 @@
-tidewright_library(export tw_job)
+find_package(netCDF REQUIRED)
+tidewright_library(export tw_job netCDF::netcdf zstd)

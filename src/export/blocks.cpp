@@ -1,0 +1,125 @@
+#include "export/blocks.hpp"
+
+#include <fmt/format.h>
+
+#include <future>
+
+namespace tidewright::exports {
+namespace {
+
+template <class T>
+void put(Bytes& array, std::uint64_t place, T value) {
+  std::memcpy(array.data() + place * sizeof value, &value, sizeof value);
+}
+
+// Copies one column out of a track's records, and pads the row.
+template <class Word>
+void gather(const std::byte* from, std::size_t stride, std::size_t records, const Variable& variable,
+            std::uint64_t obs, std::uint64_t row, Bytes& array) {
+  const Word fill = load<Word>(variable.fill_value().data());
+  for (std::size_t i = 0; i < obs; ++i) {
+    put(array, row * obs + i, i < records ? load<Word>(from + i * stride) : fill);
+  }
+}
+
+class Filler {
+ public:
+  Filler(const job::Job& job, const Layout& layout, BlockRange blocks, bool partial, const BlockSink& sink)
+      : job_(job),
+        layout_(layout),
+        partial_(partial),
+        sink_(sink),
+        missing_(layout.range_of(blocks.first, blocks.end)) {
+    for (const Variable& variable : layout.variables) {
+      const std::uint64_t values = layout.block_rows * (variable.per_record ? layout.obs : 1);
+      filling_.arrays.emplace_back(values * variable.value_bytes());
+    }
+    filling_.index = blocks.first;
+    full_ = filling_;
+  }
+
+  Result<> add(const job::Track& track) {
+    TW_TRY(check(track));
+    add_row(track);
+    ++missing_.first;
+    if (filling_.rows < layout_.block_rows && missing_.size() > 0) return {};
+
+    TW_TRY(wait_for_sink());
+    std::swap(filling_, full_);
+    filling_.index = full_.index + 1;
+    filling_.rows = 0;
+    writing_ = std::async(std::launch::async, [this] { return sink_(full_); });
+    return {};
+  }
+
+  Result<job::Digest> finish() {
+    TW_TRY(wait_for_sink());
+    if (missing_.size() > 0) return failure(fmt::format("trajectory {} never arrived", missing_.first));
+    return digest_;
+  }
+
+ private:
+  Result<> wait_for_sink() { return writing_.valid() ? writing_.get() : Result<>(); }
+
+  Result<> check(const job::Track& track) const {
+    if (missing_.size() == 0 || track.trajectory != missing_.first) {
+      return failure(fmt::format("trajectory {} arrived out of turn", track.trajectory));
+    }
+    if (track.steps.size() > layout_.obs || track.values.size() != track.steps.size() * job_.record_bytes()) {
+      return failure(fmt::format("the records of trajectory {} do not fit its job", track.trajectory));
+    }
+    if (track.ending == job::Ending::not_yet && !partial_) {
+      return failure(fmt::format("trajectory {} is not complete", track.trajectory));
+    }
+    return {};
+  }
+
+  void add_row(const job::Track& track) {
+    const std::uint64_t row = filling_.rows++, obs = layout_.obs;
+    const std::size_t records = track.steps.size(), stride = job_.record_bytes();
+    std::vector<Bytes>& arrays = filling_.arrays;
+    put(arrays[Layout::trajectory], row, static_cast<std::int64_t>(track.trajectory));
+    put(arrays[Layout::member], row, static_cast<std::int32_t>(track.trajectory / job_.seeding.count));
+    put(arrays[Layout::status], row, track.ending);
+
+    const auto no_time = load<double>(layout_.variables[Layout::time].fill_value().data());
+    for (std::size_t i = 0; i < obs; ++i) {
+      const double time = i < records ? job_.timeline.time_at(track.steps[i]) : no_time;
+      put(arrays[Layout::time], row * obs + i, time);
+      if (i < records)
+        digest_.add(track.trajectory, time, ByteView(track.values).subspan(i * stride, stride));
+    }
+
+    std::size_t offset = 0;
+    for (std::size_t v = Layout::first_column; v < arrays.size(); ++v) {
+      const Variable& variable = layout_.variables[v];
+      const auto copy = variable.value_bytes() == 8 ? gather<std::uint64_t> : gather<std::uint32_t>;
+      copy(track.values.data() + (records > 0 ? offset : 0), stride, records, variable, obs, row, arrays[v]);
+      offset += variable.value_bytes();
+    }
+  }
+
+  const job::Job& job_;
+  const Layout& layout_;
+  const bool partial_;
+  const BlockSink& sink_;
+  job::TrajectoryRange missing_;
+  job::Digest digest_;
+  Block filling_, full_;
+  std::future<Result<>> writing_;  // of full_; last, so that it is waited for before the blocks go
+};
+
+}  // namespace
+
+Result<job::Digest> for_each_block(const job::Job& job, const Layout& layout, const job::TrackSource& source,
+                                   BlockRange blocks, bool partial, const BlockSink& sink) {
+  Filler filler(job, layout, blocks, partial, sink);
+  const job::TrackSink fill = [&](std::span<const job::Track> tracks) -> Result<> {
+    for (const job::Track& track : tracks) TW_TRY(filler.add(track));
+    return {};
+  };
+  TW_TRY(source(layout.range_of(blocks.first, blocks.end), fill));
+  return filler.finish();
+}
+
+}  // namespace tidewright::exports

@@ -1,0 +1,43 @@
+// An export that is being written: a folder beside its destination, OUT.incomplete-XXXXXX.
+#pragma once
+
+#include <filesystem>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace tidewright::exports {
+
+enum class Format { netcdf, zarr };
+
+// Fails unless an export may be put there.
+Result<Format> format_of_destination(const std::filesystem::path& out);
+
+class Draft {
+ public:
+  // Also removes the drafts that killed exports to the same destination have left.
+  static Result<std::unique_ptr<Draft>> begin(const std::filesystem::path& out);
+  ~Draft();  // removes whatever was not published
+  Draft(const Draft&) = delete;
+  Draft& operator=(const Draft&) = delete;
+
+  // The file or folder to be made, as an absolute path. Scratch files may lie beside it.
+  std::filesystem::path content() const { return folder_ / "content"; }
+  // Gives the content, which must be synced, the destination's name.
+  Result<> publish();
+
+ private:
+  Draft(std::filesystem::path out, std::filesystem::path folder);
+
+  std::filesystem::path out_, folder_;
+  int lock_;  // tells a living draft from an abandoned one
+};
+
+// Of a file or a folder.
+Result<> sync(const std::filesystem::path& path);
+
+// Makes `path` hold all of the bytes or leaves it as it was, even if others write it at the same time.
+// The scratch folder must be on the same file system.
+Result<> write_whole(const std::filesystem::path& path, ByteView bytes, const std::filesystem::path& scratch);
+
+}  // namespace tidewright::exports

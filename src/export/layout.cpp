@@ -1,0 +1,160 @@
+#include "export/layout.hpp"
+
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+
+#include <ctime>
+#include <limits>
+
+namespace tidewright::exports {
+namespace {
+
+// Of all variables together. It bounds the memory of an export, and gives chunks of a few MiB.
+constexpr std::uint64_t block_bytes = 16 * MiB;
+
+Type type_of(job::Column::Type type) {
+  switch (type) {
+    case job::Column::Type::f64: return Type::f64;
+    case job::Column::Type::f32: return Type::f32;
+    case job::Column::Type::i64: return Type::i64;
+    case job::Column::Type::i32: return Type::i32;
+  }
+  broken_invariant("a known column type", __FILE__, __LINE__);
+}
+
+// A column's name becomes a folder's in Zarr, and must not hide one of our own variables.
+std::string free_name(std::string name, const std::vector<Variable>& taken) {
+  std::ranges::replace_if(
+      name, [](unsigned char c) { return std::isalnum(c) == 0; }, '_');
+  while (name.empty() || name[0] == '_' || name == "obs" ||
+         std::ranges::find(taken, name, &Variable::name) != taken.end()) {
+    name.insert(0, "recorded_");
+  }
+  return name;
+}
+
+Attributes time_attributes(const field::Description& field) {
+  const bool synthetic = field.calendar.empty();
+  Attributes attributes = {{"standard_name", "time"},
+                           {"long_name", "time"},
+                           {"units", "seconds since 1970-01-01 00:00:00"},
+                           {"calendar", synthetic ? "standard" : field.calendar},
+                           {"axis", "T"}};
+  if (synthetic) {
+    attributes.emplace_back("comment",
+                            "A synthetic flow has no dates: one second stands for its unit of time.");
+  }
+  return attributes;
+}
+
+Attributes vertical_attributes(const field::Description& field) {
+  const std::string& units = field.axes[2].units;
+  const bool pressure = units.ends_with("Pa") || units.find("bar") != std::string::npos;
+  const char* usual_direction = pressure ? "down" : "up";
+  return {{"long_name", "vertical position"},
+          {"units", units.empty() ? "1" : units},
+          {"positive", field.z_positive.empty() ? usual_direction : field.z_positive},
+          {"axis", "Z"}};
+}
+
+// Empty unless the name is that of a coordinate.
+Attributes position_attributes(const std::string& name, const field::Description& field) {
+  const auto angle = [](const char* meaning, const char* units, const char* axis) -> Attributes {
+    return {{"standard_name", meaning}, {"long_name", meaning}, {"units", units}, {"axis", axis}};
+  };
+  const auto length = [&](const std::string& units) -> Attributes {
+    return {{"long_name", name + " position"}, {"units", units.empty() ? "1" : units}};
+  };
+  const bool sphere = field.radius > 0;
+  if (sphere && name == "lon") return angle("longitude", "degrees_east", "X");
+  if (sphere && name == "lat") return angle("latitude", "degrees_north", "Y");
+  if (!sphere && name == "x") return length(field.axes[0].units);
+  if (!sphere && name == "y") return length(field.axes[1].units);
+  if (name == "z") return vertical_attributes(field);
+  return {};
+}
+
+// A column named after a variable of the field is taken to be a sample of it.
+std::string units_of(const job::Column& column, const field::Description& field) {
+  if (!column.units.empty()) return column.units;
+  const auto same = std::ranges::find(field.variables, column.name, &field::Variable::name);
+  return same == field.variables.end() ? "" : same->units;
+}
+
+}  // namespace
+
+std::size_t Variable::value_bytes() const {
+  return type == Type::i8 ? 1 : type == Type::f64 || type == Type::i64 ? 8 : 4;
+}
+
+ByteView Variable::fill_value() const {
+  static constexpr double f64 = std::numeric_limits<double>::quiet_NaN();
+  static constexpr float f32 = std::numeric_limits<float>::quiet_NaN();
+  static constexpr std::int64_t i64 = std::numeric_limits<std::int64_t>::min();
+  static constexpr std::int32_t i32 = std::numeric_limits<std::int32_t>::min();
+  static constexpr std::int8_t i8 = std::numeric_limits<std::int8_t>::min();
+  const ByteView by_type[] = {bytes_of(f64), bytes_of(f32), bytes_of(i64), bytes_of(i32), bytes_of(i8)};
+  return by_type[static_cast<std::size_t>(type)];
+}
+
+Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(trajectories) {
+  const job::Timeline& timeline = job.timeline;
+  obs = 1 + (std::uint64_t{timeline.steps} + timeline.record_every - 1) / timeline.record_every;
+  const std::uint64_t rows_that_fit = block_bytes / (obs * (sizeof(double) + job.record_bytes()));
+  block_rows = std::max<std::uint64_t>(1, std::min(rows_that_fit, range.size()));
+
+  variables = {
+      {"trajectory", Type::i64, false, {{"cf_role", "trajectory_id"}, {"long_name", "trajectory number"}}},
+      {"ensemble_member",
+       Type::i32,
+       false,
+       {{"standard_name", "realization"}, {"long_name", "ensemble member"}, {"units", "1"}}},
+      {"status",
+       Type::i8,
+       false,
+       {{"long_name", "why the trajectory ended"},
+        {"flag_values", Flags{0, 1, 2, 3, 4}},  // job::Ending
+        {"flag_meanings", "unfinished reached_end stopped left_domain missing_data"}}},
+      {"time", Type::f64, true, time_attributes(job.field)},
+  };
+
+  std::string coordinates = "time";
+  for (const job::Column& column : job.physics.columns) {
+    if (!position_attributes(column.name, job.field).empty()) coordinates += " " + column.name;
+  }
+  for (const job::Column& column : job.physics.columns) {
+    Attributes attributes = position_attributes(column.name, job.field);
+    if (attributes.empty()) {
+      attributes = {{"long_name", column.name}, {"coordinates", coordinates}};
+      if (const std::string units = units_of(column, job.field); !units.empty()) {
+        attributes.emplace_back("units", units);
+      }
+    }
+    variables.push_back({free_name(column.name, variables), type_of(column.type), true, attributes});
+  }
+}
+
+job::TrajectoryRange Layout::range_of(std::uint64_t first, std::uint64_t end) const {
+  return {range.first + first * block_rows, std::min(range.first + end * block_rows, range.end)};
+}
+
+Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job::Digest& digest,
+                      bool partial) {
+  const std::string& builtin = job.physics.builtin;
+  return {
+      {"Conventions", "CF-1.11"},
+      {"featureType", "trajectory"},
+      {"title", job.name.empty() ? "trajectories" : job.name},
+      {"source", "Tidewright " + job.engine},
+      {"history", fmt::format("{:%FT%TZ} exported by Tidewright {}", fmt::gmtime(std::time(nullptr)),
+                              TIDEWRIGHT_VERSION)},
+      {"tidewright_version", job.engine},
+      {"tidewright_job", job.text},
+      {"tidewright_physics", builtin.empty() ? job.physics.source : builtin},
+      {"tidewright_ids", fmt::format("{}:{}", range.first, range.end)},
+      {"tidewright_digest", digest.hex()},
+      {"tidewright_complete", partial ? 0 : 1},
+  };
+}
+
+}  // namespace tidewright::exports

@@ -1,0 +1,124 @@
+#include "export/zarr_store.hpp"
+
+#include <fmt/format.h>
+#include <zstd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "export/draft.hpp"
+
+namespace tidewright::exports {
+namespace {
+
+namespace fs = std::filesystem;
+using Json = nlohmann::ordered_json;
+
+constexpr int zstd_level = 1;
+
+// Zarr's "shuffle" filter: the first bytes of all values, then the second bytes, and so on. What
+// lies beyond `used` becomes zeros, because the last chunk has the full shape too.
+Bytes shuffled(ByteView array, std::size_t used, std::size_t value_bytes) {
+  Bytes planes(array.size());
+  const std::size_t values = array.size() / value_bytes, values_used = used / value_bytes;
+  for (std::size_t byte = 0; byte < value_bytes; ++byte) {
+    std::byte* plane = planes.data() + byte * values;
+    for (std::size_t i = 0; i < values_used; ++i) plane[i] = array[i * value_bytes + byte];
+  }
+  return planes;
+}
+
+Bytes compressed(ByteView plain) {
+  Bytes packed(ZSTD_compressBound(plain.size()));
+  const std::size_t size =
+      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), zstd_level);
+  TW_CHECK(!ZSTD_isError(size));
+  packed.resize(size);
+  return packed;
+}
+
+Json to_json(const Attributes& attributes) {
+  Json object = Json::object();
+  for (const auto& [name, value] : attributes) {
+    object[name] = std::visit([](const auto& held) { return Json(held); }, value);
+  }
+  return object;
+}
+
+Json fill_value(const Variable& variable) {
+  if (!variable.per_record) return nullptr;
+  if (variable.type == Type::i64) return load<std::int64_t>(variable.fill_value().data());
+  if (variable.type == Type::i32) return load<std::int32_t>(variable.fill_value().data());
+  return "NaN";
+}
+
+Json array_metadata(const Variable& variable, const Layout& layout) {
+  constexpr const char* by_type[] = {"<f8", "<f4", "<i8", "<i4", "|i1"};
+  const auto shape = [&](std::uint64_t rows) {
+    return variable.per_record ? Json::array({rows, layout.obs}) : Json::array({rows});
+  };
+  return {{"zarr_format", 2},
+          {"shape", shape(layout.range.size())},
+          {"chunks", shape(layout.block_rows)},
+          {"dtype", by_type[static_cast<std::size_t>(variable.type)]},
+          {"order", "C"},
+          {"fill_value", fill_value(variable)},
+          {"filters", Json::array({{{"id", "shuffle"}, {"elementsize", variable.value_bytes()}}})},
+          {"compressor", {{"id", "zstd"}, {"level", zstd_level}}}};
+}
+
+Result<> write_json(const fs::path& store, const std::string& name, const Json& json) {
+  // A physics file need not be valid UTF-8, and zarr 2 reads only ASCII.
+  const std::string text = json.dump(1, ' ', true, Json::error_handler_t::replace);
+  return write_whole(store / name, std::as_bytes(std::span(text)), store.parent_path());
+}
+
+}  // namespace
+
+Result<> ZarrStore::create() const {
+  for (const Variable& variable : layout_.variables) {
+    std::error_code error;
+    fs::create_directories(folder_ / variable.name, error);
+    if (error) return failure(fmt::format("cannot make {}: {}", folder_.string(), error.message()));
+  }
+  return {};
+}
+
+Result<> ZarrStore::write(const Block& block) const {
+  for (std::size_t v = 0; v < block.arrays.size(); ++v) {
+    const Variable& variable = layout_.variables[v];
+    const Bytes& array = block.arrays[v];
+    const std::size_t used = array.size() / layout_.block_rows * block.rows;
+    TW_TRY(write_whole(chunk_path(variable, block.index),
+                       compressed(shuffled(array, used, variable.value_bytes())), folder_.parent_path()));
+  }
+  return {};
+}
+
+Result<> ZarrStore::finish(const Attributes& global) const {
+  Json files;
+  for (const Variable& variable : layout_.variables) {
+    for (std::uint64_t block = 0; block < layout_.blocks(); ++block) {
+      if (std::error_code ignored; !fs::exists(chunk_path(variable, block), ignored)) {
+        return failure(fmt::format("{} was written but is not there", chunk_path(variable, block).string()));
+      }
+    }
+    Json attributes = to_json(variable.attributes);
+    attributes["_ARRAY_DIMENSIONS"] =
+        variable.per_record ? Json::array({"trajectory", "obs"}) : Json::array({"trajectory"});
+    files[variable.name + "/.zarray"] = array_metadata(variable, layout_);
+    files[variable.name + "/.zattrs"] = attributes;
+  }
+  files[".zattrs"] = to_json(global);
+  files[".zgroup"] = {{"zarr_format", 2}};
+
+  for (const auto& [name, json] : files.items()) TW_TRY(write_json(folder_, name, json));
+  TW_TRY(write_json(folder_, ".zmetadata", {{"zarr_consolidated_format", 1}, {"metadata", files}}));
+  for (const Variable& variable : layout_.variables) TW_TRY(sync(folder_ / variable.name));
+  return sync(folder_);
+}
+
+fs::path ZarrStore::chunk_path(const Variable& variable, std::uint64_t block) const {
+  return folder_ / variable.name / fmt::format("{}{}", block, variable.per_record ? ".0" : "");
+}
+
+}  // namespace tidewright::exports
