@@ -1,0 +1,41 @@
+#include "store/catalog.hpp"
+
+namespace tidewright::store {
+
+Entry Entry::of(ByteView chunk, Place place) {
+  const auto header = load<ChunkHeader>(chunk.data());
+  return {std::move(place), header.fingerprint, header.tally, store::slice_offsets(chunk)};
+}
+
+const Entry* Catalog::find(ChunkKey key) const {
+  const auto found = entries_.find(key);
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+std::vector<Holding> Catalog::holdings() const {
+  std::vector<Holding> all;
+  for (const auto& [key, entry] : entries_) {
+    if (all.empty() || ChunkKey{all.back().job, all.back().shard, all.back().end_leg} != key) {
+      all.push_back({.job = key.job, .shard = key.shard, .first_leg = key.leg});
+    }
+    all.back().end_leg = key.leg + 1;
+    all.back().tally = entry.tally;
+  }
+  return all;
+}
+
+void Catalog::add(ChunkKey key, Entry entry) {
+  const auto [place, added] = entries_.try_emplace(key, std::move(entry));
+  if (added) bytes_ += place->second.bytes();
+}
+
+void Catalog::remove(ChunkKey key) {
+  if (const auto removed = entries_.extract(key)) bytes_ -= removed.mapped().bytes();
+}
+
+void Catalog::remove(JobId job) {
+  auto entry = entries_.lower_bound({job});
+  while (entry != entries_.end() && entry->first.job == job) remove((entry++)->first);
+}
+
+}  // namespace tidewright::store

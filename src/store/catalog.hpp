@@ -1,0 +1,44 @@
+// Where each of a node's chunks lies. It lives in memory, and is rebuilt from the logs at every start.
+#pragma once
+
+#include <map>
+
+#include "store/holding.hpp"
+
+namespace tidewright::store {
+
+struct Place {
+  std::string file;
+  std::uint64_t offset = 0;
+
+  bool operator==(const Place&) const = default;
+};
+
+struct Entry {
+  Place place;
+  std::uint64_t fingerprint = 0;
+  Tally tally;
+  std::vector<std::uint32_t> slice_offsets;
+
+  // For a checked chunk.
+  static Entry of(ByteView chunk, Place place);
+  std::uint32_t bytes() const { return slice_offsets.back(); }
+};
+
+class Catalog {
+ public:
+  const std::map<ChunkKey, Entry>& entries() const { return entries_; }
+  const Entry* find(ChunkKey key) const;
+  std::uint64_t bytes() const { return bytes_; }
+  std::vector<Holding> holdings() const;
+
+  void add(ChunkKey key, Entry entry);  // unless the key is there already
+  void remove(ChunkKey key);
+  void remove(JobId job);
+
+ private:
+  std::map<ChunkKey, Entry> entries_;
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace tidewright::store

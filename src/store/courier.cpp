@@ -1,0 +1,197 @@
+#include "store/courier.hpp"
+
+#include <fmt/format.h>
+
+namespace tidewright::store {
+namespace {
+
+using Kind = Verdict::Kind;
+
+constexpr std::uint32_t first_question_ticks = 2;
+constexpr std::uint32_t silent_ticks_max = 5;
+constexpr std::size_t slow_link_bytes_each_tick = MiB;
+constexpr std::uint32_t slow_disk_ticks = 15;
+constexpr std::uint32_t shunned_question_ticks = 5;
+constexpr std::uint32_t shunned_unasked_ticks_max = 50;
+constexpr std::size_t queued_bytes_max = 4 * MiB;
+
+// No job has this key, so the answer speaks only of the disk.
+constexpr ChunkKey no_chunk = {0, ~0u, ~0u};
+
+}  // namespace
+
+Courier::Courier(platform::Platform platform, Shelf& shelf, Listener listener)
+    : platform_(platform),
+      shelf_(shelf),
+      listener_(std::move(listener)),
+      later_(platform.clock),
+      alarm_(platform.clock.alarm([this] { tick(); })) {}
+
+void Courier::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  const auto old = std::exchange(view_, std::move(view));
+  self_ = self;
+  const auto gone = [&](NodeId node) {
+    return !view_->alive(node) || view_->members[node].incarnation != old->members[node].incarnation;
+  };
+  std::erase_if(shunned_, [&](const auto& shunning) { return gone(shunning.first); });
+  std::vector<Destination> stranded;
+  for (const auto& [destination, delivery] : deliveries_) {
+    if (gone(destination.first)) stranded.push_back(destination);
+  }
+  for (const Destination& destination : stranded) give_up(destination, "it is gone");
+}
+
+void Courier::deliver(Ticket ticket, SharedBytes chunk) {
+  TW_CHECK(view_ && view_->alive(ticket.to));
+  const auto [place, fresh] =
+      deliveries_.try_emplace({ticket.to, ticket.key}, Delivery{ticket, std::move(chunk)});
+  if (!fresh) return;
+  place->second.chunk ? put(place->second) : ask(ticket);
+  if (!alarm_->is_set()) alarm_->set(tick_interval);
+}
+
+bool Courier::usable(NodeId node) {
+  const auto shunning = shunned_.find(node);
+  if (shunning == shunned_.end()) return true;
+  shunning->second.unasked_ticks = 0;
+  return false;
+}
+
+std::string Courier::complaints() const {
+  constexpr std::size_t named_max = 3;
+  std::string text;
+  std::size_t named = 0;
+  for (const auto& [node, shunning] : shunned_) {
+    if (named == named_max) return fmt::format("{}; and {} more", text, shunned_.size() - named);
+    text += fmt::format("{}node {} at {}: {}", named++ > 0 ? "; " : "", node, view_->members[node].address,
+                        shunning.why);
+  }
+  return text;
+}
+
+void Courier::on_answer(const Answer& answer) {
+  const Ticket& ticket = answer.ticket;
+  if (!view_ || !view_->alive(ticket.to)) return;
+  // Copies are counted by the view's disks, so another disk's word is worth nothing.
+  if (answer.disk != view_->members[ticket.to].disk)
+    return shun(ticket.to, "its disk is not the one in the view");
+  for (const Destination& destination : bound_for(ticket.to)) deliveries_.at(destination).silent_ticks = 0;
+
+  const Kind kind = answer.verdict.kind;
+  if (ticket.key == no_chunk) {
+    const auto shunning = shunned_.find(ticket.to);
+    if (shunning == shunned_.end()) return;
+    if (kind == Kind::refused) shunning->second.why = answer.verdict.detail;
+    if (kind == Kind::wanted) shunned_.erase(shunning);
+    return;
+  }
+
+  const auto found = deliveries_.find({ticket.to, ticket.key});
+  const bool ours = found != deliveries_.end() && found->second.ticket.fingerprint == ticket.fingerprint;
+  if (kind == Kind::stored || kind == Kind::differs) {
+    if (ours) {
+      usual_ticks_ += (found->second.ticks - usual_ticks_) / 4;
+      deliveries_.erase(found);
+    }
+    return listener_(ticket, answer.verdict);
+  }
+  if (!ours || ticket.round != found->second.ticket.round) return;
+  if (kind == Kind::refused) shun(ticket.to, answer.verdict.detail);
+  if (kind == Kind::wanted) put(found->second);
+}
+
+void Courier::on_broken(platform::Peer peer) {
+  std::set<NodeId> nodes;
+  for (const auto& [destination, delivery] : deliveries_) nodes.insert(destination.first);
+  for (const NodeId node : nodes) {
+    if (peer_of(node) == peer) shun(node, "the connection broke");
+  }
+}
+
+void Courier::tick() {
+  std::map<NodeId, std::string> failed;
+  for (auto& [destination, delivery] : deliveries_) {
+    const std::size_t travel_ticks = delivery.ticket.bytes / slow_link_bytes_each_tick;
+    ++delivery.ticks;
+    if (++delivery.silent_ticks > silent_ticks_max + travel_ticks) {
+      failed[destination.first] = "it does not answer";
+    } else if (delivery.ticks > slow_disk_ticks + travel_ticks + 4 * usual_ticks_) {
+      failed[destination.first] = "its disk is too slow";
+    } else if (delivery.ticks >= first_question_ticks) {
+      ask(delivery.ticket);
+    }
+  }
+  for (const auto& [node, why] : failed) shun(node, why);
+
+  std::erase_if(shunned_,
+                [](const auto& entry) { return entry.second.unasked_ticks > shunned_unasked_ticks_max; });
+  for (auto& [node, shunning] : shunned_) {
+    ++shunning.unasked_ticks;
+    if (shunning.ticks++ % shunned_question_ticks == 0)
+      ask({.to = node, .key = no_chunk, .bytes = shunning.bytes});
+  }
+  if (!deliveries_.empty() || !shunned_.empty()) alarm_->set(tick_interval);
+}
+
+void Courier::ask(const Ticket& ticket) {
+  if (ticket.to != self_) return transmit(ticket.to, Ask{ticket});
+  later_([this, ticket] { answer_self(ticket, shelf_.ask(ticket)); });
+}
+
+void Courier::put(Delivery& delivery) {
+  ++delivery.ticket.round;
+  const Ticket ticket = delivery.ticket;
+  if (!delivery.chunk) {
+    return shelf_.read(ticket.key, [this, ticket](std::optional<Bytes> chunk) {
+      const auto found = deliveries_.find({ticket.to, ticket.key});
+      if (found == deliveries_.end() || found->second.chunk) return;
+      if (!chunk) return give_up(found->first, "the chunk is no longer here");
+      found->second.chunk = std::make_shared<const Bytes>(std::move(*chunk));
+      put(found->second);
+    });
+  }
+  if (ticket.to == self_) {
+    return shelf_.put(delivery.chunk,
+                      [this, ticket](Verdict verdict) { answer_self(ticket, std::move(verdict)); });
+  }
+  // Behind a long queue goes only a question, and the chunk follows its answer.
+  if (platform_.network.queued_bytes(peer_of(ticket.to)) > queued_bytes_max) return ask(ticket);
+  transmit(ticket.to, Put{ticket, delivery.chunk});
+}
+
+void Courier::transmit(NodeId to, const Message& message) {
+  const platform::Peer peer = peer_of(to);
+  if (send(platform_.network, peer, message) || platform_.network.queued_bytes(peer) > 0) return;
+  if (!shunned_.contains(to)) later_([this, to] { shun(to, "it cannot be reached"); });
+}
+
+void Courier::answer_self(const Ticket& ticket, Verdict verdict) {
+  on_answer({ticket, shelf_.log().disk().value_or(0), std::move(verdict)});
+}
+
+void Courier::shun(NodeId node, const std::string& why) {
+  const std::vector<Destination> destinations = bound_for(node);
+  if (destinations.empty()) return;
+  platform_.log.debug("store: no copies go to node {} for now: {}", node, why);
+  shunned_[node] = {.why = why, .bytes = deliveries_.at(destinations.front()).ticket.bytes};
+  for (const Destination& destination : destinations) give_up(destination, why);
+}
+
+void Courier::give_up(Destination destination, const std::string& why) {
+  const auto delivery = deliveries_.extract(destination);
+  if (delivery)
+    later_([this, ticket = delivery.mapped().ticket, why] { listener_(ticket, {Kind::refused, why}); });
+}
+
+std::vector<Courier::Destination> Courier::bound_for(NodeId node) const {
+  std::vector<Destination> destinations;
+  for (auto at = deliveries_.lower_bound({node, {}}); at != deliveries_.end() && at->first.first == node;
+       ++at) {
+    destinations.push_back(at->first);
+  }
+  return destinations;
+}
+
+platform::Peer Courier::peer_of(NodeId node) { return platform_.network.peer(view_->members[node].address); }
+
+}  // namespace tidewright::store

@@ -1,0 +1,70 @@
+// Takes chunks to nodes, this one included, and tells a slow node from one that has failed.
+//
+// While a chunk is unanswered its node is asked about it at every tick. A node that is silent, refuses,
+// or takes far longer than usual is shunned until it says that it would take a chunk again. Patience is
+// counted in ticks, not seconds, so it stretches when this node is itself starved of processor time.
+#pragma once
+
+#include "membership/view.hpp"
+#include "store/shelf.hpp"
+
+namespace tidewright::store {
+
+constexpr std::chrono::milliseconds tick_interval{200};
+
+class Courier {
+ public:
+  // The verdict is `stored`, `differs`, or `refused` for any failure. One of the first two may still
+  // follow a failure. It is never called from inside `deliver`.
+  using Listener = std::function<void(const Ticket&, const Verdict&)>;
+
+  Courier(platform::Platform platform, Shelf& shelf, Listener listener);
+
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  // Without `chunk`, the node is asked first, and the chunk is read from the shelf if it is wanted.
+  void deliver(Ticket ticket, SharedBytes chunk);
+
+  // False for a shunned node. Asking keeps up the questions that may end its shunning.
+  bool usable(NodeId node);
+  // Which nodes are shunned and why, in words.
+  std::string complaints() const;
+
+  void on_answer(const Answer& answer);
+  void on_broken(platform::Peer peer);
+
+ private:
+  using Destination = std::pair<NodeId, ChunkKey>;
+  struct Delivery {
+    Ticket ticket;
+    SharedBytes chunk;
+    std::uint32_t ticks = 0, silent_ticks = 0;
+  };
+  struct Shunning {
+    std::string why;
+    std::uint32_t bytes = 0;  // of the chunk that it failed to take
+    std::uint32_t ticks = 0, unasked_ticks = 0;
+  };
+
+  void tick();
+  void ask(const Ticket& ticket);
+  void put(Delivery& delivery);
+  void transmit(NodeId to, const Message& message);
+  void answer_self(const Ticket& ticket, Verdict verdict);
+  void shun(NodeId node, const std::string& why);
+  void give_up(Destination destination, const std::string& why);
+  std::vector<Destination> bound_for(NodeId node) const;
+  platform::Peer peer_of(NodeId node);
+
+  platform::Platform platform_;
+  Shelf& shelf_;
+  Listener listener_;
+  Later later_;
+  std::unique_ptr<platform::Alarm> alarm_;
+  std::shared_ptr<const membership::View> view_;
+  NodeId self_ = no_node;
+  std::map<Destination, Delivery> deliveries_;
+  std::map<NodeId, Shunning> shunned_;
+  double usual_ticks_ = 0;  // for a delivery to succeed, of late
+};
+
+}  // namespace tidewright::store

@@ -1,0 +1,235 @@
+#include "store/log.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace tidewright::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr auto retry_interval = 1s;
+// Left free for the marks, and for the filesystem's own needs.
+constexpr std::size_t reserve_bytes = 64 * KiB;
+
+// The disk's identity is in a file's name, where no torn write or flipped bit can reach it.
+std::string identity_name(DiskId disk) { return fmt::format("{:016x}.disk", disk); }
+std::string log_name(JobId job, std::uint64_t number) {
+  return fmt::format("{:016x}-{:08x}.chunks", job, number);
+}
+
+std::uint64_t hex_at(std::string_view name, std::size_t at) {
+  std::uint64_t value = 0;
+  if (at < name.size()) std::from_chars(name.data() + at, name.data() + name.size(), value, 16);
+  return value;
+}
+
+SharedBytes share(ByteView bytes) { return std::make_shared<const Bytes>(bytes.begin(), bytes.end()); }
+
+}  // namespace
+
+Log::Log(platform::Platform platform, std::function<void()> changed)
+    : platform_(platform),
+      changed_(std::move(changed)),
+      retry_(platform.clock.alarm([this] { disk_ ? probe() : open(opened_); })) {}
+
+void Log::open(std::function<void()> opened) {
+  opened_ = std::move(opened);
+  platform_.disk.list([this](Result<std::vector<platform::Disk::File>> found) {
+    if (!found) return fail(found.error());
+    adopt(*found);
+    failure_.clear();
+    probe();
+    changed_();
+    opened_();
+  });
+}
+
+void Log::adopt(const std::vector<platform::Disk::File>& found) {
+  for (const auto& [name, size] : found) {
+    const std::uint64_t id = hex_at(name, 0), number = hex_at(name, 17);
+    if (name == identity_name(id)) disk_ = std::min(id, disk_.value_or(id));
+    if (name == log_name(id, number)) {
+      files_[name] = {id, number, size};
+      next_number_ = std::max(next_number_, number + 1);
+    }
+  }
+  if (disk_) return;
+  disk_ = platform_.random() | 1;  // 0 is no disk
+  platform_.log.info("store: a new data folder, now disk {:016x}", *disk_);
+}
+
+// No chunk is written until this has worked, so none outlives the identity of its disk.
+void Log::probe() {
+  if (after_step_) return retry_->set(retry_interval);
+  const std::string name = identity_name(*disk_);
+  start_step([this] {
+    if (!step_errors_.empty()) {
+      fail(step_errors_.begin()->second);
+    } else if (!failure_.empty()) {
+      platform_.log.info("store: the disk works again");
+      failure_.clear();
+      changed_();
+    }
+    next();
+  });
+  platform_.disk.append(name, share(bytes_of('\n')), part_of_step(name));
+  platform_.disk.sync(name, part_of_step(name));
+}
+
+std::string Log::fault(std::size_t bytes) const {
+  const std::uint64_t free = platform_.disk.free_bytes();
+  if (free < bytes + reserve_bytes) return fmt::format("its disk is full ({} KiB free)", free / KiB);
+  return failure_;
+}
+
+platform::Duration Log::busy_for() const {
+  return after_step_ ? platform_.clock.now() - step_began_ : platform::Duration{};
+}
+
+void Log::write(JobId job, SharedBytes chunk, platform::Disk::Done<Place> done) {
+  TW_CHECK(disk_);
+  unsynced_bytes_ += chunk->size();
+  waiting_.push_back({job, std::move(chunk), std::move(done)});
+  next();
+}
+
+void Log::erase(JobId job) {
+  current_.erase(job);
+  const auto erased = std::erase_if(files_, [&](const auto& file) {
+    if (file.second.job == job) unwanted_.insert(file.first);
+    return file.second.job == job;
+  });
+  if (erased > 0) changed_();
+  std::vector<Write> dropped;
+  for (Write& write : std::exchange(waiting_, {}))
+    (write.job == job ? dropped : waiting_).push_back(std::move(write));
+  for (const Write& write : dropped) {
+    unsynced_bytes_ -= write.chunk->size();
+    write.done(unavailable("the job was deleted"));
+  }
+  next();
+}
+
+void Log::note_shrunk(const std::string& name, std::uint64_t size) {
+  const auto file = files_.find(name);
+  if (file == files_.end()) return;
+  file->second.size = size;
+  leave(name);
+}
+
+void Log::next() {
+  if (after_step_) return;
+  for (const std::string& name : std::exchange(unwanted_, {})) {
+    platform_.disk.remove(name, [this, name](Result<> removed) {
+      if (!removed) platform_.log.warn("store: cannot remove {}: {}", name, removed.error().message);
+    });
+  }
+  if (failure_.empty()) return waiting_.empty() ? void() : append_group();
+  for (const Write& write : std::exchange(waiting_, {})) {
+    unsynced_bytes_ -= write.chunk->size();
+    write.done(unavailable(failure_));
+  }
+}
+
+void Log::append_group() {
+  group_ = std::exchange(waiting_, {});
+  start_step([this] { finish_group(); });
+  std::map<std::string, std::uint64_t> ends;
+  for (Write& write : group_) {
+    const std::string name = file_for(write.job);
+    std::uint64_t& end = ends.try_emplace(name, files_.at(name).size).first->second;
+    write.place = {name, end};
+    end += write.chunk->size();
+    platform_.disk.append(name, write.chunk, part_of_step(name));
+  }
+  for (const auto& [name, end] : ends) platform_.disk.sync(name, part_of_step(name));
+}
+
+void Log::finish_group() {
+  const auto errors = step_errors_;
+  for (const auto& [name, error] : errors) {
+    leave(name);
+    fail(error);
+  }
+  const std::vector<Write> group = std::exchange(group_, {});
+  std::set<std::string> synced;
+  for (const Write& write : group) {
+    unsynced_bytes_ -= write.chunk->size();
+    const auto current = current_.find(write.job);
+    if (current == current_.end() || current->second != write.place.file) continue;
+    files_.at(write.place.file).size = write.place.offset + write.chunk->size();
+    synced.insert(write.place.file);
+  }
+
+  if (!synced.empty()) {
+    start_step([this, synced] {
+      for (const std::string& name : synced) {
+        if (const auto error = step_errors_.find(name); error != step_errors_.end()) {
+          leave(name);
+          fail(error->second);
+        } else if (const auto file = files_.find(name); file != files_.end()) {
+          file->second.size += sizeof(Mark);
+        }
+      }
+      next();
+    });
+    for (const std::string& name : synced) {
+      platform_.disk.append(name, share(bytes_of(Mark{.offset = files_.at(name).size})), part_of_step(name));
+    }
+  }
+  for (const Write& write : group) {
+    if (synced.contains(write.place.file) && files_.contains(write.place.file)) {
+      write.done(write.place);
+    } else {
+      write.done(unavailable(failure_.empty() ? "its file was removed" : failure_));
+    }
+  }
+  next();
+}
+
+std::string Log::file_for(JobId job) {
+  const auto [current, fresh] = current_.try_emplace(job);
+  if (fresh) {
+    current->second = log_name(job, next_number_);
+    files_[current->second] = {job, next_number_++};
+    changed_();
+  }
+  return current->second;
+}
+
+void Log::leave(const std::string& name) {
+  const auto file = files_.find(name);
+  if (file == files_.end()) return;
+  std::erase_if(current_, [&](const auto& current) { return current.second == name; });
+  if (file->second.size > 0) return;
+  files_.erase(file);
+  unwanted_.insert(name);
+  changed_();
+}
+
+void Log::fail(const Error& error) {
+  const bool news = failure_.empty();
+  failure_ = "its disk is failing: " + error.message;
+  retry_->set(retry_interval);
+  if (!news) return;
+  platform_.log.warn("store: taking no chunks until the disk works again: {}", error.message);
+  changed_();
+}
+
+void Log::start_step(std::function<void()> then) {
+  after_step_ = std::move(then);
+  step_errors_.clear();
+  step_began_ = platform_.clock.now();
+}
+
+platform::Disk::Done<> Log::part_of_step(const std::string& name) {
+  ++step_parts_;
+  return [this, name](Result<> result) {
+    if (!result) step_errors_.try_emplace(name, result.error());
+    if (--step_parts_ == 0) std::exchange(after_step_, nullptr)();
+  };
+}
+
+}  // namespace tidewright::store

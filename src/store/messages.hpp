@@ -1,0 +1,141 @@
+// What is said on Channel::store, between nodes and by readers. Every request may be repeated.
+#pragma once
+
+#include <variant>
+
+#include "base/wire.hpp"
+#include "platform/network.hpp"
+#include "store/chunk.hpp"
+
+namespace tidewright::store {
+
+// Names a chunk on its way to a node. The answer repeats it.
+struct Ticket {
+  NodeId to = no_node;
+  ChunkKey key;
+  std::uint64_t fingerprint = 0;
+  std::uint32_t bytes = 0;
+  std::uint32_t round = 0;  // how often it has been sent, so that old answers can be told from new
+
+  void serialize(auto& archive) { archive(to, key, fingerprint, bytes, round); }
+};
+
+// "Sync this chunk."
+struct Put {
+  Ticket ticket;
+  SharedBytes chunk;
+
+  void save(wire::Writer& out) const { out(ticket, *chunk); }
+  void load(wire::Reader& in) {
+    Bytes bytes;
+    in(ticket, bytes);
+    chunk = std::make_shared<const Bytes>(std::move(bytes));
+  }
+};
+
+// "Have you this chunk, and if not, would you take it?"
+struct Ask {
+  Ticket ticket;
+
+  void serialize(auto& archive) { archive(ticket); }
+};
+
+struct Verdict {
+  enum class Kind : std::uint8_t {
+    stored,   // synced
+    wanted,   // not here, and there is room
+    wait,     // being written, or cannot be taken this moment: ask again
+    refused,  // the disk is full or failing
+    differs,  // another chunk is here under that key
+  };
+  Kind kind = Kind::wait;
+  std::string detail;  // for the last two
+
+  void serialize(auto& archive) { archive(kind, detail); }
+};
+
+struct Answer {
+  Ticket ticket;
+  DiskId disk = 0;
+  Verdict verdict;
+
+  void serialize(auto& archive) { archive(ticket, disk, verdict); }
+};
+
+struct Fetch {
+  ChunkKey key;
+
+  void serialize(auto& archive) { archive(key); }
+};
+
+struct Fetched {
+  ChunkKey key;
+  Bytes chunk;  // empty if it cannot be served
+
+  void serialize(auto& archive) { archive(key, chunk); }
+};
+
+// The same slices of several legs of a shard.
+struct ReadSlices {
+  std::uint64_t id = 0;
+  JobId job = 0;
+  std::uint32_t shard = 0;
+  std::uint32_t first_leg = 0, end_leg = 0;
+  std::uint32_t first_slice = 0, end_slice = 0;
+
+  void serialize(auto& archive) { archive(id, job, shard, first_leg, end_leg, first_slice, end_slice); }
+};
+
+struct Slices {
+  struct Leg {
+    std::uint32_t leg = 0;
+    std::vector<std::uint32_t> sizes;
+    Bytes bytes;  // the slices, end to end
+
+    void serialize(auto& archive) { archive(leg, sizes, bytes); }
+  };
+  std::uint64_t id = 0;
+  // Legs asked for before this one that are not in `legs` are not here. The rest did not fit.
+  std::uint32_t end_leg = 0;
+  std::vector<Leg> legs;
+
+  void serialize(auto& archive) { archive(id, end_leg, legs); }
+};
+
+// "Read your chunks of this job from the disk, beginning with this key."
+struct Verify {
+  std::uint64_t id = 0;
+  ChunkKey from;
+
+  void serialize(auto& archive) { archive(id, from); }
+};
+
+struct Verified {
+  struct Copy {
+    std::uint32_t shard = 0, leg = 0;
+    std::uint64_t fingerprint = 0;
+
+    void serialize(auto& archive) { archive(shard, leg, fingerprint); }
+  };
+  std::uint64_t id = 0;
+  DiskId disk = 0;
+  std::vector<Copy> intact;
+  std::uint32_t damaged = 0;     // they have now left the inventory
+  std::optional<ChunkKey> next;  // where to go on, if there are more
+
+  void serialize(auto& archive) { archive(id, disk, intact, damaged, next); }
+};
+
+// In answer to ReadSlices or Verify: try again shortly.
+struct Busy {
+  std::uint64_t id = 0;
+
+  void serialize(auto& archive) { archive(id); }
+};
+
+using Message = std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy>;
+
+bool send(platform::Network& network, platform::Peer to, const Message& message);
+std::optional<Message> decode_message(ByteView frame);
+
+}  // namespace tidewright::store

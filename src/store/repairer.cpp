@@ -1,0 +1,71 @@
+#include "store/repairer.hpp"
+
+namespace tidewright::store {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t orders_max = 1024;
+constexpr std::size_t flights_max = 32;
+constexpr std::size_t flying_bytes_max = 4 * MiB;
+constexpr auto spare_rest_each_kib = 250us;  // 4 MiB a second
+constexpr int spare_slowdown_while_tracing = 16;
+constexpr auto tracing_lasts = 3s;
+
+}  // namespace
+
+Repairer::Repairer(platform::Clock& clock, const Catalog& catalog, Courier& courier)
+    : clock_(clock), catalog_(catalog), courier_(courier), rest_(clock.alarm([this] { advance(); })) {}
+
+void Repairer::set_view(std::shared_ptr<const membership::View> view) { view_ = std::move(view); }
+
+void Repairer::copy(const CopyOrder& order) {
+  std::deque<CopyOrder>& orders = order.spare ? spare_ : urgent_;
+  const auto same = std::ranges::find_if(orders, [&](const CopyOrder& other) {
+    return other.job == order.job && other.shard == order.shard && other.to == order.to &&
+           other.end_leg == order.end_leg;
+  });
+  if (same == orders.end() && orders.size() < orders_max) orders.push_back(order);
+  advance();
+}
+
+void Repairer::note_new_chunk() { tracing_until_ = clock_.now() + tracing_lasts; }
+
+void Repairer::on_verdict(const Ticket& ticket, const Verdict&) {
+  const auto flight = flights_.extract({ticket.to, ticket.key});
+  if (!flight) return;
+  flying_bytes_ -= flight.mapped().bytes;
+  if (flight.mapped().spare) {
+    const int slowdown = clock_.now() < tracing_until_ ? spare_slowdown_while_tracing : 1;
+    rest_->set(spare_rest_each_kib * (flight.mapped().bytes / KiB) * slowdown);
+  }
+  advance();
+}
+
+void Repairer::advance() {
+  while (flights_.size() < flights_max && flying_bytes_ < flying_bytes_max && send_next(urgent_)) {
+  }
+  if (flights_.empty() && !rest_->is_set()) send_next(spare_);
+}
+
+bool Repairer::send_next(std::deque<CopyOrder>& orders) {
+  while (!orders.empty()) {
+    CopyOrder& order = orders.front();
+    const auto held = catalog_.entries().lower_bound({order.job, order.shard, order.first_leg});
+    if (held == catalog_.entries().end() || held->first >= ChunkKey{order.job, order.shard, order.end_leg} ||
+        !view_ || !view_->alive(order.to) || !courier_.usable(order.to)) {
+      orders.pop_front();
+      continue;
+    }
+    const auto& [key, entry] = *held;
+    order.first_leg = key.leg + 1;
+    if (!flights_.try_emplace({order.to, key}, Flight{entry.bytes(), order.spare}).second) continue;
+    flying_bytes_ += entry.bytes();
+    courier_.deliver({.to = order.to, .key = key, .fingerprint = entry.fingerprint, .bytes = entry.bytes()},
+                     nullptr);
+    return true;
+  }
+  return false;
+}
+
+}  // namespace tidewright::store

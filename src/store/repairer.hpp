@@ -1,0 +1,40 @@
+// Carries out CopyOrders. A job may be waiting for a second copy, so those go many at a time;
+// spare copies go one by one, with rests.
+#pragma once
+
+#include "store/courier.hpp"
+#include "store/store.hpp"
+
+namespace tidewright::store {
+
+class Repairer {
+ public:
+  Repairer(platform::Clock& clock, const Catalog& catalog, Courier& courier);
+
+  void set_view(std::shared_ptr<const membership::View> view);
+  void copy(const CopyOrder& order);
+  // This node is tracing, so spare copies should leave it the disk.
+  void note_new_chunk();
+  void on_verdict(const Ticket& ticket, const Verdict& verdict);
+
+ private:
+  struct Flight {
+    std::uint32_t bytes = 0;
+    bool spare = false;
+  };
+
+  void advance();
+  bool send_next(std::deque<CopyOrder>& orders);
+
+  platform::Clock& clock_;
+  const Catalog& catalog_;
+  Courier& courier_;
+  std::shared_ptr<const membership::View> view_;
+  std::deque<CopyOrder> urgent_, spare_;  // `first_leg` rises as the legs are sent
+  std::map<std::pair<NodeId, ChunkKey>, Flight> flights_;
+  std::size_t flying_bytes_ = 0;
+  std::unique_ptr<platform::Alarm> rest_;
+  platform::Instant tracing_until_;
+};
+
+}  // namespace tidewright::store

@@ -1,0 +1,121 @@
+#include "store/replicator.hpp"
+
+#include "store/holders.hpp"
+
+namespace tidewright::store {
+namespace {
+
+constexpr std::uint32_t blocked_ticks_reported = 10;
+// When so many nodes have failed us the fault is general, and trying the rest would only cost sockets.
+constexpr std::size_t shunned_max = 40;
+
+bool has(const std::vector<NodeId>& nodes, NodeId node) {
+  return std::ranges::find(nodes, node) != nodes.end();
+}
+
+}  // namespace
+
+Replicator::Replicator(platform::Clock& clock, Courier& courier, std::function<void()> changed)
+    : courier_(courier), changed_(std::move(changed)), alarm_(clock.alarm([this] { tick(); })) {}
+
+void Replicator::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  const auto old = std::exchange(view_, std::move(view));
+  self_ = self;
+  for (auto& [key, pending] : pending_) {
+    std::erase_if(pending.holders, [&](NodeId node) {
+      return !view_->alive(node) || view_->members[node].incarnation != old->members[node].incarnation ||
+             view_->members[node].disk != old->members[node].disk;
+    });
+  }
+}
+
+void Replicator::keep(SharedBytes chunk, std::function<void()> done) {
+  TW_CHECK(view_);
+  const auto header = load<ChunkHeader>(chunk->data());
+  Pending& pending = pending_[header.key];
+  pending.chunk = std::move(chunk);
+  pending.ticket = {.key = header.key, .fingerprint = header.fingerprint, .bytes = header.bytes};
+  pending.waiters.push_back(std::move(done));
+  advance(pending);
+  if (!alarm_->is_set()) alarm_->set(tick_interval);
+}
+
+void Replicator::stop(JobId job) {
+  std::erase_if(pending_, [job](const auto& entry) { return entry.first.job == job; });
+  if (blocked_.erase(job) > 0) changed_();
+}
+
+void Replicator::on_verdict(const Ticket& ticket, const Verdict& verdict) {
+  const auto found = pending_.find(ticket.key);
+  if (found == pending_.end()) return;
+  Pending& pending = found->second;
+  std::erase(pending.trying, ticket.to);
+  if (verdict.kind == Verdict::Kind::stored && ticket.fingerprint == pending.ticket.fingerprint &&
+      !has(pending.holders, ticket.to)) {
+    pending.holders.push_back(ticket.to);
+  }
+  advance(pending);
+  settle(ticket.key);
+}
+
+SharedBytes Replicator::pending(ChunkKey key) const {
+  const auto found = pending_.find(key);
+  return found == pending_.end() ? nullptr : found->second.chunk;
+}
+
+// Starts deliveries until those under way would be enough. False if they cannot be.
+bool Replicator::advance(Pending& pending) {
+  std::vector<NodeId> planned = pending.holders;
+  planned.insert(planned.end(), pending.trying.begin(), pending.trying.end());
+  while (!stored_twice(*view_, planned)) {
+    std::size_t passed_over = 0;
+    const NodeId node = next_holder(*view_, self_, planned, [&](NodeId candidate) {
+      if (passed_over < shunned_max && courier_.usable(candidate)) return true;
+      ++passed_over;
+      return false;
+    });
+    if (node == no_node) return false;
+    planned.push_back(node);
+    pending.trying.push_back(node);
+    pending.ticket.to = node;
+    courier_.deliver(pending.ticket, pending.chunk);
+  }
+  return true;
+}
+
+void Replicator::settle(ChunkKey key) {
+  const auto found = pending_.find(key);
+  if (found == pending_.end() || !stored_twice(*view_, found->second.holders)) return;
+  const auto finished = pending_.extract(found);
+  for (const auto& waiter : finished.mapped().waiters) waiter();
+}
+
+void Replicator::tick() {
+  std::map<JobId, std::string> blocked;
+  std::vector<ChunkKey> keys;
+  for (auto& [key, pending] : pending_) {
+    if (!advance(pending)) ++pending.blocked_ticks;
+    if (pending.blocked_ticks >= blocked_ticks_reported && !blocked.contains(key.job)) {
+      // Between two tries there may be no complaint, though nothing has changed.
+      const bool stands = courier_.complaints().empty() && blocked_.contains(key.job);
+      blocked[key.job] = stands ? blocked_[key.job] : reason();
+    }
+    keys.push_back(key);
+  }
+  if (blocked != blocked_) {
+    blocked_ = std::move(blocked);
+    changed_();
+  }
+  if (!pending_.empty()) alarm_->set(tick_interval);
+  // A new view may have made two copies on one host enough.
+  for (const ChunkKey key : keys) settle(key);
+}
+
+std::string Replicator::reason() const {
+  const std::string complaints = courier_.complaints();
+  if (complaints.empty()) return "results need two disks, and too few nodes are up: start another node";
+  return "results cannot be stored on two disks (" + complaints +
+         "): free disk space, delete a job, or mend or add nodes";
+}
+
+}  // namespace tidewright::store

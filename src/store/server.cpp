@@ -1,0 +1,94 @@
+#include "store/server.hpp"
+
+namespace tidewright::store {
+namespace {
+
+constexpr std::size_t reply_bytes_max = 2 * MiB;  // unless one leg is larger
+constexpr std::size_t reading_bytes_max = 8 * MiB;
+constexpr std::size_t queued_bytes_max = 4 * MiB;
+constexpr std::size_t read_cost_bytes_min = 4 * KiB;
+constexpr std::size_t verified_bytes_each_reply = 8 * MiB;
+
+}  // namespace
+
+bool Server::swamped(platform::Peer peer) const {
+  return reading_bytes_ >= reading_bytes_max || network_.queued_bytes(peer) >= queued_bytes_max;
+}
+
+void Server::serve(platform::Peer from, const Fetch& request) {
+  const Entry* entry = shelf_.catalog().find(request.key);
+  if (entry == nullptr) return void(send(network_, from, Fetched{request.key}));
+  if (swamped(from)) return;  // it will ask again
+  const std::size_t bytes = entry->bytes();
+  reading_bytes_ += bytes;
+  shelf_.read(request.key, [this, from, bytes, key = request.key](std::optional<Bytes> chunk) {
+    reading_bytes_ -= bytes;
+    send(network_, from, Fetched{key, std::move(chunk).value_or(Bytes{})});
+  });
+}
+
+void Server::serve(platform::Peer from, const ReadSlices& request) {
+  if (swamped(from)) return void(send(network_, from, Busy{request.id}));
+  struct Reading {
+    Slices reply;
+    std::size_t bytes = 0, legs_left = 0;
+  };
+  const auto reading = std::make_shared<Reading>(Reading{{request.id, request.end_leg}});
+
+  const auto& entries = shelf_.catalog().entries();
+  const ChunkKey end = {request.job, request.shard, request.end_leg};
+  for (auto held = entries.lower_bound({request.job, request.shard, request.first_leg});
+       held != entries.end() && held->first < end; ++held) {
+    const std::vector<std::uint32_t>& offsets = held->second.slice_offsets;
+    if (request.first_slice >= request.end_slice || request.end_slice >= offsets.size()) continue;
+    const auto bytes =
+        std::max<std::size_t>(offsets[request.end_slice] - offsets[request.first_slice], read_cost_bytes_min);
+    if (reading->bytes > 0 && reading->bytes + bytes > reply_bytes_max) {
+      reading->reply.end_leg = held->first.leg;
+      break;
+    }
+    reading->bytes += bytes;
+    ++reading->legs_left;
+    shelf_.read_slices(held->first, request.first_slice, request.end_slice,
+                       [this, from, reading](std::optional<Slices::Leg> leg) {
+                         if (leg) reading->reply.legs.push_back(std::move(*leg));
+                         if (--reading->legs_left > 0) return;
+                         reading_bytes_ -= reading->bytes;
+                         send(network_, from, std::move(reading->reply));
+                       });
+  }
+  reading_bytes_ += reading->bytes;
+  if (reading->legs_left == 0) send(network_, from, std::move(reading->reply));
+}
+
+void Server::serve(platform::Peer from, const Verify& request) {
+  if (verifying_ || !shelf_.checked()) return void(send(network_, from, Busy{request.id}));
+  verifying_ = true;
+  shelf_.audit([this, from, request](std::map<JobId, std::uint32_t> lost) {
+    verify_next(from, request.from, 0,
+                {.id = request.id, .disk = *shelf_.log().disk(), .damaged = lost[request.from.job]});
+  });
+}
+
+void Server::verify_next(platform::Peer to, ChunkKey from, std::size_t read_bytes, Verified report) {
+  const auto held = shelf_.catalog().entries().lower_bound(from);
+  const bool more = held != shelf_.catalog().entries().end() && held->first.job == from.job;
+  if (!more || read_bytes >= verified_bytes_each_reply) {
+    if (more) report.next = held->first;
+    verifying_ = false;
+    return void(send(network_, to, std::move(report)));
+  }
+  const ChunkKey key = held->first;
+  read_bytes += std::max<std::size_t>(held->second.bytes(), 8 * read_cost_bytes_min);
+  shelf_.read(key,
+              [this, to, key, read_bytes, report = std::move(report)](std::optional<Bytes> chunk) mutable {
+                if (chunk) {
+                  report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
+                } else {
+                  ++report.damaged;
+                }
+                verify_next(to, {key.job, key.shard, key.leg + 1}, read_bytes, std::move(report));
+              });
+}
+
+}  // namespace tidewright::store

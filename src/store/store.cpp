@@ -1,0 +1,169 @@
+#include "store/store.hpp"
+
+#include "store/fetcher.hpp"
+#include "store/repairer.hpp"
+#include "store/replicator.hpp"
+#include "store/scrubber.hpp"
+#include "store/server.hpp"
+
+namespace tidewright::store {
+
+struct Store::Parts final : platform::Network::Receiver {
+  explicit Parts(platform::Platform given)
+      : platform(given),
+        announcement(given.clock.alarm([this] { announce(); })),
+        shelf(given, [this] { changed(); }),
+        scrubber(given.clock, shelf),
+        courier(given, shelf,
+                [this](const Ticket& ticket, const Verdict& verdict) { on_verdict(ticket, verdict); }),
+        replicator(given.clock, courier, [this] { changed(); }),
+        repairer(given.clock, shelf.catalog(), courier),
+        fetcher(given, shelf),
+        server(given.network, shelf) {
+    given.network.listen(platform::Channel::store, *this);
+  }
+
+  void on_frame(platform::Peer from, ByteView frame) override {
+    if (const std::optional<Message> message = decode_message(frame)) {
+      std::visit([&](const auto& body) { handle(from, body); }, *message);
+    }
+  }
+  void on_broken(platform::Peer peer) override { courier.on_broken(peer); }
+
+  void handle(platform::Peer from, const Put& put) {
+    const std::optional<ChunkHeader> header = check_chunk(*put.chunk);
+    if (!header || header->key != put.ticket.key || header->fingerprint != put.ticket.fingerprint) return;
+    shelf.put(put.chunk, [this, from, ticket = put.ticket](Verdict verdict) {
+      answer(from, ticket, std::move(verdict));
+    });
+  }
+  void handle(platform::Peer from, const Ask& ask) { answer(from, ask.ticket, shelf.ask(ask.ticket)); }
+  void handle(platform::Peer, const Answer& body) { courier.on_answer(body); }
+  void handle(platform::Peer from, const Fetch& request) { server.serve(from, request); }
+  void handle(platform::Peer, const Fetched& fetched) { fetcher.on_fetched(fetched); }
+  void handle(platform::Peer from, const ReadSlices& request) { server.serve(from, request); }
+  void handle(platform::Peer from, const Verify& request) { server.serve(from, request); }
+  void handle(platform::Peer, const auto& /*meant_for_a_client*/) {}
+
+  void answer(platform::Peer to, const Ticket& ticket, Verdict verdict) {
+    send(platform.network, to, Answer{ticket, shelf.log().disk().value_or(0), std::move(verdict)});
+  }
+
+  void on_verdict(const Ticket& ticket, const Verdict& verdict) {
+    repairer.on_verdict(ticket, verdict);
+    if (verdict.kind == Verdict::Kind::differs) return note_difference(ticket.key.job, verdict.detail);
+    replicator.on_verdict(ticket, verdict);
+  }
+
+  void note_difference(JobId job, const std::string& where) {
+    replicator.stop(job);
+    const std::string message = "the physics is not deterministic: two runs gave different results for " +
+                                where + ". It may depend only on the particle, the field and `random`";
+    if (!differences.try_emplace(job, message).second) return;
+    platform.log.error("store: job {:016x}: {}", job, message);
+    changed();
+  }
+
+  void changed() {
+    if (!announcement->is_set()) announcement->set({});
+  }
+  void announce() const {
+    if (listener) listener();
+  }
+
+  platform::Platform platform;
+  std::function<void()> listener;
+  std::unique_ptr<platform::Alarm> announcement;
+  std::shared_ptr<const membership::View> view;
+  NodeId self = no_node;
+  std::map<JobId, std::string> differences;
+
+  Shelf shelf;
+  Scrubber scrubber;
+  Courier courier;
+  Replicator replicator;
+  Repairer repairer;
+  Fetcher fetcher;
+  Server server;
+};
+
+Store::Store(platform::Platform platform) : parts_(std::make_unique<Parts>(platform)) {}
+Store::~Store() = default;
+
+std::optional<DiskId> Store::disk() const { return parts_->shelf.log().disk(); }
+
+void Store::on_change(std::function<void()> changed) {
+  parts_->listener = std::move(changed);
+  parts_->changed();
+}
+
+void Store::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  parts_->view = view;
+  parts_->self = self;
+  parts_->courier.set_view(view, self);
+  parts_->replicator.set_view(view, self);
+  parts_->repairer.set_view(view);
+}
+
+void Store::keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) {
+  const std::optional<ChunkHeader> header = read_header(*chunk);
+  TW_CHECK(header && header->key == key && header->bytes == chunk->size());
+  if (const SharedBytes other = parts_->replicator.pending(key); other && *other != *chunk) {
+    parts_->note_difference(key.job, describe_difference(*other, *chunk));
+  }
+  if (parts_->differences.contains(key.job)) return;
+  parts_->repairer.note_new_chunk();
+  parts_->replicator.keep(std::move(chunk), std::move(done));
+}
+
+void Store::fetch_checkpoint(ChunkKey key, std::vector<NodeId> holders,
+                             std::function<void(Result<Checkpoint>)> done) {
+  TW_CHECK(parts_->view);
+  const membership::View& view = *parts_->view;
+  std::ranges::stable_partition(holders, [&](NodeId node) { return view.present(node); });
+  std::vector<platform::Peer> peers;
+  for (const NodeId node : holders) {
+    if (node == parts_->self || node >= view.members.size()) continue;
+    peers.push_back(parts_->platform.network.peer(view.members[node].address));
+  }
+  parts_->fetcher.fetch(key, std::move(peers), std::move(done));
+}
+
+void Store::stop(JobId job) {
+  parts_->replicator.stop(job);
+  parts_->fetcher.stop(job);
+}
+
+void Store::erase(JobId job) {
+  stop(job);
+  parts_->differences.erase(job);
+  parts_->shelf.erase(job);
+}
+
+void Store::copy(const CopyOrder& order) { parts_->repairer.copy(order); }
+
+std::vector<JobId> Store::jobs() const {
+  std::set<JobId> jobs;
+  for (const auto& [name, file] : parts_->shelf.log().files()) jobs.insert(file.job);
+  return {jobs.begin(), jobs.end()};
+}
+
+std::vector<Holding> Store::holdings() const { return parts_->shelf.catalog().holdings(); }
+
+DiskHealth Store::health() const {
+  const Shelf& shelf = parts_->shelf;
+  return {.free_bytes = parts_->platform.disk.free_bytes(),
+          .held_bytes = shelf.catalog().bytes(),
+          .checked = shelf.checked(),
+          .fault = shelf.log().fault(0)};
+}
+
+std::map<JobId, Error> Store::troubles() const {
+  std::map<JobId, Error> troubles;
+  for (const auto& [job, reason] : parts_->replicator.blocked())
+    troubles[job] = {Error::Kind::unavailable, reason};
+  for (const auto& [job, message] : parts_->differences) troubles[job] = {Error::Kind::failure, message};
+  return troubles;
+}
+
+}  // namespace tidewright::store
