@@ -3,6 +3,7 @@ project(tidewright VERSION 0.1.0 LANGUAGES C CXX)
 
 include(cmake/settings.cmake)
 include(cmake/targets.cmake)
+include(cmake/fixed_maths.cmake)
 
 # A folder may depend only on those before it. docs/architecture.md says what each one is.
 foreach(folder IN ITEMS base platform field job physics membership exchange placement supply store ledger

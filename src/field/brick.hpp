@@ -6,6 +6,7 @@
 
 #include "base/result.hpp"
 #include "field/description.hpp"
+#include "field/ruler.hpp"
 
 namespace tidewright::field {
 
@@ -36,7 +37,8 @@ struct BrickShape {
   void serialize(auto& archive) { archive(cells, halo); }
 };
 
-// How a grid is cut into bricks. It refers to the description, which must outlive it.
+// How a grid is cut into bricks. It refers to the description, which must outlive it. Making one
+// takes a pass over the axes, so keep it.
 //
 // A brick's values are floats, with fill values as NaN. First comes the wind: for each point of
 // box(), x fastest, its 2 or 3 components together. Then each scalar in turn, x fastest.
@@ -47,11 +49,13 @@ class Bricks {
   const Description& field() const { return *field_; }
   const BrickShape& shape() const { return shape_; }
   const Index& counts() const { return counts_; }
+  const Ruler& ruler(int axis) const { return rulers_[axis]; }
   BrickIndex count() const { return counts_[0] * counts_[1] * counts_[2]; }
   Index place_of(BrickIndex brick) const;
   BrickIndex at(Index place) const;
   // The brick whose cells hold the position, or the nearest one. Any position will do, even NaN.
   BrickIndex containing(const Vec& position) const;
+  BrickIndex owning(const Index& cell) const;
   Box box(BrickIndex brick) const;  // with its halo, which ends at a wall
   // Room for the values of any brick, and for a wide load of the last of them.
   std::size_t floats_max() const;
@@ -59,6 +63,7 @@ class Bricks {
  private:
   const Description* field_;
   BrickShape shape_;
+  std::array<Ruler, 3> rulers_;
   Index counts_{};
 };
 

@@ -19,6 +19,8 @@ struct Timeline {
   Step record_every = 1;
 
   double time_at(Step step) const { return start + step * dt; }
+  // The first step at or after the time, in the order traced. Nothing, if that is outside the run.
+  std::optional<Step> release_step(double time) const;
   void serialize(auto& archive) { archive(start, dt, steps, record_every); }
 };
 
@@ -27,8 +29,10 @@ struct Seeding {
   std::uint64_t seed = 0;
   std::array<std::array<double, 2>, 3> region{};
   bool listed = false;  // positions come from a seed file
+  // Particle `id` is released at from + (until - from) * id / count. Otherwise all are at the start.
+  std::optional<std::array<double, 2>> release;
 
-  void serialize(auto& archive) { archive(count, seed, region, listed); }
+  void serialize(auto& archive) { archive(count, seed, region, listed, release); }
 };
 
 // One recorded variable. A record is its columns' values, in order and unpadded.
@@ -46,15 +50,16 @@ struct Physics {
   using Parameter = std::variant<double, bool, std::string, std::vector<double>>;
 
   std::string builtin;  // "rk4", "midpoint" or "euler"; empty for a user's file
-  std::string source;   // the user's file, for provenance
+  std::string path;     // of the user's file, where it was submitted
+  std::string source;   // its text, for provenance
   Bytes library;        // that file, compiled
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;
-  double step_seconds_max = 20;  // a step that takes more processor time than this is an endless loop
+  double step_seconds_max = 10;  // a step that takes more processor time than this is an endless loop
 
   void serialize(auto& archive) {
-    archive(builtin, source, library, parameters, state_bytes, columns, step_seconds_max);
+    archive(builtin, path, source, library, parameters, state_bytes, columns, step_seconds_max);
   }
 };
 

@@ -1,0 +1,63 @@
+#include "field/ruler.hpp"
+
+#include <algorithm>
+#include <bit>
+#include <cmath>
+
+#include "base/result.hpp"
+
+namespace tidewright::field {
+
+Ruler::Ruler(const Axis& axis, bool is_longitude)
+    : points(axis.points.data()), cells(axis.cells()), periodic(axis.period > 0) {
+  TW_CHECK(!axis.points.empty() && cells <= cells_max);
+  low = axis.points.front();
+  high = periodic ? low + axis.period : axis.points.back();
+  if (cells == 0) return;
+
+  scale = cells / (high - low);
+  for (std::int32_t i = 0; i < cells && even; ++i) even = std::abs((points[i] - low) * scale - i) < 1e-9;
+  even = even && std::abs(low * scale) < 0x1p22;  // or the offset would swallow the fraction
+  offset = fixed_point_zero - low * scale;
+  fixed_min = fixed_point_zero - (periodic ? 0x1p19 : 0);
+  fixed_max = fixed_point_zero + (periodic ? 0x1p19 : cells) - 0x1p-32;
+  if (is_longitude || (periodic && (!even || std::abs(low) > axis.period))) {
+    turn = periodic ? axis.period : 360;
+    per_turn = 1 / turn;
+    middle = (low + high) / 2;
+  }
+}
+
+Place Ruler::locate(double x) const {
+  if (turn > 0) x = centred(x);
+  if (!even) {
+    x = x > low ? std::min(x, high) : low;
+    const std::int32_t cell = search(x);
+    return {cell, static_cast<float>((x - points[cell]) * per_width(cell))};
+  }
+  double fixed = x * scale + offset;
+  if (periodic && !(fixed >= fixed_min && fixed <= fixed_max)) {
+    fixed = std::fmod(x - low, high - low) * scale + fixed_point_zero;
+  }
+  const auto bits = std::bit_cast<std::uint64_t>(fixed > fixed_min ? std::min(fixed, fixed_max) : fixed_min);
+  std::int32_t cell = static_cast<std::int32_t>(bits >> 32) - fixed_point_upper_word;
+  if (periodic && (cell < 0 || cell >= cells)) cell = (cell % cells + cells) % cells;
+  return {cell, static_cast<float>(static_cast<std::int32_t>(bits >> 1 & 0x7fffffff)) * 0x1p-31f};
+}
+
+std::int32_t Ruler::search(double x) const {
+  std::int32_t first = 0;
+  for (std::int32_t count = cells; count > 1;) {  // without branches, which would be mispredicted
+    const std::int32_t half = count / 2;
+    first = points[first + half] <= x ? first + half : first;
+    count -= half;
+  }
+  return first;
+}
+
+double Ruler::per_width(std::int32_t cell) const {
+  const double width = point(cell + 1) - points[cell];
+  return width > 0 ? 1 / width : 0;
+}
+
+}  // namespace tidewright::field

@@ -1,0 +1,21 @@
+// A job file becomes a checked job. docs/job-file.md lists the keys.
+//
+// The job still lacks what physics::prepare() and complete_plan() add, in that order.
+// Every error is bad_input, and names the file, the key and the remedy.
+#pragma once
+
+#include <filesystem>
+
+#include "job/job.hpp"
+
+namespace tidewright::job {
+
+// Each of `settings` is "section.key=TOML_VALUE", and overrules the file.
+Result<Submission> read_job_file(const std::filesystem::path& file,
+                                 const std::vector<std::string>& settings = {});
+
+// The same from text. `file` is not read: it names the job in errors, and other paths are relative to it.
+Result<Submission> parse_job(std::string_view text, const std::filesystem::path& file = "job.toml",
+                             const std::vector<std::string>& settings = {});
+
+}  // namespace tidewright::job
