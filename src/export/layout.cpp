@@ -41,7 +41,7 @@ Attributes time_attributes(const field::Description& field) {
                            {"calendar", synthetic ? "standard" : field.calendar},
                            {"axis", "T"}};
   if (synthetic) {
-    attributes.emplace_back("comment",
+    attributes.emplace_back("tidewright_synthetic",
                             "A synthetic flow has no dates: one second stands for its unit of time.");
   }
   return attributes;
@@ -51,10 +51,12 @@ Attributes vertical_attributes(const field::Description& field) {
   const std::string& units = field.axes[2].units;
   const bool pressure = units.ends_with("Pa") || units.find("bar") != std::string::npos;
   const char* usual_direction = pressure ? "down" : "up";
-  return {{"long_name", "vertical position"},
+  Attributes attributes = {{"long_name", "vertical position"},
           {"units", units.empty() ? "1" : units},
           {"positive", field.z_positive.empty() ? usual_direction : field.z_positive},
           {"axis", "Z"}};
+  if (field.axes[2].period > 0) attributes.emplace_back("modulo", field.axes[2].period);
+  return attributes;
 }
 
 // Empty unless the name is that of a coordinate.
@@ -62,14 +64,16 @@ Attributes position_attributes(const std::string& name, const field::Description
   const auto angle = [](const char* meaning, const char* units, const char* axis) -> Attributes {
     return {{"standard_name", meaning}, {"long_name", meaning}, {"units", units}, {"axis", axis}};
   };
-  const auto length = [&](const std::string& units) -> Attributes {
-    return {{"long_name", name + " position"}, {"units", units.empty() ? "1" : units}};
+  const auto length = [&](const field::Axis& axis) {
+    Attributes attributes = {{"long_name", name + " position"}, {"units", axis.units.empty() ? "1" : axis.units}};
+    if (axis.period > 0) attributes.emplace_back("modulo", axis.period);
+    return attributes;
   };
   const bool sphere = field.radius > 0;
   if (sphere && name == "lon") return angle("longitude", "degrees_east", "X");
   if (sphere && name == "lat") return angle("latitude", "degrees_north", "Y");
-  if (!sphere && name == "x") return length(field.axes[0].units);
-  if (!sphere && name == "y") return length(field.axes[1].units);
+  if (!sphere && name == "x") return length(field.axes[0]);
+  if (!sphere && name == "y") return length(field.axes[1]);
   if (name == "z") return vertical_attributes(field);
   return {};
 }
@@ -151,6 +155,9 @@ Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job
       {"tidewright_version", job.engine},
       {"tidewright_job", job.text},
       {"tidewright_physics", builtin.empty() ? job.physics.source : builtin},
+      {"tidewright_members", static_cast<std::int32_t>(job.field.members)},
+      {"tidewright_start", job.timeline.start},
+      {"tidewright_record_every", job.timeline.record_every * job.timeline.dt},
       {"tidewright_ids", fmt::format("{}:{}", range.first, range.end)},
       {"tidewright_digest", digest.hex()},
       {"tidewright_complete", partial ? 0 : 1},

@@ -63,6 +63,8 @@ Result<> NetcdfFile::describe(int variable, const Attributes& attributes) {
       TW_TRY(checked(nc_put_att_text(file_, variable, name.c_str(), text->size(), text->data())));
     } else if (const auto* flags = std::get_if<Flags>(&value)) {
       TW_TRY(checked(nc_put_att(file_, variable, name.c_str(), NC_BYTE, flags->size(), flags->data())));
+    } else if (const auto* number = std::get_if<double>(&value)) {
+      TW_TRY(checked(nc_put_att(file_, variable, name.c_str(), NC_DOUBLE, 1, number)));
     } else {
       TW_TRY(checked(nc_put_att(file_, variable, name.c_str(), NC_INT, 1, &std::get<std::int32_t>(value))));
     }

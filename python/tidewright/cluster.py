@@ -1,0 +1,186 @@
+"""Clusters and their jobs: one method for each command."""
+
+import contextlib
+import json
+import os
+import tempfile
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Self
+
+import numpy.typing as npt
+import xarray as xr
+from tqdm.auto import tqdm
+
+from . import results
+from .command import BadInput, StrPath, TidewrightError, run
+from .job_file import JobSpec, job_file
+
+
+def _options(**given: object) -> list[str]:
+    return [f"--{name.replace('_', '-')}={value}" for name, value in given.items() if value is not None]
+
+
+def _ids(ids: range | None) -> str | None:
+    if ids is not None and ids.step != 1:
+        raise BadInput(f"ids: {ids} has gaps; give a range with a step of 1")
+    return None if ids is None else f"{ids.start}:{ids.stop}"
+
+
+class Cluster:
+    """A running cluster, found through its cluster file or $TIDEWRIGHT_CLUSTER."""
+
+    def __init__(self, cluster_file: StrPath | None = None) -> None:
+        found = cluster_file or os.environ.get("TIDEWRIGHT_CLUSTER")
+        if not found:
+            raise BadInput("no cluster: give its cluster file, set TIDEWRIGHT_CLUSTER, or use Cluster.start()")
+        self.file = Path(found).absolute()
+        self._started_here = False
+
+    @classmethod
+    def start(
+        cls,
+        folder: StrPath,
+        nodes: int | None = None,
+        *,
+        threads: int | None = None,
+        field_memory: str | None = None,
+    ) -> Self:
+        """Starts a cluster on this machine, or restarts the one in that folder with its jobs.
+
+        It runs until stop(), or the end of a `with` block.
+        """
+        run("up", *_options(dir=folder, nodes=nodes, threads=threads, field_memory=field_memory))
+        cluster = cls(Path(folder, "cluster.toml"))
+        cluster._started_here = True
+        return cluster
+
+    def stop(self) -> None:
+        """Stops a cluster on this machine, and keeps its data."""
+        run("down", "--dir", self.file.parent)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        if self._started_here:
+            self.stop()
+
+    def __repr__(self) -> str:
+        return f"Cluster({str(self.file)!r})"
+
+    def submit(
+        self,
+        job: JobSpec,
+        changes: Mapping[str, Any] | None = None,
+        *,
+        seeds: npt.ArrayLike | None = None,
+        release: npt.ArrayLike | None = None,
+    ) -> "Job":
+        """Checks a job file, or a dict of the same shape, and returns once the job is durable.
+
+        `changes` is like --set: {"particles.count": 1000}. `seeds` has a row of x, y, z for each
+        particle, and replaces the job's own seeding. `release` has a time for each seed.
+        """
+        with job_file(job, changes, seeds, release) as path:
+            return Job(self, run("submit", path, "--cluster", self.file).strip())
+
+    def status(self) -> dict[str, Any]:
+        """What `tidewright status --json` prints."""
+        return dict(json.loads(run("status", "--json", "--cluster", self.file)))
+
+    def job(self, job_id: str) -> "Job":
+        """A job that was submitted earlier."""
+        job = Job(self, job_id)
+        job.status()  # an unknown id is reported here and now
+        return job
+
+
+@dataclass(frozen=True)
+class Job:
+    cluster: Cluster
+    id: str
+
+    def status(self) -> dict[str, Any]:
+        """What `tidewright status ID --json` prints."""
+        return dict(json.loads(run(*self._command("status"), "--json")))
+
+    def wait(self, timeout: float | None = None, *, progress: bool = True) -> Self:
+        """Returns once the job is done. Raises if it fails, is cancelled, or takes over `timeout` seconds."""
+        command = [*self._command("wait"), *_options(timeout=timeout)]
+        if not progress:
+            run(*command)
+            return self
+        with tqdm(total=1, desc=self.id, bar_format="{l_bar}{bar}| {elapsed}<{remaining}{postfix}") as bar:
+
+            def show() -> None:
+                with contextlib.suppress(TidewrightError):  # `wait` outlasts an outage, and so must this
+                    status = self.status()
+                    bar.n = status["share_done"]
+                    bar.set_postfix_str(": ".join(filter(None, (status["state"], status["reason"]))))
+
+            run(*command, meanwhile=show)
+            show()
+        return self
+
+    def dataset(
+        self,
+        *,
+        trajectory: int | slice | Iterable[int] | None = None,
+        member: int | Iterable[int] | None = None,
+        time: results.Time | slice | None = None,
+        partial: bool = False,
+        chunks: Mapping[str, int] | None = None,
+    ) -> xr.Dataset:
+        """The trajectories, as an export would hold them, fetched only when their values are used.
+
+        `trajectory` selects by number, and `member` by ensemble member. `time` keeps the records at one
+        time, or in a slice, both ends included. A job that is not done needs `partial`: its prefixes are
+        copied to a temporary file at once, so that all variables agree. `chunks` makes dask arrays.
+        Call .load() on what you want to keep after the cluster has stopped.
+        """
+        return results.job_dataset(
+            lambda out, ids: self.export(out, ids=ids, partial=partial),
+            self.status(),
+            results.Selection(trajectory, member, time),
+            chunks,
+        )
+
+    def export(
+        self, out: StrPath, *, ids: range | None = None, partial: bool = False, parallel: bool = False
+    ) -> Path:
+        """Writes .nc or .zarr. With `parallel`, the nodes write a Zarr store into a folder that they share."""
+        flags = ["--partial"] * partial + ["--parallel"] * parallel
+        run(*self._command("export"), "-o", out, *_options(ids=_ids(ids)), *flags)
+        return Path(out)
+
+    def verify(self) -> None:
+        """Raises unless every piece is intact on two nodes."""
+        run(*self._command("verify"))
+
+    def cancel(self) -> None:
+        run(*self._command("cancel"))
+
+    def delete(self) -> None:
+        """Frees the job's storage."""
+        run(*self._command("delete"))
+
+    def _command(self, name: str) -> list[object]:
+        return [name, self.id, "--cluster", self.cluster.file]
+
+
+def reference(
+    job: JobSpec,
+    changes: Mapping[str, Any] | None = None,
+    *,
+    seeds: npt.ArrayLike | None = None,
+    release: npt.ArrayLike | None = None,
+    ids: range | None = None,
+) -> xr.Dataset:
+    """The single-machine run, which needs no cluster, in memory. The arguments are Cluster.submit's."""
+    with job_file(job, changes, seeds, release) as path, tempfile.TemporaryDirectory() as folder:
+        out = Path(folder, "reference.nc")
+        run("reference", path, "-o", out, *_options(ids=_ids(ids)))
+        with results.open_dataset(out) as dataset:
+            return dataset.load()

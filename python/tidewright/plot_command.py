@@ -1,0 +1,43 @@
+"""The drawing half of `tidewright plot`, which has checked the arguments.
+
+python -m tidewright.plot_command PNG file PATH COUNT | job ID COUNT CLUSTER_FILE | load < HISTORY.json
+"""
+
+import json
+import sys
+
+import xarray as xr
+from matplotlib.figure import Figure
+
+from . import BadInput, Cluster, Job, TidewrightError, open_dataset
+from .pictures import plot, plot_load
+
+
+def _export(path: str) -> xr.Dataset:
+    try:
+        return open_dataset(path)
+    except (OSError, ValueError, KeyError):
+        raise BadInput(f"{path}: this is not an export; give a .nc or .zarr that tidewright wrote") from None
+
+
+def _figure(arguments: list[str]) -> Figure:
+    match arguments:
+        case ["file", path, count]:
+            return plot(_export(path), int(count))
+        case ["job", job_id, count, cluster_file]:
+            return plot(Job(Cluster(cluster_file), job_id).dataset(partial=True), int(count))
+        case _:
+            return plot_load(json.load(sys.stdin))
+
+
+def main(png: str, *arguments: str) -> int:
+    try:
+        _figure(list(arguments)).savefig(png)
+    except (TidewrightError, OSError) as error:
+        print(f"tidewright: {error}", file=sys.stderr)
+        return 2 if isinstance(error, BadInput) else 1
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
