@@ -128,7 +128,8 @@ def _draw(panel: Axes, x: xr.DataArray, y: xr.DataArray, elapsed: Array) -> Line
     panel.add_collection(lines)
 
     records = x.notnull().values.sum(axis=1)
-    panel.scatter(*points[records > 0, records[records > 0] - 1].T, s=4, c="crimson", linewidths=0, zorder=3)
+    ends = points[records > 0, records[records > 0] - 1]
+    panel.scatter(ends[:, 0], ends[:, 1], s=4, c="crimson", linewidths=0, zorder=3)
     panel.margins(0.02)
     panel.autoscale_view()
     panel.set(xlabel=_label(x), ylabel=_label(y))

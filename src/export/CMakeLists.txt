@@ -1,2 +1,2 @@
 find_package(netCDF REQUIRED)
-tidewright_library(export tw_job netCDF::netcdf zstd)
+tidewright_library(export tw_job tw_platform netCDF::netcdf zstd)

@@ -17,6 +17,7 @@ using BlockSink = std::function<Result<>(const Block&)>;
 struct BlockRange {
   std::uint64_t first = 0, end = 0;
 
+  auto operator<=>(const BlockRange&) const = default;
   void serialize(auto& archive) { archive(first, end); }
 };
 

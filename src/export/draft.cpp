@@ -99,8 +99,11 @@ Draft::Draft(fs::path out, fs::path folder)
 
 Draft::~Draft() {
   ::close(lock_);
-  std::error_code ignored;
-  fs::remove_all(folder_, ignored);
+  // Renamed first, so that a node that is still writing into it cannot keep it from being emptied.
+  const fs::path doomed = folder_.string() + "-done";
+  std::error_code error;
+  fs::rename(folder_, doomed, error);
+  fs::remove_all(error ? folder_ : doomed, error);
 }
 
 Result<> Draft::publish() {

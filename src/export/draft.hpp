@@ -1,4 +1,4 @@
-// An export that is being written: a folder beside its destination, OUT.incomplete-XXXXXX.
+// An export that is being written: a folder beside its destination, OUT.incomplete-<hex>.
 #pragma once
 
 #include <filesystem>

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "export/dealer.hpp"
 #include "export/draft.hpp"
 #include "export/netcdf_file.hpp"
 #include "export/zarr_store.hpp"
@@ -9,16 +10,31 @@
 namespace tidewright::exports {
 namespace {
 
+namespace fs = std::filesystem;
+
+Result<Format> check(const job::Job& job, const Request& request) {
+  const job::TrajectoryRange range = request.range;
+  if (range.first >= range.end || range.end > job.trajectories()) {
+    return bad_input(fmt::format("--ids {}:{} must name at least one trajectory, within 0:{}", range.first,
+                                 range.end, job.trajectories()));
+  }
+  return format_of_destination(request.out);
+}
+
+// `fill` writes every block, and returns their digest.
 template <class Writer>
-Result<job::Digest> write_as(const job::Job& job, const job::TrackSource& source, const Request& request) {
+Result<job::Digest> write_as(const job::Job& job, const Request& request, const auto& fill) {
   const auto draft = Draft::begin(request.out);
   TW_TRY(draft);
   const Layout layout(job, request.range);
   Writer writer((*draft)->content(), layout);
   TW_TRY(writer.create());
-  const auto digest = for_each_block(job, layout, source, {0, layout.blocks()}, request.partial,
-                                     [&](const Block& block) { return writer.write(block); });
+  const Result<job::Digest> digest = fill(writer, layout, (*draft)->content());
   TW_TRY(digest);
+  if (request.digest && *request.digest != *digest) {
+    return failure(fmt::format("the records read have the digest {}, but the job's is {}; run `verify`",
+                               digest->hex(), request.digest->hex()));
+  }
   TW_TRY(writer.finish(provenance(job, request.range, *digest, request.partial)));
   TW_TRY((*draft)->publish());
   return digest;
@@ -26,21 +42,32 @@ Result<job::Digest> write_as(const job::Job& job, const job::TrackSource& source
 
 }  // namespace
 
-Result<> check_destination(const std::filesystem::path& out) {
+Result<> check_destination(const fs::path& out) {
   TW_TRY(format_of_destination(out));
   return {};
 }
 
 Result<job::Digest> write(const job::Job& job, const job::TrackSource& source, const Request& request) {
-  const job::TrajectoryRange range = request.range;
-  if (range.first >= range.end || range.end > job.trajectories()) {
-    return bad_input(fmt::format("--ids {}:{} must name at least one trajectory, within 0:{}", range.first,
-                                 range.end, job.trajectories()));
-  }
-  const auto format = format_of_destination(request.out);
+  const Result<Format> format = check(job, request);
   TW_TRY(format);
-  return *format == Format::netcdf ? write_as<NetcdfFile>(job, source, request)
-                                   : write_as<ZarrStore>(job, source, request);
+  const auto fill = [&](auto& writer, const Layout& layout, const fs::path&) {
+    return for_each_block(job, layout, source, {0, layout.blocks()}, request.partial,
+                          [&](const Block& block) { return writer.write(block); });
+  };
+  return *format == Format::netcdf ? write_as<NetcdfFile>(job, request, fill)
+                                   : write_as<ZarrStore>(job, request, fill);
+}
+
+Result<job::Digest> write_in_parallel(const job::Job& job, const Scribes& scribes, const Request& request) {
+  const Result<Format> format = check(job, request);
+  TW_TRY(format);
+  if (*format != Format::zarr) return bad_input("--parallel writes only Zarr; end the name with .zarr");
+  // Two nodes that wrote one block at different moments could mix prefixes of different lengths.
+  if (request.partial)
+    return bad_input("--parallel needs a job that is done; wait for it, or export without");
+  return write_as<ZarrStore>(job, request, [&](ZarrStore&, const Layout& layout, const fs::path& store) {
+    return deal_blocks(scribes, layout, store);
+  });
 }
 
 }  // namespace tidewright::exports

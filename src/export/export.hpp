@@ -8,6 +8,8 @@
 
 #include "job/digest.hpp"
 #include "job/track.hpp"
+#include "platform/clock.hpp"
+#include "platform/network.hpp"
 
 namespace tidewright::exports {
 
@@ -17,6 +19,8 @@ struct Request {
   // The job is not done: prefixes are accepted, and `tidewright_complete` is 0.
   // Otherwise a prefix is an error.
   bool partial = false;
+  // If given, nothing is published unless the records have this digest.
+  std::optional<job::Digest> digest;
 };
 
 // Whether an export could go there. For commands that would otherwise find out after a long run.
@@ -25,5 +29,18 @@ Result<> check_destination(const std::filesystem::path& out);
 // Calls the source once. Returns the digest of the records written: for the whole of a finished
 // job, that is the job's digest.
 Result<job::Digest> write(const job::Job& job, const job::TrackSource& source, const Request& request);
+
+// The nodes of a cluster that holds a job, as a client reaches them.
+struct Scribes {
+  JobId job = 0;
+  std::vector<std::string> addresses;
+  platform::Clock& clock;
+  platform::Network& network;
+  std::function<void(platform::Duration)> run_for;  // the client's event loop
+};
+
+// Like write(), but the nodes write the records: of a job that is done, as Zarr, into a folder that
+// they see under the same path as we do. Nodes may fail meanwhile.
+Result<job::Digest> write_in_parallel(const job::Job& job, const Scribes& scribes, const Request& request);
 
 }  // namespace tidewright::exports

@@ -52,9 +52,9 @@ Attributes vertical_attributes(const field::Description& field) {
   const bool pressure = units.ends_with("Pa") || units.find("bar") != std::string::npos;
   const char* usual_direction = pressure ? "down" : "up";
   Attributes attributes = {{"long_name", "vertical position"},
-          {"units", units.empty() ? "1" : units},
-          {"positive", field.z_positive.empty() ? usual_direction : field.z_positive},
-          {"axis", "Z"}};
+                           {"units", units.empty() ? "1" : units},
+                           {"positive", field.z_positive.empty() ? usual_direction : field.z_positive},
+                           {"axis", "Z"}};
   if (field.axes[2].period > 0) attributes.emplace_back("modulo", field.axes[2].period);
   return attributes;
 }
@@ -65,7 +65,8 @@ Attributes position_attributes(const std::string& name, const field::Description
     return {{"standard_name", meaning}, {"long_name", meaning}, {"units", units}, {"axis", axis}};
   };
   const auto length = [&](const field::Axis& axis) {
-    Attributes attributes = {{"long_name", name + " position"}, {"units", axis.units.empty() ? "1" : axis.units}};
+    Attributes attributes = {{"long_name", name + " position"},
+                             {"units", axis.units.empty() ? "1" : axis.units}};
     if (axis.period > 0) attributes.emplace_back("modulo", axis.period);
     return attributes;
   };

@@ -8,7 +8,8 @@
 namespace tidewright::exports {
 
 using Flags = std::vector<std::int8_t>;
-using Attributes = std::vector<std::pair<std::string, std::variant<std::string, std::int32_t, double, Flags>>>;
+using Attributes =
+    std::vector<std::pair<std::string, std::variant<std::string, std::int32_t, double, Flags>>>;
 
 enum class Type : std::uint8_t { f64, f32, i64, i32, i8 };
 

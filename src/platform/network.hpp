@@ -17,8 +17,8 @@ namespace tidewright::platform {
 using Peer = std::uint64_t;
 
 // In order of priority: a waiting frame of an earlier channel is sent first.
-enum class Channel : std::uint8_t { control, exchange, store };
-constexpr std::size_t channel_count = 3;
+enum class Channel : std::uint8_t { control, exchange, store, exports };
+constexpr std::size_t channel_count = 4;
 
 constexpr std::size_t frame_bytes_max = 16 * MiB;
 

@@ -1,0 +1,138 @@
+#include "export/dealer.hpp"
+
+#include <fmt/format.h>
+
+#include <random>
+
+#include "base/wire.hpp"
+
+namespace tidewright::exports {
+namespace {
+
+using namespace std::chrono_literals;
+using platform::Duration;
+using platform::Instant;
+
+constexpr std::size_t writers_max = 256;  // enough to fill a shared file system, and few enough to poll
+constexpr std::uint64_t parts_per_writer = 4, part_blocks_max = 64;
+constexpr int failures_max = 3;
+constexpr Duration poll_interval = 50ms, silence_max = 60s, overdue_min = 3s;
+
+class Dealer final : private platform::Network::Receiver {
+ public:
+  Dealer(const Scribes& scribes, const Layout& layout, const std::filesystem::path& store)
+      : scribes_(scribes), message_{.job = scribes.job, .range = layout.range, .store = store} {
+    const std::size_t writers = std::min(scribes.addresses.size(), writers_max);
+    for (std::size_t i = 0; i < writers; ++i) {
+      const std::string& address = scribes.addresses[i * scribes.addresses.size() / writers];
+      writers_.push_back({address, scribes.network.peer(address), scribes.clock.now()});
+    }
+    const std::uint64_t size = std::clamp<std::uint64_t>(
+        layout.blocks() / std::max<std::uint64_t>(1, writers * parts_per_writer), 1, part_blocks_max);
+    for (std::uint64_t first = 0; first < layout.blocks(); first += size) {
+      undealt_.push_back({first, std::min(first + size, layout.blocks())});
+    }
+    scribes.network.listen(platform::Channel::exports, *this);
+  }
+
+  ~Dealer() override {
+    static struct : Receiver {
+      void on_frame(platform::Peer, ByteView) override {}
+      void on_broken(platform::Peer) override {}
+    } nobody;
+    scribes_.network.listen(platform::Channel::exports, nobody);
+  }
+
+  Result<job::Digest> run() {
+    while (!undealt_.empty() || !last_dealt_.empty()) {
+      if (std::ranges::none_of(writers_, [&](const Writer& writer) { return is_hopeful(writer); })) {
+        return unavailable(last_complaint_);
+      }
+      for (Writer& writer : writers_) {
+        if (!writer.part && writer.failures < failures_max) deal_to(writer);
+        if (writer.part) ask(writer);
+      }
+      scribes_.run_for(poll_interval);
+    }
+    return digest_;
+  }
+
+ private:
+  struct Writer {
+    std::string address;
+    platform::Peer peer = 0;
+    Instant heard;
+    int failures = 0;
+    std::optional<BlockRange> part;
+    std::uint64_t ticket = 0;
+    Instant dealt;
+  };
+
+  bool is_hopeful(const Writer& writer) const {
+    return writer.failures < failures_max &&
+           (!writer.part || scribes_.clock.now() - writer.heard < silence_max);
+  }
+
+  void deal_to(Writer& writer) {
+    const Instant now = scribes_.clock.now();
+    if (!undealt_.empty()) {
+      writer.part = undealt_.front();
+      undealt_.pop_front();
+    } else {
+      const auto overdue = std::ranges::find_if(
+          last_dealt_, [&](const auto& entry) { return now - entry.second > overdue_min + 2 * quickest_; });
+      if (overdue == last_dealt_.end()) return;
+      writer.part = overdue->first;
+    }
+    last_dealt_[*writer.part] = writer.dealt = writer.heard = now;
+    writer.ticket = tickets_();
+  }
+
+  void ask(const Writer& writer) {
+    if (scribes_.network.queued_bytes(writer.peer) > 0) return;
+    message_.ticket = writer.ticket;
+    message_.blocks = *writer.part;
+    scribes_.network.send(writer.peer, platform::Channel::exports, wire::encode(message_));
+  }
+
+  void on_frame(platform::Peer from, ByteView frame) override {
+    const std::optional<Outcome> outcome = wire::decode<Outcome>(frame);
+    const auto writer = std::ranges::find(writers_, from, &Writer::peer);
+    if (!outcome || writer == writers_.end() || !writer->part || writer->ticket != outcome->ticket) return;
+    writer->heard = scribes_.clock.now();
+    if (std::holds_alternative<Outcome::NotYet>(outcome->result)) return;
+
+    const BlockRange part = *std::exchange(writer->part, std::nullopt);
+    const bool wanted = last_dealt_.erase(part) > 0 || std::erase(undealt_, part) > 0;
+    if (const auto* error = std::get_if<Error>(&outcome->result)) {
+      ++writer->failures;
+      last_complaint_ =
+          fmt::format("no node can write the export; from {}: {}", writer->address, error->message);
+      if (wanted) undealt_.push_back(part);
+    } else if (wanted) {
+      digest_ += std::get<job::Digest>(outcome->result);
+      const Duration took = writer->heard - writer->dealt;
+      quickest_ = quickest_ == 0s ? took : std::min(quickest_, took);
+    }
+  }
+  void on_broken(platform::Peer) override {}
+
+  const Scribes& scribes_;
+  Part message_;
+  std::vector<Writer> writers_;
+  std::deque<BlockRange> undealt_;
+  std::map<BlockRange, Instant> last_dealt_;  // the parts that are out
+  Duration quickest_ = 0s;
+  job::Digest digest_;
+  std::string last_complaint_ = "no node answers, so none can write the export";
+  std::mt19937_64 tickets_{std::random_device()()};
+};
+
+}  // namespace
+
+Result<job::Digest> deal_blocks(const Scribes& scribes, const Layout& layout,
+                                const std::filesystem::path& store) {
+  return Dealer(scribes, layout, store).run();
+}
+
+}  // namespace tidewright::exports

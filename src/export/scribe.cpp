@@ -1,0 +1,61 @@
+#include "export/scribe.hpp"
+
+#include <fmt/format.h>
+
+#include "base/wire.hpp"
+#include "export/zarr_store.hpp"
+
+namespace tidewright::exports {
+namespace {
+
+constexpr std::size_t outcomes_kept = 64;
+
+Result<job::Digest> write_part(const Scribe::Opener& open, const Part& part, const std::stop_token& stop) {
+  if (std::error_code ignored; !std::filesystem::is_directory(part.store, ignored)) {
+    return failure(fmt::format("it cannot see {}; export to a folder that the nodes share", part.store));
+  }
+  const auto readable = open(part.job);
+  TW_TRY(readable);
+  const Layout layout(readable->job, part.range);
+  if (part.range.first >= part.range.end || part.range.end > readable->job.trajectories() ||
+      part.blocks.first >= part.blocks.end || part.blocks.end > layout.blocks()) {
+    return failure("it was asked for trajectories that the job does not have");
+  }
+  const ZarrStore store(part.store, layout);
+  return for_each_block(readable->job, layout, readable->source, part.blocks, false,
+                        [&](const Block& block) -> Result<> {
+                          if (stop.stop_requested()) return unavailable("it is stopping");
+                          return store.write(block);
+                        });
+}
+
+}  // namespace
+
+Scribe::Scribe(platform::Network& network, Opener open) : network_(network), open_(std::move(open)) {
+  network.listen(platform::Channel::exports, *this);
+}
+
+void Scribe::on_frame(platform::Peer from, ByteView frame) {
+  const std::optional<Part> part = wire::decode<Part>(frame);
+  if (!part) return;
+  collect();
+  const auto known = std::ranges::find(recent_, part->ticket, &Outcome::ticket);
+  network_.send(from, platform::Channel::exports,
+                wire::encode(known == recent_.end() ? Outcome{part->ticket} : *known));
+  if (known != recent_.end() || in_hand_.valid()) return;
+
+  std::packaged_task<Outcome(std::stop_token)> task([this, part](const std::stop_token& stop) {
+    const Result<job::Digest> digest = write_part(open_, *part, stop);
+    return digest ? Outcome{part->ticket, *digest} : Outcome{part->ticket, digest.error()};
+  });
+  in_hand_ = task.get_future();
+  thread_ = std::jthread(std::move(task));
+}
+
+void Scribe::collect() {
+  if (!in_hand_.valid() || in_hand_.wait_for(std::chrono::seconds(0)) != std::future_status::ready) return;
+  recent_.push_back(in_hand_.get());
+  if (recent_.size() > outcomes_kept) recent_.pop_front();
+}
+
+}  // namespace tidewright::exports

@@ -1,0 +1,60 @@
+// A node's share of a parallel export: it reads trajectories as any client does, and writes their
+// Zarr chunks into a shared folder. It has a thread and keeps no state that matters, so it stands
+// beside the node, in the real shell, and is no part of the protocols.
+#pragma once
+
+#include <deque>
+#include <future>
+#include <thread>
+
+#include "export/blocks.hpp"
+#include "platform/network.hpp"
+
+namespace tidewright::exports {
+
+// On Channel::exports. The client repeats it until the Outcome comes.
+struct Part {
+  std::uint64_t ticket = 0;
+  JobId job = 0;
+  job::TrajectoryRange range;  // of the whole export
+  BlockRange blocks;
+  std::string store;  // a ZarrStore that has been created
+
+  void serialize(auto& archive) { archive(ticket, job, range, blocks, store); }
+};
+
+struct Outcome {
+  struct NotYet {
+    void serialize(auto&) {}
+  };
+  std::uint64_t ticket = 0;
+  std::variant<NotYet, job::Digest, Error> result;
+
+  void serialize(auto& archive) { archive(ticket, result); }
+};
+
+class Scribe final : private platform::Network::Receiver {
+ public:
+  struct Readable {
+    job::Job job;
+    job::TrackSource source;
+  };
+  // Called on the scribe's thread, for each part.
+  using Opener = std::function<Result<Readable>(JobId)>;
+
+  // Writes one part at a time. Destruction abandons it, at its next block.
+  Scribe(platform::Network& network, Opener open);
+
+ private:
+  void on_frame(platform::Peer from, ByteView frame) override;
+  void on_broken(platform::Peer) override {}
+  void collect();
+
+  platform::Network& network_;
+  const Opener open_;
+  std::deque<Outcome> recent_;  // several, so that two clients do not erase each other's
+  std::future<Outcome> in_hand_;
+  std::jthread thread_;
+};
+
+}  // namespace tidewright::exports

@@ -1,0 +1,98 @@
+#include <fstream>
+
+#include "export/scribe.hpp"
+#include "fixture.hpp"
+
+namespace tidewright::exports {
+namespace {
+
+using namespace std::chrono_literals;
+using platform::Peer;
+
+// Peer 0 is the client. Frames wait until the test delivers them.
+struct Wires final : platform::Clock {
+  struct End final : platform::Network {
+    End(Wires& all, Peer number) : wires(all), self(number) {}
+    void listen(platform::Channel, Receiver& listener) override { receiver = &listener; }
+    Peer peer(std::string_view address) override { return std::stoi(std::string(address)); }
+    bool send(Peer to, platform::Channel, Bytes frame) override {
+      wires.frames.emplace_back(self, to, std::move(frame));
+      return true;
+    }
+    std::size_t queued_bytes(Peer) const override { return 0; }
+    std::uint64_t frames_sent() const override { return 0; }
+
+    Wires& wires;
+    Peer self;
+    Receiver* receiver = nullptr;
+  };
+
+  void run_for(platform::Duration duration) {
+    for (const auto& [from, to, frame] : std::exchange(frames, {})) {
+      if (ends[to].receiver != nullptr) ends[to].receiver->on_frame(from, frame);
+    }
+    time += duration;
+    std::this_thread::sleep_for(1ms);  // scribes have real threads
+  }
+  platform::Instant now() const override { return time; }
+  double calendar_seconds() const override { return 0; }
+  std::unique_ptr<platform::Alarm> alarm(std::function<void()>) override { return nullptr; }
+
+  std::array<End, 4> ends{End(*this, 0), End(*this, 1), End(*this, 2), End(*this, 3)};
+  std::vector<std::tuple<Peer, Peer, Bytes>> frames;
+  platform::Instant time;
+};
+
+class Parallel : public Export {
+ protected:
+  Scribe::Opener healthy() {
+    return [this](JobId) { return Scribe::Readable{job, source_with()}; };
+  }
+  static Result<Scribe::Readable> broken(JobId) { return failure("the disk is full"); }
+
+  Result<job::Digest> in_parallel() {
+    const Scribes scribes{7, {"1", "2", "3"}, wires, wires.ends[0], [&](auto time) { wires.run_for(time); }};
+    return write_in_parallel(job, scribes, {folder / "parallel.zarr", range});
+  }
+
+  void expect_same_as_serial(const Result<job::Digest>& digest) {
+    ASSERT_TRUE(digest) << digest.error().message;
+    EXPECT_EQ(*digest, to("serial.zarr").value());
+    const auto bytes = [](const fs::path& path) {
+      std::ifstream file(path);
+      return std::string(std::istreambuf_iterator<char>(file), {});
+    };
+    for (const auto& file : fs::directory_iterator(folder / "serial.zarr/x")) {
+      EXPECT_EQ(bytes(file), bytes(folder / "parallel.zarr/x" / file.path().filename())) << file;
+    }
+  }
+
+  Wires wires;
+};
+
+TEST_F(Parallel, OutlastsADeadNodeAndAFailingOne) {
+  const Scribe second(wires.ends[2], broken), third(wires.ends[3], healthy());
+  expect_same_as_serial(in_parallel());
+}
+
+TEST_F(Parallel, OutlastsANodeThatAnswersButHangs) {
+  std::promise<void> release;
+  const Scribe first(wires.ends[1], [&](JobId id) {
+    release.get_future().wait();
+    return healthy()(id);
+  });
+  const Scribe second(wires.ends[2], healthy()), third(wires.ends[3], healthy());
+  expect_same_as_serial(in_parallel());
+  release.set_value();
+}
+
+TEST_F(Parallel, SaysWhyNoNodeCanWrite) {
+  const Scribe second(wires.ends[2], broken);
+  const Result<job::Digest> digest = in_parallel();
+  ASSERT_FALSE(digest);
+  EXPECT_TRUE(digest.error().message.ends_with("from 2: the disk is full")) << digest.error().message;
+  EXPECT_EQ(entries(), 0);
+}
+
+}  // namespace
+}  // namespace tidewright::exports
