@@ -1,0 +1,120 @@
+#include "field/slab.hpp"
+
+#include <algorithm>
+
+namespace tidewright::field {
+namespace {
+
+std::int32_t length(const Axis& axis) { return static_cast<std::int32_t>(axis.points.size()); }
+
+// The points of a brick along one axis that lie in one slab.
+struct Span {
+  std::int32_t slab, first, size, place;
+};
+
+std::vector<Span> spans_of(const Axis& axis, std::int32_t first, std::int32_t size, std::int32_t slab_size,
+                           std::int32_t size_max) {
+  const std::int32_t n = length(axis);
+  std::vector<Span> spans;
+  for (std::int32_t place = 0; place < size; place += spans.back().size) {
+    const std::int32_t point = ((first + place) % n + n) % n;
+    const std::int32_t in_file = axis.reversed ? n - 1 - point : point;
+    const std::int32_t in_slab = in_file % slab_size;
+    const std::int32_t to_slab_end = axis.reversed ? in_slab + 1 : slab_size - in_slab;
+    spans.push_back(
+        {in_file / slab_size, point, std::min({to_slab_end, n - point, size - place, size_max}), place});
+  }
+  return spans;
+}
+
+}  // namespace
+
+Slabs::Slabs(const Description& field, SlabKey any)
+    : field_(field), key_(any), stretch_(field.files.stretch(any.member, any.variable, any.snapshot)) {
+  for (int a = 0; a < 3; ++a) counts_[a] = (length(field.axes[a]) - 1) / layout().slab[a] + 1;
+}
+
+Box Slabs::box_in_file(std::uint32_t slab) const {
+  Box box;
+  for (int a = 0; a < 3; slab /= counts_[a++]) {
+    box.first[a] = static_cast<std::int32_t>(slab % counts_[a]) * layout().slab[a];
+    box.size[a] = std::min(layout().slab[a], length(field_.axes[a]) - box.first[a]);
+  }
+  return box;
+}
+
+Box Slabs::box(std::uint32_t slab) const {
+  Box box = box_in_file(slab);
+  for (int a = 0; a < 3; ++a)
+    if (field_.axes[a].reversed) box.first[a] = length(field_.axes[a]) - box.first[a] - box.size[a];
+  return box;
+}
+
+std::array<std::uint32_t, 2> Slabs::inflated_together() const {
+  const std::uint32_t together = layout().slab_snapshots;
+  const auto shares_chunks = [&](std::uint32_t snapshot) {
+    return snapshot < field_.times.size() &&
+           &field_.files.stretch(key_.member, key_.variable, snapshot) == &stretch_ &&
+           stretch_.record_of(snapshot) / together == record() / together;
+  };
+  std::uint32_t first = key_.snapshot, last = key_.snapshot;
+  if (together == 1) return {first, last};
+  while (shares_chunks(first - 1)) --first;
+  while (shares_chunks(last + 1)) ++last;
+  return {first, last};
+}
+
+void Slab::cut(const Box& part, std::byte* to) const {
+  const float* corner = values.get() + origin;
+  for (int a = 0; a < 3; ++a) corner += (part.first[a] - box.first[a]) * strides[a];
+  const std::size_t row_bytes = part.size[0] * sizeof(float);
+  for (std::int32_t z = 0; z < part.size[2]; ++z)
+    for (std::int32_t y = 0; y < part.size[1]; ++y, to += row_bytes) {
+      const float* row = corner + z * strides[2] + y * strides[1];
+      if (strides[0] == 1) {
+        std::memcpy(to, row, row_bytes);
+        continue;
+      }
+      for (std::int32_t x = 0; x < part.size[0]; ++x)
+        std::memcpy(to + x * sizeof(float), row + x * strides[0], sizeof(float));
+    }
+}
+
+std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
+  const Description& field = bricks.field();
+  const Box box = bricks.box(key.brick);
+  std::vector<Part> parts;
+  for (std::uint32_t variable = 0; variable < field.variables.size(); ++variable) {
+    const Slabs slabs(field, {key.member, key.snapshot, variable});
+    std::array<std::vector<Span>, 3> spans;
+    std::int32_t room = part_bytes_max / sizeof(float);
+    for (int a = 0; a < 3; ++a) {
+      spans[a] = spans_of(field.axes[a], box.first[a], box.size[a], slabs.layout().slab[a], room);
+      room /= std::ranges::max(spans[a], {}, &Span::size).size;
+    }
+    for (const Span& z : spans[2])
+      for (const Span& y : spans[1])
+        for (const Span& x : spans[0])
+          parts.push_back({{key.member, key.snapshot, variable, slabs.at({x.slab, y.slab, z.slab})},
+                           {{x.first, y.first, z.first}, {x.size, y.size, z.size}},
+                           {x.place, y.place, z.place}});
+  }
+  return parts;
+}
+
+void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values) {
+  const Box whole = bricks.box(brick);
+  const std::size_t variable = part.slab.variable, components = bricks.field().wind_components;
+  const std::size_t stride = variable < components ? components : 1;
+  values += variable < components ? variable : variable * whole.points();
+  const auto [nx, ny, nz] = part.box.size;
+  for (std::size_t z = part.place[2]; z < std::size_t(part.place[2] + nz); ++z)
+    for (std::size_t y = part.place[1]; y < std::size_t(part.place[1] + ny); ++y) {
+      float* row = values + ((z * whole.size[1] + y) * whole.size[0] + part.place[0]) * stride;
+#pragma GCC unroll 4
+      for (std::int32_t x = 0; x < nx; ++x) row[x * stride] = load<float>(from + x * sizeof(float));
+      from += nx * sizeof(float);
+    }
+}
+
+}  // namespace tidewright::field

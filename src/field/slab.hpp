@@ -1,0 +1,69 @@
+// Slabs: the boxes in which files are read. A slab is whole chunks of one compressed variable, or a
+// range of a plain one, so reading each slab once reads each byte once. Bricks are cut out of slabs.
+#pragma once
+
+#include "field/brick.hpp"
+
+namespace tidewright::field {
+
+struct SlabKey {
+  std::uint32_t member = 0;
+  std::uint32_t snapshot = 0;
+  std::uint32_t variable = 0;
+  std::uint32_t slab = 0;  // in the file's direction along each axis; x varies fastest
+
+  auto operator<=>(const SlabKey&) const = default;
+  void serialize(auto& archive) { archive(member, snapshot, variable, slab); }
+};
+
+// How one variable of one snapshot is cut into slabs. It refers to the description.
+class Slabs {
+ public:
+  Slabs(const Description& field, SlabKey any);
+
+  const File& file() const { return field_.files.members[key_.member].files[stretch_.file]; }
+  const Layout& layout() const { return field_.files.layouts[stretch_.layout]; }
+  std::uint32_t record() const { return stretch_.record_of(key_.snapshot); }
+  std::uint32_t count() const { return counts_[0] * counts_[1] * counts_[2]; }
+  std::uint32_t at(Index place) const { return place[0] + counts_[0] * (place[1] + counts_[1] * place[2]); }
+  Box box(std::uint32_t slab) const;
+  Box box_in_file(std::uint32_t slab) const;  // differs along the axes that the file has reversed
+  // The first and last of the snapshots that are inflated along with this one.
+  std::array<std::uint32_t, 2> inflated_together() const;
+
+ private:
+  const Description& field_;
+  SlabKey key_;
+  const Stretch& stretch_;
+  Index counts_{};
+};
+
+// One slab at one snapshot: unpacked, with fill values as NaN, and in the order that the file had.
+struct Slab {
+  Box box;
+  std::unique_ptr<float[]> values;
+  std::size_t bytes = 0;
+  std::ptrdiff_t origin = 0;  // where box.first is in `values`
+  std::array<std::ptrdiff_t, 3> strides{};
+
+  // Writes the floats of a box that lies within this one, x fastest.
+  void cut(const Box& part, std::byte* to) const;
+};
+using SharedSlab = std::shared_ptr<const Slab>;
+
+// What a brick takes from one slab.
+struct Part {
+  SlabKey slab;
+  Box box;        // in the grid, never wrapping
+  Index place{};  // of box.first in the brick's own box
+
+  std::size_t bytes() const { return box.points() * sizeof(float); }
+};
+
+constexpr std::size_t part_bytes_max = 256 * KiB;
+
+std::vector<Part> parts_of(const Bricks& bricks, BrickKey key);
+// Puts what Slab::cut wrote for a part where it belongs among the brick's values.
+void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values);
+
+}  // namespace tidewright::field
