@@ -12,6 +12,10 @@ enum class Ending : std::uint8_t { not_yet, reached_end, stopped, left_domain, m
 // Followed by the physics' State, with its padding cleared.
 struct ParticleHeader {
   static constexpr std::uint8_t unrecorded = 1;  // the record at its release is still to be made
+  // For one journey only, and no part of any result.
+  static constexpr std::uint8_t stays_home = 2;  // its home steps it all the way
+  static constexpr std::uint8_t audit = 4;       // a second copy, traced to compare with the first
+  static constexpr std::uint8_t odd_leg = 8;     // tells apart the two legs that meet at a step
 
   field::Vec position{};
   Trajectory trajectory = 0;

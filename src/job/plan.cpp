@@ -1,0 +1,108 @@
+#include "job/plan.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+namespace tidewright::job {
+namespace {
+
+// Two snapshots of a brick this large fit a core's second-level cache.
+constexpr std::uint64_t brick_cells_max = 32 * 32 * 32;
+// Below this, halos and hops cost more than finer balance gains.
+constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
+constexpr std::uint64_t bricks_per_node = 8;
+
+// A leg is about half a second of a thread's work: what a failure makes us repeat.
+constexpr double leg_steps_per_thread = 16e6;
+constexpr std::uint64_t leg_bytes_per_node = 6 * MiB;
+constexpr std::uint64_t chunk_bytes_wanted = 2 * MiB;
+
+std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
+
+field::BrickShape with_halo(const Job& job, field::Index cells) {
+  field::BrickShape shape{cells, job.plan.bricks.halo};
+  for (int axis = 0; axis < 3; ++axis) {
+    if (shape.halo[axis] > 0 || job.field.axes[axis].cells() == 0) continue;
+    const double reach = std::ceil(job.field.speed_max[axis] * std::abs(job.timeline.dt));
+    shape.halo[axis] = static_cast<std::int32_t>(std::clamp<double>(reach, 1, std::max(cells[axis] / 4, 1)));
+  }
+  return shape;
+}
+
+// Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
+field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
+  field::Index cells = job.plan.bricks.cells;
+  const bool given = cells[0] > 0;
+  for (int axis = 0; axis < 3; ++axis) {
+    const std::int32_t whole = std::max(job.field.axes[axis].cells(), 1);
+    cells[axis] = cells[axis] > 0 ? std::min(cells[axis], whole) : whole;
+  }
+  const std::uint64_t team = divide_up(cluster.nodes, job.field.members);
+  const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
+  while (!given) {
+    const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
+    if (volume <= 4 * 4 * 4) break;
+    if (volume <= brick_cells_max) {
+      const field::Bricks bricks(job.field, with_halo(job, cells));
+      const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
+      if (fits && (bricks.count() >= bricks_per_node * team || volume <= brick_cells_min)) break;
+    }
+    // Of equal sides the last, so that rows along x stay long.
+    std::int32_t& longest = *std::max_element(cells.rbegin(), cells.rend());
+    longest = (longest + 1) / 2;
+  }
+  return with_halo(job, cells);
+}
+
+// An upper bound, for one trajectory.
+std::uint64_t leg_bytes(const Job& job, std::uint64_t leg_steps) {
+  const std::uint64_t records = leg_steps / job.timeline.record_every + 3;
+  return records * (job.record_bytes() + 4) + job.particle_bytes() + 16;
+}
+
+Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
+  const std::uint64_t steps = job.timeline.steps, every = job.timeline.record_every;
+  const double by_time = leg_steps_per_thread * cluster.threads / static_cast<double>(job.trajectories());
+  // Enough legs for prefixes to be worth reading, but not so many that going home is the main cost.
+  std::uint64_t leg = std::min<double>(by_time, divide_up(steps, 16));
+  leg = std::max(leg, std::min<std::uint64_t>(200, divide_up(steps, 4)));
+
+  const std::uint64_t per_node =
+      std::min<std::uint64_t>(divide_up(job.trajectories(), cluster.nodes), 1 << 15);
+  const std::uint64_t bytes = std::min(leg_bytes_per_node / per_node, chunk_bytes_wanted / 16);
+  leg = std::min(leg, std::max<std::uint64_t>(bytes / (job.record_bytes() + 4), 4) * every);
+  return std::max<std::uint64_t>(leg >= every ? leg / every * every : leg, 1);
+}
+
+// A few shards for each node, so that those of a lost node go to several others.
+std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
+  const std::uint64_t shards = cluster.nodes * (cluster.nodes <= 128 ? 4 : 1);
+  const std::uint64_t even =
+      divide_up(job.seeding.count, std::max<std::uint64_t>(shards / job.field.members, 1));
+  const std::uint64_t fits = chunk_bytes_wanted / leg_bytes(job, job.plan.leg_steps);
+  return std::max<std::uint64_t>(std::min(std::max<std::uint64_t>(even, 64), fits), 1);
+}
+
+}  // namespace
+
+Result<> complete_plan(Job& job, const ClusterShape& cluster) {
+  Plan& plan = job.plan;
+  plan.bricks = choose_bricks(job, cluster);
+  if (plan.leg_steps == 0) plan.leg_steps = choose_leg_steps(job, cluster);
+  plan.leg_steps = std::min(plan.leg_steps, std::max<Step>(job.timeline.steps, 1));
+  if (plan.shard_size == 0) plan.shard_size = choose_shard_size(job, cluster);
+  plan.shard_size = std::min<std::uint64_t>(plan.shard_size, job.seeding.count);
+
+  if (job.particle_bytes() > 256 * KiB || job.record_bytes() > 256 * KiB)
+    return bad_input("physics.source: the State or a record is over 256 KiB; make it smaller");
+  if (plan.shard_size * leg_bytes(job, plan.leg_steps) + 4 * KiB > chunk_bytes_max)
+    return bad_input(
+        fmt::format("tuning.shard_size and tuning.leg_steps make chunks of over {} MiB; lower either",
+                    chunk_bytes_max / MiB));
+  if (divide_up(job.seeding.count, plan.shard_size) * job.field.members > (1U << 22))
+    return bad_input("particles.count: the job would have over 4 million shards; split it into several");
+  return {};
+}
+
+}  // namespace tidewright::job
