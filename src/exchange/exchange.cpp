@@ -1,0 +1,256 @@
+#include "exchange/exchange.hpp"
+
+#include <algorithm>
+
+#include "base/knob.hpp"
+#include "base/result.hpp"
+
+namespace tidewright::exchange {
+namespace {
+
+using namespace std::chrono_literals;
+using platform::Duration;
+using platform::Instant;
+
+// Of all that waits on a node: stepping stops, relaying gets no more credit, letters are dropped.
+constexpr std::size_t crowded_bytes = 12 * MiB;
+constexpr std::size_t relayed_bytes_max = 12 * MiB;
+constexpr std::size_t waiting_bytes_max = 48 * MiB;
+
+constexpr std::uint8_t legs_max = 4;  // the last of them is direct, whether or not that link answers
+constexpr Duration patrol_period = 100ms;
+
+// A node with more links fills each more slowly, and must wait longer for a batch worth sending.
+Duration batch_delay_for(std::size_t nodes) {
+  return std::clamp<Duration>(std::chrono::microseconds(int(KNOB("DELAY", 60))) * nodes, 1ms,
+                              std::chrono::milliseconds(int(KNOB("DELAYMAX", 15))));
+}
+
+}  // namespace
+
+Exchange::Exchange(platform::Platform platform)
+    : platform_(platform), alarm_(platform.clock.alarm([this] { on_alarm(); })) {
+  platform_.network.listen(platform::Channel::exchange, *this);
+}
+
+void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  now_ = platform_.clock.now();
+  const auto before = std::exchange(view_, std::move(view));
+  const std::size_t nodes = view_->members.size();
+  self_ = self;
+  if (!before || before->members.size() != nodes) routes_ = Routes(nodes, self);
+  links_.resize(std::max(nodes, links_.size()));
+  batch_delay_ = batch_delay_for(nodes);
+  for (const NodeId node : std::vector(linked_))
+    if (!view_->alive(node)) reroute(*links_[node]);
+}
+
+void Exchange::subscribe(Topic topic, Reader& reader) { readers_[static_cast<std::size_t>(topic)] = &reader; }
+
+Link& Exchange::link_to(NodeId node) {
+  if (!links_[node]) {
+    links_[node] =
+        std::make_unique<Link>(platform_.network.peer(view_->members[node].address), platform_.random());
+    linked_.push_back(node);
+  }
+  return *links_[node];
+}
+
+// Patience follows how long other links take, since many nodes may share a core.
+bool Exchange::stalled(const Link& link) const {
+  const Duration to_connect = link.ever_answered() ? 0ms : 5ms * std::ssize(links_);
+  return link.broken() ||
+         link.unanswered_for(now_) > 200ms + 20 * batch_delay_ + 2 * answer_time_ + to_connect;
+}
+
+NodeId Exchange::first_leg(NodeId to, std::uint8_t legs_taken) const {
+  if (legs_taken + 1 >= legs_max) return to;
+  NodeId fallback = no_node;
+  for (const NodeId node : routes_.first_legs(to)) {
+    if (node == self_ || (node == to ? !view_->alive(node) : !view_->present(node))) continue;
+    if (!links_[node] || !stalled(*links_[node])) return node;
+    if (fallback == no_node) fallback = node;
+  }
+  return fallback == no_node ? to : fallback;
+}
+
+bool Exchange::has_credit(NodeId to) const {
+  if (!view_ || !view_->alive(to) || crowded()) return false;
+  const NodeId next = first_leg(to, 0);
+  const Link* link = links_[next].get();
+  return link == nullptr ||
+         (!stalled(*link) && link->has_credit(next == to ? Lane::last_leg : Lane::relayed));
+}
+
+bool Exchange::crowded() const { return waiting_bytes_ >= crowded_bytes; }
+
+void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
+  TW_CHECK(to != self_ && head.size() + body.size() <= letter_bytes_max);
+  now_ = platform_.clock.now();
+  if (topic != Topic::results && view_->alive(to)) routes_.count_stream(to, body.size());
+  route({static_cast<std::uint32_t>(head.size() + body.size()), self_, to, topic}, head, body);
+}
+
+void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
+  if (!view_->alive(envelope.to) || envelope.legs >= legs_max || waiting_bytes_ >= waiting_bytes_max) return;
+  const NodeId next = first_leg(envelope.to, envelope.legs);
+  Link& link = link_to(next);
+  const Duration delay = envelope.topic == Topic::results ? 2 * batch_delay_ : batch_delay_;
+  link.add(next == envelope.to ? Lane::last_leg : Lane::relayed, envelope, head, body, now_ + delay);
+  waiting_bytes_ += sizeof envelope + envelope.size;
+  if (link.has_full_batch() && !link.broken()) flush(link);
+  wake_by(link.due());
+}
+
+void Exchange::reroute(Link& link) {
+  waiting_bytes_ -= link.waiting_bytes();
+  for (const Bytes& batch : link.withdraw())
+    for_each_letter(batch, [&](const Envelope& envelope, ByteView letter) { route(envelope, {}, letter); });
+}
+
+void Exchange::flush(Link& link, bool probe) {
+  waiting_bytes_ -= link.waiting_bytes();
+  for (Bytes& frame : link.flush(self_, load_, probe, now_))
+    if (!platform_.network.send(link.peer(), platform::Channel::exchange, std::move(frame)))
+      link.mark_broken();
+  waiting_bytes_ += link.waiting_bytes();
+  wake_by(now_ + patrol_period);
+}
+
+void Exchange::hurry() {
+  now_ = platform_.clock.now();
+  for (const NodeId node : linked_) {
+    Link& link = *links_[node];
+    if (!link.has_urgent_letters()) continue;
+    // Even so, a link carries a bounded number of frames a second.
+    const Instant soonest = link.last_sent() + Duration(long(batch_delay_.count() * KNOB("HURRY", 0.25)));
+    if (soonest <= now_)
+      flush(link);
+    else
+      link.wake_by(soonest);
+    wake_by(link.due());
+  }
+}
+
+void Exchange::on_frame(platform::Peer from, ByteView frame) {
+  if (!view_ || frame.size() < sizeof(FrameHeader)) return;
+  const auto header = load<FrameHeader>(frame.data());
+  if (header.from >= view_->members.size() || header.from == self_) return;
+  Link& link = link_to(header.from);
+  if (link.peer() != from) return;
+  now_ = platform_.clock.now();
+
+  const Duration waited = stalled(link) || !link.ever_answered() ? 0ms : link.unanswered_for(now_);
+  answer_time_ += (std::max(answer_time_, waited) - answer_time_) / 8;
+  std::size_t on_last_legs = 0;
+  if (waiting_bytes_ >= relayed_bytes_max)
+    for (const NodeId node : linked_) on_last_legs += links_[node]->waiting_bytes(Lane::last_leg);
+  link.hear(header, on_last_legs < relayed_bytes_max, now_);
+
+  for_each_letter(frame, [&](Envelope envelope, ByteView letter) {
+    if (envelope.to != self_) {
+      ++envelope.legs;
+      route(envelope, {}, letter);
+    } else if (Reader* reader = readers_[static_cast<std::size_t>(envelope.topic)]) {
+      reader->on_letter(envelope.from, letter);
+    }
+  });
+
+  if (header.reply != FrameHeader::Reply::none)
+    link.wake_by(now_ + (header.reply == FrameHeader::Reply::soon ? int(KNOB("ACK", 2)) : 12) * batch_delay_);
+  if (link.waiting_bytes() > 0) link.wake_by(now_ + 2 * batch_delay_);
+  if (link.owes_much_credit() || (link.has_full_batch() && !link.broken())) flush(link);
+  wake_by(link.due());
+}
+
+void Exchange::on_broken(platform::Peer peer) {
+  now_ = platform_.clock.now();
+  const auto found = std::ranges::find(linked_, peer, [&](NodeId node) { return links_[node]->peer(); });
+  if (found == linked_.end()) return;
+  Link& link = *links_[*found];
+  link.mark_broken();
+  reroute(link);
+  wake_by(now_ + patrol_period);
+}
+
+void Exchange::wake_by(Instant due) {
+  if (due >= alarm_at_) return;
+  alarm_at_ = due;
+  alarm_->set(std::max(due - now_, Duration(0)));
+}
+
+void Exchange::on_alarm() {
+  now_ = platform_.clock.now();
+  alarm_at_ = Instant::min();  // set once, below
+  if (now_ >= next_patrol_) patrol();
+  Instant next = Instant::max();
+  for (const NodeId node : linked_) {
+    Link& link = *links_[node];
+    // Those nearly due go too, which saves a wake-up.
+    if (link.due() <= now_ + batch_delay_ / 8) flush(link);
+    next = std::min(next, link.due());
+    const bool unsettled = link.broken() || link.waiting_bytes() > 0 || link.unanswered_for(now_) > 0ms;
+    if (unsettled && view_->alive(node)) next = std::min(next, next_patrol_);
+  }
+  alarm_at_ = Instant::max();
+  wake_by(next);
+}
+
+// Frames can be lost, so a link that waits for an echo or for credit asks again.
+void Exchange::patrol() {
+  next_patrol_ = now_ + patrol_period;
+  answer_time_ -= answer_time_ / 16;
+  routes_.review();
+  for (const NodeId node : std::vector(linked_)) {
+    Link& link = *links_[node];
+    if (!view_->alive(node)) continue;
+    if (stalled(link)) reroute(link);
+    const bool waits = link.broken() || link.waiting_bytes() > 0 || link.unanswered_for(now_) > 0ms;
+    if (waits && now_ - link.last_sent() >= patrol_period + 14 * batch_delay_) flush(link, true);
+  }
+}
+
+// A link that has other traffic carries the news for free. The others are told only of large changes.
+void Exchange::set_load(const Load& load) {
+  load_ = load;
+  now_ = platform_.clock.now();
+  if (now_ < next_news_) return;
+  next_news_ = now_ + batch_delay_;
+  const std::uint64_t slack_us = KNOB("NEWS", 2) * batch_delay_ / 1us;
+  for (const NodeId node : linked_) {
+    Link& link = *links_[node];
+    const std::uint64_t told = link.backlog_told_us(), is = load.backlog_us;
+    if (!view_->alive(node) || std::max(told, is) <= 2 * std::min(told, is) + slack_us) continue;
+    if (!routes_.is_direct(node) && now_ - link.last_heard() > 1s) continue;
+    link.wake_by(std::max(now_, link.last_sent() + int(KNOB("NEWSGAP", 4)) * batch_delay_));
+    wake_by(link.due());
+  }
+}
+
+void Exchange::add_work(NodeId to, std::uint32_t work_us) {
+  if (routes_.is_direct(to)) link_to(to).add_work(work_us);
+}
+
+std::optional<std::uint64_t> Exchange::backlog_us(NodeId of) const {
+  if (!routes_.is_direct(of)) return std::nullopt;
+  const Link* link = links_[of].get();
+  if (link == nullptr) return 0;
+  if (stalled(*link)) return Load::full;
+  // A node that is late with its echo is not stepping either.
+  const Duration late = link->unanswered_for(now_) - 14 * batch_delay_ - answer_time_;
+  return link->backlog_us() + std::max<std::int64_t>(late / 1us, 0);
+}
+
+std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) const {
+  const Instant fresh = platform_.clock.now() - int(KNOB("FRESH", 8)) * batch_delay_;
+  std::optional<std::uint32_t> oldest;
+  for (const NodeId node : linked_) {
+    const Link& link = *links_[node];
+    if (link.last_heard() < fresh) continue;
+    for (const Load::Mark& mark : link.load().marks)
+      if (mark.tag == tag) oldest = std::min(mark.window, oldest.value_or(mark.window));
+  }
+  return oldest;
+}
+
+}  // namespace tidewright::exchange

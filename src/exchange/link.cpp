@@ -1,0 +1,127 @@
+#include "exchange/link.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidewright::exchange {
+namespace {
+
+constexpr std::size_t batch_bytes = 96 * KiB;
+constexpr std::size_t credit_bytes = MiB;  // for each lane
+
+// Moves `echoed` up to `echo`, if that lies between it and `sent`.
+bool accept(std::uint32_t& echoed, std::uint32_t echo, std::uint32_t sent) {
+  if (echo == echoed || sent - echo > sent - echoed) return false;
+  echoed = echo;
+  return true;
+}
+
+}  // namespace
+
+Link::Link(platform::Peer peer, std::uint32_t origin)
+    : peer_(peer), sent_{origin, origin, {origin, origin}}, echoed_(sent_) {}
+
+void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant due) {
+  Queue& queue = lanes_[static_cast<std::size_t>(lane)];
+  const std::size_t size = sizeof envelope + envelope.size;
+  if (queue.batches.empty() || queue.batches.back().size() >= batch_bytes) {
+    queue.batches.emplace_back().reserve(sizeof(FrameHeader) + size + KiB / 2);
+    queue.batches.back().resize(sizeof(FrameHeader));
+  }
+  Bytes& batch = queue.batches.back();
+  append(batch, bytes_of(envelope));
+  append(batch, head);
+  append(batch, body);
+  queue.bytes += size;
+  urgent_ |= envelope.topic != Topic::results;
+  wake_by(due);
+}
+
+bool Link::has_full_batch() const {
+  for (std::size_t lane = 0; lane < lane_count; ++lane)
+    if (lanes_[lane].bytes >= batch_bytes && in_flight(lane) < credit_bytes) return true;
+  return false;
+}
+
+std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instant now) {
+  using Reply = FrameHeader::Reply;
+  std::vector<Bytes> frames;
+  const auto stamp = [&](Bytes frame, Reply reply) {
+    if (reply != Reply::none && sent_.frames++ == echoed_.frames) unanswered_since_ = now;
+    const FrameHeader header{self, reply, sent_, seen_, load};
+    std::memcpy(frame.data(), &header, sizeof header);
+    frames.push_back(std::move(frame));
+  };
+
+  const Reply reply = work_waiting_us_ > 0 ? Reply::soon : Reply::at_leisure;
+  for (std::size_t lane = 0; lane < lane_count && !broken_; ++lane) {
+    Queue& queue = lanes_[lane];
+    for (; !queue.batches.empty() && in_flight(lane) < credit_bytes; queue.batches.pop_front()) {
+      const std::size_t size = queue.batches.front().size() - sizeof(FrameHeader);
+      queue.bytes -= size;
+      sent_.bytes[lane] += size;
+      sent_.work_us += std::exchange(work_waiting_us_, 0);
+      stamp(std::move(queue.batches.front()), reply);
+    }
+  }
+  if (frames.empty()) stamp(Bytes(sizeof(FrameHeader)), probe ? Reply::soon : Reply::none);
+
+  told_ = seen_;
+  backlog_told_us_ = load.backlog_us;
+  last_sent_ = now;
+  due_ = Instant::max();
+  urgent_ = false;
+  return frames;
+}
+
+std::vector<Bytes> Link::withdraw() {
+  std::vector<Bytes> batches;
+  for (Queue& queue : lanes_) {
+    std::ranges::move(queue.batches, std::back_inserter(batches));
+    queue.batches.clear();
+    queue.bytes = 0;
+  }
+  work_waiting_us_ = 0;
+  urgent_ = false;
+  return batches;
+}
+
+void Link::hear(const FrameHeader& header, bool room_to_relay, Instant now) {
+  constexpr auto relayed = static_cast<std::size_t>(Lane::relayed);
+  const std::uint32_t granted = seen_.bytes[relayed];
+  seen_ = header.sent;
+  if (!room_to_relay) seen_.bytes[relayed] = granted;
+  load_ = header.load;
+  last_heard_ = now;
+
+  if (accept(echoed_.frames, header.echo.frames, sent_.frames)) {
+    unanswered_since_ = now;
+    broken_ = false;
+    ever_answered_ = true;
+  }
+  accept(echoed_.work_us, header.echo.work_us, sent_.work_us);
+  for (std::size_t lane = 0; lane < lane_count; ++lane)
+    accept(echoed_.bytes[lane], header.echo.bytes[lane], sent_.bytes[lane]);
+}
+
+bool Link::owes_much_credit() const {
+  for (std::size_t lane = 0; lane < lane_count; ++lane)
+    if (seen_.bytes[lane] - told_.bytes[lane] >= credit_bytes / 4) return true;
+  return false;
+}
+
+bool Link::has_credit(Lane lane) const {
+  const auto index = static_cast<std::size_t>(lane);
+  return in_flight(index) + lanes_[index].bytes < 2 * credit_bytes;
+}
+
+platform::Duration Link::unanswered_for(Instant now) const {
+  if (sent_.frames == echoed_.frames) return {};
+  return std::max(now - unanswered_since_, platform::Duration(1));
+}
+
+std::uint64_t Link::backlog_us() const {
+  return std::uint64_t{load_.backlog_us} + (sent_.work_us - echoed_.work_us) + work_waiting_us_;
+}
+
+}  // namespace tidewright::exchange

@@ -1,0 +1,72 @@
+// One node's side of a link: the batches that wait, the credit, and whether the far side answers.
+#pragma once
+
+#include <deque>
+
+#include "exchange/frame.hpp"
+#include "platform/clock.hpp"
+#include "platform/network.hpp"
+
+namespace tidewright::exchange {
+
+class Link {
+ public:
+  using Instant = platform::Instant;
+
+  // `origin` is random, so that an echo meant for an earlier incarnation is seen to be out of range.
+  Link(platform::Peer peer, std::uint32_t origin);
+
+  platform::Peer peer() const { return peer_; }
+
+  // Sending.
+  void add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant due);
+  void add_work(std::uint32_t work_us) { work_waiting_us_ += work_us; }
+  void wake_by(Instant due) { due_ = std::min(due_, due); }
+  Instant due() const { return due_; }
+  bool has_full_batch() const;
+  bool has_urgent_letters() const { return urgent_; }
+  // The frames that credit allows; one without letters if there is only an echo, a load or a probe.
+  std::vector<Bytes> flush(NodeId self, const Load& load, bool probe, Instant now);
+  // All that waits, as frames without a valid header.
+  std::vector<Bytes> withdraw();
+
+  // Receiving. Without `room_to_relay`, credit for that lane is withheld.
+  void hear(const FrameHeader& header, bool room_to_relay, Instant now);
+  bool owes_much_credit() const;
+  void mark_broken() { broken_ = true; }
+
+  std::size_t waiting_bytes() const { return lanes_[0].bytes + lanes_[1].bytes; }
+  std::size_t waiting_bytes(Lane lane) const { return lanes_[static_cast<std::size_t>(lane)].bytes; }
+  bool has_credit(Lane lane) const;
+  bool broken() const { return broken_; }
+  bool ever_answered() const { return ever_answered_; }
+  // How long the far side has owed an echo; zero if it owes none.
+  platform::Duration unanswered_for(Instant now) const;
+  Instant last_sent() const { return last_sent_; }
+
+  // The far side's load as last heard, and its backlog once it has all that we have for it.
+  const Load& load() const { return load_; }
+  Instant last_heard() const { return last_heard_; }
+  std::uint64_t backlog_us() const;
+  std::uint32_t backlog_told_us() const { return backlog_told_us_; }
+
+ private:
+  struct Queue {
+    std::deque<Bytes> batches;  // each begins with room for a header
+    std::size_t bytes = 0;
+  };
+
+  std::uint32_t in_flight(std::size_t lane) const { return sent_.bytes[lane] - echoed_.bytes[lane]; }
+
+  platform::Peer peer_;
+  std::array<Queue, lane_count> lanes_;
+  Totals sent_, echoed_;  // ours
+  Totals seen_, told_;    // theirs
+  std::uint32_t work_waiting_us_ = 0;
+  std::uint32_t backlog_told_us_ = 0;
+  Load load_;
+  Instant due_ = Instant::max(), last_sent_{}, last_heard_{}, unanswered_since_{};
+  bool urgent_ = false, broken_ = false, ever_answered_ = false;
+};
+
+}  // namespace tidewright::exchange

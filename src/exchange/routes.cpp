@@ -1,0 +1,48 @@
+#include "exchange/routes.hpp"
+
+namespace tidewright::exchange {
+namespace {
+
+// Up to here a node can afford a link to every other, and gateways only add copies.
+constexpr std::size_t all_direct_nodes_max = 48;
+// A stream goes direct from this share of the traffic, which also bounds their number.
+constexpr std::uint64_t streams_max = 24;
+
+}  // namespace
+
+Routes::Routes(std::size_t nodes, NodeId self) : groups_(nodes), self_(self), ways_(nodes) {
+  for (NodeId node = 0; node < nodes; ++node) {
+    const bool neighbour = nodes <= all_direct_nodes_max ||
+                           groups_.group_of(node) == groups_.group_of(self) ||
+                           groups_.rank_of(node) == groups_.rank_of(self);
+    if (!neighbour || node == self) continue;
+    ways_[node].neighbour = ways_[node].direct = true;
+    neighbours_.push_back(node);
+  }
+}
+
+std::array<NodeId, 6> Routes::first_legs(NodeId to) const {
+  const std::size_t group = groups_.group_of(self_), rank = groups_.rank_of(self_);
+  const std::size_t far_group = groups_.group_of(to), far_rank = groups_.rank_of(to);
+  // A short last group lacks some ranks, and then the letter crosses first.
+  const NodeId gateway = far_rank < groups_.size_of(group) ? groups_.node(group, far_rank) : self_;
+  return {is_direct(to) ? to : self_,
+          gateway,
+          groups_.node(far_group, rank),
+          groups_.node(group, rank + 1),
+          groups_.node((group + 1) % groups_.count(), rank),
+          groups_.node(group, rank + 2)};
+}
+
+void Routes::review() {
+  std::uint64_t total = 0;
+  for (const Way& way : ways_) total += way.streamed_bytes;
+  if (total == 0) return;
+  for (Way& way : ways_) {
+    // One that is direct stays so at half the share, since a connection is dear to make.
+    way.direct = way.neighbour || way.streamed_bytes * streams_max * (way.direct ? 2 : 1) > total;
+    way.streamed_bytes -= way.streamed_bytes / 4 + (way.streamed_bytes > 0 ? 1 : 0);
+  }
+}
+
+}  // namespace tidewright::exchange

@@ -1,0 +1,43 @@
+// The two tiers. A letter for another group first goes to the gateway: the member of the sender's
+// group that has the addressee's rank. There it joins the group's other letters for that node, and
+// they cross as one message. Every node is a gateway, so there is no leader to overload.
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "membership/groups.hpp"
+
+namespace tidewright::exchange {
+
+class Routes {
+ public:
+  Routes() = default;
+  Routes(std::size_t nodes, NodeId self);
+
+  // The nodes that this one may always send to directly: its group, and its rank in other groups.
+  const std::vector<NodeId>& neighbours() const { return neighbours_; }
+  bool is_direct(NodeId to) const { return ways_[to].direct; }
+
+  // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
+  std::array<NodeId, 6> first_legs(NodeId to) const;
+
+  // Streams of particles that are a large share of this node's traffic go direct, since a gateway
+  // has nothing to add to them. `review` picks them, from the traffic since it was last called.
+  void count_stream(NodeId to, std::size_t bytes) { ways_[to].streamed_bytes += bytes; }
+  void review();
+
+ private:
+  struct Way {
+    std::uint64_t streamed_bytes = 0;
+    bool neighbour = false;
+    bool direct = false;
+  };
+
+  membership::Groups groups_;
+  NodeId self_ = no_node;
+  std::vector<Way> ways_;
+  std::vector<NodeId> neighbours_;
+};
+
+}  // namespace tidewright::exchange
