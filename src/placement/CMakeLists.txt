@@ -1,1 +1,1 @@
-tidewright_library(placement tw_membership tw_job)
+tidewright_library(placement tw_exchange tw_job)

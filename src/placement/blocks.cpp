@@ -1,0 +1,51 @@
+#include "placement/blocks.hpp"
+
+#include <algorithm>
+#include <numeric>
+#include <span>
+#include <tuple>
+
+namespace tidewright::placement {
+namespace {
+
+int longest_axis(std::span<const field::Index> places, const field::Index& cells) {
+  std::array<std::int64_t, 3> length{};
+  for (int axis = 0; axis < 3; ++axis) {
+    const auto [low, high] =
+        std::ranges::minmax(places, {}, [&](const field::Index& at) { return at[axis]; });
+    if (high[axis] > low[axis]) length[axis] = std::int64_t{high[axis] - low[axis] + 1} * cells[axis];
+  }
+  // Of equal sides the last: winds mostly blow along x, and should cross few cuts.
+  return 2 - static_cast<int>(std::max_element(length.rbegin(), length.rend()) - length.rbegin());
+}
+
+// Recursive bisection. `weights` begin at index `first`.
+void bisect(const field::Bricks& bricks, std::span<field::Index> places,
+            std::span<const std::uint32_t> weights, std::size_t first, std::vector<std::uint16_t>& owners) {
+  if (places.empty()) return;
+  if (weights.size() == 1) {
+    for (const field::Index& place : places) owners[bricks.at(place)] = static_cast<std::uint16_t>(first);
+    return;
+  }
+  const std::size_t half = weights.size() / 2;
+  const auto sum = [](auto range) { return std::accumulate(range.begin(), range.end(), std::uint64_t{0}); };
+  const std::size_t cut = (2 * places.size() * sum(weights.first(half)) + sum(weights)) / (2 * sum(weights));
+  const int axis = longest_axis(places, bricks.shape().cells);
+  std::ranges::nth_element(places, places.begin() + static_cast<std::ptrdiff_t>(cut), {},
+                           [&](const field::Index& at) { return std::tuple(at[axis], at[2], at[1], at[0]); });
+  bisect(bricks, places.first(cut), weights.first(half), first, owners);
+  bisect(bricks, places.subspan(cut), weights.subspan(half), first + half, owners);
+}
+
+}  // namespace
+
+std::vector<std::uint16_t> cut_into_blocks(const field::Bricks& bricks,
+                                           const std::vector<std::uint32_t>& weights) {
+  std::vector<field::Index> places(bricks.count());
+  for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick) places[brick] = bricks.place_of(brick);
+  std::vector<std::uint16_t> owners(bricks.count());
+  bisect(bricks, places, weights, 0, owners);
+  return owners;
+}
+
+}  // namespace tidewright::placement
