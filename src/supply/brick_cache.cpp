@@ -1,0 +1,115 @@
+#include "supply/brick_cache.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+
+#include "base/knob.hpp"
+
+namespace tidewright::supply {
+namespace {
+
+constexpr std::int64_t earliest = std::numeric_limits<std::int64_t>::min();
+
+bool in_use(const std::shared_ptr<Slot>& slot) { return slot.use_count() > 1; }
+
+}  // namespace
+
+bool BrickCache::Shelf::is_live(const Key& key) const {
+  const auto frontier = frontiers.find(key.member);
+  return frontier == frontiers.end() || key.order >= frontier->second;
+}
+
+void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward, bool from_files) {
+  const std::lock_guard lock(mutex_);
+  shelves_[job] = {brick_bytes, backward, from_files};
+  fit_capacity();
+}
+
+// It changes so rarely that the cache simply starts afresh.
+void BrickCache::fit_capacity() {
+  const bool files = std::ranges::any_of(shelves_, [](const auto& shelf) { return shelf.second.from_files; });
+  const std::size_t bytes = shelves_.empty() ? 0 : memory_bytes_ - (files ? file_share_bytes() : 0);
+  if (capacity_bytes_.exchange(bytes) == bytes) return;
+  for (auto entry = entries_.begin(); entry != entries_.end();) entry = erase(entry);
+  arena_.reset();
+}
+
+void BrickCache::close(JobId job) {
+  const std::lock_guard lock(mutex_);
+  auto entry = entries_.lower_bound({job, 0, earliest, 0});
+  while (entry != entries_.end() && entry->first.job == job) entry = erase(entry);
+  shelves_.erase(job);
+  fit_capacity();
+}
+
+void BrickCache::set_frontier(JobId job, std::uint32_t member, std::uint32_t snapshot) {
+  const std::lock_guard lock(mutex_);
+  Shelf& shelf = shelves_.at(job);
+  const std::int64_t is = shelf.order_of(snapshot);
+  const std::int64_t was = std::exchange(shelf.frontiers.try_emplace(member, earliest).first->second, is);
+  if (is == was) return;
+  const std::size_t between = std::distance(entries_.lower_bound({job, member, std::min(was, is), 0}),
+                                            entries_.lower_bound({job, member, std::max(was, is), 0}));
+  shelf.live_bricks = is > was ? shelf.live_bricks - between : shelf.live_bricks + between;
+}
+
+bool BrickCache::contains(JobId job, field::BrickKey key) const {
+  const std::lock_guard lock(mutex_);
+  return entries_.contains({job, key.member, shelves_.at(job).order_of(key.snapshot), key.brick});
+}
+
+std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
+  const std::lock_guard lock(mutex_);
+  const auto open = shelves_.find(job);
+  if (open == shelves_.end()) return nullptr;
+  Shelf& shelf = open->second;
+  const Key key{job, brick.member, shelf.order_of(brick.snapshot), brick.brick};
+  if (const auto found = entries_.find(key); found != entries_.end()) {
+    uses_.splice(uses_.end(), uses_, found->second.use);
+    return found->second.slot;
+  }
+
+  if (!arena_) arena_ = std::make_shared<Arena>(capacity_bytes_);
+  auto slot = std::make_shared<Slot>();
+  while (!(slot->values = arena_->allocate(shelf.brick_bytes))) {
+    const auto evicted = victim();
+    if (evicted == entries_.end()) {
+      const auto extra = std::make_shared<std::vector<float>>(shelf.brick_bytes / sizeof(float));
+      slot->values = {extra, extra->data()};
+      return slot;  // not cached, so that the excess ends with its use
+    }
+    erase(evicted);
+  }
+  entries_[key] = {slot, uses_.insert(uses_.end(), key)};
+  if (shelf.is_live(key)) ++shelf.live_bricks;
+  return slot;
+}
+
+BrickCache::Entries::iterator BrickCache::victim() {
+  for (const auto& [job, shelf] : shelves_)
+    for (const auto& [member, frontier] : shelf.frontiers) {
+      const auto end = entries_.lower_bound({job, member, frontier, 0});
+      for (auto entry = entries_.lower_bound({job, member, earliest, 0}); entry != end; ++entry)
+        if (!in_use(entry->second.slot)) return entry;
+    }
+  for (const Key& key : uses_)
+    if (const auto entry = entries_.find(key); !in_use(entry->second.slot)) return entry;
+  return entries_.end();
+}
+
+BrickCache::Entries::iterator BrickCache::erase(Entries::iterator entry) {
+  Shelf& shelf = shelves_.at(entry->first.job);
+  if (shelf.is_live(entry->first)) --shelf.live_bricks;
+  uses_.erase(entry->second.use);
+  return entries_.erase(entry);
+}
+
+bool BrickCache::has_room_ahead() const {
+  const std::lock_guard lock(mutex_);
+  std::size_t live_bytes = 0;
+  for (const auto& [job, shelf] : shelves_) live_bytes += shelf.live_bricks * shelf.brick_bytes;
+  return live_bytes < capacity_bytes_ * KNOB("AHEAD", 0.7);
+}
+
+}  // namespace tidewright::supply
