@@ -1,0 +1,152 @@
+#include "ledger/home.hpp"
+
+namespace tidewright::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+using job::ParticleHeader;
+using platform::Duration;
+using platform::Instant;
+
+// A leg that was lost this often is stepped at home, where no link can lose it.
+constexpr std::uint32_t attempts_before_staying = 3;
+
+}  // namespace
+
+Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
+           store::Checkpoint checkpoint, Bytes& released, Instant now)
+    : job_(job),
+      next_(first),
+      end_leg_(end_leg),
+      self_(self),
+      range_(job.trajectories_of(first.shard)),
+      tally_(checkpoint.tally),
+      released_(released),
+      last_sealed_(now) {
+  const std::size_t size = job.particle_bytes();
+  TW_CHECK(checkpoint.particles.size() == range_.size() * size && first.leg < end_leg);
+  while (legs_.size() < open_legs_max && next_.leg < end_leg_) open_leg(now);
+  for (std::size_t i = 0; i < range_.size(); ++i)
+    move_on(i, ByteView(checkpoint.particles).subspan(i * size, size), first.leg, now);
+}
+
+void Home::open_leg(Instant now) {
+  legs_.push_back({Leg(job_, next_), now});
+  ++next_.leg;
+}
+
+Home::OpenLeg* Home::find(std::uint32_t leg) {
+  if (leg >= next_.leg || next_.leg - leg > legs_.size()) return nullptr;
+  return &legs_[legs_.size() - (next_.leg - leg)];
+}
+
+// Enters the particle into `leg`, and into later ones while it has nothing to do in them.
+void Home::move_on(std::size_t i, ByteView particle, std::uint32_t leg, Instant now) {
+  for (; OpenLeg* open = find(leg); ++leg)
+    if (open->leg.enter(i, particle)) {
+      open->last_news = now;
+      return release(particle, 0);
+    }
+}
+
+void Home::release(ByteView particle, std::uint8_t flags) {
+  auto header = load<ParticleHeader>(particle.data());
+  header.home = self_;
+  header.flags |= flags | (job_.leg_of(header.step) % 2 == 1 ? ParticleHeader::odd_leg : 0);
+  append(released_, bytes_of(header));
+  append(released_, particle.subspan(sizeof header));
+}
+
+// A result is made at the end of a step, except where a particle is released or cannot step at all.
+Home::OpenLeg* Home::leg_of_result(Step step, std::uint8_t flags) {
+  const std::uint32_t leg = job_.leg_of(step);
+  const bool odd = (flags & ParticleHeader::odd_leg) != 0;
+  return find(odd == (leg % 2 == 1) ? leg : leg - 1);
+}
+
+Result<> Home::take_record(const RecordHeader& header, ByteView values, Instant now) {
+  OpenLeg* open = leg_of_result(header.step, header.flags);
+  if (open == nullptr) return {};
+  const Leg::Verdict verdict = open->leg.take_record(header.trajectory - range_.first, header.step, values);
+  if (verdict == Leg::Verdict::differs)
+    return tl::unexpected(differing_results(job_, header.trajectory, header.step));
+  open->last_news = now;
+  return {};
+}
+
+Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
+  auto header = load<ParticleHeader>(particle.data());
+  OpenLeg* open = leg_of_result(header.step, header.flags);
+  if (open == nullptr) return {};
+  header.home = no_node;
+  header.flags &= ParticleHeader::unrecorded;
+  std::memcpy(particle.data(), &header, sizeof header);
+  const std::size_t i = header.trajectory - range_.first;
+  const Leg::Verdict verdict = open->leg.take_arrival(i, particle);
+  if (verdict == Leg::Verdict::differs)
+    return tl::unexpected(differing_results(job_, header.trajectory, header.step));
+  open->last_news = now;
+  if (verdict == Leg::Verdict::fresh) move_on(i, particle, open->leg.number() + 1, now);
+  return {};
+}
+
+bool Home::can_seal() const {
+  return !legs_.empty() && legs_.front().leg.complete() && unstored_ < unstored_legs_max;
+}
+
+Result<Home::Sealed> Home::seal(Instant now) {
+  const std::uint32_t number = legs_.front().leg.number();
+  auto chunk = legs_.front().leg.seal(tally_);
+  TW_TRY(chunk);
+  if (next_.leg < end_leg_) {
+    const Leg& last = legs_.back().leg;
+    open_leg(now);
+    for (std::size_t i = 0; i < range_.size(); ++i)
+      if (last.has_arrived(i)) move_on(i, last.at_end(i), last.number() + 1, now);
+  }
+  legs_.pop_front();
+  ++unstored_;
+  leg_took_ = now - std::exchange(last_sealed_, now);
+  return Sealed{{next_.job, next_.shard, number}, std::move(*chunk)};
+}
+
+std::size_t Home::away() const {
+  std::size_t count = 0;
+  for (const OpenLeg& open : legs_) count += open.leg.away();
+  return count;
+}
+
+// Under skew a queued leg looks just like a lost one. What tells them apart is that no node has
+// work left for the lost one. The long timeout is for when that news fails us.
+std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant now) {
+  std::size_t count = 0;
+  for (OpenLeg& open : legs_) {
+    const std::uint32_t number = open.leg.number();
+    const bool deserted = !frontier || (*frontier >= job_.leg_end(number) && number + 1 < job_.legs());
+    if (!deserted)
+      open.deserted_since.reset();
+    else if (!open.deserted_since)
+      open.deserted_since = now;
+    if (open.leg.away() == 0) continue;
+
+    const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
+    const bool lost = deserted && now - std::max(*open.deserted_since, open.last_news) >= quiet * backoff;
+    if (!lost && now - open.last_news < std::max<Duration>(120s, 10 * leg_took_) * backoff) continue;
+
+    const std::uint8_t flags = ++open.attempts > attempts_before_staying ? ParticleHeader::stays_home : 0;
+    open.last_news = now;
+    for (std::size_t i = 0; i < range_.size(); ++i)
+      if (open.leg.is_owed(i)) {
+        release(open.leg.at_start(i), flags);
+        ++count;
+      }
+  }
+  return count;
+}
+
+void Home::audit() {
+  const Leg& first = legs_.front().leg;
+  if (first.is_owed(0)) release(first.at_start(0), ParticleHeader::stays_home | ParticleHeader::audit);
+}
+
+}  // namespace tidewright::ledger

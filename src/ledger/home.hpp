@@ -1,0 +1,82 @@
+// The home of one shard. It lets each particle out for one leg at a time, takes in the results,
+// and seals each leg that is complete. A particle that is back starts its next leg at once, so
+// nobody waits for the slowest until it is several legs behind.
+#pragma once
+
+#include <deque>
+
+#include "ledger/leg.hpp"
+#include "platform/clock.hpp"
+
+namespace tidewright::ledger {
+
+// How a record travels home. Its values follow.
+struct [[gnu::packed]] RecordHeader {
+  Trajectory trajectory;
+  Step step;
+  std::uint8_t flags;  // the particle's
+};
+
+class Home {
+ public:
+  static constexpr std::size_t open_legs_max = 3;
+  // Sealed and not yet stored. Beyond this the shard waits for the disks.
+  static constexpr std::size_t unstored_legs_max = 4;
+
+  struct Sealed {
+    store::ChunkKey key;
+    SharedBytes chunk;
+  };
+
+  // Traces legs [first.leg, end_leg). Particles to be stepped are appended to `released`, which
+  // holds at most a few copies of each. The job and `released` must outlive the home.
+  Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
+       store::Checkpoint checkpoint, Bytes& released, platform::Instant now);
+
+  // Both fail if the result differs from an earlier copy.
+  Result<> take_record(const RecordHeader& header, ByteView values, platform::Instant now);
+  Result<> take_arrival(std::span<std::byte> particle, platform::Instant now);  // clears its journey's marks
+
+  bool can_seal() const;
+  Result<Sealed> seal(platform::Instant now);
+  void note_stored() { --unstored_; }
+  bool finished() const { return legs_.empty() && unstored_ == 0; }
+  std::size_t away() const;
+
+  // Starts again whatever is owed for legs that seem lost. `frontier` is the oldest step at which
+  // any node says it has work for this member. `quiet` is how long a result may take to come home.
+  // Returns the number of particles released.
+  std::size_t chase(std::optional<Step> frontier, platform::Duration quiet, platform::Instant now);
+
+  // Releases a second copy of one particle, to be stepped here, so that physics which depends on
+  // the process it runs in is caught.
+  void audit();
+
+ private:
+  struct OpenLeg {
+    Leg leg;
+    platform::Instant last_news;
+    std::optional<platform::Instant> deserted_since;
+    std::uint32_t attempts = 0;
+  };
+
+  OpenLeg* find(std::uint32_t leg);
+  OpenLeg* leg_of_result(Step step, std::uint8_t flags);
+  void open_leg(platform::Instant now);
+  void move_on(std::size_t i, ByteView particle, std::uint32_t leg, platform::Instant now);
+  void release(ByteView particle, std::uint8_t flags);
+
+  const job::Job& job_;
+  store::ChunkKey next_;  // the first leg that is not yet open
+  std::uint32_t end_leg_;
+  NodeId self_;
+  job::TrajectoryRange range_;
+  store::Tally tally_;
+  Bytes& released_;
+  std::deque<OpenLeg> legs_;
+  std::size_t unstored_ = 0;
+  platform::Instant last_sealed_;
+  platform::Duration leg_took_{};
+};
+
+}  // namespace tidewright::ledger

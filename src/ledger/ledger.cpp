@@ -1,0 +1,162 @@
+#include "ledger/ledger.hpp"
+
+namespace tidewright::ledger {
+namespace {
+
+using job::ParticleHeader;
+
+constexpr std::uint32_t audited_shards = 4;
+
+}  // namespace
+
+Ledger::Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self)
+    : platform_(platform), keeper_(keeper), id_(id), job_(job), self_(self) {}
+
+void Ledger::trace(TraceOrder order) {
+  const std::uint32_t number = order.shard;
+  if (number >= job_.shards() || order.first_leg >= order.end_leg || order.end_leg > job_.legs()) return;
+  const bool needs_rows = order.first_leg == 0 && job_.seeding.listed;
+  if (order.seeds.size() != (needs_rows ? job_.trajectories_of(number).size() : 0)) return;
+  if (shards_.try_emplace(number, Shard{std::move(order)}).second) waiting_.push_back(number);
+}
+
+void Ledger::abandon(std::uint32_t shard) {
+  const auto found = shards_.find(shard);
+  if (found == shards_.end()) return;
+  if (found->second.admitted) memory_bytes_ -= memory_bytes_of(shard);
+  shards_.erase(found);
+  std::erase(waiting_, shard);
+  std::erase(unseeded_, shard);
+}
+
+std::size_t Ledger::memory_bytes_of(std::uint32_t shard) const {
+  return Leg::memory_bytes(job_, shard) * (Home::open_legs_max + Home::unstored_legs_max / 2);
+}
+
+void Ledger::admit(std::size_t memory_bytes) {
+  while (!waiting_.empty()) {
+    const std::uint32_t number = waiting_.front();
+    if (memory_bytes_ > 0 && memory_bytes_ + memory_bytes_of(number) > memory_bytes) return;
+    waiting_.pop_front();
+    memory_bytes_ += memory_bytes_of(number);
+    Shard& shard = shards_.at(number);
+    shard.admitted = std::make_shared<bool>();
+    if (shard.order.first_leg == 0) {
+      unseeded_.push_back(number);
+      continue;
+    }
+    keeper_.fetch_checkpoint(
+        {id_, number, shard.order.first_leg - 1}, shard.order.holders,
+        [this, number, here = std::weak_ptr(shard.admitted)](Result<store::Checkpoint> got) {
+          if (here.expired()) return;
+          if (got) return begin(shards_.at(number), std::move(*got));
+          platform_.log.warn("giving up shard {}: {}", number, got.error().message);
+          abandon(number);
+        });
+  }
+}
+
+std::optional<Ledger::Seeding> Ledger::next_seeding() {
+  if (unseeded_.empty()) return std::nullopt;
+  const std::uint32_t number = unseeded_.front();
+  unseeded_.pop_front();
+  return Seeding{number, std::move(shards_.at(number).order.seeds)};
+}
+
+void Ledger::take_seeded(std::uint32_t shard, Bytes particles) {
+  const auto found = shards_.find(shard);
+  if (found == shards_.end()) return;
+  Shard& seeded = found->second;
+  if (seeded.admitted && !seeded.home && seeded.order.first_leg == 0)
+    begin(seeded, {{}, std::move(particles)});
+}
+
+void Ledger::begin(Shard& shard, store::Checkpoint checkpoint) {
+  const TraceOrder& order = shard.order;
+  shard.home = std::make_unique<Home>(job_, store::ChunkKey{id_, order.shard, order.first_leg}, order.end_leg,
+                                      self_, std::move(checkpoint), released_, platform_.clock.now());
+  if (job_.physics.builtin.empty() && order.first_leg == 0 && order.shard < audited_shards)
+    shard.home->audit();
+  seal_complete_legs(order.shard);
+}
+
+Home* Ledger::home_of(Trajectory trajectory) {
+  if (failure_ || trajectory >= job_.trajectories()) return nullptr;
+  const auto found = shards_.find(job_.shard_of(trajectory));
+  return found == shards_.end() ? nullptr : found->second.home.get();
+}
+
+void Ledger::note(const Result<>& result) {
+  if (!result && !failure_) failure_ = result.error();
+}
+
+void Ledger::take_records(ByteView records) {
+  const platform::Instant now = platform_.clock.now();
+  const std::size_t values_bytes = job_.record_bytes(), size = sizeof(RecordHeader) + values_bytes;
+  for (; records.size() >= size; records = records.subspan(size)) {
+    const auto header = load<RecordHeader>(records.data());
+    Home* home = home_of(header.trajectory);
+    if (home == nullptr) continue;
+    note(home->take_record(header, records.subspan(sizeof header, values_bytes), now));
+    if (home->can_seal()) seal_complete_legs(job_.shard_of(header.trajectory));
+  }
+}
+
+void Ledger::take_arrivals(ByteView particles) {
+  const platform::Instant now = platform_.clock.now();
+  Bytes particle(job_.particle_bytes());
+  for (; particles.size() >= particle.size(); particles = particles.subspan(particle.size())) {
+    const auto header = load<ParticleHeader>(particles.data());
+    if ((header.flags & ParticleHeader::audit) != 0) audit_steps_ += header.step;
+    Home* home = home_of(header.trajectory);
+    if (home == nullptr) continue;
+    std::memcpy(particle.data(), particles.data(), particle.size());
+    note(home->take_arrival(particle, now));
+    if (home->can_seal()) seal_complete_legs(job_.shard_of(header.trajectory));
+  }
+}
+
+void Ledger::seal_complete_legs(std::uint32_t number) {
+  Shard& shard = shards_.at(number);
+  const platform::Instant began = platform_.clock.now();
+  while (!failure_ && shard.home->can_seal()) {
+    auto sealed = shard.home->seal(began);
+    if (!sealed) return note(tl::unexpected(sealed.error()));
+    keeper_.keep(sealed->key, std::move(sealed->chunk), [this, number, here = std::weak_ptr(shard.admitted)] {
+      if (here.expired()) return;
+      Home& home = *shards_.at(number).home;
+      home.note_stored();
+      home.finished() ? abandon(number) : seal_complete_legs(number);
+    });
+  }
+  time_sealing_ += platform_.clock.now() - began;
+}
+
+void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
+  // What was released before has not even left yet, and this bounds it.
+  if (failure_ || !released_.empty()) return;
+  std::size_t resent = 0;
+  for (auto& [number, shard] : shards_) {
+    if (!shard.home) continue;
+    const auto oldest = pulse.frontier.find(job_.member_of_shard(number));
+    const auto frontier = oldest == pulse.frontier.end() ? std::nullopt : std::optional(oldest->second);
+    resent += shard.home->chase(frontier, quiet, platform_.clock.now());
+  }
+  if (resent > 0)
+    platform_.log.info("job {:016x}: {} legs are late and no node has them, so they start again", id_,
+                       resent);
+}
+
+std::vector<std::uint32_t> Ledger::shards() const {
+  std::vector<std::uint32_t> numbers;
+  for (const auto& [number, shard] : shards_) numbers.push_back(number);
+  return numbers;
+}
+
+std::size_t Ledger::away() const {
+  std::size_t count = 0;
+  for (const auto& [number, shard] : shards_) count += shard.home ? shard.home->away() : 0;
+  return count;
+}
+
+}  // namespace tidewright::ledger

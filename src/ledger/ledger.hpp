@@ -1,0 +1,75 @@
+// One job's homes on one node. Shards begin in the order given, as far as memory allows.
+#pragma once
+
+#include <map>
+
+#include "job/activity.hpp"
+#include "ledger/home.hpp"
+#include "ledger/order.hpp"
+#include "platform/platform.hpp"
+#include "store/keeper.hpp"
+
+namespace tidewright::ledger {
+
+class Ledger {
+ public:
+  struct Seeding {
+    std::uint32_t shard = 0;
+    std::vector<job::Seed> rows;
+  };
+
+  // The job must outlive the ledger.
+  Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self);
+
+  void trace(TraceOrder order);
+  void abandon(std::uint32_t shard);
+  // Begins waiting shards within `memory_bytes`, or one if there is none. Call it before `next_seeding`.
+  void admit(std::size_t memory_bytes);
+  // A shard whose particles the physics must seed, and the answer.
+  std::optional<Seeding> next_seeding();
+  void take_seeded(std::uint32_t shard, Bytes particles);
+
+  // Any number of whole records, or of particles. Those of shards that are not at home are ignored.
+  void take_records(ByteView records);
+  void take_arrivals(ByteView particles);
+  // `quiet` is how long a result may take to come home.
+  void hear(const job::Pulse& pulse, platform::Duration quiet);
+
+  // Particles that are to be stepped, for the caller to take away.
+  Bytes& released() { return released_; }
+
+  std::vector<std::uint32_t> shards() const;
+  std::size_t away() const;
+  const std::optional<Error>& failure() const { return failure_; }
+  std::uint64_t audit_steps() const { return audit_steps_; }
+  platform::Duration time_sealing() const { return time_sealing_; }
+
+ private:
+  struct Shard {
+    TraceOrder order;
+    std::unique_ptr<Home> home;
+    // Answers that come after the shard has gone find this expired.
+    std::shared_ptr<bool> admitted;
+  };
+
+  std::size_t memory_bytes_of(std::uint32_t shard) const;
+  void begin(Shard& shard, store::Checkpoint checkpoint);
+  Home* home_of(Trajectory trajectory);
+  void seal_complete_legs(std::uint32_t shard);
+  void note(const Result<>& result);
+
+  platform::Platform platform_;
+  store::Keeper& keeper_;
+  JobId id_;
+  const job::Job& job_;
+  NodeId self_;
+  std::map<std::uint32_t, Shard> shards_;
+  std::deque<std::uint32_t> waiting_, unseeded_;
+  std::size_t memory_bytes_ = 0;
+  Bytes released_;
+  std::optional<Error> failure_;
+  std::uint64_t audit_steps_ = 0;
+  platform::Duration time_sealing_{};
+};
+
+}  // namespace tidewright::ledger
