@@ -23,7 +23,7 @@ class Alarm {
 class Clock {
  public:
   virtual ~Clock() = default;
-  // Never goes back. It may leap forward, and means nothing on another node.
+  // Never goes back. It may leap forward, and means nothing on another node. Safe on any thread.
   virtual Instant now() const = 0;
   // Seconds since 1970. It may jump either way, so it is shown to people and decides nothing.
   virtual double calendar_seconds() const = 0;

@@ -1,0 +1,24 @@
+// What stepping a job takes. It never changes, and tasks share it, so it outlives a job that stops.
+#pragma once
+
+#include "job/windows.hpp"
+#include "physics/stepper.hpp"
+
+namespace tidewright::traversal {
+
+struct Kit {
+  Kit(JobId job_id, job::SharedJob definition, std::shared_ptr<const physics::Program> physics)
+      : id(job_id), job(std::move(definition)), program(std::move(physics)) {}
+
+  JobId id;
+  job::SharedJob job;
+  std::shared_ptr<const physics::Program> program;
+  field::Bricks bricks{job->field, job->plan.bricks};
+  job::Windows windows{*job};
+  std::size_t particle_bytes = job->particle_bytes();
+
+  bool from_files() const { return job->field.flow == field::Flow::files; }
+  std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
+};
+
+}  // namespace tidewright::traversal

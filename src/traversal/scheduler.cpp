@@ -1,0 +1,117 @@
+#include "traversal/scheduler.hpp"
+
+#include <algorithm>
+
+#include "base/knob.hpp"
+
+namespace tidewright::traversal {
+
+Scheduler::Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange,
+                     Fetcher& fetcher)
+    : kit_(kit), cache_(cache), exchange_(exchange), fetcher_(fetcher), brick_ns_(kit.bricks.count()) {}
+
+std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
+  std::map<std::uint32_t, std::uint32_t> oldest;
+  for (const auto& [key, queue] : queues_) oldest.try_emplace(key.member, key.window);
+  for (const QueueKey& key : being_stepped_) {
+    std::uint32_t& window = oldest.try_emplace(key.member, key.window).first->second;
+    window = std::min(window, key.window);
+  }
+  return oldest;
+}
+
+bool Scheduler::is_resident(QueueKey key, Queue& queue) const {
+  queue.resident =
+      queue.resident || std::ranges::all_of(kit_.windows.snapshots(key.window), [&](std::uint32_t at) {
+        return cache_.contains(kit_.id, {key.member, at, key.brick});
+      });
+  return queue.resident;
+}
+
+void Scheduler::survey() {
+  auto frontier = oldest_windows();
+  for (auto& [member, window] : frontier) {
+    window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
+    cache_.set_frontier(kit_.id, member, kit_.windows.snapshots(window)[0]);
+  }
+  const bool room_ahead = cache_.has_room_ahead();
+  std::ptrdiff_t pins_left = fetcher_.pins_max();
+
+  candidates_.clear();
+  backlog_ns_ = 0;
+  holding_back_ = false;
+  double weight = 1;
+  std::optional<QueueKey> before;
+  for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
+    auto& [key, queue] = *entry;
+    if (before && (before->window != key.window || before->member != key.member)) weight /= KNOB("AGE", 4);
+    before = key;
+    bool ready = room_ahead || key.window == frontier[key.member] || is_resident(key, queue);
+    if (kit_.from_files())
+      ready = ready && fetcher_.prepare(key, queue.pins, pins_left) && !fetcher_.resting();
+    holding_back_ |= !ready;
+    if (!ready) continue;
+    const std::size_t particles = queue.particles.size() / kit_.particle_bytes;
+    backlog_ns_ += static_cast<double>(particles) * visit_ns(key.brick);
+    candidates_.push_back(
+        {weight * static_cast<double>(std::min<std::size_t>(particles, KNOB("ENOUGH", 2048))), entry});
+  }
+}
+
+std::vector<Work::Visit> Scheduler::take_visits() {
+  constexpr std::size_t visits_max = 32;
+  const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
+  std::partial_sort(candidates_.begin(), last, candidates_.end(), [](const Candidate& a, const Candidate& b) {
+    return a.score != b.score ? a.score > b.score : a.queue->first < b.queue->first;
+  });
+
+  std::vector<Work::Visit> visits;
+  double task_ns = 0;
+  for (auto candidate = candidates_.begin(); candidate != last && task_ns < KNOB("TASK", 200e3);
+       ++candidate) {
+    const QueueKey key = candidate->queue->first;
+    if (!visits.empty() && key.member != visits.front().queue.member) break;
+    const auto particles_max =
+        static_cast<std::size_t>(std::max(KNOB("VISIT", 2e6) / visit_ns(key.brick), 16.0));
+    Pins pins = candidate->queue->second.pins;
+    Bytes particles = queues_.take(candidate->queue, particles_max * kit_.particle_bytes);
+    task_ns += static_cast<double>(particles.size()) / static_cast<double>(kit_.particle_bytes) *
+               visit_ns(key.brick);
+    if (kit_.from_files()) fetcher_.read_ahead(key);
+    being_stepped_.insert(key);
+    visits.push_back({key, std::move(particles), std::move(pins)});
+  }
+  candidates_.clear();
+  return visits;
+}
+
+void Scheduler::finish(Work& work, platform::Duration took) {
+  std::uint64_t steps = 0;
+  for (const Work::Visit& visit : work.visits) {
+    being_stepped_.erase(being_stepped_.find(visit.queue));
+    steps += visit.steps;
+  }
+  if (work.error) {
+    for (std::size_t index = 0; index < work.visits.size(); ++index) {
+      Work::Visit& visit = work.visits[index];
+      Queue& queue = queues_.add(visit.queue, visit.particles);
+      queue.pins.merge(visit.pins);
+      if (work.miss && work.miss->visit == index) queue.pins[work.miss->brick];
+    }
+    return;
+  }
+  if (steps == 0) return;
+
+  // Averages that a large visit moves more than a small one.
+  const double step_ns = static_cast<double>((took - work.time_loading).count()) / static_cast<double>(steps);
+  for (const Work::Visit& visit : work.visits) {
+    const double particles =
+        static_cast<double>(visit.particles.size()) / static_cast<double>(kit_.particle_bytes);
+    const double ns = std::max(step_ns * static_cast<double>(visit.steps) / particles, 20.0);
+    const double known = visit_ns(visit.queue.brick);
+    brick_ns_[visit.queue.brick] = static_cast<float>(known + (ns - known) * particles / (particles + 128));
+    mean_ns_ += (ns - mean_ns_) * particles / (particles + 16384);
+  }
+}
+
+}  // namespace tidewright::traversal

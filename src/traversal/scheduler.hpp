@@ -1,0 +1,67 @@
+// Chooses which of one job's waiting particles a node steps next.
+//
+// Older windows come first, but a much longer queue may pass them, because a brick costs the same
+// to bring into the processor's cache for ten particles as for a thousand. Work ahead of the
+// frontier waits if its bricks would crowd out those that the frontier still needs.
+#pragma once
+
+#include <set>
+
+#include "exchange/exchange.hpp"
+#include "job/activity.hpp"
+#include "traversal/fetcher.hpp"
+#include "traversal/work.hpp"
+
+namespace tidewright::traversal {
+
+class Scheduler {
+ public:
+  Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange, Fetcher& fetcher);
+
+  void add(QueueKey key, ByteView particles) { queues_.add(key, particles); }
+  // Finds what can be stepped now. What follows speaks of the last survey.
+  void survey();
+  // A task's worth of visits, or none. They count as held here until `finish`.
+  std::vector<Work::Visit> take_visits();
+  // Learns what the visits cost, or puts them back if they are to be made again.
+  void finish(Work& work, platform::Duration took);
+
+  // What one particle's visit to the brick takes; or to the average brick, if this node has not been there.
+  double visit_ns(field::BrickIndex brick) const {
+    return brick_ns_[brick] > 0 ? brick_ns_[brick] : mean_ns_;
+  }
+  double mean_visit_ns() const { return mean_ns_; }
+  double backlog_ns() const { return backlog_ns_; }  // also counts what was added since
+  void add_backlog(double ns) { backlog_ns_ += ns; }
+  // Some particles wait for the frontier or for the files, which may move without an event here.
+  bool is_holding_back() const { return holding_back_; }
+  std::size_t waiting_bytes() const { return queues_.bytes(); }
+
+  // For each member, the oldest window of what waits or is being stepped here.
+  std::map<std::uint32_t, std::uint32_t> oldest_windows() const;
+  std::uint32_t tag_of(std::uint32_t member) const {
+    return static_cast<std::uint32_t>(kit_.id + 2 * member) | 1;
+  }
+
+ private:
+  struct Candidate {
+    double score;
+    Queues::Map::iterator queue;
+  };
+
+  bool is_resident(QueueKey key, Queue& queue) const;
+
+  const Kit& kit_;
+  supply::BrickCache& cache_;
+  const exchange::Exchange& exchange_;
+  Fetcher& fetcher_;
+  Queues queues_;
+  std::multiset<QueueKey> being_stepped_;
+  std::vector<Candidate> candidates_;
+  std::vector<float> brick_ns_;
+  double mean_ns_ = 1000;
+  double backlog_ns_ = 0;
+  bool holding_back_ = false;
+};
+
+}  // namespace tidewright::traversal

@@ -1,0 +1,178 @@
+#include "traversal/traversal.hpp"
+
+#include "base/knob.hpp"
+
+namespace tidewright::traversal {
+namespace {
+
+using job::ParticleHeader;
+
+constexpr std::size_t letter_body_bytes = 64 * KiB;  // or one item, if that is larger
+constexpr int sighting_batch_delays = 12;
+
+// Calls visit(piece) with whole items, at most `items_max` and about a letter's worth at a time.
+void in_pieces(ByteView items, std::size_t item_bytes, std::size_t items_max, auto&& visit) {
+  const std::size_t piece_bytes =
+      std::clamp<std::size_t>(letter_body_bytes / item_bytes, 1, items_max) * item_bytes;
+  for (std::size_t at = 0; at < items.size(); at += piece_bytes)
+    visit(items.subspan(at, std::min(piece_bytes, items.size() - at)));
+}
+
+}  // namespace
+
+Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId self)
+    : around_(around),
+      kit_(std::move(kit)),
+      self_(self),
+      ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
+      placement_(kit_->bricks, around.exchange),
+      fetcher_(*kit_, around.cache, around.files, around.platform.clock),
+      scheduler_(*kit_, around.cache, around.exchange, fetcher_) {
+  around_.cache.open(kit_->id, kit_->brick_bytes(), kit_->job->timeline.dt < 0, kit_->from_files());
+  if (kit_->from_files()) around_.files.start(kit_->id, kit_->job);
+}
+
+Traversal::~Traversal() {
+  if (kit_->from_files()) around_.files.stop(kit_->id);
+  around_.cache.close(kit_->id);
+}
+
+void Traversal::set_view(std::shared_ptr<const membership::View> view) {
+  placement_.set_view(std::move(view), self_);
+}
+
+void Traversal::take_particles(ByteView letter) {
+  if (letter.size() <= sizeof(ParticlesHead)) return;
+  const auto head = load<ParticlesHead>(letter.data());
+  const ByteView particles = letter.subspan(sizeof head);
+  if (head.window >= kit_->windows.count() || head.member >= kit_->job->field.members ||
+      head.brick >= kit_->bricks.count() || particles.size() % kit_->particle_bytes != 0)
+    return;
+  scheduler_.add({head.window, head.member, head.brick}, particles);
+}
+
+void Traversal::take_results(ByteView letter) {
+  if (letter.size() > sizeof(ResultsHead))
+    deliver(load<ResultsHead>(letter.data()).kind, letter.subspan(sizeof(ResultsHead)));
+}
+
+void Traversal::deliver(ResultsHead::Kind kind, ByteView items) {
+  kind == ResultsHead::Kind::records ? ledger_.take_records(items) : ledger_.take_arrivals(items);
+}
+
+void Traversal::prepare(std::size_t home_memory_bytes) {
+  if (failure_) return;
+  ledger_.admit(home_memory_bytes);
+  scheduler_.survey();
+  const double particles_per_thread = placement_.particles_per_thread(kit_->job->trajectories());
+  round_us_ = static_cast<std::uint64_t>(particles_per_thread * scheduler_.mean_visit_ns() / 1000);
+  if (ledger_.released().empty() || around_.exchange.crowded()) return;
+  send_out_released();
+  scheduler_.survey();
+}
+
+void Traversal::send_out_released() {
+  const Kit& kit = *kit_;
+  Bytes& released = ledger_.released();
+  while (!released.empty() && !around_.exchange.crowded()) {
+    const std::size_t taken = std::min(released.size(), (MiB / kit.particle_bytes) * kit.particle_bytes);
+    std::map<std::uint32_t, Bins> by_member;
+    for (std::size_t at = released.size() - taken; at < released.size(); at += kit.particle_bytes) {
+      const auto header = load<ParticleHeader>(&released[at]);
+      const Departure to{kit.windows.containing(header.step), kit.bricks.containing(header.position),
+                         (header.flags & ParticleHeader::stays_home) != 0};
+      append(by_member[header.trajectory / kit.job->seeding.count][to.key()],
+             {&released[at], kit.particle_bytes});
+    }
+    released.resize(released.size() - taken);
+    for (auto& [member, bins] : by_member)
+      for (const auto& [key, particles] : bins) dispatch(member, Departure::of(key), particles, true);
+  }
+}
+
+void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles, bool from_home) {
+  const double visit_ns = scheduler_.visit_ns(to.brick);
+  const auto piece_max = static_cast<std::size_t>(std::max(KNOB("PIECE", 500e3) / visit_ns, 16.0));
+  in_pieces(particles, kit_->particle_bytes, piece_max, [&](ByteView piece) {
+    const auto count = static_cast<std::uint32_t>(piece.size() / kit_->particle_bytes);
+    const auto work_us = static_cast<std::uint32_t>(count * visit_ns / 1000 / around_.threads) + 1;
+    const auto backlog_us = static_cast<std::uint64_t>(scheduler_.backlog_ns() / 1000 / around_.threads);
+    const NodeId node = to.stays_home
+                            ? self_
+                            : placement_.choose({member, to.window, to.brick, count, work_us, from_home},
+                                                {backlog_us, round_us_});
+    if (node == self_) {
+      scheduler_.add({to.window, member, to.brick}, piece);
+      scheduler_.add_backlog(count * visit_ns);
+      return;
+    }
+    around_.exchange.add_work(node, work_us);
+    around_.exchange.send(node, exchange::Topic::particles,
+                          bytes_of(ParticlesHead{kit_->id, to.window, member, to.brick}), piece);
+    if (!from_home) counts_.hops += count;
+  });
+}
+
+std::unique_ptr<Work> Traversal::next_work() {
+  if (failure_ || ledger_.failure()) return nullptr;
+  auto seeding = ledger_.next_seeding();
+  auto visits = seeding ? std::vector<Work::Visit>() : scheduler_.take_visits();
+  if (!seeding && visits.empty()) return nullptr;
+
+  auto work = std::make_unique<Work>(kit_, around_.cache, around_.platform.clock);
+  work->seeding = std::move(seeding);
+  work->visits = std::move(visits);
+  work->visit_time_max = around_.visit_time_max;
+  if (idle_steppers_.empty()) idle_steppers_.push_back(kit_->program->stepper());
+  work->stepper = std::move(idle_steppers_.back());
+  idle_steppers_.pop_back();
+  return work;
+}
+
+void Traversal::finish(Work& work, platform::Duration took) {
+  idle_steppers_.push_back(std::move(work.stepper));
+  scheduler_.finish(work, took);
+  counts_.field_bytes_loaded += work.field_bytes_loaded;
+  if (work.miss) return;
+  if (work.error) {
+    if (work.error->kind == Error::Kind::unavailable)
+      fetcher_.note_trouble(*work.error);
+    else if (!failure_)
+      failure_ = work.error;
+    return;
+  }
+  if (work.seeding) return ledger_.take_seeded(work.seeding->shard, std::move(work.seeded));
+
+  const std::uint32_t member = work.visits.front().queue.member;
+  for (const Work::Visit& visit : work.visits) counts_.steps += visit.steps;
+  sightings_[member] = {work.visits.front().queue.window, around_.platform.clock.now()};
+  for (const auto& [key, particles] : work.departures) dispatch(member, Departure::of(key), particles, false);
+  for (const auto& [home, records] : work.records)
+    send_home(home, ResultsHead::Kind::records, records,
+              sizeof(ledger::RecordHeader) + kit_->job->record_bytes());
+  for (const auto& [home, particles] : work.arrivals)
+    send_home(home, ResultsHead::Kind::arrivals, particles, kit_->particle_bytes);
+}
+
+void Traversal::send_home(NodeId home, ResultsHead::Kind kind, ByteView items, std::size_t item_bytes) {
+  if (home == self_) return deliver(kind, items);
+  in_pieces(items, item_bytes, items.size(), [&](ByteView piece) {
+    around_.exchange.send(home, exchange::Topic::results, bytes_of(ResultsHead{kit_->id, kind}), piece);
+  });
+}
+
+job::Activity Traversal::activity() const {
+  job::Activity activity{.job = kit_->id, .counts = counts_, .shards = ledger_.shards()};
+  activity.counts.steps -= std::min(counts_.steps, ledger_.audit_steps());
+  if (kit_->from_files()) activity.counts.field_bytes_loaded += around_.files.bytes_loaded(kit_->id);
+  activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : fetcher_.trouble();
+
+  auto oldest = scheduler_.oldest_windows();
+  const auto recently = around_.platform.clock.now() - sighting_batch_delays * around_.exchange.batch_delay();
+  for (const auto& [member, sighting] : sightings_)
+    if (sighting.at > recently) oldest.try_emplace(member, sighting.window);
+  for (const auto& [member, window] : oldest) activity.frontier[member] = kit_->windows.begin(window);
+  return activity;
+}
+
+}  // namespace tidewright::traversal

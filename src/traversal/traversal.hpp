@@ -1,0 +1,72 @@
+// One job on one node. Particles come from homes and from other nodes, wait by brick, are stepped,
+// and go on to wherever placement says; their results go home. All of it is soft state.
+#pragma once
+
+#include "placement/placement.hpp"
+#include "traversal/letters.hpp"
+#include "traversal/scheduler.hpp"
+
+namespace tidewright::traversal {
+
+// The parts of a node that all its jobs share.
+struct Surroundings {
+  platform::Platform platform;
+  exchange::Exchange& exchange;
+  supply::BrickCache& cache;
+  supply::FileSupply& files;
+  store::Keeper& keeper;
+  std::uint16_t threads;
+  platform::Duration visit_time_max;
+};
+
+class Traversal {
+ public:
+  Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId self);
+  ~Traversal();
+  Traversal(const Traversal&) = delete;
+  Traversal& operator=(const Traversal&) = delete;
+
+  void set_view(std::shared_ptr<const membership::View> view);
+  ledger::Ledger& ledger() { return ledger_; }
+  const Scheduler& scheduler() const { return scheduler_; }
+
+  // Letters of this job. Malformed ones are dropped.
+  void take_particles(ByteView letter);
+  void take_results(ByteView letter);
+
+  // Sends out what the homes have released, and finds what can be stepped. Then ask for the work.
+  void prepare(std::size_t home_memory_bytes);
+  std::unique_ptr<Work> next_work();
+  bool owns(const Work& work) const { return work.kit == kit_; }
+  void finish(Work& work, platform::Duration took);
+
+  job::Activity activity() const;
+
+ private:
+  void send_out_released();
+  void dispatch(std::uint32_t member, Departure to, ByteView particles, bool from_home);
+  void send_home(NodeId home, ResultsHead::Kind kind, ByteView items, std::size_t item_bytes);
+  void deliver(ResultsHead::Kind kind, ByteView items);
+
+  Surroundings around_;
+  std::shared_ptr<const Kit> kit_;
+  NodeId self_;
+  ledger::Ledger ledger_;
+  placement::Placement placement_;
+  Fetcher fetcher_;
+  Scheduler scheduler_;
+  std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
+  job::Counts counts_;
+  std::optional<Error> failure_;
+  std::uint64_t round_us_ = 0;
+
+  // Where each member was last stepped. A particle spends part of its time between nodes, so a node
+  // goes on reporting it for a moment, lest its home take it for lost.
+  struct Sighting {
+    std::uint32_t window;
+    platform::Instant at;
+  };
+  std::map<std::uint32_t, Sighting> sightings_;
+};
+
+}  // namespace tidewright::traversal

@@ -1,0 +1,85 @@
+#include "traversal/work.hpp"
+
+#include "field/source.hpp"
+
+namespace tidewright::traversal {
+
+using job::ParticleHeader;
+
+Task::Effort Work::run() {
+  Effort effort;
+  if (seeding) {
+    const job::TrajectoryRange range = kit->job->trajectories_of(seeding->shard);
+    if (const Result<> done = stepper->seed(range, seeding->rows, seeded); !done) error = done.error();
+    effort.particles = range.size();
+  }
+  for (current_ = 0; current_ < visits.size() && !error; ++current_) {
+    Visit& visit = visits[current_];
+    const auto [window, member, brick] = visit.queue;
+    const auto steps =
+        stepper->advance({member, window, brick, visit.particles, visit_time_max}, *this, *this);
+    if (!steps) error = steps.error();
+    visit.steps = steps.value_or(0);
+    effort.steps += visit.steps;
+    effort.particles += visit.particles.size() / kit->particle_bytes;
+  }
+  effort.field_bytes_generated = field_bytes_loaded;
+  return effort;
+}
+
+void Work::record(const ParticleHeader& particle, ByteView values) {
+  Bytes& bin = records[particle.home];
+  append(bin, bytes_of(ledger::RecordHeader{particle.trajectory, particle.step, particle.flags}));
+  append(bin, values);
+}
+
+void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
+  const auto flags = load<std::uint8_t>(&particle[offsetof(ParticleHeader, flags)]);
+  append(departures[Departure{window, brick, (flags & ParticleHeader::stays_home) != 0}.key()], particle);
+}
+
+void Work::arrive(ByteView particle) {
+  append(arrivals[load<NodeId>(&particle[offsetof(ParticleHeader, home)])], particle);
+}
+
+Result<field::BrickValues> Work::get(field::BrickKey key) {
+  const Pins& pins = visits[current_].pins;
+  const auto pinned = pins.find(key);
+  const auto slot = pinned != pins.end() ? pinned->second : cache_.claim(kit->id, key);
+  if (!slot) return unavailable("the job has stopped");
+
+  if (!slot->filled && kit->from_files()) {
+    // Fetching reads each part of a file once in the whole cluster, but the visit must be made again.
+    // A step that reaches further than the cache could hold reads the files itself.
+    if (pins.size() < std::min<std::size_t>(cache_.capacity_bytes() / 3 / kit->brick_bytes(), 48)) {
+      miss = {current_, key};
+      return unavailable("a brick has to be fetched");
+    }
+    if (!slot->take_to_fill()) {
+      const auto own = std::make_shared<std::vector<float>>(kit->bricks.floats_max());
+      TW_TRY(fill(key, own->data()));
+      return field::BrickValues(own, own->data());
+    }
+    const Result<> read = fill(key, slot->values.get());
+    slot->filled = read.has_value();
+    slot->being_filled = false;
+    TW_TRY(read);
+  } else if (!slot->filled) {
+    std::call_once(slot->generated, [&] { slot->filled = fill(key, slot->values.get()).has_value(); });
+  }
+  return field::BrickValues(slot, slot->values.get());
+}
+
+Result<> Work::fill(field::BrickKey key, float* values) {
+  const platform::Instant began = clock_.now();
+  if (kit->from_files())
+    TW_TRY(field::read_brick(kit->bricks, key, values));
+  else
+    field::generate_brick(kit->bricks, key, values);
+  time_loading += clock_.now() - began;
+  field_bytes_loaded +=
+      kit->bricks.box(key.brick).points() * kit->job->field.variables.size() * sizeof(float);
+  return {};
+}
+
+}  // namespace tidewright::traversal

@@ -1,0 +1,74 @@
+// The task that stepping threads run: it seeds a shard, or makes some visits.
+#pragma once
+
+#include "ledger/ledger.hpp"
+#include "platform/clock.hpp"
+#include "traversal/bins.hpp"
+#include "traversal/kit.hpp"
+#include "traversal/queues.hpp"
+#include "traversal/task.hpp"
+
+namespace tidewright::traversal {
+
+// The key of a bin of departing particles.
+struct Departure {
+  std::uint32_t window;
+  field::BrickIndex brick : 31;
+  bool stays_home : 1;
+
+  std::uint64_t key() const {
+    return std::uint64_t{window} << 32 | std::uint64_t{brick} << 1 | (stays_home ? 1 : 0);
+  }
+  static Departure of(std::uint64_t key) {
+    return {static_cast<std::uint32_t>(key >> 32), static_cast<std::uint32_t>(key) >> 1, (key & 1) != 0};
+  }
+};
+
+class Work final : public Task, private physics::Outlet, private field::BrickProvider {
+ public:
+  struct Visit {
+    QueueKey queue;
+    Bytes particles;
+    Pins pins;
+    std::uint64_t steps = 0;
+  };
+
+  Work(std::shared_ptr<const Kit> job_kit, supply::BrickCache& cache, const platform::Clock& clock)
+      : kit(std::move(job_kit)), cache_(cache), clock_(clock) {}
+
+  Effort run() override;
+
+  // What to do. The visits are all of one member.
+  std::shared_ptr<const Kit> kit;
+  std::unique_ptr<physics::Stepper> stepper;
+  std::optional<ledger::Ledger::Seeding> seeding;
+  std::vector<Visit> visits;
+  platform::Duration visit_time_max{};
+
+  // What came of it. After an error or a miss the bins mean nothing, and the visits are to be made again.
+  Bytes seeded;
+  Bins departures;         // by Departure::key
+  Bins records, arrivals;  // by home
+  std::optional<Error> error;
+  // A visit read a brick of a wind file that was not here.
+  struct Miss {
+    std::size_t visit;
+    field::BrickKey brick;
+  };
+  std::optional<Miss> miss;
+  std::uint64_t field_bytes_loaded = 0;
+  platform::Duration time_loading{};
+
+ private:
+  void record(const job::ParticleHeader& particle, ByteView values) override;
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override;
+  void arrive(ByteView particle) override;
+  Result<field::BrickValues> get(field::BrickKey key) override;
+  Result<> fill(field::BrickKey key, float* values);
+
+  supply::BrickCache& cache_;
+  const platform::Clock& clock_;
+  std::size_t current_ = 0;
+};
+
+}  // namespace tidewright::traversal
