@@ -17,6 +17,8 @@ struct Settings {
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 256 * MiB;
   std::uint64_t particle_memory_bytes = 256 * MiB;  // for the shards that it is home to
+  // Cuts a visit short by the real clock, so the simulator leaves it alone.
+  platform::Duration visit_time_max = platform::Duration::max();
 };
 
 // Called on the event loop only. After any callback from the platform there may be a new task.
@@ -29,6 +31,8 @@ class Node {
   std::unique_ptr<traversal::Task> next_task();
   // Takes back a task that has run for `took`.
   void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);
+  // Time that the shell spent running the event loop, for `status`.
+  void account_for_loop(platform::Duration took);
 
  private:
   struct Parts;

@@ -1,0 +1,37 @@
+#include "node/node.hpp"
+
+#include "control/control.hpp"
+#include "node/tracing.hpp"
+
+namespace tidewright::node {
+
+struct Node::Parts {
+  Parts(platform::Platform platform, const Settings& settings)
+      : store(platform),
+        tracing(platform, settings, store),
+        control(platform,
+                {.address = settings.address,
+                 .host = settings.host,
+                 .threads = settings.threads,
+                 .field_memory_bytes = settings.field_memory_bytes},
+                store, tracing) {}
+
+  store::Store store;
+  Tracing tracing;
+  control::Control control;
+};
+
+Node::Node(platform::Platform platform, Settings settings)
+    : parts_(std::make_unique<Parts>(platform, settings)) {}
+
+Node::~Node() = default;
+
+std::unique_ptr<traversal::Task> Node::next_task() { return parts_->tracing.next_task(); }
+
+void Node::finish(std::unique_ptr<traversal::Task> task, platform::Duration took) {
+  parts_->tracing.finish(std::move(task), took);
+}
+
+void Node::account_for_loop(platform::Duration took) { parts_->tracing.account_for_loop(took); }
+
+}  // namespace tidewright::node

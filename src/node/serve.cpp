@@ -1,0 +1,37 @@
+#include "node/serve.hpp"
+
+#include <malloc.h>
+#include <spdlog/spdlog.h>
+
+#include "node/threads.hpp"
+#include "platform/real/services.hpp"
+
+namespace tidewright::node {
+
+Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data, Settings settings) {
+  // Parcels and chunks come and go all the time. Handing each back to the kernel would cost a page
+  // fault for every 4 KiB of the next.
+  mallopt(M_MMAP_THRESHOLD, 16 * MiB);
+  mallopt(M_TRIM_THRESHOLD, 16 * MiB);
+
+  spdlog::logger& log = *spdlog::default_logger_raw();
+  platform::EventLoop loop;
+  loop.stop_on_signals();
+  const auto disk = platform::make_disk(loop, data);
+  TW_TRY(disk);
+  const auto network = platform::make_node_network(loop, cluster, settings.address, log);
+  TW_TRY(network);
+  const auto clock = platform::make_clock(loop);
+  const auto registry = platform::make_registry(loop, cluster);
+  const auto background = platform::make_background(loop);
+  std::random_device device;
+  std::seed_seq seed{device(), device(), device(), device()};
+  std::mt19937_64 random(seed);
+
+  settings.visit_time_max = std::chrono::milliseconds(10);
+  Node node({*clock, **network, **disk, *registry, *background, random, log}, settings);
+  Threads(loop, *clock, node).run(settings.threads);
+  return {};
+}
+
+}  // namespace tidewright::node

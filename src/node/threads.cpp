@@ -1,0 +1,92 @@
+#include "node/threads.hpp"
+
+#include <ctime>
+#include <thread>
+
+namespace tidewright::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr platform::Duration stand_by_period = 25ms;
+
+platform::Duration processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+}  // namespace
+
+void Threads::run(std::size_t count) {
+  std::vector<std::jthread> threads;
+  for (std::size_t i = 0; i < count; ++i) threads.emplace_back([this] { step(); });
+  stand_by();
+}
+
+void Threads::step() {
+  std::unique_lock baton(baton_, std::defer_lock);
+  take_baton(baton);
+  platform::Instant since = clock_.now();
+  while (!loop_.stopped()) {
+    std::unique_ptr<traversal::Task> task = node_.next_task();
+    const platform::Instant began = clock_.now();
+    node_.account_for_loop(began - since);
+    if (!task) {
+      sleep(baton);
+      since = clock_.now();
+      continue;
+    }
+    if (!busy_.exchange(true)) busy_.notify_one();
+    idle_.notify_one();
+    baton.unlock();
+    task->run();
+    since = clock_.now();
+    take_baton(baton);
+    node_.finish(std::move(task), since - began);
+    loop_.poll();
+    ++turns_;
+  }
+  idle_.notify_all();
+  busy_ = true;
+  busy_.notify_one();
+}
+
+void Threads::take_baton(std::unique_lock<std::mutex>& baton) {
+  ++wanting_baton_;
+  if (asleep_in_loop_) loop_.wake();
+  baton.lock();
+  --wanting_baton_;
+}
+
+// One idle thread sleeps in the loop, baton in hand, and gives it up to any that has finished a task.
+void Threads::sleep(std::unique_lock<std::mutex>& baton) {
+  asleep_in_loop_ = true;
+  if (wanting_baton_ > 0) {
+    asleep_in_loop_ = false;
+    idle_.wait(baton);
+    return;
+  }
+  const platform::Duration before = processor_time();
+  loop_.run_one();
+  asleep_in_loop_ = false;
+  ++turns_;
+  node_.account_for_loop(processor_time() - before);
+}
+
+void Threads::stand_by() {
+  while (!loop_.stopped()) {
+    busy_.wait(false);
+    const std::uint64_t turns = turns_;
+    std::this_thread::sleep_for(stand_by_period);
+    if (turns != turns_) continue;
+    if (const std::unique_lock baton(baton_, std::try_to_lock); baton) {
+      loop_.poll();
+      idle_.notify_one();
+    } else if (busy_.exchange(false); !asleep_in_loop_ || loop_.stopped()) {
+      busy_ = true;
+    }
+  }
+}
+
+}  // namespace tidewright::node

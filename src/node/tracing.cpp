@@ -1,0 +1,186 @@
+#include "node/tracing.hpp"
+
+#include <algorithm>
+
+namespace tidewright::node {
+namespace {
+
+using namespace std::chrono_literals;
+using platform::Duration;
+
+constexpr std::size_t early_bytes_max = 16 * MiB;
+constexpr Duration early_time_max = 3s;
+
+}  // namespace
+
+Tracing::Tracing(platform::Platform platform, const Settings& settings, store::Keeper& keeper)
+    : platform_(platform),
+      settings_(settings),
+      keeper_(keeper),
+      exchange_(platform),
+      cache_(settings.field_memory_bytes),
+      files_(platform, exchange_, cache_.file_share_bytes()),
+      look_again_(platform.clock.alarm([] {})),
+      started_(platform.clock.now()) {
+  exchange_.subscribe(exchange::Topic::particles, particles_);
+  exchange_.subscribe(exchange::Topic::results, results_);
+}
+
+void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  view_ = std::move(view);
+  self_ = self;
+  exchange_.set_view(view_, self);
+  files_.set_view(view_, self);
+  for (auto& [id, run] : runs_)
+    if (run.traversal) run.traversal->set_view(view_);
+}
+
+void Tracing::start(JobId id, job::SharedJob job) {
+  if (runs_.contains(id)) return;
+  Run run{.frames_before = platform_.network.frames_sent()};
+  for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
+  if (auto program = physics::Program::load(job)) {
+    run.traversal = std::make_unique<traversal::Traversal>(
+        traversal::Surroundings{platform_, exchange_, cache_, files_, keeper_, settings_.threads,
+                                settings_.visit_time_max},
+        std::make_shared<traversal::Kit>(id, std::move(job), std::move(*program)), self_);
+    run.traversal->set_view(view_);
+  } else {
+    run.failure = program.error();
+  }
+  runs_.emplace(id, std::move(run));
+
+  early_bytes_ = 0;
+  for (const EarlyLetter& early : std::exchange(early_, {}))
+    if (platform_.clock.now() - early.came < early_time_max) take(exchange::Topic::particles, early.letter);
+}
+
+void Tracing::stop(JobId id) {
+  const auto run = runs_.find(id);
+  if (run == runs_.end()) return;
+  if (run->second.traversal) storing_ += run->second.traversal->ledger().time_sealing();
+  runs_.erase(run);
+  announce_load();
+}
+
+traversal::Traversal* Tracing::find(JobId id) {
+  const auto run = runs_.find(id);
+  return run == runs_.end() ? nullptr : run->second.traversal.get();
+}
+
+void Tracing::trace(ledger::TraceOrder order) {
+  if (traversal::Traversal* job = find(order.job)) job->ledger().trace(std::move(order));
+}
+
+void Tracing::abandon(JobId id, std::uint32_t shard) {
+  if (traversal::Traversal* job = find(id)) job->ledger().abandon(shard);
+}
+
+void Tracing::hear(const job::Pulse& pulse) {
+  if (traversal::Traversal* job = find(pulse.job)) job->ledger().hear(pulse, exchange_.delivery_time());
+}
+
+void Tracing::take(exchange::Topic topic, ByteView letter) {
+  if (letter.size() < sizeof(JobId)) return;
+  traversal::Traversal* job = find(load<JobId>(letter.data()));
+  if (topic == exchange::Topic::results) {
+    if (job != nullptr) job->take_results(letter);
+  } else if (job == nullptr) {
+    keep_early(letter);
+  } else if (waiting_bytes() < settings_.particle_memory_bytes + 4 * MiB) {
+    // Senders were told long ago that there is no room. The homes will make up for what is dropped.
+    job->take_particles(letter);
+  }
+}
+
+void Tracing::keep_early(ByteView letter) {
+  const platform::Instant now = platform_.clock.now();
+  early_.push_back({now, {letter.begin(), letter.end()}});
+  early_bytes_ += letter.size() + sizeof(EarlyLetter);
+  for (; early_bytes_ > early_bytes_max || now - early_.front().came > early_time_max; early_.pop_front())
+    early_bytes_ -= early_.front().letter.size() + sizeof(EarlyLetter);
+}
+
+std::size_t Tracing::waiting_bytes() const {
+  std::size_t bytes = 0;
+  for (const auto& [id, run] : runs_) bytes += run.traversal ? run.traversal->scheduler().waiting_bytes() : 0;
+  return bytes;
+}
+
+void Tracing::announce_load() {
+  exchange::Load load;
+  double backlog_ns = 0;
+  auto* mark = load.marks.begin();
+  for (const auto& [id, run] : runs_) {
+    if (!run.traversal) continue;
+    const traversal::Scheduler& scheduler = run.traversal->scheduler();
+    backlog_ns += scheduler.backlog_ns();
+    for (const auto& [member, window] : scheduler.oldest_windows())
+      if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window};
+  }
+  load.backlog_us = waiting_bytes() > settings_.particle_memory_bytes / 2
+                        ? exchange::Load::full
+                        : static_cast<std::uint32_t>(std::min(backlog_ns / 1000 / settings_.threads, 1e9));
+  exchange_.set_load(load);
+}
+
+std::unique_ptr<traversal::Task> Tracing::next_task() {
+  if (runs_.empty() || tasks_out_ >= settings_.threads) return nullptr;
+  std::vector<Run*> order;
+  for (auto& [id, run] : runs_)
+    if (run.traversal) order.push_back(&run);
+  std::ranges::stable_sort(order, {}, &Run::served);
+
+  std::unique_ptr<traversal::Work> work;
+  bool holding_back = false;
+  for (Run* run : order) {
+    run->traversal->prepare(settings_.particle_memory_bytes / order.size());
+    holding_back |= run->traversal->scheduler().is_holding_back();
+    if (exchange_.crowded() || !(work = run->traversal->next_work())) continue;
+    // A job that had nothing to do earns no right to keep the others waiting later.
+    for (Run* other : order) other->served = std::max(other->served, run->served - 20ms);
+    break;
+  }
+  announce_load();
+  if (work) {
+    ++tasks_out_;
+    return work;
+  }
+  if (tasks_out_ == 0) exchange_.hurry();
+  if (holding_back && !look_again_->is_set()) look_again_->set(2 * exchange_.batch_delay());
+  return nullptr;
+}
+
+void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
+  auto& work = dynamic_cast<traversal::Work&>(*task);
+  --tasks_out_;
+  loading_ += work.time_loading;
+  stepping_ += took - work.time_loading;
+  if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
+    runs_.at(work.kit->id).served += took;
+    job->finish(work, took);
+  }
+}
+
+std::vector<job::Activity> Tracing::activities() const {
+  std::vector<job::Activity> activities;
+  for (const auto& [id, run] : runs_) {
+    activities.push_back(run.traversal ? run.traversal->activity()
+                                       : job::Activity{.job = id, .trouble = run.failure});
+    activities.back().counts.messages = platform_.network.frames_sent() - run.frames_before;
+  }
+  return activities;
+}
+
+job::TimeSpent Tracing::time_spent() const {
+  using platform::seconds;
+  Duration storing = storing_;
+  for (const auto& [id, run] : runs_)
+    if (run.traversal) storing += run.traversal->ledger().time_sealing();
+  const Duration messaging = std::max(in_loop_ - storing, Duration(0));
+  const Duration all = (platform_.clock.now() - started_) * settings_.threads;
+  return {seconds(stepping_), seconds(loading_), seconds(messaging), seconds(storing),
+          std::max(seconds(all - stepping_ - loading_ - messaging - storing), 0.0)};
+}
+
+}  // namespace tidewright::node

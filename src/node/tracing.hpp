@@ -1,0 +1,74 @@
+// All the jobs that a node is tracing. They share its threads evenly, so a small job does not wait
+// for a large one.
+#pragma once
+
+#include <deque>
+
+#include "control/tracer.hpp"
+#include "node/node.hpp"
+#include "traversal/traversal.hpp"
+
+namespace tidewright::node {
+
+class Tracing final : public control::Tracer {
+ public:
+  Tracing(platform::Platform platform, const Settings& settings, store::Keeper& keeper);
+
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self) override;
+  void start(JobId id, job::SharedJob job) override;
+  void stop(JobId id) override;
+  void trace(ledger::TraceOrder order) override;
+  void abandon(JobId id, std::uint32_t shard) override;
+  void hear(const job::Pulse& pulse) override;
+  std::vector<job::Activity> activities() const override;
+  job::TimeSpent time_spent() const override;
+
+  // As in Node.
+  std::unique_ptr<traversal::Task> next_task();
+  void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);
+  void account_for_loop(platform::Duration took) { in_loop_ += took; }
+
+ private:
+  struct Run {
+    std::unique_ptr<traversal::Traversal> traversal;  // null if the physics would not load
+    std::optional<Error> failure;
+    std::uint64_t frames_before = 0;
+    platform::Duration served{};
+  };
+  struct Inbox final : exchange::Post::Reader {
+    Inbox(Tracing& tracing, exchange::Topic letters) : owner(tracing), topic(letters) {}
+    void on_letter(NodeId, ByteView letter) override { owner.take(topic, letter); }
+    Tracing& owner;
+    exchange::Topic topic;
+  };
+  struct EarlyLetter {
+    platform::Instant came;
+    Bytes letter;
+  };
+
+  traversal::Traversal* find(JobId id);
+  void take(exchange::Topic topic, ByteView letter);
+  void keep_early(ByteView letter);
+  std::size_t waiting_bytes() const;
+  void announce_load();
+
+  platform::Platform platform_;
+  Settings settings_;
+  store::Keeper& keeper_;
+  exchange::Exchange exchange_;
+  supply::BrickCache cache_;
+  supply::FileSupply files_;
+  Inbox particles_{*this, exchange::Topic::particles}, results_{*this, exchange::Topic::results};
+  std::shared_ptr<const membership::View> view_;
+  NodeId self_ = no_node;
+  std::map<JobId, Run> runs_;
+  // Particles can outrun the news of their job.
+  std::deque<EarlyLetter> early_;
+  std::size_t early_bytes_ = 0;
+  std::size_t tasks_out_ = 0;
+  std::unique_ptr<platform::Alarm> look_again_;
+  platform::Instant started_;
+  platform::Duration stepping_{}, loading_{}, storing_{}, in_loop_{};
+};
+
+}  // namespace tidewright::node
