@@ -1,0 +1,87 @@
+"""A local cluster, driven and measured from outside."""
+
+import json
+import os
+import random
+import subprocess
+import time
+from dataclasses import dataclass
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+BINARY = Path(os.environ.get("TIDEWRIGHT_BIN", ROOT / "build/bin/tidewright"))
+
+
+def tidewright(*arguments):
+    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, check=False)
+    if done.returncode != 0:
+        raise SystemExit(f"tidewright {arguments[0]} failed: {done.stderr[-2000:]}")
+    return done.stdout
+
+
+@dataclass
+class Job:
+    file: Path
+    settings: list[str]
+    id: str | None = None
+
+    def arguments(self):
+        return [self.file, *(part for setting in self.settings for part in ("--set", setting))]
+
+
+class Cluster:
+    def __init__(self, folder, nodes, threads, field_memory):
+        self.folder, self.nodes = folder, nodes
+        self.options = ["--nodes", nodes, "--threads", threads, "--field-memory", field_memory]
+        self.up_s = None
+
+    def __enter__(self):
+        began = time.monotonic()
+        try:
+            tidewright("up", "--dir", self.folder, *self.options)
+        except BaseException:
+            self.__exit__()
+            raise
+        self.up_s = time.monotonic() - began
+        return self
+
+    def __exit__(self, *_):
+        tidewright("down", "--dir", self.folder)
+
+    def call(self, command, *arguments):
+        return tidewright(command, "--cluster", self.folder / "cluster.toml", *arguments)
+
+    def pid(self, node):
+        return int((self.folder / f"nodes/{node}/pid").read_text())
+
+    def trace(self, job):
+        """Returns the seconds from before `submit` to the end of `wait`."""
+        began = time.monotonic()
+        job.id = self.call("submit", *job.arguments()).strip()
+        self.call("wait", job.id, "--timeout", 1800)
+        return time.monotonic() - began
+
+    def status(self, job):
+        return json.loads(self.call("status", job.id, "--json"))
+
+    def check(self, job, trajectories):
+        """Compares a sample with the single-machine run, and checks every stored copy."""
+        first = random.randrange(max(trajectories - 16, 1))
+        ids = ["--ids", f"{first}:{min(first + 16, trajectories)}"]
+        if self.call("read", job.id, *ids) != tidewright("reference", *job.arguments(), *ids):
+            raise SystemExit(f"WRONG ANSWER for {ids[1]} of {job}")
+        self.call("verify", job.id)
+
+    def usage(self):
+        """What the operating system has counted for the nodes that are alive."""
+        peak_kib = sockets = ticks = 0
+        for node in range(self.nodes):
+            process = Path(f"/proc/{self.pid(node)}")
+            try:
+                status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
+                peak_kib = max(peak_kib, int(status["VmHWM"].split()[0]))
+                ticks += sum(map(int, (process / "stat").read_text().rsplit(")", 1)[1].split()[11:13]))
+                sockets = max(sockets, sum(file.is_socket() for file in (process / "fd").iterdir()))
+            except (OSError, KeyError):
+                continue
+        return {"peak_mib": peak_kib / 1024, "sockets": sockets, "cpu_s": ticks / os.sysconf("SC_CLK_TCK")}
