@@ -20,7 +20,7 @@ class Registry {
     Bytes value;
     Revision revision = 0;
   };
-  struct Transaction {
+  struct Transaction {  // may not put one key twice, nor put a key that it erases
     std::vector<std::pair<std::string, Revision>> expect;
     std::vector<std::pair<std::string, Bytes>> put;
     std::vector<std::string> erase_prefixes;

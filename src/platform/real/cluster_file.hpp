@@ -7,14 +7,9 @@
 #include <vector>
 
 #include "base/result.hpp"
+#include "platform/real/credentials.hpp"
 
 namespace tidewright::platform {
-
-struct Credentials {
-  std::string key;          // 32 bytes in hex: the TLS pre-shared key of nodes and clients
-  std::string certificate;  // PEM, self-signed: etcd shows it, and demands it
-  std::string private_key;  // PEM
-};
 
 struct ClusterFile {
   struct EtcdMember {
@@ -30,7 +25,8 @@ struct ClusterFile {
   // Any fault is bad input.
   static Result<ClusterFile> load(const std::filesystem::path& path);
   // Draws new credentials, and writes the file durably, for its owner's eyes only.
-  static Result<ClusterFile> create(const std::filesystem::path& path, std::vector<EtcdMember> etcd);
+  static Result<ClusterFile> create(const std::filesystem::path& path, std::vector<EtcdMember> etcd,
+                                    std::vector<std::string> contacts);
 };
 
 }  // namespace tidewright::platform

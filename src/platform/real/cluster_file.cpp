@@ -1,0 +1,87 @@
+#include "platform/real/cluster_file.hpp"
+
+#include <fmt/format.h>
+#include <toml++/toml.h>
+
+#include "platform/real/address.hpp"
+#include "platform/real/files.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+Result<ClusterFile> from_table(const toml::table& table) {
+  ClusterFile cluster;
+  const toml::array* members = table["etcd"].as_array();
+  if (!members || members->empty()) return bad_input("it has no [[etcd]]");
+  for (const toml::node& entry : *members) {
+    const toml::node_view member(entry);
+    cluster.etcd.push_back(
+        {member["client"].value_or(""), member["peer"].value_or(""), member["node"].value_or("")});
+    if (!Address::parse(cluster.etcd.back().client)) return bad_input("etcd.client is not HOST:PORT");
+    if (!Address::parse(cluster.etcd.back().peer)) return bad_input("etcd.peer is not HOST:PORT");
+  }
+  if (const toml::array* contacts = table["contacts"].as_array()) {
+    for (const toml::node& contact : *contacts) {
+      cluster.contacts.emplace_back(contact.value_or(""));
+      if (!Address::parse(cluster.contacts.back())) return bad_input("contacts are not all HOST:PORT");
+    }
+  }
+  const auto secrets = table["credentials"];
+  cluster.credentials = {secrets["key"].value_or(""), secrets["certificate"].value_or(""),
+                         secrets["private_key"].value_or("")};
+  if (!cluster.credentials.key_bytes()) return bad_input("credentials.key is not 64 hexadecimal digits");
+  if (!cluster.credentials.certificate_fits_private_key()) {
+    return bad_input("credentials.certificate and credentials.private_key are not a pair");
+  }
+  return cluster;
+}
+
+Result<ClusterFile> parse(const std::string& text) {
+  try {
+    return from_table(toml::parse(text));
+  } catch (const toml::parse_error& error) {
+    return bad_input(fmt::format("line {} is not TOML", error.source().begin.line));
+  }
+}
+
+std::string to_text(const ClusterFile& cluster) {
+  std::string text =
+      "# A Tidewright cluster. Keep this file private: it lets its reader run code on every node.\n";
+  if (!cluster.contacts.empty())
+    text += fmt::format("\ncontacts = [\"{}\"]\n", fmt::join(cluster.contacts, "\", \""));
+  for (const auto& member : cluster.etcd) {
+    text += fmt::format("\n[[etcd]]\nclient = \"{}\"\npeer = \"{}\"\n", member.client, member.peer);
+    if (!member.node.empty()) text += fmt::format("node = \"{}\"\n", member.node);
+  }
+  const Credentials& secrets = cluster.credentials;
+  return text +
+         fmt::format("\n[credentials]\nkey = \"{}\"\ncertificate = '''\n{}'''\nprivate_key = '''\n{}'''\n",
+                     secrets.key, secrets.certificate, secrets.private_key);
+}
+
+}  // namespace
+
+Result<ClusterFile> ClusterFile::load(const std::filesystem::path& path) {
+  constexpr auto remedy = "give the file that `tidewright up` or `tidewright init` wrote";
+  const auto text = read_text(path);
+  if (!text) return bad_input(fmt::format("{}; {}", text.error().message, remedy));
+  auto cluster = parse(*text);
+  if (cluster) return cluster;
+  return bad_input(
+      fmt::format("{} is not a cluster file: {}; {}", path.string(), cluster.error().message, remedy));
+}
+
+Result<ClusterFile> ClusterFile::create(const std::filesystem::path& path, std::vector<EtcdMember> etcd,
+                                        std::vector<std::string> contacts) {
+  std::vector<std::string> hosts;
+  for (const EtcdMember& member : etcd) {
+    const auto address = Address::parse(member.peer);
+    TW_TRY(address);
+    hosts.push_back(address->host);
+  }
+  ClusterFile cluster{std::move(etcd), std::move(contacts), Credentials::draw(hosts)};
+  TW_TRY(write_private(path, to_text(cluster)));
+  return cluster;
+}
+
+}  // namespace tidewright::platform

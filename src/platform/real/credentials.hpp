@@ -1,0 +1,24 @@
+// The secrets of one cluster. docs/security.md says what they protect.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tidewright::platform {
+
+struct Credentials {
+  using Key = std::array<unsigned char, 32>;
+
+  std::string key;          // a Key in hex: the TLS pre-shared key of nodes and clients
+  std::string certificate;  // PEM, self-signed: etcd shows it, and demands it
+  std::string private_key;  // PEM
+
+  static Credentials draw(const std::vector<std::string>& etcd_hosts);
+
+  std::optional<Key> key_bytes() const;
+  bool certificate_fits_private_key() const;
+};
+
+}  // namespace tidewright::platform

@@ -1,0 +1,186 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <map>
+#include <thread>
+
+#include "platform/real/files.hpp"
+#include "platform/real/services.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::uint64_t write_back_bytes = MiB;
+constexpr std::size_t open_files_max = 32;
+
+// Carries out changes, on one thread.
+class Writer {
+ public:
+  explicit Writer(fs::path folder) : folder_(std::move(folder)) {}
+
+  Result<> append(const std::string& name, ByteView bytes) {
+    OpenFile* file = open(name, O_CREAT);
+    if (!file) return system_failure("open", folder_ / name);
+    file->synced = false;
+    if (!write_all(file->fd.get(), bytes)) {
+      auto error = system_failure("write", folder_ / name);
+      file->size = ::lseek(file->fd.get(), 0, SEEK_END);
+      return error;
+    }
+    file->size += bytes.size();
+    // Start the disk now, so that a later sync has little left to wait for. Only whole stretches:
+    // the next append would have to wait for a page that is being written.
+    const std::uint64_t whole = file->size / write_back_bytes * write_back_bytes;
+    if (whole > file->written_back) {
+      ::sync_file_range(file->fd.get(), off_t(file->written_back), off_t(whole - file->written_back),
+                        SYNC_FILE_RANGE_WRITE);
+      file->written_back = whole;
+    }
+    return {};
+  }
+
+  Result<> sync(const std::string& name) {
+    OpenFile* file = open(name, 0);
+    struct stat status {};
+    if (!file || ::fdatasync(file->fd.get()) != 0 || ::fstat(file->fd.get(), &status) != 0) {
+      return system_failure("sync", folder_ / name);
+    }
+    if (status.st_nlink == 0 || std::uint64_t(status.st_size) != file->size) {
+      files_.erase(name);
+      return failure((folder_ / name).string() + " was removed or changed by another program");
+    }
+    if (!file->name_synced) TW_TRY(sync_folder(folder_));
+    file->name_synced = file->synced = true;
+    // Stored data is seldom read soon, and would push the field's files out of the page cache.
+    if (file->written_back > 0) {
+      ::posix_fadvise(file->fd.get(), 0, off_t(file->written_back), POSIX_FADV_DONTNEED);
+    }
+    return {};
+  }
+
+  Result<> remove(const std::string& name) {
+    files_.erase(name);
+    if (::unlink((folder_ / name).c_str()) != 0 && errno != ENOENT) {
+      return system_failure("remove", folder_ / name);
+    }
+    return {};
+  }
+
+ private:
+  struct OpenFile {
+    Descriptor fd;
+    std::uint64_t size = 0, written_back = 0;
+    bool synced = false, name_synced = false;
+  };
+
+  OpenFile* open(const std::string& name, int flags) {
+    if (const auto found = files_.find(name); found != files_.end()) return &found->second;
+    // A file that is not yet synced stays open, or the kernel might forget that writing it failed.
+    if (files_.size() >= open_files_max)
+      std::erase_if(files_, [](auto& entry) { return entry.second.synced; });
+    Descriptor fd(::open((folder_ / name).c_str(), O_WRONLY | O_APPEND | O_CLOEXEC | flags, 0600));
+    if (!fd) return nullptr;
+    const std::uint64_t size = ::lseek(fd.get(), 0, SEEK_END);
+    return &(files_[name] = {.fd = std::move(fd), .size = size});
+  }
+
+  fs::path folder_;
+  std::map<std::string, OpenFile> files_;
+};
+
+Result<Bytes> read_range(const fs::path& path, std::uint64_t offset, std::size_t size) {
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return system_failure("read", path);
+  const std::uint64_t end = status.st_size;
+  Bytes bytes(std::min<std::uint64_t>(size, end - std::min(offset, end)));
+  for (std::size_t have = 0; have < bytes.size();) {
+    const ssize_t got = ::pread(file.get(), bytes.data() + have, bytes.size() - have, off_t(offset + have));
+    if (got < 0 && errno != EINTR) return system_failure("read", path);
+    if (got == 0) bytes.resize(have);
+    if (got > 0) have += got;
+  }
+  return bytes;
+}
+
+Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
+  std::vector<Disk::File> files;
+  std::error_code error;
+  for (fs::directory_iterator at(folder, error), end; !error && at != end; at.increment(error)) {
+    if (at->is_regular_file(error)) files.push_back({at->path().filename(), at->file_size(error)});
+    if (error) break;
+  }
+  if (error) return failure("cannot list " + folder.string() + ": " + error.message());
+  std::ranges::sort(files, {}, &Disk::File::name);
+  return files;
+}
+
+class FolderDisk final : public Disk {
+ public:
+  FolderDisk(EventLoop& loop, const fs::path& folder, Descriptor lock)
+      : folder_(folder),
+        lock_(std::move(lock)),
+        writer_(folder),
+        changes_(make_background(loop)),
+        reads_(make_background(loop)) {}
+
+  void list(Done<std::vector<File>> done) override {
+    run(*changes_, std::move(done), [this] { return list_files(folder_); });
+  }
+  void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) override {
+    run(*reads_, std::move(done), [=, this] { return read_range(folder_ / name, offset, size); });
+  }
+  void append(const std::string& name, SharedBytes bytes, Done<> done) override {
+    run(*changes_, std::move(done), [=, this] { return writer_.append(name, *bytes); });
+  }
+  void sync(const std::string& name, Done<> done) override {
+    run(*changes_, std::move(done), [=, this] { return writer_.sync(name); });
+  }
+  void remove(const std::string& name, Done<> done) override {
+    run(*changes_, std::move(done), [=, this] { return writer_.remove(name); });
+  }
+  std::uint64_t free_bytes() const override {
+    struct statvfs status {};
+    return ::fstatvfs(lock_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+  }
+
+ private:
+  template <class T, class Work>
+  static void run(Background& thread, Done<T> done, Work work) {
+    auto result = std::make_shared<Result<T>>();
+    thread.run([result, work = std::move(work)] { *result = work(); },
+               [result, done = std::move(done)] { done(std::move(*result)); });
+  }
+
+  fs::path folder_;
+  Descriptor lock_;
+  Writer writer_;
+  std::unique_ptr<Background> changes_, reads_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const fs::path& folder) {
+  TW_TRY(create_folder(folder));
+  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!lock) return system_failure("open", folder);
+  // A node that was killed a moment ago may not have let go yet.
+  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
+    if (errno != EWOULDBLOCK) return system_failure("lock", folder);
+    if (std::chrono::steady_clock::now() > deadline) {
+      return failure("another node is using " + folder.string() + "; give each node its own data folder");
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return std::make_unique<FolderDisk>(loop, folder, std::move(lock));
+}
+
+}  // namespace tidewright::platform

@@ -1,0 +1,43 @@
+// Blocking file operations, with errors that name the file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+#include <utility>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace tidewright::platform {
+
+// Owns a file descriptor, or holds a negative number.
+class Descriptor {
+ public:
+  explicit Descriptor(int fd = -1) : fd_(fd) {}
+  Descriptor(Descriptor&& other) noexcept : fd_(std::exchange(other.fd_, -1)) {}
+  Descriptor& operator=(Descriptor&& other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Descriptor();
+
+  explicit operator bool() const { return fd_ >= 0; }
+  int get() const { return fd_; }
+
+ private:
+  int fd_;
+};
+
+// "cannot ACTION PATH: " and the meaning of errno.
+tl::unexpected<Error> system_failure(std::string_view action, const std::filesystem::path& path);
+
+bool write_all(int fd, ByteView bytes);  // false leaves the reason in errno
+Result<std::string> read_text(const std::filesystem::path& path);
+// Replaces the file at one stroke, durably. Only its owner may read it.
+Result<> write_private(const std::filesystem::path& path, std::string_view text);
+// Creates the folder and any missing parents, durably.
+Result<> create_folder(const std::filesystem::path& folder);
+Result<> sync_folder(const std::filesystem::path& folder);
+
+}  // namespace tidewright::platform

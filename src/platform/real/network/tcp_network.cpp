@@ -1,0 +1,316 @@
+#include "platform/real/network/tcp_network.hpp"
+
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <map>
+#include <unordered_map>
+#include <unordered_set>
+
+#include "platform/real/loop_core.hpp"
+#include "platform/real/network/listener.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+using namespace std::chrono_literals;
+using Stage = Connection::Stage;
+using Ending = Connection::Ending;
+
+constexpr Duration backoff_min = 25ms, backoff_max = 1s;
+constexpr unsigned stranger_ticks_max = 5;
+constexpr unsigned handshake_ticks_max = 40;  // a paused peer is waited for, and not dialled again and again
+// The dialler closes first, as a rule: a client knows whether it still awaits an answer.
+constexpr unsigned dialled_quiet_ticks_max = 45, accepted_quiet_ticks_max = 60;
+// With more connections than this, the quietest are closed much sooner.
+constexpr std::size_t connections_wanted_max = 150;
+constexpr unsigned crowded_node_ticks = 2, crowded_client_ticks = 10;
+
+void allow_many_sockets() {
+  rlimit limit{};
+  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+// All that concerns one peer.
+struct Link {
+  std::string address;  // empty for a client
+  Outbox outbox;
+  std::vector<Connection*> connections;  // oldest first; several only while one replaces another
+  bool flush_due = false;
+  Duration backoff{};
+  Instant refused_until{};
+
+  // The newest is the likeliest to be alive: the peer may have dialled because it lost the others.
+  Connection* writer() const {
+    const auto found = std::find_if(connections.rbegin(), connections.rend(),
+                                    [](const Connection* each) { return each->stage() == Stage::open; });
+    return found == connections.rend() ? nullptr : *found;
+  }
+  bool open_or_opening() const {
+    return std::ranges::any_of(connections,
+                               [](const Connection* each) { return each->stage() <= Stage::open; });
+  }
+};
+
+class TcpNetwork final : public Network, Connection::Owner {
+ public:
+  TcpNetwork(EventLoop& loop, const Credentials& credentials, const std::string& address, spdlog::logger* log,
+             const NetworkSettings& settings)
+      : loop_(loop),
+        log_(log),
+        tick_(settings.tick),
+        clock_(make_clock(loop)),
+        ticker_(clock_->alarm([this] { tick(); })),
+        commons_(credentials, {settings.version, address}),
+        listener_(loop.core().io,
+                  [this](Connection::Tcp::socket socket) { return adopt(std::move(socket)); }),
+        self_(address.empty() ? 0 : peer(address)) {}
+
+  ~TcpNetwork() override {
+    for (const auto& connection : connections_) connection->abandon();
+  }
+
+  Result<> open_port(const Address& address) { return listener_.listen(address); }
+
+  void listen(Channel channel, Receiver& receiver) override { receivers_[std::size_t(channel)] = &receiver; }
+
+  Peer peer(std::string_view address) override {
+    if (const auto found = nodes_.find(address); found != nodes_.end()) return found->second;
+    links_[++last_peer_].address = address;
+    return nodes_[std::string(address)] = last_peer_;
+  }
+
+  bool send(Peer to, Channel channel, Bytes frame) override {
+    TW_CHECK(frame.size() <= frame_bytes_max);
+    const auto found = links_.find(to);
+    if (found == links_.end()) return false;
+    Link& link = found->second;
+    if (link.connections.empty() && clock_->now() < link.refused_until) return false;
+    if (!link.outbox.push(channel, std::move(frame))) return false;
+    flush_soon(to, link);
+    return true;
+  }
+
+  std::size_t queued_bytes(Peer to) const override {
+    const auto found = links_.find(to);
+    if (found == links_.end()) return 0;
+    std::size_t bytes = found->second.outbox.bytes();
+    for (const Connection* connection : found->second.connections) bytes += connection->unsent_bytes();
+    return bytes;
+  }
+
+  std::uint64_t frames_sent() const override { return commons_.frames_sent; }
+
+ private:
+  std::shared_ptr<Connection> adopt(Connection::Tcp::socket socket) {
+    Connection::Owner& owner = *this;
+    auto connection = std::make_shared<Connection>(owner, commons_, std::move(socket));
+    connections_.insert(connection);
+    if (!ticker_->is_set()) ticker_->set(tick_);
+    return connection;
+  }
+
+  void flush_soon(Peer to, Link& link) {
+    if (std::exchange(link.flush_due, true)) return;
+    if (to == self_) return loop_.post(lifetime_.guard([this] { deliver_to_self(); }));
+    if (flush_due_.empty()) {
+      loop_.core().at_end_of_turn.emplace_back(lifetime_.guard([this] {
+        for (const Peer due : std::exchange(flush_due_, {})) flush(due);
+      }));
+    }
+    flush_due_.push_back(to);
+  }
+
+  void deliver_to_self() {
+    Link& link = links_.at(self_);
+    link.flush_due = false;
+    Outbox waiting = std::exchange(link.outbox, {});
+    while (const auto frame = waiting.pop()) deliver(self_, Channel(frame->kind), frame->body);
+  }
+
+  void deliver(Peer from, Channel channel, ByteView frame) {
+    if (Receiver* receiver = receivers_[std::size_t(channel)]) receiver->on_frame(from, frame);
+  }
+
+  void flush(Peer to) {
+    auto found = links_.find(to);
+    if (found == links_.end()) return;
+    Link& link = found->second;
+    link.flush_due = false;
+    if (!link.outbox.empty() && !link.address.empty() && !link.open_or_opening()) dial(to, link);
+    // Flushing may close a connection, and a client's link goes with its only connection.
+    const Connection* writer = link.writer();
+    for (Connection* connection : std::vector(link.connections)) {
+      connection->flush(connection == writer ? &link.outbox : nullptr);
+    }
+  }
+
+  void dial(Peer to, Link& link) {
+    const auto address = Address::parse(link.address);
+    if (!address) return give_up(to, link, Ending::refused);
+    const auto connection = adopt(Connection::Tcp::socket(loop_.core().io));
+    connection->peer = to;
+    link.connections.push_back(connection.get());
+    connection->dial(loop_.core().io, *address, listener_.ip());
+  }
+
+  void wants_flush(Connection& connection) override {
+    if (connection.peer != 0) return flush_soon(connection.peer, links_.at(connection.peer));
+    loop_.core().at_end_of_turn.emplace_back(
+        [kept = connection.shared_from_this()] { kept->flush(nullptr); });
+  }
+
+  bool on_hello(Connection& connection, const Hello& hello) override {
+    const Hello& own = commons_.hello;
+    if (hello.version != own.version) {
+      return refuse(hello, "it speaks version " + hello.version + ", and we " + own.version);
+    }
+    if (connection.dialled()) {
+      const std::string& dialled = links_.at(connection.peer).address;
+      if (hello.address != dialled) return refuse(hello, "it answered in place of " + dialled);
+    } else {
+      if (hello.address == own.address) return refuse(hello, "that is our own address");
+      connection.peer = hello.address.empty() ? ++last_peer_ : peer(hello.address);
+      links_[connection.peer].connections.push_back(&connection);
+    }
+    Link& link = links_.at(connection.peer);
+    link.backoff = {};
+    link.refused_until = {};
+    keep_one_connection(link);
+    flush_soon(connection.peer, link);
+    return true;
+  }
+
+  bool refuse(const Hello& hello, const std::string& reason) {
+    if (log_ && clock_->now() >= next_complaint_) {
+      log_->warn("refused {}: {}", hello.address.empty() ? "a client" : hello.address, reason);
+      next_complaint_ = clock_->now() + 10s;
+    }
+    return false;
+  }
+
+  // When both have dialled, the greater address gives up its own connection. Only one side decides,
+  // so the two can never close one each.
+  void keep_one_connection(const Link& link) const {
+    Connection *dialled = nullptr, *accepted = nullptr;
+    for (Connection* connection : link.connections) {
+      if (connection->stage() != Stage::open) continue;
+      Connection* older = std::exchange(connection->dialled() ? dialled : accepted, connection);
+      if (older) older->retire();
+    }
+    if (dialled && accepted && commons_.hello.address > link.address) dialled->retire();
+  }
+
+  void on_frame(Connection& connection, Channel channel, ByteView frame) override {
+    deliver(connection.peer, channel, frame);
+  }
+
+  void on_closed(Connection& connection, Ending ending) override {
+    connections_.erase(connection.shared_from_this());
+    if (connection.peer == 0) return;
+    Link& link = links_.at(connection.peer);
+    std::erase(link.connections, &connection);
+    if (link.address.empty()) {
+      links_.erase(connection.peer);
+      report_broken(connection.peer);
+    } else if (ending == Ending::clean || link.open_or_opening()) {
+      flush_soon(connection.peer, link);
+    } else {
+      give_up(connection.peer, link, ending);
+    }
+  }
+
+  void give_up(Peer to, Link& link, Ending ending) {
+    link.outbox = {};
+    if (ending == Ending::refused) {
+      link.backoff = std::clamp(2 * link.backoff, backoff_min, backoff_max);
+      link.refused_until = clock_->now() + link.backoff;
+    }
+    report_broken(to);
+  }
+
+  void report_broken(Peer broken) {
+    loop_.post(lifetime_.guard([this, broken] {
+      for (auto receiver = receivers_.begin(); receiver != receivers_.end(); ++receiver) {
+        const bool told = std::find(receivers_.begin(), receiver, *receiver) != receiver;
+        if (*receiver && !told) (*receiver)->on_broken(broken);
+      }
+    }));
+  }
+
+  static unsigned patience_ticks(const Connection& connection) {
+    if (connection.stage() == Stage::open) {
+      return connection.dialled() ? dialled_quiet_ticks_max : accepted_quiet_ticks_max;
+    }
+    const bool stranger = connection.stage() == Stage::stranger && !connection.dialled();
+    return stranger ? stranger_ticks_max : handshake_ticks_max;
+  }
+
+  void tick() {
+    std::vector<Connection*> open;
+    for (const auto& connection : std::vector(connections_.begin(), connections_.end())) {
+      if (++connection->quiet_ticks > patience_ticks(*connection)) {
+        connection->stage() == Stage::open ? connection->retire() : connection->close();
+      } else if (connection->stage() == Stage::open) {
+        open.push_back(connection.get());
+      }
+    }
+    thin_out(std::move(open));
+    if (!connections_.empty()) ticker_->set(tick_);
+  }
+
+  void thin_out(std::vector<Connection*> open) {
+    if (self_ == 0 || open.size() <= connections_wanted_max) return;
+    std::ranges::sort(open, std::greater(), &Connection::quiet_ticks);
+    open.resize(open.size() - connections_wanted_max);
+    for (Connection* connection : open) {
+      const bool client = links_.at(connection->peer).address.empty();
+      if (connection->quiet_ticks > (client ? crowded_client_ticks : crowded_node_ticks))
+        connection->retire();
+    }
+  }
+
+  EventLoop& loop_;
+  spdlog::logger* log_;
+  Duration tick_;
+  std::unique_ptr<Clock> clock_;
+  std::unique_ptr<Alarm> ticker_;
+  Commons commons_;
+  Listener listener_;
+  std::array<Receiver*, channel_count> receivers_{};
+  std::unordered_set<std::shared_ptr<Connection>> connections_;
+  std::unordered_map<Peer, Link> links_;
+  std::map<std::string, Peer, std::less<>> nodes_;
+  Peer last_peer_ = 0;
+  Peer self_;  // 0 in a client
+  std::vector<Peer> flush_due_;
+  Instant next_complaint_{};
+  Lifetime lifetime_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Network>> make_tcp_network(EventLoop& loop, const Credentials& credentials,
+                                                  const std::string& address, spdlog::logger* log,
+                                                  const NetworkSettings& settings) {
+  allow_many_sockets();
+  auto network = std::make_unique<TcpNetwork>(loop, credentials, address, log, settings);
+  if (!address.empty()) {
+    TW_TRY(Address::parse(address).and_then([&](const Address& own) { return network->open_port(own); }));
+  }
+  return network;
+}
+
+Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const ClusterFile& cluster,
+                                                   const std::string& address, spdlog::logger& log) {
+  TW_TRY(Address::parse(address));
+  return make_tcp_network(loop, cluster.credentials, address, &log);
+}
+
+std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster) {
+  return make_tcp_network(loop, cluster.credentials, "", nullptr).value();
+}
+
+}  // namespace tidewright::platform

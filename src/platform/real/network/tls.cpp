@@ -1,0 +1,124 @@
+#include "platform/real/network/tls.hpp"
+
+#include <openssl/err.h>
+
+#include <algorithm>
+#include <string_view>
+
+#include "base/result.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+constexpr std::string_view key_name = "tidewright";
+
+}  // namespace
+
+SSL_SESSION* TlsContext::session_with_key(SSL* ssl) {
+  constexpr std::array<unsigned char, 2> aes_128_gcm_sha256{0x13, 0x01};
+  const auto& key = static_cast<const TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->key_;
+  SSL_SESSION* session = SSL_SESSION_new();
+  TW_CHECK(session && SSL_SESSION_set1_master_key(session, key.data(), key.size()) &&
+           SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, aes_128_gcm_sha256.data())) &&
+           SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION));
+  return session;
+}
+
+TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TLS_method())) {
+  const auto key = credentials.key_bytes();
+  SSL_CTX* context = context_.get();
+  TW_CHECK(key && context);
+  key_ = *key;
+  TW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
+           SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
+           SSL_CTX_set1_groups_list(context, "X25519"));
+  SSL_CTX_set_app_data(context, this);
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
+  SSL_CTX_set_psk_use_session_callback(context, [](SSL* ssl, const EVP_MD*, const unsigned char** name,
+                                                   std::size_t* size, SSL_SESSION** session) {
+    *name = reinterpret_cast<const unsigned char*>(key_name.data());
+    *size = key_name.size();
+    *session = session_with_key(ssl);
+    return 1;
+  });
+  SSL_CTX_set_psk_find_session_callback(
+      context, [](SSL* ssl, const unsigned char* name, std::size_t size, SSL_SESSION** session) {
+        const bool ours = std::string_view(reinterpret_cast<const char*>(name), size) == key_name;
+        *session = ours ? session_with_key(ssl) : nullptr;
+        return 1;
+      });
+}
+
+// OpenSSL's socket BIO would make a system call for each record written, and two for each one read.
+const BIO_METHOD* TlsSession::memory_method() {
+  static const Owned<BIO_METHOD, BIO_meth_free> method = [] {
+    BIO_METHOD* made = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "memory");
+    BIO_meth_set_write(made, [](BIO* bio, const char* from, int size) {
+      append(static_cast<TlsSession*>(BIO_get_data(bio))->output_, std::as_bytes(std::span(from, size)));
+      return size;
+    });
+    BIO_meth_set_read(made, [](BIO* bio, char* to, int size) {
+      ByteView& input = static_cast<TlsSession*>(BIO_get_data(bio))->input_;
+      BIO_clear_retry_flags(bio);
+      if (input.empty()) {
+        BIO_set_retry_read(bio);
+        return -1;
+      }
+      const std::size_t taken = std::min<std::size_t>(size, input.size());
+      std::memcpy(to, input.data(), taken);
+      input = input.subspan(taken);
+      return int(taken);
+    });
+    BIO_meth_set_ctrl(made, [](BIO*, int command, long, void*) { return long(command == BIO_CTRL_FLUSH); });
+    return Owned<BIO_METHOD, BIO_meth_free>(made);
+  }();
+  return method.get();
+}
+
+TlsSession::TlsSession(const TlsContext& context, Side side, Bytes& output)
+    : ssl_(SSL_new(context.context_.get())), output_(output) {
+  BIO* bio = BIO_new(memory_method());
+  TW_CHECK(ssl_ && bio);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(ssl_.get(), bio, bio);
+  if (side == Side::acceptor) {
+    SSL_set_accept_state(ssl_.get());
+    return;
+  }
+  SSL_set_connect_state(ssl_.get());
+  // No certificate is trusted, so a server that offers one in place of the key is refused.
+  SSL_set_verify(ssl_.get(), SSL_VERIFY_PEER, nullptr);
+}
+
+std::optional<std::size_t> TlsSession::open(std::span<std::byte> plain) {
+  ERR_clear_error();
+  const auto only_hungry = [&](int result) {
+    return SSL_get_error(ssl_.get(), result) == SSL_ERROR_WANT_READ;
+  };
+  if (!established_) {
+    const int result = SSL_do_handshake(ssl_.get());
+    if (result != 1) return only_hungry(result) ? std::optional<std::size_t>(0) : std::nullopt;
+    if (!peer_showed_key()) return std::nullopt;
+    established_ = true;
+  }
+  std::size_t size = 0;
+  while (size < plain.size() && (!input_.empty() || SSL_pending(ssl_.get()) > 0)) {
+    const int result = SSL_read(ssl_.get(), plain.data() + size, int(plain.size() - size));
+    if (result > 0) {
+      size += result;
+    } else if (!only_hungry(result)) {
+      return std::nullopt;
+    }
+  }
+  return size;
+}
+
+bool TlsSession::seal(ByteView plain) { return SSL_write(ssl_.get(), plain.data(), int(plain.size())) > 0; }
+
+bool TlsSession::peer_showed_key() const { return SSL_session_reused(ssl_.get()) == 1; }
+
+}  // namespace tidewright::platform

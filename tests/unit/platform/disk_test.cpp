@@ -1,0 +1,71 @@
+#include "support.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+struct RealDisk : testing::Test {
+  template <class T = void>
+  Result<T> await(auto call, auto... arguments) {
+    std::optional<Result<T>> result;
+    std::invoke(call, *disk, arguments..., [&](Result<T> answer) { result = std::move(answer); });
+    EXPECT_TRUE(run_until(loop, [&] { return result.has_value(); }));
+    return result.value();
+  }
+  Result<> append(const std::string& name, std::string_view text) {
+    return await(&Disk::append, name, std::make_shared<const Bytes>(bytes(text)));
+  }
+
+  EventLoop loop;
+  TemporaryFolder temporary;
+  std::filesystem::path folder = temporary.path / "new/data";
+  std::unique_ptr<Disk> disk = make_disk(loop, folder).value();
+};
+
+TEST_F(RealDisk, AppendsReadsListsAndRemoves) {
+  ASSERT_TRUE(append("log", "tide") && append("log", "wright") && await(&Disk::sync, "log"));
+  EXPECT_EQ(await<Bytes>(&Disk::read, "log", 2, GiB).value(), bytes("dewright"));
+  EXPECT_EQ(await<Bytes>(&Disk::read, "log", 99, 1).value(), Bytes());
+  std::filesystem::create_directory(folder / "etcd");
+  const auto files = await<std::vector<Disk::File>>(&Disk::list).value();
+  ASSERT_EQ(files.size(), 1u);
+  EXPECT_EQ(files[0].size, 10u);
+  ASSERT_TRUE(await(&Disk::remove, "log"));
+  EXPECT_FALSE(await<Bytes>(&Disk::read, "log", 0, 1));
+}
+
+TEST_F(RealDisk, DoesNotCallAFileDurableThatWasRemovedBehindItsBack) {
+  ASSERT_TRUE(append("log", "tide"));
+  std::filesystem::remove(folder / "log");
+  ASSERT_TRUE(append("log", "wright"));
+  EXPECT_FALSE(await(&Disk::sync, "log"));
+}
+
+TEST_F(RealDisk, AFolderHasOneUser) {
+  EXPECT_FALSE(make_disk(loop, folder));
+  disk.reset();
+  EXPECT_TRUE(make_disk(loop, folder));
+}
+
+TEST(ClusterFile, IsPrivateAndComesBackAsWritten) {
+  const TemporaryFolder folder;
+  const auto path = folder.path / "cluster.toml";
+  const auto made =
+      ClusterFile::create(path, {{"a:2", "a:3", "a:1"}, {"[::1]:2", "[::1]:3"}}, {"a:1", "b:1"}).value();
+  using std::filesystem::perms;
+  EXPECT_EQ(std::filesystem::status(path).permissions(), perms::owner_read | perms::owner_write);
+  const auto loaded = ClusterFile::load(path).value();
+  EXPECT_EQ(loaded.etcd.at(0).node, "a:1");
+  EXPECT_EQ(loaded.etcd.at(1).peer, "[::1]:3");
+  EXPECT_EQ(loaded.contacts, made.contacts);
+  EXPECT_EQ(loaded.credentials.key, made.credentials.key);
+
+  const std::string text = read_text(path).value();
+  for (const std::size_t cut :
+       {std::size_t(0), text.find("[credentials]"), text.find("private_key"), text.size() - 9}) {
+    ASSERT_TRUE(write_private(path, text.substr(0, cut)));
+    EXPECT_EQ(ClusterFile::load(path).error().kind, Error::Kind::bad_input);
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::platform

@@ -1,0 +1,226 @@
+#include <random>
+
+#include "platform/real/network/frames.hpp"
+#include "platform/real/network/listener.hpp"
+#include "platform/real/network/tcp_network.hpp"
+#include "support.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+const Credentials& our_credentials() {
+  static const Credentials credentials = Credentials::draw({});
+  return credentials;
+}
+
+std::size_t open_descriptors() {
+  return std::distance(std::filesystem::directory_iterator("/proc/self/fd"),
+                       std::filesystem::directory_iterator());
+}
+
+Bytes noise(std::size_t size, unsigned seed) {
+  std::minstd_rand random(seed + 1);
+  Bytes made(size);
+  for (std::byte& each : made) each = std::byte(random() >> 8);
+  return made;
+}
+
+// A node or a client, and all that it has heard.
+struct Party : Network::Receiver {
+  Party(EventLoop& on, const std::string& host, NetworkSettings with = {},
+        const Credentials& secrets = our_credentials())
+      : loop(on),
+        address(host.empty() ? "" : host + ":" + port.number()),
+        settings(std::move(with)),
+        credentials(secrets) {
+    start();
+  }
+  void start() {
+    network = make_tcp_network(loop, credentials, address, nullptr, settings).value();
+    for (const Channel channel : {Channel::control, Channel::exchange, Channel::store})
+      network->listen(channel, *this);
+  }
+  void on_frame(Peer from, ByteView frame) override {
+    frames.emplace_back(frame.begin(), frame.end());
+    last_sender = from;
+  }
+  void on_broken(Peer peer) override { broken.push_back(peer); }
+  Peer peer(const Party& other) { return network->peer(other.address); }
+  bool send(const Party& to, Bytes frame, Channel channel = Channel::exchange) {
+    return network->send(peer(to), channel, std::move(frame));
+  }
+  bool receives(std::size_t count) {
+    return run_until(loop, [&] { return frames.size() >= count; });
+  }
+  bool hears_of_a_break() {
+    return run_until(loop, [&] { return !broken.empty(); });
+  }
+
+  EventLoop& loop;
+  ReservedPort port;
+  std::string address;
+  NetworkSettings settings;
+  Credentials credentials;
+  std::unique_ptr<Network> network;
+  std::vector<Bytes> frames;
+  std::vector<Peer> broken;
+  Peer last_sender = 0;
+};
+
+struct RealNetwork : testing::Test {
+  Descriptor dial_b() {
+    Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
+    TW_CHECK(::connect(socket.get(), b.port.generic(), sizeof b.port.endpoint) == 0);
+    return socket;
+  }
+
+  EventLoop loop;
+  Party a{loop, "127.0.0.1"}, b{loop, "localhost"};
+};
+
+TEST_F(RealNetwork, FramesOfEverySizeArriveWholeAndInOrder) {
+  std::vector<Bytes> sent;
+  for (std::size_t size = 0; size < 40; ++size) sent.push_back(noise(size, size));
+  for (std::size_t size = 16 * KiB - 12; size < 16 * KiB + 12; ++size) sent.push_back(noise(size, size));
+  for (const std::size_t size : {256 * KiB, frame_bytes_max, MiB + 1, std::size_t(1)})
+    sent.push_back(noise(size, size));
+  for (const Bytes& frame : sent) ASSERT_TRUE(a.send(b, frame, Channel::store));
+  ASSERT_TRUE(b.receives(sent.size()));
+  EXPECT_TRUE(b.frames == sent);
+  EXPECT_EQ(b.last_sender, b.peer(a));
+  EXPECT_EQ(a.network->frames_sent(), sent.size());
+  EXPECT_EQ(a.network->queued_bytes(a.peer(b)), 0u);
+}
+
+TEST_F(RealNetwork, AFullChannelRefusesFramesButControlGoesFirst) {
+  std::size_t taken = 0;
+  while (a.send(b, Bytes(MiB), Channel::store)) ++taken;
+  EXPECT_EQ(taken, Outbox::bytes_max[std::size_t(Channel::store)] / MiB);
+  ASSERT_TRUE(a.send(b, bytes("urgent"), Channel::control));
+  ASSERT_TRUE(b.receives(taken + 1));
+  EXPECT_EQ(b.frames[0], bytes("urgent"));
+}
+
+TEST_F(RealNetwork, ANodeMaySendToItself) {
+  a.send(a, bytes("note"));
+  EXPECT_TRUE(a.frames.empty());
+  ASSERT_TRUE(a.receives(1));
+  EXPECT_EQ(a.last_sender, a.peer(a));
+}
+
+TEST_F(RealNetwork, AClientIsAnsweredUntilItLeaves) {
+  Party client(loop, "");
+  client.send(a, bytes("question"));
+  ASSERT_TRUE(a.receives(1));
+  a.network->send(a.last_sender, Channel::control, bytes("answer"));
+  ASSERT_TRUE(client.receives(1));
+  EXPECT_EQ(client.last_sender, client.peer(a));
+  client.network.reset();
+  ASSERT_TRUE(a.hears_of_a_break());
+  EXPECT_EQ(a.broken, std::vector{a.last_sender});
+  EXPECT_FALSE(a.network->send(a.last_sender, Channel::control, {}));
+}
+
+TEST_F(RealNetwork, DiallingAtOnceLeavesOneConnectionAndLosesNothing) {
+  const std::size_t before = open_descriptors();
+  for (int turn = 0; turn < 200; ++turn) {
+    ASSERT_TRUE(a.send(b, Bytes(30 * KiB)) && b.send(a, Bytes(30 * KiB)));
+    loop.poll();
+  }
+  ASSERT_TRUE(a.receives(200) && b.receives(200));
+  EXPECT_TRUE(run_until(
+      loop, [&] { return open_descriptors() == before + 2; }, 20s));
+  EXPECT_TRUE(a.broken.empty() && b.broken.empty());
+}
+
+TEST_F(RealNetwork, QuietConnectionsCloseAndLoseNothing) {
+  Party c(loop, "127.0.0.1", {.tick = 2ms});
+  const std::size_t before = open_descriptors();
+  for (std::size_t round = 1; round <= 3; ++round) {
+    // So short a tick may also run out during a handshake, which is not what this test is about.
+    while (b.frames.size() < round) {
+      c.broken.clear();
+      c.send(b, bytes("now and then"));
+      run_until(
+          loop, [&] { return b.frames.size() == round || !c.broken.empty(); }, 1s);
+    }
+    c.broken.clear();
+    b.broken.clear();
+    ASSERT_TRUE(run_until(loop, [&] { return open_descriptors() == before; }));
+    loop.poll();
+    EXPECT_TRUE(b.broken.empty() && c.broken.empty());
+  }
+}
+
+TEST_F(RealNetwork, APeerThatRestartsIsReachedAgain) {
+  a.send(b, bytes("before"));
+  ASSERT_TRUE(b.receives(1));
+  b.network.reset();
+  ASSERT_TRUE(a.hears_of_a_break());
+  EXPECT_EQ(a.broken[0], a.peer(b));
+  EXPECT_TRUE(run_until(loop, [&] { return !a.send(b, bytes("refused")); }));
+  b.start();
+  EXPECT_TRUE(run_until(loop, [&] { return a.send(b, bytes("after")) && b.frames.size() > 1; }));
+}
+
+TEST_F(RealNetwork, AnotherClusterOrVersionOrAddressIsRefused) {
+  Party foreign(loop, "127.0.0.1", {}, Credentials::draw({})), newer(loop, "127.0.0.1", {.version = "other"});
+  for (Party* other : {&foreign, &newer}) {
+    a.broken.clear();
+    a.send(*other, bytes("secret"));
+    ASSERT_TRUE(a.hears_of_a_break());
+    other->send(b, bytes("intrusion"));
+    ASSERT_TRUE(other->hears_of_a_break());
+    EXPECT_TRUE(other->frames.empty());
+  }
+  a.broken.clear();
+  a.network->send(a.network->peer("127.0.0.1:" + b.port.number()), Channel::control, bytes("misdirected"));
+  ASSERT_TRUE(a.hears_of_a_break());
+  EXPECT_TRUE(b.frames.empty());
+}
+
+TEST_F(RealNetwork, StrangersNeitherPileUpNorKeepPeersOut) {
+  const std::size_t before = open_descriptors();
+  std::vector<Descriptor> strangers;
+  for (unsigned i = 0; i < 600; ++i) {
+    strangers.push_back(dial_b());
+    const Bytes half_a_record = bytes(std::string_view("\x16\x03\x01\x3f\xff\x01", 6));
+    ASSERT_TRUE(write_all(strangers.back().get(), i % 3 == 0 ? noise(9000, i) : half_a_record));
+    if (i == 300) a.send(b, bytes("through the crowd"));
+    loop.poll();
+    ASSERT_LE(open_descriptors() - before - strangers.size(), Listener::strangers_max + 4);
+  }
+  ASSERT_TRUE(b.receives(1));
+  EXPECT_TRUE(a.broken.empty());
+}
+
+TEST(FrameReader, CutsFramesHoweverTheBytesCome) {
+  const std::vector<Bytes> frames{noise(5, 0), {}, noise(300, 1), {}};
+  Bytes stream;
+  for (const Bytes& frame : frames) {
+    append(stream, bytes_of(frame_header(FrameKind(Channel::store), frame.size())));
+    append(stream, frame);
+  }
+  for (std::size_t piece = 1; piece <= stream.size(); ++piece) {
+    FrameReader reader;
+    std::vector<Bytes> found;
+    for (std::size_t at = 0; at < stream.size(); at += piece) {
+      ASSERT_TRUE(reader.feed(ByteView(stream).subspan(at, std::min(piece, stream.size() - at)),
+                              [&](FrameKind, ByteView frame) {
+                                found.emplace_back(frame.begin(), frame.end());
+                                return true;
+                              }));
+    }
+    ASSERT_EQ(found, frames) << piece;
+  }
+}
+
+TEST(FrameReader, RefusesAnOversizedFrameOrAnUnknownKindFromItsHeader) {
+  const auto take = [](FrameKind, ByteView) { return true; };
+  EXPECT_TRUE(FrameReader().feed(bytes_of(frame_header(FrameKind(0), frame_bytes_max)), take));
+  EXPECT_FALSE(FrameReader().feed(bytes_of(frame_header(FrameKind(0), frame_bytes_max + 1)), take));
+  EXPECT_FALSE(FrameReader().feed(bytes_of(frame_header(FrameKind(9), 0)), take));
+}
+
+}  // namespace
+}  // namespace tidewright::platform
