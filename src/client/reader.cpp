@@ -1,0 +1,278 @@
+#include "client/reader.hpp"
+
+#include <fmt/format.h>
+
+#include <numeric>
+#include <set>
+
+namespace tidewright::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::size_t batch_bytes_wanted = 2 * MiB;
+constexpr std::size_t window_bytes_max = 32 * MiB;
+constexpr std::uint32_t shards_located_at_once = 512;
+
+// Patience is counted in ticks, so time spent in a slow sink is not held against the holders.
+constexpr auto tick_interval = 50ms;
+constexpr std::uint32_t suspect_ticks = 3;          // of silence, before another holder is asked too
+constexpr std::uint32_t repeat_ticks = 40;          // before a holder is asked the same thing again
+constexpr std::uint32_t reconnect_ticks = 4;        // the same, after its connection broke
+constexpr std::uint32_t only_copy_ticks = 10;       // of silence, before a leg is given up
+constexpr std::uint32_t several_copies_ticks = 60;  // the same, when more likely we are the slow one
+constexpr std::uint32_t relocate_ticks = 5;
+constexpr std::uint32_t no_progress_ticks_max = 1200;
+
+bool covers(const auto& legs, std::uint32_t leg) { return legs.first_leg <= leg && leg < legs.end_leg; }
+
+}  // namespace
+
+std::uint32_t Reader::Batch::first_missing() const {
+  return std::ranges::find_if(legs, [](const Leg& leg) { return !leg.slices; }) - legs.begin();
+}
+
+Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+               job::TrajectoryRange range, Extent extent)
+    : StoreChannel(clock, network),
+      id_(id),
+      job_(job),
+      range_(range),
+      extent_(extent),
+      format_(store::SliceFormat::of(job)),
+      next_(range.first),
+      alarm_(clock.alarm([this] { tick(); })) {
+  TW_CHECK(range.first <= range.end && range.end <= job.trajectories());
+  const std::size_t records = job.timeline.steps / job.timeline.record_every + 2;
+  const std::size_t slice_bytes =
+      format_.trajectories * (records * job.record_bytes() + job.legs() * job.particle_bytes());
+  batch_slices_ = std::max<std::size_t>(1, batch_bytes_wanted / slice_bytes);
+  batches_max_ = std::clamp<std::size_t>(window_bytes_max / (batch_slices_ * slice_bytes), 1, 16);
+  alarm_->set(tick_interval);
+}
+
+std::optional<Reader::Shards> Reader::wanted() const {
+  const bool run_out = next_ < range_.end && job_.shard_of(next_) >= located_.end;
+  if (!run_out && !(lost_ && ticks_since_located_ >= relocate_ticks)) return std::nullopt;
+  if (finished()) return std::nullopt;
+  const std::uint32_t first = batches_.empty() ? job_.shard_of(next_) : batches_.front().shard;
+  return Shards{first, std::min(first + shards_located_at_once, job_.shard_of(range_.end - 1) + 1)};
+}
+
+void Reader::locate(Shards shards, const control::Locations& locations) {
+  located_ = shards;
+  ticks_since_located_ = 0;
+  lost_ = false;
+  copies_ = locations.copies;
+  std::erase_if(copies_, [&](const Copy& copy) { return !locations.nodes.contains(copy.node); });
+  std::ranges::stable_sort(copies_, {}, &Copy::shard);
+  for (const auto& [node, member] : locations.nodes) holders_[node].peer = network_.peer(member.address);
+
+  for (Batch& batch : batches_) {
+    for (Leg& leg : batch.legs) leg.denied_by.clear();
+    advance(batch);
+  }
+  open_batches();
+}
+
+bool Reader::ready() const {
+  return !batches_.empty() && (batches_.front().complete() || ticks_since_progress_ > no_progress_ticks_max);
+}
+
+Result<std::span<const job::Track>> Reader::take() {
+  TW_CHECK(ready());
+  const Batch batch = std::move(batches_.front());
+  if (!batch.complete()) {
+    return unavailable(
+        fmt::format("no node can serve trajectories {} to {} from step {} on; if the job is `repairing`, "
+                    "wait for it and read again",
+                    batch.range.first, batch.range.end - 1, job_.leg_begin(batch.first_missing())));
+  }
+  batches_.pop_front();
+  std::erase_if(calls_, [&](const auto& call) { return call.second.batch == batch.number; });
+  ticks_since_progress_ = 0;
+  open_batches();
+
+  tracks_.resize(batch.range.size());
+  Trajectory trajectory = batch.range.first;
+  for (job::Track& track : tracks_) {
+    track.trajectory = trajectory++;
+    track.ending = job::Ending::not_yet;
+    track.steps.clear();
+    track.values.clear();
+  }
+  // Slice by slice, so that the tracks being filled stay in the cache.
+  std::vector<std::size_t> offsets(batch.legs.size());
+  for (std::uint32_t i = 0; i < batch.end_slice - batch.first_slice; ++i) {
+    const std::span<job::Track> rest = std::span(tracks_).subspan(std::size_t{i} * format_.trajectories);
+    for (std::uint32_t leg = 0; leg < batch.legs.size(); ++leg) {
+      const store::Slices::Leg& slices = *batch.legs[leg].slices;
+      if (!store::read_slice({id_, batch.shard, leg}, batch.first_slice + i,
+                             ByteView(slices.bytes).subspan(offsets[leg], slices.sizes[i]), format_,
+                             rest.first(std::min<std::size_t>(rest.size(), format_.trajectories)))) {
+        return failure(fmt::format("leg {} of shard {} does not fit its job", leg, batch.shard));
+      }
+      offsets[leg] += slices.sizes[i];
+    }
+  }
+  const Trajectory first = std::max(range_.first, batch.range.first),
+                   end = std::min(range_.end, batch.range.end);
+  return std::span<const job::Track>(tracks_).subspan(first - batch.range.first, end - first);
+}
+
+void Reader::open_batches() {
+  while (next_ < range_.end && batches_.size() < batches_max_ && job_.shard_of(next_) < located_.end) {
+    Batch batch{.number = batches_opened_++, .shard = job_.shard_of(next_)};
+    const job::TrajectoryRange shard = job_.trajectories_of(batch.shard);
+    const auto slice_of = [&](Trajectory trajectory) {
+      return (trajectory - shard.first) / format_.trajectories;
+    };
+    const auto first_of = [&](std::uint64_t slice) {
+      return std::min(shard.first + slice * format_.trajectories, shard.end);
+    };
+    batch.first_slice = slice_of(next_);
+    batch.end_slice = std::min<std::uint64_t>(batch.first_slice + batch_slices_,
+                                              slice_of(std::min(shard.end, range_.end) - 1) + 1);
+    batch.range = {first_of(batch.first_slice), first_of(batch.end_slice)};
+    batch.legs.resize(job_.legs());
+    next_ = std::min(batch.range.end, range_.end);
+    advance(batches_.emplace_back(std::move(batch)));
+  }
+}
+
+// Asks for each missing leg that no responsive holder is being asked for.
+void Reader::advance(Batch& batch) {
+  std::vector<bool> settled(batch.legs.size());
+  for (std::size_t leg = 0; leg < settled.size(); ++leg) settled[leg] = batch.legs[leg].slices.has_value();
+  for (const auto& [id, call] : calls_) {
+    if (call.batch != batch.number || call.ticks >= repeat_ticks) continue;
+    if (holders_.at(call.node).silent_ticks >= suspect_ticks) continue;
+    for (std::size_t leg = call.first_leg; leg < std::min<std::size_t>(call.end_leg, settled.size()); ++leg)
+      settled[leg] = true;
+  }
+
+  for (std::uint32_t leg = 0; leg < batch.legs.size(); ++leg) {
+    if (settled[leg]) continue;
+    const Copy* copy = choose(batch, leg);
+    if (copy == nullptr) {
+      if (!hopeless(batch, leg)) continue;
+      if (extent_ == Extent::prefixes) return batch.legs.resize(leg);
+      lost_ = true;
+      continue;
+    }
+    Call call{batch.number, copy->node, leg, leg};
+    while (call.end_leg < std::min<std::size_t>(copy->end_leg, batch.legs.size()) && !settled[call.end_leg]) {
+      settled[call.end_leg++] = true;
+    }
+    calls_[next_id_] = call;
+    const platform::Peer peer = holders_.at(call.node).peer;
+    if (!store::send(network_, peer,
+                     store::ReadSlices{next_id_++, id_, batch.shard, call.first_leg, call.end_leg,
+                                       batch.first_slice, batch.end_slice})) {
+      on_broken(peer);
+    }
+  }
+}
+
+// The copy that is most likely to answer, and then the one that saves the most calls.
+const Reader::Copy* Reader::choose(const Batch& batch, std::uint32_t leg) const {
+  const std::span<const Copy> copies = copies_of(batch.shard);
+  const Copy* best = nullptr;
+  const auto merit = [&](const Copy& copy) {
+    return std::pair(holders_.at(copy.node).silent_ticks < suspect_ticks, copy.end_leg);
+  };
+  for (std::size_t i = 0; i < copies.size(); ++i) {
+    // Starting anywhere spreads batches, and clients, over the holders.
+    const Copy& copy = copies[(i + next_id_) % copies.size()];
+    if (!covers(copy, leg) || holders_.at(copy.node).resting) continue;
+    if (std::ranges::count(batch.legs[leg].denied_by, copy.node) > 0) continue;
+    const bool asked = std::ranges::any_of(calls_, [&](const auto& entry) {
+      const Call& call = entry.second;
+      return call.batch == batch.number && call.node == copy.node && covers(call, leg) &&
+             call.ticks < repeat_ticks;
+    });
+    if (!asked && (best == nullptr || merit(copy) > merit(*best))) best = &copy;
+  }
+  return best;
+}
+
+bool Reader::hopeless(const Batch& batch, std::uint32_t leg) const {
+  std::uint32_t copies = 0, least_silence = ~0u;
+  for (const Copy& copy : copies_of(batch.shard)) {
+    if (!covers(copy, leg) || std::ranges::count(batch.legs[leg].denied_by, copy.node) > 0) continue;
+    ++copies;
+    least_silence = std::min(least_silence, holders_.at(copy.node).silent_ticks);
+  }
+  return least_silence >=
+         (copies > 1 && extent_ == Extent::prefixes ? several_copies_ticks : only_copy_ticks);
+}
+
+std::span<const Reader::Copy> Reader::copies_of(std::uint32_t shard) const {
+  return std::ranges::equal_range(copies_, shard, {}, &Copy::shard);
+}
+
+void Reader::on_message(store::Message message) {
+  auto* slices = std::get_if<store::Slices>(&message);
+  const auto* busy = std::get_if<store::Busy>(&message);
+  if (slices == nullptr && busy == nullptr) return;
+  const auto call = calls_.extract(slices != nullptr ? slices->id : busy->id);
+  if (!call) return;
+  Holder& holder = holders_.at(call.mapped().node);
+  holder.silent_ticks = 0;
+  holder.resting = busy != nullptr;
+
+  Batch& batch = batches_.at(call.mapped().batch - batches_.front().number);
+  if (slices != nullptr) accept(batch, call.mapped(), std::move(*slices));
+  advance(batch);
+}
+
+void Reader::accept(Batch& batch, const Call& call, store::Slices slices) {
+  for (store::Slices::Leg& leg : slices.legs) {
+    if (leg.leg >= batch.legs.size() || batch.legs[leg.leg].slices || !intact(batch, leg)) continue;
+    batch.legs[leg.leg].slices = std::move(leg);
+    ticks_since_progress_ = 0;
+  }
+  const std::size_t answered =
+      std::min<std::size_t>(std::clamp(slices.end_leg, call.first_leg + 1, call.end_leg), batch.legs.size());
+  for (std::size_t leg = call.first_leg; leg < answered; ++leg) {
+    if (!batch.legs[leg].slices) batch.legs[leg].denied_by.push_back(call.node);
+  }
+}
+
+bool Reader::intact(const Batch& batch, const store::Slices::Leg& slices) const {
+  if (slices.sizes.size() != batch.end_slice - batch.first_slice) return false;
+  if (std::accumulate(slices.sizes.begin(), slices.sizes.end(), std::uint64_t{0}) != slices.bytes.size())
+    return false;
+  std::size_t at = 0;
+  for (std::uint32_t i = 0; i < slices.sizes.size(); at += slices.sizes[i++]) {
+    const ByteView slice = ByteView(slices.bytes).subspan(at, slices.sizes[i]);
+    if (!store::check_slice({id_, batch.shard, slices.leg}, batch.first_slice + i, slice)) return false;
+  }
+  return true;
+}
+
+// The next tick turns to the other holders.
+void Reader::on_broken(platform::Peer peer) {
+  for (auto& [id, call] : calls_) {
+    Holder& holder = holders_.at(call.node);
+    if (holder.peer != peer) continue;
+    holder.silent_ticks = std::max(holder.silent_ticks, suspect_ticks);
+    call.ticks = std::max(call.ticks, repeat_ticks - reconnect_ticks);
+  }
+}
+
+void Reader::tick() {
+  ++ticks_since_located_;
+  ++ticks_since_progress_;
+  std::set<NodeId> awaited;
+  for (auto& [id, call] : calls_) {
+    ++call.ticks;
+    awaited.insert(call.node);
+  }
+  for (const NodeId node : awaited) ++holders_.at(node).silent_ticks;
+  for (auto& [node, holder] : holders_) holder.resting = false;
+  for (Batch& batch : batches_) advance(batch);
+  alarm_->set(tick_interval);
+}
+
+}  // namespace tidewright::client

@@ -1,0 +1,98 @@
+// Reads a range of trajectories straight from the nodes that hold them, several batches at a time and
+// in bounded memory. It never blocks: whoever drives it runs the event loop, and asks the coordinator
+// for what it wants to know. client/results.hpp does that for a real client.
+#pragma once
+
+#include <deque>
+
+#include "client/store_channel.hpp"
+#include "control/status.hpp"
+
+namespace tidewright::client {
+
+class Reader : private StoreChannel {
+ public:
+  enum class Extent {
+    whole,     // every leg, or an error; it waits while lost chunks are made again
+    prefixes,  // each shard's legs up to the first that cannot be had
+  };
+  struct Shards {
+    std::uint32_t first = 0, end = 0;
+  };
+
+  // The job must outlive it, and the range must lie within the job.
+  Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+         job::TrajectoryRange range, Extent extent);
+
+  // Shards that it would like to have located, for the first time or afresh.
+  std::optional<Shards> wanted() const;
+  void locate(Shards shards, const control::Locations& locations);
+
+  bool finished() const { return batches_.empty() && next_ == range_.end; }
+  bool ready() const;
+  // When ready: the next trajectories, valid until the next call. After an error it is of no more use.
+  Result<std::span<const job::Track>> take();
+
+ private:
+  struct Leg {
+    std::optional<store::Slices::Leg> slices;
+    std::vector<NodeId> denied_by;
+  };
+  // The same slices of every leg of one shard.
+  struct Batch {
+    std::uint64_t number = 0;
+    std::uint32_t shard = 0, first_slice = 0, end_slice = 0;
+    job::TrajectoryRange range;  // of the slices, which may reach beyond what was asked for
+    std::vector<Leg> legs;
+
+    std::uint32_t first_missing() const;
+    bool complete() const { return first_missing() == legs.size(); }
+  };
+  struct Call {
+    std::uint64_t batch = 0;
+    NodeId node = no_node;
+    std::uint32_t first_leg = 0, end_leg = 0;
+    std::uint32_t ticks = 0;
+  };
+  struct Holder {
+    platform::Peer peer = 0;
+    std::uint32_t silent_ticks = 0;
+    bool resting = false;  // it said that it was busy, and is left until the next tick
+  };
+  using Copy = control::Locations::Copy;
+
+  void on_message(store::Message message) override;
+  void on_broken(platform::Peer peer) override;
+  void accept(Batch& batch, const Call& call, store::Slices slices);
+  bool intact(const Batch& batch, const store::Slices::Leg& slices) const;
+
+  void open_batches();
+  void advance(Batch& batch);
+  const Copy* choose(const Batch& batch, std::uint32_t leg) const;
+  bool hopeless(const Batch& batch, std::uint32_t leg) const;
+  std::span<const Copy> copies_of(std::uint32_t shard) const;
+  void tick();
+
+  const JobId id_;
+  const job::Job& job_;
+  const job::TrajectoryRange range_;
+  const Extent extent_;
+  const store::SliceFormat format_;
+  std::uint32_t batch_slices_ = 1;
+  std::size_t batches_max_ = 1;
+
+  Shards located_;
+  std::vector<Copy> copies_;
+  std::map<NodeId, Holder> holders_;
+  std::deque<Batch> batches_;
+  std::uint64_t batches_opened_ = 0;
+  Trajectory next_;  // the first that is in no batch yet
+  std::map<std::uint64_t, Call> calls_;
+  std::vector<job::Track> tracks_;
+
+  std::unique_ptr<platform::Alarm> alarm_;
+  std::uint32_t ticks_since_located_ = 0, ticks_since_progress_ = 0;
+  bool lost_ = false;  // some leg is not where it was said to be
+};
+
+}  // namespace tidewright::client

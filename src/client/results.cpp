@@ -1,0 +1,79 @@
+#include "client/results.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "client/reader.hpp"
+
+namespace tidewright::client {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr std::uint32_t shards_located_at_once = 4096;
+
+// Readers and verifiers give up by themselves.
+void run_until(Connection& connection, const std::function<bool()>& done) {
+  while (!connection.run_until(done, 1min)) {
+  }
+}
+
+}  // namespace
+
+Result<Results> Results::open(Client& client, JobId id) {
+  Result<control::JobStatus> status = client.status(id);
+  TW_TRY(status);
+  Result<job::Job> job = client.definition(id);
+  TW_TRY(job);
+  return Results(client, std::move(*status), std::make_shared<const job::Job>(std::move(*job)));
+}
+
+job::TrackSource Results::source() const {
+  return [results = *this](job::TrajectoryRange range, const job::TrackSink& sink) {
+    return results.read(range, sink);
+  };
+}
+
+Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink) const {
+  if (range.first > range.end || range.end > job_->trajectories()) {
+    return bad_input(fmt::format("trajectories {}:{} are not all in the job, which has 0:{}", range.first,
+                                 range.end, job_->trajectories()));
+  }
+  Connection& connection = client_->connection();
+  Reader reader(connection.clock(), connection.network(), status_.id, *job_, range,
+                complete() ? Reader::Extent::whole : Reader::Extent::prefixes);
+  while (!reader.finished()) {
+    run_until(connection, [&] { return reader.ready() || reader.wanted(); });
+    if (reader.ready()) {
+      const Result<std::span<const job::Track>> tracks = reader.take();
+      TW_TRY(tracks);
+      TW_TRY(sink(*tracks));
+      // Sends the requests that `take` made, so that the holders work while the sink does.
+      connection.run_until([] { return false; }, 0s);
+    } else {
+      const Reader::Shards shards = *reader.wanted();
+      const Result<control::Locations> locations = client_->locate(status_.id, shards.first, shards.end);
+      TW_TRY(locations);
+      reader.locate(shards, *locations);
+    }
+  }
+  return {};
+}
+
+Result<Verification> Results::verify() const {
+  std::set<std::string> holders;
+  for (std::uint32_t first = 0; first < job_->shards(); first += shards_located_at_once) {
+    const Result<control::Locations> locations =
+        client_->locate(status_.id, first, std::min(first + shards_located_at_once, job_->shards()));
+    TW_TRY(locations);
+    for (const auto& [node, member] : locations->nodes) holders.insert(member.address);
+  }
+  Connection& connection = client_->connection();
+  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_,
+                    {holders.begin(), holders.end()});
+  run_until(connection, [&] { return verifier.finished(); });
+  return verifier.result();
+}
+
+}  // namespace tidewright::client

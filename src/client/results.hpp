@@ -1,0 +1,36 @@
+// A job's results, from a client's side. Each call blocks.
+#pragma once
+
+#include "client/client.hpp"
+#include "client/verifier.hpp"
+#include "job/track.hpp"
+
+namespace tidewright::client {
+
+// The client must outlive it, and any source made from it.
+class Results {
+ public:
+  static Result<Results> open(Client& client, JobId id);
+
+  const job::Job& job() const { return *job_; }
+  const control::JobStatus& status() const { return status_; }  // when it was opened
+  // The job had been done by then, so the source gives whole trajectories or an error, and waits for a
+  // minute at any chunk that is being made again. Otherwise it gives a true prefix of each.
+  bool complete() const { return status_.digest.has_value(); }
+
+  // A range that reaches beyond the job is bad input.
+  job::TrackSource source() const;
+  Result<Verification> verify() const;
+
+ private:
+  Results(Client& client, control::JobStatus status, job::SharedJob job)
+      : client_(&client), status_(std::move(status)), job_(std::move(job)) {}
+
+  Result<> read(job::TrajectoryRange range, const job::TrackSink& sink) const;
+
+  Client* client_;
+  control::JobStatus status_;
+  job::SharedJob job_;
+};
+
+}  // namespace tidewright::client

@@ -1,0 +1,59 @@
+// Has every holder read its chunks of a job from its disk, and counts the intact copies.
+// Like Reader it never blocks. A holder drops what it finds damaged, and the cluster then repairs it.
+#pragma once
+
+#include "client/store_channel.hpp"
+#include "membership/view.hpp"
+
+namespace tidewright::client {
+
+struct Verification {
+  std::uint64_t chunks = 0;  // that the whole job has
+  std::uint64_t intact_copies = 0;
+  std::uint64_t damaged_copies = 0;
+  std::uint64_t chunks_missing = 0, chunks_on_one_disk = 0;
+  std::uint64_t chunks_that_differ = 0;  // from one copy to another
+  std::vector<std::string> silent;       // addresses of holders that did not finish
+
+  bool sound() const { return chunks_missing + chunks_on_one_disk + chunks_that_differ == 0; }
+};
+
+class Verifier : private StoreChannel {
+ public:
+  Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+           std::vector<std::string> holders);
+
+  bool finished() const { return unasked_.empty() && calls_.empty(); }
+  Verification result() const;
+
+ private:
+  struct Chunk {
+    std::uint64_t fingerprint = 0;
+    DiskId disk = 0;         // of the first copy
+    std::uint8_t disks = 0;  // up to two
+    bool differs = false;
+  };
+  struct Call {
+    std::string address;
+    store::ChunkKey from;
+    std::uint32_t ticks = 0, silent_ticks = 0;
+  };
+
+  void on_message(store::Message message) override;
+  void on_broken(platform::Peer) override {}
+  void count(const store::Verified& report);
+  void begin(Call call);
+  void ask(std::uint64_t id, const Call& call);
+  void ask_more();
+  void tick();
+
+  const JobId id_;
+  const std::uint32_t shards_, legs_;
+  std::vector<Chunk> chunks_;  // by shard, then leg
+  std::vector<std::string> unasked_;
+  std::map<std::uint64_t, Call> calls_;
+  Verification counts_;
+  std::unique_ptr<platform::Alarm> alarm_;
+};
+
+}  // namespace tidewright::client
