@@ -1,0 +1,185 @@
+#include "client/reader.hpp"
+
+#include "client/verifier.hpp"
+#include "unit/store/cluster.hpp"
+
+namespace tidewright::client {
+namespace {
+
+using namespace std::chrono_literals;
+using Extent = Reader::Extent;
+using Tracks = std::vector<job::Track>;
+namespace sample = store::sample;
+
+// Shard n is on nodes n and n + 2.
+class Reading : public testing::Test {
+ protected:
+  void fill(job::Job job = sample::make_job()) {
+    cluster.job = std::move(job);
+    for (std::uint32_t shard = 0; shard < cluster.job.shards(); ++shard) cluster.keep_shard(shard % 4, shard);
+    survey();
+  }
+
+  void survey() {
+    locations = {};
+    for (NodeId node = 0; node < 4; ++node) {
+      locations.nodes[node] = cluster.view.members[node];
+      for (const store::Holding& held : cluster[node].holdings()) {
+        locations.copies.push_back({held.shard, held.first_leg, held.end_leg, node});
+      }
+    }
+  }
+
+  Result<Tracks> read(job::TrajectoryRange range, Extent extent, sim::Duration limit = 1s) {
+    Reader reader(client.clock, client.network, sample::id, cluster.job, range, extent);
+    const sim::Duration deadline = cluster.world.now() + limit;
+    Tracks tracks;
+    while (!reader.finished()) {
+      if (!cluster.world.run_until([&] { return reader.ready() || reader.wanted(); },
+                                   deadline - cluster.world.now())) {
+        return failure("too slow");
+      }
+      if (!reader.ready()) {
+        reader.locate(*reader.wanted(), locations);
+        continue;
+      }
+      const auto more = reader.take();
+      TW_TRY(more);
+      tracks.insert(tracks.end(), more->begin(), more->end());
+    }
+    return tracks;
+  }
+
+  Tracks expected(job::TrajectoryRange range, std::optional<std::uint32_t> legs = {}) const {
+    Tracks tracks;
+    for (Trajectory trajectory = range.first; trajectory < range.end; ++trajectory) {
+      tracks.push_back(sample::track(cluster.job, trajectory, legs.value_or(cluster.job.legs())));
+    }
+    return tracks;
+  }
+
+  Verification verify() {
+    Verifier verifier(client.clock, client.network, sample::id, cluster.job,
+                      {"n0:1", "n1:1", "n2:1", "n3:1"});
+    EXPECT_TRUE(cluster.world.run_until([&] { return verifier.finished(); }, 10s));
+    return verifier.result();
+  }
+
+  store::Cluster cluster{4};
+  sim::Process& client = cluster.world.add_machine("client:0").start_client();
+  control::Locations locations;
+};
+
+TEST_F(Reading, GivesAnyRangeInOrder) {
+  fill();
+  for (const job::TrajectoryRange range :
+       {job::TrajectoryRange{0, 1000}, {0, 0}, {999, 1000}, {85, 86}, {399, 801}}) {
+    EXPECT_EQ(read(range, Extent::whole), expected(range));
+  }
+}
+
+TEST_F(Reading, OneTrajectoryTakesOneRequest) {
+  fill();
+  EXPECT_EQ(read({500, 501}, Extent::whole), expected({500, 501}));
+  EXPECT_EQ(client.network.frames_sent(), 1);
+}
+
+TEST_F(Reading, SpansManyBatchesAndManyShards) {
+  fill(sample::make_job(60'000, 30'000, 6));
+  EXPECT_EQ(read({0, 60'000}, Extent::whole), expected({0, 60'000}));
+  EXPECT_GT(client.network.frames_sent(), 10);
+}
+
+TEST_F(Reading, LocatesShardsAFewHundredAtATime) {
+  fill(sample::make_job(1200, 1, 1));
+  EXPECT_EQ(read({0, 1200}, Extent::whole), expected({0, 1200}));
+}
+
+TEST_F(Reading, AsksAgainForLegsThatDidNotFitInAReply) {
+  fill(sample::make_job(100, 100, 700));
+  EXPECT_EQ(read({0, 1}, Extent::whole), expected({0, 1}));
+  EXPECT_GT(client.network.frames_sent(), 1);
+}
+
+TEST_F(Reading, APausedOrDeadHolderCostsAFractionOfASecond) {
+  fill();
+  cluster.machine(0).running()->loop.pause();
+  cluster.machine(3).kill();
+  for (int i = 0; i < 10; ++i) {
+    EXPECT_EQ(read({0, 1000}, Extent::whole, 250ms), expected({0, 1000}));
+    EXPECT_EQ(read({0, 1000}, Extent::prefixes, 250ms), expected({0, 1000}));
+  }
+}
+
+TEST_F(Reading, PiecesTogetherWhatEachHolderStillHas) {
+  fill();
+  cluster.damage(0, {sample::id, 0, 1});
+  cluster.damage(2, {sample::id, 0, 2});
+  EXPECT_EQ(read({0, 400}, Extent::whole), expected({0, 400}));
+}
+
+TEST_F(Reading, SurvivesFramesThatAreLostOrGarbled) {
+  fill();
+  cluster.world.conditions.network.loss_chance = 0.2;
+  cluster.world.fabric.tap = [&](auto, auto, auto, Bytes& frame) {
+    if (frame.size() > KiB && cluster.world.dice.chance(0.5)) frame[frame.size() / 2] ^= std::byte{1};
+    return true;
+  };
+  for (int i = 0; i < 10; ++i) EXPECT_EQ(read({0, 1000}, Extent::whole, 60s), expected({0, 1000}));
+}
+
+TEST_F(Reading, APrefixStopsAtAHole) {
+  for (const std::uint32_t leg : {0, 1, 3}) ASSERT_TRUE(cluster.keep(0, {sample::id, 0, leg}));
+  survey();
+  EXPECT_EQ(read({0, 400}, Extent::prefixes), expected({0, 400}, 2));
+  EXPECT_EQ(read({400, 500}, Extent::prefixes), expected({400, 500}, 0));
+  for (const NodeId node : {0, 2}) cluster.damage(node, {sample::id, 0, 1});
+  EXPECT_EQ(read({0, 1}, Extent::prefixes), expected({0, 1}, 1));
+}
+
+TEST_F(Reading, AWholeReadWaitsForARepairOrFails) {
+  fill();
+  constexpr store::ChunkKey last = {sample::id, 0, 3};
+  for (const NodeId node : {0, 2}) cluster.damage(node, last);
+  const Result<Tracks> refused = read({0, 1}, Extent::whole, 70s);
+  ASSERT_FALSE(refused);
+  EXPECT_EQ(refused.error().kind, Error::Kind::unavailable);
+
+  cluster.world.after(5s, [&] { cluster.begin_keep(1, last); });
+  cluster.world.after(6s, [&] { survey(); });
+  EXPECT_EQ(read({0, 1000}, Extent::whole, 7s), expected({0, 1000}));
+}
+
+TEST_F(Reading, VerifyCountsIntactCopiesAndDropsTheOthers) {
+  fill(sample::make_job(600, 1, 2));
+  EXPECT_TRUE(verify().sound());
+  EXPECT_EQ(verify().intact_copies, 2400);
+
+  cluster.damage(0, {sample::id, 0, 0}, 150);
+  for (const NodeId node : {1, 3}) cluster.damage(node, {sample::id, 597, 1}, 150);
+  const Verification found = verify();
+  EXPECT_FALSE(found.sound());
+  EXPECT_EQ(found.damaged_copies, 3);
+  EXPECT_EQ(found.chunks_on_one_disk, 1);
+  EXPECT_EQ(found.chunks_missing, 1);
+  EXPECT_EQ(cluster.holders({sample::id, 0, 0}), store::Nodes{2});
+}
+
+TEST_F(Reading, VerifyTrustsNeitherASilentNodeNorAClonedDisk) {
+  fill();
+  cluster.machine(2).kill();
+  EXPECT_EQ(verify().silent, std::vector<std::string>{"n2:1"});
+  cluster.drive(2).replace_with(cluster.drive(0).files());
+  cluster.start(2);
+  EXPECT_EQ(verify().chunks_on_one_disk, 8);
+}
+
+TEST_F(Reading, VerifyFindsCopiesThatDiffer) {
+  fill();
+  cluster.begin_keep(1, {sample::id, 0, 0}, 1);
+  cluster.world.run_for(1s);
+  EXPECT_EQ(verify().chunks_that_differ, 1);
+}
+
+}  // namespace
+}  // namespace tidewright::client

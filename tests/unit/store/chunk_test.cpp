@@ -1,0 +1,122 @@
+#include "store/chunk.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "unit/store/sample.hpp"
+
+namespace tidewright::store {
+namespace {
+
+constexpr ChunkKey key = {sample::id, 0, 1};
+
+std::vector<job::Track> tracks_in(const Bytes& chunk) {
+  const ChunkHeader header = check_chunk(chunk).value();
+  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
+  std::vector<job::Track> tracks(header.trajectories);
+  for (std::uint32_t i = 0; i < header.slices; ++i) {
+    const auto rest = std::span(tracks).subspan(i * header.format.trajectories);
+    EXPECT_TRUE(read_slice(header.key, i, ByteView(chunk).subspan(offsets[i], offsets[i + 1] - offsets[i]),
+                           header.format,
+                           rest.first(std::min<std::size_t>(rest.size(), header.format.trajectories))));
+  }
+  return tracks;
+}
+
+TEST(Chunk, CostsLittleMoreThanItsRecordsWhenParticlesMoveInStep) {
+  const job::Job job = sample::make_job(3000, 3000);
+  const SharedBytes chunk = sample::chunk(job, key);
+  EXPECT_LT(chunk->size(), 3000 * 3 * 24 * 1.025);
+  EXPECT_EQ(read_checkpoint(*chunk)->particles, sample::checkpoint(job, key).particles);
+}
+
+TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
+  std::mt19937_64 random(1);
+  const auto noise = [&](std::size_t size) {
+    Bytes bytes(size);
+    for (std::byte& byte : bytes) byte = std::byte(random());
+    return bytes;
+  };
+  for (int round = 0; round < 200; ++round) {
+    job::Job job = sample::make_job(1 + random() % 300, 300);
+    job.physics.state_bytes = round % 10 == 0 ? 9000 : 8 * (random() % 4);
+    job.physics.columns.resize(random() % 6);
+    ChunkBuilder builder(job, key);
+    Checkpoint checkpoint{.tally = {{random(), random()}, random(), random()}};
+    std::vector<job::Track> tracks(job.seeding.count);
+    std::size_t bound = 4 * KiB;
+    for (Trajectory trajectory = 0; trajectory < tracks.size(); ++trajectory) {
+      job::Track& track = tracks[trajectory];
+      for (Step step = 31 + random() % 40; step <= 60; step += 1 + random() % 20) {
+        const Bytes values = noise(job.record_bytes());
+        builder.add(trajectory, step, values);
+        track.steps.push_back(step);
+        append(track.values, values);
+      }
+      track.ending = job::Ending(random() % 5);
+      append(checkpoint.particles, bytes_of(job::ParticleHeader{.position = {1, 2, double(random())},
+                                                                .trajectory = trajectory,
+                                                                .step = Step(59 + random() % 2),
+                                                                .ending = track.ending,
+                                                                .flags = std::uint8_t(random() % 2)}));
+      append(checkpoint.particles, noise(job.physics.state_bytes));
+      bound += track.steps.size() * (job.record_bytes() + 4) + job.particle_bytes() + 16;
+    }
+    const SharedBytes chunk = std::move(builder).seal(checkpoint);
+    EXPECT_LE(chunk->size(), bound);
+    EXPECT_EQ(tracks_in(*chunk), tracks);
+    EXPECT_EQ(read_checkpoint(*chunk)->particles, checkpoint.particles);
+    EXPECT_EQ(read_checkpoint(*chunk)->tally, checkpoint.tally);
+  }
+}
+
+TEST(Chunk, DoesNotDependOnTheHome) {
+  const job::Job job = sample::make_job(1, 1);
+  Checkpoint elsewhere = sample::checkpoint(job, key);
+  elsewhere.particles[offsetof(job::ParticleHeader, home)] = std::byte{3};
+  EXPECT_EQ(*ChunkBuilder(job, key).seal(elsewhere),
+            *ChunkBuilder(job, key).seal(sample::checkpoint(job, key)));
+}
+
+TEST(Chunk, AnyFlippedBitOrMissingByteIsFound) {
+  Bytes chunk = *sample::chunk(sample::make_job(100, 100), key);
+  ASSERT_EQ(check_chunk(chunk)->slices, 2);
+  for (std::size_t at = 0; at < chunk.size(); ++at) {
+    const auto bit = std::byte(1 << at % 8);
+    chunk[at] ^= bit;
+    ASSERT_FALSE(check_chunk(chunk)) << at;
+    chunk[at] ^= bit;
+    ASSERT_FALSE(check_chunk(ByteView(chunk).first(at))) << at;
+  }
+}
+
+TEST(Chunk, ASliceIsGoodOnlyInItsOwnPlace) {
+  const SharedBytes chunk = sample::chunk(sample::make_job(), key);
+  const std::vector<std::uint32_t> offsets = slice_offsets(*chunk);
+  const ByteView slice = ByteView(*chunk).subspan(offsets[1], offsets[2] - offsets[1]);
+  EXPECT_TRUE(check_slice(key, 1, slice));
+  EXPECT_FALSE(check_slice(key, 2, slice));
+  EXPECT_FALSE(check_slice({key.job, key.shard, key.leg + 1}, 1, slice));
+  EXPECT_FALSE(check_slice({key.job + 1, key.shard, key.leg}, 1, slice));
+}
+
+TEST(Chunk, ASliceIsRefusedUnderAnotherFormat) {
+  const job::Job job = sample::make_job(10, 10);
+  const SharedBytes chunk = sample::chunk(job, key);
+  const ByteView slice = ByteView(*chunk).subspan(slice_offsets(*chunk)[0]);
+  std::vector<job::Track> tracks(10);
+  for (const std::uint32_t record_bytes : {0u, 8u, 32u, ~0u}) {
+    EXPECT_FALSE(read_slice(key, 0, slice, {.trajectories = 10, .record_bytes = record_bytes}, tracks));
+  }
+}
+
+TEST(Chunk, SaysWhereTwoVersionsPart) {
+  const job::Job job = sample::make_job();
+  const ChunkKey first = {sample::id, 0, 0};
+  EXPECT_EQ(describe_difference(*sample::chunk(job, first), *sample::chunk(job, first, 1)),
+            "trajectory 5 by step 20");
+}
+
+}  // namespace
+}  // namespace tidewright::store

@@ -1,0 +1,179 @@
+#include "unit/store/cluster.hpp"
+
+namespace tidewright::store {
+namespace {
+
+constexpr ChunkKey leg(std::uint32_t number) { return {sample::id, 0, number}; }
+
+std::vector<std::uint32_t> legs_on(Cluster& cluster, NodeId node) {
+  std::vector<std::uint32_t> legs;
+  for (const Holding& holding : cluster[node].holdings()) {
+    for (std::uint32_t number = holding.first_leg; number < holding.end_leg; ++number) legs.push_back(number);
+  }
+  return legs;
+}
+
+using Legs = std::vector<std::uint32_t>;
+
+TEST(Recovery, PowerLossAtTheMomentOfDoneLosesNothing) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Cluster cluster(2, 1, seed);
+    cluster.keep_shard(0, 0);
+    const DiskId disk = *cluster[1].disk();
+    for (const NodeId node : {0, 1}) cluster.machine(node).lose_power();
+    for (const NodeId node : {0, 1}) cluster.start(node);
+    EXPECT_EQ(legs_on(cluster, 0), (Legs{0, 1, 2, 3}));
+    EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+    EXPECT_EQ(cluster[1].disk(), disk);
+  }
+}
+
+TEST(Recovery, AnEmptyFolderIsANewDisk) {
+  Cluster cluster(2);
+  const DiskId disk = *cluster[1].disk();
+  cluster.machine(1).kill();
+  cluster.drive(1).replace_with({});
+  cluster.start(1);
+  EXPECT_NE(cluster[1].disk(), disk);
+}
+
+TEST(Recovery, DamageCostsOnlyTheChunkThatItTouches) {
+  for (const std::size_t at :
+       {std::size_t{0}, offsetof(ChunkHeader, bytes) + 2, sizeof(ChunkHeader) + 1, std::size_t{9000}}) {
+    Cluster cluster(2);
+    cluster.keep_shard(0, 0);
+    cluster.machine(1).kill();
+    cluster.damage(1, leg(1), at);
+    cluster.start(1);
+    EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 2, 3})) << at;
+  }
+}
+
+TEST(Recovery, ATornTailIsLeftBehind) {
+  Cluster cluster(2);
+  cluster.keep_shard(0, 0);
+  cluster.machine(1).kill();
+  cluster.tamper(1, [](Bytes& bytes) { bytes.resize(bytes.size() - 100); });
+  cluster.start(1);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2}));
+  ASSERT_TRUE(cluster.keep(0, leg(3)));
+  cluster.machine(1).lose_power();
+  cluster.start(1);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+}
+
+TEST(Recovery, ReadsChunksLargerThanItsPieces) {
+  Cluster cluster(2);
+  cluster.job = sample::make_job(40'000, 40'000, 3);
+  cluster.keep_shard(0, 0);
+  cluster.machine(1).kill();
+  cluster.start(1);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2}));
+}
+
+// The page cache still has the chunk, and a later sync succeeds without writing it.
+TEST(Recovery, AChunkWhoseSyncFailedCountsOnlyOnceWrittenAgain) {
+  Cluster cluster(2);
+  ASSERT_TRUE(cluster.keep(0, leg(0)));
+  cluster.drive(1).sync_failure_chance = 1;
+  EXPECT_FALSE(cluster.keep(0, leg(1)));
+  cluster[0].stop(sample::id);
+  cluster.machine(1).kill();
+  cluster.drive(1).sync_failure_chance = 0;
+  ASSERT_EQ(cluster.durable_on(leg(1)), Nodes{0});
+  cluster.start(1);
+  EXPECT_EQ(cluster.holders(leg(1)), (Nodes{0, 1}));
+  EXPECT_EQ(cluster.durable_on(leg(1)), (Nodes{0, 1}));
+
+  cluster.world.run_for(1s);
+  const std::uint64_t used_bytes = cluster.drive(1).used_bytes();
+  cluster.machine(1).kill();
+  cluster.start(1);
+  EXPECT_LT(cluster.drive(1).used_bytes(), used_bytes + 100);
+}
+
+TEST(Recovery, AFullDiskStillServesWhatItHas) {
+  Cluster cluster(2);
+  cluster.keep_shard(0, 0);
+  cluster.world.run_for(1s);
+  cluster.machine(1).kill();
+  cluster.drive(1).capacity_bytes = cluster.drive(1).used_bytes();
+  cluster.start(1);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+}
+
+TEST(Scrub, FindsDamageAndMissingFilesThatNobodyReads) {
+  Cluster cluster(2);
+  cluster.keep_shard(0, 0);
+  cluster.world.run_for(1s);
+  bool told = false;
+  cluster[1].on_change([&] { told = legs_on(cluster, 1) == Legs{0, 1, 3}; });
+  cluster.damage(1, leg(2));
+  cluster.drive(0).replace_with({});
+  cluster.world.run_for(6s);
+  EXPECT_TRUE(told);
+  EXPECT_EQ(legs_on(cluster, 0), Legs{});
+  ASSERT_TRUE(cluster.keep(0, leg(2)));
+  EXPECT_EQ(cluster.durable_on(leg(2)), (Nodes{0, 1}));
+}
+
+TEST(Copy, GivesANodeOnlyWhatItLacks) {
+  for (const bool spare : {false, true}) {
+    Cluster cluster(4);
+    cluster.keep_shard(0, 0);
+    int chunks_sent = 0;
+    cluster.world.fabric.tap = [&](auto, auto, auto, Bytes& frame) {
+      chunks_sent += frame.size() > KiB;
+      return true;
+    };
+    cluster[2].copy({sample::id, 0, 1, 3, 1, spare});
+    cluster.world.run_for(1s);
+    EXPECT_EQ(legs_on(cluster, 1), (Legs{1, 2}));
+    for (int i = 0; i < 5; ++i) cluster[2].copy({sample::id, 0, 0, 9, 1, spare});
+    cluster.world.run_for(1s);
+    EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+    EXPECT_EQ(chunks_sent, 4);
+  }
+}
+
+TEST(Copy, NeverSpreadsDamageNorWaitsOnADeadNode) {
+  Cluster cluster(4);
+  cluster.keep_shard(0, 0);
+  cluster.damage(0, leg(1));
+  cluster.machine(3).lose_power();
+  cluster[0].copy({sample::id, 0, 0, 4, 3, true});
+  cluster[0].copy({sample::id, 0, 0, 4, 1, true});
+  cluster.world.run_for(3s);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 2, 3}));
+  EXPECT_EQ(legs_on(cluster, 0), (Legs{0, 2, 3}));
+}
+
+std::optional<Result<Checkpoint>> fetch(Cluster& cluster, NodeId node, Nodes holders, sim::Duration limit) {
+  const auto result = std::make_shared<std::optional<Result<Checkpoint>>>();
+  cluster[node].fetch_checkpoint(leg(2), std::move(holders),
+                                 [result](Result<Checkpoint> got) { *result = std::move(got); });
+  cluster.world.run_until([&] { return result->has_value(); }, limit);
+  return *result;
+}
+
+TEST(Fetch, TakesACheckpointFromWhoeverCanServeIt) {
+  Cluster cluster(4);
+  cluster.keep_shard(0, 0);
+  const Bytes particles = sample::checkpoint(cluster.job, leg(2)).particles;
+  EXPECT_EQ(fetch(cluster, 0, {}, 10ms).value()->particles, particles);
+  cluster.damage(0, leg(2));
+  EXPECT_EQ(fetch(cluster, 1, {0, 2}, 10ms).value()->particles, particles);
+  EXPECT_EQ(cluster.holders(leg(2)), Nodes{2});
+  cluster.machine(3).lose_power();
+  EXPECT_EQ(fetch(cluster, 1, {3, 2}, 500ms).value()->particles, particles);
+}
+
+TEST(Fetch, FailsWhenNobodyCan) {
+  Cluster cluster(4);
+  EXPECT_FALSE(fetch(cluster, 1, {0, 2}, 10ms).value());
+  cluster.machine(3).lose_power();
+  EXPECT_FALSE(fetch(cluster, 1, {3}, 6s).value());
+}
+
+}  // namespace
+}  // namespace tidewright::store

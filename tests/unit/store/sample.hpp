@@ -1,0 +1,65 @@
+// A job whose results are known without tracing it.
+#pragma once
+
+#include "store/chunk.hpp"
+
+namespace tidewright::store::sample {
+
+constexpr JobId id = 77;
+
+// Three records in each leg, and one more at release.
+inline job::Job make_job(std::uint64_t count = 1000, std::uint32_t shard_size = 400, std::uint32_t legs = 4) {
+  job::Job job;
+  job.field.members = 1;
+  job.timeline = {.start = 0, .dt = 1, .steps = 30 * legs, .record_every = 10};
+  job.seeding.count = count;
+  job.physics.columns = {{"x"}, {"y"}, {"z"}};
+  job.plan.shard_size = shard_size;
+  job.plan.leg_steps = 30;
+  return job;
+}
+
+// Another `variant` stands for physics that is not deterministic: it moves trajectory 5 from step 20 on.
+inline field::Vec position(Trajectory trajectory, Step step, int variant = 0) {
+  return {trajectory + 0.5, step * 0.25, trajectory == 5 && step >= 20 ? variant : 0.0};
+}
+
+inline job::Track track(const job::Job& job, Trajectory trajectory, std::uint32_t legs) {
+  job::Track track{.trajectory = trajectory};
+  if (legs == job.legs()) track.ending = job::Ending::reached_end;
+  for (Step step = 0; legs > 0 && step <= job.leg_end(legs - 1); step += job.timeline.record_every) {
+    track.steps.push_back(step);
+    append(track.values, bytes_of(position(trajectory, step)));
+  }
+  return track;
+}
+
+inline Checkpoint checkpoint(const job::Job& job, ChunkKey key, int variant = 0) {
+  const job::TrajectoryRange range = job.trajectories_of(key.shard);
+  const Step step = job.leg_end(key.leg);
+  Checkpoint checkpoint{.tally = {.steps = range.size() * step}};
+  for (Trajectory trajectory = range.first; trajectory < range.end; ++trajectory) {
+    const job::ParticleHeader particle = {
+        .position = position(trajectory, step, variant),
+        .trajectory = trajectory,
+        .step = step,
+        .ending = step == job.timeline.steps ? job::Ending::reached_end : job::Ending::not_yet};
+    append(checkpoint.particles, bytes_of(particle));
+  }
+  return checkpoint;
+}
+
+inline SharedBytes chunk(const job::Job& job, ChunkKey key, int variant = 0) {
+  ChunkBuilder builder(job, key);
+  const job::TrajectoryRange range = job.trajectories_of(key.shard);
+  const Step every = job.timeline.record_every;
+  for (Trajectory trajectory = range.first; trajectory < range.end; ++trajectory) {
+    for (Step step = key.leg == 0 ? 0 : job.leg_begin(key.leg) + every; step <= job.leg_end(key.leg);
+         step += every) {
+      builder.add(trajectory, step, bytes_of(position(trajectory, step, variant)));
+    }
+  }
+  return std::move(builder).seal(checkpoint(job, key, variant));
+}
+
+}  // namespace tidewright::store::sample
