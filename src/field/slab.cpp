@@ -64,6 +64,12 @@ std::array<std::uint32_t, 2> Slabs::inflated_together() const {
   return {first, last};
 }
 
+std::uint32_t Slabs::generation() const {
+  const std::uint32_t together = layout().slab_snapshots, in_chunk = record() % together;
+  const std::uint32_t later = stretch_.descending ? in_chunk : together - 1 - in_chunk;
+  return (key_.snapshot + later) / together;
+}
+
 void Slab::cut(const Box& part, std::byte* to) const {
   const float* corner = values.get() + origin;
   for (int a = 0; a < 3; ++a) corner += (part.first[a] - box.first[a]) * strides[a];

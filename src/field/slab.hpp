@@ -30,6 +30,8 @@ class Slabs {
   Box box_in_file(std::uint32_t slab) const;  // differs along the axes that the file has reversed
   // The first and last of the snapshots that are inflated along with this one.
   std::array<std::uint32_t, 2> inflated_together() const;
+  // Is the same for those snapshots, and grows by one from each such set to the next.
+  std::uint32_t generation() const;
 
  private:
   const Description& field_;

@@ -1,0 +1,53 @@
+#include "supply/file_job.hpp"
+
+#include "job/windows.hpp"
+#include "placement/teams.hpp"
+
+namespace tidewright::supply {
+
+FileJob::FileJob(job::SharedJob job)
+    : job_(std::move(job)),
+      bricks_(job_->field, job_->plan.bricks),
+      direction_(job_->timeline.dt < 0 ? -1 : 1) {
+  const job::Windows windows(*job_);
+  last_snapshot_ = windows.snapshots(windows.count() - 1)[1];
+}
+
+std::optional<std::uint32_t> FileJob::after(std::uint32_t snapshot) const {
+  if (progress(snapshot) >= progress(last_snapshot_)) return std::nullopt;
+  return static_cast<std::uint32_t>(snapshot + direction_);
+}
+
+bool FileJob::has(field::SlabKey slab) const {
+  return slab.member < field().files.members.size() && slab.snapshot < field().times.size() &&
+         slab.variable < field().variables.size() && slab.slab < field::Slabs(field(), slab).count();
+}
+
+bool FileJob::has(field::SlabKey slab, const field::Box& box) const {
+  if (!has(slab)) return false;
+  const field::Box whole = field::Slabs(field(), slab).box(slab.slab);
+  for (int a = 0; a < 3; ++a) {
+    const std::int64_t before = std::int64_t{box.first[a]} - whole.first[a];
+    if (before < 0 || box.size[a] < 1 || before + box.size[a] > whole.size[a]) return false;
+  }
+  return box.points() * sizeof(float) <= field::part_bytes_max;
+}
+
+NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes,
+                          const std::function<bool(NodeId)>& usable) const {
+  const placement::Team team = placement::team_of(slab.member, field().members, nodes);
+  const field::Slabs slabs(field(), slab);
+  const std::uint64_t per_snapshot = field().variables.size() * slabs.count();
+  // If a snapshot goes round a whole number of times, skip a node, or the same ones get the small slabs.
+  const std::uint64_t stride = per_snapshot + (per_snapshot % team.size == 0);
+  const std::uint64_t turn =
+      slabs.generation() * stride + std::uint64_t{slab.variable} * slabs.count() + slab.slab;
+  if (const auto dealt = static_cast<NodeId>(team.first + turn % team.size); usable(dealt)) return dealt;
+
+  std::vector<NodeId> rest;
+  for (NodeId node = team.first; team.includes(node); ++node)
+    if (usable(node)) rest.push_back(node);
+  return rest.empty() ? no_node : rest[turn / team.size % rest.size()];
+}
+
+}  // namespace tidewright::supply

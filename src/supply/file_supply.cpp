@@ -1,0 +1,294 @@
+// The asker's half: splits a brick into parts, asks each part's reader, and goes on until it has them.
+#include "supply/file_supply.hpp"
+
+#include "supply/slab_server.hpp"
+
+namespace tidewright::supply {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Silence is counted in ticks and not in seconds, so that our own pause is not held against a reader.
+constexpr platform::Duration tick = 250ms;
+constexpr int ticks_to_repeat = 2;
+constexpr int ticks_to_give_up = 12;
+constexpr int readers_tried_max = 2;  // and then we read it ourselves
+constexpr platform::Duration shunned_for = 10s;
+constexpr platform::Duration credit_poll = 2ms;
+constexpr std::size_t foretold_max = 4096;
+
+constexpr NodeId here = SlabServer::here;
+
+}  // namespace
+
+struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
+  struct Need {
+    field::Part part;
+    NodeId reader = here;
+    int readers_tried = 0;
+    int silent_ticks = 0;
+    bool queued = false;
+    bool met = false;
+  };
+  struct Fetch {
+    JobId job;
+    field::BrickKey key;
+    std::shared_ptr<float> values;
+    std::function<void(Result<>)> done;
+    std::vector<Need> needs;  // their tickets count up from the fetch's own
+    std::size_t unmet;
+    Result<> result;
+  };
+  struct Running {
+    std::shared_ptr<const FileJob> job;
+    std::uint64_t bytes_received = 0;
+    std::set<field::SlabKey> foretold;
+  };
+  struct Unsent {
+    std::deque<Ticket> tickets;
+    std::vector<field::SlabKey> soon;
+  };
+  using Fetches = std::map<Ticket, Fetch>;
+
+  Parts(platform::Platform given, exchange::Post& given_post, std::size_t memory_bytes)
+      : platform(given), post(given_post), server(given, given_post, *this, memory_bytes) {
+    post.subscribe(exchange::Topic::supply, *this);
+  }
+
+  NodeId reader_of(const FileJob& job, field::SlabKey slab) const {
+    if (!view || view->members.empty()) return here;
+    const NodeId reader =
+        job.reader_of(slab, view->members.size(), [&](NodeId node) { return is_usable(node); });
+    return reader == self || reader == no_node ? here : reader;
+  }
+
+  bool is_usable(NodeId node) const {
+    const auto found = shunned_until.find(node);
+    return view->present(node) && (found == shunned_until.end() || found->second <= platform.clock.now());
+  }
+
+  void begin(Fetch fetch) {
+    Running& running = jobs.at(fetch.job);
+    for (const field::Part& part : field::parts_of(running.job->bricks(), fetch.key))
+      fetch.needs.push_back({part});
+    fetch.unmet = fetch.needs.size();
+    Ticket ticket = std::exchange(next_ticket, next_ticket + fetch.needs.size());
+    Fetch& placed = fetches.emplace(ticket, std::move(fetch)).first->second;
+    for (Need& need : placed.needs) {
+      assign(placed.job, ticket++, need, reader_of(*running.job, need.part.slab));
+      foretell(placed.job, running, need.part.slab);
+    }
+  }
+
+  // The same slab of the next snapshot has another reader, who cannot guess that it will be wanted.
+  void foretell(JobId id, Running& running, field::SlabKey slab) {
+    const std::optional<std::uint32_t> next = running.job->after(slab.snapshot);
+    if (!next) return;
+    slab.snapshot = *next;
+    if (running.foretold.size() == foretold_max) running.foretold.clear();
+    if (!running.foretold.insert(slab).second || !running.job->has(slab)) return;
+    std::vector<field::SlabKey>& soon = unsent[{reader_of(*running.job, slab), id}].soon;
+    if (soon.size() < wants_per_ask_max) soon.push_back(slab);
+  }
+
+  void assign(JobId id, Ticket ticket, Need& need, NodeId reader) {
+    need = {need.part, need.readers_tried < readers_tried_max ? reader : here, need.readers_tried + 1};
+    ask(id, ticket, need);
+  }
+
+  void ask(JobId id, Ticket ticket, Need& need) {
+    if (std::exchange(need.queued, true)) return;
+    unsent[{need.reader, id}].tickets.push_back(ticket);
+    wake();
+    if (need.reader != here && !ticker->is_set()) ticker->set(tick);
+  }
+
+  // What is asked within one turn of the event loop goes in one letter to each reader.
+  void wake() {
+    if (!std::exchange(awake, true)) alarm->set({});
+  }
+
+  void work() {
+    awake = false;
+    for (auto next = unsent.begin(); next != unsent.end();)
+      next = send(next->first.first, next->first.second, next->second) ? unsent.erase(next) : ++next;
+    if (!unsent.empty()) alarm->set(credit_poll);
+    while (!finished.empty()) {
+      Fetch fetch = std::move(finished.front());
+      finished.pop_front();
+      fetch.values.reset();
+      fetch.done(std::move(fetch.result));
+    }
+  }
+
+  // True once nothing is left to send.
+  bool send(NodeId to, JobId id, Unsent& queue) {
+    const auto still_wanted = [&](Ticket ticket) {
+      Need* need = find(ticket).second;
+      return need && need->reader == to ? need : nullptr;
+    };
+    do {
+      while (!queue.tickets.empty() && !still_wanted(queue.tickets.front())) queue.tickets.pop_front();
+      if (to != here && !post.has_credit(to)) return queue.tickets.empty();  // hints are not worth a wait
+      Ask letter{id, {}, std::exchange(queue.soon, {})};
+      for (; !queue.tickets.empty() && letter.wants.size() < wants_per_ask_max; queue.tickets.pop_front())
+        if (Need* need = still_wanted(queue.tickets.front())) {
+          need->queued = false;
+          letter.wants.push_back({queue.tickets.front(), need->part.slab, need->part.box});
+        }
+      if (to == here)
+        server.on_ask(here, std::move(letter));
+      else if (!letter.wants.empty() || !letter.soon.empty())
+        post.send(to, exchange::Topic::supply, wire::encode(FileLetter{std::move(letter)}), {});
+    } while (!queue.tickets.empty());
+    return true;
+  }
+
+  // Null, unless that need is still unmet.
+  std::pair<Fetches::iterator, Need*> find(Ticket ticket) {
+    auto fetch = fetches.upper_bound(ticket);
+    if (fetch == fetches.begin()) return {};
+    const Ticket index = ticket - (--fetch)->first;
+    std::vector<Need>& needs = fetch->second.needs;
+    return {fetch, index < needs.size() && !needs[index].met ? &needs[index] : nullptr};
+  }
+
+  void each_remote_need(const std::function<void(JobId, Ticket, Need&)>& visit) {
+    for (auto& [first, fetch] : fetches)
+      for (std::size_t i = 0; i < fetch.needs.size(); ++i)
+        if (Need& need = fetch.needs[i]; !need.met && need.reader != here) visit(fetch.job, first + i, need);
+  }
+
+  void leave_unusable_readers() {
+    each_remote_need([&](JobId id, Ticket ticket, Need& need) {
+      if (!is_usable(need.reader)) assign(id, ticket, need, reader_of(*jobs.at(id).job, need.part.slab));
+    });
+  }
+
+  void on_tick() {
+    each_remote_need([&](JobId id, Ticket ticket, Need& need) {
+      if (!ticker->is_set()) ticker->set(tick);
+      if (++need.silent_ticks < ticks_to_give_up) {
+        if (need.silent_ticks % ticks_to_repeat == 0) ask(id, ticket, need);
+      } else if (is_usable(need.reader)) {
+        platform.log.warn("node {} does not answer for wind files; others will read its share", need.reader);
+        shunned_until[need.reader] = platform.clock.now() + shunned_for;
+      }
+    });
+    leave_unusable_readers();
+  }
+
+  void on_letter(NodeId from, ByteView bytes) override {
+    FileLetter letter;
+    wire::Reader reader(bytes);
+    try {
+      reader(letter);
+    } catch (const cereal::Exception&) {
+      return;
+    }
+    const auto asked_of_sender = [&](Ticket ticket) {
+      auto found = find(ticket);
+      if (found.second && found.second->reader != from) found.second = nullptr;
+      return found;
+    };
+    if (Ask* asked = std::get_if<Ask>(&letter)) {
+      server.on_ask(from, std::move(*asked));
+    } else if (const Delivery* delivery = std::get_if<Delivery>(&letter)) {
+      take(*delivery, bytes.last(reader.left()));
+    } else if (const Coming* coming = std::get_if<Coming>(&letter)) {
+      for (const Ticket ticket : coming->tickets)
+        if (Need* need = asked_of_sender(ticket).second) need->silent_ticks = 0;
+    } else {
+      for (const Ticket ticket : std::get<Refusal>(letter).tickets)
+        if (const auto [fetch, need] = asked_of_sender(ticket); need)
+          assign(fetch->second.job, ticket, *need, here);
+    }
+  }
+
+  void take(const Delivery& delivery, ByteView body) {
+    for (const auto& [ticket, bytes] : delivery.bytes) {
+      if (bytes > body.size()) return;
+      if (const auto [fetch, need] = find(ticket); need) jobs.at(fetch->second.job).bytes_received += bytes;
+      on_values(ticket, body.first(bytes));
+      body = body.subspan(bytes);
+    }
+  }
+
+  void on_values(Ticket ticket, ByteView floats) override {
+    const auto [found, need] = find(ticket);
+    if (!need || floats.size() != need->part.bytes()) return;
+    Fetch& fetch = found->second;
+    field::paste(jobs.at(fetch.job).job->bricks(), fetch.key.brick, need->part, floats.data(),
+                 fetch.values.get());
+    need->met = true;
+    if (--fetch.unmet == 0) finish(found);
+  }
+
+  void on_error(Ticket ticket, const Error& error) override {
+    const auto [found, need] = find(ticket);
+    if (!need) return;
+    found->second.result = tl::unexpected(error);
+    finish(found);
+  }
+
+  // Its caller hears later, when it is free to fetch or stop whatever it likes.
+  void finish(Fetches::iterator fetch) {
+    finished.push_back(std::move(fetches.extract(fetch).mapped()));
+    wake();
+  }
+
+  platform::Platform platform;
+  exchange::Post& post;
+  SlabServer server;
+  std::unique_ptr<platform::Alarm> alarm = platform.clock.alarm([this] { work(); });
+  std::unique_ptr<platform::Alarm> ticker = platform.clock.alarm([this] { on_tick(); });
+  bool awake = false;
+  std::shared_ptr<const membership::View> view;
+  NodeId self = no_node;
+  std::map<NodeId, platform::Instant> shunned_until;
+  std::map<JobId, Running> jobs;
+  Ticket next_ticket = platform.random() / 2;
+  Fetches fetches;
+  std::deque<Fetch> finished;
+  std::map<std::pair<NodeId, JobId>, Unsent> unsent;
+};
+
+FileSupply::FileSupply(platform::Platform platform, exchange::Post& post, std::size_t memory_bytes)
+    : parts_(std::make_unique<Parts>(platform, post, memory_bytes)) {}
+
+FileSupply::~FileSupply() = default;
+
+void FileSupply::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  parts_->view = std::move(view);
+  parts_->self = self;
+  parts_->server.set_cluster_size(std::max<std::size_t>(parts_->view->members.size(), 1));
+  parts_->leave_unusable_readers();
+}
+
+void FileSupply::start(JobId id, job::SharedJob job) {
+  if (parts_->jobs.contains(id)) return;
+  const auto known = std::make_shared<const FileJob>(std::move(job));
+  parts_->jobs[id].job = known;
+  parts_->server.start(id, known);
+}
+
+void FileSupply::stop(JobId id) {
+  parts_->jobs.erase(id);
+  parts_->server.stop(id);
+  std::erase_if(parts_->fetches, [&](const auto& entry) { return entry.second.job == id; });
+  std::erase_if(parts_->finished, [&](const Parts::Fetch& fetch) { return fetch.job == id; });
+  std::erase_if(parts_->unsent, [&](const auto& entry) { return entry.first.second == id; });
+}
+
+void FileSupply::fetch(JobId id, field::BrickKey key, std::shared_ptr<float> values,
+                       std::function<void(Result<>)> done) {
+  TW_CHECK(parts_->jobs.contains(id));
+  parts_->begin({id, key, std::move(values), std::move(done)});
+}
+
+std::uint64_t FileSupply::bytes_loaded(JobId id) const {
+  const auto found = parts_->jobs.find(id);
+  return found == parts_->jobs.end() ? 0 : found->second.bytes_received + parts_->server.bytes_read(id);
+}
+
+}  // namespace tidewright::supply

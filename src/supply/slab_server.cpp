@@ -1,0 +1,224 @@
+#include "supply/slab_server.hpp"
+
+#include "field/netcdf/reader.hpp"
+
+namespace tidewright::supply {
+namespace {
+
+using namespace std::chrono_literals;
+
+// Beyond these bounds, what other nodes ask is dropped. They ask again, or read for themselves.
+constexpr std::size_t wants_held_max = 1 << 16;
+constexpr std::size_t early_asks_max = 32;
+constexpr std::size_t soon_max = 256;
+
+constexpr std::size_t delivery_bytes_max = field::part_bytes_max;
+constexpr platform::Duration credit_poll = 2ms;
+constexpr platform::Duration answer_age_max = 1s;  // it pins a slab while it waits for credit
+constexpr platform::Duration read_stuck_after = 15s;
+
+}  // namespace
+
+struct SlabServer::Read {
+  SlabName name;
+  job::SharedJob job;
+  std::uint32_t first, last;
+  Result<std::vector<field::SharedSlab>> slabs;
+};
+
+SlabServer::SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker,
+                       std::size_t memory_bytes)
+    : platform_(platform),
+      post_(post),
+      asker_(asker),
+      alarm_(platform.clock.alarm([this] { work(); })),
+      cache_(memory_bytes) {}
+
+void SlabServer::start(JobId id, std::shared_ptr<const FileJob> job) {
+  jobs_[id].job = std::move(job);
+  for (auto& [from, ask] : std::exchange(early_, {})) on_ask(from, std::move(ask));
+}
+
+void SlabServer::stop(JobId id) {
+  jobs_.erase(id);
+  cache_.drop(id);
+  std::erase_if(soon_, [&](const SlabName& name) { return name.job == id; });
+  std::erase_if(waiting_, [&](const auto& entry) {
+    if (entry.first.job == id) wants_held_ -= entry.second.wants.size();
+    return entry.first.job == id;
+  });
+}
+
+std::uint64_t SlabServer::bytes_read(JobId id) const {
+  const auto found = jobs_.find(id);
+  return found == jobs_.end() ? 0 : found->second.bytes_read;
+}
+
+void SlabServer::on_ask(NodeId from, Ask ask) {
+  const auto found = jobs_.find(ask.job);
+  if (found == jobs_.end()) {
+    if (early_.size() == early_asks_max) early_.pop_front();
+    early_.emplace_back(from, std::move(ask));
+    return;
+  }
+  const Served& served = found->second;
+  Coming coming;
+  for (const Want& want : ask.wants) {
+    if (!served.job->has(want.slab, want.box) || (from != here && wants_held_ >= wants_held_max)) continue;
+    const SlabName name = served.name(ask.job, want.slab);
+    if (field::SharedSlab slab = cache_.use(name)) {
+      queue_answer(from, want.ticket, want.box, std::move(slab));
+      continue;
+    }
+    Waiting& waiting = waiting_.try_emplace(name, ++arrivals_).first->second;
+    if (waiting.wants.try_emplace({from, want.ticket}, want.box).second)
+      ++wants_held_;
+    else
+      coming.tickets.push_back(want.ticket);
+  }
+  const bool stuck = reading_since_ && platform_.clock.now() - *reading_since_ > read_stuck_after;
+  if (!coming.tickets.empty() && !stuck && from != here) tell(from, std::move(coming));
+
+  for (const field::SlabKey key : ask.soon) {
+    if (!served.job->has(key)) continue;
+    const SlabName name = served.name(ask.job, key);
+    if (cache_.contains(name) || std::ranges::count(soon_, name) > 0) continue;
+    if (soon_.size() == soon_max) soon_.pop_front();
+    soon_.push_back(name);
+  }
+  alarm_->set({});
+}
+
+void SlabServer::work() {
+  for (auto& [to, outbox] : outboxes_) send_answers(to, outbox);
+  std::erase_if(outboxes_, [](const auto& entry) { return entry.second.answers.empty(); });
+  if (!reading_since_) read_next();
+  if (!outboxes_.empty()) alarm_->set(credit_poll);
+}
+
+void SlabServer::queue_answer(NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab) {
+  Outbox& outbox = outboxes_[to];
+  if (!outbox.tickets.insert(ticket).second) return;
+  outbox.answers.push_back({ticket, box, std::move(slab), platform_.clock.now()});
+  ++wants_held_;
+}
+
+void SlabServer::send_answers(NodeId to, Outbox& outbox) {
+  const auto next_bytes = [&] { return outbox.answers.front().box.points() * sizeof(float); };
+  const auto pop = [&] {
+    outbox.tickets.erase(outbox.answers.front().ticket);
+    outbox.answers.pop_front();
+    --wants_held_;
+  };
+  if (!outbox.answers.empty()) body_.resize(delivery_bytes_max);
+
+  for (; to == here && !outbox.answers.empty(); pop()) {
+    const Answer& answer = outbox.answers.front();
+    answer.slab->cut(answer.box, body_.data());
+    asker_.on_values(answer.ticket, {body_.data(), next_bytes()});
+  }
+  while (!outbox.answers.empty() && post_.has_credit(to)) {
+    Delivery delivery;
+    std::size_t used = 0;
+    for (; !outbox.answers.empty() && used + next_bytes() <= body_.size() &&
+           delivery.bytes.size() < wants_per_ask_max;
+         pop()) {
+      const Answer& answer = outbox.answers.front();
+      answer.slab->cut(answer.box, body_.data() + used);
+      delivery.bytes.emplace_back(answer.ticket, next_bytes());
+      used += next_bytes();
+    }
+    tell(to, std::move(delivery), {body_.data(), used});
+  }
+  while (!outbox.answers.empty() && platform_.clock.now() - outbox.answers.front().ready_at > answer_age_max)
+    pop();
+}
+
+void SlabServer::tell(NodeId to, const FileLetter& letter, ByteView body) {
+  post_.send(to, exchange::Topic::supply, wire::encode(letter), body);
+}
+
+// Members take turns by who has waited longest. Within a member, what is needed soonest goes first.
+void SlabServer::read_next() {
+  if (!waiting_.empty()) {
+    const SlabName& oldest =
+        std::ranges::min_element(waiting_, {}, [](const auto& entry) { return entry.second.arrival; })->first;
+    begin_read(waiting_.lower_bound({oldest.job, oldest.member, INT64_MIN})->first, false);
+    return;
+  }
+  while (!soon_.empty()) {
+    const SlabName name = soon_.front();
+    soon_.pop_front();
+    if (!cache_.contains(name) && begin_read(name, true)) return;
+  }
+}
+
+bool SlabServer::begin_read(const SlabName& name, bool ahead) {
+  const Served& served = jobs_.at(name.job);
+  const field::Description& field = served.job->field();
+  const field::Slabs slabs(field, name.key);
+
+  // Snapshots that are inflated anyway are kept, if the cluster has room for them beside those in use.
+  const auto held =
+      static_cast<std::int64_t>(nodes_ * cache_.bytes_max() / field.members / field.snapshot_bytes());
+  const std::int64_t kept_max = held - snapshots_in_use + 2;
+  const auto [earliest, latest] = slabs.inflated_together();
+  field::SlabKey end = name.key;
+  std::int64_t kept = 1;
+  for (; kept < kept_max; ++kept) {
+    const std::optional<std::uint32_t> next = served.job->after(end.snapshot);
+    if (!next || *next < earliest || *next > latest) break;
+    if (cache_.contains(served.name(name.job, {end.member, *next, end.variable, end.slab}))) break;
+    end.snapshot = *next;
+  }
+
+  const std::size_t bytes = kept * slabs.box(name.key.slab).points() * sizeof(float);
+  if (!(ahead ? cache_.make_spare_room(bytes, name) : cache_.make_room(bytes))) return false;
+  reading_since_ = platform_.clock.now();
+  const auto [first, last] = std::minmax(name.key.snapshot, end.snapshot);
+  const auto read = std::make_shared<Read>(name, served.job->job(), first, last);
+  platform_.background.run(
+      [read] {
+        read->slabs = field::netcdf::read_slabs(read->job->field, read->name.key, read->first, read->last);
+      },
+      [read, alive = std::weak_ptr(alive_)] {
+        if (const auto server = alive.lock()) (*server)->finish_read(*read);
+        read->slabs = {};  // or whoever keeps these callbacks would pin them
+      });
+  return true;
+}
+
+void SlabServer::finish_read(const Read& read) {
+  reading_since_.reset();
+  alarm_->set({});
+  const auto found = jobs_.find(read.name.job);
+  if (found == jobs_.end()) return;
+  field::SlabKey key = read.name.key;
+  for (key.snapshot = read.first; key.snapshot <= read.last; ++key.snapshot) {
+    const SlabName name = found->second.name(read.name.job, key);
+    const auto waiting = waiting_.extract(name);
+    if (waiting) wants_held_ -= waiting.mapped().wants.size();
+    if (!read.slabs) {
+      if (waiting) refuse(waiting.mapped(), read.slabs.error());
+      continue;
+    }
+    const field::SharedSlab& slab = (*read.slabs)[key.snapshot - read.first];
+    found->second.bytes_read += slab->bytes;
+    cache_.add(name, slab);
+    if (!waiting) continue;
+    for (const auto& [who, box] : waiting.mapped().wants) queue_answer(who.first, who.second, box, slab);
+  }
+}
+
+void SlabServer::refuse(const Waiting& waiting, const Error& error) {
+  std::map<NodeId, Refusal> refusals;
+  for (const auto& [who, box] : waiting.wants) {
+    if (who.first == here)
+      asker_.on_error(who.second, error);
+    else
+      refusals[who.first].tickets.push_back(who.second);
+  }
+  for (auto& [to, refusal] : refusals) tell(to, std::move(refusal));
+}
+
+}  // namespace tidewright::supply

@@ -1,0 +1,88 @@
+// The reader's half of the supply of files: reads the slabs that it is asked for, one at a time and
+// away from the event loop, keeps them, and cuts out boxes. It serves whoever asks, whatever its view.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "exchange/post.hpp"
+#include "platform/platform.hpp"
+#include "supply/file_job.hpp"
+#include "supply/file_letters.hpp"
+#include "supply/slab_cache.hpp"
+
+namespace tidewright::supply {
+
+class SlabServer {
+ public:
+  static constexpr NodeId here = no_node;  // this node, as an asker
+
+  // This node's own answers. They never come from inside a call to the server.
+  class Asker {
+   public:
+    virtual ~Asker() = default;
+    virtual void on_values(Ticket ticket, ByteView floats) = 0;
+    virtual void on_error(Ticket ticket, const Error& error) = 0;
+  };
+
+  SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker, std::size_t memory_bytes);
+
+  void set_cluster_size(std::size_t nodes) { nodes_ = nodes; }
+  void start(JobId id, std::shared_ptr<const FileJob> job);
+  void stop(JobId id);
+  void on_ask(NodeId from, Ask ask);
+  std::uint64_t bytes_read(JobId id) const;
+
+ private:
+  struct Served {
+    std::shared_ptr<const FileJob> job;
+    std::uint64_t bytes_read = 0;
+
+    SlabName name(JobId id, field::SlabKey key) const {
+      return {id, key.member, job->progress(key.snapshot), key};
+    }
+  };
+  struct Waiting {
+    std::uint64_t arrival = 0;
+    std::map<std::pair<NodeId, Ticket>, field::Box> wants;
+  };
+  struct Answer {
+    Ticket ticket;
+    field::Box box;
+    field::SharedSlab slab;
+    platform::Instant ready_at;
+  };
+  struct Outbox {
+    std::deque<Answer> answers;
+    std::set<Ticket> tickets;
+  };
+  struct Read;
+
+  void work();
+  void queue_answer(NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab);
+  void send_answers(NodeId to, Outbox& outbox);
+  void tell(NodeId to, const FileLetter& letter, ByteView body = {});
+  void read_next();
+  bool begin_read(const SlabName& name, bool ahead);
+  void finish_read(const Read& read);
+  void refuse(const Waiting& waiting, const Error& error);
+
+  platform::Platform platform_;
+  exchange::Post& post_;
+  Asker& asker_;
+  std::unique_ptr<platform::Alarm> alarm_;
+  std::size_t nodes_ = 1;
+  std::map<JobId, Served> jobs_;
+  std::deque<std::pair<NodeId, Ask>> early_;  // for jobs that this node has not heard of yet
+  SlabCache cache_;
+  std::map<SlabName, Waiting> waiting_;
+  std::uint64_t arrivals_ = 0;
+  std::size_t wants_held_ = 0;  // waiting, or in an outbox
+  std::deque<SlabName> soon_;
+  std::map<NodeId, Outbox> outboxes_;
+  std::optional<platform::Instant> reading_since_;
+  Bytes body_;
+  std::shared_ptr<SlabServer*> alive_ = std::make_shared<SlabServer*>(this);
+};
+
+}  // namespace tidewright::supply
