@@ -86,10 +86,15 @@ void SlabServer::on_ask(NodeId from, Ask ask) {
     if (soon_.size() == soon_max) soon_.pop_front();
     soon_.push_back(name);
   }
-  alarm_->set({});
+  wake();
+}
+
+void SlabServer::wake() {
+  if (!std::exchange(awake_, true)) alarm_->set({});
 }
 
 void SlabServer::work() {
+  awake_ = false;
   for (auto& [to, outbox] : outboxes_) send_answers(to, outbox);
   std::erase_if(outboxes_, [](const auto& entry) { return entry.second.answers.empty(); });
   if (!reading_since_) read_next();
@@ -190,7 +195,7 @@ bool SlabServer::begin_read(const SlabName& name, bool ahead) {
 
 void SlabServer::finish_read(const Read& read) {
   reading_since_.reset();
-  alarm_->set({});
+  wake();
   const auto found = jobs_.find(read.name.job);
   if (found == jobs_.end()) return;
   field::SlabKey key = read.name.key;

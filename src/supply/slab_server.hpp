@@ -58,6 +58,7 @@ class SlabServer {
   };
   struct Read;
 
+  void wake();
   void work();
   void queue_answer(NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab);
   void send_answers(NodeId to, Outbox& outbox);
@@ -71,6 +72,7 @@ class SlabServer {
   exchange::Post& post_;
   Asker& asker_;
   std::unique_ptr<platform::Alarm> alarm_;
+  bool awake_ = false;
   std::size_t nodes_ = 1;
   std::map<JobId, Served> jobs_;
   std::deque<std::pair<NodeId, Ask>> early_;  // for jobs that this node has not heard of yet
