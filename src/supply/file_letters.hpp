@@ -29,9 +29,10 @@ struct Ask {
 
 // The floats follow in the letter's body, box after box.
 struct Delivery {
+  JobId job = 0;
   std::vector<std::pair<Ticket, std::uint32_t>> bytes;
 
-  void serialize(auto& archive) { archive(bytes); }
+  void serialize(auto& archive) { archive(job, bytes); }
 };
 
 // The answer to a repeated Ask when the disk is slow, so that the asker does not add to its load.

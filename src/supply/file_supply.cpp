@@ -206,9 +206,10 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
   }
 
   void take(const Delivery& delivery, ByteView body) {
+    if (const auto found = jobs.find(delivery.job); found != jobs.end())
+      found->second.bytes_received += body.size();
     for (const auto& [ticket, bytes] : delivery.bytes) {
       if (bytes > body.size()) return;
-      if (const auto [fetch, need] = find(ticket); need) jobs.at(fetch->second.job).bytes_received += bytes;
       on_values(ticket, body.first(bytes));
       body = body.subspan(bytes);
     }

@@ -47,8 +47,8 @@ bool SlabCache::make_spare_room(std::size_t bytes, const SlabName& ahead) {
   return true;
 }
 
-// Unused while the whole cache was filled twice: tracing has gone back to start more particles, say.
-bool SlabCache::is_stale(const Entry& entry) const { return bytes_added_ - entry.used_at > 2 * bytes_max_; }
+// Unused while the whole cache was filled anew: tracing has gone back to start more particles, say.
+bool SlabCache::is_stale(const Entry& entry) const { return bytes_added_ - entry.used_at > bytes_max_; }
 
 // A stale slab, or else the least recently used of each member's hindmost.
 SlabCache::Slabs::iterator SlabCache::victim() {

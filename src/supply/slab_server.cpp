@@ -67,7 +67,7 @@ void SlabServer::on_ask(NodeId from, Ask ask) {
     if (!served.job->has(want.slab, want.box) || (from != here && wants_held_ >= wants_held_max)) continue;
     const SlabName name = served.name(ask.job, want.slab);
     if (field::SharedSlab slab = cache_.use(name)) {
-      queue_answer(from, want.ticket, want.box, std::move(slab));
+      queue_answer(ask.job, from, want.ticket, want.box, std::move(slab));
       continue;
     }
     Waiting& waiting = waiting_.try_emplace(name, ++arrivals_).first->second;
@@ -95,20 +95,21 @@ void SlabServer::wake() {
 
 void SlabServer::work() {
   awake_ = false;
-  for (auto& [to, outbox] : outboxes_) send_answers(to, outbox);
+  for (auto& [way, outbox] : outboxes_) send_answers(way.first, way.second, outbox);
   std::erase_if(outboxes_, [](const auto& entry) { return entry.second.answers.empty(); });
   if (!reading_since_) read_next();
   if (!outboxes_.empty()) alarm_->set(credit_poll);
 }
 
-void SlabServer::queue_answer(NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab) {
-  Outbox& outbox = outboxes_[to];
+void SlabServer::queue_answer(JobId job, NodeId to, Ticket ticket, const field::Box& box,
+                              field::SharedSlab slab) {
+  Outbox& outbox = outboxes_[{job, to}];
   if (!outbox.tickets.insert(ticket).second) return;
   outbox.answers.push_back({ticket, box, std::move(slab), platform_.clock.now()});
   ++wants_held_;
 }
 
-void SlabServer::send_answers(NodeId to, Outbox& outbox) {
+void SlabServer::send_answers(JobId job, NodeId to, Outbox& outbox) {
   const auto next_bytes = [&] { return outbox.answers.front().box.points() * sizeof(float); };
   const auto pop = [&] {
     outbox.tickets.erase(outbox.answers.front().ticket);
@@ -123,7 +124,7 @@ void SlabServer::send_answers(NodeId to, Outbox& outbox) {
     asker_.on_values(answer.ticket, {body_.data(), next_bytes()});
   }
   while (!outbox.answers.empty() && post_.has_credit(to)) {
-    Delivery delivery;
+    Delivery delivery{job};
     std::size_t used = 0;
     for (; !outbox.answers.empty() && used + next_bytes() <= body_.size() &&
            delivery.bytes.size() < wants_per_ask_max;
@@ -211,7 +212,8 @@ void SlabServer::finish_read(const Read& read) {
     found->second.bytes_read += slab->bytes;
     cache_.add(name, slab);
     if (!waiting) continue;
-    for (const auto& [who, box] : waiting.mapped().wants) queue_answer(who.first, who.second, box, slab);
+    for (const auto& [who, box] : waiting.mapped().wants)
+      queue_answer(name.job, who.first, who.second, box, slab);
   }
 }
 

@@ -60,8 +60,8 @@ class SlabServer {
 
   void wake();
   void work();
-  void queue_answer(NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab);
-  void send_answers(NodeId to, Outbox& outbox);
+  void queue_answer(JobId job, NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab);
+  void send_answers(JobId job, NodeId to, Outbox& outbox);
   void tell(NodeId to, const FileLetter& letter, ByteView body = {});
   void read_next();
   bool begin_read(const SlabName& name, bool ahead);
@@ -81,7 +81,7 @@ class SlabServer {
   std::uint64_t arrivals_ = 0;
   std::size_t wants_held_ = 0;  // waiting, or in an outbox
   std::deque<SlabName> soon_;
-  std::map<NodeId, Outbox> outboxes_;
+  std::map<std::pair<JobId, NodeId>, Outbox> outboxes_;
   std::optional<platform::Instant> reading_since_;
   Bytes body_;
   std::shared_ptr<SlabServer*> alive_ = std::make_shared<SlabServer*>(this);

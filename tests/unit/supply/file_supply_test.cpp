@@ -29,10 +29,11 @@ class FileSupplyTest : public testing::Test {
       EXPECT_LE(letter.size(), exchange::letter_bytes_max);
       if (!has_credit(to) || test.is_lost_(id, to, body.size())) return;
       Node& receiver = *test.nodes_.at(to);
-      receiver.process.loop.after(1us * (test.random_() % 3000), [this, &receiver, letter, size = body.size()] {
-        test.bytes_delivered_ += size;
-        receiver.reader->on_letter(id, letter);
-      });
+      receiver.process.loop.after(1us * (test.random_() % 3000),
+                                  [this, &receiver, letter, size = body.size()] {
+                                    test.bytes_delivered_ += size;
+                                    receiver.reader->on_letter(id, letter);
+                                  });
     }
 
     FileSupplyTest& test;
@@ -55,7 +56,8 @@ class FileSupplyTest : public testing::Test {
   }
 
   void publish_view() {
-    for (const auto& node : nodes_) node->supply.set_view(std::make_shared<membership::View>(view_), node->id);
+    for (const auto& node : nodes_)
+      node->supply.set_view(std::make_shared<membership::View>(view_), node->id);
   }
 
   void fetch(NodeId node, field::BrickKey key) {
@@ -74,11 +76,15 @@ class FileSupplyTest : public testing::Test {
         fetch(askers_[random_() % askers_.size()], {member, snapshot, brick});
   }
 
-  void settle() { ASSERT_TRUE(world_.run_until([&] { return outstanding_ == 0; }, 120s)); }
+  void settle() {
+    ASSERT_TRUE(world_.run_until([&] { return outstanding_ == 0; }, 120s));
+  }
 
   // As tracing does: fetches ahead, and now and then comes back for a brick of a snapshot in use.
   void trace() {
-    const auto in_order = [&](std::uint32_t n) { return job_->timeline.dt < 0 ? WindFiles::snapshots - 1 - n : n; };
+    const auto in_order = [&](std::uint32_t n) {
+      return job_->timeline.dt < 0 ? WindFiles::snapshots - 1 - n : n;
+    };
     for (std::uint32_t n = 0; n < WindFiles::snapshots; ++n) {
       fetch_snapshot(in_order(n));
       if (n >= 3) fetch(askers_[0], {0, static_cast<std::uint32_t>(in_order(n - 3)), n});
@@ -97,7 +103,9 @@ class FileSupplyTest : public testing::Test {
   sim::World world_{1};
   std::mt19937 random_{2};
   std::function<bool(NodeId, NodeId)> has_credit_ = [](NodeId, NodeId) { return true; };
-  std::function<bool(NodeId, NodeId, std::size_t)> is_lost_ = [](NodeId, NodeId, std::size_t) { return false; };
+  std::function<bool(NodeId, NodeId, std::size_t)> is_lost_ = [](NodeId, NodeId, std::size_t) {
+    return false;
+  };
   job::SharedJob job_;
   std::optional<field::Bricks> bricks_;
   membership::View view_;

@@ -28,12 +28,15 @@ class WindFiles {
   }
   ~WindFiles() { std::filesystem::remove_all(folder_); }
 
-  std::filesystem::path path(std::uint32_t member) const { return folder_ / (std::to_string(member) + ".nc"); }
+  std::filesystem::path path(std::uint32_t member) const {
+    return folder_ / (std::to_string(member) + ".nc");
+  }
 
   job::SharedJob job(bool backward = false) const {
     job::Job job;
     const field::Date start, end{.seconds = snapshots - 1};
-    job.field = field::netcdf::catalog({folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, 1, start, end}).value();
+    job.field =
+        field::netcdf::catalog({folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, 1, start, end}).value();
     job.timeline = {backward ? end.seconds : 0, backward ? -1.0 : 1.0, snapshots - 1};
     job.plan.bricks = {{8, 8, 3}, {2, 1, 1}};
     return std::make_shared<job::Job>(std::move(job));
@@ -55,7 +58,9 @@ class WindFiles {
 
  private:
   static constexpr std::size_t values_each = snapshots * nz * ny * nx;
-  static float first_value(std::uint32_t member, std::size_t v) { return (member * variables + v) * values_each; }
+  static float first_value(std::uint32_t member, std::size_t v) {
+    return (member * variables + v) * values_each;
+  }
 
   void write(std::uint32_t member, const std::vector<std::size_t>& chunk) const {
     int file = 0, dimensions[4], id = 0;
