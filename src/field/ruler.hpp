@@ -14,7 +14,7 @@ struct Place {
 // lower word is the fraction: the offset includes this number, which has an ulp of 2^-32.
 constexpr double fixed_point_zero = 0x1.8p20;
 constexpr std::int32_t fixed_point_upper_word = 0x41380000;
-constexpr std::int32_t cells_max = 400'000;  // of one axis, so that the upper word can count them
+constexpr std::int32_t cells_max = 200'000;  // of one axis, so that the upper word can count them
 
 // To the nearest whole number, by arithmetic that vectorises on any processor. For |x| < 2^51.
 template <class Real>

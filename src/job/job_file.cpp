@@ -1,0 +1,232 @@
+#include "job/job_file.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <fstream>
+#include <sstream>
+
+#include "field/flows.hpp"
+#include "field/netcdf/catalog.hpp"
+#include "job/seeds.hpp"
+#include "job/times.hpp"
+#include "job/windows.hpp"
+
+namespace tidewright::job {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t text_bytes_max = 1 * MiB;
+constexpr std::int64_t members_max = 65'536;
+constexpr double snapshots_max = 50'000;  // of a synthetic field; the job carries each one's time
+
+Result<std::string> read_text(const fs::path& path) {
+  std::error_code ignored;
+  std::ifstream file(path, std::ios::binary);
+  if (!file || fs::is_directory(path, ignored)) {
+    return bad_input(fmt::format("cannot read {}; check its path and permissions", path.string()));
+  }
+  std::string text(text_bytes_max + 1, '\0');
+  text.resize(file.read(text.data(), text.size()).gcount());
+  if (text.size() > text_bytes_max) {
+    return bad_input(fmt::format("{} is larger than 1 MiB; check that it is the right file", path.string()));
+  }
+  return std::string(text.data(), text.size());
+}
+
+// Dotted keys make tables that are merged. A table in braces is a value, and replaces the old one.
+void overrule(toml::table& old, const toml::table& changes) {
+  for (const auto& [key, change] : changes) {
+    toml::table* inner = old.get_as<toml::table>(key);
+    if (inner && change.is_table() && !change.as_table()->is_inline()) {
+      overrule(*inner, *change.as_table());
+    } else {
+      old.insert_or_assign(key, change);
+    }
+  }
+}
+
+toml::table parse_setting(const std::string& setting) {
+  try {
+    if (toml::table change = toml::parse(setting); !change.empty()) return change;
+  } catch (const toml::parse_error&) {
+  }
+  // A shell eats the quotes of --set physics.name="euler", so what is not TOML is taken as text.
+  const std::size_t equals = setting.find('=');
+  try {
+    if (equals != std::string::npos && setting.find_first_of("[{\"'", equals) == std::string::npos) {
+      return toml::parse(fmt::format("{}='{}'", setting.substr(0, equals), setting.substr(equals + 1)));
+    }
+  } catch (const toml::parse_error&) {
+  }
+  throw Mistake{fmt::format("--set {}: write it as section.key=TOML_VALUE, such as time.end=2.0", setting)};
+}
+
+void read_synthetic(const Section& field, const Section& time, field::Flow flow, Job& job) {
+  field.allow_only({"source", "cells", "interval", "members", "top_and_bottom"});
+  field::Index cells{};
+  std::ranges::copy(field.wholes("cells", flow == field::Flow::double_gyre ? 2 : 3, 1, 16'384),
+                    cells.begin());
+  job.field = field::describe_flow(flow, cells);
+  if (field.has("members")) job.field.members = field.whole("members", 1, members_max);
+  const double interval = field.positive("interval", "0.25");
+  job.timeline = timeline_in(time, job.field);
+
+  const auto [early, late] = std::minmax({job.timeline.start, job.timeline.time_at(job.timeline.steps)});
+  const double slack = rounding_slack(job.timeline);
+  const double first = std::min(0.0, std::floor((early + slack) / interval));
+  const double last = std::max(first + 1, std::ceil((late - slack) / interval));
+  if (!(last - first < snapshots_max)) {
+    field.refuse("interval",
+                 fmt::format("makes more than {} snapshots from time 0; use a longer one", snapshots_max));
+  }
+  for (double k = first; k <= last; ++k) job.field.times.push_back(k * interval);
+}
+
+void read_netcdf(const Section& field, const Section& time, const fs::path& folder, Job& job) {
+  field.allow_only(
+      {"source", "files", "wind", "scalars", "units", "calendar", "radius", "members", "top_and_bottom"});
+  field::netcdf::Request request{.folder = folder,
+                                 .patterns = field.texts("files", R"(["winds/*.nc"])"),
+                                 .wind = field.texts("wind", R"(["u", "v", "w"])"),
+                                 .start = date_in(time, "start"),
+                                 .end = date_in(time, "end")};
+  if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
+  if (field.has("members") &&
+      std::cmp_not_equal(field.whole("members", 1, members_max), request.patterns.size())) {
+    field.refuse("members", "differs from the number of patterns in field.files; leave it out");
+  }
+  if (request.wind.size() != 2 && request.wind.size() != 3) {
+    field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");
+  }
+  if (field.has("scalars")) request.scalars = field.texts("scalars", R"(["temperature"])");
+  if (field.has("radius")) request.radius = field.positive("radius", "6371229");
+  if (field.has("calendar")) request.calendar = field.text("calendar", "\"noleap\"");
+  const Section units = field.section("units");
+  for (const std::string& name : units.keys()) request.units[name] = units.text(name, "\"m/s\"");
+
+  Result<field::Description> described = field::netcdf::catalog(request);
+  if (!described) throw Mistake{described.error().message};
+  job.field = std::move(*described);
+  for (const field::Axis& axis : job.field.axes) {
+    if (axis.cells() <= field::cells_max) continue;
+    field.refuse("files",
+                 fmt::format("an axis has more than {} cells; use a part of the grid", field::cells_max));
+  }
+  job.timeline = timeline_in(time, job.field);
+}
+
+void read_field_and_time(const Section& field, const Section& time, const fs::path& folder, Job& job) {
+  static const std::map<std::string, field::Flow> flows = {{"netcdf", field::Flow::files},
+                                                           {"double-gyre", field::Flow::double_gyre},
+                                                           {"jet", field::Flow::jet},
+                                                           {"vortices", field::Flow::vortices}};
+  const auto flow = flows.find(field.text("source", "\"netcdf\""));
+  if (flow == flows.end()) field.refuse("source", R"(must be "netcdf", "double-gyre", "jet" or "vortices")");
+  if (flow->second == field::Flow::files) {
+    read_netcdf(field, time, folder, job);
+  } else {
+    read_synthetic(field, time, flow->second, job);
+  }
+  const std::string rule = field.has("top_and_bottom") ? field.text("top_and_bottom", "\"leave\"") : "hold";
+  if (rule != "hold" && rule != "leave") field.refuse("top_and_bottom", R"(must be "hold" or "leave")");
+  job.field.leave_at_top_and_bottom = rule == "leave";
+}
+
+Physics::Parameter parameter_in(const Section& parameters, const std::string& name) {
+  const toml::node& node = parameters.value(name, "");
+  if (node.is_boolean()) return node.as_boolean()->get();
+  if (node.is_string()) return node.as_string()->get();
+  const auto number = [&](const toml::node& item) {
+    if (const std::optional<double> finite = finite_number(item)) return *finite;
+    parameters.refuse(name, "must be a finite number, a list of them, true, false or text in quotes");
+  };
+  if (!node.is_array()) return number(node);
+  std::vector<double> numbers;
+  for (const toml::node& item : *node.as_array()) numbers.push_back(number(item));
+  return numbers;
+}
+
+Physics physics_in(const Section& section, const fs::path& folder) {
+  Physics physics;
+  const Section parameters = section.section("parameters");
+  for (const std::string& name : parameters.keys()) physics.parameters[name] = parameter_in(parameters, name);
+  if (section.has("step_seconds_max")) physics.step_seconds_max = section.positive("step_seconds_max", "10");
+  // A file overrules a name, so that --set physics.source=... works on any job.
+  if (section.has("source")) {
+    physics.path = folder / section.text("source", "\"physics.cpp\"");
+    Result<std::string> source = read_text(physics.path);
+    if (!source) section.refuse("source", source.error().message);
+    physics.source = std::move(*source);
+    return physics;
+  }
+  physics.builtin = section.text("name", "\"rk4\"");
+  if (physics.builtin != "rk4" && physics.builtin != "midpoint" && physics.builtin != "euler") {
+    section.refuse("name", R"(must be "rk4", "midpoint" or "euler"; for your own, use source = "FILE.cpp")");
+  }
+  if (!physics.parameters.empty()) section.refuse("parameters", "the built-in physics has none; remove them");
+  return physics;
+}
+
+Plan plan_in(const Section& tuning, const field::Description& field) {
+  Plan plan;
+  const auto read_sizes = [&](std::string_view key, field::Index& sizes) {
+    if (!tuning.has(key)) return;
+    const toml::array* list = tuning.value(key, "").as_array();
+    const bool two = field.axes[2].points.size() == 1 && list && list->size() == 2;
+    std::ranges::copy(tuning.wholes(key, two ? 2 : 3, 0, 4096), sizes.begin());
+  };
+  read_sizes("brick", plan.bricks.cells);
+  read_sizes("halo", plan.bricks.halo);
+  if (tuning.has("shard_size")) plan.shard_size = tuning.whole("shard_size", 0, 1'000'000'000);
+  if (tuning.has("leg_steps")) plan.leg_steps = tuning.whole("leg_steps", 0, 1'000'000'000);
+  return plan;
+}
+
+Submission submission_in(const toml::table& table, const fs::path& file) {
+  const Section root(table);
+  root.allow_only({"name", "field", "time", "particles", "physics", "tuning"});
+  const Section time = root.section("time"), particles = root.section("particles");
+  const Section physics = root.section("physics"), tuning = root.section("tuning");
+  time.allow_only({"start", "end", "step", "record_every"});
+  particles.allow_only({"count", "seed", "region", "file", "release"});
+  physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
+  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps"});
+
+  Submission submission;
+  Job& job = submission.job;
+  const fs::path folder = fs::absolute(file).parent_path();
+  job.name = root.has("name") ? root.text("name", "\"co2\"") : file.stem().string();
+  job.engine = TIDEWRIGHT_VERSION;
+  job.physics = physics_in(physics, folder);
+  read_field_and_time(root.section("field"), time, folder, job);
+  read_particles(particles, folder, submission);
+  job.plan = plan_in(tuning, job.field);
+  return submission;
+}
+
+}  // namespace
+
+Result<Submission> parse_job(std::string_view text, const fs::path& file,
+                             const std::vector<std::string>& settings) {
+  try {
+    toml::table table = toml::parse(text);
+    for (const std::string& setting : settings) overrule(table, parse_setting(setting));
+    Submission submission = submission_in(table, file);
+    submission.job.text =
+        settings.empty() ? std::string(text) : (std::ostringstream() << table << '\n').str();
+    return submission;
+  } catch (const toml::parse_error& error) {
+    return bad_input(fmt::format("{}, line {}: {}; correct the TOML there", file.string(),
+                                 error.source().begin.line, error.description()));
+  } catch (const Mistake& mistake) {
+    return bad_input(fmt::format("{}: {}", file.string(), mistake.message));
+  }
+}
+
+Result<Submission> read_job_file(const fs::path& file, const std::vector<std::string>& settings) {
+  return read_text(file).and_then([&](const std::string& text) { return parse_job(text, file, settings); });
+}
+
+}  // namespace tidewright::job

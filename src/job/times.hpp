@@ -1,0 +1,21 @@
+// Moments and durations, as job files and seed files write them.
+#pragma once
+
+#include "field/calendar.hpp"
+#include "job/job.hpp"
+#include "job/section.hpp"
+
+namespace tidewright::job {
+
+// A TOML date, or one in quotes: TOML itself refuses the 30th of February.
+field::Date date_in(const Section& section, std::string_view key);
+
+// On a synthetic field a moment is a number. On files it is a date in their calendar.
+std::optional<double> moment_of(std::string_view text, const field::Description& field);
+std::optional<double> moment_of(const toml::node& node, const field::Description& field);
+std::string moment_text(double time, const field::Description& field);
+
+// Reads [time].
+Timeline timeline_in(const Section& time, const field::Description& field);
+
+}  // namespace tidewright::job
