@@ -6,14 +6,17 @@
 #include <utility>
 
 #include "export/draft.hpp"
+#include "field/netcdf/dataset.hpp"
 
 namespace tidewright::exports {
 
 NetcdfFile::~NetcdfFile() {
+  const auto lock = field::netcdf::lock_library();
   if (file_ >= 0) nc_close(file_);
 }
 
 Result<> NetcdfFile::create() {
+  const auto lock = field::netcdf::lock_library();
   TW_TRY(checked(nc_create(path_.c_str(), NC_NETCDF4 | NC_NOCLOBBER, &file_)));
   TW_TRY(checked(nc_set_fill(file_, NC_NOFILL, nullptr)));  // blocks bring their own padding
   int dimensions[2];
@@ -25,6 +28,7 @@ Result<> NetcdfFile::create() {
 }
 
 Result<> NetcdfFile::write(const Block& block) {
+  const auto lock = field::netcdf::lock_library();
   const std::size_t start[] = {block.index * layout_.block_rows, 0}, count[] = {block.rows, layout_.obs};
   for (std::size_t v = 0; v < block.arrays.size(); ++v) {  // variables are numbered as they are defined
     TW_TRY(checked(nc_put_vara(file_, static_cast<int>(v), start, count, block.arrays[v].data())));
@@ -33,6 +37,7 @@ Result<> NetcdfFile::write(const Block& block) {
 }
 
 Result<> NetcdfFile::finish(const Attributes& global) {
+  const auto lock = field::netcdf::lock_library();
   TW_TRY(describe(NC_GLOBAL, global));
   TW_TRY(checked(nc_close(std::exchange(file_, -1))));
   return sync(path_);

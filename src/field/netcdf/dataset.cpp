@@ -22,6 +22,8 @@ constexpr std::size_t block_bytes = 16 * KiB;
 
 }  // namespace
 
+std::unique_lock<std::mutex> lock_library() { return std::unique_lock(library); }
+
 std::string Array::text(const char* attribute) const {
   nc_type kind = NC_NAT;
   std::size_t length = 0;
@@ -88,7 +90,7 @@ std::size_t Array::value_bytes() const {
 }
 
 Result<Dataset> Dataset::open(const std::string& path) {
-  std::unique_lock lock(library);
+  std::unique_lock lock = lock_library();
   int id = 0;
   std::size_t block = block_bytes;
   if (const int status = nc__open(path.c_str(), NC_NOWRITE, &block, &id); status != NC_NOERR)

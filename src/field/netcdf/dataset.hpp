@@ -11,6 +11,9 @@
 
 namespace tidewright::field::netcdf {
 
+// For code that calls the library without a Dataset.
+[[nodiscard]] std::unique_lock<std::mutex> lock_library();
+
 struct Dimension {
   int id = 0;
   std::string name;

@@ -49,7 +49,7 @@ class FrameReader {
 class Outbox {
  public:
   // A channel takes frames until it holds this much.
-  static constexpr std::array<std::size_t, channel_count> bytes_max{8 * MiB, 8 * MiB, 32 * MiB};
+  static constexpr std::array<std::size_t, channel_count> bytes_max{8 * MiB, 8 * MiB, 32 * MiB, 1 * MiB};
 
   bool push(Channel channel, Bytes frame);
   std::optional<Frame> pop();  // of the earliest channel that has one
