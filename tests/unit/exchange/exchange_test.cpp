@@ -1,0 +1,96 @@
+#include "exchange/exchange.hpp"
+
+#include <gtest/gtest.h>
+
+#include "sim/world/world.hpp"
+
+namespace tidewright::exchange {
+namespace {
+
+using namespace std::chrono_literals;
+
+struct Station : Post::Reader {
+  explicit Station(sim::Process& process) : exchange(process.platform()) {
+    exchange.subscribe(Topic::results, *this);
+  }
+  void on_letter(NodeId from, ByteView letter) override { bytes_from[from] += letter.size(); }
+
+  Exchange exchange;
+  std::map<NodeId, std::size_t> bytes_from;
+};
+
+struct Cluster {
+  explicit Cluster(NodeId nodes) {
+    auto view = std::make_shared<membership::View>();
+    for (NodeId node = 0; node < nodes; ++node)
+      view->members.push_back(
+          {.address = "n:" + std::to_string(node), .standing = membership::Standing::present});
+    for (NodeId node = 0; node < nodes; ++node) {
+      processes.push_back(&world.add_machine(view->members[node].address).start());
+      stations.push_back(&processes.back()->host<Station>(*processes.back()));
+      stations.back()->exchange.set_view(view, node);
+    }
+  }
+  void send(NodeId from, NodeId to, std::size_t bytes) {
+    stations[from]->exchange.send(to, Topic::results, {}, Bytes(bytes));
+  }
+
+  sim::World world{1};
+  std::vector<sim::Process*> processes;
+  std::vector<Station*> stations;
+};
+
+TEST(Exchange, AllToAllNeedsOnlyAGroupAndARankOfConnections) {
+  constexpr NodeId nodes = 140;  // groups of 12, and the last is short
+  Cluster cluster(nodes);
+  for (NodeId from = 0; from < nodes; ++from)
+    for (NodeId to = 0; to < nodes; ++to)
+      if (to != from) cluster.send(from, to, 10);
+  cluster.world.run_for(2s);
+  for (NodeId node = 0; node < nodes; ++node) {
+    EXPECT_EQ(cluster.stations[node]->bytes_from.size(), nodes - 1U);
+    for (const auto& [from, bytes] : cluster.stations[node]->bytes_from) EXPECT_EQ(bytes, 10U);
+    EXPECT_LE(cluster.processes[node]->network.connections_used_since(0s), 24U);
+    EXPECT_LT(cluster.processes[node]->network.frames_sent(), nodes / 2U);
+  }
+}
+
+TEST(Exchange, APausedNodeRunsOutOfCreditAndLosesNothing) {
+  Cluster cluster(2);
+  cluster.processes[1]->loop.pause();
+  std::size_t sent = 0;
+  for (; cluster.stations[0]->exchange.has_credit(1); sent += 10 * KiB) {
+    ASSERT_LT(sent, 4 * MiB);
+    cluster.send(0, 1, 10 * KiB);
+  }
+  cluster.world.run_for(5s);
+  EXPECT_FALSE(cluster.stations[0]->exchange.has_credit(1));
+  cluster.processes[1]->loop.resume();
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.stations[1]->bytes_from[0], sent);
+  EXPECT_TRUE(cluster.stations[0]->exchange.has_credit(1));
+}
+
+TEST(Exchange, LettersGoRoundACutLink) {
+  Cluster cluster(4);
+  cluster.world.fabric.cut(0, 3);
+  cluster.world.fabric.cut(3, 0);
+  cluster.send(0, 3, 1);
+  cluster.world.run_for(1s);
+  cluster.send(0, 3, 100);
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.stations[3]->bytes_from[0], 100U);
+}
+
+TEST(Exchange, CreditThatWasLostWithItsFramesComesBack) {
+  Cluster cluster(2);
+  cluster.world.conditions.network.loss_chance = 1;
+  while (cluster.stations[0]->exchange.has_credit(1)) cluster.send(0, 1, 10 * KiB);
+  cluster.world.run_for(1s);
+  cluster.world.conditions.network.loss_chance = 0;
+  cluster.world.run_for(1s);
+  EXPECT_TRUE(cluster.stations[0]->exchange.has_credit(1));
+}
+
+}  // namespace
+}  // namespace tidewright::exchange

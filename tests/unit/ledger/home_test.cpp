@@ -1,0 +1,108 @@
+#include "ledger/home.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidewright::ledger {
+namespace {
+
+using namespace std::chrono_literals;
+using job::Ending;
+using job::ParticleHeader;
+
+// Two particles, and three legs of 10 steps with a record every 4.
+struct OneShard : testing::Test {
+  static job::Job make_job() {
+    job::Job made;
+    made.timeline = {.start = 0, .dt = 1, .steps = 30, .record_every = 4};
+    made.seeding.count = 2;
+    made.physics.columns = {{"x", job::Column::Type::f64}};
+    made.plan = {.shard_size = 2, .leg_steps = 10};
+    return made;
+  }
+  static store::Checkpoint seeds() {
+    store::Checkpoint checkpoint;
+    for (const Trajectory trajectory : {0, 1})
+      append(checkpoint.particles,
+             bytes_of(ParticleHeader{.trajectory = trajectory, .flags = ParticleHeader::unrecorded}));
+    return checkpoint;
+  }
+
+  std::vector<ParticleHeader> take_released() {
+    std::vector<ParticleHeader> particles(released.size() / sizeof(ParticleHeader));
+    for (std::size_t i = 0; i < particles.size(); ++i)
+      particles[i] = load<ParticleHeader>(&released[i * sizeof(ParticleHeader)]);
+    released.clear();
+    return particles;
+  }
+  Result<> record(const ParticleHeader& particle, Step step, double value = 1) {
+    return home.take_record({particle.trajectory, step, particle.flags}, bytes_of(value), now);
+  }
+  Result<> arrive(ParticleHeader particle, Step step, Ending ending = Ending::not_yet) {
+    particle.step = step;
+    particle.ending = ending;
+    particle.flags &= ~ParticleHeader::unrecorded;
+    return home.take_arrival(std::as_writable_bytes(std::span(&particle, 1)), now);
+  }
+  void trace_first_leg(const ParticleHeader& particle) {
+    for (const Step step : {0, 4, 8}) ASSERT_TRUE(record(particle, step));
+    ASSERT_TRUE(arrive(particle, 10));
+  }
+
+  job::Job job = make_job();
+  Bytes released;
+  platform::Instant now{};
+  Home home{job, {7, 0, 0}, 3, 5, seeds(), released, now};
+  std::vector<ParticleHeader> out = take_released();
+};
+
+TEST_F(OneShard, ALegIsSealedOnlyWhenEveryRecordIsInWhateverTheOrder) {
+  trace_first_leg(out[0]);
+  ASSERT_TRUE(arrive(out[1], 10));
+  for (const Step step : {8, 0, 0}) ASSERT_TRUE(record(out[1], step));
+  EXPECT_FALSE(home.can_seal());
+  ASSERT_TRUE(record(out[1], 4));
+  ASSERT_TRUE(home.can_seal());
+  EXPECT_EQ(store::check_chunk(*home.seal(now).value().chunk).value().tally.steps, 20U);
+}
+
+TEST_F(OneShard, ASecondCopyOfAParticleGoesNoFurther) {
+  trace_first_leg(out[0]);
+  trace_first_leg(out[0]);
+  EXPECT_EQ(take_released().size(), 1U);
+}
+
+TEST_F(OneShard, ASecondCopyThatDiffersNamesTheParticleAndStep) {
+  trace_first_leg(out[1]);
+  const Result<> result = record(out[1], 4, 2.0);
+  ASSERT_FALSE(result);
+  EXPECT_NE(result.error().message.find("particle 1"), std::string::npos);
+  EXPECT_NE(result.error().message.find("step 4"), std::string::npos);
+}
+
+TEST_F(OneShard, AnEndingAtTheStartOfALegIsNotTakenForOneAtTheEndOfTheLast) {
+  ParticleHeader from_an_earlier_home = out[0];
+  from_an_earlier_home.flags = ParticleHeader::odd_leg;
+  ASSERT_TRUE(record(from_an_earlier_home, 10));
+  ASSERT_TRUE(arrive(from_an_earlier_home, 10, Ending::missing_data));
+  for (const ParticleHeader& particle : out) trace_first_leg(particle);
+  EXPECT_EQ(store::check_chunk(*home.seal(now).value().chunk).value().tally.finished, 0U);
+}
+
+TEST_F(OneShard, ALateLegIsStartedAgainOnlyOnceNoNodeHasWorkForIt) {
+  trace_first_leg(out[0]);
+  take_released();
+  for (int pulse = 0; pulse < 10; ++pulse) EXPECT_EQ(home.chase(5, 200ms, now += 1s), 0U);
+  EXPECT_EQ(home.chase(10, 200ms, now += 1s), 0U);
+  EXPECT_EQ(home.chase(10, 200ms, now += 1s), 1U);
+  EXPECT_EQ(take_released().at(0).trajectory, 1U);
+}
+
+TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHome) {
+  for (int attempt = 0; attempt < 6; ++attempt) home.chase(std::nullopt, 200ms, now += 10s);
+  const std::vector<ParticleHeader> resent = take_released();
+  EXPECT_EQ(resent.front().flags & ParticleHeader::stays_home, 0);
+  EXPECT_NE(resent.back().flags & ParticleHeader::stays_home, 0);
+}
+
+}  // namespace
+}  // namespace tidewright::ledger
