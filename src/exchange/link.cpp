@@ -54,17 +54,27 @@ std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instan
   };
 
   const Reply reply = work_waiting_us_ > 0 ? Reply::soon : Reply::at_leisure;
+  Bytes frame;  // the lanes share one if their batches are small
   for (std::size_t lane = 0; lane < lane_count && !broken_; ++lane) {
     Queue& queue = lanes_[lane];
     for (; !queue.batches.empty() && in_flight(lane) < credit_bytes; queue.batches.pop_front()) {
-      const std::size_t size = queue.batches.front().size() - sizeof(FrameHeader);
-      queue.bytes -= size;
-      sent_.bytes[lane] += size;
+      Bytes& batch = queue.batches.front();
+      const ByteView letters = ByteView(batch).subspan(sizeof(FrameHeader));
+      if (!frame.empty() && frame.size() + letters.size() > batch_bytes)
+        stamp(std::exchange(frame, {}), reply);
+      queue.bytes -= letters.size();
+      sent_.bytes[lane] += letters.size();
       sent_.work_us += std::exchange(work_waiting_us_, 0);
-      stamp(std::move(queue.batches.front()), reply);
+      if (frame.empty())
+        frame = std::move(batch);
+      else
+        append(frame, letters);
     }
   }
-  if (frames.empty()) stamp(Bytes(sizeof(FrameHeader)), probe ? Reply::soon : Reply::none);
+  if (frame.empty())
+    stamp(Bytes(sizeof(FrameHeader)), probe ? Reply::soon : Reply::none);
+  else
+    stamp(std::move(frame), reply);
 
   told_ = seen_;
   backlog_told_us_ = load.backlog_us;

@@ -51,7 +51,7 @@ TEST(Exchange, AllToAllNeedsOnlyAGroupAndARankOfConnections) {
     EXPECT_EQ(cluster.stations[node]->bytes_from.size(), nodes - 1U);
     for (const auto& [from, bytes] : cluster.stations[node]->bytes_from) EXPECT_EQ(bytes, 10U);
     EXPECT_LE(cluster.processes[node]->network.connections_used_since(0s), 24U);
-    EXPECT_LT(cluster.processes[node]->network.frames_sent(), nodes / 2U);
+    EXPECT_LT(cluster.processes[node]->network.frames_sent(), 4 * 24U);  // a few for each link
   }
 }
 
