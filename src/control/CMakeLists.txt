@@ -1,1 +1,1 @@
-tidewright_library(control tw_store)
+tidewright_library(control tw_store tw_placement)

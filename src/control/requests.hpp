@@ -108,6 +108,14 @@ struct Reply {
   void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer); }
 };
 
+constexpr const char* no_quorum =
+    "etcd has no quorum, or the coordinator cannot reach it: restart the machines or processes that run etcd";
+
+inline Error no_such_job(JobId id) {
+  return {Error::Kind::bad_input,
+          "there is no job " + job_id_text(id) + " in this cluster: `tidewright status` lists its jobs"};
+}
+
 Bytes frame_of(Request request);
 std::optional<Reply> reply_in(ByteView frame);
 

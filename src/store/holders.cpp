@@ -9,16 +9,6 @@ using membership::Member;
 using membership::Standing;
 using membership::View;
 
-bool several_hosts_alive(const View& view) {
-  const Member* first = nullptr;
-  for (const Member& member : view.members) {
-    if (member.standing == Standing::absent) continue;
-    if (first == nullptr) first = &member;
-    if (member.host != first->host) return true;
-  }
-  return false;
-}
-
 // The anchor, its three partners, and then everyone, starting opposite the anchor.
 NodeId first_in_order(std::size_t nodes, NodeId anchor, const auto& fits) {
   const std::size_t near[] = {0, nodes / 2, nodes / 4, nodes / 2 + nodes / 4};
@@ -32,7 +22,21 @@ NodeId first_in_order(std::size_t nodes, NodeId anchor, const auto& fits) {
 
 }  // namespace
 
+bool several_hosts_alive(const View& view) {
+  const Member* first = nullptr;
+  for (const Member& member : view.members) {
+    if (member.standing == Standing::absent) continue;
+    if (first == nullptr) first = &member;
+    if (member.host != first->host) return true;
+  }
+  return false;
+}
+
 bool stored_twice(const View& view, std::span<const NodeId> holders) {
+  return stored_twice(view, holders, several_hosts_alive(view));
+}
+
+bool stored_twice(const View& view, std::span<const NodeId> holders, bool several_hosts) {
   bool two_disks = false;
   for (const NodeId one : holders) {
     for (const NodeId other : holders) {
@@ -42,7 +46,7 @@ bool stored_twice(const View& view, std::span<const NodeId> holders) {
       two_disks = true;
     }
   }
-  return two_disks && !several_hosts_alive(view);
+  return two_disks && !several_hosts;
 }
 
 NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,

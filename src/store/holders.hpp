@@ -12,8 +12,12 @@
 
 namespace tidewright::store {
 
+bool several_hosts_alive(const membership::View& view);
+
 // Whether two of these nodes have different disks, on different hosts if several hosts are alive.
 bool stored_twice(const membership::View& view, std::span<const NodeId> holders);
+// The same, for a caller that asks often and so remembers several_hosts_alive(view).
+bool stored_twice(const membership::View& view, std::span<const NodeId> holders, bool several_hosts);
 
 // The best living node for one more copy, or no_node. `anchor` is the shard's home, or any one of its
 // holders. The node has a disk that none of `holders` has, and another host if possible; a second copy

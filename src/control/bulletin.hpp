@@ -1,0 +1,76 @@
+// What every node is told: the view, and the state of each job. The coordinator's Editor stamps each
+// entry with the version that last changed it, so the news since any version is a filter away.
+#pragma once
+
+#include <memory>
+
+#include "control/status.hpp"
+
+namespace tidewright::control {
+
+// The revision of the registry commit that made a coordinator. A later coordinator has a higher one.
+using Epoch = std::uint64_t;
+
+// A version is an epoch and a count, so no two coordinators use the same one.
+constexpr Epoch epoch_of(std::uint64_t version) { return version >> 24; }
+constexpr std::uint64_t first_version_of(Epoch epoch) { return epoch << 24; }
+
+struct News {
+  template <class T>
+  struct Entry {
+    std::uint64_t changed_in = 0;
+    T value;
+
+    void serialize(auto& archive) { archive(changed_in, value); }
+  };
+
+  std::uint64_t base = 0;  // the version that a reader must have; 0 if this is everything
+  std::uint64_t version = 0;
+  std::uint64_t view_version = 0;
+  NodeId coordinator = no_node;
+  NodeId nodes = 0;
+  std::map<NodeId, Entry<membership::Member>> members;
+  std::map<JobId, Entry<JobStatus>> jobs;
+
+  News since(std::uint64_t later_base) const;
+  void serialize(auto& archive) { archive(base, version, view_version, coordinator, nodes, members, jobs); }
+};
+
+class Editor {
+ public:
+  Editor(Epoch epoch, NodeId coordinator);
+
+  const membership::View& view() const { return view_; }
+  std::uint64_t version() const { return all_.version; }
+  // `node` is in the view, or is the next one.
+  void post(NodeId node, membership::Member member);
+  void post(const JobStatus& status);
+  // Only a new state or reason is worth posting: counts go with the beat.
+  bool has_posted(JobId job, JobState state, const std::string& reason) const;
+  News since(std::uint64_t base) const { return all_.since(base); }
+
+ private:
+  News all_;
+  membership::View view_;
+};
+
+// A node's copy.
+class Bulletin {
+ public:
+  // Ignores news that is old, malformed, or follows a version that this node missed.
+  void apply(const News& news);
+  // Fresher counts for a job that is being traced.
+  void refresh(const JobStatus& status);
+
+  std::uint64_t version() const { return version_; }
+  const std::shared_ptr<const membership::View>& view() const { return view_; }  // never null
+  const std::map<JobId, JobStatus>& jobs() const { return jobs_; }
+  bool is_deleted(JobId job) const;
+
+ private:
+  std::uint64_t version_ = 0;
+  std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
+  std::map<JobId, JobStatus> jobs_;
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,265 @@
+#include "control/control.hpp"
+
+#include "control/coordinator/coordinator.hpp"
+#include "control/election.hpp"
+#include "control/relay.hpp"
+#include "control/route.hpp"
+#include "control/worker.hpp"
+
+namespace tidewright::control {
+
+class Control::Parts final : public platform::Network::Receiver {
+ public:
+  Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer)
+      : platform_(platform),
+        self_(std::move(self)),
+        store_(store),
+        tracer_(tracer),
+        watch_(platform.clock),
+        links_(platform, [this](const std::string& address) { on_refused(address); }),
+        relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
+        worker_(platform.log, bulletin_, store, tracer),
+        tick_alarm_(platform.clock.alarm([this] { tick(); })),
+        report_alarm_(platform.clock.alarm([this] { report(true); })) {
+    self_.incarnation = platform.random() | 1;
+    platform.network.listen(platform::Channel::control, *this);
+    store.on_change([this] { on_store_change(); });
+    set_tick(0s);
+  }
+
+  void on_frame(platform::Peer from, ByteView frame) override {
+    links_.on_frame(from);
+    std::optional<Message> message = decode(frame);
+    if (!message || !election_) return;
+    retire_if_deposed();
+    if (auto* pulse = std::get_if<Pulse>(&*message)) {
+      on_pulse(from, *pulse);
+    } else if (auto* passing = std::get_if<Report>(&*message)) {
+      relay_.gather(std::move(*passing), beat_.pace);
+    } else if (auto* bundle = std::get_if<Bundle>(&*message)) {
+      if (coordinator_) coordinator_->on_bundle(std::move(*bundle));
+    } else if (auto* request = std::get_if<Request>(&*message)) {
+      on_request(from, std::move(*request));
+    }
+  }
+
+  void on_broken(platform::Peer peer) override { links_.on_broken(peer); }
+
+ private:
+  const membership::View& view() const { return *bulletin_.view(); }
+
+  void on_store_change() {
+    if (worker_.on_store_change()) report_soon();
+    if (election_ || !store_.disk()) return;
+    self_.disk = *store_.disk();
+    election_.emplace(platform_, watch_, self_, [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); });
+    election_->tick(true, beat_.pace);
+  }
+
+  // At uneven intervals: a steady alarm can fall into step with a throttle, and seem punctual.
+  void set_tick(Duration delay) {
+    tick_due_ = platform_.clock.now() + delay;
+    tick_alarm_->set(delay);
+  }
+
+  void tick() {
+    lateness_.add(platform_.clock.now() - tick_due_);
+    const Duration now = watch_.now();
+    const Pace& pace = beat_.pace;
+    watch_.set_stride(pace.beat());
+    set_tick(pace.beat() * static_cast<int>(20 + platform_.random() % 40) / 100);
+    if (!election_) return on_store_change();
+    retire_if_deposed();
+
+    const bool unheard = now - acknowledged_at_ > pace.detour();
+    if (!unheard) route_.straighten(now);
+    if (unheard && now - rerouted_at_ > pace.detour()) {
+      detour();
+    } else if (now - reported_at_ > pace.beat() * 3 / 2) {
+      report(false);
+    }
+    election_->tick(!coordinator_ && (unheard || beat_.yielding || lead_refused_), pace);
+  }
+
+  void detour() {
+    if (!introduced_) return;
+    rerouted_at_ = watch_.now();
+    route_.detour(view(), id_, platform_.random, rerouted_at_);
+    report(true);
+  }
+
+  void on_refused(const std::string& address) {
+    if (address == lead_address_) lead_refused_ = true;
+    const auto member = std::ranges::find(view().members, address, &membership::Member::address);
+    if (member == view().members.end() || member->standing == membership::Standing::absent) return;
+    const auto node = static_cast<NodeId>(member - view().members.begin());
+    refused_[node] = member->incarnation;
+    if (node == route_.relay()) {
+      detour();
+    } else {
+      report_soon();
+    }
+  }
+
+  void on_lead(const Lead& lead, Epoch epoch) {
+    if (epoch <= lead_epoch_) return;
+    follow(lead.address, epoch);
+    if (lead.incarnation != self_.incarnation) return;
+    coordinator_ = std::make_unique<Coordinator>(platform_, watch_, links_, self_, epoch, view());
+  }
+
+  void follow(const std::string& address, Epoch epoch) {
+    if (coordinator_) platform_.log.info("no longer coordinator: {} has epoch {}", address, epoch);
+    coordinator_.reset();
+    lead_address_ = address;
+    lead_epoch_ = epoch;
+    lead_refused_ = false;
+  }
+
+  void retire_if_deposed() {
+    if (coordinator_ && coordinator_->deposed()) {
+      platform_.log.info("no longer coordinator: another node has taken over");
+      coordinator_.reset();
+      lead_address_.clear();
+    }
+  }
+
+  void on_pulse(platform::Peer from, const Pulse& pulse) {
+    if (pulse.beat.epoch < beat_.epoch) return;
+    const auto own = std::ranges::find_if(pulse.directives, [&](const Directive& directive) {
+      const auto entry = pulse.news.members.find(directive.node);
+      return pulse.relayed || directive.node == id_ || directive.incarnation == self_.incarnation ||
+             (entry != pulse.news.members.end() && entry->second.value.address == self_.address);
+    });
+    if (own != pulse.directives.end() && !introduced_) id_ = own->node;
+    read(pulse.news);
+    if (!pulse.relayed) relay_.pass_down(pulse, view(), id_);
+    if (own == pulse.directives.end()) return;
+    if (pulse.beat.epoch == beat_.epoch && pulse.beat.round <= beat_.round) return;
+
+    recognised_ = own->incarnation == self_.incarnation;
+    if (pulse.beat.epoch > beat_.epoch || (recognised_ && own->serial > acknowledged_serial_)) {
+      acknowledged_at_ = watch_.now();
+      acknowledged_serial_ = recognised_ ? own->serial : 0;
+      lead_refused_ = false;
+    }
+    beat_ = pulse.beat;
+    pulse_sender_ = from;
+    worker_.acknowledge_inventory(recognised_ ? own->inventory : 0);
+    if (recognised_ && introduced_ && bulletin_.version() == pulse.news.version) {
+      for (const Traced& traced : beat_.traced) bulletin_.refresh(traced.status);
+      worker_.obey(pulse, *own);
+    }
+    report(false);
+  }
+
+  void read(const News& news) {
+    const std::uint64_t before = view().version;
+    bulletin_.apply(news);
+    if (view().version == before && introduced_) return;
+    if (!introduced_) {
+      const auto own = std::ranges::find(view().members, self_.address, &membership::Member::address);
+      if (own == view().members.end()) return;
+      id_ = static_cast<NodeId>(own - view().members.begin());
+      introduced_ = true;
+      platform_.log.info("joined as node {} of {}", id_, view().members.size());
+    }
+    if (epoch_of(view().version) > lead_epoch_) {
+      follow(view().members[view().coordinator].address, epoch_of(view().version));
+    }
+    route_.set_view(view(), id_);
+    election_->set_view(view(), id_);
+    store_.set_view(bulletin_.view(), id_);
+    tracer_.set_view(bulletin_.view(), id_);
+  }
+
+  void report_soon() {
+    if (report_alarm_->is_set()) return;
+    report_alarm_->set(std::max<Duration>(0s, hurried_at_ + beat_.pace.gap() - watch_.now()));
+  }
+
+  void report(bool urgent) {
+    if (id_ == no_node) return;
+    urgent |= report_alarm_->is_set();
+    report_alarm_->cancel();
+    reported_at_ = watch_.now();
+    if (urgent) hurried_at_ = reported_at_;
+    Report report{.node = id_,
+                  .incarnation = self_.incarnation,
+                  .serial = ++serial_,
+                  .urgent = urgent,
+                  .epoch = beat_.epoch,
+                  .round = beat_.round,
+                  .version = bulletin_.version(),
+                  .lateness = lateness_.read(),
+                  .refused = std::exchange(refused_, {})};
+    if (!recognised_) report.self = self_;
+    worker_.describe_store(report);
+    if (!introduced_) {
+      links_.reply(pulse_sender_, std::move(report));
+      return;
+    }
+    report.time_spent = tracer_.time_spent();
+    report.activities = tracer_.activities();
+    if (route_.relay() == id_) {
+      relay_.gather(std::move(report), beat_.pace);
+    } else {
+      links_.send(view().members[route_.relay()].address, std::move(report));
+    }
+  }
+
+  void send_up(std::vector<Report> reports) {
+    if (introduced_ && !lead_address_.empty()) links_.send(lead_address_, Bundle{id_, std::move(reports)});
+  }
+
+  void on_request(platform::Peer from, Request request) {
+    const auto* locate = std::get_if<ask::Locate>(&request.question);
+    if (coordinator_ && !(locate != nullptr && locate->own)) {
+      // A definition never changes, and this node's copy serves even if etcd does not.
+      const bool held = std::holds_alternative<ask::Definition>(request.question) &&
+                        std::holds_alternative<job::Job>(worker_.answer(request.question, id_));
+      if (!held) return coordinator_->on_request(from, std::move(request));
+    }
+    links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
+                             worker_.answer(request.question, id_)});
+  }
+
+  platform::Platform platform_;
+  membership::Member self_;
+  store::Store& store_;
+  Tracer& tracer_;
+
+  Watch watch_;
+  LatenessMeter lateness_;
+  Links links_;
+  Route route_;
+  Relay relay_;
+  Bulletin bulletin_;
+  Worker worker_;
+  std::optional<Election> election_;  // once the disk's id is known
+  std::unique_ptr<Coordinator> coordinator_;
+
+  NodeId id_ = no_node;
+  bool introduced_ = false;  // it is in a view, which the store and the tracer have
+  bool recognised_ = false;  // the coordinator knows this incarnation
+
+  std::string lead_address_;
+  Epoch lead_epoch_ = 0;
+  bool lead_refused_ = false;
+  Beat beat_;  // the last one heard
+  platform::Peer pulse_sender_ = 0;
+
+  std::uint64_t serial_ = 0, acknowledged_serial_ = 0;
+  Duration reported_at_{}, hurried_at_{}, acknowledged_at_{}, rerouted_at_{};
+  std::map<NodeId, std::uint64_t> refused_;
+
+  platform::Instant tick_due_;
+  std::unique_ptr<platform::Alarm> tick_alarm_, report_alarm_;
+};
+
+Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer)
+    : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer)) {}
+
+Control::~Control() = default;
+
+}  // namespace tidewright::control

@@ -1,0 +1,132 @@
+#include "control/coordinator/catalog.hpp"
+
+#include <algorithm>
+
+#include "store/holders.hpp"
+
+namespace tidewright::control {
+namespace {
+
+std::uint32_t count_copies(const std::vector<NodeId>& holders, const membership::View& view,
+                           bool several_hosts) {
+  if (holders.empty()) return 0;
+  if (!store::stored_twice(view, holders, several_hosts)) return 1;
+  std::set<DiskId> disks;
+  for (const NodeId holder : holders) disks.insert(view.members[holder].disk);
+  return disks.size() > 2 ? 3 : 2;
+}
+
+}  // namespace
+
+Catalog::Catalog(std::uint32_t shards, std::uint32_t legs)
+    : legs_(legs),
+      shards_(shards, Shard{.cover = {.first_single = legs, .first_double = legs}}),
+      shortfall_{shards, shards, shards} {}
+
+void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::Holding> holdings) {
+  if (shard >= shards_.size()) return;
+  std::vector<Copy>& copies = shards_[shard].copies;
+  std::erase_if(copies, [&](const Copy& copy) { return copy.node == node; });
+  const std::size_t others = copies.size();
+  for (const store::Holding& holding : holdings) {
+    if (holding.first_leg >= holding.end_leg || holding.end_leg > legs_) continue;
+    for (const Copy& copy : copies) {
+      if (copy.end_leg == holding.end_leg && copy.tally != holding.tally) conflict_ = {shard, copy.end_leg - 1};
+    }
+    copies.push_back({node, holding.first_leg, holding.end_leg, holding.tally});
+  }
+  if (copies.size() > others) {
+    shards_of_[node].insert(shard);
+  } else if (const auto held = shards_of_.find(node); held != shards_of_.end()) {
+    held->second.erase(shard);
+    if (held->second.empty()) shards_of_.erase(held);
+  }
+  touch(shard);
+}
+
+void Catalog::forget(NodeId node) {
+  while (has_holdings(node)) replace(node, *shards_of_.at(node).begin(), {});
+}
+
+void Catalog::on_standing_change(NodeId node) {
+  if (!has_holdings(node)) return;
+  for (const std::uint32_t shard : shards_of_.at(node)) touch(shard);
+}
+
+void Catalog::on_hosts_change() {
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) touch(shard);
+}
+
+void Catalog::touch(std::uint32_t shard) {
+  if (!std::exchange(shards_[shard].stale, true)) stale_.push_back(shard);
+}
+
+void Catalog::count(const Cover& cover, int sign) {
+  if (cover.first_missing < legs_) shortfall_[0] += sign;
+  if (std::min(cover.first_missing, cover.first_single) < legs_) shortfall_[1] += sign;
+  if (std::min({cover.first_missing, cover.first_single, cover.first_double}) < legs_) shortfall_[2] += sign;
+}
+
+void Catalog::refresh(const membership::View& view, bool several_hosts) {
+  for (const std::uint32_t index : std::exchange(stale_, {})) {
+    Shard& shard = shards_[index];
+    std::array<std::uint32_t, 4> first_with{legs_, legs_, legs_, legs_};
+    Cover cover;
+    for (const Stretch& stretch : stretches(index, view, several_hosts)) {
+      first_with[stretch.copies] = std::min(first_with[stretch.copies], stretch.first_leg);
+      if (stretch.copies > 0) cover.legs_traced += stretch.end_leg - stretch.first_leg;
+    }
+    std::tie(cover.first_missing, cover.first_single, cover.first_double) =
+        std::tie(first_with[0], first_with[1], first_with[2]);
+    for (const Copy& copy : shard.copies) {
+      if (!view.alive(copy.node) || copy.end_leg <= cover.reached) continue;
+      cover.reached = copy.end_leg;
+      cover.tally = copy.tally;
+    }
+    count(shard.cover, -1);
+    count(cover, +1);
+    shard.cover = cover;
+    shard.stale = false;
+  }
+}
+
+std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const membership::View& view,
+                                                 bool several_hosts) const {
+  std::vector<Stretch> stretches;
+  for (std::uint32_t leg = 0; leg < legs_; leg = stretches.back().end_leg) {
+    Stretch stretch{.first_leg = leg, .end_leg = legs_};
+    for (const Copy& copy : shards_[shard].copies) {
+      if (!view.alive(copy.node) || copy.end_leg <= leg) continue;
+      const bool holds = copy.first_leg <= leg;
+      if (holds) stretch.holders.push_back(copy.node);
+      stretch.end_leg = std::min(stretch.end_leg, holds ? copy.end_leg : copy.first_leg);
+    }
+    std::ranges::sort(stretch.holders);
+    stretch.copies = count_copies(stretch.holders, view, several_hosts);
+    stretches.push_back(std::move(stretch));
+  }
+  return stretches;
+}
+
+std::uint32_t Catalog::reach_of(NodeId node, std::uint32_t shard) const {
+  std::uint32_t reach = 0;
+  for (const Copy& copy : shards_[shard].copies) {
+    if (copy.node == node) reach = std::max(reach, copy.end_leg);
+  }
+  return reach;
+}
+
+Locations Catalog::locate(std::uint32_t first_shard, std::uint32_t end_shard,
+                          const membership::View& view) const {
+  Locations locations{.several_hosts = store::several_hosts_alive(view)};
+  for (std::uint32_t shard = first_shard; shard < std::min<std::size_t>(end_shard, shards_.size()); ++shard) {
+    for (const Copy& copy : shards_[shard].copies) {
+      if (!view.alive(copy.node)) continue;
+      locations.copies.push_back({shard, copy.first_leg, copy.end_leg, copy.node});
+      locations.nodes.try_emplace(copy.node, view.members[copy.node]);
+    }
+  }
+  return locations;
+}
+
+}  // namespace tidewright::control

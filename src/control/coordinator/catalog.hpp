@@ -1,0 +1,75 @@
+// Who holds which legs of one job, as inventories have reported, and how well the living cover it.
+// The work is in proportion to what changes, not to the size of the job.
+#pragma once
+
+#include <set>
+
+#include "control/status.hpp"
+
+namespace tidewright::control {
+
+class Catalog {
+ public:
+  // A run of legs with the same living holders, who may be none.
+  struct Stretch {
+    std::uint32_t first_leg = 0, end_leg = 0;
+    std::vector<NodeId> holders;
+    std::uint32_t copies = 0;  // 0 to 3. The second must be on another disk, and another host if there is one.
+  };
+  // Each `first_` is the number of legs if there is no such leg.
+  struct Cover {
+    std::uint32_t first_missing = 0;  // with no copy
+    std::uint32_t first_single = 0;   // with exactly one
+    std::uint32_t first_double = 0;   // with exactly two
+    std::uint32_t legs_traced = 0;
+    std::uint32_t reached = 0;  // the end of the furthest leg that has a copy
+    store::Tally tally;         // up to there
+  };
+  // How many shards have a leg with no copy, with fewer than two, and with fewer than three.
+  using Shortfall = std::array<std::uint32_t, 3>;
+
+  Catalog(std::uint32_t shards, std::uint32_t legs);
+
+  // All that `node` now holds of `shard`.
+  void replace(NodeId node, std::uint32_t shard, std::span<const store::Holding> holdings);
+  void forget(NodeId node);
+  void on_standing_change(NodeId node);
+  void on_hosts_change();
+  // Brings cover() and shortfall() up to date.
+  void refresh(const membership::View& view, bool several_hosts);
+
+  const Cover& cover(std::uint32_t shard) const { return shards_[shard].cover; }
+  const Shortfall& shortfall() const { return shortfall_; }
+  // Together they make up the whole run.
+  std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view, bool several_hosts) const;
+  std::uint32_t reach_of(NodeId node, std::uint32_t shard) const;
+  bool has_holdings(NodeId node) const { return shards_of_.contains(node); }
+  bool is_empty() const { return shards_of_.empty(); }
+  Locations locate(std::uint32_t first_shard, std::uint32_t end_shard, const membership::View& view) const;
+
+  // A shard and a leg for which two nodes, living or not, have given different tallies.
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> conflict() const { return conflict_; }
+
+ private:
+  struct Copy {
+    NodeId node;
+    std::uint32_t first_leg, end_leg;
+    store::Tally tally;
+  };
+  struct Shard {
+    std::vector<Copy> copies;
+    Cover cover;
+    bool stale = false;
+  };
+  void touch(std::uint32_t shard);
+  void count(const Cover& cover, int sign);
+
+  std::uint32_t legs_;
+  std::vector<Shard> shards_;
+  std::map<NodeId, std::set<std::uint32_t>> shards_of_;
+  std::vector<std::uint32_t> stale_;
+  Shortfall shortfall_;
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> conflict_;
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,23 @@
+// The coordinator's picture of the cluster, as jobs need it. All times are by its Watch.
+#pragma once
+
+#include "control/pace.hpp"
+#include "control/status.hpp"
+
+namespace tidewright::control {
+
+struct NodeFacts {
+  // The node had obeyed the pulse sent at this time, and what we know of it is no older.
+  Duration as_of{};
+  NodeStatus status;
+};
+
+struct Census {
+  const membership::View& view;
+  const std::vector<NodeFacts>& nodes;  // by NodeId
+  bool several_hosts = false;           // are alive
+  Duration now{};
+  Pace pace;
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,230 @@
+#include "control/coordinator/coordinator.hpp"
+
+namespace tidewright::control {
+namespace {
+
+constexpr std::size_t traced_jobs_max = 8;
+constexpr std::size_t seeds_per_pulse_max = 65536;
+
+constexpr Duration yield_after = 1s;  // without a write to the registry
+constexpr Duration registry_lost_after = 3s;
+constexpr Duration stragglers_within = 1500ms;  // of the last node to join, after a restart of the cluster
+constexpr Duration forming_max = 3s, informed_within = 10s;
+constexpr Duration spares_after = 3s;  // of the last job
+
+}  // namespace
+
+Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self,
+                         Epoch epoch, membership::View inherited)
+    : platform_(platform),
+      watch_(watch),
+      links_(links),
+      self_(std::move(self)),
+      epoch_(epoch),
+      inherited_(std::move(inherited)),
+      tenure_(platform, watch, epoch),
+      roster_(tenure_, watch, self_, [this](Roster::Joined joined) { on_join(std::move(joined)); }),
+      book_(
+          platform, tenure_, watch, [this](const JobRecord& record) { on_record(record); },
+          [this] { pulse_soon(); }),
+      pulsed_at_(platform.clock.now()),
+      pulse_alarm_(platform.clock.alarm([this] { pulse(); })) {
+  pulse_alarm_->set(0s);
+}
+
+void Coordinator::on_join(Roster::Joined joined) {
+  if (!nodes_) {
+    nodes_.emplace(platform_, watch_, links_, static_cast<Listener&>(*this), epoch_, roster_.addresses(),
+                   self_.address, std::exchange(inherited_, {}));
+    desk_.emplace(platform_, links_, tenure_, book_, *nodes_, supervisors_, outlook_);
+    began_at_ = busy_at_ = watch_.now();
+    book_.tick();
+  }
+  nodes_->extend(roster_.addresses());
+  for (auto& [node, member] : joined) {
+    // A request left by an earlier process at this address must not unseat this one.
+    nodes_->join(node, member.address == self_.address ? self_ : std::move(member));
+  }
+  platform_.log.info("let in {} of {} nodes", joined.size(), roster_.addresses().size());
+  pulse_soon();
+}
+
+void Coordinator::on_record(const JobRecord& record) {
+  const JobId id = record.status.id;
+  if (const auto known = supervisors_.find(id); known != supervisors_.end()) {
+    known->second.set_record(record);
+  } else if (record.status.state != JobState::deleted) {
+    const double age_s = platform_.clock.calendar_seconds() - record.status.submitted_at;
+    const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
+    supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock, platform_.log);
+  }
+  if (!record.is_open()) announce(record.status);
+  pulse_soon();
+  desk_->poll();
+}
+
+void Coordinator::on_bundle(Bundle bundle) {
+  if (!nodes_ || !book_.loaded()) return;
+  bool accusations = false;
+  for (const Report& report : bundle.reports) {
+    on_report(report, bundle.relay);
+    accusations |= !report.refused.empty();
+  }
+  if (accusations && nodes_->judge()) pulse_soon();
+  if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();
+  take_stock();
+}
+
+void Coordinator::on_report(const Report& report, NodeId relay) {
+  if (!nodes_->on_report(report, relay)) return;
+  if (nodes_->on_inventory(report)) {
+    for (const auto& [key, holdings] : report.inventory.shards) {
+      const auto supervisor = supervisors_.find(key.first);
+      if (supervisor != supervisors_.end()) supervisor->second.catalog().replace(report.node, key.second, holdings);
+    }
+  }
+  const Census census = nodes_->census();
+  for (auto& [id, supervisor] : supervisors_) {
+    const auto activity = std::ranges::find(report.activities, id, &job::Activity::job);
+    const auto trouble = report.store_troubles.find(id);
+    supervisor.report(report.node, activity == report.activities.end() ? nullptr : &*activity,
+                      trouble == report.store_troubles.end() ? nullptr : &trouble->second, census);
+  }
+}
+
+void Coordinator::on_request(platform::Peer from, Request request) {
+  if (nodes_ && book_.loaded()) return desk_->on_request(from, std::move(request));
+  const Error starting{Error::Kind::unavailable, "the cluster is still starting"};
+  links_.reply(from, Reply{request.number, false, 0, self_.address, starting});
+}
+
+void Coordinator::on_new_incarnation(NodeId node) {
+  for (auto& [id, supervisor] : supervisors_) supervisor.forget(node);
+}
+
+void Coordinator::on_standing_change(NodeId node) {
+  for (auto& [id, supervisor] : supervisors_) supervisor.catalog().on_standing_change(node);
+}
+
+void Coordinator::on_hosts_change() {
+  for (auto& [id, supervisor] : supervisors_) supervisor.catalog().on_hosts_change();
+}
+
+void Coordinator::pulse_soon() {
+  if (!nodes_ || std::exchange(hurrying_, true)) return;
+  const Duration gap = nodes_->census().pace.gap();
+  pulse_alarm_->set(std::max<Duration>(0s, pulsed_at_ + gap - platform_.clock.now()));
+}
+
+bool Coordinator::is_slow() const { return nodes_ && !nodes_->view().present(nodes_->view().coordinator); }
+
+void Coordinator::pulse() {
+  const Pace pace = nodes_ ? nodes_->census().pace : Pace{.busy = true};
+  pulsed_at_ = platform_.clock.now();
+  pulse_alarm_->set(pace.beat());
+  tenure_.keep_vigil({.period = std::max<Duration>(busy_ ? 200ms : 400ms, pace.beat()),
+                      .reached = static_cast<std::uint32_t>(nodes_ ? nodes_->alive() : 0),
+                      .nodes = pace.nodes,
+                      .yielding = is_slow()});
+  roster_.tick();
+  if (nodes_) book_.tick();
+  hurrying_ = false;
+  if (!nodes_ || !book_.loaded()) return;
+
+  hurrying_ = true;  // this pulse carries whatever is decided on the way
+  nodes_->judge();
+  look_around();
+  take_stock();
+  OrdersByNode orders = reconcile();
+
+  Beat beat{.yielding = is_slow() || tenure_.unanswered_for() > yield_after + pace.slack};
+  std::vector<Nodes::Definition> definitions;
+  for (auto& [id, supervisor] : supervisors_) {
+    if (!supervisor.is_traced()) continue;
+    beat.traced.push_back({supervisor.status(), supervisor.frontier(nodes_->view())});
+    if (supervisor.nodes_started() >= nodes_->view().members.size()) continue;
+    if (SharedBytes bytes = book_.definition(id)) {
+      const Supervisor* job = &supervisor;
+      definitions.push_back({id, std::move(bytes), [job](NodeId node) { return job->has_started(node); }});
+    }
+  }
+  if (!beat.traced.empty()) nodes_->sample_load();
+  nodes_->send_pulses(std::move(beat), definitions, std::move(orders), busy_);
+  pulse_alarm_->set(nodes_->census().pace.beat());
+  hurrying_ = false;
+  desk_->poll();
+}
+
+void Coordinator::look_around() {
+  const Census census = nodes_->census();
+  const Duration tenure = census.now - began_at_;
+  if (!informed_) {
+    const bool all_here = nodes_->alive() == census.nodes.size();
+    const bool quiet = census.now - nodes_->last_join_at() > stragglers_within &&
+                       (nodes_->alive() * 2 > census.nodes.size() || tenure > stragglers_within);
+    informed_ = (nodes_->all_ready() && (all_here || quiet)) || tenure > informed_within;
+    if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.nodes.size());
+  }
+  outlook_.forming = !informed_ && tenure < forming_max;
+  outlook_.registry_lost = tenure_.unanswered_for() > registry_lost_after + census.pace.slack;
+  std::string trouble = outlook_.registry_lost ? no_quorum : nodes_->trouble();
+  if (trouble != outlook_.trouble) platform_.log.warn(trouble.empty() ? "jobs can run again" : trouble);
+  outlook_.trouble = std::move(trouble);
+}
+
+void Coordinator::take_stock() {
+  const Census census = nodes_->census();
+  for (auto& [id, supervisor] : supervisors_) {
+    if (supervisor.take_stock(census)) pulse_soon();
+    if (book_.is_busy(id)) continue;
+    if (const auto ending = supervisor.ending(census)) book_.end(*ending, [](Result<>) {});
+  }
+}
+
+OrdersByNode Coordinator::reconcile() {
+  const Census census = nodes_->census();
+  Supervisor::Leave leave{.informed = informed_,
+                          .checking = nodes_->any_checking(),
+                          .spare_time = census.now - busy_at_ > spares_after && nodes_->alive() > 2,
+                          .trouble = outlook_.trouble};
+  std::map<std::uint64_t, JobId> by_place;
+  for (const auto& [id, supervisor] : supervisors_) by_place[supervisor.place()] = id;
+
+  OrdersByNode orders;
+  std::size_t open_jobs = 0, repairs = 0, seeds_sent = 0;
+  busy_ = false;
+  for (const auto& [place, id] : by_place) {
+    Supervisor& supervisor = supervisors_.at(id);
+    std::size_t& traced = supervisor.is_open() ? open_jobs : repairs;
+    leave.may_trace = supervisor.wants_tracing() && traced++ < traced_jobs_max;
+    const JobId job = id;
+    supervisor.reconcile(census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);
+    busy_ |= !has_ended(supervisor.state());
+    const bool unsure = supervisor.state() == JobState::repairing && outlook_.forming;
+    if (!unsure && !nodes_->editor().has_posted(id, supervisor.state(), supervisor.reason())) {
+      announce(supervisor.status());
+    }
+    if (supervisor.state() == JobState::deleted && supervisor.catalog().is_empty()) supervisors_.erase(id);
+  }
+  if (busy_) busy_at_ = census.now;
+  return orders;
+}
+
+std::optional<std::vector<job::Seed>> Coordinator::seeds_of(JobId id, std::uint32_t shard, std::size_t& sent) {
+  const job::Job& outline = supervisors_.at(id).outline();
+  const job::TrajectoryRange range = outline.trajectories_of(shard);
+  if (sent > 0 && sent + range.size() > seeds_per_pulse_max) return std::nullopt;
+  auto seeds = book_.seeds(id, range.first % outline.seeding.count, range.size());
+  if (seeds) sent += seeds->size();
+  return seeds;
+}
+
+void Coordinator::announce(const JobStatus& status) {
+  if (informed_) {
+    platform_.log.info("job {} is {}{}{}", job_id_text(status.id), name_of(status.state),
+                       status.reason.empty() ? "" : ": ", status.reason);
+  }
+  nodes_->editor().post(status);
+}
+
+}  // namespace tidewright::control

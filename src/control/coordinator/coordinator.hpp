@@ -1,0 +1,58 @@
+// The one node that decides: who is in the view, who is home to what, which copies to make, and when
+// a job is done. It begins with nothing but the registry, and learns the rest from reports.
+#pragma once
+
+#include "control/coordinator/desk.hpp"
+
+namespace tidewright::control {
+
+class Coordinator final : private Nodes::Listener {
+ public:
+  Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self, Epoch epoch,
+              membership::View inherited);
+
+  void on_bundle(Bundle bundle);
+  void on_request(platform::Peer from, Request request);
+  // Its owner should then destroy it. Until then it can do no harm.
+  bool deposed() const { return tenure_.deposed(); }
+
+ private:
+  void on_join(Roster::Joined joined);
+  void on_record(const JobRecord& record);
+  void on_report(const Report& report, NodeId relay);
+  void on_new_incarnation(NodeId node) override;
+  void on_standing_change(NodeId node) override;
+  void on_hosts_change() override;
+
+  void pulse_soon();
+  void pulse();
+  void look_around();
+  void take_stock();
+  OrdersByNode reconcile();
+  std::optional<std::vector<job::Seed>> seeds_of(JobId id, std::uint32_t shard, std::size_t& sent);
+  void announce(const JobStatus& status);
+  bool is_slow() const;
+
+  platform::Platform platform_;
+  Watch& watch_;
+  Links& links_;
+  const membership::Member self_;
+  const Epoch epoch_;
+  membership::View inherited_;
+
+  Tenure tenure_;
+  Roster roster_;
+  JobBook book_;
+  std::optional<Nodes> nodes_;  // these two, once the roster is known
+  std::optional<Desk> desk_;
+  Supervisors supervisors_;
+
+  Desk::Outlook outlook_;
+  bool informed_ = false, told_ready_ = false, busy_ = false;
+  Duration began_at_{}, busy_at_{};
+  platform::Instant pulsed_at_;
+  bool hurrying_ = false;
+  std::unique_ptr<platform::Alarm> pulse_alarm_;
+};
+
+}  // namespace tidewright::control

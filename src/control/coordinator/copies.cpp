@@ -1,0 +1,79 @@
+#include "control/coordinator/copies.hpp"
+
+#include <algorithm>
+
+#include "store/holders.hpp"
+
+namespace tidewright::control {
+namespace {
+
+constexpr Duration repeat_after = 1s;
+constexpr Duration other_target_after = 5s;  // the link to the first may be cut
+
+}  // namespace
+
+void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry,
+                  OrdersByNode& orders) {
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    const std::uint32_t leg = catalog.cover(index).first_single;
+    if (leg != shard.leg) shard = {.leg = leg, .since = census.now};
+    if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
+    const bool at_once = hurry && !homes.is_tended(index, census);
+    if (census.now - shard.since < (at_once ? census.pace.patience() : repair_grace + census.pace.slack)) continue;
+
+    shard.ordered_at = census.now;
+    if (!shard.first_ordered_at) shard.first_ordered_at = census.now;
+    const auto turn = static_cast<std::size_t>((census.now - *shard.first_ordered_at) /
+                                               (other_target_after + census.pace.slack));
+    for (const Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.several_hosts)) {
+      if (stretch.copies != 1) continue;
+      const NodeId source = stretch.holders[turn % stretch.holders.size()];
+      std::vector<NodeId> targets;
+      while (targets.size() <= turn % 8) {
+        const NodeId next = store::next_holder(census.view, source, stretch.holders, [&](NodeId node) {
+          return census.nodes[node].status.disk.fault.empty() && std::ranges::count(targets, node) == 0;
+        });
+        if (next == no_node) break;
+        targets.push_back(next);
+      }
+      if (targets.empty()) continue;
+      const NodeId target = targets[turn % 8 % targets.size()];
+      orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target});
+    }
+  }
+}
+
+void Copies::add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders) {
+  if (census.now - spares_at_ < repeat_after) return;
+  spares_at_ = census.now;
+
+  // Nodes of one host may share a disk. Spares never take it past half full.
+  const membership::View& view = census.view;
+  std::map<std::string_view, std::uint64_t> held_bytes;
+  for (NodeId node = 0; node < view.members.size(); ++node) {
+    held_bytes[view.members[node].host] += census.nodes[node].status.disk.held_bytes;
+  }
+  const auto has_room = [&](NodeId node) {
+    const store::DiskHealth& disk = census.nodes[node].status.disk;
+    return disk.fault.empty() && disk.free_bytes > held_bytes[view.members[node].host];
+  };
+
+  std::vector<bool> asked(view.members.size());
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    if (catalog.cover(index).first_double == legs_) continue;
+    std::vector<NodeId> sources;
+    for (const Catalog::Stretch& stretch : catalog.stretches(index, view, census.several_hosts)) {
+      if (stretch.copies != 2) continue;
+      const NodeId source = stretch.holders[index % stretch.holders.size()];
+      if (asked[source]) continue;
+      sources.push_back(source);
+      const NodeId target = store::next_holder(view, source, stretch.holders, has_room);
+      if (target == no_node) continue;
+      orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target, true});
+    }
+    for (const NodeId source : sources) asked[source] = true;
+  }
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,34 @@
+// Has the legs of one job that are down to one living copy copied again, and later adds a third.
+#pragma once
+
+#include "control/coordinator/homes.hpp"
+
+namespace tidewright::control {
+
+// A silent node may only be paused, so what it held is not made again at once.
+constexpr Duration repair_grace = 3s;
+
+class Copies {
+ public:
+  Copies(JobId id, std::uint32_t shards, std::uint32_t legs) : id_(id), legs_(legs), shards_(shards) {}
+
+  // With `hurry`, nothing else keeps the job from being done, and there is no grace.
+  void mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry, OrdersByNode& orders);
+  // Asks each node for one shard at a time.
+  void add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders);
+
+ private:
+  struct Shard {
+    std::uint32_t leg = ~0U;  // its first with one copy
+    Duration since{};
+    std::optional<Duration> first_ordered_at;
+    Duration ordered_at{};
+  };
+
+  JobId id_;
+  std::uint32_t legs_;
+  std::vector<Shard> shards_;
+  Duration spares_at_{};
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,59 @@
+// Answers clients for the coordinator. An answer is `confirmed` only if the registry has lately taken a
+// write in this epoch, so a coordinator that was replaced while it slept or was cut off misleads nobody.
+#pragma once
+
+#include "control/coordinator/nodes.hpp"
+#include "control/coordinator/supervisor.hpp"
+
+namespace tidewright::control {
+
+using Supervisors = std::map<JobId, Supervisor>;
+
+class Desk {
+ public:
+  // What the coordinator knew at its last pulse.
+  struct Outlook {
+    bool forming = true;  // it has just begun, and its first reports are still coming in
+    bool registry_lost = false;
+    std::string trouble;
+  };
+
+  Desk(platform::Platform platform, Links& links, Tenure& tenure, JobBook& book, Nodes& nodes,
+       const Supervisors& supervisors, const Outlook& outlook);
+
+  void on_request(platform::Peer from, Request request);
+  // Looks again at the requests that are waiting.
+  void poll();
+
+ private:
+  struct Ticket {
+    platform::Peer from;
+    std::uint64_t number;
+    platform::Instant came_at;
+  };
+  void change(const Ticket& ticket, const Question& question);
+  void cancel(const Ticket& ticket, JobId id);
+  void erase(const Ticket& ticket, const ask::Delete& question);
+  JobBook::Done acknowledgement(const Ticket& ticket);
+
+  // Returns false if the request must wait.
+  bool try_to_answer(const Ticket& ticket, const Question& question);
+  std::optional<Answer> look_up(const Question& question, Duration waited);
+  bool is_erased(JobId id) const;
+  job::ClusterShape shape() const;
+  ClusterStatus cluster() const;
+
+  void wait(const Ticket& ticket, Question question);
+  void reply(const Ticket& ticket, Answer answer, bool confirmed = true);
+
+  platform::Platform platform_;
+  Links& links_;
+  Tenure& tenure_;
+  JobBook& book_;
+  Nodes& nodes_;
+  const Supervisors& supervisors_;
+  const Outlook& outlook_;
+  std::vector<std::pair<Ticket, Question>> waiting_;
+};
+
+}  // namespace tidewright::control

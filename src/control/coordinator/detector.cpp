@@ -1,0 +1,129 @@
+#include "control/coordinator/detector.hpp"
+
+#include <algorithm>
+
+namespace tidewright::control {
+namespace {
+
+using membership::Standing;
+
+constexpr Duration slack_max = 10s;
+constexpr Duration slow_lateness_min = 20ms;
+constexpr int slow_lateness_factor = 6;
+
+// The greatest value once an eighth of them, and at least one, are left out.
+Duration typical(std::vector<Duration> values) {
+  const std::size_t outliers = std::max<std::size_t>(1, values.size() / 8);
+  if (values.size() <= outliers) return values.empty() ? Duration{} : values.front();
+  const auto nth = values.end() - 1 - static_cast<std::ptrdiff_t>(outliers);
+  std::ranges::nth_element(values, nth);
+  return *nth;
+}
+
+}  // namespace
+
+void Detector::Record::add(Duration now) {
+  offences = now - last_at < 1min ? std::min(offences + 1, 5U) : 1;
+  last_at = now;
+}
+
+void Detector::admit(NodeId node, Standing standing, Duration from) {
+  if (node >= nodes_.size()) nodes_.resize(node + 1);
+  nodes_[node] = {.standing = standing};
+  if (standing != Standing::absent) nodes_[node].heard_at = from;
+  if (standing == Standing::slow) nodes_[node].late_at = from;
+}
+
+void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness, Duration now,
+                     const Pace& pace) {
+  Node& node = nodes_.at(id);
+  node.relay = relay;
+  node.lateness = lateness;
+  node.witnesses.clear();
+  // A node that speaks but does not hear is no use either.
+  node.heard_at = std::max(node.heard_at, std::min(now, round + pace.silence()));
+  if (node.heard_at == now && !node.back_since) node.back_since = now;
+}
+
+bool Detector::refused(NodeId id, NodeId witness, Duration now) {
+  auto& witnesses = nodes_.at(id).witnesses;
+  const bool first = witnesses.empty();
+  witnesses[witness] = now;
+  return first;
+}
+
+Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) {
+  std::vector<Duration> usual, worst;
+  std::size_t quiet = 0;
+  for (const Node& node : nodes_) {
+    if (node.standing == Standing::absent) continue;
+    usual.push_back(node.lateness.usual);
+    worst.push_back(node.lateness.worst);
+    if (now - node.heard_at > pace.silence() / 2) ++quiet;
+  }
+  Climate climate{.alive = usual.size(), .silence = pace.silence(), .usual = typical(usual)};
+  // A round trip passes four event loops, each of which may be that late.
+  const Duration lag = std::max(typical(worst), nodes_.at(self).lateness.usual);
+  slack_ = std::min(6 * lag, slack_max);
+  // When many fall quiet at once, overload is likelier than death.
+  if (quiet >= 3 && quiet * 4 > climate.alive) climate.silence *= 2;
+  return climate;
+}
+
+const char* Detector::reason_for_absence(NodeId id, const Climate& climate, Duration now) const {
+  const Node& node = nodes_[id];
+  // One witness may only be behind a cut link.
+  const auto witnesses = std::ranges::count_if(node.witnesses, [&](auto& w) { return now - w.second < 2s; });
+  if (witnesses >= (climate.alive > 2 ? 2 : 1)) return "it refuses connections";
+
+  Duration limit = climate.silence + std::min<Duration>(4 * node.lateness.usual, 1s);
+  if (node.relay != id && node.relay < nodes_.size()) {
+    const Node& relay = nodes_[node.relay];
+    const bool relay_failed = relay.standing == Standing::absent || now - relay.heard_at > climate.silence / 2;
+    if (relay_failed) limit += climate.silence;  // time to find another route
+  }
+  return now - node.heard_at > limit ? "it is silent" : nullptr;
+}
+
+bool Detector::may_return(Node& node, const Climate& climate, Duration now, const Pace& pace) const {
+  if (now - node.heard_at > pace.silence() || node.witnesses.size() >= 2) node.back_since.reset();
+  if (!node.back_since) return false;
+  const bool needed = climate.alive < 2 || climate.alive * 2 <= nodes_.size();
+  const Duration probation = needed || node.absences.offences < 2 ? 0s : 1s * (1 << (node.absences.offences - 2));
+  return node.heard_at - *node.back_since >= probation;
+}
+
+std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const Pace& pace) {
+  const Climate climate = survey(self, now, pace);
+  std::vector<Verdict> verdicts;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    Node& node = nodes_[id];
+    const bool was_absent = node.standing == Standing::absent;
+    if (was_absent && !may_return(node, climate, now, pace)) continue;
+    if (const char* reason = was_absent || id == self ? nullptr : reason_for_absence(id, climate, now)) {
+      verdicts.push_back({id, Standing::absent, reason});
+      continue;
+    }
+    const Duration threshold = std::max(slow_lateness_min, slow_lateness_factor * climate.usual);
+    if (climate.alive >= 3 && node.lateness.usual > threshold) {
+      if (node.standing == Standing::present) node.slownesses.add(now);
+      node.late_at = now;
+    }
+    const bool slow = now - node.late_at < 1s * (1 << std::max(node.slownesses.offences, 1U));
+    const Standing standing = slow ? Standing::slow : Standing::present;
+    if (standing == node.standing) continue;
+    const char* reason = was_absent ? "it has been heard again" : "it is punctual again";
+    verdicts.push_back({id, standing, slow ? "its alarms ring far later than the others'" : reason});
+  }
+
+  for (const Verdict& verdict : verdicts) {
+    Node& node = nodes_[verdict.node];
+    node.standing = verdict.standing;
+    if (verdict.standing != Standing::absent) continue;
+    node.absences.add(now);
+    node.back_since.reset();
+  }
+  return verdicts;
+}
+
+}  // namespace tidewright::control

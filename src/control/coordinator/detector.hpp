@@ -1,0 +1,66 @@
+// Decides who is present, slow or absent. A wrong verdict costs time and nothing else, so it aims to
+// be quick about the dead without hounding a cluster that is merely overloaded.
+// All times are by the coordinator's Watch.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "control/pace.hpp"
+#include "membership/view.hpp"
+
+namespace tidewright::control {
+
+class Detector {
+ public:
+  struct Verdict {
+    NodeId node;
+    membership::Standing standing;
+    const char* reason;
+  };
+
+  // A new incarnation, or one taken over from the last coordinator. Its silence counts from `from`.
+  void admit(NodeId node, membership::Standing standing, Duration from);
+  // A report has come by `relay`, from a node that last heard the pulse sent at `round`.
+  void heard(NodeId node, NodeId relay, Duration round, Lateness lateness, Duration now, const Pace& pace);
+  // Returns whether that is the first such word since the node was last heard.
+  bool refused(NodeId node, NodeId witness, Duration now);
+
+  // The changes since the last call. The coordinator, `self`, is never absent.
+  std::vector<Verdict> judge(NodeId self, Duration now, const Pace& pace);
+  // For Pace, as of the last judgement.
+  Duration slack() const { return slack_; }
+
+ private:
+  // Each offence within a minute of the last doubles the time to be served.
+  struct Record {
+    std::uint32_t offences = 0;
+    Duration last_at{};
+
+    void add(Duration now);
+  };
+  struct Node {
+    membership::Standing standing = membership::Standing::absent;
+    NodeId relay = no_node;
+    Duration heard_at{};
+    std::optional<Duration> back_since;  // while absent: heard without a break since then
+    Lateness lateness;
+    std::map<NodeId, Duration> witnesses;
+    Duration late_at{};
+    Record absences, slownesses;
+  };
+  struct Climate {
+    std::size_t alive = 0;
+    Duration silence{};  // the limit
+    Duration usual{};    // lateness that most nodes stay below
+  };
+
+  Climate survey(NodeId self, Duration now, const Pace& pace);
+  const char* reason_for_absence(NodeId id, const Climate& climate, Duration now) const;
+  bool may_return(Node& node, const Climate& climate, Duration now, const Pace& pace) const;
+
+  std::vector<Node> nodes_;
+  Duration slack_{};
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,177 @@
+#include "control/coordinator/homes.hpp"
+
+#include <algorithm>
+
+#include "placement/teams.hpp"
+
+namespace tidewright::control {
+
+// Deals shards to the least loaded nodes of their member's team.
+class Homes::Chooser {
+ public:
+  Chooser(const Homes& homes, const membership::View& view)
+      : homes_(homes), view_(view), shards_(view.members.size()) {
+    for (const Shard& shard : homes.shards_) {
+      if (shard.ordered) ++shards_[shard.chosen];
+      for (const NodeId home : shard.homes) ++shards_[home];
+    }
+  }
+
+  // A holder of the checkpoint need not fetch it, and so is preferred while it has less than its share.
+  NodeId choose(std::uint32_t shard, const std::vector<NodeId>& holders, NodeId avoid) {
+    const job::Job& outline = homes_.outline_;
+    const auto team = placement::team_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
+    Queue& queue = queue_of(team);
+    auto pick = queue.begin();
+    if (std::get<NodeId>(*pick) == avoid && queue.size() > 1) ++pick;
+    const std::size_t share = (outline.shards_per_member() + queue.size() - 1) / queue.size();
+    for (const NodeId holder : holders) {
+      const auto entry = queue.find(place_of(holder));
+      if (holder == avoid || entry == queue.end()) continue;
+      if (shards_[holder] < share || std::get<double>(*entry) <= std::get<double>(*pick)) pick = entry;
+    }
+    const NodeId node = std::get<NodeId>(*pick);
+    queue.erase(pick);
+    ++shards_[node];
+    queue.insert(place_of(node));
+    return node;
+  }
+
+ private:
+  using Queue = std::set<std::tuple<double, std::uint64_t, NodeId>>;
+
+  // Ties go round from a node that depends on the job, so that small jobs do not all share one home.
+  Queue::value_type place_of(NodeId node) const {
+    const double load = (shards_[node] + 1.0) / std::max<int>(view_.members[node].threads, 1);
+    return {load, (node + homes_.id_ % shards_.size()) % shards_.size(), node};
+  }
+
+  Queue& queue_of(placement::Team team) {
+    Queue& queue = queues_[team.first];
+    const auto fill = [&](std::size_t first, std::size_t end, membership::Standing standing) {
+      if (!queue.empty()) return;
+      for (auto node = static_cast<NodeId>(first); node < end; ++node) {
+        if (view_.members[node].standing == standing) queue.insert(place_of(node));
+      }
+    };
+    fill(team.first, team.first + team.size, membership::Standing::present);
+    fill(0, shards_.size(), membership::Standing::present);
+    fill(0, shards_.size(), membership::Standing::slow);
+    TW_CHECK(!queue.empty());  // the coordinator is alive
+    return queue;
+  }
+
+  const Homes& homes_;
+  const membership::View& view_;
+  std::vector<std::uint32_t> shards_;  // by NodeId
+  std::map<NodeId, Queue> queues_;     // by a team's first node
+};
+
+Homes::Homes(JobId id, const job::Job& outline) : id_(id), outline_(outline), shards_(outline.shards()) {}
+
+void Homes::report(NodeId node, const std::vector<std::uint32_t>& shards, const Census& census) {
+  std::vector<std::uint32_t>& before = reported_[node];
+  if (before == shards) return;
+  std::vector<std::uint32_t> sorted = shards;
+  std::ranges::sort(sorted);
+  for (const std::uint32_t index : before) {
+    if (index >= shards_.size() || std::ranges::binary_search(sorted, index)) continue;
+    std::erase(shards_[index].homes, node);
+    shards_[index].left_at = census.now;
+  }
+  for (const std::uint32_t index : sorted) {
+    if (index >= shards_.size()) continue;
+    Shard& shard = shards_[index];
+    if (std::ranges::count(shard.homes, node) == 0) shard.homes.push_back(node);
+    if (shard.chosen == node) shard.ordered = false;
+  }
+  before = shards;
+}
+
+void Homes::forget(NodeId node) {
+  reported_.erase(node);
+  for (Shard& shard : shards_) {
+    std::erase(shard.homes, node);
+    if (shard.chosen == node) shard = {.homes = shard.homes};
+  }
+}
+
+bool Homes::is_tended(std::uint32_t index, const Census& census) const {
+  const Shard& shard = shards_[index];
+  return census.now - shard.left_at < census.pace.patience() ||
+         std::ranges::any_of(shard.homes, [&](NodeId home) { return census.view.alive(home); });
+}
+
+bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_present) const {
+  const auto serves = [&](NodeId node) {
+    return anyone_present ? census.view.present(node) : census.view.alive(node);
+  };
+  if (std::ranges::any_of(shard.homes, serves)) return false;
+  // A home that has finished may be heard before the holders of its last chunk are.
+  if (census.now - shard.left_at < census.pace.patience()) return false;
+  if (!shard.ordered || !serves(shard.chosen)) return true;
+  // However long that takes, the order is not lost until the node has answered a later pulse.
+  return census.nodes[shard.chosen].as_of > shard.chosen_at &&
+         census.now - shard.chosen_at > census.pace.patience();
+}
+
+void Homes::abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
+                                OrdersByNode& orders) {
+  Shard& shard = shards_[index];
+  const Catalog::Cover& cover = catalog.cover(index);
+  const bool stored = std::min(cover.first_missing, cover.first_single) == outline_.legs();
+  if (shard.homes.size() < (stored ? 1U : 2U)) return;
+
+  std::vector<NodeId> living = shard.homes;
+  std::erase_if(living, [&](NodeId home) { return !census.view.alive(home); });
+  if (!stored) {
+    if (living.size() < 2) return;
+    const auto merit = [&](NodeId home) {
+      const bool chosen = home == shard.chosen;
+      const std::uint32_t reach = std::max(catalog.reach_of(home, index), chosen ? shard.chosen_leg : 0);
+      return std::tuple(census.view.present(home), reach, chosen);
+    };
+    // The choice must stand, or each home in turn might be told to leave.
+    shard.chosen = std::ranges::max(living, {}, merit);
+    shard.chosen_leg = outline_.legs();
+    shard.ordered = false;
+    std::erase(living, shard.chosen);
+  }
+  for (const NodeId home : living) orders[home].abandon.emplace_back(id_, index);
+}
+
+std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
+                             OrdersByNode& orders) {
+  const bool anyone_present = std::ranges::count(census.view.members, membership::Standing::present,
+                                                 &membership::Member::standing) > 0;
+  const std::uint32_t legs = outline_.legs();
+  std::optional<Chooser> chooser;
+  std::size_t placed = 0;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    abandon_extra_homes(index, catalog, census, orders);
+    Shard& shard = shards_[index];
+    const std::uint32_t first_leg = catalog.cover(index).first_missing;
+    if (first_leg == legs || !needs_home(shard, census, anyone_present)) continue;
+
+    ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = first_leg};
+    if (first_leg == 0 && outline_.seeding.listed) {
+      auto rows = seeds(index);
+      if (!rows) continue;
+      order.seeds = std::move(*rows);
+    }
+    for (Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.several_hosts)) {
+      if (stretch.end_leg == first_leg) order.holders = std::move(stretch.holders);
+      if (stretch.first_leg == first_leg) order.end_leg = stretch.end_leg;
+    }
+    if (!chooser) chooser.emplace(*this, census.view);
+    shard.chosen = chooser->choose(index, order.holders, shard.chosen);
+    shard.chosen_leg = first_leg;
+    shard.chosen_at = census.now;
+    shard.ordered = true;
+    orders[shard.chosen].trace.push_back(std::move(order));
+    ++placed;
+  }
+  return placed;
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,51 @@
+// Sees that each shard of one job that lacks a leg has one living home, and no other shard has any.
+#pragma once
+
+#include "control/coordinator/catalog.hpp"
+#include "control/coordinator/census.hpp"
+#include "control/messages.hpp"
+
+namespace tidewright::control {
+
+using OrdersByNode = std::map<NodeId, Orders>;
+// A shard's rows of the seed file, or nothing if they cannot be had just now.
+using SeedSource = std::function<std::optional<std::vector<job::Seed>>(std::uint32_t shard)>;
+
+class Homes {
+ public:
+  // Only the job's outline is needed: how it is cut into members, shards and legs.
+  Homes(JobId id, const job::Job& outline);
+
+  // The shards that a node says it is home to.
+  void report(NodeId node, const std::vector<std::uint32_t>& shards, const Census& census);
+  void forget(NodeId node);
+
+  // The orders must leave in the next pulse. Returns the number of shards given a home.
+  std::size_t reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
+                        OrdersByNode& orders);
+
+  // Whether a living node is its home, or was a moment ago, so that its copies may be on their way.
+  bool is_tended(std::uint32_t shard, const Census& census) const;
+
+ private:
+  struct Shard {
+    std::vector<NodeId> homes;  // by their own account
+    NodeId chosen = no_node;    // the last to be ordered, or to be preferred to another
+    std::uint32_t chosen_leg = 0;
+    bool ordered = false;  // and not yet seen at work
+    Duration chosen_at{};
+    Duration left_at{};  // when a home last left it
+  };
+  class Chooser;
+
+  bool needs_home(const Shard& shard, const Census& census, bool anyone_present) const;
+  void abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
+                           OrdersByNode& orders);
+
+  JobId id_;
+  const job::Job& outline_;
+  std::vector<Shard> shards_;
+  std::map<NodeId, std::vector<std::uint32_t>> reported_;
+};
+
+}  // namespace tidewright::control

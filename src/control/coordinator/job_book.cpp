@@ -1,0 +1,232 @@
+#include "control/coordinator/job_book.hpp"
+
+#include <fmt/format.h>
+
+#include "base/wire.hpp"
+#include "control/messages.hpp"
+
+namespace tidewright::control {
+namespace {
+
+constexpr std::size_t piece_bytes = 512 * KiB;
+constexpr std::size_t cache_bytes_max = 16 * MiB;
+constexpr std::size_t fetches_max = 8;
+constexpr std::size_t unfinished_jobs_max = 1000;
+constexpr std::uint64_t shards_max = 2'000'000;
+constexpr Duration upload_given_up_after = 10min;
+
+Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
+  if (job.engine != TIDEWRIGHT_VERSION) {
+    return failure(fmt::format("the job was built by Tidewright {}, but the cluster runs {}: submit it with that",
+                               job.engine, TIDEWRIGHT_VERSION));
+  }
+  if (job.seeding.count == 0 || job.field.members == 0 || job.timeline.steps == 0 || job.plan.shard_size == 0 ||
+      job.plan.leg_steps == 0) {
+    return failure("the job is incomplete: it has no particles, no steps or no plan");
+  }
+  if (job.seeding.count / job.plan.shard_size >= shards_max / job.field.members) {
+    return bad_input(fmt::format("the job has over {} shards: raise tuning.shard_size, or split it", shards_max));
+  }
+  if (job.seeding.listed && seed_pieces != (job.seeding.count + seeds_per_piece - 1) / seeds_per_piece) {
+    return failure("the job's seeds did not all arrive: submit it again");
+  }
+  return {};
+}
+
+job::Job outline_of(const job::Job& job) {
+  job::Job outline{.engine = job.engine, .timeline = job.timeline, .seeding = job.seeding, .plan = job.plan};
+  outline.field.members = job.field.members;
+  return outline;
+}
+
+auto busy() { return unavailable("etcd is still writing this job"); }
+
+}  // namespace
+
+JobBook::JobBook(platform::Platform platform, Tenure& tenure, Watch& watch,
+                 std::function<void(const JobRecord&)> on_change, std::function<void()> on_data)
+    : platform_(platform),
+      tenure_(tenure),
+      watch_(watch),
+      on_change_(std::move(on_change)),
+      on_data_(std::move(on_data)) {}
+
+void JobBook::tick() {
+  if (!loaded_) return load_records();
+  for (auto& [id, entry] : entries_) {
+    if (entry.busy) continue;
+    if (entry.doubtful) {
+      read_again(id);
+    } else if (entry.record.uploading && watch_.now() - entry.written_at > upload_given_up_after) {
+      platform_.log.info("job {}: dropping an upload that its client never finished", job_id_text(id));
+      write({.status = {.id = id, .state = JobState::deleted}, .uploading = false},
+            {.erase_prefixes = {keys::data(id)}}, [](Result<>) {});
+    }
+  }
+}
+
+void JobBook::load_records() {
+  if (std::exchange(loading_, true)) return;
+  tenure_.get(keys::jobs, [this](Result<Tenure::Entries> stored) {
+    loading_ = false;
+    if (!stored) return;
+    loaded_ = true;
+    for (const auto& each : *stored) take(each);
+    on_data_();
+  });
+}
+
+void JobBook::take(const platform::Registry::Entry& stored) {
+  auto record = wire::decode<JobRecord>(stored.value);
+  if (!record) return platform_.log.error("ignoring {} in etcd, which another version wrote", stored.key);
+  Entry& entry = entries_[record->status.id];
+  if (entry.revision == stored.revision) return;
+  entry = {.record = std::move(*record), .revision = stored.revision, .written_at = watch_.now()};
+  last_place_ = std::max(last_place_, entry.record.place);
+  if (!entry.record.uploading) on_change_(entry.record);
+}
+
+void JobBook::read_again(JobId id) {
+  entries_.at(id).busy = true;
+  tenure_.get(keys::record(id), [this, id](Result<Tenure::Entries> stored) {
+    Entry& entry = entries_.at(id);
+    entry.busy = false;
+    entry.doubtful = !stored;
+    if (stored && !stored->empty()) take(stored->front());
+  });
+}
+
+const JobRecord* JobBook::find(JobId id) const {
+  const auto entry = entries_.find(id);
+  return entry == entries_.end() || entry->second.record.uploading ? nullptr : &entry->second.record;
+}
+
+// By compare-and-swap on the record, so that a write which failed, and takes effect late, undoes nothing.
+void JobBook::write(const JobRecord& record, Transaction transaction, Done done) {
+  const JobId id = record.status.id;
+  Entry& entry = entries_[id];
+  if (entry.busy || entry.doubtful) return done(busy());
+  entry.busy = true;
+  entry.written_at = watch_.now();
+  platform::Registry::Entry stored{keys::record(id), wire::encode(record)};
+  transaction.expect.emplace_back(stored.key, entry.revision);
+  transaction.put.emplace_back(stored.key, stored.value);
+  tenure_.commit(std::move(transaction), [this, id, stored, done](Result<Tenure::Revision> revision) mutable {
+    entries_.at(id).busy = false;
+    entries_.at(id).doubtful = !revision;
+    if (!revision) return done(unavailable(revision.error().message));
+    stored.revision = *revision;
+    take(stored);
+    done({});
+  });
+}
+
+void JobBook::upload(const ask::UploadSeeds& piece, Done done) {
+  const auto entry = entries_.find(piece.job);
+  JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
+  if (!record.uploading || piece.piece < record.seed_pieces) return done({});
+  if (piece.piece > record.seed_pieces || piece.seeds.size() > seeds_per_piece) {
+    return done(failure("the job's seeds did not all arrive: submit it again"));
+  }
+  record.status.id = piece.job;
+  ++record.seed_pieces;
+  write(record, {.put = {{keys::seeds(piece.job, piece.piece), wire::encode(piece.seeds)}}}, std::move(done));
+}
+
+void JobBook::submit(JobId id, const job::Job& job, Done done) {
+  const auto entry = entries_.find(id);
+  JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
+  if (!record.uploading) return done({});
+  if (Result<> fit = check(job, record.seed_pieces); !fit) return done(fit);
+  const auto unfinished = std::ranges::count_if(entries_, [](auto& each) { return each.second.record.is_open(); });
+  if (static_cast<std::size_t>(unfinished) >= unfinished_jobs_max) {
+    return done(failure(fmt::format("{} jobs are unfinished: wait for some, or cancel some", unfinished)));
+  }
+  auto definition = std::make_shared<const Bytes>(encode_definition(job));
+  if (definition->size() > definition_bytes_max) {
+    return done(bad_input("the job's list of files and its compiled physics are too large: split the job"));
+  }
+
+  record.status = {.id = id,
+                   .name = job.name.substr(0, 200),
+                   .trajectories = job.trajectories(),
+                   .submitted_at = platform_.clock.calendar_seconds(),
+                   .stored_until = job.timeline.start,
+                   .field_bytes = job.field_bytes()};
+  record.place = ++last_place_;
+  record.outline = outline_of(job);
+  write_definition(record, std::move(definition), 0, std::move(done));
+}
+
+void JobBook::write_definition(const JobRecord& record, SharedBytes definition, std::uint32_t piece, Done done) {
+  const ByteView rest = ByteView(*definition).subspan(piece * piece_bytes);
+  const ByteView part = rest.first(std::min(rest.size(), piece_bytes));
+  const JobId id = record.status.id;
+  JobRecord next = record;
+  next.uploading = part.size() < rest.size();
+  if (!next.uploading) cache(keys::definition(id), definition);
+  write(next, {.put = {{keys::definition(id, piece), Bytes(part.begin(), part.end())}}},
+        [this, next, definition, piece, done](Result<> written) {
+          if (!written || !next.uploading) return done(written);
+          write_definition(next, definition, piece + 1, done);
+        });
+}
+
+void JobBook::end(const JobStatus& status, Done done) {
+  JobRecord record = *find(status.id);
+  record.status = status;
+  Transaction transaction;
+  if (status.state == JobState::deleted) {
+    record = {.status = {.id = status.id, .state = JobState::deleted}, .uploading = false};
+    transaction.erase_prefixes.push_back(keys::data(status.id));
+  }
+  write(record, std::move(transaction), std::move(done));
+}
+
+SharedBytes JobBook::definition(JobId id) { return fetch(keys::definition(id)); }
+
+std::optional<std::vector<job::Seed>> JobBook::seeds(JobId id, std::uint64_t first, std::uint64_t count) {
+  std::vector<SharedBytes> pieces;
+  for (std::uint64_t piece = first / seeds_per_piece; piece * seeds_per_piece < first + count; ++piece) {
+    pieces.push_back(fetch(keys::seeds(id, static_cast<std::uint32_t>(piece))));
+  }
+  if (std::ranges::count(pieces, SharedBytes{}) > 0) return std::nullopt;
+
+  // A piece is its length and then rows of one width, so a shard's rows can be read without the rest.
+  const std::size_t row_bytes = wire::encode(job::Seed{}).size();
+  std::vector<job::Seed> rows(count);
+  for (std::uint64_t row = first; row < first + count; ++row) {
+    const ByteView piece = *pieces[row / seeds_per_piece - first / seeds_per_piece];
+    const std::size_t offset = sizeof(std::uint32_t) + row % seeds_per_piece * row_bytes;
+    if (offset + row_bytes > piece.size()) return std::nullopt;
+    rows[row - first] = {load<field::Vec>(&piece[offset]), load<Step>(&piece[offset + sizeof(field::Vec)])};
+  }
+  return rows;
+}
+
+// The values of all keys with the prefix, joined.
+SharedBytes JobBook::fetch(const std::string& prefix) {
+  for (const auto& [key, bytes] : cache_) {
+    if (key == prefix) return bytes;
+  }
+  if (fetching_.size() >= fetches_max || !fetching_.insert(prefix).second) return nullptr;
+  tenure_.get(prefix, [this, prefix](Result<Tenure::Entries> pieces) {
+    fetching_.erase(prefix);
+    if (!pieces || pieces->empty()) return;
+    auto bytes = std::make_shared<Bytes>();
+    for (const auto& piece : *pieces) append(*bytes, piece.value);
+    cache(prefix, std::move(bytes));
+    on_data_();
+  });
+  return nullptr;
+}
+
+void JobBook::cache(const std::string& prefix, SharedBytes bytes) {
+  std::erase_if(cache_, [&](const auto& each) { return each.first == prefix; });
+  cache_.emplace_back(prefix, std::move(bytes));
+  std::size_t total = 0;
+  for (const auto& each : cache_) total += each.second->size();
+  for (; total > cache_bytes_max; cache_.pop_front()) total -= cache_.front().second->size();
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,80 @@
+// The jobs in the registry. A definition and a seed file are written in pieces, each together with the
+// job's record; the job exists for clients once its record is no longer `uploading`.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "control/coordinator/tenure.hpp"
+#include "control/requests.hpp"
+
+namespace tidewright::control {
+
+struct JobRecord {
+  // Its state is `queued` until the job ends. A deleted job's record stays, for nodes that were away.
+  JobStatus status;
+  bool uploading = true;
+  std::uint32_t seed_pieces = 0;
+  std::uint64_t place = 0;  // in the order of submission
+  job::Job outline;         // the engine, and what cuts the job into shards and legs
+
+  bool is_open() const { return !uploading && status.state == JobState::queued; }
+  void serialize(auto& archive) { archive(status, uploading, seed_pieces, place, outline); }
+};
+
+class JobBook {
+ public:
+  using Done = std::function<void(Result<>)>;
+
+  // `on_change` is called for each record that is loaded or becomes durable, unless it is uploading,
+  // and `on_data` when something that was asked for has been fetched.
+  JobBook(platform::Platform platform, Tenure& tenure, Watch& watch,
+          std::function<void(const JobRecord&)> on_change, std::function<void()> on_data);
+
+  void tick();
+  bool loaded() const { return loaded_; }
+  const JobRecord* find(JobId id) const;  // null while it is uploading
+  bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
+
+  // Each of these is `unavailable` while another write to the same job is under way.
+  void upload(const ask::UploadSeeds& piece, Done done);
+  void submit(JobId id, const job::Job& job, Done done);
+  void end(const JobStatus& status, Done done);
+
+  // These return nothing at first, and fetch it.
+  SharedBytes definition(JobId id);
+  std::optional<std::vector<job::Seed>> seeds(JobId id, std::uint64_t first, std::uint64_t count);
+
+ private:
+  struct Entry {
+    JobRecord record;
+    Tenure::Revision revision = 0;
+    bool busy = false;      // being written or read
+    bool doubtful = false;  // a write failed, so the registry may differ
+    Duration written_at{};
+  };
+  using Transaction = platform::Registry::Transaction;
+
+  void load_records();
+  void take(const platform::Registry::Entry& stored);
+  void read_again(JobId id);
+  void write(const JobRecord& record, Transaction transaction, Done done);
+  void write_definition(const JobRecord& record, SharedBytes definition, std::uint32_t piece, Done done);
+  SharedBytes fetch(const std::string& prefix);
+  void cache(const std::string& prefix, SharedBytes bytes);
+
+  platform::Platform platform_;
+  Tenure& tenure_;
+  Watch& watch_;
+  std::function<void(const JobRecord&)> on_change_;
+  std::function<void()> on_data_;
+
+  bool loaded_ = false, loading_ = false;
+  std::map<JobId, Entry> entries_;
+  std::uint64_t last_place_ = 0;
+
+  std::deque<std::pair<std::string, SharedBytes>> cache_;  // oldest first
+  std::set<std::string> fetching_;
+};
+
+}  // namespace tidewright::control

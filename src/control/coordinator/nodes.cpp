@@ -1,0 +1,272 @@
+#include "control/coordinator/nodes.hpp"
+
+#include <fmt/format.h>
+
+#include "control/route.hpp"
+#include "membership/groups.hpp"
+#include "store/holders.hpp"
+
+namespace tidewright::control {
+namespace {
+
+using membership::Standing;
+
+constexpr Duration first_report_within = 2s;  // on top of the usual limit: it has connections to make
+constexpr Duration checking_max = 1min;       // a disk that takes longer does not hold up repairs
+constexpr std::size_t load_samples_max = 400;
+
+const char* name_of(Standing standing) {
+  return standing == Standing::absent ? "absent" : standing == Standing::slow ? "slow" : "present";
+}
+
+double total(const job::TimeSpent& time) {
+  return time.stepping + time.loading + time.messaging + time.storing + time.idle;
+}
+
+}  // namespace
+
+Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& listener, Epoch epoch,
+             const std::vector<std::string>& addresses, const std::string& own_address,
+             const membership::View& inherited)
+    : platform_(platform),
+      watch_(watch),
+      links_(links),
+      listener_(listener),
+      epoch_(epoch),
+      self_(static_cast<NodeId>(std::ranges::find(addresses, own_address) - addresses.begin())),
+      editor_(epoch, self_) {
+  for (NodeId node = 0; node < addresses.size(); ++node) {
+    const bool known = node < inherited.members.size() && inherited.members[node].address == addresses[node];
+    membership::Member member = known ? inherited.members[node] : membership::Member{.address = addresses[node]};
+    // It was replaced for a reason. If it is well, it will soon be heard.
+    if (node == inherited.coordinator) member.standing = Standing::absent;
+    if (node == self_) member.standing = Standing::present;
+    detector_.admit(node, member.standing, watch.now());
+    post(node, std::move(member));
+  }
+  recount();
+}
+
+void Nodes::post(NodeId node, membership::Member member) {
+  editor_.post(node, std::move(member));
+  lines_.resize(view().members.size());
+  facts_.resize(view().members.size());
+}
+
+void Nodes::recount() {
+  alive_ = view().members.size() - std::ranges::count(view().members, Standing::absent, &membership::Member::standing);
+  pace_.nodes = static_cast<std::uint32_t>(view().members.size());
+  const bool several_hosts = store::several_hosts_alive(view());
+  if (std::exchange(several_hosts_, several_hosts) != several_hosts) listener_.on_hosts_change();
+}
+
+void Nodes::extend(const std::vector<std::string>& addresses) {
+  for (auto node = static_cast<NodeId>(lines_.size()); node < addresses.size(); ++node) {
+    detector_.admit(node, Standing::absent, {});
+    post(node, {.address = addresses[node]});
+  }
+}
+
+void Nodes::join(NodeId node, membership::Member member) {
+  if (view().members[node].incarnation == member.incarnation) return;
+  platform_.log.debug("node {} ({}) joins, with disk {:016x}", node, member.address, member.disk);
+  member.standing = Standing::present;
+  post(node, std::move(member));
+  last_join_at_ = watch_.now();
+  lines_[node] = {.joined_at = last_join_at_};
+  facts_[node] = {};
+  detector_.admit(node, Standing::present, last_join_at_ + first_report_within);
+  listener_.on_new_incarnation(node);
+  recount();
+}
+
+bool Nodes::on_report(const Report& report, NodeId relay) {
+  const NodeId node = report.node;
+  if (node >= lines_.size() || relay >= lines_.size()) return false;
+  if (report.self && report.self->address == view().members[node].address && node != self_) {
+    join(node, *report.self);
+  }
+  const Duration now = watch_.now();
+  Line& line = lines_[node];
+  const bool recognised = report.incarnation == view().members[node].incarnation;
+  if (recognised && report.serial <= line.serial) return false;
+  line.relay = relay;
+  line.reported_at = now;
+  if (!recognised || report.epoch != epoch_) return false;
+
+  line.serial = report.serial;
+  line.round = report.round;
+  if (report.round >= line.version_sent_in) line.version_sent = report.version;
+  detector_.heard(node, relay, report.round, report.lateness, now, pace_);
+  for (const auto& [other, incarnation] : report.refused) {
+    if (!view().alive(other) || view().members[other].incarnation != incarnation) continue;
+    // A second witness is needed, and if the node is dead that costs no socket.
+    if (detector_.refused(other, node, now)) links_.send(view().members[other].address, Probe{});
+  }
+
+  NodeStatus& status = facts_[node].status;
+  status.time_spent = report.time_spent;
+  status.disk = report.disk;
+  status.homes = 0;
+  for (const job::Activity& activity : report.activities) status.homes += activity.shards.size();
+  return true;
+}
+
+bool Nodes::on_inventory(const Report& report) {
+  Line& line = lines_[report.node];
+  if (report.inventory.base > line.inventory) return false;
+  line.inventory = std::max(line.inventory, report.inventory.next);
+  if (report.inventory.complete) {
+    facts_[report.node].as_of = report.round;
+    facts_[report.node].status.ready = report.disk.checked;
+  }
+  return true;
+}
+
+bool Nodes::judge() {
+  const auto verdicts = detector_.judge(self_, watch_.now(), pace_);
+  pace_.slack = detector_.slack();
+  for (const auto& [node, standing, reason] : verdicts) {
+    membership::Member member = view().members[node];
+    platform_.log.info("node {} ({}) is {}: {}", node, member.address, name_of(standing), reason);
+    member.standing = standing;
+    post(node, std::move(member));
+    listener_.on_standing_change(node);
+  }
+  if (!verdicts.empty()) recount();
+  return !verdicts.empty();
+}
+
+NodeId Nodes::relay_for(NodeId node, NodeId gatherer, Duration now) const {
+  const Line& line = lines_[node];
+  const bool fresh = now - line.reported_at < pace_.silence();
+  if (fresh && (view().alive(line.relay) || line.relay == node)) return line.relay;
+  return gatherer == no_node || node == self_ ? node : gatherer;
+}
+
+Directive Nodes::directive_for(NodeId node, Duration round) {
+  Line& line = lines_[node];
+  Directive directive{node, view().members[node].incarnation, line.serial, line.inventory};
+  directive.base = epoch_of(line.version_sent) == epoch_ ? line.version_sent : 0;
+  if (line.version_sent != editor_.version()) {
+    line.version_sent = editor_.version();
+    line.version_sent_in = round;
+  }
+  return directive;
+}
+
+// A definition is sent once, and again only if a later report shows that it did not arrive.
+void Nodes::add_definitions(Pulse& pulse, const std::vector<Definition>& definitions) {
+  std::size_t bytes = 0;
+  for (Directive& directive : pulse.directives) {
+    Line& line = lines_[directive.node];
+    std::erase_if(line.definitions_sent_in, [&](const auto& sent) { return line.round >= sent.second; });
+    if (line.serial == 0 || !view().alive(directive.node)) continue;
+    for (const Definition& definition : definitions) {
+      if (definition.has_started(directive.node) || line.definitions_sent_in.contains(definition.job)) continue;
+      if (!pulse.definitions.contains(definition.job)) {
+        if (bytes + definition.bytes->size() > definition_bytes_max) continue;
+        bytes += definition.bytes->size();
+        pulse.definitions[definition.job] = *definition.bytes;
+      }
+      directive.definitions.push_back(definition.job);
+      line.definitions_sent_in[definition.job] = pulse.beat.round;
+    }
+  }
+}
+
+void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders, bool busy) {
+  pace_.busy = busy;
+  const Duration now = watch_.now();
+  beat.epoch = epoch_;
+  beat.round = now;
+  beat.pace = pace_;
+  // Calling the absent finds those that have lost track of the coordinator, even while etcd is down.
+  const bool call = now - called_at_ > std::max<Duration>(500ms, 2 * pace_.beat());
+  if (call) {
+    called_at_ = now;
+    ++calls_;
+  }
+
+  std::map<NodeId, std::vector<Directive>> by_relay;
+  const membership::Groups groups(lines_.size());
+  for (std::size_t group = 0; group < groups.count(); ++group) {
+    const NodeId gatherer = relays_of_group(view(), group)[0];
+    std::vector<NodeId> addressed, silent;
+    for (std::size_t rank = 0; rank < groups.size_of(group); ++rank) {
+      const NodeId node = groups.node(group, rank);
+      const bool spoke = now - lines_[node].reported_at < pace_.silence();
+      (view().alive(node) || spoke ? addressed : silent).push_back(node);
+    }
+    if (call && !silent.empty()) addressed.push_back(silent[calls_ % silent.size()]);
+    for (const NodeId node : addressed) {
+      Directive directive = directive_for(node, now);
+      if (const auto found = orders.find(node); found != orders.end()) directive.orders = std::move(found->second);
+      by_relay[relay_for(node, gatherer, now)].push_back(std::move(directive));
+    }
+  }
+
+  for (auto& [relay, directives] : by_relay) {
+    const std::uint64_t base = std::ranges::min_element(directives, {}, &Directive::base)->base;
+    Pulse pulse{.beat = beat, .news = editor_.since(base), .directives = std::move(directives)};
+    add_definitions(pulse, definitions);
+    links_.send(view().members[relay].address, std::move(pulse));
+  }
+}
+
+bool Nodes::all_ready() const {
+  for (NodeId node = 0; node < facts_.size(); ++node) {
+    if (view().alive(node) && !facts_[node].status.ready) return false;
+  }
+  return true;
+}
+
+bool Nodes::any_checking() const {
+  const Duration now = watch_.now();
+  for (NodeId node = 0; node < facts_.size(); ++node) {
+    if (view().alive(node) && !facts_[node].status.ready && now - lines_[node].joined_at < checking_max) return true;
+  }
+  return false;
+}
+
+std::string Nodes::trouble() const {
+  std::vector<NodeId> living, writable;
+  NodeId faulty = no_node;
+  // Two nodes on different disks settle it, and nearly always the first two will do.
+  for (NodeId node = 0; node < facts_.size(); ++node) {
+    if (!view().alive(node)) continue;
+    const bool sound = facts_[node].status.disk.fault.empty();
+    if (!sound) faulty = node;
+    if (living.empty() || view().members[node].disk != view().members[living[0]].disk) living.push_back(node);
+    if (!sound) continue;
+    if (!writable.empty() && store::stored_twice(view(), std::array{writable[0], node}, several_hosts_)) return "";
+    writable.push_back(node);
+  }
+  if (living.size() < 2) {
+    return fmt::format("too few nodes: {} of {} can be reached, and results need two with their own data folders; "
+                       "start more",
+                       alive_, facts_.size());
+  }
+  if (faulty == no_node) return "";
+  return fmt::format("results cannot be stored on two disks: free some space, or delete a job; node {} ({}): {}",
+                     faulty, view().members[faulty].address, facts_[faulty].status.disk.fault);
+}
+
+void Nodes::sample_load() {
+  const Duration now = watch_.now();
+  if (now - sampled_at_ < 3 * pace_.beat()) return;
+  const bool follows = now - sampled_at_ < 10 * pace_.beat();
+  sampled_at_ = now;
+  LoadHistory::Sample sample{.at = platform_.clock.calendar_seconds()};
+  for (NodeId node = 0; node < facts_.size(); ++node) {
+    const job::TimeSpent& spent = facts_[node].status.time_spent;
+    const job::TimeSpent before = std::exchange(lines_[node].sampled, spent);
+    const double interval = total(spent) - total(before), stepping = spent.stepping - before.stepping;
+    const bool sensible = interval > 0 && stepping > 0;
+    sample.stepping.push_back(static_cast<std::uint8_t>(sensible ? 100 * std::min(1.0, stepping / interval) : 0));
+  }
+  if (follows) load_.push_back(std::move(sample));
+  if (load_.size() > load_samples_max) load_.pop_front();
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,99 @@
+// The coordinator's dealings with each node: who it is, what it has been sent, what it last said, and
+// the way to it. The view is made here.
+#pragma once
+
+#include <deque>
+
+#include "control/coordinator/census.hpp"
+#include "control/coordinator/detector.hpp"
+#include "control/coordinator/homes.hpp"
+#include "control/coordinator/roster.hpp"
+#include "control/links.hpp"
+
+namespace tidewright::control {
+
+class Nodes {
+ public:
+  class Listener {
+   public:
+    virtual ~Listener() = default;
+    virtual void on_new_incarnation(NodeId node) = 0;  // all that the last one said is void
+    virtual void on_standing_change(NodeId node) = 0;
+    virtual void on_hosts_change() = 0;
+  };
+  struct Definition {
+    JobId job;
+    SharedBytes bytes;
+    std::function<bool(NodeId)> has_started;
+  };
+
+  // Begins from `inherited`, the last view that this node heard, which may be empty.
+  Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& listener, Epoch epoch,
+        const std::vector<std::string>& addresses, const std::string& own_address,
+        const membership::View& inherited);
+
+  Editor& editor() { return editor_; }
+  const membership::View& view() const { return editor_.view(); }
+  Census census() const { return {view(), facts_, several_hosts_, watch_.now(), pace_}; }
+  std::size_t alive() const { return alive_; }
+
+  // The roster has grown. Its new nodes are absent until they join.
+  void extend(const std::vector<std::string>& addresses);
+  void join(NodeId node, membership::Member member);
+  // Returns false if the report is stale, and is to be ignored.
+  bool on_report(const Report& report, NodeId relay);
+  // Returns false if the delta does not follow what has arrived, and is to be ignored.
+  bool on_inventory(const Report& report);
+  // Updates the view and the slack. Returns whether the view changed.
+  bool judge();
+  // Sends a pulse to every node that is alive or has just spoken, and now and then to those that are not.
+  void send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders, bool busy);
+
+  // Whether every living node has told all that it holds.
+  bool all_ready() const;
+  // Whether one that joined lately has not.
+  bool any_checking() const;
+  Duration last_join_at() const { return last_join_at_; }
+  // Why no job can be finished with these nodes, or nothing.
+  std::string trouble() const;
+
+  void sample_load();
+  LoadHistory load_history() const { return {{load_.begin(), load_.end()}}; }
+
+ private:
+  struct Line {
+    NodeId relay = no_node;  // by which its last report came
+    Duration joined_at{}, reported_at{};
+    std::uint64_t serial = 0, inventory = 0;
+    std::uint64_t version_sent = 0;
+    Duration version_sent_in{};                     // a round
+    std::map<JobId, Duration> definitions_sent_in;  // rounds
+    Duration round{};                               // the last that it heard
+    job::TimeSpent sampled;
+  };
+  void post(NodeId node, membership::Member member);
+  void recount();
+  NodeId relay_for(NodeId node, NodeId gatherer, Duration now) const;
+  Directive directive_for(NodeId node, Duration round);
+  void add_definitions(Pulse& pulse, const std::vector<Definition>& definitions);
+
+  platform::Platform platform_;
+  Watch& watch_;
+  Links& links_;
+  Listener& listener_;
+  Epoch epoch_;
+  NodeId self_;
+  Editor editor_;
+  Detector detector_;
+  Pace pace_;
+
+  std::vector<Line> lines_;  // by NodeId, like facts_
+  std::vector<NodeFacts> facts_;
+  std::size_t alive_ = 0;
+  bool several_hosts_ = false;
+  Duration last_join_at_{}, called_at_{}, sampled_at_{};
+  std::size_t calls_ = 0;
+  std::deque<LoadHistory::Sample> load_;
+};
+
+}  // namespace tidewright::control

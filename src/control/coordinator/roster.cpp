@@ -1,0 +1,118 @@
+#include "control/coordinator/roster.hpp"
+
+#include <string.h>
+
+#include <algorithm>
+
+#include "base/wire.hpp"
+
+namespace tidewright::control {
+namespace {
+
+constexpr std::size_t nodes_max = 16384;
+
+}  // namespace
+
+bool address_before(std::string_view one, std::string_view other) {
+  return strverscmp(std::string(one).c_str(), std::string(other).c_str()) < 0;
+}
+
+Roster::Roster(Tenure& tenure, Watch& watch, membership::Member self, std::function<void(Joined)> on_join)
+    : tenure_(tenure), watch_(watch), self_(std::move(self)), on_join_(std::move(on_join)) {}
+
+void Roster::tick() {
+  if (waiting_) return;
+  if (!revision_) {
+    load();
+  } else if (watch_.now() >= poll_at_) {
+    poll();
+  }
+}
+
+void Roster::load() {
+  waiting_ = true;
+  tenure_.get(keys::roster, [this](Result<Tenure::Entries> entries) {
+    waiting_ = false;
+    if (!entries) return;
+    revision_ = entries->empty() ? 0 : entries->front().revision;
+    if (!entries->empty()) {
+      const auto addresses = wire::decode<std::vector<std::string>>(entries->front().value);
+      TW_CHECK(addresses.has_value());
+      addresses_ = *addresses;
+    }
+    for (NodeId node = 0; node < addresses_.size(); ++node) ids_[addresses_[node]] = node;
+    poll();
+  });
+}
+
+void Roster::poll() {
+  waiting_ = true;
+  tenure_.get(keys::joins, [this](Result<Tenure::Entries> joins) {
+    waiting_ = false;
+    poll_at_ = watch_.now() + (addresses_.empty() ? 50ms : 150ms);
+    if (joins) admit(*joins);
+  });
+}
+
+void Roster::admit(const Tenure::Entries& joins) {
+  std::map<std::string, membership::Member> asking;
+  for (const auto& entry : joins) {
+    if (auto member = wire::decode<membership::Member>(entry.value)) asking[member->address] = *member;
+  }
+  if (self_) asking[self_->address] = *self_;
+
+  Joined joined;
+  std::vector<std::string> newcomers, keys;
+  for (const auto& [address, member] : asking) {
+    if (const auto known = ids_.find(address); known != ids_.end()) {
+      joined[known->second] = member;
+      keys.push_back(keys::join(address));
+    } else if (addresses_.size() + newcomers.size() < nodes_max) {
+      newcomers.push_back(address);
+    }
+  }
+  if (!joined.empty() && (!self_ || ids_.contains(self_->address))) {
+    self_.reset();
+    on_join_(std::move(joined));
+    erase_joins(std::move(keys));
+  } else if (crowd_has_gathered(newcomers.size())) {
+    extend(std::move(newcomers));
+  }
+}
+
+// Nodes that start together are numbered together, so that consecutive ids share a machine.
+bool Roster::crowd_has_gathered(std::size_t newcomers) {
+  const Duration now = watch_.now();
+  if (newcomers_ == 0) first_came_at_ = now;
+  if (newcomers != newcomers_) last_came_at_ = now;
+  newcomers_ = newcomers;
+  const Duration lull = 250ms + 2ms * static_cast<int>(std::min<std::size_t>(newcomers, 500));
+  return newcomers > 0 && (now - last_came_at_ > lull || now - first_came_at_ > 15s);
+}
+
+void Roster::extend(std::vector<std::string> newcomers) {
+  std::ranges::sort(newcomers, address_before);
+  std::vector<std::string> addresses = addresses_;
+  addresses.insert(addresses.end(), newcomers.begin(), newcomers.end());
+  newcomers_ = 0;
+  waiting_ = true;
+  tenure_.commit({.expect = {{keys::roster, *revision_}}, .put = {{keys::roster, wire::encode(addresses)}}},
+                 [this](Result<Tenure::Revision>) {
+                   revision_.reset();
+                   load();
+                 });
+}
+
+// A request that is replaced just before it is erased is not lost: the node asks again.
+void Roster::erase_joins(std::vector<std::string> keys) {
+  waiting_ = !keys.empty();
+  if (keys.empty()) return;
+  const std::size_t count = std::min(keys.size(), platform::Registry::transaction_operations_max - 1);
+  std::vector<std::string> batch(keys.end() - static_cast<std::ptrdiff_t>(count), keys.end());
+  keys.resize(keys.size() - count);
+  tenure_.commit({.erase_prefixes = std::move(batch)}, [this, keys](Result<Tenure::Revision> revision) {
+    erase_joins(revision ? keys : std::vector<std::string>{});
+  });
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,44 @@
+// Gives addresses their ids, for good, and lets in the processes that have asked to join.
+// Nodes ask through the registry, since a thousand at once could not each dial the coordinator.
+#pragma once
+
+#include "control/coordinator/tenure.hpp"
+
+namespace tidewright::control {
+
+// By host and then by port, with numbers compared as numbers: "n9:1" comes before "n10:1".
+bool address_before(std::string_view one, std::string_view other);
+
+class Roster {
+ public:
+  using Joined = std::map<NodeId, membership::Member>;
+
+  // `on_join` is called with durable ids. Its first call includes `self`, and perhaps others.
+  Roster(Tenure& tenure, Watch& watch, membership::Member self, std::function<void(Joined)> on_join);
+
+  void tick();
+  const std::vector<std::string>& addresses() const { return addresses_; }
+
+ private:
+  void load();
+  void poll();
+  void admit(const Tenure::Entries& joins);
+  bool crowd_has_gathered(std::size_t newcomers);
+  void extend(std::vector<std::string> newcomers);
+  void erase_joins(std::vector<std::string> keys);
+
+  Tenure& tenure_;
+  Watch& watch_;
+  std::optional<membership::Member> self_;  // until it has been let in
+  std::function<void(Joined)> on_join_;
+
+  std::optional<Tenure::Revision> revision_;  // nothing while the registry may differ from addresses_
+  std::vector<std::string> addresses_;
+  std::map<std::string, NodeId> ids_;
+  bool waiting_ = false;
+  Duration poll_at_{};
+  std::size_t newcomers_ = 0;
+  Duration first_came_at_{}, last_came_at_{};
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,247 @@
+#include "control/coordinator/supervisor.hpp"
+
+#include <fmt/format.h>
+
+namespace tidewright::control {
+namespace {
+
+void add(job::Counts& to, const job::Counts& more) {
+  to.steps += more.steps;
+  to.hops += more.hops;
+  to.messages += more.messages;
+  to.field_bytes_loaded += more.field_bytes_loaded;
+}
+
+constexpr const char* not_deterministic =
+    "the physics is not deterministic; it may use only its particle, the field and tw::Random";
+
+}  // namespace
+
+Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& clock, spdlog::logger& log)
+    : recorded_(record.status),
+      outline_(record.outline),
+      place_(record.place),
+      clock_(clock),
+      log_(log),
+      submitted_at_(clock.now() - age),
+      catalog_(outline_.shards(), outline_.legs()),
+      homes_(recorded_.id, outline_),
+      copies_(recorded_.id, outline_.shards(), outline_.legs()),
+      state_(recorded_.state),
+      reason_(recorded_.reason) {}
+
+void Supervisor::set_record(const JobRecord& record) {
+  recorded_ = record.status;
+  state_ = recorded_.state;
+  reason_ = recorded_.reason;
+  recomputing_ = false;
+}
+
+void Supervisor::report(NodeId node, const job::Activity* activity, const Error* store_trouble,
+                        const Census& census) {
+  if (activity == nullptr) {
+    if (has_started(node)) homes_.report(node, {}, census);
+    return retire(node);
+  }
+  if (has_started(node) && activity->counts.steps < nodes_[node].counts.steps) retire(node);
+  std::optional<Error> trouble = activity->trouble;
+  if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable)) trouble = *store_trouble;
+  nodes_[node] = {activity->counts, activity->frontier, std::move(trouble)};
+  homes_.report(node, activity->shards, census);
+}
+
+void Supervisor::retire(NodeId node) {
+  if (const auto gone = nodes_.extract(node)) add(retired_, gone.mapped().counts);
+}
+
+void Supervisor::forget(NodeId node) {
+  catalog_.forget(node);
+  if (traced_ || has_started(node)) homes_.forget(node);
+  retire(node);
+}
+
+bool Supervisor::take_stock(const Census& census) {
+  catalog_.refresh(census.view, census.several_hosts);
+  if (catalog_.shortfall()[1] > 0) covered_at_.reset();
+  if (catalog_.shortfall()[1] > 0 || covered_at_) return false;
+  covered_at_ = census.now;
+  if (recorded_.digest && *recorded_.digest != digest()) recomputed_differently_ = true;
+  return is_open() || state_ == JobState::repairing;
+}
+
+job::Digest Supervisor::digest() const {
+  job::Digest sum;
+  for (std::uint32_t shard = 0; shard < outline_.shards(); ++shard) sum += catalog_.cover(shard).tally.digest;
+  return sum;
+}
+
+std::optional<std::string> Supervisor::reason_to_fail() const {
+  // A done job outlives trouble with a repair: the nodes that hold its copies may yet come back.
+  if (is_open()) {
+    for (const auto& [id, node] : nodes_) {
+      if (node.trouble && node.trouble->kind != Error::Kind::unavailable) return node.trouble->message;
+    }
+  }
+  if (const auto conflict = catalog_.conflict()) {
+    const job::TrajectoryRange range = outline_.trajectories_of(conflict->first);
+    return fmt::format("two runs of particles {} to {} differ by step {}: {}", range.first, range.end - 1,
+                       outline_.leg_end(conflict->second), not_deterministic);
+  }
+  if (recomputed_differently_) return fmt::format("a repair gave other results: {}", not_deterministic);
+  return std::nullopt;
+}
+
+std::optional<JobStatus> Supervisor::ending(const Census& census) const {
+  if (!is_open() && recorded_.state != JobState::done) return std::nullopt;
+  const auto end_as = [&](JobState state, std::string reason) {
+    JobStatus ended = status();
+    ended.state = state;
+    ended.reason = std::move(reason);
+    ended.digest = state == JobState::done ? std::optional(digest()) : std::nullopt;
+    return ended;
+  };
+  if (auto reason = reason_to_fail()) return end_as(JobState::failed, std::move(*reason));
+  if (!is_open() || !covered_at_) return std::nullopt;
+
+  // A holder may have died, or been wiped, since it made its claim. So each must speak again, after
+  // the last claim came in. That brings in the final counts as well.
+  for (NodeId node = 0; node < census.nodes.size(); ++node) {
+    const bool involved = catalog_.has_holdings(node) || has_started(node);
+    if (involved && census.view.alive(node) && census.nodes[node].as_of <= *covered_at_) return std::nullopt;
+  }
+  JobStatus done = end_as(JobState::done, "");
+  if (done.finished == done.trajectories) return done;
+  return end_as(JobState::failed, fmt::format("a bug: every leg is stored, but only {} of {} trajectories ended",
+                                              done.finished, done.trajectories));
+}
+
+void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedSource& seeds,
+                           OrdersByNode& orders) {
+  traced_ = leave.may_trace && wants_tracing() && outline_.engine == TIDEWRIGHT_VERSION;
+  if (is_open()) {
+    reconcile_open(census, leave, seeds, orders);
+  } else if (recorded_.state == JobState::done) {
+    reconcile_done(census, leave, seeds, orders);
+  }
+}
+
+std::string Supervisor::reason_to_pause(const Census& census, const Leave& leave) const {
+  if (!leave.trouble.empty()) return leave.trouble;
+  if (wants_tracing() && outline_.engine != TIDEWRIGHT_VERSION) {
+    return fmt::format("it was begun by Tidewright {}, and this is {}: run the nodes with that version",
+                       outline_.engine, TIDEWRIGHT_VERSION);
+  }
+  for (const auto& [id, node] : nodes_) {
+    if (!node.trouble || !census.view.alive(id)) continue;
+    return fmt::format("node {} ({}): {}", id, census.view.members[id].address, node.trouble->message);
+  }
+  return "";
+}
+
+void Supervisor::place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders) {
+  // With one node no leg could be stored, and every shard would end up there.
+  const auto absent =
+      std::ranges::count(census.view.members, membership::Standing::absent, &membership::Member::standing);
+  if (!traced_ || std::ssize(census.view.members) - absent < 2) return;
+  if (const std::size_t placed = homes_.reconcile(catalog_, census, seeds, orders); placed > 0) {
+    log_.info("job {}: gave a home to {} of {} shards, which lacked legs and had none", job_id_text(recorded_.id),
+              placed, outline_.shards());
+  }
+}
+
+void Supervisor::reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds,
+                                OrdersByNode& orders) {
+  reason_ = reason_to_pause(census, leave);
+  state_ = reason_.empty() ? JobState::running : JobState::paused;
+  if (state_ == JobState::running && !traced_) {
+    state_ = JobState::queued;
+    reason_ = "earlier jobs are being traced";
+  }
+  if (!leave.informed || !traced_) return;
+  place_homes(census, seeds, orders);
+  copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
+}
+
+void Supervisor::reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds,
+                                OrdersByNode& orders) {
+  const auto [missing, short_of_two, short_of_three] = catalog_.shortfall();
+  if (missing == 0 || !leave.informed) holed_at_.reset();
+  if (short_of_two == 0) {
+    if (state_ == JobState::repairing) copies_ = Copies(recorded_.id, outline_.shards(), outline_.legs());
+    traced_ = recomputing_ = false;
+    state_ = JobState::done;
+    reason_.clear();
+    if (leave.spare_time && short_of_three > 0) copies_.add_spares(catalog_, census, orders);
+    return;
+  }
+
+  state_ = JobState::repairing;
+  if (!leave.informed || (leave.checking && !recomputing_)) {
+    reason_ = "nodes are checking their disks";
+    return;
+  }
+  reason_ = reason_to_pause(census, leave);
+  if (reason_.empty()) {
+    reason_ = missing > 0 ? "some results have no living copy, and are being traced again"
+                          : "some results have only one living copy, and are being copied";
+  }
+  if (missing > 0 && !holed_at_) holed_at_ = census.now;
+  if (holed_at_ && census.now - *holed_at_ > repair_grace) recomputing_ = true;
+  place_homes(census, seeds, orders);
+  copies_.mend(catalog_, homes_, census, false, orders);
+}
+
+JobStatus Supervisor::progress() const {
+  JobStatus status = recorded_;
+  const std::uint32_t shards = outline_.shards(), legs = outline_.legs();
+  const auto step_at = [&](std::uint32_t leg) { return leg == 0 ? 0 : outline_.leg_end(leg - 1); };
+  std::uint32_t stored_legs = legs;
+  std::uint64_t legs_traced = 0, steps_left_at_most = 0;
+  status.steps = status.finished = 0;
+  for (std::uint32_t shard = 0; shard < shards; ++shard) {
+    const Catalog::Cover& cover = catalog_.cover(shard);
+    stored_legs = std::min({stored_legs, cover.first_missing, cover.first_single});
+    legs_traced += cover.legs_traced;
+    status.steps += cover.tally.steps;
+    status.finished += cover.tally.finished;
+    steps_left_at_most += (outline_.trajectories_of(shard).size() - cover.tally.finished) *
+                          (outline_.timeline.steps - step_at(cover.reached));
+  }
+  status.stored_until = outline_.timeline.time_at(step_at(stored_legs));
+  status.share_done = static_cast<double>(legs_traced) / shards / legs;
+  status.elapsed_s = platform::seconds(clock_.now() - submitted_at_);
+
+  status.counts = retired_;
+  for (const auto& [id, node] : nodes_) add(status.counts, node.counts);
+  // Steps that no chunk accounts for may just not be sealed yet. Only those beyond all possible need are waste.
+  status.steps_repeated = status.counts.steps - std::min(status.counts.steps, status.steps + steps_left_at_most);
+  return status;
+}
+
+JobStatus Supervisor::status() const {
+  const bool repairing = recorded_.state == JobState::done && state_ == JobState::repairing;
+  if (!is_open() && !repairing) return recorded_;
+  JobStatus status = progress();
+  if (repairing) {
+    const JobStatus stored = std::exchange(status, recorded_);
+    status.stored_until = stored.stored_until;
+    status.share_done = stored.share_done;
+  }
+  status.state = state_;
+  status.reason = reason_;
+  return status;
+}
+
+job::Frontier Supervisor::frontier(const membership::View& view) const {
+  job::Frontier least;
+  for (const auto& [id, node] : nodes_) {
+    if (!view.alive(id)) continue;
+    for (const auto& [member, step] : node.frontier) {
+      Step& oldest = least.try_emplace(member, step).first->second;
+      oldest = std::min(oldest, step);
+    }
+  }
+  return least;
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,86 @@
+// One job, as the coordinator sees it: what nodes report of it, what should be done next, and what
+// clients are told. It decides that a job has ended; the JobBook then makes that true.
+#pragma once
+
+#include "control/coordinator/copies.hpp"
+#include "control/coordinator/job_book.hpp"
+
+namespace tidewright::control {
+
+class Supervisor {
+ public:
+  // What the coordinator allows the job, for one pulse.
+  struct Leave {
+    bool may_trace = false;  // it is within the bound on jobs traced at once
+    bool informed = false;   // the catalog has had time to fill, so what it lacks is really missing
+    bool checking = false;   // some node is still checking its disk
+    bool spare_time = false;
+    std::string trouble;  // of the cluster, which pauses any job
+  };
+
+  // `age` is how long ago the job was submitted.
+  Supervisor(const JobRecord& record, Duration age, platform::Clock& clock, spdlog::logger& log);
+  void set_record(const JobRecord& record);
+
+  Catalog& catalog() { return catalog_; }
+  const Catalog& catalog() const { return catalog_; }
+  // `activity` is null if the node has not started the job.
+  void report(NodeId node, const job::Activity* activity, const Error* store_trouble, const Census& census);
+  void forget(NodeId node);
+
+  // Refreshes the catalog. Returns whether a pulse should follow at once, to confirm the job's end.
+  bool take_stock(const Census& census);
+  // The final status to be recorded, if the job has ended.
+  std::optional<JobStatus> ending(const Census& census) const;
+
+  bool is_open() const { return recorded_.state == JobState::queued; }
+  bool wants_tracing() const { return is_open() || recomputing_; }
+  bool is_traced() const { return traced_; }
+  bool has_started(NodeId node) const { return nodes_.contains(node); }
+  std::size_t nodes_started() const { return nodes_.size(); }
+  std::uint64_t place() const { return place_; }
+  const job::Job& outline() const { return outline_; }
+
+  void reconcile(const Census& census, const Leave& leave, const SeedSource& seeds, OrdersByNode& orders);
+  // The state and the reason are those of the last reconciliation.
+  JobState state() const { return state_; }
+  const std::string& reason() const { return reason_; }
+  JobStatus status() const;
+  job::Frontier frontier(const membership::View& view) const;
+
+ private:
+  struct Node {
+    job::Counts counts;
+    job::Frontier frontier;
+    std::optional<Error> trouble;
+  };
+  void retire(NodeId node);
+  void reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds, OrdersByNode& orders);
+  void reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds, OrdersByNode& orders);
+  void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
+  std::string reason_to_pause(const Census& census, const Leave& leave) const;
+  std::optional<std::string> reason_to_fail() const;
+  JobStatus progress() const;
+  job::Digest digest() const;
+
+  JobStatus recorded_;
+  const job::Job outline_;
+  const std::uint64_t place_;
+  platform::Clock& clock_;
+  spdlog::logger& log_;
+  platform::Instant submitted_at_;
+
+  Catalog catalog_;
+  Homes homes_;
+  Copies copies_;
+  std::map<NodeId, Node> nodes_;  // that have started the job
+  job::Counts retired_;           // of incarnations that are gone
+
+  std::optional<Duration> covered_at_;  // since when everything has been stored twice
+  std::optional<Duration> holed_at_;    // since when a done job has lacked a leg altogether
+  bool traced_ = false, recomputing_ = false, recomputed_differently_ = false;
+  JobState state_;
+  std::string reason_;
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,47 @@
+#include "control/coordinator/tenure.hpp"
+
+#include "base/wire.hpp"
+
+namespace tidewright::control {
+
+Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch)
+    : platform_(platform),
+      watch_(watch),
+      epoch_(epoch),
+      answered_at_(watch.now()),
+      held_at_(platform.clock.now() - 1h),
+      vigil_due_(platform.clock.now()) {}
+
+void Tenure::get(const std::string& prefix, std::function<void(Result<Entries>)> done) {
+  platform_.registry.get(prefix, [self = std::weak_ptr(self_), done = std::move(done)](Result<Entries> got) {
+    if (!self.expired()) done(std::move(got));
+  });
+}
+
+void Tenure::commit(platform::Registry::Transaction transaction, std::function<void(Result<Revision>)> done) {
+  const bool fence_alone = transaction.expect.empty();
+  transaction.expect.emplace_back(keys::lead, static_cast<Revision>(epoch_));
+  auto answered = [this, self = std::weak_ptr(self_), began = platform_.clock.now(), fence_alone,
+                   done = std::move(done)](Result<Revision> revision) {
+    if (self.expired()) return;
+    if (revision && *revision == 0) {
+      deposed_ |= fence_alone;
+      revision = unavailable("the coordinator is changing");
+    } else if (revision) {
+      held_at_ = std::max(held_at_, began);
+      answered_at_ = watch_.now();
+    }
+    done(std::move(revision));
+  };
+  platform_.registry.commit(std::move(transaction), std::move(answered));
+}
+
+void Tenure::keep_vigil(const Vigil& vigil) {
+  const platform::Instant now = platform_.clock.now();
+  if (writing_vigil_ || now < vigil_due_) return;
+  writing_vigil_ = true;
+  vigil_due_ = now + vigil.period * 3 / 4;
+  commit({.put = {{keys::vigil, wire::encode(vigil)}}}, [this](Result<Revision>) { writing_vigil_ = false; });
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,41 @@
+// A coordinator's hold on the registry. Every write is fenced by its epoch, so one that has been
+// replaced can change nothing. No callback is made once this is destroyed.
+#pragma once
+
+#include "control/bulletin.hpp"
+#include "control/keys.hpp"
+#include "platform/platform.hpp"
+
+namespace tidewright::control {
+
+class Tenure {
+ public:
+  using Entries = std::vector<platform::Registry::Entry>;
+  using Revision = platform::Registry::Revision;
+
+  Tenure(platform::Platform platform, Watch& watch, Epoch epoch);
+
+  void get(const std::string& prefix, std::function<void(Result<Entries>)> done);
+  // An unmet expectation is an error too. After any error the commit may or may not have happened.
+  void commit(platform::Registry::Transaction transaction, std::function<void(Result<Revision>)> done);
+  // Rewrites the vigil if it is due.
+  void keep_vigil(const Vigil& vigil);
+
+  bool deposed() const { return deposed_; }
+  // How long the registry has gone without taking a write.
+  Duration unanswered_for() { return watch_.now() - answered_at_; }
+  // It was still the coordinator at this moment, or later.
+  platform::Instant held_at() const { return held_at_; }
+
+ private:
+  platform::Platform platform_;
+  Watch& watch_;
+  Epoch epoch_;
+  std::shared_ptr<Tenure*> self_ = std::make_shared<Tenure*>(this);
+
+  bool deposed_ = false, writing_vigil_ = false;
+  Duration answered_at_;
+  platform::Instant held_at_, vigil_due_;
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,49 @@
+// A node's dealings with the registry while it has no coordinator to its liking: it asks to join,
+// looks up who leads, and takes the lead by compare-and-swap if the holder has stopped or should.
+// A node that hears a healthy coordinator does not touch the registry at all.
+#pragma once
+
+#include "control/bulletin.hpp"
+#include "control/keys.hpp"
+#include "platform/platform.hpp"
+
+namespace tidewright::control {
+
+class Election {
+ public:
+  // `on_lead` is told who holds the lead whenever that is learned. It may be this node.
+  Election(platform::Platform platform, Watch& watch, membership::Member self,
+           std::function<void(const Lead&, Epoch)> on_lead);
+
+  // The view fixes the order of succession, in which nodes wait their turn to look.
+  void set_view(const membership::View& view, NodeId self);
+  // Called several times a beat.
+  void tick(bool discontented, const Pace& pace);
+
+ private:
+  void ask_to_join();
+  void look();
+  void consider(const std::vector<platform::Registry::Entry>& entries);
+  const char* reason_to_replace(const Lead& lead, const Vigil& vigil);
+  void take_lead(platform::Registry::Revision lead, platform::Registry::Revision vigil, const char* reason);
+  void rest();
+
+  platform::Platform platform_;
+  Watch& watch_;
+  membership::Member self_;
+  std::function<void(const Lead&, Epoch)> on_lead_;
+  Pace pace_;
+
+  std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
+  std::uint32_t reached_ = 0;           // living nodes, in its last view
+  bool punctual_ = true;
+
+  std::optional<Duration> discontented_since_;
+  bool waiting_ = false;  // for the registry
+  Duration look_at_{}, join_at_{};
+  std::uint32_t looks_ = 0;
+  platform::Registry::Revision lead_seen_ = 0, vigil_seen_ = 0;
+  Duration lead_since_{}, vigil_since_{};
+};
+
+}  // namespace tidewright::control

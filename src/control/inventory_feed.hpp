@@ -1,0 +1,45 @@
+// Turns a store's inventory into deltas. Each delta repeats whatever has not been acknowledged, so
+// any of them may be lost.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "store/holding.hpp"
+
+namespace tidewright::control {
+
+struct InventoryDelta {
+  using Key = std::pair<JobId, std::uint32_t>;  // job and shard
+
+  // It takes a reader who has every change up to `base` as far as `next`.
+  std::uint64_t base = 0, next = 0;
+  bool complete = true;  // or else there is more than one delta may carry
+  // All that the node now holds of each shard named, which may be nothing.
+  std::map<Key, std::vector<store::Holding>> shards;
+
+  void serialize(auto& archive) { archive(base, next, complete, shards); }
+};
+
+class InventoryFeed {
+ public:
+  static constexpr std::size_t shards_per_delta_max = 1024;
+
+  void update(const std::vector<store::Holding>& inventory);
+  // The reader has every change up to this one. A new reader starts again from 0.
+  void acknowledge(std::uint64_t change);
+  InventoryDelta delta() const;
+
+ private:
+  struct Shard {
+    std::uint64_t change = 0;
+    std::vector<store::Holding> holdings;  // if empty, it is kept only until that is acknowledged
+  };
+  void set(InventoryDelta::Key key, Shard& shard, std::vector<store::Holding> holdings);
+
+  std::map<InventoryDelta::Key, Shard> shards_;
+  std::map<std::uint64_t, InventoryDelta::Key> by_change_;
+  std::uint64_t changes_ = 0, acknowledged_ = 0;
+};
+
+}  // namespace tidewright::control

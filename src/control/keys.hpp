@@ -1,0 +1,44 @@
+// What control keeps in the registry. Only the coordinator writes anything but a join or the lead.
+#pragma once
+
+#include "control/pace.hpp"
+#include "control/status.hpp"
+
+namespace tidewright::control {
+
+// Who coordinates. The key's revision is the epoch.
+struct Lead {
+  std::string address;
+  std::uint64_t incarnation = 0;
+
+  void serialize(auto& archive) { archive(address, incarnation); }
+};
+
+// Rewritten by the coordinator a few times a second, to show that it lives and can reach the registry.
+struct Vigil {
+  Duration period{};
+  std::uint32_t reached = 0, nodes = 0;
+  bool yielding = false;
+
+  void serialize(auto& archive) { archive(period, reached, nodes, yielding); }
+};
+
+namespace keys {
+
+inline const std::string leadership = "lead/";
+inline const std::string lead = "lead/holder";
+inline const std::string vigil = "lead/vigil";
+inline const std::string roster = "roster";  // addresses, by NodeId
+inline const std::string joins = "join/";    // a Member for each process that waits to be let in
+inline const std::string jobs = "jobs/";     // a JobRecord each
+
+inline std::string join(const std::string& address) { return joins + address + "/"; }
+inline std::string record(JobId id) { return jobs + job_id_text(id); }
+inline std::string data(JobId id) { return "data/" + job_id_text(id) + "/"; }
+inline std::string definition(JobId id) { return data(id) + "job/"; }
+// Numbers are of one width, so that pieces sort in order and no key is a prefix of another.
+inline std::string definition(JobId id, std::uint32_t piece) { return definition(id) + job_id_text(piece); }
+inline std::string seeds(JobId id, std::uint32_t piece) { return data(id) + "seeds/" + job_id_text(piece); }
+
+}  // namespace keys
+}  // namespace tidewright::control

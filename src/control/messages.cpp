@@ -1,0 +1,26 @@
+#include "control/messages.hpp"
+
+#include "base/wire.hpp"
+
+namespace tidewright::control {
+
+Bytes encode(const Message& message) { return wire::encode(message); }
+
+std::optional<Message> decode(ByteView frame) { return wire::decode<Message>(frame); }
+
+Bytes encode_definition(const job::Job& job) { return wire::encode(job); }
+
+job::SharedJob decode_definition(ByteView bytes) {
+  auto job = wire::decode<job::Job>(bytes);
+  return job ? std::make_shared<const job::Job>(std::move(*job)) : nullptr;
+}
+
+Bytes frame_of(Request request) { return encode(std::move(request)); }
+
+std::optional<Reply> reply_in(ByteView frame) {
+  auto message = decode(frame);
+  if (!message || !std::holds_alternative<Reply>(*message)) return std::nullopt;
+  return std::get<Reply>(std::move(*message));
+}
+
+}  // namespace tidewright::control

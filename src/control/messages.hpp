@@ -1,0 +1,111 @@
+// What nodes say to each other on Channel::control. Pulses go down a two-level tree, and each node
+// answers with a report. All of it describes a state rather than an event, so a loss costs one beat.
+#pragma once
+
+#include "control/bulletin.hpp"
+#include "control/inventory_feed.hpp"
+#include "control/pace.hpp"
+#include "control/requests.hpp"
+#include "ledger/order.hpp"
+
+namespace tidewright::control {
+
+// From a node to its relay.
+struct Report {
+  NodeId node = no_node;
+  std::uint64_t incarnation = 0;
+  std::optional<membership::Member> self;  // if the coordinator has another incarnation in mind
+  std::uint64_t serial = 0;
+  bool urgent = false;  // relays do not hold it for the beat
+
+  // The last pulse that it had obeyed before it looked at anything below.
+  Epoch epoch = 0;
+  Duration round{};
+  std::uint64_t version = 0;  // of its bulletin
+
+  Lateness lateness;
+  std::map<NodeId, std::uint64_t> refused;  // nodes that refused its connections, and their incarnations
+  job::TimeSpent time_spent;
+  store::DiskHealth disk;
+  std::vector<job::Activity> activities;
+  std::map<JobId, Error> store_troubles;
+  InventoryDelta inventory;
+
+  void serialize(auto& archive) {
+    archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, refused, time_spent,
+            disk, activities, store_troubles, inventory);
+  }
+};
+
+// From a relay to the coordinator.
+struct Bundle {
+  NodeId relay = no_node;
+  std::vector<Report> reports;
+
+  void serialize(auto& archive) { archive(relay, reports); }
+};
+
+struct Orders {
+  std::vector<ledger::TraceOrder> trace;
+  std::vector<std::pair<JobId, std::uint32_t>> abandon;  // shards
+  std::vector<store::CopyOrder> copy;
+
+  void serialize(auto& archive) { archive(trace, abandon, copy); }
+};
+
+// The part of a pulse that is for one node.
+struct Directive {
+  NodeId node = no_node;
+  std::uint64_t incarnation = 0;
+  std::uint64_t serial = 0;     // of its last report to arrive
+  std::uint64_t inventory = 0;  // the last change in its inventory to arrive
+  std::uint64_t base = 0;       // it needs the news since this version
+  std::vector<JobId> definitions;
+  Orders orders;
+
+  void serialize(auto& archive) { archive(node, incarnation, serial, inventory, base, definitions, orders); }
+};
+
+struct Traced {
+  JobStatus status;
+  job::Frontier frontier;
+
+  void serialize(auto& archive) { archive(status, frontier); }
+};
+
+// The part of a pulse that is the same for every node.
+struct Beat {
+  Epoch epoch = 0;
+  Duration round{};  // the coordinator's watch when it was sent
+  Pace pace;
+  bool yielding = false;       // the coordinator would like to be replaced
+  std::vector<Traced> traced;  // the jobs that every node should have started
+
+  void serialize(auto& archive) { archive(epoch, round, pace, yielding, traced); }
+};
+
+// From the coordinator to a relay, with a directive for each node behind it; and then to each of those.
+struct Pulse {
+  Beat beat;
+  bool relayed = false;
+  News news;
+  std::map<JobId, Bytes> definitions;  // encoded jobs, as the directives name them
+  std::vector<Directive> directives;
+
+  void serialize(auto& archive) { archive(beat, relayed, news, definitions, directives); }
+};
+
+// Makes the network dial, to learn whether the peer refuses. It is not answered.
+struct Probe {
+  void serialize(auto&) {}
+};
+
+using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Probe>;
+
+Bytes encode(const Message& message);
+std::optional<Message> decode(ByteView frame);
+
+Bytes encode_definition(const job::Job& job);
+job::SharedJob decode_definition(ByteView bytes);  // null if it is malformed
+
+}  // namespace tidewright::control

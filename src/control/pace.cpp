@@ -1,0 +1,38 @@
+#include "control/pace.hpp"
+
+#include <algorithm>
+#include <numeric>
+
+#include "membership/groups.hpp"
+
+namespace tidewright::control {
+
+Duration Pace::beat() const {
+  const Duration scaled = 16ms * static_cast<int>(membership::Groups(nodes).size());
+  return std::clamp<Duration>(scaled, busy ? 100ms : 200ms, 1s);
+}
+
+Duration Pace::gap() const { return std::clamp<Duration>(250us * nodes, 5ms, 500ms); }
+
+Duration Pace::detour() const { return std::max<Duration>(400ms, beat() * 5 / 2) + slack / 2; }
+
+Duration Pace::silence() const { return std::max<Duration>(1s, 5 * beat()) + slack; }
+
+Duration Watch::now() {
+  const platform::Instant real = clock_.now();
+  seen_ += std::clamp<Duration>(real - last_, 1ns, stride_);
+  last_ = real;
+  return seen_;
+}
+
+void LatenessMeter::add(Duration late) {
+  rings_[next_++ % rings_.size()] = std::clamp<Duration>(late, 0s, 2s);
+}
+
+Lateness LatenessMeter::read() const {
+  const Duration worst = *std::ranges::max_element(rings_);
+  const Duration sum = std::accumulate(rings_.begin(), rings_.end(), Duration{});
+  return {(sum - worst) / static_cast<int>(rings_.size() - 1), worst};
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,69 @@
+// Control's sense of time: how often it beats, how long it waits, and how far it trusts its own clock.
+#pragma once
+
+#include <array>
+#include <cereal/types/chrono.hpp>
+
+#include "platform/clock.hpp"
+
+namespace tidewright::control {
+
+using platform::Duration;
+using namespace std::chrono_literals;
+
+// Set by the coordinator, and the same on every node that hears it.
+struct Pace {
+  std::uint32_t nodes = 0;
+  bool busy = false;  // some job needs attention
+  Duration slack{};   // added to timeouts while the whole cluster runs late
+
+  // Grows with sqrt(N), as the coordinator's fan-out does: 0.1 s at 32 nodes, 0.5 s at 1,000.
+  Duration beat() const;
+  // The least time between two messages that do not wait for the beat.
+  Duration gap() const;
+  // A node that has not been acknowledged for this long tries another route...
+  Duration detour() const;
+  // ...which leaves it time to be heard before it is declared absent.
+  Duration silence() const;
+  // Long enough for the effects of an event to have been reported by everyone.
+  Duration patience() const { return 3 * beat() + slack / 2; }
+
+  void serialize(auto& archive) { archive(nodes, busy, slack); }
+};
+
+// Time that this node was awake to see. A pause or a leap of the clock counts as one stride, so a node
+// that wakes up does not think that everyone else has been silent. No two readings are equal.
+class Watch {
+ public:
+  explicit Watch(const platform::Clock& clock) : clock_(clock), last_(clock.now()) {}
+
+  Duration now();
+  // The owner reads the watch at least this often when all is well.
+  void set_stride(Duration stride) { stride_ = stride; }
+
+ private:
+  const platform::Clock& clock_;
+  platform::Instant last_;
+  Duration stride_ = 200ms;
+  Duration seen_ = 24h;  // so that 0 means "long ago"
+};
+
+// How late a node's last few alarms rang.
+struct Lateness {
+  Duration usual{};  // the mean without the worst, so that one pause does not show
+  Duration worst{};
+
+  void serialize(auto& archive) { archive(usual, worst); }
+};
+
+class LatenessMeter {
+ public:
+  void add(Duration late);
+  Lateness read() const;
+
+ private:
+  std::array<Duration, 8> rings_{};
+  std::size_t next_ = 0;
+};
+
+}  // namespace tidewright::control

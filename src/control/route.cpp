@@ -1,0 +1,50 @@
+#include "control/route.hpp"
+
+#include "membership/groups.hpp"
+
+namespace tidewright::control {
+
+using membership::Standing;
+
+std::array<NodeId, 2> relays_of_group(const membership::View& view, std::size_t group) {
+  const membership::Groups groups(view.members.size());
+  std::array<NodeId, 2> relays{no_node, no_node};
+  std::size_t found = 0;
+  for (const Standing standing : {Standing::present, Standing::slow}) {
+    for (std::size_t rank = 0; rank < groups.size_of(group) && found < relays.size(); ++rank) {
+      const NodeId node = groups.node(group, rank);
+      if (view.members[node].standing == standing && node != view.coordinator) relays[found++] = node;
+    }
+  }
+  return relays;
+}
+
+void Route::set_view(const membership::View& view, NodeId self) {
+  NodeId usual = relays_of_group(view, membership::Groups(view.members.size()).group_of(self))[0];
+  if (usual == no_node || self == view.coordinator) usual = self;
+  if (usual == usual_ && view.coordinator == coordinator_ && view.alive(relay_)) return;
+  usual_ = relay_ = usual;
+  coordinator_ = view.coordinator;
+  detours_ = 0;
+}
+
+void Route::detour(const membership::View& view, NodeId self, std::mt19937_64& random, Duration now) {
+  if (self == view.coordinator) return;
+  const membership::Groups groups(view.members.size());
+  detoured_at_ = now;
+  NodeId next = detours_++ == 0 ? relays_of_group(view, groups.group_of(self))[1] : no_node;
+  // Going direct always works if anything does, but the coordinator cannot take a crowd.
+  if (next == no_node && random() % std::max<std::size_t>(3, groups.nodes() / 16) != 0) {
+    const std::size_t group = random() % groups.count();
+    next = relays_of_group(view, group)[random() % 2];
+  }
+  relay_ = next == no_node || next == relay_ ? self : next;
+}
+
+void Route::straighten(Duration now) {
+  if (detours_ == 0 || now - detoured_at_ < 15s) return;
+  relay_ = usual_;
+  detours_ = 0;
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,34 @@
+// A node's way to the coordinator: through one relay, which is normally its group's gatherer.
+// The coordinator answers by the way that a node's last report came.
+#pragma once
+
+#include <random>
+
+#include "control/pace.hpp"
+#include "membership/view.hpp"
+
+namespace tidewright::control {
+
+// A group's gatherer and its deputy: the first two of its living nodes, the present before the slow,
+// and never the coordinator, which has enough to do. Either may be no_node.
+std::array<NodeId, 2> relays_of_group(const membership::View& view, std::size_t group);
+
+class Route {
+ public:
+  // A node that is its own relay talks to the coordinator directly.
+  NodeId relay() const { return relay_; }
+
+  // Returns to the gatherer if there is a new one, or a new coordinator, or if the relay is absent.
+  void set_view(const membership::View& view, NodeId self);
+  // The relay does not work: tries the deputy, and after that the relays of other groups.
+  void detour(const membership::View& view, NodeId self, std::mt19937_64& random, Duration now);
+  // A detour is not kept for ever, or in time the tree would fall apart.
+  void straighten(Duration now);
+
+ private:
+  NodeId usual_ = no_node, relay_ = no_node, coordinator_ = no_node;
+  std::uint32_t detours_ = 0;
+  Duration detoured_at_{};
+};
+
+}  // namespace tidewright::control

@@ -1,0 +1,33 @@
+#include "control/status.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+namespace tidewright::control {
+
+std::string_view name_of(JobState state) {
+  switch (state) {
+    case JobState::queued: return "queued";
+    case JobState::running: return "running";
+    case JobState::paused: return "paused";
+    case JobState::done: return "done";
+    case JobState::repairing: return "repairing";
+    case JobState::failed: return "failed";
+    case JobState::cancelled: return "cancelled";
+    case JobState::deleted: return "deleted";
+  }
+  return "unknown";
+}
+
+std::string job_id_text(JobId id) { return fmt::format("{:016x}", id); }
+
+std::optional<JobId> parse_job_id(std::string_view text) {
+  JobId id = 0;
+  const char* const end = text.data() + text.size();
+  const auto [stop, error] = std::from_chars(text.data(), end, id, 16);
+  if (error != std::errc{} || stop != end) return std::nullopt;
+  return id;
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,128 @@
+#include "control/worker.hpp"
+
+#include <algorithm>
+
+namespace tidewright::control {
+
+void Worker::obey(const Pulse& pulse, const Directive& directive) {
+  for (const JobId id : directive.definitions) {
+    const auto found = pulse.definitions.find(id);
+    if (found != pulse.definitions.end() && !started_.contains(id)) remember(id, found->second);
+  }
+  start_and_stop(pulse.beat.traced);
+  if (std::exchange(erased_as_of_, bulletin_.version()) != bulletin_.version()) erase_deleted();
+
+  const std::size_t nodes = bulletin_.view()->members.size();
+  for (const auto& [job, shard] : directive.orders.abandon) {
+    if (started_.contains(job)) tracer_.abandon(job, shard);
+  }
+  for (const ledger::TraceOrder& order : directive.orders.trace) {
+    const auto job = started_.find(order.job);
+    if (job != started_.end() && order.shard < job->second->shards() && order.first_leg < order.end_leg &&
+        order.end_leg <= job->second->legs()) {
+      tracer_.trace(order);
+    }
+  }
+  for (const store::CopyOrder& order : directive.orders.copy) {
+    if (order.to < nodes) store_.copy(order);
+  }
+  for (const Traced& traced : pulse.beat.traced) {
+    if (started_.contains(traced.status.id)) tracer_.hear({traced.status.id, traced.frontier});
+  }
+}
+
+void Worker::remember(JobId id, ByteView definition) {
+  if (std::ranges::find(remembered_, id, &Remembered::id) != remembered_.end()) return;
+  job::SharedJob job = decode_definition(definition);
+  if (job == nullptr || job->engine != TIDEWRIGHT_VERSION) return;
+  remembered_.push_back({id, std::move(job), definition.size()});
+  std::size_t bytes = 0;
+  for (const Remembered& each : remembered_) bytes += each.bytes;
+  for (; bytes > definition_bytes_max && remembered_.size() > 1; remembered_.pop_front()) {
+    bytes -= remembered_.front().bytes;
+  }
+}
+
+void Worker::start_and_stop(const std::vector<Traced>& traced) {
+  std::set<JobId> wanted;
+  for (const Traced& each : traced) wanted.insert(each.status.id);
+  std::erase_if(started_, [&](const auto& job) {
+    if (wanted.contains(job.first)) return false;
+    log_.info("job {}: stopping", job_id_text(job.first));
+    tracer_.stop(job.first);
+    store_.stop(job.first);
+    return true;
+  });
+  for (const Remembered& known : remembered_) {
+    if (!wanted.contains(known.id) || !started_.emplace(known.id, known.job).second) continue;
+    log_.info("job {}: starting", job_id_text(known.id));
+    tracer_.start(known.id, known.job);
+  }
+}
+
+// Only on a tombstone: a job that is merely unknown might mean that the registry has been lost.
+void Worker::erase_deleted() {
+  for (const JobId job : store_.jobs()) {
+    if (!bulletin_.is_deleted(job) || started_.contains(job)) continue;
+    log_.info("job {}: erasing, since it was deleted", job_id_text(job));
+    store_.erase(job);
+  }
+  std::erase_if(remembered_, [&](const Remembered& known) { return bulletin_.is_deleted(known.id); });
+}
+
+bool Worker::on_store_change() {
+  erased_as_of_ = 0;
+  const std::vector<store::Holding> inventory = store_.holdings();
+  feed_.update(inventory);
+  const auto is_last = [&](const store::Holding& holding) {
+    const auto job = started_.find(holding.job);
+    return job != started_.end() && holding.end_leg == job->second->legs();
+  };
+  const auto held = static_cast<std::size_t>(std::ranges::count_if(inventory, is_last));
+  return std::exchange(last_legs_held_, held) != held && held > 0;
+}
+
+void Worker::describe_store(Report& report) {
+  // The store tells of a change a moment late, and "done" must not rest on what it no longer has.
+  feed_.update(store_.holdings());
+  report.inventory = feed_.delta();
+  report.disk = store_.health();
+  report.store_troubles = store_.troubles();
+}
+
+Answer Worker::answer(const Question& question, NodeId self) const {
+  if (const auto* status = std::get_if<ask::Status>(&question)) {
+    const auto known = bulletin_.jobs().find(status->job);
+    if (known != bulletin_.jobs().end()) {
+      if (known->second.state == JobState::deleted) return no_such_job(status->job);
+      return known->second;
+    }
+  } else if (const auto* definition = std::get_if<ask::Definition>(&question)) {
+    const auto known = std::ranges::find(remembered_, definition->job, &Remembered::id);
+    if (known != remembered_.end()) return *known->job;
+  } else if (const auto* where = std::get_if<ask::Locate>(&question); where != nullptr && where->own) {
+    if (self < bulletin_.view()->members.size()) return locate(*where, self);
+  } else if (std::holds_alternative<ask::Cluster>(question) && bulletin_.version() != 0) {
+    ClusterStatus cluster{.view = *bulletin_.view()};
+    cluster.nodes.resize(cluster.view.members.size());
+    for (const auto& [id, job] : bulletin_.jobs()) {
+      if (job.state != JobState::deleted) cluster.jobs.push_back(job);
+    }
+    std::ranges::stable_sort(cluster.jobs, {}, &JobStatus::submitted_at);
+    return cluster;
+  }
+  return Error{Error::Kind::unavailable, ""};
+}
+
+Answer Worker::locate(const ask::Locate& question, NodeId self) const {
+  Locations locations{.nodes = {{self, bulletin_.view()->members[self]}}};
+  for (const store::Holding& holding : store_.holdings()) {
+    if (holding.job == question.job && holding.shard >= question.first_shard &&
+        holding.shard < question.end_shard) {
+      locations.copies.push_back({holding.shard, holding.first_leg, holding.end_leg, self});
+    }
+  }
+  return locations;
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,53 @@
+// A node's side of the jobs: it carries out what pulses say, and describes the results.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "control/messages.hpp"
+#include "control/tracer.hpp"
+#include "platform/platform.hpp"
+
+namespace tidewright::control {
+
+class Worker {
+ public:
+  Worker(spdlog::logger& log, const Bulletin& bulletin, store::Store& store, Tracer& tracer)
+      : log_(log), bulletin_(bulletin), store_(store), tracer_(tracer) {}
+
+  // For a pulse whose news is in the bulletin, once the store and the tracer have its view.
+  void obey(const Pulse& pulse, const Directive& directive);
+  void acknowledge_inventory(std::uint64_t change) { feed_.acknowledge(change); }
+  // Returns whether the coordinator should hear at once, because a shard's last leg has arrived.
+  bool on_store_change();
+  void describe_store(Report& report);
+
+  // What this node can tell a client by itself.
+  Answer answer(const Question& question, NodeId self) const;
+
+ private:
+  void remember(JobId id, ByteView definition);
+  void start_and_stop(const std::vector<Traced>& traced);
+  void erase_deleted();
+  Answer locate(const ask::Locate& question, NodeId self) const;
+
+  spdlog::logger& log_;
+  const Bulletin& bulletin_;
+  store::Store& store_;
+  Tracer& tracer_;
+
+  std::map<JobId, job::SharedJob> started_;
+  // Kept after a job ends, so that its results can be read while etcd is down.
+  struct Remembered {
+    JobId id;
+    job::SharedJob job;
+    std::size_t bytes;
+  };
+  std::deque<Remembered> remembered_;  // oldest first
+
+  InventoryFeed feed_;
+  std::size_t last_legs_held_ = 0;  // of started jobs
+  std::uint64_t erased_as_of_ = 0;  // the bulletin's version
+};
+
+}  // namespace tidewright::control
