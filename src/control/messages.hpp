@@ -105,7 +105,4 @@ using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Probe>;
 Bytes encode(const Message& message);
 std::optional<Message> decode(ByteView frame);
 
-Bytes encode_definition(const job::Job& job);
-job::SharedJob decode_definition(ByteView bytes);  // null if it is malformed
-
 }  // namespace tidewright::control

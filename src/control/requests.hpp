@@ -116,6 +116,14 @@ inline Error no_such_job(JobId id) {
           "there is no job " + job_id_text(id) + " in this cluster: `tidewright status` lists its jobs"};
 }
 
+inline Error definition_too_large() {
+  return {Error::Kind::bad_input,
+          "the job's list of files and its compiled physics come to over 6 MiB: split the job by member"};
+}
+
+Bytes encode_definition(const job::Job& job);
+job::SharedJob decode_definition(ByteView bytes);  // null if it is malformed
+
 Bytes frame_of(Request request);
 std::optional<Reply> reply_in(ByteView frame);
 

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "base/wire.hpp"
-#include "control/messages.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -67,7 +66,7 @@ void JobBook::tick() {
 
 void JobBook::load_records() {
   if (std::exchange(loading_, true)) return;
-  tenure_.get(keys::jobs, [this](Result<Tenure::Entries> stored) {
+  tenure_.get(keys::jobs, [this](const Result<Tenure::Entries>& stored) {
     loading_ = false;
     if (!stored) return;
     loaded_ = true;
@@ -88,7 +87,7 @@ void JobBook::take(const platform::Registry::Entry& stored) {
 
 void JobBook::read_again(JobId id) {
   entries_.at(id).busy = true;
-  tenure_.get(keys::record(id), [this, id](Result<Tenure::Entries> stored) {
+  tenure_.get(keys::record(id), [this, id](const Result<Tenure::Entries>& stored) {
     Entry& entry = entries_.at(id);
     entry.busy = false;
     entry.doubtful = !stored;
@@ -144,7 +143,7 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
   }
   auto definition = std::make_shared<const Bytes>(encode_definition(job));
   if (definition->size() > definition_bytes_max) {
-    return done(bad_input("the job's list of files and its compiled physics are too large: split the job"));
+    return done(tl::unexpected(definition_too_large()));
   }
 
   record.status = {.id = id,
@@ -210,7 +209,7 @@ SharedBytes JobBook::fetch(const std::string& prefix) {
     if (key == prefix) return bytes;
   }
   if (fetching_.size() >= fetches_max || !fetching_.insert(prefix).second) return nullptr;
-  tenure_.get(prefix, [this, prefix](Result<Tenure::Entries> pieces) {
+  tenure_.get(prefix, [this, prefix](const Result<Tenure::Entries>& pieces) {
     fetching_.erase(prefix);
     if (!pieces || pieces->empty()) return;
     auto bytes = std::make_shared<Bytes>();

@@ -31,7 +31,7 @@ void Roster::tick() {
 
 void Roster::load() {
   waiting_ = true;
-  tenure_.get(keys::roster, [this](Result<Tenure::Entries> entries) {
+  tenure_.get(keys::roster, [this](const Result<Tenure::Entries>& entries) {
     waiting_ = false;
     if (!entries) return;
     revision_ = entries->empty() ? 0 : entries->front().revision;
@@ -47,7 +47,7 @@ void Roster::load() {
 
 void Roster::poll() {
   waiting_ = true;
-  tenure_.get(keys::joins, [this](Result<Tenure::Entries> joins) {
+  tenure_.get(keys::joins, [this](const Result<Tenure::Entries>& joins) {
     waiting_ = false;
     poll_at_ = watch_.now() + (addresses_.empty() ? 50ms : 150ms);
     if (joins) admit(*joins);

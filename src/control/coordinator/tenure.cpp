@@ -12,9 +12,9 @@ Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch)
       held_at_(platform.clock.now() - 1h),
       vigil_due_(platform.clock.now()) {}
 
-void Tenure::get(const std::string& prefix, std::function<void(Result<Entries>)> done) {
+void Tenure::get(const std::string& prefix, std::function<void(const Result<Entries>&)> done) {
   platform_.registry.get(prefix, [self = std::weak_ptr(self_), done = std::move(done)](Result<Entries> got) {
-    if (!self.expired()) done(std::move(got));
+    if (!self.expired()) done(got);
   });
 }
 

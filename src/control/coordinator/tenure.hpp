@@ -15,7 +15,7 @@ class Tenure {
 
   Tenure(platform::Platform platform, Watch& watch, Epoch epoch);
 
-  void get(const std::string& prefix, std::function<void(Result<Entries>)> done);
+  void get(const std::string& prefix, std::function<void(const Result<Entries>&)> done);
   // An unmet expectation is an error too. After any error the commit may or may not have happened.
   void commit(platform::Registry::Transaction transaction, std::function<void(Result<Revision>)> done);
   // Rewrites the vigil if it is due.

@@ -1,0 +1,143 @@
+#include "client/client.hpp"
+
+#include <algorithm>
+#include <random>
+
+#include "client/enquirer.hpp"
+
+namespace tidewright::client {
+namespace {
+
+using control::JobState;
+using control::JobStatus;
+namespace ask = control::ask;
+
+constexpr const char* no_coordinator =
+    "no coordinator can be reached, and none can be chosen while etcd has no quorum: "
+    "restart the machines or processes that run etcd";
+
+template <class T>
+Result<T> answer_in(Result<Enquirer::Outcome> outcome) {
+  TW_TRY(outcome);
+  if (auto* answer = std::get_if<T>(&outcome->answer)) return std::move(*answer);
+  return failure("the cluster gave an answer of the wrong kind: it runs another version of Tidewright");
+}
+
+Result<> acceptance_in(Result<Enquirer::Outcome> outcome) {
+  return answer_in<control::Accepted>(std::move(outcome)).map([](control::Accepted) {});
+}
+
+// What a node last heard of a job under way no longer holds, if it has no coordinator.
+void mark_orphaned(JobStatus& status) {
+  if (control::has_ended(status.state)) return;
+  if (status.state != JobState::repairing) status.state = JobState::paused;
+  status.reason = no_coordinator;
+}
+
+Result<JobStatus> status_in(Result<Enquirer::Outcome> outcome) {
+  const bool orphaned = outcome && !outcome->from_coordinator;
+  Result<JobStatus> status = answer_in<JobStatus>(std::move(outcome));
+  if (status && orphaned) mark_orphaned(*status);
+  return status;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::open(const std::filesystem::path& cluster_file) {
+  auto connection = Connection::open(cluster_file);
+  TW_TRY(connection);
+  return std::unique_ptr<Client>(new Client(std::move(*connection)));
+}
+
+Client::Client(std::unique_ptr<Connection> connection)
+    : connection_(std::move(connection)), enquirer_(std::make_unique<Enquirer>(*connection_)) {}
+
+Client::~Client() = default;
+
+Result<JobId> Client::submit(job::Submission submission) {
+  const auto shape = answer_in<job::ClusterShape>(enquirer_->ask(ask::Shape{}));
+  TW_TRY(shape);
+  TW_TRY(job::complete_plan(submission.job, *shape));
+  if (control::encode_definition(submission.job).size() > control::definition_bytes_max) {
+    return tl::unexpected(control::definition_too_large());
+  }
+
+  std::random_device chance;
+  const JobId id = JobId{chance()} << 32 | chance();
+  for (std::size_t first = 0; first < submission.seeds.size(); first += control::seeds_per_piece) {
+    const auto rows = std::span(submission.seeds)
+                          .subspan(first, std::min(control::seeds_per_piece, submission.seeds.size() - first));
+    const auto piece = static_cast<std::uint32_t>(first / control::seeds_per_piece);
+    TW_TRY(acceptance_in(enquirer_->ask(ask::UploadSeeds{id, piece, {rows.begin(), rows.end()}})));
+  }
+  const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
+  if (!accepted && accepted.error().kind == Error::Kind::unavailable) {
+    return unavailable(accepted.error().message + " (if the job was taken after all, its id is " +
+                       control::job_id_text(id) + ")");
+  }
+  TW_TRY(accepted);
+  return id;
+}
+
+Result<JobStatus> Client::status(JobId id) { return status_in(enquirer_->ask(ask::Status{id})); }
+
+Result<control::ClusterStatus> Client::cluster_status() {
+  auto outcome = enquirer_->ask(ask::Cluster{});
+  const bool orphaned = outcome && !outcome->from_coordinator;
+  auto cluster = answer_in<control::ClusterStatus>(std::move(outcome));
+  if (!cluster) return cluster;
+  cluster->nodes.resize(cluster->view.members.size());
+  if (orphaned) {
+    cluster->trouble = no_coordinator;
+    cluster->view.coordinator = no_node;
+    std::ranges::for_each(cluster->jobs, mark_orphaned);
+  }
+  return cluster;
+}
+
+Result<job::Job> Client::definition(JobId id) { return answer_in<job::Job>(enquirer_->ask(ask::Definition{id})); }
+
+Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
+  auto known = answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, first_shard, end_shard}));
+  if (known || known.error().kind != Error::Kind::unavailable) return known;
+
+  // With no coordinator's catalog to go by, each node is asked what it holds.
+  const auto cluster = cluster_status();
+  TW_TRY(cluster);
+  std::vector<std::string> addresses;
+  for (const membership::Member& member : cluster->view.members) addresses.push_back(member.address);
+  control::Locations all;
+  for (auto& answer : enquirer_->ask_each(addresses, ask::Locate{id, first_shard, end_shard, true})) {
+    auto* own = std::get_if<control::Locations>(&answer);
+    if (own == nullptr) continue;
+    all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
+    all.nodes.merge(own->nodes);
+  }
+  std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
+  for (const auto& [node, member] : all.nodes) all.several_hosts |= member.host != all.nodes.begin()->second.host;
+  return all;
+}
+
+Result<control::LoadHistory> Client::load_history() {
+  return answer_in<control::LoadHistory>(enquirer_->ask(ask::Load{}));
+}
+
+Result<JobStatus> Client::wait(JobId id, const Watcher& watch) {
+  Result<JobStatus> latest = unavailable("waiting for the cluster to answer");
+  for (bool wanted = true, first = true; wanted; first = false) {
+    auto outcome = enquirer_->ask(ask::Status{id, !first}, [&] { return wanted = watch(latest); });
+    if (!wanted) break;
+    latest = status_in(std::move(outcome));
+    if (latest ? control::has_ended(latest->state)
+               : latest.error().kind != Error::Kind::unavailable || !enquirer_->has_heard()) {
+      break;
+    }
+  }
+  return latest;
+}
+
+Result<> Client::cancel(JobId id) { return acceptance_in(enquirer_->ask(ask::Cancel{id})); }
+
+Result<> Client::erase(JobId id) { return acceptance_in(enquirer_->ask(ask::Delete{id})); }
+
+}  // namespace tidewright::client

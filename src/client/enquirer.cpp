@@ -1,0 +1,228 @@
+#include "client/enquirer.hpp"
+
+#include <algorithm>
+#include <random>
+
+#include "base/wire.hpp"
+#include "control/keys.hpp"
+
+namespace tidewright::client {
+namespace {
+
+using namespace std::chrono_literals;
+using platform::Duration;
+using platform::Instant;
+namespace ask = control::ask;
+
+constexpr Duration ask_around_after = 400ms;
+constexpr Duration repeat_after = 1500ms;  // to a coordinator that has said nothing
+constexpr Duration retry_after = 60ms;     // to one that has said "not now", or refused
+constexpr Duration fall_back_after = 2500ms;
+constexpr Duration unreachable_after = 5s;
+constexpr Duration give_up_after = 12s;
+
+template <class... Kinds>
+bool is_one_of(const control::Question& question) {
+  return (std::holds_alternative<Kinds>(question) || ...);
+}
+
+}  // namespace
+
+// One question, from the first attempt to the outcome.
+class Enquirer::Enquiry {
+ public:
+  Enquiry(Enquirer& owner, control::Question question)
+      : owner_(owner),
+        question_(std::move(question)),
+        anyone_may_answer_(is_one_of<ask::Status, ask::Cluster, ask::Definition>(question_)),
+        began_(now()),
+        coordinator_due_(began_),
+        others_due_(owner.coordinator_.empty() ? began_ : began_ + ask_around_after) {}
+
+  Result<Outcome> run(const GoOn& go_on) {
+    // Having had to fall back a moment ago, it does not wait as long again.
+    const Duration patience = began_ - owner_.fell_back_at_ < 5s ? 2 * ask_around_after : fall_back_after;
+    while (!go_on || go_on()) {
+      send_what_is_due();
+      const Duration pause = std::min({coordinator_due_, others_due_, now() + 100ms}) - now();
+      owner_.connection_.run_until(
+          [&] { return !owner_.replies_.empty() || !owner_.broken_.empty() || owner_.looked_up_; },
+          std::max<Duration>(pause, 1ms));
+      if (auto reply = read_replies()) return outcome(std::move(reply->answer), true);
+
+      const Duration waited = now() - began_;
+      if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
+        owner_.fell_back_at_ = now();
+        if (fallback_) return outcome(std::move(fallback_->answer), fallback_from_coordinator_);
+        break;
+      }
+      if (waited > (heard_ || owner_.registry_answered_ ? give_up_after : unreachable_after)) break;
+    }
+    return unavailable(explanation());
+  }
+
+ private:
+  Instant now() const { return owner_.connection_.clock().now(); }
+
+  static Result<Outcome> outcome(control::Answer answer, bool from_coordinator) {
+    if (const auto* error = std::get_if<Error>(&answer)) return tl::unexpected(*error);
+    return Outcome{std::move(answer), from_coordinator};
+  }
+
+  void send_what_is_due() {
+    if (now() >= coordinator_due_) {
+      coordinator_due_ = now() + repeat_after;
+      if (!owner_.coordinator_.empty()) {
+        owner_.send(owner_.coordinator_, question_, true);
+        if (auto* deletion = std::get_if<ask::Delete>(&question_)) deletion->repeated = true;
+      }
+    }
+    if (now() < others_due_) return;
+    others_due_ = now() + ask_around_after;
+    if (!owner_.contacts_.empty()) {
+      const std::string& contact = owner_.contacts_[owner_.next_contact_++ % owner_.contacts_.size()];
+      owner_.send(contact, anyone_may_answer_ ? question_ : ask::Shape{}, anyone_may_answer_);
+    }
+    if (owner_.contacts_.empty() || rounds_++ > 0) owner_.look_up_coordinator();
+  }
+
+  void hear_of(const std::string& coordinator) {
+    if (coordinator.empty() || coordinator == owner_.coordinator_) return;
+    owner_.coordinator_ = coordinator;
+    // Nodes may disagree for a while, and must not send it to and fro at full speed.
+    coordinator_due_ = redirections_++ < 2 ? now() : std::min(coordinator_due_, now() + retry_after);
+  }
+
+  // Returns a reply that settles the question, if one has come.
+  std::optional<control::Reply> read_replies() {
+    if (owner_.looked_up_) hear_of(*std::exchange(owner_.looked_up_, std::nullopt));
+    for (const platform::Peer peer : std::exchange(owner_.broken_, {})) {
+      others_due_ = std::min(others_due_, now() + retry_after);
+      if (!owner_.coordinator_.empty() && peer == owner_.connection_.network().peer(owner_.coordinator_)) {
+        coordinator_due_ = std::min(coordinator_due_, now() + 4 * retry_after);
+      }
+    }
+    for (auto& [sent, reply] : std::exchange(owner_.replies_, {})) {
+      heard_ = true;
+      hear_of(reply.coordinator);
+      if (!sent.in_earnest) continue;
+      const bool from_coordinator = reply.coordinator == sent.address;
+      if (from_coordinator) coordinator_due_ = now() + retry_after;
+      const auto* error = std::get_if<Error>(&reply.answer);
+      if (error != nullptr && error->kind == Error::Kind::unavailable) {
+        if (!error->message.empty()) excuse_ = error->message;
+      } else if (reply.confirmed || std::holds_alternative<job::Job>(reply.answer)) {
+        return std::move(reply);
+      } else if (!fallback_ || reply.version >= fallback_->version) {
+        fallback_ = std::move(reply);
+        fallback_from_coordinator_ = from_coordinator;
+      }
+    }
+    return std::nullopt;
+  }
+
+  std::string explanation() const {
+    if (!excuse_.empty()) return excuse_;
+    const std::string cluster = "the cluster of " + owner_.connection_.path().string();
+    if (heard_ && !owner_.registry_answered_) return cluster + " has no coordinator: " + control::no_quorum;
+    if (heard_) return cluster + " has no coordinator that answers: see the nodes' logs";
+    return "cannot reach " + cluster + ": no node answers; start it with `tidewright up` or `tidewright node`";
+  }
+
+  Enquirer& owner_;
+  control::Question question_;
+  const bool anyone_may_answer_;
+  const Instant began_;
+  Instant coordinator_due_, others_due_;
+  std::size_t rounds_ = 0, redirections_ = 0;
+
+  bool heard_ = false;
+  std::string excuse_;
+  std::optional<control::Reply> fallback_;
+  bool fallback_from_coordinator_ = false;
+};
+
+Enquirer::Enquirer(Connection& connection)
+    : connection_(connection),
+      contacts_(connection.cluster().contacts),
+      next_contact_(std::random_device()()),
+      fell_back_at_(connection.clock().now() - 1h) {
+  for (const auto& member : connection.cluster().etcd) {
+    if (!member.node.empty() && std::ranges::count(contacts_, member.node) == 0) contacts_.push_back(member.node);
+  }
+  connection.network().listen(platform::Channel::control, *this);
+}
+
+Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& go_on) {
+  sent_.clear();
+  replies_.clear();
+  registry_answered_ = false;
+  auto outcome = Enquiry(*this, std::move(question)).run(go_on);
+  if (const auto* cluster = outcome ? std::get_if<control::ClusterStatus>(&outcome->answer) : nullptr) {
+    learn_contacts(cluster->view);
+  }
+  return outcome;
+}
+
+std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& addresses,
+                                                const control::Question& question) {
+  constexpr std::size_t at_once = 128;
+  std::vector<control::Answer> answers;
+  for (std::size_t first = 0; first < addresses.size(); first += at_once) {
+    const std::size_t count = std::min(at_once, addresses.size() - first);
+    sent_.clear();
+    replies_.clear();
+    broken_.clear();
+    for (std::size_t i = first; i < first + count; ++i) send(addresses[i], question, true);
+    const auto settled = [&] {
+      return std::ranges::all_of(sent_, [&](const auto& sent) {
+        return std::ranges::count(broken_, connection_.network().peer(sent.second.address)) > 0;
+      });
+    };
+    connection_.run_until(settled, 1s);
+    for (auto& [sent, reply] : replies_) answers.push_back(std::move(reply.answer));
+  }
+  return answers;
+}
+
+void Enquirer::learn_contacts(const membership::View& view) {
+  constexpr std::size_t contacts_max = 16;
+  for (const membership::Member& member : view.members) {
+    if (contacts_.size() >= contacts_max) return;
+    if (member.standing == membership::Standing::present && std::ranges::count(contacts_, member.address) == 0) {
+      contacts_.push_back(member.address);
+    }
+  }
+}
+
+void Enquirer::send(const std::string& address, control::Question question, bool in_earnest) {
+  sent_[++numbers_] = {address, in_earnest};
+  platform::Network& network = connection_.network();
+  const platform::Peer peer = network.peer(address);
+  if (!network.send(peer, platform::Channel::control, control::frame_of({numbers_, std::move(question)}))) {
+    broken_.push_back(peer);
+  }
+}
+
+void Enquirer::look_up_coordinator() {
+  if (std::exchange(looking_up_, true)) return;
+  connection_.registry().get(control::keys::lead, [this](const auto& entries) {
+    looking_up_ = false;
+    registry_answered_ = entries.has_value();
+    if (!entries || entries->empty()) return;
+    if (const auto lead = wire::decode<control::Lead>(entries->front().value)) looked_up_ = lead->address;
+  });
+}
+
+void Enquirer::on_frame(platform::Peer, ByteView frame) {
+  std::optional<control::Reply> reply = control::reply_in(frame);
+  if (!reply) return;
+  has_heard_ = true;
+  if (auto sent = sent_.extract(reply->number)) replies_.emplace_back(std::move(sent.mapped()), std::move(*reply));
+}
+
+void Enquirer::on_broken(platform::Peer peer) {
+  if (std::ranges::count(broken_, peer) == 0) broken_.push_back(peer);
+}
+
+}  // namespace tidewright::client

@@ -1,0 +1,56 @@
+// Gets an answer out of a cluster. It finds the coordinator through the cluster file's contacts or
+// through etcd, whichever works, and keeps asking around for as long as the coordinator does not answer.
+#pragma once
+
+#include "client/connection.hpp"
+#include "control/requests.hpp"
+
+namespace tidewright::client {
+
+class Enquirer final : private platform::Network::Receiver {
+ public:
+  struct Outcome {
+    control::Answer answer;       // never an Error
+    bool from_coordinator = true;  // or else from a node that had lost its coordinator
+  };
+  using GoOn = std::function<bool()>;
+
+  explicit Enquirer(Connection& connection);
+
+  // `go_on` is called a few times a second; if it returns false the outcome is `unavailable`.
+  Result<Outcome> ask(control::Question question, const GoOn& go_on = {});
+  // Asks each node, and returns the answers of those that reply within a moment.
+  std::vector<control::Answer> ask_each(const std::vector<std::string>& addresses,
+                                        const control::Question& question);
+  // Whether any node has ever replied.
+  bool has_heard() const { return has_heard_; }
+
+ private:
+  struct Sent {
+    std::string address;
+    bool in_earnest;  // or else only to learn who coordinates
+  };
+  class Enquiry;
+
+  void on_frame(platform::Peer from, ByteView frame) override;
+  void on_broken(platform::Peer peer) override;
+  void send(const std::string& address, control::Question question, bool in_earnest);
+  void look_up_coordinator();
+  void learn_contacts(const membership::View& view);
+
+  Connection& connection_;
+  std::vector<std::string> contacts_;
+  std::size_t next_contact_ = 0;
+  std::string coordinator_;
+  bool has_heard_ = false;
+  platform::Instant fell_back_at_;
+
+  std::uint64_t numbers_ = 0;
+  std::map<std::uint64_t, Sent> sent_;  // for the present question
+  std::vector<std::pair<Sent, control::Reply>> replies_;
+  std::vector<platform::Peer> broken_;
+  bool looking_up_ = false, registry_answered_ = false;
+  std::optional<std::string> looked_up_;
+};
+
+}  // namespace tidewright::client
