@@ -65,8 +65,9 @@ Result<JobId> Client::submit(job::Submission submission) {
   std::random_device chance;
   const JobId id = JobId{chance()} << 32 | chance();
   for (std::size_t first = 0; first < submission.seeds.size(); first += control::seeds_per_piece) {
-    const auto rows = std::span(submission.seeds)
-                          .subspan(first, std::min(control::seeds_per_piece, submission.seeds.size() - first));
+    const auto rows =
+        std::span(submission.seeds)
+            .subspan(first, std::min(control::seeds_per_piece, submission.seeds.size() - first));
     const auto piece = static_cast<std::uint32_t>(first / control::seeds_per_piece);
     TW_TRY(acceptance_in(enquirer_->ask(ask::UploadSeeds{id, piece, {rows.begin(), rows.end()}})));
   }
@@ -95,7 +96,9 @@ Result<control::ClusterStatus> Client::cluster_status() {
   return cluster;
 }
 
-Result<job::Job> Client::definition(JobId id) { return answer_in<job::Job>(enquirer_->ask(ask::Definition{id})); }
+Result<job::Job> Client::definition(JobId id) {
+  return answer_in<job::Job>(enquirer_->ask(ask::Definition{id}));
+}
 
 Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
   auto known = answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, first_shard, end_shard}));
@@ -114,7 +117,8 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
     all.nodes.merge(own->nodes);
   }
   std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
-  for (const auto& [node, member] : all.nodes) all.several_hosts |= member.host != all.nodes.begin()->second.host;
+  for (const auto& [node, member] : all.nodes)
+    all.several_hosts |= member.host != all.nodes.begin()->second.host;
   return all;
 }
 

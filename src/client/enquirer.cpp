@@ -126,7 +126,8 @@ class Enquirer::Enquiry {
     const std::string cluster = "the cluster of " + owner_.connection_.path().string();
     if (heard_ && !owner_.registry_answered_) return cluster + " has no coordinator: " + control::no_quorum;
     if (heard_) return cluster + " has no coordinator that answers: see the nodes' logs";
-    return "cannot reach " + cluster + ": no node answers; start it with `tidewright up` or `tidewright node`";
+    return "cannot reach " + cluster +
+           ": no node answers; start it with `tidewright up` or `tidewright node`";
   }
 
   Enquirer& owner_;
@@ -148,7 +149,8 @@ Enquirer::Enquirer(Connection& connection)
       next_contact_(std::random_device()()),
       fell_back_at_(connection.clock().now() - 1h) {
   for (const auto& member : connection.cluster().etcd) {
-    if (!member.node.empty() && std::ranges::count(contacts_, member.node) == 0) contacts_.push_back(member.node);
+    if (!member.node.empty() && std::ranges::count(contacts_, member.node) == 0)
+      contacts_.push_back(member.node);
   }
   connection.network().listen(platform::Channel::control, *this);
 }
@@ -189,7 +191,8 @@ void Enquirer::learn_contacts(const membership::View& view) {
   constexpr std::size_t contacts_max = 16;
   for (const membership::Member& member : view.members) {
     if (contacts_.size() >= contacts_max) return;
-    if (member.standing == membership::Standing::present && std::ranges::count(contacts_, member.address) == 0) {
+    if (member.standing == membership::Standing::present &&
+        std::ranges::count(contacts_, member.address) == 0) {
       contacts_.push_back(member.address);
     }
   }
@@ -218,7 +221,8 @@ void Enquirer::on_frame(platform::Peer, ByteView frame) {
   std::optional<control::Reply> reply = control::reply_in(frame);
   if (!reply) return;
   has_heard_ = true;
-  if (auto sent = sent_.extract(reply->number)) replies_.emplace_back(std::move(sent.mapped()), std::move(*reply));
+  if (auto sent = sent_.extract(reply->number))
+    replies_.emplace_back(std::move(sent.mapped()), std::move(*reply));
 }
 
 void Enquirer::on_broken(platform::Peer peer) {

@@ -10,7 +10,7 @@ namespace tidewright::client {
 class Enquirer final : private platform::Network::Receiver {
  public:
   struct Outcome {
-    control::Answer answer;       // never an Error
+    control::Answer answer;        // never an Error
     bool from_coordinator = true;  // or else from a node that had lost its coordinator
   };
   using GoOn = std::function<bool()>;

@@ -35,7 +35,8 @@ void Editor::post(const JobStatus& status) { all_.jobs[status.id] = {++all_.vers
 
 bool Editor::has_posted(JobId job, JobState state, const std::string& reason) const {
   const auto entry = all_.jobs.find(job);
-  return entry != all_.jobs.end() && entry->second.value.state == state && entry->second.value.reason == reason;
+  return entry != all_.jobs.end() && entry->second.value.state == state &&
+         entry->second.value.reason == reason;
 }
 
 void Bulletin::apply(const News& news) {

@@ -52,7 +52,8 @@ class Control::Parts final : public platform::Network::Receiver {
     if (worker_.on_store_change()) report_soon();
     if (election_ || !store_.disk()) return;
     self_.disk = *store_.disk();
-    election_.emplace(platform_, watch_, self_, [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); });
+    election_.emplace(platform_, watch_, self_,
+                      [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); });
     election_->tick(true, beat_.pace);
   }
 

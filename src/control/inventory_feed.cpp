@@ -22,7 +22,8 @@ void InventoryFeed::update(const std::vector<store::Holding>& inventory) {
 
 void InventoryFeed::acknowledge(std::uint64_t change) {
   change = std::min(change, changes_);
-  for (auto next = by_change_.upper_bound(acknowledged_); next != by_change_.end() && next->first <= change;) {
+  for (auto next = by_change_.upper_bound(acknowledged_);
+       next != by_change_.end() && next->first <= change;) {
     if (shards_.at(next->second).holdings.empty()) {
       shards_.erase(next->second);
       next = by_change_.erase(next);

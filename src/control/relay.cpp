@@ -28,7 +28,8 @@ void Relay::pass_down(const Pulse& pulse, const membership::View& view, NodeId s
 void Relay::gather(Report report, const Pace& pace) {
   const bool last_awaited = report.round == round_ && awaited_.erase(report.node) > 0 && awaited_.empty();
   const platform::Instant now = clock_.now();
-  const platform::Instant due = report.urgent ? std::max(now, flushed_at_ + pace.gap()) : now + pace.beat() / 2;
+  const platform::Instant due =
+      report.urgent ? std::max(now, flushed_at_ + pace.gap()) : now + pace.beat() / 2;
 
   Report& held = gathered_[report.node];
   if (held.incarnation != report.incarnation || held.serial < report.serial) {

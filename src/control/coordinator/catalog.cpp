@@ -31,7 +31,8 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
   for (const store::Holding& holding : holdings) {
     if (holding.first_leg >= holding.end_leg || holding.end_leg > legs_) continue;
     for (const Copy& copy : copies) {
-      if (copy.end_leg == holding.end_leg && copy.tally != holding.tally) conflict_ = {shard, copy.end_leg - 1};
+      if (copy.end_leg == holding.end_leg && copy.tally != holding.tally)
+        conflict_ = {shard, copy.end_leg - 1};
     }
     copies.push_back({node, holding.first_leg, holding.end_leg, holding.tally});
   }

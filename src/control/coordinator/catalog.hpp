@@ -14,7 +14,8 @@ class Catalog {
   struct Stretch {
     std::uint32_t first_leg = 0, end_leg = 0;
     std::vector<NodeId> holders;
-    std::uint32_t copies = 0;  // 0 to 3. The second must be on another disk, and another host if there is one.
+    std::uint32_t copies =
+        0;  // 0 to 3. The second must be on another disk, and another host if there is one.
   };
   // Each `first_` is the number of legs if there is no such leg.
   struct Cover {

@@ -56,7 +56,8 @@ void Coordinator::on_record(const JobRecord& record) {
   } else if (record.status.state != JobState::deleted) {
     const double age_s = platform_.clock.calendar_seconds() - record.status.submitted_at;
     const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
-    supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock, platform_.log);
+    supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock,
+                             platform_.log);
   }
   if (!record.is_open()) announce(record.status);
   pulse_soon();
@@ -80,7 +81,8 @@ void Coordinator::on_report(const Report& report, NodeId relay) {
   if (nodes_->on_inventory(report)) {
     for (const auto& [key, holdings] : report.inventory.shards) {
       const auto supervisor = supervisors_.find(key.first);
-      if (supervisor != supervisors_.end()) supervisor->second.catalog().replace(report.node, key.second, holdings);
+      if (supervisor != supervisors_.end())
+        supervisor->second.catalog().replace(report.node, key.second, holdings);
     }
   }
   const Census census = nodes_->census();
@@ -198,7 +200,8 @@ OrdersByNode Coordinator::reconcile() {
     std::size_t& traced = supervisor.is_open() ? open_jobs : repairs;
     leave.may_trace = supervisor.wants_tracing() && traced++ < traced_jobs_max;
     const JobId job = id;
-    supervisor.reconcile(census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);
+    supervisor.reconcile(
+        census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);
     busy_ |= !has_ended(supervisor.state());
     const bool unsure = supervisor.state() == JobState::repairing && outlook_.forming;
     if (!unsure && !nodes_->editor().has_posted(id, supervisor.state(), supervisor.reason())) {
@@ -210,7 +213,8 @@ OrdersByNode Coordinator::reconcile() {
   return orders;
 }
 
-std::optional<std::vector<job::Seed>> Coordinator::seeds_of(JobId id, std::uint32_t shard, std::size_t& sent) {
+std::optional<std::vector<job::Seed>> Coordinator::seeds_of(JobId id, std::uint32_t shard,
+                                                            std::size_t& sent) {
   const job::Job& outline = supervisors_.at(id).outline();
   const job::TrajectoryRange range = outline.trajectories_of(shard);
   if (sent > 0 && sent + range.size() > seeds_per_pulse_max) return std::nullopt;

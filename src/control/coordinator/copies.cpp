@@ -20,7 +20,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
     if (leg != shard.leg) shard = {.leg = leg, .since = census.now};
     if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
     const bool at_once = hurry && !homes.is_tended(index, census);
-    if (census.now - shard.since < (at_once ? census.pace.patience() : repair_grace + census.pace.slack)) continue;
+    if (census.now - shard.since < (at_once ? census.pace.patience() : repair_grace + census.pace.slack))
+      continue;
 
     shard.ordered_at = census.now;
     if (!shard.first_ordered_at) shard.first_ordered_at = census.now;

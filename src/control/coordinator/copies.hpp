@@ -13,7 +13,8 @@ class Copies {
   Copies(JobId id, std::uint32_t shards, std::uint32_t legs) : id_(id), legs_(legs), shards_(shards) {}
 
   // With `hurry`, nothing else keeps the job from being done, and there is no grace.
-  void mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry, OrdersByNode& orders);
+  void mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry,
+            OrdersByNode& orders);
   // Asks each node for one shard at a time.
   void add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders);
 

@@ -67,8 +67,8 @@ void Desk::cancel(const Ticket& ticket, JobId id) {
   if (state == JobState::deleted) return reply(ticket, no_such_job(id));
   if (state == JobState::cancelled) return reply(ticket, Accepted{});
   if (state != JobState::queued) {
-    const auto text = fmt::format("job {} has already ended as {}: `delete` frees its storage", job_id_text(id),
-                                  name_of(state));
+    const auto text = fmt::format("job {} has already ended as {}: `delete` frees its storage",
+                                  job_id_text(id), name_of(state));
     return reply(ticket, Error{Error::Kind::failure, text});
   }
   JobStatus status = supervisors_.at(id).status();

@@ -79,7 +79,8 @@ const char* Detector::reason_for_absence(NodeId id, const Climate& climate, Dura
   Duration limit = climate.silence + std::min<Duration>(4 * node.lateness.usual, 1s);
   if (node.relay != id && node.relay < nodes_.size()) {
     const Node& relay = nodes_[node.relay];
-    const bool relay_failed = relay.standing == Standing::absent || now - relay.heard_at > climate.silence / 2;
+    const bool relay_failed =
+        relay.standing == Standing::absent || now - relay.heard_at > climate.silence / 2;
     if (relay_failed) limit += climate.silence;  // time to find another route
   }
   return now - node.heard_at > limit ? "it is silent" : nullptr;
@@ -89,7 +90,8 @@ bool Detector::may_return(Node& node, const Climate& climate, Duration now, cons
   if (now - node.heard_at > pace.silence() || node.witnesses.size() >= 2) node.back_since.reset();
   if (!node.back_since) return false;
   const bool needed = climate.alive < 2 || climate.alive * 2 <= nodes_.size();
-  const Duration probation = needed || node.absences.offences < 2 ? 0s : 1s * (1 << (node.absences.offences - 2));
+  const Duration probation =
+      needed || node.absences.offences < 2 ? 0s : 1s * (1 << (node.absences.offences - 2));
   return node.heard_at - *node.back_since >= probation;
 }
 

@@ -20,7 +20,8 @@ class Homes::Chooser {
   // A holder of the checkpoint need not fetch it, and so is preferred while it has less than its share.
   NodeId choose(std::uint32_t shard, const std::vector<NodeId>& holders, NodeId avoid) {
     const job::Job& outline = homes_.outline_;
-    const auto team = placement::team_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
+    const auto team =
+        placement::team_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
     Queue& queue = queue_of(team);
     auto pick = queue.begin();
     if (std::get<NodeId>(*pick) == avoid && queue.size() > 1) ++pick;

@@ -16,15 +16,17 @@ constexpr Duration upload_given_up_after = 10min;
 
 Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
   if (job.engine != TIDEWRIGHT_VERSION) {
-    return failure(fmt::format("the job was built by Tidewright {}, but the cluster runs {}: submit it with that",
-                               job.engine, TIDEWRIGHT_VERSION));
+    return failure(
+        fmt::format("the job was built by Tidewright {}, but the cluster runs {}: submit it with that",
+                    job.engine, TIDEWRIGHT_VERSION));
   }
-  if (job.seeding.count == 0 || job.field.members == 0 || job.timeline.steps == 0 || job.plan.shard_size == 0 ||
-      job.plan.leg_steps == 0) {
+  if (job.seeding.count == 0 || job.field.members == 0 || job.timeline.steps == 0 ||
+      job.plan.shard_size == 0 || job.plan.leg_steps == 0) {
     return failure("the job is incomplete: it has no particles, no steps or no plan");
   }
   if (job.seeding.count / job.plan.shard_size >= shards_max / job.field.members) {
-    return bad_input(fmt::format("the job has over {} shards: raise tuning.shard_size, or split it", shards_max));
+    return bad_input(
+        fmt::format("the job has over {} shards: raise tuning.shard_size, or split it", shards_max));
   }
   if (job.seeding.listed && seed_pieces != (job.seeding.count + seeds_per_piece - 1) / seeds_per_piece) {
     return failure("the job's seeds did not all arrive: submit it again");
@@ -137,7 +139,8 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
   JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
   if (!record.uploading) return done({});
   if (Result<> fit = check(job, record.seed_pieces); !fit) return done(fit);
-  const auto unfinished = std::ranges::count_if(entries_, [](auto& each) { return each.second.record.is_open(); });
+  const auto unfinished =
+      std::ranges::count_if(entries_, [](auto& each) { return each.second.record.is_open(); });
   if (static_cast<std::size_t>(unfinished) >= unfinished_jobs_max) {
     return done(failure(fmt::format("{} jobs are unfinished: wait for some, or cancel some", unfinished)));
   }
@@ -157,7 +160,8 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
   write_definition(record, std::move(definition), 0, std::move(done));
 }
 
-void JobBook::write_definition(const JobRecord& record, SharedBytes definition, std::uint32_t piece, Done done) {
+void JobBook::write_definition(const JobRecord& record, SharedBytes definition, std::uint32_t piece,
+                               Done done) {
   const ByteView rest = ByteView(*definition).subspan(piece * piece_bytes);
   const ByteView part = rest.first(std::min(rest.size(), piece_bytes));
   const JobId id = record.status.id;

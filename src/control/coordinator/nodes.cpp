@@ -37,7 +37,8 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
       editor_(epoch, self_) {
   for (NodeId node = 0; node < addresses.size(); ++node) {
     const bool known = node < inherited.members.size() && inherited.members[node].address == addresses[node];
-    membership::Member member = known ? inherited.members[node] : membership::Member{.address = addresses[node]};
+    membership::Member member =
+        known ? inherited.members[node] : membership::Member{.address = addresses[node]};
     // It was replaced for a reason. If it is well, it will soon be heard.
     if (node == inherited.coordinator) member.standing = Standing::absent;
     if (node == self_) member.standing = Standing::present;
@@ -54,7 +55,8 @@ void Nodes::post(NodeId node, membership::Member member) {
 }
 
 void Nodes::recount() {
-  alive_ = view().members.size() - std::ranges::count(view().members, Standing::absent, &membership::Member::standing);
+  alive_ = view().members.size() -
+           std::ranges::count(view().members, Standing::absent, &membership::Member::standing);
   pace_.nodes = static_cast<std::uint32_t>(view().members.size());
   const bool several_hosts = store::several_hosts_alive(view());
   if (std::exchange(several_hosts_, several_hosts) != several_hosts) listener_.on_hosts_change();
@@ -163,7 +165,8 @@ void Nodes::add_definitions(Pulse& pulse, const std::vector<Definition>& definit
     std::erase_if(line.definitions_sent_in, [&](const auto& sent) { return line.round >= sent.second; });
     if (line.serial == 0 || !view().alive(directive.node)) continue;
     for (const Definition& definition : definitions) {
-      if (definition.has_started(directive.node) || line.definitions_sent_in.contains(definition.job)) continue;
+      if (definition.has_started(directive.node) || line.definitions_sent_in.contains(definition.job))
+        continue;
       if (!pulse.definitions.contains(definition.job)) {
         if (bytes + definition.bytes->size() > definition_bytes_max) continue;
         bytes += definition.bytes->size();
@@ -175,7 +178,8 @@ void Nodes::add_definitions(Pulse& pulse, const std::vector<Definition>& definit
   }
 }
 
-void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders, bool busy) {
+void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders,
+                        bool busy) {
   pace_.busy = busy;
   const Duration now = watch_.now();
   beat.epoch = epoch_;
@@ -201,7 +205,8 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
     if (call && !silent.empty()) addressed.push_back(silent[calls_ % silent.size()]);
     for (const NodeId node : addressed) {
       Directive directive = directive_for(node, now);
-      if (const auto found = orders.find(node); found != orders.end()) directive.orders = std::move(found->second);
+      if (const auto found = orders.find(node); found != orders.end())
+        directive.orders = std::move(found->second);
       by_relay[relay_for(node, gatherer, now)].push_back(std::move(directive));
     }
   }
@@ -224,7 +229,8 @@ bool Nodes::all_ready() const {
 bool Nodes::any_checking() const {
   const Duration now = watch_.now();
   for (NodeId node = 0; node < facts_.size(); ++node) {
-    if (view().alive(node) && !facts_[node].status.ready && now - lines_[node].joined_at < checking_max) return true;
+    if (view().alive(node) && !facts_[node].status.ready && now - lines_[node].joined_at < checking_max)
+      return true;
   }
   return false;
 }
@@ -239,17 +245,20 @@ std::string Nodes::trouble() const {
     if (!sound) faulty = node;
     if (living.empty() || view().members[node].disk != view().members[living[0]].disk) living.push_back(node);
     if (!sound) continue;
-    if (!writable.empty() && store::stored_twice(view(), std::array{writable[0], node}, several_hosts_)) return "";
+    if (!writable.empty() && store::stored_twice(view(), std::array{writable[0], node}, several_hosts_))
+      return "";
     writable.push_back(node);
   }
   if (living.size() < 2) {
-    return fmt::format("too few nodes: {} of {} can be reached, and results need two with their own data folders; "
-                       "start more",
-                       alive_, facts_.size());
+    return fmt::format(
+        "too few nodes: {} of {} can be reached, and results need two with their own data folders; "
+        "start more",
+        alive_, facts_.size());
   }
   if (faulty == no_node) return "";
-  return fmt::format("results cannot be stored on two disks: free some space, or delete a job; node {} ({}): {}",
-                     faulty, view().members[faulty].address, facts_[faulty].status.disk.fault);
+  return fmt::format(
+      "results cannot be stored on two disks: free some space, or delete a job; node {} ({}): {}", faulty,
+      view().members[faulty].address, facts_[faulty].status.disk.fault);
 }
 
 void Nodes::sample_load() {
@@ -263,7 +272,8 @@ void Nodes::sample_load() {
     const job::TimeSpent before = std::exchange(lines_[node].sampled, spent);
     const double interval = total(spent) - total(before), stepping = spent.stepping - before.stepping;
     const bool sensible = interval > 0 && stepping > 0;
-    sample.stepping.push_back(static_cast<std::uint8_t>(sensible ? 100 * std::min(1.0, stepping / interval) : 0));
+    sample.stepping.push_back(
+        static_cast<std::uint8_t>(sensible ? 100 * std::min(1.0, stepping / interval) : 0));
   }
   if (follows) load_.push_back(std::move(sample));
   if (load_.size() > load_samples_max) load_.pop_front();

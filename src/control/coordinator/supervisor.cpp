@@ -45,7 +45,8 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   }
   if (has_started(node) && activity->counts.steps < nodes_[node].counts.steps) retire(node);
   std::optional<Error> trouble = activity->trouble;
-  if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable)) trouble = *store_trouble;
+  if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
+    trouble = *store_trouble;
   nodes_[node] = {activity->counts, activity->frontier, std::move(trouble)};
   homes_.report(node, activity->shards, census);
 }
@@ -111,8 +112,9 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
   }
   JobStatus done = end_as(JobState::done, "");
   if (done.finished == done.trajectories) return done;
-  return end_as(JobState::failed, fmt::format("a bug: every leg is stored, but only {} of {} trajectories ended",
-                                              done.finished, done.trajectories));
+  return end_as(JobState::failed,
+                fmt::format("a bug: every leg is stored, but only {} of {} trajectories ended", done.finished,
+                            done.trajectories));
 }
 
 void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedSource& seeds,
@@ -144,8 +146,8 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
       std::ranges::count(census.view.members, membership::Standing::absent, &membership::Member::standing);
   if (!traced_ || std::ssize(census.view.members) - absent < 2) return;
   if (const std::size_t placed = homes_.reconcile(catalog_, census, seeds, orders); placed > 0) {
-    log_.info("job {}: gave a home to {} of {} shards, which lacked legs and had none", job_id_text(recorded_.id),
-              placed, outline_.shards());
+    log_.info("job {}: gave a home to {} of {} shards, which lacked legs and had none",
+              job_id_text(recorded_.id), placed, outline_.shards());
   }
 }
 
@@ -213,8 +215,10 @@ JobStatus Supervisor::progress() const {
 
   status.counts = retired_;
   for (const auto& [id, node] : nodes_) add(status.counts, node.counts);
-  // Steps that no chunk accounts for may just not be sealed yet. Only those beyond all possible need are waste.
-  status.steps_repeated = status.counts.steps - std::min(status.counts.steps, status.steps + steps_left_at_most);
+  // Steps that no chunk accounts for may just not be sealed yet. Only those beyond all possible need are
+  // waste.
+  status.steps_repeated =
+      status.counts.steps - std::min(status.counts.steps, status.steps + steps_left_at_most);
   return status;
 }
 

@@ -55,8 +55,10 @@ class Supervisor {
     std::optional<Error> trouble;
   };
   void retire(NodeId node);
-  void reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds, OrdersByNode& orders);
-  void reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds, OrdersByNode& orders);
+  void reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds,
+                      OrdersByNode& orders);
+  void reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds,
+                      OrdersByNode& orders);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
   std::optional<std::string> reason_to_fail() const;
