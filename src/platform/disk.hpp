@@ -25,6 +25,8 @@ class Disk {
   virtual void list(Done<std::vector<File>> done) = 0;
   // Fewer bytes than asked for only at the end of the file.
   virtual void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) = 0;
+  // Makes the next read of these synced bytes come from the device, and not from a cache.
+  virtual void uncache(const std::string& /*name*/, std::uint64_t /*offset*/, std::size_t /*size*/) {}
   // Creates the file if need be. After an error any part of `bytes` may have been written.
   virtual void append(const std::string& name, SharedBytes bytes, Done<> done) = 0;
   // Makes the file's name and earlier appends survive a power loss. After an error those appends

@@ -80,15 +80,15 @@ void Server::verify_next(platform::Peer to, ChunkKey from, std::size_t read_byte
   }
   const ChunkKey key = held->first;
   read_bytes += std::max<std::size_t>(held->second.bytes(), 8 * read_cost_bytes_min);
-  shelf_.read(key,
-              [this, to, key, read_bytes, report = std::move(report)](std::optional<Bytes> chunk) mutable {
-                if (chunk) {
-                  report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
-                } else {
-                  ++report.damaged;
-                }
-                verify_next(to, {key.job, key.shard, key.leg + 1}, read_bytes, std::move(report));
-              });
+  shelf_.reread(
+      key, [this, to, key, read_bytes, report = std::move(report)](std::optional<Bytes> chunk) mutable {
+        if (chunk) {
+          report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
+        } else {
+          ++report.damaged;
+        }
+        verify_next(to, {key.job, key.shard, key.leg + 1}, read_bytes, std::move(report));
+      });
 }
 
 }  // namespace tidewright::store

@@ -137,6 +137,13 @@ void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
       });
 }
 
+void Shelf::reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
+  if (const Entry* entry = catalog_.find(key)) {
+    platform_.disk.uncache(entry->place.file, entry->place.offset, entry->bytes());
+  }
+  read(key, std::move(done));
+}
+
 void Shelf::read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                         std::function<void(std::optional<Slices::Leg>)> done) {
   const Entry* entry = catalog_.find(key);

@@ -28,6 +28,8 @@ class Shelf {
 
   // A checked chunk, or nothing.
   void read(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
+  // The same, from the device and not from a cache.
+  void reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
   // Checked slices of a chunk that is in the catalog and has them, or nothing.
   void read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                    std::function<void(std::optional<Slices::Leg>)> done);

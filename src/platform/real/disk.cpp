@@ -110,6 +110,16 @@ Result<Bytes> read_range(const fs::path& path, std::uint64_t offset, std::size_t
   return bytes;
 }
 
+void drop_from_cache(const fs::path& path, std::uint64_t offset, std::size_t size) {
+  // The kernel keeps any page, even a huge one, that the range does not wholly cover.
+  constexpr std::uint64_t page_bytes_max = 2 * MiB;
+  const std::uint64_t before = offset % page_bytes_max;
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (file)
+    ::posix_fadvise(file.get(), off_t(offset - before), off_t(before + size + page_bytes_max),
+                    POSIX_FADV_DONTNEED);
+}
+
 Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
   std::vector<Disk::File> files;
   std::error_code error;
@@ -136,6 +146,9 @@ class FolderDisk final : public Disk {
   }
   void read(const std::string& name, std::uint64_t offset, std::size_t size, Done<Bytes> done) override {
     run(*reads_, std::move(done), [=, this] { return read_range(folder_ / name, offset, size); });
+  }
+  void uncache(const std::string& name, std::uint64_t offset, std::size_t size) override {
+    reads_->run([=, this] { drop_from_cache(folder_ / name, offset, size); }, [] {});
   }
   void append(const std::string& name, SharedBytes bytes, Done<> done) override {
     run(*changes_, std::move(done), [=, this] { return writer_.append(name, *bytes); });
