@@ -10,8 +10,9 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr auto retry_interval = 1s;
-// Left free for the marks, and for the filesystem's own needs.
-constexpr std::size_t reserve_bytes = 64 * KiB;
+// Part of the room is left free: etcd may share the disk, and without it no job could be deleted.
+constexpr std::uint64_t reserve_share = 16;
+constexpr std::uint64_t reserve_bytes_min = 64 * KiB, reserve_bytes_max = 128 * MiB;
 
 // The disk's identity is in a file's name, where no torn write or flipped bit can reach it.
 std::string identity_name(DiskId disk) { return fmt::format("{:016x}.disk", disk); }
@@ -47,7 +48,9 @@ void Log::open(std::function<void()> opened) {
 }
 
 void Log::adopt(const std::vector<platform::Disk::File>& found) {
+  std::uint64_t room_bytes = platform_.disk.free_bytes();
   for (const auto& [name, size] : found) {
+    room_bytes += size;
     const std::uint64_t id = hex_at(name, 0), number = hex_at(name, 17);
     if (name == identity_name(id)) disk_ = std::min(id, disk_.value_or(id));
     if (name == log_name(id, number)) {
@@ -55,6 +58,7 @@ void Log::adopt(const std::vector<platform::Disk::File>& found) {
       next_number_ = std::max(next_number_, number + 1);
     }
   }
+  reserve_bytes_ = std::clamp(room_bytes / reserve_share, reserve_bytes_min, reserve_bytes_max);
   if (disk_) return;
   disk_ = platform_.random() | 1;  // 0 is no disk
   platform_.log.info("store: a new data folder, now disk {:016x}", *disk_);
@@ -79,9 +83,7 @@ void Log::probe() {
 }
 
 std::string Log::fault(std::size_t bytes) const {
-  const std::uint64_t free = platform_.disk.free_bytes();
-  if (free < bytes + reserve_bytes) return fmt::format("its disk is full ({} KiB free)", free / KiB);
-  return failure_;
+  return platform_.disk.free_bytes() < bytes + reserve_bytes_ ? "its disk is full" : failure_;
 }
 
 platform::Duration Log::busy_for() const {

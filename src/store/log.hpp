@@ -70,6 +70,7 @@ class Log {
   std::function<void()> changed_, opened_;
   std::unique_ptr<platform::Alarm> retry_;
   std::optional<DiskId> disk_;
+  std::uint64_t reserve_bytes_ = 0;
   std::string failure_;  // until a probe succeeds
 
   std::map<std::string, File> files_;

@@ -9,14 +9,23 @@ using namespace std::chrono_literals;
 using Kind = Verdict::Kind;
 
 constexpr std::size_t unsynced_bytes_max = 32 * MiB;
+constexpr std::size_t waiters_max = 16;  // for one chunk
 constexpr auto stalled_after = 2s;
+constexpr auto rewrite_interval = 3s;
 // Long enough for every home to hear that the job is gone.
 constexpr auto erased_jobs_refused_for = 10s;
 
 }  // namespace
 
 Shelf::Shelf(platform::Platform platform, std::function<void()> changed)
-    : platform_(platform), changed_(changed), later_(platform.clock), log_(platform, changed) {
+    : platform_(platform),
+      changed_(changed),
+      later_(platform.clock),
+      log_(platform, changed),
+      retry_(platform.clock.alarm([this] {
+        unmarked_ = std::exchange(unwritten_, {});
+        recover_next();
+      })) {
   log_.open([this] {
     for (const auto& [name, file] : log_.files()) unscanned_.push_back(name);
     std::ranges::sort(unscanned_, {},
@@ -28,17 +37,9 @@ Shelf::Shelf(platform::Platform platform, std::function<void()> changed)
 // The newest file first: it is the likeliest to be needed, and it holds what the last start wrote again.
 void Shelf::recover_next() {
   while (!unmarked_.empty()) {
-    const auto [key, entry] = std::move(unmarked_.back());
+    auto [key, entry] = std::move(unmarked_.back());
     unmarked_.pop_back();
-    if (catalog_.find(key) != nullptr) continue;
-    // Its sync may have failed, and then no later sync saves it. Only writing it again does.
-    return platform_.disk.read(entry.place.file, entry.place.offset, entry.bytes(),
-                               [this, name = entry.place.file](Result<Bytes> chunk) {
-                                 if (!chunk || !check_chunk(*chunk) || !log_.files().contains(name))
-                                   return recover_next();
-                                 put(std::make_shared<const Bytes>(std::move(*chunk)),
-                                     [this](const Verdict&) { recover_next(); });
-                               });
+    if (catalog_.find(key) == nullptr && log_.files().contains(entry.place.file)) return rewrite(key, entry);
   }
   while (!unscanned_.empty()) {
     const std::string name = std::move(unscanned_.back());
@@ -55,9 +56,22 @@ void Shelf::recover_next() {
       recover_next();
     });
   }
-  checked_ = true;
+  if (!unwritten_.empty()) retry_->set(rewrite_interval);
+  if (std::exchange(checked_, true)) return;
   platform_.log.info("store: checked the disk, and holds {} chunks", catalog_.entries().size());
   changed_();
+}
+
+// The chunk's sync may have failed, and then no later sync saves it. Only writing it again does.
+void Shelf::rewrite(ChunkKey key, const Entry& entry) {
+  const auto check = [this, key, entry](Result<Bytes> chunk) {
+    if (!chunk || !check_chunk(*chunk) || !log_.files().contains(entry.place.file)) return recover_next();
+    put(std::make_shared<const Bytes>(std::move(*chunk)), [this, key, entry](const Verdict& verdict) {
+      if (verdict.kind != Kind::stored) unwritten_.emplace_back(key, entry);
+      recover_next();
+    });
+  };
+  platform_.disk.read(entry.place.file, entry.place.offset, entry.bytes(), check);
 }
 
 Verdict Shelf::ask(const Ticket& ticket) const {
@@ -79,7 +93,7 @@ void Shelf::put(SharedBytes chunk, std::function<void(Verdict)> done) {
   const auto header = load<ChunkHeader>(chunk->data());
   const auto arrival = arriving_.find(header.key);
   if (arrival != arriving_.end() && arrival->second.fingerprint == header.fingerprint &&
-      arrival->second.waiters.size() < 16) {
+      arrival->second.waiters.size() < waiters_max) {
     return arrival->second.waiters.push_back(std::move(done));
   }
   const Verdict verdict = ask({.key = header.key, .fingerprint = header.fingerprint, .bytes = header.bytes});

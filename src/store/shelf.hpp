@@ -44,6 +44,7 @@ class Shelf {
   };
 
   void recover_next();
+  void rewrite(ChunkKey key, const Entry& entry);
   void write(ChunkKey key, const SharedBytes& chunk);
   void drop(ChunkKey key, const Place& place, std::string_view why);
 
@@ -58,6 +59,8 @@ class Shelf {
   bool checked_ = false;
   std::vector<std::string> unscanned_;
   Findings::Chunks unmarked_;
+  Findings::Chunks unwritten_;  // unmarked, and the disk would not take them again
+  std::unique_ptr<platform::Alarm> retry_;
 };
 
 }  // namespace tidewright::store

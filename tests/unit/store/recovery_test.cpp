@@ -102,6 +102,20 @@ TEST(Recovery, AFullDiskStillServesWhatItHas) {
   EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
 }
 
+TEST(Recovery, AnUnmarkedChunkWaitsForRoom) {
+  Cluster cluster(2);
+  cluster.keep_shard(0, 0);
+  cluster.world.run_for(1s);
+  cluster.machine(1).kill();
+  cluster.tamper(1, [](Bytes& bytes) { bytes.pop_back(); });
+  cluster.drive(1).capacity_bytes = 0;
+  cluster.start(1);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2}));
+  cluster.drive(1).capacity_bytes = GiB;
+  cluster.world.run_for(5s);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+}
+
 TEST(Scrub, FindsDamageAndMissingFilesThatNobodyReads) {
   Cluster cluster(2);
   cluster.keep_shard(0, 0);
