@@ -1,1 +1,1 @@
-tidewright_library(deploy tw_platform)
+tidewright_library(deploy tw_platform tw_client)

@@ -16,13 +16,15 @@ struct LocalOptions {
   std::optional<std::uint16_t> threads;
   std::optional<std::uint64_t> field_memory_bytes;
   std::optional<std::uint64_t> particle_memory_bytes;
+  bool ends_with_caller = false;  // the processes are killed if the calling thread ends first
 };
 
 inline std::filesystem::path cluster_file_in(const std::filesystem::path& folder) {
   return folder / "cluster.toml";
 }
 
-// Starts whatever is not running, as daemons, and returns once every node is in the cluster's view.
+// Starts whatever is not running, as daemons, and returns once every node is ready for work.
+// A paused process is left as it is, and not waited for.
 Result<> up(const std::filesystem::path& folder, const LocalOptions& options);
 // Ends every process, paused or not, and keeps the data.
 Result<> down(const std::filesystem::path& folder);

@@ -15,8 +15,8 @@ Result<ClusterFile> from_table(const toml::table& table) {
   if (!members || members->empty()) return bad_input("it has no [[etcd]]");
   for (const toml::node& entry : *members) {
     const toml::node_view member(entry);
-    cluster.etcd.push_back(
-        {member["client"].value_or(""), member["peer"].value_or(""), member["node"].value_or("")});
+    cluster.etcd.push_back({member["client"].value_or(""), member["peer"].value_or(""),
+                            member["node"].value_or(""), member["warden"].value_or("")});
     if (!Address::parse(cluster.etcd.back().client)) return bad_input("etcd.client is not HOST:PORT");
     if (!Address::parse(cluster.etcd.back().peer)) return bad_input("etcd.peer is not HOST:PORT");
   }
@@ -51,7 +51,8 @@ std::string to_text(const ClusterFile& cluster) {
     text += fmt::format("\ncontacts = [\"{}\"]\n", fmt::join(cluster.contacts, "\", \""));
   for (const auto& member : cluster.etcd) {
     text += fmt::format("\n[[etcd]]\nclient = \"{}\"\npeer = \"{}\"\n", member.client, member.peer);
-    if (!member.node.empty()) text += fmt::format("node = \"{}\"\n", member.node);
+    if (!member.node.empty())
+      text += fmt::format("node = \"{}\"\nwarden = \"{}\"\n", member.node, member.warden);
   }
   const Credentials& secrets = cluster.credentials;
   return text +

@@ -16,6 +16,7 @@ struct ClusterFile {
     std::string client;  // "host:port"
     std::string peer;    // "host:port"
     std::string node;    // the address of the node that runs it; empty if `up` does
+    std::string warden;  // where that node tells the other members' nodes how its member is
   };
   std::vector<EtcdMember> etcd;
   // A few nodes, "host:port", through which clients get answers while etcd has no quorum.

@@ -1,12 +1,10 @@
 #include <fcntl.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <map>
-#include <thread>
 
 #include "platform/real/files.hpp"
 #include "platform/real/services.hpp"
@@ -181,19 +179,9 @@ class FolderDisk final : public Disk {
 }  // namespace
 
 Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const fs::path& folder) {
-  TW_TRY(create_folder(folder));
-  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock) return system_failure("open", folder);
-  // A node that was killed a moment ago may not have let go yet.
-  const auto deadline = std::chrono::steady_clock::now() + 2s;
-  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return system_failure("lock", folder);
-    if (std::chrono::steady_clock::now() > deadline) {
-      return failure("another node is using " + folder.string() + "; give each node its own data folder");
-    }
-    std::this_thread::sleep_for(20ms);
-  }
-  return std::make_unique<FolderDisk>(loop, folder, std::move(lock));
+  auto lock = lock_folder(folder, 2s);  // a node that was killed a moment ago may not have let go yet
+  TW_TRY(lock);
+  return std::make_unique<FolderDisk>(loop, folder, std::move(*lock));
 }
 
 }  // namespace tidewright::platform

@@ -45,6 +45,17 @@ void EventLoop::run_one() {
   poll();
 }
 
+bool EventLoop::run_until(const std::function<bool()>& done, std::chrono::nanoseconds limit) {
+  const auto deadline = std::chrono::steady_clock::now() + limit;
+  while (!done()) {
+    if (std::chrono::steady_clock::now() >= deadline) return false;
+    end_turn(*core_);
+    core_->io.run_one_until(deadline);
+    poll();
+  }
+  return true;
+}
+
 void EventLoop::stop_on_signals() { await_signal(*this, core_->signals.emplace(core_->io, SIGTERM, SIGINT)); }
 
 void EventLoop::post(std::function<void()> callback) { boost::asio::post(core_->io, std::move(callback)); }

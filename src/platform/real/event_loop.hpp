@@ -3,6 +3,7 @@
 // the same right. It must outlive everything that was made from it.
 #pragma once
 
+#include <chrono>
 #include <cstddef>
 #include <functional>
 #include <memory>
@@ -19,6 +20,8 @@ class EventLoop {
   std::size_t poll();
   // Writes the frames that have been sent, sleeps until there is an event, and takes one turn.
   void run_one();
+  // Runs until `done`, which is asked after each turn, or for `limit` at most. Returns done().
+  bool run_until(const std::function<bool()>& done, std::chrono::nanoseconds limit);
 
   // From now on SIGTERM and SIGINT call stop(), and do not end the process.
   void stop_on_signals();

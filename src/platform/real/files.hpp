@@ -1,6 +1,7 @@
 // Blocking file operations, with errors that name the file.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <string>
 #include <string_view>
@@ -39,5 +40,11 @@ Result<> write_private(const std::filesystem::path& path, std::string_view text)
 // Creates the folder and any missing parents, durably.
 Result<> create_folder(const std::filesystem::path& folder);
 Result<> sync_folder(const std::filesystem::path& folder);
+// Creates the folder if need be, and keeps other processes from locking it while the result lives.
+// `unavailable` if another still has it after `patience`.
+Result<Descriptor> lock_folder(const std::filesystem::path& folder, std::chrono::seconds patience);
+
+// Raises this process's limit on open files as far as it may.
+void allow_many_descriptors();
 
 }  // namespace tidewright::platform

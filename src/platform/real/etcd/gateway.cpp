@@ -44,8 +44,9 @@ bool still_open(Stream& stream) {
 
 EtcdGateway::Reply interpret(const http::response<http::string_body>& response) {
   auto body = EtcdGateway::Json::parse(response.body(), nullptr, false);
+  if (body.is_structured() && response.result() == http::status::ok)
+    return {Outcome::answered, std::move(body)};
   if (!body.is_object()) return {Outcome::unknown, {}, "its answer is not JSON"};
-  if (response.result() == http::status::ok) return {Outcome::answered, std::move(body)};
   const std::string problem = body["error"].is_string() ? body["error"] : "an error with no name";
   if (problem == "etcdserver: no leader" || problem == "etcdserver: rpc not supported for learner") {
     return {Outcome::declined, {}, problem};
@@ -144,7 +145,8 @@ class EtcdGateway::Exchange : public std::enable_shared_from_this<Exchange> {
       return fail("another member was asked");
     }
     sent_ = true;
-    message_ = {http::verb::post, request_.path, 11, *request_.body};
+    message_ = {request_.body ? http::verb::post : http::verb::get, request_.path, 11,
+                request_.body ? *request_.body : ""};
     message_.set(http::field::host, member_);
     // Without this, a member that is cut off from the others lets the request time out.
     if (request_.needs_leader) message_.set("Grpc-Metadata-hasleader", "true");

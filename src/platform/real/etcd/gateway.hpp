@@ -30,8 +30,8 @@ class EtcdGateway {
     std::string problem;
   };
   struct Request {
-    std::string path;  // such as "/v3/kv/range"
-    std::shared_ptr<const std::string> body;
+    std::string path;                         // such as "/v3/kv/range"
+    std::shared_ptr<const std::string> body;  // null for a GET
     Duration timeout{};
     bool needs_leader = true;
     std::function<bool()> may_send;  // if given, asked once there is a connection

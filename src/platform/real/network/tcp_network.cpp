@@ -1,12 +1,11 @@
 #include "platform/real/network/tcp_network.hpp"
 
-#include <sys/resource.h>
-
 #include <algorithm>
 #include <map>
 #include <unordered_map>
 #include <unordered_set>
 
+#include "platform/real/files.hpp"
 #include "platform/real/loop_core.hpp"
 #include "platform/real/network/listener.hpp"
 
@@ -25,13 +24,6 @@ constexpr unsigned dialled_quiet_ticks_max = 45, accepted_quiet_ticks_max = 60;
 // With more connections than this, the quietest are closed much sooner.
 constexpr std::size_t connections_wanted_max = 150;
 constexpr unsigned crowded_node_ticks = 2, crowded_client_ticks = 10;
-
-void allow_many_sockets() {
-  rlimit limit{};
-  if (::getrlimit(RLIMIT_NOFILE, &limit) != 0) return;
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
-}
 
 // All that concerns one peer.
 struct Link {
@@ -295,7 +287,7 @@ class TcpNetwork final : public Network, Connection::Owner {
 Result<std::unique_ptr<Network>> make_tcp_network(EventLoop& loop, const Credentials& credentials,
                                                   const std::string& address, spdlog::logger* log,
                                                   const NetworkSettings& settings) {
-  allow_many_sockets();
+  allow_many_descriptors();
   auto network = std::make_unique<TcpNetwork>(loop, credentials, address, log, settings);
   if (!address.empty()) {
     TW_TRY(Address::parse(address).and_then([&](const Address& own) { return network->open_port(own); }));

@@ -1,0 +1,81 @@
+#include "deploy/etcd/admin.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+using namespace std::chrono_literals;
+using platform::EtcdGateway;
+
+constexpr auto probe_timeout = 2s, call_timeout = 5s;
+
+}  // namespace
+
+EtcdAdmin::EtcdAdmin(platform::EventLoop& loop, const platform::ClusterFile& cluster)
+    : loop_(loop), members_(cluster.etcd), gateway_(loop, cluster.credentials) {}
+
+std::optional<std::size_t> EtcdAdmin::first_in_quorum(const std::vector<std::size_t>& members) {
+  struct Race {
+    std::size_t ended = 0;
+    std::optional<std::size_t> winner;
+  };
+  const auto race = std::make_shared<Race>();
+  const auto any_read = std::make_shared<const std::string>(R"({"key": "AA=="})");
+  for (const std::size_t member : members) {
+    gateway_.call(members_[member].client, {"/v3/kv/range", any_read, probe_timeout},
+                  [race, member](const EtcdGateway::Reply& reply) {
+                    ++race->ended;
+                    if (reply.outcome == EtcdGateway::Outcome::answered && !race->winner)
+                      race->winner = member;
+                  });
+  }
+  loop_.run_until([&] { return race->winner || race->ended == members.size() || loop_.stopped(); },
+                  call_timeout);
+  return race->winner;
+}
+
+Result<std::vector<Seat>> EtcdAdmin::seats(std::size_t member) {
+  auto list = call(members_[member].peer, "/members", nullptr);
+  TW_TRY(list);
+  std::vector<Seat> seats;
+  for (Json& entry : *list) {
+    const bool sound = entry.is_object() && entry["id"].is_number_unsigned();
+    const auto found = std::ranges::find_if(members_, [&](const auto& each) {
+      return sound && entry["peerURLs"] == Json::array({peer_url(each)});
+    });
+    if (found == members_.end()) return failure("etcd has a member that is not in the cluster file");
+    seats.push_back({entry["id"], std::size_t(found - members_.begin()), entry["isLearner"] == true});
+  }
+  return seats;
+}
+
+Result<> EtcdAdmin::remove(std::size_t through, const Seat& seat) {
+  return order(through, "/v3/cluster/member/remove", {{"ID", std::to_string(seat.id)}});
+}
+
+Result<> EtcdAdmin::add_learner(std::size_t through, std::size_t member) {
+  return order(through, "/v3/cluster/member/add",
+               {{"peerURLs", Json::array({peer_url(members_[member])})}, {"isLearner", true}});
+}
+
+Result<> EtcdAdmin::promote(std::size_t through, const Seat& seat) {
+  return order(through, "/v3/cluster/member/promote", {{"ID", std::to_string(seat.id)}});
+}
+
+Result<> EtcdAdmin::order(std::size_t through, const char* path, const Json& body) {
+  TW_TRY(call(members_[through].client, path, body));
+  return {};
+}
+
+Result<EtcdAdmin::Json> EtcdAdmin::call(const std::string& address, const char* path, const Json& body) {
+  const auto reply = std::make_shared<std::optional<EtcdGateway::Reply>>();
+  gateway_.call(address,
+                {path, body.is_null() ? nullptr : std::make_shared<std::string>(body.dump()), call_timeout},
+                [reply](EtcdGateway::Reply answer) { *reply = std::move(answer); });
+  loop_.run_until([&] { return reply->has_value() || loop_.stopped(); }, 2 * call_timeout);
+  const EtcdGateway::Reply answer = reply->value_or(EtcdGateway::Reply{.problem = "no answer"});
+  if (answer.outcome != EtcdGateway::Outcome::answered)
+    return unavailable("etcd at " + address + ": " + answer.problem);
+  return answer.body;
+}
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,96 @@
+#include "deploy/etcd/raft_log.hpp"
+
+#include <boost/crc.hpp>
+#include <fstream>
+#include <protozero/pbf_reader.hpp>
+#include <set>
+
+#include "base/bytes.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+// From etcd's wal and walpb packages. A file is a series of protocol buffers, each after its length.
+enum class RecordType : std::uint8_t { entry = 2, checksum = 4, snapshot = 5 };
+constexpr std::uint64_t record_bytes_max = 16 * MiB;
+
+struct Record {
+  std::uint64_t type = 0;
+  std::uint32_t checksum = 0;  // CRC-32C of the data of all records so far
+  std::string data;
+};
+
+std::optional<Record> next_record(std::istream& file) {
+  std::uint64_t word = 0;
+  file.read(reinterpret_cast<char*>(&word), sizeof word);
+  const std::uint64_t size = word << 8 >> 8, padding = word >> 56 & 7;
+  if (!file || size == 0 || size > record_bytes_max) return std::nullopt;
+  std::string bytes(size + padding, '\0');
+  if (!file.read(bytes.data(), std::streamsize(bytes.size()))) return std::nullopt;
+  Record record;
+  for (protozero::pbf_reader fields(bytes.data(), size); fields.next();) {
+    using enum protozero::pbf_wire_type;
+    switch (fields.tag_and_type()) {
+      case protozero::tag_and_type(1, varint): record.type = fields.get_uint64(); break;
+      case protozero::tag_and_type(2, varint): record.checksum = fields.get_uint32(); break;
+      case protozero::tag_and_type(3, length_delimited): record.data = fields.get_bytes(); break;
+      default: fields.skip();
+    }
+  }
+  return record;
+}
+
+std::uint64_t number_in(const std::string& message, protozero::pbf_tag_type tag) {
+  protozero::pbf_reader fields(message);
+  return fields.next(tag, protozero::pbf_wire_type::varint) ? fields.get_uint64() : 0;
+}
+
+std::uint32_t extend_checksum(std::uint32_t so_far, const std::string& data) {
+  constexpr std::uint32_t castagnoli = 0x1edc6f41, ones = 0xffffffff;
+  // Boost wants its first remainder in the opposite order of bits.
+  std::uint32_t remainder = 0;
+  for (int bit = 0; bit < 32; ++bit) remainder |= (~so_far >> bit & 1) << (31 - bit);
+  boost::crc_optimal<32, castagnoli, ones, ones, true, true> crc(remainder);
+  crc.process_bytes(data.data(), data.size());
+  return crc.checksum();
+}
+
+std::optional<LogEnd> end_of_segment(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  std::optional<LogEnd> end;
+  std::uint32_t checksum = 0;
+  try {
+    while (const auto record = next_record(file)) {
+      const auto is = [&](RecordType type) { return record->type == std::uint64_t(type); };
+      checksum = is(RecordType::checksum) ? record->checksum : extend_checksum(checksum, record->data);
+      if (checksum != record->checksum) break;
+      // A later entry replaces those from its index on. A snapshot from the leader may lie beyond them all.
+      if (is(RecordType::entry)) end = LogEnd{number_in(record->data, 2), number_in(record->data, 3)};
+      if (is(RecordType::snapshot))
+        end = std::max(end, {{number_in(record->data, 2), number_in(record->data, 1)}});
+    }
+  } catch (const protozero::exception&) {
+    return end;
+  }
+  return end;
+}
+
+}  // namespace
+
+std::optional<LogEnd> read_log_end(const fs::path& etcd_data) {
+  std::set<fs::path, std::greater<>> segments;
+  std::error_code error;
+  for (const auto& entry : fs::directory_iterator(etcd_data / "member/wal", error)) {
+    if (entry.path().extension() == ".wal") segments.insert(entry.path());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) return std::nullopt;
+  if (segments.empty()) return LogEnd();
+  // The newest segment may hold no entry, or only a snapshot of older ones.
+  std::optional<LogEnd> end = end_of_segment(*segments.begin());
+  if (segments.size() > 1) end = std::max(end, end_of_segment(*std::next(segments.begin())));
+  return end;
+}
+
+}  // namespace tidewright::deploy

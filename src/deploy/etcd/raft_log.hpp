@@ -1,0 +1,23 @@
+// How far an etcd member's log goes. etcd answers no question before it has joined a quorum, which is
+// too late for us, so this is read from its files.
+#pragma once
+
+#include <compare>
+#include <cstdint>
+#include <filesystem>
+#include <optional>
+
+namespace tidewright::deploy {
+
+// Ordered as Raft orders logs. Zero for a member with no log.
+struct LogEnd {
+  std::uint64_t term = 0, index = 0;
+
+  auto operator<=>(const LogEnd&) const = default;
+  void serialize(auto& archive) { archive(term, index); }
+};
+
+// The last entry before any torn or damaged record. Nothing if there is a log that cannot be read at all.
+std::optional<LogEnd> read_log_end(const std::filesystem::path& etcd_data);
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,153 @@
+#include "deploy/etcd/supervisor.hpp"
+
+#include <csignal>
+#include <random>
+#include <set>
+#include <thread>
+
+#include "base/wire.hpp"
+#include "deploy/etcd/warden.hpp"
+#include "platform/real/address.hpp"
+#include "platform/real/files.hpp"
+#include "platform/real/services.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using platform::Channel;
+using platform::ClusterFile;
+
+// Above the node's own port: far enough for many nodes on one machine to have consecutive ports.
+constexpr unsigned client_port_offset = 1000, peer_port_offset = 2000, warden_port_offset = 3000;
+
+// A question if it has no sighting, and otherwise the answer.
+struct SurveyMessage {
+  std::uint64_t survey = 0;
+  std::optional<Sighting> sighting;
+
+  void serialize(auto& archive) { archive(survey, sighting); }
+};
+
+class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
+ public:
+  Supervisor(ClusterFile cluster, std::size_t member, const fs::path& folder, platform::Descriptor lock,
+             spdlog::logger& log)
+      : cluster_(std::move(cluster)),
+        lock_(std::move(lock)),
+        log_(log),
+        member_(cluster_, member, folder, true) {}
+
+  ~Supervisor() override { loop_.stop(); }
+
+  Result<> start(bool trust_disk) {
+    auto network = platform::make_node_network(loop_, cluster_, cluster_.etcd[member_.index()].warden, log_);
+    TW_TRY(network);
+    network_ = std::move(*network);
+    network_->listen(Channel::control, *this);
+    thread_ = std::jthread([this, trust_disk] { supervise(trust_disk); });
+    return {};
+  }
+
+ private:
+  void supervise(bool trust_disk) {
+    if (trust_disk && member_.sighting().log != LogEnd()) {
+      log_.warn("etcd member {} starts on its own disk, as it was told to", member_.index());
+      report(member_.start_on_own_disk());
+    }
+    Warden warden(
+        loop_, cluster_, {&member_, 1}, [this] { return survey(); }, log_);
+    bool well = false;
+    while (!loop_.stopped()) {
+      if (!well || !member_.process().running()) well = report(warden.tend());
+      loop_.run_until([this] { return loop_.stopped(); }, 250ms);
+    }
+    if (const auto ended = Process::end({&member_.process(), 1}, SIGKILL); !ended) report(ended);
+  }
+
+  bool report(const Result<>& result) {
+    const std::string news = result ? "our etcd member votes in a quorum" : result.error().message;
+    if (news != std::exchange(last_news_, news)) log_.info("{}", news);
+    return result.has_value();
+  }
+
+  Result<std::vector<Sighting>> survey() {
+    ++survey_;
+    answers_.clear();
+    for (const auto& member : cluster_.etcd) {
+      network_->send(network_->peer(member.warden), Channel::control, wire::encode(SurveyMessage{survey_}));
+    }
+    loop_.run_until([this] { return answers_.size() == cluster_.etcd.size() || loop_.stopped(); }, 1s);
+    std::vector<Sighting> sightings;
+    for (const auto& member : cluster_.etcd) {
+      const auto answer = answers_.find(network_->peer(member.warden));
+      if (answer == answers_.end()) {
+        return unavailable("etcd has no quorum, and waits for the node at " + member.node +
+                           ", which may hold the latest writes; start that node, or see --trust-etcd-disk");
+      }
+      sightings.push_back(answer->second);
+    }
+    return sightings;
+  }
+
+  void on_frame(platform::Peer from, ByteView frame) override {
+    const auto message = wire::decode<SurveyMessage>(frame);
+    if (!message) return;
+    if (!message->sighting) {
+      network_->send(from, Channel::control,
+                     wire::encode(SurveyMessage{message->survey, member_.sighting()}));
+    } else if (message->survey == survey_) {
+      answers_[from] = *message->sighting;
+    }
+  }
+
+  void on_broken(platform::Peer) override {}
+
+  ClusterFile cluster_;
+  platform::Descriptor lock_;
+  spdlog::logger& log_;
+  EtcdMember member_;
+  platform::EventLoop loop_;
+  std::unique_ptr<platform::Network> network_;
+  std::uint64_t survey_ = std::uint64_t(std::random_device()()) << 32;  // unlike any of an earlier process
+  std::map<platform::Peer, Sighting> answers_;
+  std::string last_news_;
+  std::jthread thread_;  // last, so that it is joined first
+};
+
+}  // namespace
+
+Result<std::vector<ClusterFile::EtcdMember>> etcd_beside(const std::vector<std::string>& nodes) {
+  if (std::set(nodes.begin(), nodes.end()).size() != nodes.size() || nodes.size() % 2 == 0 ||
+      nodes.size() > 5) {
+    return bad_input("--etcd takes the addresses of 1, 3 or 5 different nodes");
+  }
+  std::vector<ClusterFile::EtcdMember> members;
+  for (const std::string& node : nodes) {
+    const auto address = platform::Address::parse(node);
+    TW_TRY(address);
+    if (address->port > 0xffff - warden_port_offset) {
+      return bad_input(fmt::format("--etcd {}: etcd needs ports up to {} higher; choose a lower one", node,
+                                   warden_port_offset));
+    }
+    const auto above = [&](unsigned offset) {
+      return platform::Address{address->host, std::uint16_t(address->port + offset)}.text();
+    };
+    members.push_back({above(client_port_offset), above(peer_port_offset), node, above(warden_port_offset)});
+  }
+  return members;
+}
+
+Result<std::unique_ptr<EtcdSupervisor>> EtcdSupervisor::start(const ClusterFile& cluster, std::size_t member,
+                                                              const fs::path& folder, bool trust_disk,
+                                                              spdlog::logger& log) {
+  auto lock = platform::lock_folder(folder, 2s);
+  TW_TRY(lock);
+  auto supervisor =
+      std::make_unique<Supervisor>(cluster, member, fs::canonical(folder), std::move(*lock), log);
+  TW_TRY(supervisor->start(trust_disk));
+  return supervisor;
+}
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,188 @@
+#include "deploy/local_cluster.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/sinks/basic_file_sink.h>
+
+#include <csignal>
+#include <map>
+#include <thread>
+
+#include "client/client.hpp"
+#include "deploy/etcd/warden.hpp"
+#include "deploy/local_settings.hpp"
+#include "deploy/ports.hpp"
+#include "platform/real/files.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+using platform::ClusterFile;
+
+constexpr std::size_t etcd_members = 3, contacts_max = 5;
+constexpr auto patience = 180s;
+constexpr unsigned starts_max = 3;  // of one node in one `up`
+
+Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const LocalSettings& settings) {
+  if (fs::exists(cluster_file_in(folder))) return ClusterFile::load(cluster_file_in(folder));
+  if (fs::exists(folder / "etcd")) {
+    return bad_input(cluster_file_in(folder).string() + " is missing; restore it, or use another --dir");
+  }
+  const auto ports = claim_ports(2 * etcd_members, folder);
+  TW_TRY(ports);
+  std::vector<ClusterFile::EtcdMember> etcd(etcd_members);
+  for (std::size_t i = 0; i < etcd_members; ++i)
+    etcd[i] = {loopback((*ports)[2 * i]), loopback((*ports)[2 * i + 1])};
+  std::vector<std::string> contacts(std::min(settings.ports.size(), contacts_max));
+  for (std::size_t i = 0; i < contacts.size(); ++i) {
+    contacts[i] = loopback(settings.ports[i * settings.ports.size() / contacts.size()]);
+  }
+  return ClusterFile::create(cluster_file_in(folder), std::move(etcd), std::move(contacts));
+}
+
+Result<> start_etcd(const fs::path& folder, const ClusterFile& cluster, bool ends_with_caller) {
+  std::vector<EtcdMember> members;
+  members.reserve(cluster.etcd.size());
+  for (std::size_t i = 0; i < cluster.etcd.size(); ++i) {
+    members.emplace_back(cluster, i, folder / "etcd" / std::to_string(i), ends_with_caller);
+  }
+  spdlog::logger decisions("up");
+  try {
+    decisions.sinks().push_back(std::make_shared<spdlog::sinks::basic_file_sink_st>(folder / "up.log", true));
+  } catch (const spdlog::spdlog_ex& error) {
+    return failure(error.what());
+  }
+  return start_local_etcd(cluster, members, decisions);
+}
+
+class LocalNodes {
+ public:
+  LocalNodes(const fs::path& folder, LocalSettings settings, bool ends_with_caller)
+      : cluster_file_(cluster_file_in(folder)),
+        settings_(std::move(settings)),
+        ends_with_caller_(ends_with_caller) {
+    for (const std::uint16_t port : settings_.ports) {
+      nodes_.push_back({Process(folder / "nodes" / std::to_string(nodes_.size())), loopback(port)});
+    }
+  }
+
+  Result<> start_and_await() {
+    const auto client = client::Client::open(cluster_file_);
+    TW_TRY(client);
+    // The cluster may not have noticed yet that a node died, so note what it takes the dead ones for.
+    const std::size_t running =
+        std::ranges::count_if(nodes_, [](Node& node) { return node.process.running(); });
+    if (running > 0 && running < nodes_.size()) ask(**client);
+
+    const auto deadline = std::chrono::steady_clock::now() + patience;
+    while (true) {
+      for (Node& node : nodes_) TW_TRY(keep_running(node));
+      ask(**client);
+      const auto late =
+          std::ranges::find_if(nodes_, [](Node& node) { return !node.ready && !node.process.paused(); });
+      if (late == nodes_.end()) return {};
+      if (std::chrono::steady_clock::now() > deadline) {
+        return unavailable(fmt::format("the node at {} is not ready after {} s; see {}. {}", late->address,
+                                       patience.count(), late->process.log().string(), trouble_));
+      }
+      std::this_thread::sleep_for(20ms + nodes_.size() * 200us);
+    }
+  }
+
+ private:
+  struct Node {
+    Process process;
+    std::string address;
+    unsigned starts = 0;
+    std::uint64_t incarnation = 0, dead_incarnation = 0;
+    bool ready = false;
+  };
+
+  void ask(client::Client& client) {
+    const auto status = client.cluster_status();
+    trouble_ = status ? status->trouble : status.error().message;
+    if (!status) return;
+    std::map<std::string_view, NodeId> places;
+    for (NodeId id = 0; id < status->view.members.size(); ++id) places[status->view.members[id].address] = id;
+    for (Node& node : nodes_) {
+      const auto place = places.find(node.address);
+      if (place == places.end()) continue;
+      const NodeId id = place->second;
+      node.incarnation = status->view.members[id].incarnation;
+      node.ready = status->view.alive(id) && id < status->nodes.size() && status->nodes[id].ready &&
+                   node.incarnation != node.dead_incarnation;
+    }
+  }
+
+  Result<> keep_running(Node& node) {
+    if (node.process.running()) return {};
+    if (node.starts++ == starts_max) {
+      return failure(fmt::format("the node at {} keeps stopping; {} ends: {}", node.address,
+                                 node.process.log().string(), node.process.last_words()));
+    }
+    node.dead_incarnation = node.incarnation;
+    node.ready = false;
+    Process::Command command{
+        .arguments = {own_program(), "node", "--cluster", cluster_file_, "--data", node.process.data(),
+                      "--listen", node.address, "--log", node.process.log(), "--threads",
+                      std::to_string(settings_.threads)},
+        .ends_with_caller = ends_with_caller_};
+    for (const auto& [option, bytes] : {std::pair("--field-memory", settings_.field_memory_bytes),
+                                        std::pair("--particle-memory", settings_.particle_memory_bytes)}) {
+      if (bytes) command.arguments.insert(command.arguments.end(), {option, std::to_string(*bytes)});
+    }
+    return node.process.start(command);
+  }
+
+  fs::path cluster_file_;
+  LocalSettings settings_;
+  bool ends_with_caller_;
+  std::vector<Node> nodes_;
+  std::string trouble_;
+};
+
+std::vector<Process> processes_in(const fs::path& folder) {
+  std::vector<Process> processes;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(folder, ignored)) processes.emplace_back(entry.path());
+  return processes;
+}
+
+Result<> end_all(const fs::path& folder) {
+  auto nodes = processes_in(folder / "nodes"), etcd = processes_in(folder / "etcd");
+  const Result<> nodes_ended = Process::end(nodes, SIGTERM);
+  // etcd loses nothing by it. Asked politely, its members spend seconds handing leadership to each other.
+  TW_TRY(Process::end(etcd, SIGKILL));
+  return nodes_ended;
+}
+
+}  // namespace
+
+Result<> up(const fs::path& given, const LocalOptions& options) {
+  const auto lock = platform::lock_folder(given, patience);
+  TW_TRY(lock);
+  const fs::path folder = fs::canonical(given);
+  const bool is_new = !fs::exists(cluster_file_in(folder));
+  const auto settings = LocalSettings::update(folder, options);
+  TW_TRY(settings);
+  const auto cluster = load_or_create_cluster_file(folder, *settings);
+  TW_TRY(cluster);
+
+  Result<> started = start_etcd(folder, *cluster, options.ends_with_caller);
+  if (started) started = LocalNodes(folder, *settings, options.ends_with_caller).start_and_await();
+  if (!started && is_new) TW_TRY(end_all(folder));
+  return started;
+}
+
+Result<> down(const fs::path& given) {
+  std::error_code ignored;
+  if (!fs::exists(cluster_file_in(given), ignored) && !fs::exists(given / "nodes", ignored)) {
+    return bad_input(given.string() + " holds no cluster; give the --dir that you gave to `tidewright up`");
+  }
+  const auto lock = platform::lock_folder(given, patience);
+  TW_TRY(lock);
+  return end_all(fs::canonical(given));
+}
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,160 @@
+#include "deploy/process.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+#include <sys/prctl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+#include <csignal>
+#include <fstream>
+#include <thread>
+
+#include "platform/real/files.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace std::chrono_literals;
+
+constexpr std::uintmax_t log_bytes_max = 4 * MiB;  // at a start; then it becomes log.1
+
+std::string proc_file(pid_t pid, const char* name) {
+  return platform::read_text(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+}
+
+// The value of one line of /proc/PID/status; empty if there is none.
+std::string_view field_in(std::string_view status, std::string_view name) {
+  const std::size_t at = status.find(fmt::format("\n{}:\t", name));
+  if (at == std::string_view::npos) return {};
+  status.remove_prefix(at + name.size() + 3);
+  return status.substr(0, status.find('\n'));
+}
+
+std::vector<char*> c_strings(const std::vector<std::string>& strings) {
+  std::vector<char*> pointers;
+  pointers.reserve(strings.size() + 1);
+  for (const std::string& each : strings) pointers.push_back(const_cast<char*>(each.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+// Runs between fork and exec, so it may only make system calls.
+[[noreturn]] void become(char** arguments, char** environment, int log, bool ends_with_caller) {
+  if (ends_with_caller) ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::setsid();
+  sigset_t none;
+  ::sigemptyset(&none);
+  ::sigprocmask(SIG_SETMASK, &none, nullptr);
+  const int output = ::fcntl(log, F_DUPFD, STDERR_FILENO + 1);
+  ::dup2(::open("/dev/null", O_RDONLY), STDIN_FILENO);
+  ::dup2(output, STDOUT_FILENO);
+  ::dup2(output, STDERR_FILENO);
+  ::closefrom(STDERR_FILENO + 1);
+  if (::chdir("/") == 0) ::execve(arguments[0], arguments, environment);
+  constexpr std::string_view complaint = "the program could not be run\n";
+  platform::write_all(STDERR_FILENO, std::as_bytes(std::span(complaint)));
+  ::_exit(127);
+}
+
+}  // namespace
+
+Process::Process(fs::path folder) : folder_(std::move(folder)) {
+  const std::string text = platform::read_text(folder_ / "pid").value_or("");
+  std::from_chars(text.data(), text.data() + text.size(), pid_);
+  if (pid_ <= 0 || proc_file(pid_, "cmdline").find('\0' + data().string() + '\0') == std::string::npos)
+    pid_ = 0;
+}
+
+Result<> Process::start(const Command& command) {
+  std::error_code ignored;
+  fs::create_directories(folder_, ignored);
+  if (fs::file_size(log(), ignored) > log_bytes_max) fs::rename(log(), folder_ / "log.1", ignored);
+  const platform::Descriptor output(::open(log().c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!output) return platform::system_failure("write", log());
+  auto arguments = c_strings(command.arguments), environment = c_strings(command.environment);
+  const pid_t child = ::fork();
+  if (child < 0) return platform::system_failure("start", command.arguments[0]);
+  if (child == 0) become(arguments.data(), environment.data(), output.get(), command.ends_with_caller);
+  pid_ = child;
+  if (std::ofstream(folder_ / "pid") << pid_ << std::endl) return {};
+  // Nobody could find it again.
+  auto error = platform::system_failure("write", folder_ / "pid");
+  TW_TRY(end({this, 1}, SIGKILL));
+  return error;
+}
+
+bool Process::exists() {
+  if (pid_ == 0) return false;
+  ::waitpid(pid_, nullptr, WNOHANG);  // in case it is our child
+  const std::string status = proc_file(pid_, "status");
+  // The first thread shows as a zombie while the others still hold files and ports.
+  if (status.empty() || (field_in(status, "State").starts_with('Z') && field_in(status, "Threads") == "1")) {
+    ::waitpid(std::exchange(pid_, 0), nullptr, WNOHANG);
+  }
+  return pid_ != 0;
+}
+
+bool Process::running() {
+  if (!exists()) return false;
+  const std::string status = proc_file(pid_, "status");
+  const std::string_view digits = field_in(status, "ShdPnd");
+  std::uint64_t pending = 0;
+  std::from_chars(digits.begin(), digits.end(), pending, 16);
+  return (pending >> (SIGKILL - 1) & 1) == 0;
+}
+
+bool Process::paused() const {
+  return pid_ != 0 && field_in(proc_file(pid_, "status"), "State").starts_with('T');
+}
+
+Result<> Process::end(std::span<Process> processes, int signal) {
+  const auto gone = [](Process& process) { return !process.exists(); };
+  for (const auto& [sent, patience] : {std::pair(signal, 5s), std::pair(SIGKILL, 60s)}) {
+    for (Process& process : processes) {
+      if (gone(process)) continue;
+      ::kill(process.pid_, sent);
+      ::kill(process.pid_, SIGCONT);
+    }
+    const auto deadline = std::chrono::steady_clock::now() + patience;
+    while (!std::ranges::all_of(processes, gone) && std::chrono::steady_clock::now() < deadline) {
+      std::this_thread::sleep_for(5ms);
+    }
+  }
+  for (Process& process : processes) {
+    if (!gone(process))
+      return failure(fmt::format("process {} of {} will not end", process.pid_, process.folder_.string()));
+    std::error_code ignored;
+    fs::remove(process.folder_ / "pid", ignored);
+  }
+  return {};
+}
+
+std::string Process::last_words() const {
+  std::ifstream lines(log());
+  std::string last;
+  for (std::string line; std::getline(lines, line);) {
+    if (!line.empty()) last = line;
+  }
+  return last.substr(0, 400);
+}
+
+std::vector<std::string> Process::inherited_environment() {
+  std::vector<std::string> entries;
+  for (char** entry = environ; *entry; ++entry) entries.emplace_back(*entry);
+  return entries;
+}
+
+fs::path own_program() { return fs::read_symlink("/proc/self/exe"); }
+
+unsigned usable_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores)
+                                                           : std::thread::hardware_concurrency();
+}
+
+}  // namespace tidewright::deploy

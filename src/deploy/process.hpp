@@ -1,0 +1,51 @@
+// A process that has a folder of its own, holding its `pid`, its `log` and its `data`.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.hpp"
+
+namespace tidewright::deploy {
+
+class Process {
+ public:
+  struct Command {
+    std::vector<std::string> arguments;  // one of them must be data(): that is how it is recognised
+    std::vector<std::string> environment = inherited_environment();
+    bool ends_with_caller = false;
+  };
+
+  // `folder` must be canonical. Finds the process if it is running; a zombie, or another program
+  // that has been given the old pid, is not taken for it.
+  explicit Process(std::filesystem::path folder);
+
+  // As a daemon, which shares no terminal, pipe or other descriptor with the caller.
+  Result<> start(const Command& command);
+  bool running();  // false as soon as it has been sent SIGKILL
+  bool paused() const;
+  // Sends `signal`, then SIGKILL to any that linger, and returns when all have gone.
+  static Result<> end(std::span<Process> processes, int signal);
+
+  const std::filesystem::path& folder() const { return folder_; }
+  std::filesystem::path data() const { return folder_ / "data"; }
+  std::filesystem::path log() const { return folder_ / "log"; }
+  std::string last_words() const;  // the last line of its log
+
+  static std::vector<std::string> inherited_environment();
+
+ private:
+  bool exists();
+
+  std::filesystem::path folder_;
+  pid_t pid_ = 0;
+};
+
+std::filesystem::path own_program();
+unsigned usable_cores();
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,174 @@
+// The registry and the warden, against three real members of etcd.
+#include <spdlog/sinks/stdout_sinks.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "deploy/etcd/warden.hpp"
+#include "deploy/ports.hpp"
+#include "unit/platform/support.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+using namespace platform;
+
+struct Etcd : testing::Test {
+  Etcd() {
+    const auto ports = claim_ports(6, folder.path).value();
+    std::vector<ClusterFile::EtcdMember> addresses(3);
+    for (std::size_t i = 0; i < 3; ++i)
+      addresses[i] = {loopback(ports[i]), "localhost:" + std::to_string(ports[3 + i])};
+    cluster = ClusterFile::create(folder.path / "cluster.toml", addresses, {}).value();
+    for (std::size_t i = 0; i < 3; ++i)
+      members.emplace_back(cluster, i, folder.path / std::to_string(i), true);
+    registry = make_registry(loop, cluster);
+    up();
+  }
+  ~Etcd() override { kill({0, 1, 2}); }
+
+  void up() {
+    const auto started = start_local_etcd(cluster, members, log);
+    ASSERT_TRUE(started) << started.error().message;
+  }
+  void kill(std::initializer_list<std::size_t> victims) {
+    for (const std::size_t i : victims) EXPECT_TRUE(Process::end({&members[i].process(), 1}, SIGKILL));
+  }
+  fs::path data(std::size_t i) { return members[i].process().data(); }
+
+  template <class T>
+  Result<T> await(auto call, auto argument) {
+    std::optional<Result<T>> result;
+    std::invoke(call, *registry, argument, [&](Result<T> answer) { result = std::move(answer); });
+    EXPECT_TRUE(run_until(loop, [&] { return result.has_value(); }));
+    return result.value();
+  }
+  // Through elections.
+  template <class T>
+  T insist(auto call, auto argument) {
+    const auto deadline = std::chrono::steady_clock::now() + 120s;
+    auto result = await<T>(call, argument);
+    for (; !result && std::chrono::steady_clock::now() < deadline; result = await<T>(call, argument))
+      run_for(loop, 50ms);
+    return result.value();
+  }
+  std::vector<Registry::Entry> get(const std::string& prefix) {
+    return insist<std::vector<Registry::Entry>>(&Registry::get, prefix);
+  }
+  Registry::Revision commit(const Registry::Transaction& transaction) {
+    return insist<Registry::Revision>(&Registry::commit, transaction);
+  }
+  void put(const std::string& key) { commit({.put = {{key, bytes(key)}}}); }
+
+  // Member 0 alone has the last acknowledged write: 2 missed it, and 1 is back with an old disk.
+  void lay_the_trap() {
+    put("early");
+    kill({0, 1, 2});
+    fs::copy(data(1), folder.path / "old", fs::copy_options::recursive);
+    for (const std::size_t i : {0, 1}) ASSERT_TRUE(members[i].start_on_own_disk());
+    put("late");
+    kill({0, 1});
+    fs::remove_all(data(1));
+    fs::rename(folder.path / "old", data(1));
+  }
+
+  TemporaryFolder folder;
+  spdlog::logger log{"warden", std::make_shared<spdlog::sinks::stdout_sink_st>()};
+  ClusterFile cluster;
+  std::vector<EtcdMember> members;
+  EventLoop loop;
+  std::unique_ptr<Registry> registry;
+};
+
+TEST_F(Etcd, TheRegistryComparesSwapsErasesAndPages) {
+  put("a");
+  const auto revision = get("a").at(0).revision;
+  EXPECT_EQ(commit({.expect = {{"a", 0}}, .put = {{"a", {}}}}), 0);
+  EXPECT_EQ(get("a").at(0).value, bytes("a"));
+  commit({.expect = {{"a", revision}, {"b", 0}},
+          .put = {{"a", {}}, {"b\xff", Bytes(MiB - 9, std::byte(0xfb))}}});
+  EXPECT_EQ(get("a").at(0).value, Bytes());
+  EXPECT_TRUE(get("b\xff").at(0).value == Bytes(MiB - 9, std::byte(0xfb)));
+
+  for (int batch = 0; batch < 12; ++batch) {
+    Registry::Transaction many;
+    for (int i = 0; i < 100; ++i) many.put.emplace_back(fmt::format("n/{:04}", 100 * batch + i), bytes("xy"));
+    commit(many);
+  }
+  const auto entries = get("n/");
+  ASSERT_EQ(entries.size(), 1200u);
+  for (int i = 0; i < 1200; ++i) ASSERT_EQ(entries[i].key, fmt::format("n/{:04}", i));
+  commit({.erase_prefixes = {"n/", "b"}});
+  EXPECT_EQ(get("").size(), 1u);
+}
+
+TEST_F(Etcd, AnyMemberMayDieAndRejoinsUnderANewName) {
+  EtcdAdmin admin(loop, cluster);
+  const auto seat_of = [&](std::size_t i) {
+    const auto seats = admin.seats(i).value();
+    return *std::ranges::find(seats, i, &Seat::member);
+  };
+  for (std::size_t i = 0; i < 3; ++i) {
+    const Seat before = seat_of(i);
+    kill({i});
+    put("while " + std::to_string(i) + " was down");
+    up();
+    EXPECT_NE(seat_of(i).id, before.id);
+    EXPECT_FALSE(seat_of(i).learner);
+  }
+  kill({0, 1});
+  EXPECT_EQ(await<Registry::Revision>(&Registry::commit, Registry::Transaction{.put = {{"alone", {}}}})
+                .error()
+                .kind,
+            Error::Kind::unavailable);
+  up();
+  EXPECT_EQ(get("while").size(), 3u);
+}
+
+TEST_F(Etcd, WithoutTheWardenAnOldDiskLosesAnAcknowledgedWrite) {
+  lay_the_trap();
+  for (const std::size_t i : {1, 2}) ASSERT_TRUE(members[i].start_on_own_disk());
+  EXPECT_EQ(get("early").size(), 1u);
+  EXPECT_EQ(get("late").size(), 0u);
+}
+
+TEST_F(Etcd, TheWardenKeepsItFromAnOldDisk) {
+  lay_the_trap();
+  EXPECT_GT(members[0].sighting().log, members[2].sighting().log);
+  up();
+  kill({0});
+  EXPECT_EQ(get("late").size(), 1u);
+}
+
+TEST_F(Etcd, TheWardenKeepsItFromAnEmptyDiskBesideAMemberThatIsBehind) {
+  lay_the_trap();
+  fs::remove_all(data(1));
+  ASSERT_TRUE(members[2].start_on_own_disk());
+  up();
+  kill({0});
+  EXPECT_EQ(get("late").size(), 1u);
+}
+
+TEST_F(Etcd, AMemberThatCannotStartOnItsDiskIsRefilled) {
+  kill({2});
+  put("late");
+  kill({0, 1});
+  std::ofstream(data(0) / "member/snap/db") << std::string(64 * KiB, 'x');
+  up();
+  kill({1});
+  EXPECT_EQ(get("late").size(), 1u);
+}
+
+TEST_F(Etcd, ALogIsReadAcrossSegments) {
+  kill({2});
+  for (int i = 0; i < 70; ++i) commit({.put = {{"big", Bytes(MiB - 9)}}});
+  up();
+  kill({0, 1, 2});
+  for (EtcdMember& member : members) EXPECT_GT(member.sighting().log.index, 70u);
+  up();
+  EXPECT_EQ(get("big").size(), 1u);
+}
+
+}  // namespace
+}  // namespace tidewright::deploy
