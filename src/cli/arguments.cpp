@@ -1,5 +1,9 @@
 #include "cli/arguments.hpp"
 
+#include <fmt/format.h>
+
+#include <charconv>
+
 namespace tidewright::cli {
 
 void add_cluster_option(CLI::App& command, std::string& cluster_file) {
@@ -20,6 +24,23 @@ Result<std::unique_ptr<client::Client>> open_client(const std::string& cluster_f
 Result<JobId> job_id_in(const std::string& text) {
   if (const auto id = control::parse_job_id(text)) return *id;
   return bad_input("'" + text + "' is not a job id: `submit` prints one, and `tidewright status` lists them");
+}
+
+Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& job) {
+  job::TrajectoryRange range{0, job.trajectories()};
+  if (text.empty()) return range;
+  const auto parse = [](std::string_view digits, Trajectory& number) {
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), number);
+    return error == std::errc{} && end == digits.end();
+  };
+  const std::size_t colon = text.find(':');
+  if (colon == std::string::npos || !parse(text.substr(0, colon), range.first) ||
+      !parse(text.substr(colon + 1), range.end) || range.first > range.end ||
+      range.end > job.trajectories()) {
+    return bad_input(
+        fmt::format("--ids {}: give A:B, for trajectories A to B-1, within 0:{}", text, job.trajectories()));
+  }
+  return range;
 }
 
 }  // namespace tidewright::cli

@@ -12,5 +12,7 @@ void add_cluster_option(CLI::App& command, std::string& cluster_file);
 // Bad input if neither was given.
 Result<std::unique_ptr<client::Client>> open_client(const std::string& cluster_file);
 Result<JobId> job_id_in(const std::string& text);
+// "A:B" is trajectories A to B-1, and an empty text is all of them.
+Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& job);
 
 }  // namespace tidewright::cli

@@ -10,4 +10,7 @@ namespace tidewright::cli {
 
 using Action = std::function<Result<>()>;
 
+void add_read(CLI::App& app, Action& action);
+void add_verify(CLI::App& app, Action& action);
+
 }  // namespace tidewright::cli

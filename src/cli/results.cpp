@@ -1,0 +1,88 @@
+// read and verify.
+#include "client/results.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/arguments.hpp"
+#include "cli/commands.hpp"
+#include "export/csv.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+struct Options {
+  std::string cluster_file, id, ids;
+};
+
+using ResultsAction = Result<> (*)(const Options&, const client::Results&);
+
+Result<> read(const Options& options, const client::Results& results) {
+  const Result<job::TrajectoryRange> range = range_in(options.ids, results.job());
+  TW_TRY(range);
+  if (!results.complete()) {
+    fmt::print(stderr, "tidewright: job {} is {}, not done: these are prefixes\n", options.id,
+               control::name_of(results.status().state));
+  }
+  return exports::print_csv(results.job(), results.source(), *range, stdout);
+}
+
+Result<> verify(const Options& options, const client::Results& results) {
+  const Result<client::Verification> found = results.verify();
+  TW_TRY(found);
+  fmt::print("{} chunks: {} intact copies, {} damaged\n", found->chunks, found->intact_copies,
+             found->damaged_copies);
+  for (const std::string& address : found->silent) fmt::print("no answer from the node at {}\n", address);
+  std::fflush(stdout);
+
+  if (found->chunks_that_differ > 0) {
+    return failure(fmt::format("the copies of {} chunks differ: the physics is not deterministic",
+                               found->chunks_that_differ));
+  }
+  if (!results.complete()) {
+    return unavailable(
+        fmt::format("job {} is {}, not done", options.id, control::name_of(results.status().state)));
+  }
+  if (found->sound()) return {};
+  return unavailable(
+      fmt::format("{} chunks are intact on only one disk, and {} on none; the cluster makes them again by "
+                  "itself, so verify later",
+                  found->chunks_on_one_disk, found->chunks_missing));
+}
+
+Result<> with_results(const Options& options, ResultsAction act) {
+  const Result<JobId> id = job_id_in(options.id);
+  TW_TRY(id);
+  const auto client = open_client(options.cluster_file);
+  TW_TRY(client);
+  const Result<client::Results> results = client::Results::open(**client, *id);
+  TW_TRY(results);
+  return act(options, *results);
+}
+
+std::shared_ptr<Options> declare(CLI::App& command, Action& action, ResultsAction act) {
+  const auto options = std::make_shared<Options>();
+  command.add_option("ID", options->id, "The job")->required();
+  add_cluster_option(command, options->cluster_file);
+  command.callback(
+      [&action, options, act] { action = [options, act] { return with_results(*options, act); }; });
+  return options;
+}
+
+}  // namespace
+
+void add_read(CLI::App& app, Action& action) {
+  CLI::App& command =
+      *app.add_subcommand("read", "Print a job's records as CSV; while it runs, a prefix of each trajectory");
+  const std::shared_ptr<Options> options = declare(command, action, read);
+  command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
+  command.footer("Example:\n  tidewright read $ID --ids 0:10");
+}
+
+void add_verify(CLI::App& app, Action& action) {
+  CLI::App& command = *app.add_subcommand(
+      "verify", "Read every stored copy of a job, and check that each piece is intact on two disks");
+  declare(command, action, verify);
+  command.footer("Example:\n  tidewright verify $ID && echo safe");
+}
+
+}  // namespace tidewright::cli
