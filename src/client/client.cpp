@@ -1,7 +1,6 @@
 #include "client/client.hpp"
 
 #include <algorithm>
-#include <random>
 
 #include "client/enquirer.hpp"
 
@@ -46,7 +45,7 @@ Result<JobStatus> status_in(Result<Enquirer::Outcome> outcome) {
 Result<std::unique_ptr<Client>> Client::open(const std::filesystem::path& cluster_file) {
   auto connection = Connection::open(cluster_file);
   TW_TRY(connection);
-  return std::unique_ptr<Client>(new Client(std::move(*connection)));
+  return std::make_unique<Client>(std::move(*connection));
 }
 
 Client::Client(std::unique_ptr<Connection> connection)
@@ -62,8 +61,7 @@ Result<JobId> Client::submit(job::Submission submission) {
     return tl::unexpected(control::definition_too_large());
   }
 
-  std::random_device chance;
-  const JobId id = JobId{chance()} << 32 | chance();
+  const JobId id = connection_->random();
   for (std::size_t first = 0; first < submission.seeds.size(); first += control::seeds_per_piece) {
     const auto rows =
         std::span(submission.seeds)

@@ -12,6 +12,7 @@ class Enquirer;
 class Client {
  public:
   static Result<std::unique_ptr<Client>> open(const std::filesystem::path& cluster_file);
+  explicit Client(std::unique_ptr<Connection> connection);
   ~Client();
 
   Connection& connection() { return *connection_; }
@@ -40,8 +41,6 @@ class Client {
   Result<> erase(JobId id);
 
  private:
-  explicit Client(std::unique_ptr<Connection> connection);
-
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Enquirer> enquirer_;
 };

@@ -1,31 +1,52 @@
 #include "client/connection.hpp"
 
+#include <random>
+
 namespace tidewright::client {
+namespace {
+
+class RealConnection final : public Connection {
+ public:
+  RealConnection(std::filesystem::path file, platform::ClusterFile contents)
+      : Connection(std::move(file), std::move(contents)),
+        clock_(platform::make_clock(loop_)),
+        network_(platform::make_client_network(loop_, cluster())) {}
+
+  platform::Clock& clock() override { return *clock_; }
+  platform::Network& network() override { return *network_; }
+
+  // Most calls are answered by the nodes alone, and so never pay for a handshake with etcd.
+  platform::Registry& registry() override {
+    if (!registry_) registry_ = platform::make_registry(loop_, cluster());
+    return *registry_;
+  }
+
+  std::uint64_t random() override {
+    std::random_device chance;
+    return std::uint64_t{chance()} << 32 | chance();
+  }
+
+  bool run_until(const std::function<bool()>& done, platform::Duration limit) override {
+    bool late = false;
+    const auto alarm = clock_->alarm([&] { late = true; });
+    alarm->set(limit);
+    while (!done() && !late) loop_.run_one();
+    return done();
+  }
+
+ private:
+  platform::EventLoop loop_;
+  std::unique_ptr<platform::Clock> clock_;
+  std::unique_ptr<platform::Network> network_;
+  std::unique_ptr<platform::Registry> registry_;
+};
+
+}  // namespace
 
 Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path& cluster_file) {
   auto cluster = platform::ClusterFile::load(cluster_file);
   TW_TRY(cluster);
-  return std::unique_ptr<Connection>(new Connection(cluster_file, std::move(*cluster)));
-}
-
-Connection::Connection(std::filesystem::path path, platform::ClusterFile cluster)
-    : path_(std::move(path)),
-      cluster_(std::move(cluster)),
-      clock_(platform::make_clock(loop_)),
-      network_(platform::make_client_network(loop_, cluster_)) {}
-
-// Most calls are answered by the nodes alone, and so never pay for a handshake with etcd.
-platform::Registry& Connection::registry() {
-  if (!registry_) registry_ = platform::make_registry(loop_, cluster_);
-  return *registry_;
-}
-
-bool Connection::run_until(const std::function<bool()>& done, platform::Duration limit) {
-  bool late = false;
-  const auto alarm = clock_->alarm([&] { late = true; });
-  alarm->set(limit);
-  while (!done() && !late) loop_.run_one();
-  return done();
+  return std::make_unique<RealConnection>(cluster_file, std::move(*cluster));
 }
 
 }  // namespace tidewright::client

@@ -1,4 +1,5 @@
 // A client's way into a cluster: its own event loop, run only while a call waits. For one thread.
+// A client knows the world through this alone, so the simulator can give it another.
 #pragma once
 
 #include <filesystem>
@@ -13,26 +14,26 @@ class Connection {
  public:
   // Reads the cluster file, and contacts nobody yet.
   static Result<std::unique_ptr<Connection>> open(const std::filesystem::path& cluster_file);
+  virtual ~Connection() = default;
 
-  platform::Clock& clock() { return *clock_; }
+  virtual platform::Clock& clock() = 0;
   // Client listens on Channel::control; Channel::store is the reader's.
-  platform::Network& network() { return *network_; }
-  platform::Registry& registry();
+  virtual platform::Network& network() = 0;
+  virtual platform::Registry& registry() = 0;
+  virtual std::uint64_t random() = 0;
   const std::filesystem::path& path() const { return path_; }
   const platform::ClusterFile& cluster() const { return cluster_; }
 
   // Runs the loop until `done`, or for `limit` at most. Returns done(). Not from inside a callback.
-  bool run_until(const std::function<bool()>& done, platform::Duration limit);
+  virtual bool run_until(const std::function<bool()>& done, platform::Duration limit) = 0;
+
+ protected:
+  Connection(std::filesystem::path path, platform::ClusterFile cluster)
+      : path_(std::move(path)), cluster_(std::move(cluster)) {}
 
  private:
-  Connection(std::filesystem::path path, platform::ClusterFile cluster);
-
   std::filesystem::path path_;
   platform::ClusterFile cluster_;
-  platform::EventLoop loop_;
-  std::unique_ptr<platform::Clock> clock_;
-  std::unique_ptr<platform::Network> network_;
-  std::unique_ptr<platform::Registry> registry_;
 };
 
 }  // namespace tidewright::client

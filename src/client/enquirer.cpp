@@ -1,7 +1,6 @@
 #include "client/enquirer.hpp"
 
 #include <algorithm>
-#include <random>
 
 #include "base/wire.hpp"
 #include "control/keys.hpp"
@@ -146,7 +145,7 @@ class Enquirer::Enquiry {
 Enquirer::Enquirer(Connection& connection)
     : connection_(connection),
       contacts_(connection.cluster().contacts),
-      next_contact_(std::random_device()()),
+      next_contact_(connection.random()),
       fell_back_at_(connection.clock().now() - 1h) {
   for (const auto& member : connection.cluster().etcd) {
     if (!member.node.empty() && std::ranges::count(contacts_, member.node) == 0)
