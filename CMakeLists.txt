@@ -11,6 +11,8 @@ foreach(folder IN ITEMS base platform field job physics membership exchange plac
   add_subdirectory(src/${folder})
 endforeach()
 
+add_subdirectory(bench/kernel)
+
 if(TIDEWRIGHT_TESTS)
   enable_testing()
   add_subdirectory(tests)

@@ -11,7 +11,9 @@ enum class Ending : std::uint8_t { not_yet, reached_end, stopped, left_domain, m
 
 // Followed by the physics' State, with its padding cleared.
 struct ParticleHeader {
-  static constexpr std::uint8_t unrecorded = 1;  // the record at its release is still to be made
+  static constexpr std::uint8_t unrecorded = 1;       // the record at its release is still to be made
+  static constexpr std::uint8_t at_release = 2;       // it has taken no step yet
+  static constexpr std::uint8_t stopped_by_seed = 4;  // it ends once that record is made
   // For one journey only, and no part of any result.
   static constexpr std::uint8_t stays_home = 2;  // its home steps it all the way
   static constexpr std::uint8_t audit = 4;       // a second copy, traced to compare with the first

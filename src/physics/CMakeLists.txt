@@ -1,1 +1,31 @@
-tidewright_library(physics tw_job)
+tidewright_library(physics tw_job ${CMAKE_DL_LIBS})
+target_compile_options(tw_physics PRIVATE -fvect-cost-model=dynamic)
+
+# The kit (kit.hpp): what each user's physics is compiled with.
+set(include ${PROJECT_SOURCE_DIR}/include)
+set(headers ${include}/tidewright/physics.hpp ${include}/tidewright/detail/entry.hpp)
+set(here ${CMAKE_CURRENT_BINARY_DIR})
+
+set(inexact acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp10 exp2 expm1 hypot lgamma log log10
+            log1p log2 pow sin sincos sinh tan tanh tgamma)
+set(exact ceil copysign fabs fdim floor fma fmax fmin fmod frexp ilogb ldexp llrint llround logb lrint lround modf nan
+          nearbyint nextafter remainder remquo rint round scalbn sqrt trunc)
+list(TRANSFORM inexact APPEND f OUTPUT_VARIABLE inexact_float)
+list(TRANSFORM exact APPEND f OUTPUT_VARIABLE exact_float)
+# The inexact functions of long double are left out: they use x87 instructions whose bits differ by maker.
+list(TRANSFORM exact APPEND l OUTPUT_VARIABLE exact_long)
+fixed_maths_object(${here}/maths.o "" ${inexact} ${inexact_float} ${exact} ${exact_float} ${exact_long})
+
+set_source_files_properties(runtime/runtime.cpp PROPERTIES HEADER_FILE_ONLY ON)
+add_custom_command(
+  OUTPUT ${here}/runtime.o
+  COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -O2 -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
+          -I${include} -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/runtime.cpp -o ${here}/runtime.o
+  DEPENDS runtime/runtime.cpp ${headers}
+  VERBATIM)
+
+string(JOIN " " inexact_names ${inexact} ${inexact_float})
+set_source_files_properties(kit.cpp PROPERTIES
+  COMPILE_OPTIONS "-Wa,-I${include},-I${here}"
+  COMPILE_DEFINITIONS "TIDEWRIGHT_INEXACT_FUNCTIONS=\"${inexact_names}\""
+  OBJECT_DEPENDS "${headers};${here}/runtime.o;${here}/maths.o")

@@ -3,6 +3,7 @@
 
 #include <chrono>
 
+#include "field/kernels/kernels.hpp"
 #include "job/job.hpp"
 #include "job/track.hpp"
 
@@ -46,8 +47,11 @@ class Stepper {
 // A job's physics, loaded. Safe on any thread; it must outlive its steppers.
 class Program {
  public:
-  static Result<std::shared_ptr<const Program>> load(job::SharedJob job);
+  // The job is prepared, and has its plan. No result depends on the instruction set.
+  static Result<std::shared_ptr<const Program>> load(
+      job::SharedJob job, field::InstructionSet set = field::best_instruction_set());
   virtual ~Program() = default;
+  // Each has its own instance of the physics, so keep one for each thread.
   virtual std::unique_ptr<Stepper> stepper() const = 0;
 };
 

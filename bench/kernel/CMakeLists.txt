@@ -1,0 +1,2 @@
+add_executable(kernel_bench EXCLUDE_FROM_ALL kernel.cpp)
+target_link_libraries(kernel_bench PRIVATE tw_physics)

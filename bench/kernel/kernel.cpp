@@ -1,0 +1,122 @@
+// Times the stepper and the making of bricks on one core, with no messages or storage.
+// Particles follow their real paths, so visits have the sizes that they would on a cluster.
+#include <fmt/format.h>
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "job/job_file.hpp"
+#include "job/windows.hpp"
+#include "physics/local_bricks.hpp"
+#include "physics/prepare.hpp"
+#include "physics/stepper.hpp"
+
+namespace tidewright {
+namespace {
+
+using Clock = std::chrono::steady_clock;
+
+double ns_since(Clock::time_point then) {
+  return std::chrono::duration<double, std::nano>(Clock::now() - then).count();
+}
+
+struct Queues final : physics::Outlet {
+  void record(const job::ParticleHeader&, ByteView) override {}
+  void arrive(ByteView) override {}
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override {
+    append(waiting[window % 2][brick], particle);
+  }
+  std::array<std::vector<Bytes>, 2> waiting;  // for this window and the next, by brick
+};
+
+// Brings a brick into the processor's cache.
+void touch(const float* values, std::size_t floats) {
+  for (std::size_t i = 0; i < floats; i += 16)
+    static_cast<void>(*static_cast<const volatile float*>(values + i));
+}
+
+double ns_to_make_a_point(const field::Bricks& bricks) {
+  physics::LocalBricks few(bricks, 0);
+  const Clock::time_point began = Clock::now();
+  double points = 0;
+  for (field::BrickIndex brick = 0; brick < bricks.count() && few.get({0, 0, brick}); ++brick) {
+    points += static_cast<double>(bricks.box(brick).points());
+  }
+  return ns_since(began) / points;
+}
+
+Result<> measure(job::Submission submission, field::InstructionSet set, bool warm) {
+  TW_TRY(physics::prepare(submission));
+  job::Plan& plan = submission.job.plan;
+  plan.leg_steps = submission.job.timeline.steps;
+  if (plan.bricks.cells[0] == 0) return bad_input("give tuning.brick and tuning.halo");
+  const auto job = std::make_shared<const job::Job>(submission.job);
+  const auto program = physics::Program::load(job, set);
+  TW_TRY(program);
+  const auto stepper = (*program)->stepper();
+  const field::Bricks bricks(job->field, plan.bricks);
+  const job::Windows windows(*job);
+  physics::LocalBricks provider(bricks, 2 * GiB);
+
+  Queues queues;
+  queues.waiting.fill(std::vector<Bytes>(bricks.count()));
+  Bytes particles;
+  TW_TRY(stepper->seed({0, job->seeding.count}, submission.seeds, particles));
+  for (std::size_t at = 0; at < particles.size(); at += job->particle_bytes()) {
+    const auto header = load<job::ParticleHeader>(&particles[at]);
+    queues.depart(0, bricks.containing(header.position),
+                  ByteView(particles).subspan(at, job->particle_bytes()));
+  }
+
+  double steps = 0, visits = 0, stays = 0, stepping_ns = 0;
+  for (std::uint32_t window = 0; window < windows.count(); ++window) {
+    provider.keep_only(0, windows.snapshots(window));
+    for (bool busy = true; std::exchange(busy, false);) {
+      for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick) {
+        particles.clear();
+        std::swap(particles, queues.waiting[window % 2][brick]);
+        if (particles.empty()) continue;
+        busy = true;
+        for (const std::uint32_t snapshot : windows.snapshots(window)) {
+          const Result<field::BrickValues> values = provider.get({0, snapshot, brick});
+          TW_TRY(values);
+          if (warm) touch(values->get(), bricks.box(brick).points() * job->field.wind_components);
+        }
+        const Clock::time_point began = Clock::now();
+        const Result<std::uint64_t> taken = stepper->advance({0, window, brick, particles}, provider, queues);
+        stepping_ns += ns_since(began);
+        TW_TRY(taken);
+        steps += static_cast<double>(*taken);
+        stays += static_cast<double>(particles.size() / job->particle_bytes());
+        ++visits;
+      }
+    }
+  }
+  fmt::print("{:.1f} ns a step; {:.0f} particles a visit; {:.0f} steps a stay; {:.2f} ns to make a point\n",
+             stepping_ns / steps, stays / visits, steps / stays, ns_to_make_a_point(bricks));
+  return {};
+}
+
+}  // namespace
+}  // namespace tidewright
+
+int main(int argc, char** argv) {
+  using namespace tidewright;
+  using field::InstructionSet;
+  const std::map<std::string, InstructionSet> sets = {
+      {"plain", InstructionSet::plain}, {"avx2", InstructionSet::avx2}, {"avx512", InstructionSet::avx512}};
+  std::string file, set;
+  std::vector<std::string> settings;
+  bool warm = false;
+  CLI::App app("Times the stepper on one core. bench/kernel/run has the usual cases.");
+  app.add_option("JOB", file)->required();
+  app.add_option("--set", settings, "section.key=TOML_VALUE")->allow_extra_args(false);
+  app.add_option("--instructions", set)->check(CLI::IsMember(sets));
+  app.add_flag("--warm", warm, "Read each brick into the cache before its visit is timed");
+  CLI11_PARSE(app, argc, argv);
+  const Result<> result = job::read_job_file(file, settings).and_then([&](job::Submission submission) {
+    return measure(std::move(submission), set.empty() ? field::best_instruction_set() : sets.at(set), warm);
+  });
+  if (!result) fmt::print(stderr, "{}\n", result.error().message);
+  return result ? 0 : 1;
+}

@@ -1,0 +1,164 @@
+// Turns a physics type into the plain functions that the engine calls. physics.hpp includes this.
+#pragma once
+
+namespace tidewright::detail {
+
+struct Entry {
+  using Step = void (*)(const void* physics, Crowd&, const Field&, double dt);
+
+  std::uint32_t state_size;  // sizeof(State), or 0 if it is empty
+  bool takes_batches;
+  void* (*create)(const Parameters&);
+  void (*destroy)(void* physics);
+  void (*seed)(const void* physics, Crowd&, int lane);
+  Step step, step_with_avx2;  // in the one-particle form: from crowd.current to the last particle
+  void (*record)(const void* physics, const Crowd&, int lane, const Field&, Recorder&);
+  void (*clear_padding)(void* state);
+};
+
+template <class P>
+struct StateOf : std::type_identity<NoState> {};
+template <class P>
+requires requires { typename P::State; }
+struct StateOf<P> : std::type_identity<typename P::State> {};
+
+// A name that a physics has too is ambiguous here, whatever its signature.
+struct OptionalNames {
+  int seed, record;
+};
+template <class P>
+struct WithOptionalNames : std::conditional_t<std::is_final_v<P>, NoState, P>, OptionalNames {};
+
+template <class P, class State = typename StateOf<P>::type>
+struct Adapter {
+  using One = Particle<State>;
+  static constexpr std::uint64_t seeding = ~std::uint64_t{0};  // a `when` that no step has
+
+  static constexpr bool seeds = requires(const P& p, One& one, Random& random) { p.seed(one, random); };
+  static constexpr bool steps_one = requires(const P& p, One& one, const Field& field, Random& random) {
+    p.step(one, field, 1.0, random);
+  };
+  static constexpr bool steps_batch = requires(const P& p, Batch<State>& batch, const Field& field) {
+    p.step(batch, field, 1.0);
+  };
+  static constexpr bool records = requires(const P& p, const One& one, const Field& field, Recorder& out) {
+    p.record(one, field, out);
+  };
+  static constexpr bool names_seed = !requires { &WithOptionalNames<P>::seed; };
+  static constexpr bool names_record = !requires { &WithOptionalNames<P>::record; };
+  // Taken by value, the particle would be changed in vain.
+  static constexpr bool steps_a_copy =
+      requires(void(P::*by_value)(One, const Field&, double, Random&) const) {
+    by_value = &P::step;
+  };
+
+  static One take(const Crowd& crowd, int i) {
+    return {{crowd.position[0][i], crowd.position[1][i], crowd.position[2][i]},
+            crowd.time[i],
+            crowd.id[i],
+            crowd.member,
+            false,
+            static_cast<const State*>(crowd.states)[i]};
+  }
+  static void put_back(const One& one, Crowd& crowd, int i) {
+    for (int axis = 0; axis < 3; ++axis) crowd.position[axis][i] = one.position[axis];
+    crowd.stopped[i] = one.stopped;
+    new (static_cast<State*>(crowd.states) + i) State(one.state);
+  }
+
+  static void* create(const Parameters& parameters) {
+    if constexpr (requires { new P(parameters); }) {
+      return new P(parameters);
+    } else if constexpr (std::is_default_constructible_v<P>) {
+      return new P();
+    } else {
+      return nullptr;
+    }
+  }
+  static void destroy(void* physics) { delete static_cast<P*>(physics); }
+
+  static void seed(const void* physics, Crowd& crowd, int i) {
+    if constexpr (std::is_default_constructible_v<State>) new (static_cast<State*>(crowd.states) + i) State();
+    if constexpr (seeds) {
+      One one = take(crowd, i);
+      Random random(crowd.seed, crowd.id[i], seeding);
+      static_cast<const P*>(physics)->seed(one, random);
+      put_back(one, crowd, i);
+      crowd.time[i] = one.time;
+    }
+  }
+
+  static void step(const void* physics, Crowd& crowd, const Field& field, double dt) {
+    if constexpr (steps_batch) {
+      Batch<State> batch(crowd);
+      static_cast<const P*>(physics)->step(batch, field, dt);
+    } else if constexpr (steps_one) {
+      for (int i = crowd.current; i < crowd.size; ++i) {
+        crowd.current = i;
+        asm volatile("" ::: "memory");  // nothing of this particle's step may come before that store
+        One one = take(crowd, i);
+        Random random = crowd.random(i);
+        static_cast<const P*>(physics)->step(one, field, dt, random);
+        put_back(one, crowd, i);
+      }
+    }
+  }
+  // Wider loops and the same bits, since this target has no fused multiply-add.
+  [[gnu::target("avx2"), gnu::flatten]] static void step_with_avx2(const void* physics, Crowd& crowd,
+                                                                   const Field& field, double dt) {
+    step(physics, crowd, field, dt);
+  }
+  static constexpr Entry::Step widest_step() {
+    if constexpr (steps_batch)
+      return step_with_avx2;
+    else
+      return step;
+  }
+
+  static void record(const void* physics, const Crowd& crowd, int i, const Field& field, Recorder& out) {
+    const One one = take(crowd, i);
+    if constexpr (records) {
+      static_cast<const P*>(physics)->record(one, field, out);
+    } else {
+      out.position(one);
+    }
+  }
+
+  static void clear_padding([[maybe_unused]] void* state) {
+#if __has_builtin(__builtin_clear_padding)  // the compiler has it; a linter may not
+    __builtin_clear_padding(static_cast<State*>(state));
+#endif
+  }
+};
+
+template <class P>
+constexpr Entry entry_of() {
+  using A = Adapter<P>;
+  using State = typename StateOf<P>::type;
+  static_assert(std::is_trivially_copyable_v<State>,
+                "State travels as bytes, so it must be trivially copyable: use numbers and arrays, "
+                "not std::vector or std::string");
+  static_assert(sizeof(State) <= 65536 && alignof(State) <= 64, "State may have 64 KiB at most");
+  static_assert(
+      std::is_default_constructible_v<P> || requires(const Parameters& given) { new P(given); },
+      "the constructor must take (const tw::Parameters&), or nothing");
+  static_assert((A::steps_one && !A::steps_a_copy) || A::steps_batch,
+                "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
+                "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
+  static_assert(A::seeds || !A::names_seed,
+                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`");
+  static_assert(
+      A::records || !A::names_record,
+      "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const`");
+  return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
+          A::steps_batch,
+          A::create,
+          A::destroy,
+          A::seed,
+          A::step,
+          A::widest_step(),
+          A::record,
+          A::clear_padding};
+}
+
+}  // namespace tidewright::detail

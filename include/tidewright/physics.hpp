@@ -1,0 +1,232 @@
+// All that a physics file sees. docs/physics.md has the rules, and examples/ has whole files.
+//
+//   struct Mine {
+//     struct State { ... };                        // optional: travels with the particle
+//     explicit Mine(const tw::Parameters&);        // optional
+//     void seed(tw::Particle<State>&, tw::Random&) const;                                // optional
+//     void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) const;   // or:
+//     void step(tw::Batch<State>&, const tw::Field&, double dt) const;
+//     void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const;    // optional
+//   };
+//   TIDEWRIGHT_PHYSICS(Mine)
+//
+// Any call may be made more than once, on any machine, and must then give the same result.
+#pragma once
+
+#include <array>
+#include <cmath>
+#include <cstdint>
+#include <new>
+#include <span>
+#include <string_view>
+#include <type_traits>
+
+namespace tidewright {
+
+// In a physics file these have the same bits on every machine, under either name.
+using std::abs, std::ceil, std::copysign, std::fabs, std::floor, std::fmax, std::fmin, std::fmod, std::round;
+using std::acos, std::asin, std::atan, std::atan2, std::cos, std::sin, std::tan;
+using std::acosh, std::asinh, std::atanh, std::cosh, std::sinh, std::tanh;
+using std::cbrt, std::erf, std::erfc, std::hypot, std::lgamma, std::pow, std::sqrt, std::tgamma, std::trunc;
+using std::exp, std::exp2, std::expm1, std::log, std::log10, std::log1p, std::log2;
+
+// x, y and z in the units of the field's axes. On a sphere: degrees east, degrees north and the level.
+using Vec = std::array<double, 3>;
+
+constexpr int batch_size_max = 64;
+template <class T>
+using Lanes = std::array<T, batch_size_max>;  // a value for each particle of a batch
+using Vecs = std::array<Lanes<double>, 3>;    // [axis][particle]
+
+// The job file's `parameters`. One that is missing, or of another type, is refused at submission.
+class Parameters {
+ public:
+  virtual bool has(std::string_view name) const = 0;
+  virtual double number(std::string_view name) const = 0;
+  virtual std::span<const double> numbers(std::string_view name) const = 0;
+  virtual bool flag(std::string_view name) const = 0;
+  virtual std::string_view text(std::string_view name) const = 0;
+  double number(std::string_view name, double otherwise) const {
+    return has(name) ? number(name) : otherwise;
+  }
+
+ protected:
+  ~Parameters() = default;
+};
+
+// In step(), the numbers depend on the job's seed, the trajectory and the step alone.
+// In seed(), on the job's seed and the particle's id, so that members start alike.
+class Random {
+ public:
+  Random() = default;
+  Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when)
+      : seed_(seed), who_(who), when_(when), drawn_(0) {}
+
+  double uniform() { return static_cast<double>(bits() >> 11) * 0x1p-53; }  // in [0, 1)
+  double normal();                                                          // mean 0, deviation 1
+  std::uint64_t bits() {
+    if (drawn_ % 4 == 0) refill();
+    return words_[drawn_++ % 4];
+  }
+
+ private:
+  void refill();
+
+  std::uint64_t seed_, who_, when_, drawn_, words_[4];
+};
+
+struct NoState {};
+
+template <class State = NoState>
+struct Particle {
+  Vec position;
+  double time;  // seed() may put off the release. After a step, the engine sets it.
+  std::uint64_t id;
+  std::uint32_t member;
+  bool stopped;
+  State state;
+
+  void stop() { stopped = true; }  // the end of this step is its last record
+};
+
+namespace detail {
+enum class Scheme { euler, midpoint, rk4 };
+
+// A batch as the engine holds it.
+struct alignas(64) Crowd {
+  Vecs position;
+  Lanes<double> time;
+  Lanes<std::uint64_t> id;
+  Lanes<std::uint32_t> step;
+  Lanes<bool> stopped;
+  void* states;
+  std::uint64_t seed, first_trajectory;
+  std::uint32_t member;
+  int size;
+  volatile int current;  // the particle that a one-particle step() has; read if that crashes
+
+  Random random(int i) const { return {seed, first_trajectory + id[i], step[i]}; }
+};
+}  // namespace detail
+
+// Particles 0 to size - 1, all of one member, each at its own time.
+// What happens to one of them must not depend on the others, nor on its place among them.
+template <class State = NoState>
+class Batch {
+ public:
+  const int size;
+  Vecs& position;
+  const Lanes<double>& time;
+  const Lanes<std::uint64_t>& id;
+  const std::uint32_t member;
+  State* const state;
+
+  Vec position_of(int i) const { return {position[0][i], position[1][i], position[2][i]}; }
+  void set_position(int i, const Vec& to) {
+    for (int axis = 0; axis < 3; ++axis) position[axis][i] = to[axis];
+  }
+  void stop(int i) { crowd_.stopped[i] = true; }
+  Random& random(int i) {  // the same numbers as a one-particle step() would get
+    if ((begun_ >> i & 1) == 0) random_[i] = crowd_.random(i);
+    begun_ |= std::uint64_t{1} << i;
+    return random_[i];
+  }
+
+  explicit Batch(detail::Crowd& crowd)
+      : size(crowd.size),
+        position(crowd.position),
+        time(crowd.time),
+        id(crowd.id),
+        member(crowd.member),
+        state(static_cast<State*>(crowd.states)),
+        crowd_(crowd) {}
+  Batch(const Batch&) = delete;
+
+ private:
+  detail::Crowd& crowd_;
+  std::uint64_t begun_ = 0;
+  Lanes<Random> random_;
+};
+
+// The particle's own member of the field. It may be read anywhere, at any time.
+//
+// If step() samples a fill value, that step is undone, and the particle ends as missing_data.
+// In record(), such a sample is NaN.
+class Field {
+ public:
+  // In axis units a second. On a sphere the first two are in m/s, east and north.
+  virtual Vec wind(const Vec& position, double time) const = 0;
+  // For every particle of the batch at once, which is several times faster.
+  virtual void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;
+  virtual double scalar(std::string_view name, const Vec& position, double time) const = 0;
+  // `distance` is in axis units. On a sphere its first two are in metres, and it may cross a pole.
+  virtual Vec moved(const Vec& position, const Vec& distance) const = 0;
+
+  // The grid itself, with indices in the order that the files store their coordinates.
+  // A raw value is in the files' units, and NaN for a fill value, which does not end the particle.
+  virtual double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
+                    std::int64_t snapshot) const = 0;
+  virtual std::array<int, 3> shape() const = 0;  // points along x, y and z
+  virtual double coordinate(int axis, std::int64_t index) const = 0;
+  virtual int snapshots() const = 0;
+  virtual double snapshot_time(std::int64_t snapshot) const = 0;
+  virtual double radius() const = 0;  // in metres; 0 unless the grid is on a sphere
+
+  // What rk4() and its like call.
+  virtual void advect(detail::Scheme, Vec& position, double time, double dt) const = 0;
+  virtual void advect(detail::Scheme, Vecs& positions, const Lanes<double>& times, double dt) const = 0;
+
+ protected:
+  ~Field() = default;
+};
+
+// Each moves a Particle or a Batch with the wind for dt, and leaves its time alone.
+void rk4(auto& particles, const Field& field, double dt) {
+  field.advect(detail::Scheme::rk4, particles.position, particles.time, dt);
+}
+void midpoint(auto& particles, const Field& field, double dt) {
+  field.advect(detail::Scheme::midpoint, particles.position, particles.time, dt);
+}
+void euler(auto& particles, const Field& field, double dt) {
+  field.advect(detail::Scheme::euler, particles.position, particles.time, dt);
+}
+
+// Every record must have the same columns, in the same order.
+class Recorder {
+ public:
+  // A float is stored in 4 bytes, a double in 8, and a whole number in 4 or 8.
+  template <class T>
+  void operator()(std::string_view name, T value, std::string_view units = "") {
+    static_assert(std::is_arithmetic_v<T> || std::is_enum_v<T>, "only numbers can be recorded");
+    if constexpr (std::is_floating_point_v<T>) {
+      put(name, static_cast<std::conditional_t<sizeof(T) == 4, float, double>>(value), units);
+    } else if constexpr (sizeof(T) < 4 || (sizeof(T) == 4 && !std::is_unsigned_v<T>)) {
+      put(name, static_cast<std::int32_t>(value), units);
+    } else {
+      put(name, static_cast<std::int64_t>(value), units);
+    }
+  }
+  // As x, y and z, or on a sphere lon, lat and z. position<float>(p) takes half the room.
+  template <class Real = double>
+  void position(const auto& particle) {
+    put_position(particle.position, std::is_same_v<Real, float>);
+  }
+
+ protected:
+  ~Recorder() = default;
+  virtual void put(std::string_view name, double value, std::string_view units) = 0;
+  virtual void put(std::string_view name, float value, std::string_view units) = 0;
+  virtual void put(std::string_view name, std::int64_t value, std::string_view units) = 0;
+  virtual void put(std::string_view name, std::int32_t value, std::string_view units) = 0;
+  virtual void put_position(const Vec& position, bool as_floats) = 0;
+};
+
+}  // namespace tidewright
+
+#include "detail/entry.hpp"
+
+#define TIDEWRIGHT_PHYSICS(...)                                                                       \
+  extern "C" [[gnu::visibility("default")]] const ::tidewright::detail::Entry* tidewright_physics() { \
+    static constexpr auto entry = ::tidewright::detail::entry_of<__VA_ARGS__>();                      \
+    return &entry;                                                                                    \
+  }

@@ -1,0 +1,70 @@
+#include "physics/reference.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/arguments.hpp"
+#include "cli/commands.hpp"
+#include "export/csv.hpp"
+#include "export/export.hpp"
+#include "job/job_file.hpp"
+#include "physics/prepare.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+struct Options {
+  std::string job_file, ids, out;
+  std::vector<std::string> settings;
+};
+
+Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, job::TrajectoryRange range) {
+  job::Digest digest;
+  const auto add = [&, bytes = job.record_bytes()](const job::Track& track) {
+    for (std::size_t i = 0; i < track.steps.size(); ++i) {
+      digest.add(track.trajectory, job.timeline.time_at(track.steps[i]),
+                 ByteView(track.values).subspan(i * bytes, bytes));
+    }
+  };
+  const job::TrackSource digesting = [&](job::TrajectoryRange wanted, const job::TrackSink& sink) {
+    return source(wanted, [&](std::span<const job::Track> tracks) {
+      std::ranges::for_each(tracks, add);
+      return sink(tracks);
+    });
+  };
+  TW_TRY(exports::print_csv(job, digesting, range, stdout));
+  return digest;
+}
+
+Result<> reference(const Options& options) {
+  Result<job::Submission> submission = job::read_job_file(options.job_file, options.settings);
+  TW_TRY(submission);
+  TW_TRY(physics::prepare(*submission));
+  const job::Job job = submission->job;
+  const Result<job::TrajectoryRange> range = range_in(options.ids, job);
+  TW_TRY(range);
+  const Result<job::TrackSource> source = physics::reference(std::move(*submission));
+  TW_TRY(source);
+  const Result<job::Digest> digest =
+      options.out.empty() ? print(job, *source, *range) : exports::write(job, *source, {options.out, *range});
+  TW_TRY(digest);
+  fmt::print(stderr, "digest {}\n", digest->hex());
+  return {};
+}
+
+}  // namespace
+
+void add_reference(CLI::App& app, Action& action) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("reference", "Trace a job on this machine alone, to the cluster's bits");
+  command.add_option("JOB.toml", options->job_file, "The job file")->required();
+  command.add_option("--set", options->settings, "Overrule a key of the job file; may be repeated")
+      ->type_name("section.key=TOML_VALUE")
+      ->allow_extra_args(false);
+  command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
+  command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
+  command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");
+  command.callback([&action, options] { action = [options] { return reference(*options); }; });
+}
+
+}  // namespace tidewright::cli

@@ -1,0 +1,56 @@
+#include "field/kernels/kernels.hpp"
+
+#include <cmath>
+#include <limits>
+
+namespace tidewright::field {
+namespace {
+
+// A correctly rounded fma has one answer, so the C library's will do.
+float lerp(float a, float b, float weight) { return std::fma(weight, b - a, a); }
+
+Blend blend(const Corners& c) {
+  const auto [dx, dy, dz] = c.strides;
+  const auto line = [&](const float* at) { return lerp(at[0], at[dy], c.parts[1]); };
+  const auto face = [&](const float* at) {
+    return dz == 0 ? line(at) : lerp(line(at), line(at + dz), c.parts[2]);
+  };
+  const auto now = [&](int at) { return lerp(face(c.earlier + at), face(c.later + at), c.later_weight); };
+  Blend values{};
+  for (int i = 0; i < 3; ++i) values[i] = lerp(now(i), now(i + dx), c.parts[0]);
+  return values;
+}
+
+// Without vectors there is no short cut, and every lane is left undone.
+const Kernels plain_kernels = {
+    .blend = blend,
+    .wind = [](Focus&, int count, const Vecs&, const Lanes<double>&, Vecs&) { return first_lanes(count); },
+    .advect = [](Focus&, const Scheme&, int count, const Vecs&, const Lanes<double>&, double,
+                 Vecs&) { return first_lanes(count); },
+    .outside = [](int count, const Vecs&, const Vec&, const Vec&) { return first_lanes(count); },
+};
+
+}  // namespace
+
+void RecentCells::find(const Ruler& ruler, int lane, double x) {
+  const std::int32_t found = ruler.search(x);
+  cell[lane] = found;
+  low[lane] = ruler.points[found];
+  high[lane] = found + 1 < ruler.cells ? ruler.points[found + 1] : std::numeric_limits<double>::infinity();
+  per_width[lane] = ruler.per_width(found);
+}
+
+InstructionSet best_instruction_set() {
+  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return InstructionSet::plain;
+  const bool wide = __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") &&
+                    __builtin_cpu_supports("avx512vl");
+  return wide ? InstructionSet::avx512 : InstructionSet::avx2;
+}
+
+const Kernels& kernels_for(InstructionSet set) {
+  return set == InstructionSet::avx512 ? avx512_kernels
+         : set == InstructionSet::avx2 ? avx2_kernels
+                                       : plain_kernels;
+}
+
+}  // namespace tidewright::field

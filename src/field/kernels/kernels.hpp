@@ -1,0 +1,78 @@
+// Interpolation and advection for a batch at a time, inside one brick and one window.
+//
+// The kernels are a short cut, and Sampler is the definition. A kernel gives exactly the Sampler's
+// bits, or leaves that lane undone: if a sample falls outside the brick or the window, meets a fill
+// value, or is near a pole. So no result depends on bricks, batches or the processor.
+#pragma once
+
+#include "field/ruler.hpp"
+#include "field/scheme.hpp"
+
+namespace tidewright::field {
+
+constexpr int lanes_max = 64;
+template <class T>
+using Lanes = std::array<T, lanes_max>;
+using Vecs = std::array<Lanes<double>, 3>;
+using LaneMask = std::uint64_t;
+
+constexpr LaneMask first_lanes(int count) {
+  return count == lanes_max ? ~LaneMask{0} : (LaneMask{1} << count) - 1;
+}
+
+// The cell of an uneven axis in which each lane was last seen. Most often it is still there.
+struct alignas(64) RecentCells {
+  Lanes<double> low{}, high{}, per_width{};
+  Lanes<std::int32_t> cell{};
+
+  void find(const Ruler& ruler, int lane, double x);
+};
+
+// A time weight this far beyond 0 or 1 is rounding, and stays with the window's own snapshots.
+constexpr float time_weight_slack = 1e-6f;
+
+// One brick's wind, at the two snapshots of a window.
+struct Focus {
+  const Ruler* rulers = nullptr;
+  int components = 0;
+  Vec to_grid_units{};
+  double degrees_per_metre = 0;             // 0 unless on a sphere
+  std::array<double, 2> plain_latitudes{};  // beyond these, the pole needs care
+
+  const float *earlier = nullptr, *later = nullptr;
+  double earlier_time = 0, per_duration = 0;
+  Index first{}, cells{};  // of the box
+  Index strides{};         // in floats; 0 along an axis with a single point
+  std::array<bool, 3> at_wall{};
+  std::array<RecentCells, 3> recent;
+};
+
+// The corners of one cell at two snapshots, and a place among them.
+struct Corners {
+  const float *earlier, *later;
+  Index strides;
+  std::array<float, 3> parts;
+  float later_weight;
+};
+using Blend = std::array<float, 4>;  // of the four floats that begin at each corner
+
+// The batch functions may write to lanes beyond `count`. Their outputs are not their inputs.
+struct Kernels {
+  // Linear in y, z, time and then x, each as fma(weight, b - a, a).
+  Blend (*blend)(const Corners& corners);
+  // These return the lanes left undone.
+  LaneMask (*wind)(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds);
+  LaneMask (*advect)(Focus& focus, const Scheme& scheme, int count, const Vecs& from,
+                     const Lanes<double>& times, double dt, Vecs& to);
+  // The lanes that are not from low to high on every axis.
+  LaneMask (*outside)(int count, const Vecs& at, const Vec& low, const Vec& high);
+};
+
+enum class InstructionSet { plain, avx2, avx512 };
+
+InstructionSet best_instruction_set();  // of this processor
+const Kernels& kernels_for(InstructionSet set);
+
+extern const Kernels avx2_kernels, avx512_kernels;
+
+}  // namespace tidewright::field

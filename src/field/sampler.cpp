@@ -1,0 +1,235 @@
+#include "field/sampler.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <limits>
+#include <optional>
+
+#include "field/sphere.hpp"
+
+namespace tidewright::field {
+namespace {
+
+bool has_nan(const Vec& v) { return std::isnan(v[0] + v[1] + v[2]); }
+
+Index strides_of(const Box& box, std::int32_t floats_per_point) {
+  Index strides = {floats_per_point, floats_per_point * box.size[0],
+                   floats_per_point * box.size[0] * box.size[1]};
+  for (int a = 0; a < 3; ++a) strides[a] = box.size[a] > 1 ? strides[a] : 0;
+  return strides;
+}
+
+double per_duration(double earlier, double later) { return later > earlier ? 1 / (later - earlier) : 0; }
+
+// A corner with no weight is not sampled, so a particle on a grid line may have a fill value beside it.
+Corners without_weightless(Corners corners) {
+  for (int a = 0; a < 3; ++a) {
+    if (corners.parts[a] == 1) {
+      corners.earlier += corners.strides[a];
+      corners.later += corners.strides[a];
+    }
+    if (corners.parts[a] == 0 || corners.parts[a] == 1) corners.strides[a] = 0;
+  }
+  if (corners.later_weight <= time_weight_slack) corners.later = corners.earlier;
+  if (corners.later_weight >= 1 - time_weight_slack) corners.earlier = corners.later;
+  return corners;
+}
+
+// Nothing, as soon as slope_at gives nothing. A slope with a NaN is returned at once.
+std::optional<Vec> take_stages(const Scheme& scheme, const Vec& from, double time, double dt, auto slope_at) {
+  Vec probe = from, sum{};
+  for (int stage = 0; stage < scheme.stages; ++stage) {
+    const std::optional<Vec> slope = slope_at(probe, time + dt * scheme.when[stage]);
+    if (!slope || has_nan(*slope)) return slope;
+    const bool last = stage + 1 == scheme.stages;
+    const double reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1];
+    for (int a = 0; a < 3; ++a) {
+      const double share = scheme.weight[stage] * (*slope)[a];
+      sum[a] = stage == 0 ? share : sum[a] + share;
+      probe[a] = from[a] + reach * (last ? sum[a] : (*slope)[a]);
+    }
+  }
+  return probe;
+}
+
+}  // namespace
+
+Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
+    : bricks_(bricks), field_(bricks.field()), kernels_(kernels_for(set)), fetch_(std::move(fetch)) {
+  focus_.rulers = &bricks.ruler(0);
+  focus_.components = static_cast<int>(field_.wind_components);
+  focus_.to_grid_units = {1, 1, 1};
+  for (int a = 0; a < focus_.components; ++a) focus_.to_grid_units[a] = field_.variables[a].to_grid_units;
+  if (field_.radius == 0) return;
+  focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
+  latitudes_covered_ = latitudes_covered(field_);
+  const Ruler& rows = bricks.ruler(1);
+  focus_.plain_latitudes = {std::max(-polar_latitude, latitudes_covered_[0] == -90 ? rows.low : -90),
+                            std::min(polar_latitude, latitudes_covered_[1] == 90 ? rows.high : 90)};
+}
+
+void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::uint32_t, 2> snapshots) {
+  let_go();
+  member_ = member;
+  brick_ = brick;
+  box_ = bricks_.box(brick);
+  snapshots_ = {std::min(snapshots[0], snapshots[1]), std::max(snapshots[0], snapshots[1])};
+  for (int s = 0; s < 2; ++s) focused_[s] = fetch_({member, snapshots_[s], brick});
+  focus_.earlier = focused_[0].get();
+  focus_.later = focused_[1].get();
+  focus_.earlier_time = field_.times[snapshots_[0]];
+  focus_.per_duration = per_duration(focus_.earlier_time, field_.times[snapshots_[1]]);
+  focus_.first = box_.first;
+  focus_.strides = strides_of(box_, focus_.components);
+  for (int a = 0; a < 3; ++a) {
+    const Ruler& ruler = bricks_.ruler(a);
+    focus_.cells[a] = box_.size[a] - 1;
+    focus_.at_wall[a] =
+        !ruler.periodic && (box_.first[a] == 0 || box_.first[a] + focus_.cells[a] == ruler.cells);
+  }
+}
+
+void Sampler::let_go() {
+  focused_ = {};
+  for (Held& held : others_) held = {};
+}
+
+const float* Sampler::values_of(BrickIndex brick, std::uint32_t snapshot) {
+  if (brick == brick_ && snapshot == snapshots_[0]) return focus_.earlier;
+  if (brick == brick_ && snapshot == snapshots_[1]) return focus_.later;
+  const BrickKey key{member_, snapshot, brick};
+  auto held = std::ranges::find_if(others_, [&](const Held& h) { return h.values && h.key == key; });
+  if (held == others_.end()) {
+    held = std::ranges::min_element(others_, {}, &Held::used);
+    held->values.reset();
+    held->values = fetch_(key);
+    held->key = key;
+  }
+  held->used = ++uses_;
+  return held->values.get();
+}
+
+Sampler::Spot Sampler::spot_of(std::size_t variable, const Index& cell) const {
+  BrickIndex brick = brick_;
+  Box box = box_;
+  Index local;
+  bool inside = true;
+  for (int a = 0; a < 3; ++a) {
+    const Ruler& ruler = bricks_.ruler(a);
+    const std::int32_t cells = std::max(box.size[a] - 1, 1);
+    local[a] = cell[a] - box.first[a];
+    if (ruler.periodic) local[a] += local[a] < 0 ? ruler.cells : local[a] >= cells ? -ruler.cells : 0;
+    inside = inside && local[a] >= 0 && local[a] < cells;
+  }
+  if (!inside) {
+    brick = bricks_.owning(cell);
+    box = bricks_.box(brick);
+    for (int a = 0; a < 3; ++a) local[a] = cell[a] - box.first[a];
+  }
+  const Index strides = strides_of(box, variable == the_wind ? focus_.components : 1);
+  std::size_t offset = variable * box.points();
+  for (int a = 0; a < 3; ++a) offset += static_cast<std::size_t>(local[a]) * strides[a];
+  return {brick, offset, strides};
+}
+
+Vec Sampler::sample_grid(std::size_t variable, const Vec& position, double time) {
+  Corners corners;
+  Index cell;
+  for (int a = 0; a < 3; ++a) {
+    const Place place = bricks_.ruler(a).locate(position[a]);
+    cell[a] = place.cell;
+    corners.parts[a] = place.part;
+  }
+  std::array<std::uint32_t, 2> snapshots = snapshots_;
+  corners.later_weight = static_cast<float>((time - focus_.earlier_time) * focus_.per_duration);
+  if (!(corners.later_weight >= -time_weight_slack && corners.later_weight <= 1 + time_weight_slack)) {
+    const std::vector<double>& times = field_.times;
+    time = std::clamp(time, times.front(), times.back());
+    snapshots[1] =
+        std::min<std::size_t>(std::ranges::upper_bound(times, time) - times.begin(), times.size() - 1);
+    snapshots[0] = std::max(snapshots[1], 1u) - 1;
+    const double earlier = times[snapshots[0]];
+    corners.later_weight = static_cast<float>((time - earlier) * per_duration(earlier, times[snapshots[1]]));
+  }
+  const Spot spot = spot_of(variable, cell);
+  corners.strides = spot.strides;
+  corners.earlier = values_of(spot.brick, snapshots[0]) + spot.offset;
+  corners.later = values_of(spot.brick, snapshots[1]) + spot.offset;
+
+  const int count = variable == the_wind ? focus_.components : 1;
+  const auto blend = [&](const Corners& these) {
+    const Blend values = kernels_.blend(these);
+    return Vec{values[0], count > 1 ? values[1] : 0, count > 2 ? values[2] : 0};
+  };
+  const Vec values = blend(corners);
+  return has_nan(values) ? blend(without_weightless(corners)) : values;
+}
+
+// East and north vary smoothly along a meridian, right up to the pole. Across it they change sign.
+Vec Sampler::sample_near_pole(std::size_t variable, Vec position, double time) {
+  const auto turned = [&](const Vec& v) { return variable == the_wind ? Vec{-v[0], -v[1], v[2]} : v; };
+  const auto covered = [&](double latitude) { return std::abs(latitudes_covered_[latitude > 0]) == 90; };
+  const bool folded = covered(position[1]) && fold_over_pole(position);
+  Vec values = sample_grid(variable, position, time);
+  const Ruler& rows = bricks_.ruler(1);
+  const double row = std::clamp(position[1], rows.low, rows.high), pole = std::copysign(90, position[1]);
+  if (row != position[1] && row != pole && covered(position[1] - row)) {
+    const Vec across = turned(sample_grid(variable, {position[0] + 180, row, position[2]}, time));
+    const double weight = (position[1] - row) / (2 * (pole - row));
+    for (int a = 0; a < 3; ++a) values[a] += weight * (across[a] - values[a]);
+  }
+  return folded ? turned(values) : values;
+}
+
+Vec Sampler::sample(std::size_t variable, const Vec& position, double time) {
+  if (field_.radius > 0 && !is_plain(position[1])) return sample_near_pole(variable, position, time);
+  return sample_grid(variable, position, time);
+}
+
+Vec Sampler::wind(const Vec& position, double time) {
+  Vec wind = sample(the_wind, position, time);
+  for (int a = 0; a < 3; ++a) wind[a] *= focus_.to_grid_units[a];
+  return wind;
+}
+
+double Sampler::scalar(std::size_t variable, const Vec& position, double time) {
+  if (variable < field_.wind_components) return sample(the_wind, position, time)[variable];
+  return sample(variable, position, time)[0];
+}
+
+float Sampler::raw(std::size_t variable, const Index& point, std::uint32_t snapshot) {
+  const bool is_wind = variable < field_.wind_components;
+  Index cell;
+  for (int a = 0; a < 3; ++a) cell[a] = std::min(point[a], std::max(bricks_.ruler(a).cells - 1, 0));
+  Spot spot = spot_of(is_wind ? the_wind : variable, cell);
+  for (int a = 0; a < 3; ++a) spot.offset += static_cast<std::size_t>(point[a] - cell[a]) * spot.strides[a];
+  return values_of(spot.brick, snapshot)[spot.offset + (is_wind ? variable : 0)];
+}
+
+Vec Sampler::integrate(const Scheme& scheme, const Vec& from, double time, double dt, auto wind_at) const {
+  bool northern = false;
+  const std::optional<Vec> plain = take_stages(scheme, from, time, dt, [&](const Vec& at, double when) {
+    northern = at[1] > 0;
+    if (field_.radius > 0 && !is_plain(at[1])) return std::optional<Vec>();
+    Vec slope = wind_at(at, when);
+    if (field_.radius > 0) to_degrees(slope[0], slope[1], at[1], focus_.degrees_per_metre);
+    return std::optional(slope);
+  });
+  if (plain) return *plain;
+
+  const PolarPlane plane(northern, field_.radius);
+  const auto slope_at = [&](const Vec& point, double when) {
+    return std::optional(plane.slope(point, wind_at(plane.to_sphere(point), when)));
+  };
+  return plane.to_sphere(*take_stages(scheme, plane.from_sphere(from), time, dt, slope_at));
+}
+
+Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double dt) {
+  return integrate(scheme, from, time, dt, [&](const Vec& at, double when) { return wind(at, when); });
+}
+
+Vec Sampler::moved(const Vec& from, const Vec& distance) const {
+  return integrate(euler_scheme, from, 0, 1, [&](const Vec&, double) { return distance; });
+}
+
+}  // namespace tidewright::field

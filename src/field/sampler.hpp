@@ -1,0 +1,79 @@
+// The field's value anywhere, and a step along it: the definition that the kernels must match.
+// Weights come from the whole grid's coordinates, so no bit depends on which brick served a read.
+#pragma once
+
+#include <functional>
+
+#include "field/brick.hpp"
+#include "field/kernels/kernels.hpp"
+
+namespace tidewright::field {
+
+// For one thread. Positions and times must be finite. A result that sampled a fill value has a NaN.
+class Sampler {
+ public:
+  using Fetch = std::function<BrickValues(BrickKey)>;  // may throw, which passes through
+
+  Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch);
+
+  // Reads are fast in this brick, between these snapshots. A time at either snapshot counts as
+  // between them, so a step that ends on one does not sample the next.
+  void focus_on(std::uint32_t member, BrickIndex brick, std::array<std::uint32_t, 2> snapshots);
+  void let_go();  // of every brick
+
+  Vec wind(const Vec& position, double time);                             // in grid units
+  double scalar(std::size_t variable, const Vec& position, double time);  // any variable, in its own units
+  float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
+  Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
+  Vec moved(const Vec& from, const Vec& distance) const;
+
+  // The same for many lanes, as far as that is fast. These fetch nothing, and return the lanes left undone.
+  LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
+    return kernels_.wind(focus_, count, at, times, winds);
+  }
+  LaneMask try_advect(const Scheme& scheme, int count, const Vecs& from, const Lanes<double>& times,
+                      double dt, Vecs& to) {
+    return kernels_.advect(focus_, scheme, count, from, times, dt, to);
+  }
+
+ private:
+  static constexpr std::size_t the_wind = 0;  // as a variable: all its components at once
+
+  struct Held {
+    BrickKey key;
+    BrickValues values;
+    std::uint64_t used = 0;
+  };
+  struct Spot {
+    BrickIndex brick;
+    std::size_t offset;
+    Index strides;
+  };
+
+  Vec sample(std::size_t variable, const Vec& position, double time);
+  Vec sample_near_pole(std::size_t variable, Vec position, double time);
+  Vec sample_grid(std::size_t variable, const Vec& position, double time);
+  Spot spot_of(std::size_t variable, const Index& cell) const;
+  const float* values_of(BrickIndex brick, std::uint32_t snapshot);
+  bool is_plain(double latitude) const {
+    return latitude >= focus_.plain_latitudes[0] && latitude <= focus_.plain_latitudes[1];
+  }
+  Vec integrate(const Scheme& scheme, const Vec& from, double time, double dt, auto wind_at) const;
+
+  const Bricks& bricks_;
+  const Description& field_;
+  const Kernels& kernels_;
+  Fetch fetch_;
+  std::array<double, 2> latitudes_covered_{};
+
+  Focus focus_;
+  std::uint32_t member_ = 0;
+  BrickIndex brick_ = 0;
+  Box box_;
+  std::array<std::uint32_t, 2> snapshots_{};  // ascending
+  std::array<BrickValues, 2> focused_;
+  std::array<Held, 4> others_;  // the least recently used makes room
+  std::uint64_t uses_ = 0;
+};
+
+}  // namespace tidewright::field

@@ -1,0 +1,204 @@
+#include "physics/compiler.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/wait.h>
+#include <unistd.h>
+#include <xxhash.h>
+
+#include <boost/algorithm/string.hpp>
+#include <filesystem>
+#include <fstream>
+#include <optional>
+#include <set>
+#include <sstream>
+
+#include "physics/kit.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<std::string> split(std::string_view text, const char* separator) {
+  std::vector<std::string> parts;
+  return boost::split(parts, text, boost::is_any_of(separator));
+}
+
+std::string read_file(const fs::path& path) {
+  return (std::ostringstream() << std::ifstream(path, std::ios::binary).rdbuf()).str();
+}
+
+bool write_file(const fs::path& path, std::string_view contents) {
+  std::error_code ignored;
+  fs::create_directories(path.parent_path(), ignored);
+  return (std::ofstream(path, std::ios::binary) << contents << std::flush).good();
+}
+
+std::string hash_of(std::string_view text) {
+  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
+  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
+}
+
+std::optional<fs::path> find_compiler() {
+  const char* folders = std::getenv("PATH");
+  for (const fs::path folder : split(folders ? folders : "/usr/bin", ":")) {
+    if (access((folder / "g++").c_str(), X_OK) == 0) return folder / "g++";
+  }
+  return std::nullopt;
+}
+
+constexpr std::string_view prelude = R"(
+template <class T> constexpr T tidewright_hidden(T x) {
+  if (!__builtin_is_constant_evaluated()) asm("" : "+m"(x));
+  return x;
+}
+)";
+
+std::vector<std::string> options() {
+  std::vector<std::string> words = split(
+      "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
+      // The same bits everywhere.
+      "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
+      // A mistake must show itself to the guard, and not be optimised into something else.
+      "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
+      "-shared -fPIC -fvisibility=hidden -fno-gnu-unique -s -Wl,--gc-sections,--build-id=none "
+      // Without libm, any maths function that the kit lacks is an undefined symbol.
+      "-nodefaultlibs -Wl,-z,defs",
+      " ");
+  // The compiler would work out sin(1.0) itself, to other bits than the same call gives at run time.
+  // <cmath> names the built-in form for floats and whole numbers, so that one gets a hidden argument.
+  for (const std::string& function : split(kit::inexact_functions, " ")) {
+    words.push_back("-fno-builtin-" + function);
+    words.push_back(fmt::format(
+        "-D__builtin_{0}(x,...)=__builtin_{0}(tidewright_hidden(x) __VA_OPT__(,) __VA_ARGS__)", function));
+  }
+  return words;
+}
+
+class ScratchFolder {
+ public:
+  ScratchFolder() {
+    std::error_code ignored;
+    std::string pattern = fs::temp_directory_path(ignored) / "tidewright-XXXXXX";
+    if (mkdtemp(pattern.data())) path_ = pattern;
+  }
+  ~ScratchFolder() {
+    std::error_code ignored;
+    if (!path_.empty()) fs::remove_all(path_, ignored);
+  }
+  const fs::path& path() const { return path_; }
+
+ private:
+  fs::path path_;
+};
+
+bool succeeds(std::vector<std::string> command, const fs::path& log) {
+  std::vector<char*> words;
+  for (std::string& word : command) words.push_back(word.data());
+  words.push_back(nullptr);
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT, 0600);
+  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  pid_t child = 0;
+  int status = posix_spawn(&child, words[0], &actions, nullptr, words.data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (status != 0) return false;
+  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
+  }
+  return status == 0;
+}
+
+// The errors themselves, without the compiler's account of how it came to them.
+std::string summary_of(const std::string& log, const std::string& scratch) {
+  constexpr std::string_view assertion = "static assertion failed: ", undefined = "undefined reference to ";
+  std::string summary;
+  std::set<std::string> seen;
+  const auto add = [&](const std::string& line) {
+    if (seen.size() < 9 && seen.insert(line).second) summary += fmt::format("\n  {:.300}", line);
+  };
+  bool quoting = false;  // the lines of the file that an error points at
+  for (const std::string& line : split(log, "\n")) {
+    const bool ours = line.starts_with(scratch);
+    if (const std::size_t at = line.find(assertion); ours && at != line.npos) {
+      add(line.substr(at + assertion.size()));
+      quoting = false;
+    } else if (const std::size_t from = line.find(undefined); from != line.npos) {
+      add(line.substr(from) + " (other libraries, and maths on long double, are not available)");
+    } else if (line.find("error: ") != line.npos && !line.starts_with("collect2")) {
+      add(boost::erase_all_copy(line, scratch + "/"));
+      quoting = !ours;
+    } else if (quoting && line.starts_with(' ') && line.find(" | ") != line.npos) {
+      add(line);
+    } else {
+      quoting = false;
+    }
+  }
+  return summary.empty() ? fmt::format("\n{:.1000}", log) : summary;
+}
+
+Result<std::string> run_compiler(const fs::path& compiler, const std::string& source, const fs::path& path) {
+  const ScratchFolder scratch;
+  const fs::path& folder = scratch.path();
+  const std::string named = (std::ostringstream() << prelude << "#line 1 " << path << '\n'
+                                                  << source << '\n')
+                                .str();
+  bool written = !folder.empty() && write_file(folder / "physics.cpp", named) &&
+                 write_file(folder / "exports", "{ global: tidewright_physics; local: *; };");
+  for (const kit::File& file : kit::files())
+    written = written && write_file(folder / file.name, file.contents);
+  if (!written) return failure("cannot write to the temporary folder; free some space, or set TMPDIR");
+
+  std::vector<std::string> command = options();
+  command.insert(command.begin(), compiler);
+  command.insert(command.end(),
+                 {"-I", folder, "-iquote", fs::absolute(path).parent_path(), folder / "physics.cpp",
+                  folder / "runtime.o", folder / "maths.o", "-Wl,--version-script", folder / "exports",
+                  "-lstdc++", "-lgcc_s", "-lgcc", "-lc", "-o", folder / "physics.so"});
+  if (succeeds(command, folder / "log")) return read_file(folder / "physics.so");
+  return bad_input(fmt::format("{} does not compile; correct this:{}", path.string(),
+                               summary_of(read_file(folder / "log"), folder)));
+}
+
+// Nothing, if the file includes others of its own: they may have changed.
+std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string& source) {
+  const char *cache = std::getenv("XDG_CACHE_HOME"), *home = std::getenv("HOME");
+  const bool has_cache = cache && cache[0] == '/';
+  if ((!has_cache && !home) || boost::erase_all_copy(source, " ").find("#include\"") != source.npos)
+    return std::nullopt;
+  std::error_code ignored;
+  std::string all = fmt::format("{} {} {}{}{}", fs::canonical(compiler, ignored).string(),
+                                fs::last_write_time(compiler, ignored).time_since_epoch().count(),
+                                fmt::join(options(), " "), prelude, source);
+  for (const kit::File& file : kit::files()) all += hash_of(file.contents);
+  return (has_cache ? fs::path(cache) : fs::path(home) / ".cache") / "tidewright" / hash_of(all);
+}
+
+// An entry is a library's hash and then the library, so that a torn one is not believed.
+std::optional<std::string> recall(const fs::path& entry) {
+  const std::string contents = read_file(entry);
+  const std::string library = contents.substr(std::min(contents.size(), hash_of("").size()));
+  return contents.starts_with(hash_of(library)) ? std::optional(library) : std::nullopt;
+}
+
+}  // namespace
+
+Result<Bytes> compile(const std::string& source, const std::string& path) {
+  const std::optional<fs::path> compiler = find_compiler();
+  if (!compiler)
+    return failure("compiling a physics file needs g++ 12 or later; install it, or put it on PATH");
+  const std::optional<fs::path> entry = cache_entry(*compiler, source);
+  std::optional<std::string> library = entry ? recall(*entry) : std::nullopt;
+  if (!library) {
+    const Result<std::string> compiled = run_compiler(*compiler, source, path);
+    TW_TRY(compiled);
+    library = *compiled;
+    if (entry) write_file(*entry, hash_of(*library) + *library);
+  }
+  const ByteView bytes = std::as_bytes(std::span(*library));
+  return Bytes(bytes.begin(), bytes.end());
+}
+
+}  // namespace tidewright::physics

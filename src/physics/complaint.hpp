@@ -1,0 +1,35 @@
+// How the engine ends a call to the physics from inside it.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/result.hpp"
+
+namespace tidewright::physics {
+
+// The reason is kept here and not in the exception, since the physics might catch that.
+class Complaint {
+ public:
+  struct Reason {
+    enum class Kind { misuse, fill_value, no_brick };
+    Kind kind;
+    Error error;  // for a misuse, the message is what the physics did
+  };
+
+  [[noreturn]] void raise(Reason reason) {
+    if (!reason_) reason_ = std::move(reason);
+    throw Unwind{};
+  }
+  [[noreturn]] void misuse(std::string what) { raise({Reason::Kind::misuse, {.message = std::move(what)}}); }
+
+  bool raised() const { return reason_.has_value(); }
+  std::optional<Reason> take() { return std::exchange(reason_, std::nullopt); }
+
+ private:
+  struct Unwind {};
+  std::optional<Reason> reason_;
+};
+
+}  // namespace tidewright::physics

@@ -1,0 +1,152 @@
+#include "physics/field_view.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "physics/crowd.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+constexpr double nan = std::numeric_limits<double>::quiet_NaN();
+
+const field::Scheme& scheme_of(detail::Scheme scheme) {
+  if (scheme == detail::Scheme::rk4) return field::rk4_scheme;
+  return scheme == detail::Scheme::midpoint ? field::midpoint_scheme : field::euler_scheme;
+}
+
+std::string bad_place(const Vec& position, double time) {
+  return fmt::format("read the field at a NaN or infinite position or time: ({}) at {}",
+                     fmt::join(position, ", "), time);
+}
+
+}  // namespace
+
+void FieldView::for_steps(const detail::Crowd& crowd, bool as_batch, const Vecs& start, double dt) {
+  use_ = as_batch ? Use::batch_steps : Use::single_steps;
+  crowd_ = &crowd;
+  missing_ = 0;
+  lookahead_.begin(crowd.size, start, crowd.time, dt);
+}
+
+Vec FieldView::read(const Vec& position, double time, auto sample) const {
+  if (!is_finite(position) || !std::isfinite(time)) {
+    if (use_ != Use::records) complaint_.misuse(bad_place(position, time));
+    return {nan, nan, nan};
+  }
+  const Vec values = sample();
+  if (is_finite(values)) return values;
+  if (use_ != Use::records) complaint_.raise({Complaint::Reason::Kind::fill_value});
+  return {nan, nan, nan};
+}
+
+// A lane that meets a fill value is given zeros, so that the rest of the batch can finish the step.
+void FieldView::read_undone(field::LaneMask undone, const Vecs& positions, const Lanes<double>& times,
+                            Vecs& results, auto sample) const {
+  for (; undone != 0; undone &= undone - 1) {
+    const int lane = std::countr_zero(undone);
+    const field::LaneMask bit = field::LaneMask{1} << lane;
+    Vec values{};
+    if ((missing_ & bit) == 0) {
+      const Vec position = lane_of(positions, lane);
+      if (!is_finite(position) || !std::isfinite(times[lane]))
+        complaint_.misuse(bad_place(position, times[lane]));
+      values = sample(position, times[lane]);
+      if (!is_finite(values)) missing_ |= bit;
+    }
+    set_lane(results, lane, missing_ & bit ? Vec{} : values);
+  }
+}
+
+int FieldView::batch_size() const {
+  if (use_ != Use::batch_steps) complaint_.misuse("read the field for a batch, but was given one particle");
+  return crowd_->size;
+}
+
+Vec FieldView::wind(const Vec& position, double time) const {
+  if (Vec known; use_ == Use::single_steps && lookahead_.wind(crowd_->current, position, time, known))
+    return known;
+  return read(position, time, [&] { return sampler_.wind(position, time); });
+}
+
+void FieldView::wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const {
+  const int size = batch_size();
+  Vecs& results = &winds == &positions ? results_ : winds;
+  read_undone(sampler_.try_wind(size, positions, times, results), positions, times, results,
+              [&](const Vec& position, double time) { return sampler_.wind(position, time); });
+  if (&results != &winds) copy_lanes(results, size, winds);
+}
+
+void FieldView::advect(detail::Scheme named, Vec& position, double time, double dt) const {
+  const field::Scheme& scheme = scheme_of(named);
+  if (use_ == Use::single_steps && lookahead_.advect(crowd_->current, scheme, position, time, dt)) return;
+  position = read(position, std::isfinite(dt) ? time : dt,
+                  [&] { return sampler_.advect(scheme, position, time, dt); });
+}
+
+void FieldView::advect(detail::Scheme named, Vecs& positions, const Lanes<double>& times, double dt) const {
+  const field::Scheme& scheme = scheme_of(named);
+  const int size = batch_size();
+  if (!std::isfinite(dt)) complaint_.misuse("asked for a step whose length is NaN or infinite");
+  read_undone(sampler_.try_advect(scheme, size, positions, times, dt, results_), positions, times, results_,
+              [&](const Vec& position, double time) { return sampler_.advect(scheme, position, time, dt); });
+  copy_lanes(results_, size, positions);
+}
+
+double FieldView::scalar(std::string_view name, const Vec& position, double time) const {
+  const std::size_t variable = variable_named(name);
+  return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
+}
+
+Vec FieldView::moved(const Vec& position, const Vec& distance) const {
+  return sampler_.moved(position, distance);
+}
+
+std::size_t FieldView::variable_named(std::string_view name) const {
+  const auto found = std::ranges::find(field_.variables, name, &field::Variable::name);
+  if (found != field_.variables.end()) return found - field_.variables.begin();
+  std::vector<std::string_view> names;
+  for (const field::Variable& variable : field_.variables) names.push_back(variable.name);
+  complaint_.misuse(
+      fmt::format("read the variable '{:.200}', but the field has only {}; add it to field.scalars", name,
+                  fmt::join(names, ", ")));
+}
+
+std::int32_t FieldView::checked(std::string_view what, std::int64_t index, std::size_t count) const {
+  if (index >= 0 && std::cmp_less(index, count)) return static_cast<std::int32_t>(index);
+  if (forgives_indices_) return 0;
+  complaint_.misuse(fmt::format("used the {} index {}, which is out of range: it runs from 0 to {}", what,
+                                index, count - 1));
+}
+
+std::int32_t FieldView::ascending(int axis, std::int64_t index) const {
+  const field::Axis& along = field_.axes[axis];
+  const std::int32_t stored = checked(std::array{"x", "y", "z"}[axis], index, along.points.size());
+  return along.reversed ? static_cast<std::int32_t>(along.points.size()) - 1 - stored : stored;
+}
+
+double FieldView::at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
+                     std::int64_t snapshot) const {
+  const std::size_t named = variable_named(variable);
+  const field::Index point = {ascending(0, i), ascending(1, j), ascending(2, k)};
+  const float value = sampler_.raw(named, point, checked("snapshot", snapshot, field_.times.size()));
+  return std::isnan(value) ? nan : value;
+}
+
+std::array<int, 3> FieldView::shape() const {
+  const auto points = [&](int a) { return static_cast<int>(field_.axes[a].points.size()); };
+  return {points(0), points(1), points(2)};
+}
+
+double FieldView::coordinate(int axis, std::int64_t index) const {
+  axis = checked("axis", axis, 3);
+  return field_.axes[axis].points[ascending(axis, index)];
+}
+
+double FieldView::snapshot_time(std::int64_t snapshot) const {
+  return field_.times[checked("snapshot", snapshot, field_.times.size())];
+}
+
+}  // namespace tidewright::physics

@@ -1,0 +1,60 @@
+// The field as a physics sees it: arguments are checked, and fill values end particles.
+#pragma once
+
+#include <tidewright/physics.hpp>
+
+#include "physics/complaint.hpp"
+#include "physics/lookahead.hpp"
+
+namespace tidewright::physics {
+
+class FieldView final : public Field {
+ public:
+  FieldView(const field::Description& field, field::Sampler& sampler, Complaint& complaint)
+      : field_(field), sampler_(sampler), complaint_(complaint), lookahead_(sampler) {}
+
+  // What the coming calls are for. `start` is a copy of the crowd's positions.
+  void for_steps(const detail::Crowd& crowd, bool as_batch, const Vecs& start, double dt);
+  void for_records() { use_ = Use::records; }
+  // Lanes for which a whole-batch read met a fill value. Any other read raises a complaint instead.
+  field::LaneMask missing() const { return missing_; }
+  // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
+  void forgive_indices() { forgives_indices_ = true; }
+
+  Vec wind(const Vec& position, double time) const override;
+  void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const override;
+  double scalar(std::string_view name, const Vec& position, double time) const override;
+  Vec moved(const Vec& position, const Vec& distance) const override;
+  double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
+            std::int64_t snapshot) const override;
+  std::array<int, 3> shape() const override;
+  double coordinate(int axis, std::int64_t index) const override;
+  int snapshots() const override { return static_cast<int>(field_.times.size()); }
+  double snapshot_time(std::int64_t snapshot) const override;
+  double radius() const override { return field_.radius; }
+  void advect(detail::Scheme scheme, Vec& position, double time, double dt) const override;
+  void advect(detail::Scheme scheme, Vecs& positions, const Lanes<double>& times, double dt) const override;
+
+ private:
+  enum class Use { records, single_steps, batch_steps };
+
+  Vec read(const Vec& position, double time, auto sample) const;
+  void read_undone(field::LaneMask undone, const Vecs& positions, const Lanes<double>& times, Vecs& results,
+                   auto sample) const;
+  int batch_size() const;
+  std::size_t variable_named(std::string_view name) const;
+  std::int32_t checked(std::string_view what, std::int64_t index, std::size_t count) const;
+  std::int32_t ascending(int axis, std::int64_t index) const;
+
+  const field::Description& field_;
+  field::Sampler& sampler_;
+  Complaint& complaint_;
+  Use use_ = Use::records;
+  bool forgives_indices_ = false;
+  const detail::Crowd* crowd_ = nullptr;
+  mutable field::LaneMask missing_ = 0;
+  mutable Lookahead lookahead_;
+  alignas(64) mutable Vecs results_{};
+};
+
+}  // namespace tidewright::physics

@@ -1,0 +1,25 @@
+#include "physics/kit.hpp"
+
+// CMakeLists.txt gives the assembler the folders in which to find these.
+#define EMBED(symbol, file)                                                                      \
+  asm(".pushsection .rodata\n" #symbol ": .incbin \"" file "\"\n" #symbol "_end:\n.popsection"); \
+  extern "C" [[gnu::visibility("hidden")]] const char symbol[], symbol##_end[]
+
+EMBED(kit_header, "tidewright/physics.hpp");
+EMBED(kit_entry, "tidewright/detail/entry.hpp");
+EMBED(kit_runtime, "runtime.o");
+EMBED(kit_maths, "maths.o");
+
+namespace tidewright::physics::kit {
+
+std::span<const File> files() {
+  static const File all[] = {{"tidewright/physics.hpp", {kit_header, kit_header_end}},
+                             {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
+                             {"runtime.o", {kit_runtime, kit_runtime_end}},
+                             {"maths.o", {kit_maths, kit_maths_end}}};
+  return all;
+}
+
+const std::string_view inexact_functions = TIDEWRIGHT_INEXACT_FUNCTIONS;
+
+}  // namespace tidewright::physics::kit

@@ -1,0 +1,33 @@
+// A job's physics as code in this process: built in, or loaded from the job's own bytes.
+#pragma once
+
+#include <tidewright/physics.hpp>
+
+#include "job/job.hpp"
+#include "physics/guard.hpp"
+
+namespace tidewright::physics {
+
+class Library {
+ public:
+  static Result<std::unique_ptr<Library>> open(const job::Physics& physics);
+  ~Library();
+
+  const detail::Entry& entry() const { return *entry_; }
+  Watchdog* watchdog() const { return watchdog_.get(); }  // none for a built-in physics
+  std::uint32_t state_bytes() const { return (entry_->state_size + 7) / 8 * 8; }
+
+ private:
+  Library() = default;
+  std::string path() const;
+
+  const detail::Entry* entry_ = nullptr;
+  int file_ = -1;
+  void* handle_ = nullptr;
+  std::unique_ptr<Watchdog> watchdog_;
+};
+
+// Null, if there is none of that name.
+const detail::Entry* builtin_named(std::string_view name);
+
+}  // namespace tidewright::physics

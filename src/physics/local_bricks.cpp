@@ -1,0 +1,68 @@
+#include "physics/local_bricks.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/bytes.hpp"
+#include "field/source.hpp"
+
+namespace tidewright::physics {
+
+LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes)
+    : bricks_(bricks),
+      bricks_max_(std::max<std::size_t>(memory_bytes / sizeof(float) / bricks.floats_max(), 4)) {}
+
+void LocalBricks::drop(std::list<Entry>::iterator entry) {
+  if (entry->values.use_count() == 1) spare_.push_back(std::move(entry->values));
+  by_key_.erase(entry->key);
+  by_use_.erase(entry);
+}
+
+Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
+  if (const auto found = by_key_.find(key); found != by_key_.end()) {
+    by_use_.splice(by_use_.begin(), by_use_, found->second);
+  } else {
+    if (by_use_.size() == bricks_max_) drop(std::prev(by_use_.end()));
+    if (spare_.empty()) spare_.push_back(std::make_shared<float[]>(bricks_.floats_max()));
+    if (bricks_.field().flow == field::Flow::files) {
+      TW_TRY(field::read_brick(bricks_, key, spare_.back().get()));
+    } else {
+      field::generate_brick(bricks_, key, spare_.back().get());
+    }
+    by_use_.push_front({key, std::move(spare_.back())});
+    spare_.pop_back();
+    by_key_[key] = by_use_.begin();
+  }
+  return field::BrickValues(by_use_.front().values, by_use_.front().values.get());
+}
+
+void LocalBricks::keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots) {
+  for (auto entry = by_use_.begin(); entry != by_use_.end();) {
+    const auto current = entry++;
+    if (current->key.member != member || std::ranges::count(snapshots, current->key.snapshot) == 0)
+      drop(current);
+  }
+}
+
+field::BrickShape local_shape(const field::Description& field, double dt) {
+  // Small bricks spare a few particles the making of a whole field. But files are read in large
+  // chunks, whatever part of them is wanted, so those bricks are as large as memory allows.
+  field::BrickShape shape{.cells = field.axes[2].cells() == 0 ? field::Index{64, 64, 1}
+                                                              : field::Index{16, 16, 16}};
+  if (field.flow == field::Flow::files) {
+    for (int a = 0; a < 3; ++a) shape.cells[a] = std::max(field.axes[a].cells(), 1);
+    const auto bytes = [&] {
+      return 4 * field.variables.size() * shape.cells[0] * shape.cells[1] * shape.cells[2];
+    };
+    while (bytes() > 40 * MiB) {
+      std::int32_t& longest = *std::ranges::max_element(shape.cells);
+      longest = (longest + 1) / 2;
+    }
+  }
+  for (int a = 0; a < 3; ++a) {
+    shape.halo[a] = static_cast<std::int32_t>(std::fmin(std::ceil(field.speed_max[a] * std::abs(dt)), 3));
+  }
+  return shape;
+}
+
+}  // namespace tidewright::physics

@@ -1,0 +1,37 @@
+// Bricks for one thread on one machine, loaded when they are first asked for.
+#pragma once
+
+#include <list>
+#include <map>
+
+#include "field/brick.hpp"
+
+namespace tidewright::physics {
+
+class LocalBricks final : public field::BrickProvider {
+ public:
+  // It keeps about `memory_bytes` of them, and drops the one that was used longest ago.
+  LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes);
+
+  Result<field::BrickValues> get(field::BrickKey key) override;
+  // Lets new bricks take the memory of all that are of other members or snapshots.
+  void keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots);
+
+ private:
+  struct Entry {
+    field::BrickKey key;
+    std::shared_ptr<float[]> values;
+  };
+  void drop(std::list<Entry>::iterator entry);
+
+  const field::Bricks& bricks_;
+  std::size_t bricks_max_;
+  std::list<Entry> by_use_;  // the latest first
+  std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;
+  std::vector<std::shared_ptr<float[]>> spare_;
+};
+
+// Bricks that suit a single machine.
+field::BrickShape local_shape(const field::Description& field, double dt);
+
+}  // namespace tidewright::physics

@@ -1,0 +1,108 @@
+#include "physics/reference.hpp"
+
+#include <map>
+
+#include "job/windows.hpp"
+#include "physics/local_bricks.hpp"
+#include "physics/stepper.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+constexpr std::size_t slice_bytes_max = 128 * MiB;  // of particles and their records
+constexpr std::size_t field_bytes_max = 256 * MiB;
+
+// Some trajectories of one member, traced together from the first window to the last.
+class Slice final : public Outlet {
+ public:
+  Slice(const job::Job& job, job::TrajectoryRange range) : range_(range), tracks_(range.size()) {
+    for (std::size_t i = 0; i < tracks_.size(); ++i) tracks_[i].trajectory = range.first + i;
+    member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
+  }
+
+  Result<> trace(const job::Job& job, std::span<const job::Seed> seeds, Stepper& stepper) {
+    const field::Bricks bricks(job.field, job.plan.bricks);
+    const job::Windows windows(job);
+    LocalBricks provider(bricks, field_bytes_max);
+
+    Bytes seeded;
+    if (job.seeding.listed) seeds = seeds.subspan(range_.first % job.seeding.count, range_.size());
+    TW_TRY(stepper.seed(range_, seeds, seeded));
+    for (std::size_t at = 0; at < seeded.size(); at += job.particle_bytes()) {
+      const auto header = load<job::ParticleHeader>(&seeded[at]);
+      depart(windows.containing(header.step), bricks.containing(header.position),
+             ByteView(seeded).subspan(at, job.particle_bytes()));
+    }
+    seeded = {};
+
+    while (!waiting_.empty()) {
+      const std::uint32_t window = waiting_.begin()->first.first;
+      provider.keep_only(member_, windows.snapshots(window));
+      while (!waiting_.empty() && waiting_.begin()->first.first == window) {
+        // In sweeps, so that a brick's particles gather before its next turn.
+        for (auto next = waiting_.begin(); next != waiting_.end() && next->first.first == window;) {
+          const auto taken = waiting_.extract(next);
+          TW_TRY(stepper.advance({member_, window, taken.key().second, taken.mapped()}, provider, *this));
+          next = waiting_.upper_bound(taken.key());
+        }
+      }
+    }
+    return {};
+  }
+
+  std::span<const job::Track> tracks() const { return tracks_; }
+
+ private:
+  void record(const job::ParticleHeader& particle, ByteView values) override {
+    job::Track& track = tracks_[particle.trajectory - range_.first];
+    track.steps.push_back(particle.step);
+    append(track.values, values);
+  }
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override {
+    append(waiting_[{window, brick}], particle);
+  }
+  void arrive(ByteView particle) override {  // the run is a single leg, so it has ended
+    const auto header = load<job::ParticleHeader>(particle.data());
+    tracks_[header.trajectory - range_.first].ending = header.ending;
+  }
+
+  job::TrajectoryRange range_;
+  std::uint32_t member_;
+  std::vector<job::Track> tracks_;
+  std::map<std::pair<std::uint32_t, field::BrickIndex>, Bytes> waiting_;  // by window and brick
+};
+
+std::uint64_t slice_size(const job::Job& job) {
+  const std::uint64_t records = job.timeline.steps / job.timeline.record_every + 2;
+  const std::uint64_t bytes =
+      records * (job.record_bytes() + sizeof(Step)) + 2 * job.particle_bytes() + sizeof(job::Track);
+  return std::max<std::uint64_t>(slice_bytes_max / bytes, 1);
+}
+
+}  // namespace
+
+Result<job::TrackSource> reference(job::Submission submission) {
+  job::Job& own = submission.job;
+  own.plan = {
+      .bricks = local_shape(own.field, own.timeline.dt), .shard_size = 1, .leg_steps = own.timeline.steps};
+  const auto job = std::make_shared<const job::Job>(std::move(own));
+  const auto seeds = std::make_shared<const std::vector<job::Seed>>(std::move(submission.seeds));
+  const Result<std::shared_ptr<const Program>> loaded = Program::load(job);
+  TW_TRY(loaded);
+
+  return [job, seeds, program = *loaded](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
+    TW_CHECK(range.first <= range.end && range.end <= job->trajectories());
+    const std::unique_ptr<Stepper> stepper = program->stepper();
+    for (Trajectory first = range.first; first < range.end;) {
+      const Trajectory member_end = (first / job->seeding.count + 1) * job->seeding.count;
+      const Trajectory end = std::min({range.end, member_end, first + slice_size(*job)});
+      Slice slice(*job, {first, end});
+      TW_TRY(slice.trace(*job, *seeds, *stepper));
+      TW_TRY(sink(slice.tracks()));
+      first = end;
+    }
+    return {};
+  };
+}
+
+}  // namespace tidewright::physics

@@ -1,0 +1,222 @@
+#include "physics/runner.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+namespace tidewright::physics {
+namespace {
+
+using field::LaneMask;
+using Kind = Complaint::Reason::Kind;
+
+constexpr int check_gap_max = 1024;  // a repeat costs some 20 steps of a batch
+constexpr int no_progress = 0;
+constexpr int whole_batch = -1;
+constexpr std::string_view differs =
+    "is not deterministic: the results differ between runs. Use tw::Random, and keep all that changes in "
+    "State";
+
+bool same_bits(double a, double b) {
+  return std::bit_cast<std::uint64_t>(a) == std::bit_cast<std::uint64_t>(b) ||
+         (std::isnan(a) && std::isnan(b));
+}
+
+}  // namespace
+
+bool Runner::Schedule::is_due(int calls) {
+  left_ -= calls;
+  if (left_ > 0) return false;
+  left_ = gap_ = std::min(gap_ + 1, check_gap_max);
+  return true;
+}
+
+Runner::Runner(const job::Job& job, const field::Bricks& bricks, const Library& library,
+               field::InstructionSet set)
+    : job_(job),
+      entry_(library.entry()),
+      step_(set == field::InstructionSet::plain ? entry_.step : entry_.step_with_avx2),
+      trusted_(library.watchdog() == nullptr),
+      guard_(library.watchdog()),
+      parameters_(job.physics, complaint_),
+      writer_(job, complaint_),
+      sampler_(bricks, set,
+               [this](field::BrickKey key) {
+                 const Guard::Shield shield(guard_);
+                 Result<field::BrickValues> values = provider_->get(key);
+                 if (!values) complaint_.raise({Kind::no_brick, values.error()});
+                 return std::move(*values);
+               }),
+      field_(job.field, sampler_, complaint_),
+      before_(entry_.state_size, batch_size_max),
+      alone_(entry_.state_size, 1) {
+  alone_.size = 1;
+}
+
+std::optional<Runner::Trouble> Runner::call(const volatile int& progress, auto code) {
+  const std::optional<Fault> fault = guard_.call(progress, code);
+  if (complaint_.raised()) return Trouble{*complaint_.take()};
+  if (fault) return Trouble{{Kind::misuse, {.message = fault->what}}, fault->endless};
+  return std::nullopt;
+}
+
+Runner::~Runner() {
+  if (physics_) call(no_progress, [&] { entry_.destroy(physics_); });
+}
+
+Error Runner::blame(const Crowd& crowd, int lane, std::string_view function, std::string_view what) const {
+  std::string who = fmt::format("particle {}", crowd.id[lane]);
+  if (job_.field.members > 1) {
+    who +=
+        fmt::format(" of member {} (trajectory {})", crowd.member, crowd.first_trajectory + crowd.id[lane]);
+  }
+  return {.message = fmt::format("{}, step {}: the physics' {}() {}", who, crowd.step[lane], function, what)};
+}
+
+Error Runner::error_of(const Trouble& trouble, const Crowd& crowd, int lane,
+                       std::string_view function) const {
+  const Error& error = trouble.reason.error;
+  return trouble.reason.kind == Kind::no_brick ? error : blame(crowd, lane, function, error.message);
+}
+
+Result<> Runner::construct() {
+  if (physics_) return {};
+  const auto trouble = call(no_progress, [&] { physics_ = entry_.create(parameters_); });
+  if (!trouble) return {};
+  physics_ = nullptr;
+  return failure("the physics' constructor " + trouble->reason.error.message);
+}
+
+Result<> Runner::focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
+                          std::array<std::uint32_t, 2> snapshots) {
+  provider_ = &provider;
+  const auto trouble = call(no_progress, [&] { sampler_.focus_on(member, brick, snapshots); });
+  if (trouble) return tl::unexpected(trouble->reason.error);
+  return {};
+}
+
+bool Runner::same_outcome(Crowd& crowd, int lane) {
+  clear_padding(crowd, lane);
+  clear_padding(alone_, 0);
+  return std::ranges::equal(lane_of(crowd.position, lane), lane_of(alone_.position, 0), same_bits) &&
+         same_bits(crowd.time[lane], alone_.time[0]) && crowd.stopped[lane] == alone_.stopped[0] &&
+         std::memcmp(crowd.state(lane), alone_.state(0), entry_.state_size) == 0;
+}
+
+Result<> Runner::seed(Crowd& crowd) {
+  const bool checks = !trusted_ && seed_checks_.is_due(16);
+  if (checks) {
+    alone_.copy_identity(crowd, 0, 0);
+    alone_.copy_outcome(crowd, 0, 0);
+  }
+  auto trouble = call(no_progress, [&] { entry_.seed(physics_, crowd, 0); });
+  if (checks && !trouble) trouble = call(no_progress, [&] { entry_.seed(physics_, alone_, 0); });
+  if (trouble) return tl::unexpected(error_of(*trouble, crowd, 0, "seed"));
+  if (checks && !same_outcome(crowd, 0)) return tl::unexpected(blame(crowd, 0, "seed", differs));
+  return {};
+}
+
+Result<ByteView> Runner::record(const Crowd& crowd, int lane) {
+  field_.for_records();
+  const auto write = [&] {
+    writer_.begin();
+    entry_.record(physics_, crowd, lane, field_, writer_);
+    writer_.end();
+  };
+  auto trouble = call(no_progress, write);
+  if (!trouble && !trusted_ && record_checks_.is_due(16)) {
+    first_record_ = writer_.record();
+    trouble = call(no_progress, write);
+    if (!trouble && first_record_ != writer_.record())
+      return tl::unexpected(blame(crowd, lane, "record", differs));
+  }
+  if (trouble) return tl::unexpected(error_of(*trouble, crowd, lane, "record"));
+  return writer_.record();
+}
+
+// After trouble, crowd.current says whose it was, if that is known.
+std::optional<Runner::Trouble> Runner::try_step(Crowd& crowd, const Vecs& start, LaneMask& missing) {
+  const double dt = job_.timeline.dt;
+  field_.for_steps(crowd, entry_.takes_batches, start, dt);
+  crowd.current = entry_.takes_batches && crowd.size > 1 ? whole_batch : 0;
+  while (auto trouble = call(crowd.current, [&] { step_(physics_, crowd, field_, dt); })) {
+    const int lane = crowd.current;
+    if (lane == whole_batch || trouble->reason.kind == Kind::no_brick) return trouble;
+    // What a physics does with the zeros that stand for a fill value is not its fault.
+    if (trouble->reason.kind != Kind::fill_value && field_.missing() == 0) return trouble;
+    missing |= LaneMask{1} << lane;
+    if (lane + 1 == crowd.size) break;
+    crowd.current = lane + 1;
+  }
+  missing |= field_.missing();
+  return std::nullopt;
+}
+
+// Takes the lane's step again, in alone_. Says whether it met a fill value.
+Result<bool> Runner::step_alone(const Crowd& crowd, int lane) {
+  alone_.copy_identity(crowd, lane, 0);
+  alone_.copy_outcome(before_, lane, 0);
+  set_lane(alone_start_, 0, lane_of(alone_.position, 0));
+  LaneMask missing = 0;
+  if (const auto trouble = try_step(alone_, alone_start_, missing)) {
+    return tl::unexpected(error_of(*trouble, crowd, lane, "step"));
+  }
+  return missing != 0;
+}
+
+// A batch that went wrong does not say for which particle, so they take the step one by one.
+Result<LaneMask> Runner::step_each_alone(Crowd& crowd, const Trouble& together) {
+  const bool met_fill_value = together.reason.kind == Kind::fill_value || field_.missing() != 0;
+  LaneMask missing = 0;
+  for (int lane = 0; lane < crowd.size; ++lane) {
+    guard_.set_patience(together.endless ? 0.2 : 1);
+    const Result<bool> was_missing = step_alone(crowd, lane);
+    guard_.set_patience(1);
+    TW_TRY(was_missing);
+    missing |= LaneMask{*was_missing} << lane;
+    crowd.copy_outcome(alone_, 0, lane);
+  }
+  if (met_fill_value || together.endless) return missing;  // if endless, it was only slow
+  return tl::unexpected(blame(
+      crowd, 0, "step",
+      together.reason.error.message +
+          ", in a batch with this particle, but for none alone. Particles must not depend on each other"));
+}
+
+Result<> Runner::check_step(Crowd& crowd, int lane, bool was_missing) {
+  const Result<bool> is_missing = step_alone(crowd, lane);
+  TW_TRY(is_missing);
+  if (*is_missing == was_missing && (was_missing || same_outcome(crowd, lane))) return {};
+  const std::string_view hint =
+      entry_.takes_batches ? ". Particles of a batch must not depend on each other" : "";
+  return tl::unexpected(blame(crowd, lane, "step", fmt::format("{}{}", differs, hint)));
+}
+
+Result<LaneMask> Runner::step(Crowd& crowd) {
+  const bool checks = !trusted_ && step_checks_.is_due(crowd.size);
+  const bool may_meet_fill_values = job_.field.flow == field::Flow::files;
+  copy_lanes(crowd.position, crowd.size, before_.position);
+  if (entry_.state_size > 0 && (checks || entry_.takes_batches || may_meet_fill_values)) {
+    std::memcpy(before_.state(0), crowd.state(0), crowd.size * crowd.state_size());
+  }
+
+  LaneMask missing = 0;
+  if (const auto trouble = try_step(crowd, before_.position, missing)) {
+    if (crowd.current != whole_batch || trouble->reason.kind == Kind::no_brick) {
+      return tl::unexpected(error_of(*trouble, crowd, crowd.current, "step"));
+    }
+    const Result<LaneMask> alone = step_each_alone(crowd, *trouble);
+    TW_TRY(alone);
+    missing = *alone;
+  }
+  if (checks) {
+    const auto lane = static_cast<int>(steps_checked_++ * 37 % crowd.size);
+    TW_TRY(check_step(crowd, lane, missing >> lane & 1));
+  }
+  for (LaneMask rest = missing; rest != 0; rest &= rest - 1) {
+    crowd.copy_outcome(before_, std::countr_zero(rest), std::countr_zero(rest));
+  }
+  return missing;
+}
+
+}  // namespace tidewright::physics

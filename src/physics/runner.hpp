@@ -1,0 +1,84 @@
+// Calls one instance of a physics, under guard, and turns whatever goes wrong into an error that
+// names the particle and the step. Now and then it makes a call twice, and compares the results.
+#pragma once
+
+#include "physics/crowd.hpp"
+#include "physics/field_view.hpp"
+#include "physics/library.hpp"
+#include "physics/parameters.hpp"
+#include "physics/record_writer.hpp"
+
+namespace tidewright::physics {
+
+// For one thread at a time. The job, its bricks and the library must outlive it.
+class Runner {
+ public:
+  Runner(const job::Job& job, const field::Bricks& bricks, const Library& library, field::InstructionSet set);
+  ~Runner();
+
+  // The first thing to call. Later calls do nothing.
+  Result<> construct();
+  // Seeds the particle in lane 0, which is placed and has its release time.
+  Result<> seed(Crowd& crowd);
+
+  // Steps and records are for the brick and the snapshots in focus, until let_go().
+  Result<> focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
+                    std::array<std::uint32_t, 2> snapshots);
+  void let_go() { sampler_.let_go(); }
+  // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
+  Result<field::LaneMask> step(Crowd& crowd);
+  // The view lasts until the next record.
+  Result<ByteView> record(const Crowd& crowd, int lane);
+  void clear_padding(Crowd& crowd, int lane) const { entry_.clear_padding(crowd.state(lane)); }
+
+  Error blame(const Crowd& crowd, int lane, std::string_view function, std::string_view what) const;
+
+  // For a job that is being prepared.
+  void forgive_indices() { field_.forgive_indices(); }
+  const std::vector<job::Column>& columns() const { return writer_.columns(); }
+  const std::set<std::string>& parameters_asked() const { return parameters_.asked(); }
+
+ private:
+  struct Trouble {
+    Complaint::Reason reason;
+    bool endless = false;
+  };
+  // When to repeat a call: often at first, so that small jobs are checked too, and then rarely.
+  class Schedule {
+   public:
+    bool is_due(int calls);
+
+   private:
+    int gap_ = 0, left_ = 0;
+  };
+
+  std::optional<Trouble> call(const volatile int& progress, auto code);
+  Error error_of(const Trouble& trouble, const Crowd& crowd, int lane, std::string_view function) const;
+  std::optional<Trouble> try_step(Crowd& crowd, const Vecs& start, field::LaneMask& missing);
+  Result<bool> step_alone(const Crowd& crowd, int lane);
+  Result<field::LaneMask> step_each_alone(Crowd& crowd, const Trouble& together);
+  Result<> check_step(Crowd& crowd, int lane, bool was_missing);
+  bool same_outcome(Crowd& crowd, int lane);
+
+  const job::Job& job_;
+  const detail::Entry& entry_;
+  const detail::Entry::Step step_;
+  const bool trusted_;
+  Guard guard_;
+  Complaint complaint_;
+  JobParameters parameters_;
+  RecordWriter writer_;
+  field::BrickProvider* provider_ = nullptr;
+  field::Sampler sampler_;
+  FieldView field_;
+  void* physics_ = nullptr;
+
+  Crowd before_;  // the outcomes as the step began
+  Crowd alone_;   // one particle, for a call that is repeated
+  alignas(64) Vecs alone_start_{};
+  Bytes first_record_;
+  Schedule seed_checks_, step_checks_, record_checks_;
+  unsigned steps_checked_ = 0;
+};
+
+}  // namespace tidewright::physics

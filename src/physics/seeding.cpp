@@ -1,0 +1,68 @@
+#include "physics/seeding.hpp"
+
+#include <fmt/format.h>
+
+namespace tidewright::physics {
+namespace {
+
+// SplitMix64, as in bench/yardstick/flows.hpp.
+double seed_fraction(std::uint64_t seed, std::uint64_t id, int axis) {
+  std::uint64_t z = seed + (3 * id + axis + 1) * 0x9e3779b97f4a7c15;
+  z = (z ^ (z >> 30)) * 0xbf58476d1ce4e5b9;
+  z = (z ^ (z >> 27)) * 0x94d049bb133111eb;
+  return static_cast<double>((z ^ (z >> 31)) >> 11) * 0x1p-53;
+}
+
+job::Seed placed(const job::Job& job, std::uint64_t id, const job::Seed* row) {
+  const job::Seeding& seeding = job.seeding;
+  job::Seed seed = row ? *row : job::Seed{};
+  for (int a = 0; a < 3 && !row; ++a) {
+    const auto [low, high] = seeding.region[a];
+    seed.position[a] = low + seed_fraction(seeding.seed, id, a) * (high - low);
+  }
+  if (seeding.release) {
+    const auto [from, until] = *seeding.release;
+    const double time = from + (until - from) * static_cast<double>(id) / static_cast<double>(seeding.count);
+    seed.release = job.timeline.release_step(time).value_or(0);
+  }
+  return seed;
+}
+
+}  // namespace
+
+Result<job::ParticleHeader> seed_particle(const job::Job& job, Trajectory trajectory, const job::Seed* row,
+                                          const field::Edges& edges, Runner& runner, Crowd& crowd) {
+  const std::uint64_t id = trajectory % job.seeding.count;
+  job::Seed seed = placed(job, id, row);
+  edges.wrap(seed.position);
+  crowd.seed = job.seeding.seed;
+  crowd.member = static_cast<std::uint32_t>(trajectory / job.seeding.count);
+  crowd.first_trajectory = trajectory - id;
+  crowd.id[0] = id;
+  crowd.step[0] = seed.release;
+  crowd.time[0] = job.timeline.time_at(seed.release);
+  crowd.stopped[0] = false;
+  set_lane(crowd.position, 0, seed.position);
+  std::memset(crowd.state(0), 0, crowd.state_size());
+  TW_TRY(runner.seed(crowd));
+
+  const auto refuse = [&](const std::string& what) {
+    return tl::unexpected(runner.blame(crowd, 0, "seed", what));
+  };
+  job::ParticleHeader header{.position = lane_of(crowd.position, 0), .trajectory = trajectory};
+  if (!is_finite(header.position)) {
+    return refuse(fmt::format("gave a NaN or infinite position: ({})", fmt::join(header.position, ", ")));
+  }
+  const std::optional<Step> release = job.timeline.release_step(crowd.time[0]);
+  if (!release) {
+    return refuse(fmt::format("set the release time to {}, outside the run from {} to {}", crowd.time[0],
+                              job.timeline.start, job.timeline.time_at(job.timeline.steps)));
+  }
+  edges.wrap(header.position);
+  header.step = *release;
+  header.flags = job::ParticleHeader::unrecorded | job::ParticleHeader::at_release |
+                 (crowd.stopped[0] ? job::ParticleHeader::stopped_by_seed : 0);
+  return header;
+}
+
+}  // namespace tidewright::physics

@@ -1,0 +1,13 @@
+// A particle's first form: placed by [particles], and then seeded by the physics.
+#pragma once
+
+#include "field/edges.hpp"
+#include "physics/runner.hpp"
+
+namespace tidewright::physics {
+
+// Leaves its State in lane 0 of the crowd. `row` is its row of the seed file, if the job has one.
+Result<job::ParticleHeader> seed_particle(const job::Job& job, Trajectory trajectory, const job::Seed* row,
+                                          const field::Edges& edges, Runner& runner, Crowd& crowd);
+
+}  // namespace tidewright::physics

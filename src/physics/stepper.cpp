@@ -1,0 +1,309 @@
+#include "physics/stepper.hpp"
+
+#include <emmintrin.h>
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "job/windows.hpp"
+#include "physics/seeding.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+using field::LaneMask;
+using job::Ending;
+using job::ParticleHeader;
+
+// All that the steppers of one job share.
+struct Stage {
+  job::SharedJob job;
+  std::unique_ptr<Library> library;
+  field::InstructionSet set;
+  field::Bricks bricks{job->field, job->plan.bricks};
+  field::Edges edges{bricks};
+  job::Windows windows{*job};
+};
+
+// Moves every lane's clock on a step. Returns the lanes that have stopped, or reached their `until`.
+[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask tick(detail::Crowd& __restrict crowd,
+                                                                   const Lanes<Step>& __restrict until,
+                                                                   double start, double dt) {
+  LaneMask due = 0;
+  for (int first = 0; first < crowd.size; first += 16) {
+    alignas(16) signed char reached[16];
+    for (int i = 0; i < 16; ++i) {
+      const Step step = ++crowd.step[first + i];
+      crowd.time[first + i] = start + static_cast<std::int32_t>(step) * dt;
+      reached[i] = step == until[first + i] ? -1 : 0;
+    }
+    const __m128i stopped =
+        _mm_slli_epi16(_mm_loadu_si128(reinterpret_cast<__m128i*>(&crowd.stopped[first])), 7);
+    const auto lanes = _mm_movemask_epi8(stopped | _mm_load_si128(reinterpret_cast<__m128i*>(reached)));
+    due |= static_cast<LaneMask>(lanes) << first;
+  }
+  return due & field::first_lanes(crowd.size);
+}
+
+// Steps a visit's particles a batch at a time. Each lane has its own step number, and when its
+// particle leaves, the next one takes its place. Most steps need nothing done for a single lane.
+class BatchStepper final : public Stepper {
+ public:
+  explicit BatchStepper(const Stage& stage)
+      : stage_(stage),
+        job_(*stage.job),
+        kernels_(field::kernels_for(stage.set)),
+        runner_(job_, stage.bricks, *stage.library, stage.set),
+        crowd_(stage.library->entry().state_size, batch_size_max),
+        packed_(job_.particle_bytes()) {}
+
+  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
+    TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
+    TW_TRY(runner_.construct());
+    for (std::uint64_t i = 0; i < range.size(); ++i) {
+      const job::Seed* row = rows.empty() ? nullptr : &rows[i];
+      const Result<ParticleHeader> header =
+          seed_particle(job_, range.first + i, row, stage_.edges, runner_, crowd_);
+      TW_TRY(header);
+      append(particles, pack(*header, 0));
+    }
+    return {};
+  }
+
+  Result<std::uint64_t> advance(const Visit& visit, field::BrickProvider& bricks, Outlet& outlet) override {
+    TW_CHECK(visit.window < stage_.windows.count() && visit.brick < stage_.bricks.count() &&
+             visit.member < job_.field.members && visit.particles.size() % packed_.size() == 0);
+    TW_TRY(runner_.construct());
+    visit_ = visit;
+    outlet_ = &outlet;
+    window_end_ = stage_.windows.end(visit.window);
+    crowd_.size = 0;
+    crowd_.seed = job_.seeding.seed;
+    crowd_.member = visit.member;
+    crowd_.first_trajectory = visit.member * job_.seeding.count;
+    const Result<std::uint64_t> steps =
+        runner_.focus_on(bricks, visit.member, visit.brick, stage_.windows.snapshots(visit.window))
+            .and_then([&] { return step_until_empty(); });
+    runner_.let_go();
+    return steps;
+  }
+
+ private:
+  // What a lane's particle needs, beyond what the physics sees.
+  struct Ticket {
+    NodeId home;
+    Step release;  // if it had taken no step when it came here
+    Step leg_end;
+    Step next_record;
+  };
+  static constexpr Step never = ~Step{0};
+
+  Result<std::uint64_t> step_until_empty() {
+    using Clock = std::chrono::steady_clock;
+    const bool timed = visit_.time_limit != std::chrono::nanoseconds::max();
+    const Clock::time_point began = timed ? Clock::now() : Clock::time_point();
+    const unsigned rounds_between_looks = stage_.library->watchdog() ? 2 : 16;  // a user's steps may be slow
+    const auto [low, high] = stage_.edges.interior(visit_.brick);
+
+    while (crowd_.size < batch_size_max && !visit_.particles.empty()) {
+      const Result<bool> boarded = board(crowd_.size);
+      TW_TRY(boarded);
+      crowd_.size += *boarded ? 1 : 0;
+    }
+    std::uint64_t steps = 0;
+    for (unsigned round = 0; crowd_.size > 0; ++round) {
+      const Result<LaneMask> missing = runner_.step(crowd_);
+      TW_TRY(missing);
+      steps += crowd_.size - (*missing != 0 ? std::popcount(*missing) : 0);
+      LaneMask due = *missing | tick(crowd_, until_, job_.timeline.start, job_.timeline.dt) |
+                     kernels_.outside(crowd_.size, crowd_.position, low, high);
+      while (due != 0) {  // from the last lane down, since the last may move into a gap
+        const int lane = std::bit_width(due) - 1;
+        due ^= LaneMask{1} << lane;
+        const Result<bool> stays = *missing >> lane & 1 ? end_as_missing(lane) : attend(lane);
+        TW_TRY(stays);
+        if (!*stays) TW_TRY(refill(lane));
+      }
+      if (timed && round % rounds_between_looks == 0 && Clock::now() - began >= visit_.time_limit)
+        put_off_the_rest();
+    }
+    return steps;
+  }
+
+  // Takes the next of the visit's particles. Says whether it has a step to take in this lane.
+  Result<bool> board(int lane) {
+    const ByteView particle = visit_.particles.first(packed_.size());
+    visit_.particles = visit_.particles.subspan(packed_.size());
+    const auto header = load<ParticleHeader>(particle.data());
+    const job::Timeline& timeline = job_.timeline;
+    const std::uint64_t id = header.trajectory - crowd_.first_trajectory;
+    if (id >= job_.seeding.count || header.step > timeline.steps || header.ending != Ending::not_yet) {
+      return failure(fmt::format("trajectory {} cannot be at step {} of member {}", header.trajectory,
+                                 header.step, visit_.member));
+    }
+    const Step begins = std::min(header.step, timeline.steps - 1);
+    if (begins < stage_.windows.begin(visit_.window) || begins >= window_end_) {
+      outlet_->depart(stage_.windows.containing(begins), stage_.bricks.containing(header.position), particle);
+      return false;
+    }
+
+    set_lane(crowd_.position, lane, header.position);
+    crowd_.time[lane] = timeline.time_at(header.step);
+    crowd_.id[lane] = id;
+    crowd_.step[lane] = header.step;
+    crowd_.stopped[lane] = false;
+    if (crowd_.state_size() > 0)
+      std::memcpy(crowd_.state(lane), &particle[sizeof header], crowd_.state_size());
+    tickets_[lane] = {.home = header.home,
+                      .release = header.flags & ParticleHeader::at_release ? header.step : never,
+                      .leg_end = job_.leg_end(begins / job_.plan.leg_steps),
+                      .next_record = (header.step / timeline.record_every + 1) * timeline.record_every};
+    plan_ahead(lane);
+
+    const Ending ending = header.flags & ParticleHeader::stopped_by_seed ? Ending::stopped
+                          : header.step == timeline.steps                ? Ending::reached_end
+                                                                         : Ending::not_yet;
+    if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(lane, ending));
+    if (ending != Ending::not_yet) outlet_->arrive(pack(header_of(lane, ending), lane));
+    return ending == Ending::not_yet;
+  }
+
+  void plan_ahead(int lane) {
+    until_[lane] = std::min({tickets_[lane].next_record, tickets_[lane].leg_end, window_end_});
+  }
+
+  // After a step that may have ended at a record or at some edge. Says whether the particle stays.
+  Result<bool> attend(int lane) {
+    Vec position = lane_of(crowd_.position, lane);
+    if (!is_finite(position)) {
+      --crowd_.step[lane];
+      return tl::unexpected(
+          runner_.blame(crowd_, lane, "step",
+                        fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", "))));
+    }
+    const bool inside = stage_.edges.settle(position);
+    set_lane(crowd_.position, lane, position);
+    Ticket& ticket = tickets_[lane];
+    const Step step = crowd_.step[lane];
+    const Ending ending = !inside                       ? Ending::left_domain
+                          : crowd_.stopped[lane]        ? Ending::stopped
+                          : step == job_.timeline.steps ? Ending::reached_end
+                                                        : Ending::not_yet;
+    if (ending != Ending::not_yet || step == ticket.next_record) {
+      TW_TRY(record(lane, ending));
+      ticket.next_record += job_.timeline.record_every;
+      plan_ahead(lane);
+    }
+    if (ending != Ending::not_yet || step == ticket.leg_end) {
+      outlet_->arrive(pack(header_of(lane, ending), lane));
+      return false;
+    }
+    const field::BrickIndex brick = stage_.bricks.containing(position);
+    if (brick == visit_.brick && step < window_end_) return true;
+    outlet_->depart(visit_.window + (step < window_end_ ? 0 : 1), brick,
+                    pack(header_of(lane, Ending::not_yet), lane));
+    return false;
+  }
+
+  // The runner has put back its position and State, and here its clock is put back.
+  Result<bool> end_as_missing(int lane) {
+    const Step step = --crowd_.step[lane];
+    crowd_.time[lane] = job_.timeline.time_at(step);
+    const bool recorded = step == tickets_[lane].release || step % job_.timeline.record_every == 0;
+    if (!recorded) TW_TRY(record(lane, Ending::missing_data));
+    outlet_->arrive(pack(header_of(lane, Ending::missing_data), lane));
+    return false;
+  }
+
+  Result<> refill(int lane) {
+    while (!visit_.particles.empty()) {
+      const Result<bool> boarded = board(lane);
+      TW_TRY(boarded);
+      if (*boarded) return {};
+    }
+    const int last = --crowd_.size;
+    if (lane == last) return {};
+    crowd_.copy_identity(crowd_, last, lane);
+    crowd_.copy_outcome(crowd_, last, lane);
+    tickets_[lane] = tickets_[last];
+    until_[lane] = until_[last];
+    return {};
+  }
+
+  void put_off_the_rest() {
+    for (int lane = 0; lane < crowd_.size; ++lane) {
+      outlet_->depart(visit_.window, visit_.brick, pack(header_of(lane, Ending::not_yet), lane));
+    }
+    crowd_.size = 0;
+    for (ByteView& rest = visit_.particles; !rest.empty(); rest = rest.subspan(packed_.size())) {
+      outlet_->depart(visit_.window, visit_.brick, rest.first(packed_.size()));
+    }
+  }
+
+  Result<> record(int lane, Ending ending) {
+    return runner_.record(crowd_, lane).map([&](ByteView values) {
+      outlet_->record(header_of(lane, ending), values);
+    });
+  }
+
+  ParticleHeader header_of(int lane, Ending ending) const {
+    const Step step = crowd_.step[lane];
+    return {.position = lane_of(crowd_.position, lane),
+            .trajectory = crowd_.first_trajectory + crowd_.id[lane],
+            .step = step,
+            .home = tickets_[lane].home,
+            .ending = ending,
+            .flags = step == tickets_[lane].release ? ParticleHeader::at_release : std::uint8_t{0}};
+  }
+
+  // The travelling form. The view lasts until the next is packed.
+  ByteView pack(const ParticleHeader& header, int lane) {
+    std::memcpy(packed_.data(), &header, sizeof header);
+    if (crowd_.state_size() > 0) {
+      runner_.clear_padding(crowd_, lane);
+      std::memcpy(&packed_[sizeof header], crowd_.state(lane), crowd_.state_size());
+    }
+    return packed_;
+  }
+
+  const Stage& stage_;
+  const job::Job& job_;
+  const field::Kernels& kernels_;
+  Runner runner_;
+  Crowd crowd_;
+  alignas(64) Lanes<Step> until_{};  // the next step at which a lane needs attention, wherever it is
+  Lanes<Ticket> tickets_{};
+  Bytes packed_;
+
+  Visit visit_;  // its particles are those not yet taken
+  Outlet* outlet_ = nullptr;
+  Step window_end_ = 0;
+};
+
+class LoadedProgram final : public Program {
+ public:
+  LoadedProgram(job::SharedJob job, std::unique_ptr<Library> library, field::InstructionSet set)
+      : stage_{std::move(job), std::move(library), set} {}
+
+  std::unique_ptr<Stepper> stepper() const override { return std::make_unique<BatchStepper>(stage_); }
+
+ private:
+  Stage stage_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const Program>> Program::load(job::SharedJob job, field::InstructionSet set) {
+  if (job->engine != TIDEWRIGHT_VERSION) {
+    return failure(fmt::format("the job is for version {} and this is {}; submit it again", job->engine,
+                               TIDEWRIGHT_VERSION));
+  }
+  Result<std::unique_ptr<Library>> library = Library::open(job->physics);
+  TW_TRY(library);
+  if ((*library)->state_bytes() != job->physics.state_bytes || job->physics.columns.empty()) {
+    return failure("the job's physics was not prepared");
+  }
+  return std::make_shared<LoadedProgram>(std::move(job), std::move(*library), set);
+}
+
+}  // namespace tidewright::physics
