@@ -12,5 +12,6 @@ using Action = std::function<Result<>()>;
 
 void add_read(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
+void add_reference(CLI::App& app, Action& action);
 
 }  // namespace tidewright::cli

@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   cli::Action action;
   cli::add_read(app, action);
   cli::add_verify(app, action);
+  cli::add_reference(app, action);
 
   try {
     app.parse(argc, argv);
