@@ -10,6 +10,8 @@ namespace tidewright::cli {
 
 using Action = std::function<Result<>()>;
 
+void add_cluster_commands(CLI::App& app, Action& action);
+
 void add_read(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
 void add_reference(CLI::App& app, Action& action);

@@ -1,0 +1,171 @@
+// up, down, init and node.
+#include <spdlog/sinks/rotating_file_sink.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include "cli/arguments.hpp"
+#include "cli/commands.hpp"
+#include "deploy/etcd/supervisor.hpp"
+#include "deploy/local_cluster.hpp"
+#include "deploy/process.hpp"
+#include "node/serve.hpp"
+#include "platform/real/address.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using platform::ClusterFile;
+
+constexpr std::size_t log_bytes_max = 4 * MiB;  // and as much again in the file before it
+
+void add_memory_option(CLI::App& command, const char* name, auto& bytes, const char* description) {
+  const auto enough = [](const std::string& text) {
+    return std::stoull(text) >= 64 * KiB ? "" : "that is too little; give a unit, as in 64MiB";
+  };
+  command.add_option(name, bytes, description)
+      ->transform(CLI::AsSizeValue(true).description(""))
+      ->check(enough)
+      ->type_name("SIZE");
+}
+
+void add_resource_options(CLI::App& command, auto& settings, const char* threads_description) {
+  command.add_option("--threads", settings.threads, threads_description)->check(CLI::Range(1, 1024));
+  add_memory_option(command, "--field-memory", settings.field_memory_bytes,
+                    "A node's cache of the field (default 256MiB)");
+  add_memory_option(command, "--particle-memory", settings.particle_memory_bytes,
+                    "A node's room for the trajectories that it is home to (default 256MiB)");
+}
+
+struct NodeOptions {
+  std::string cluster_file, data, log;
+  node::Settings settings{.threads = std::uint16_t(deploy::usable_cores())};
+  bool trust_etcd_disk = false;
+};
+
+Result<> start_log(const std::string& file) {
+  spdlog::file_event_handlers handlers;
+  // Last words, which go to standard error, belong in the newest file.
+  handlers.after_open = [](const spdlog::filename_t&, std::FILE* opened) {
+    ::dup2(::fileno(opened), STDERR_FILENO);
+  };
+  try {
+    spdlog::set_default_logger(
+        file.empty() ? spdlog::stderr_logger_mt("node")
+                     : spdlog::rotating_logger_mt("node", file, log_bytes_max, 1, false, handlers));
+  } catch (const spdlog::spdlog_ex& error) {
+    return failure(error.what());
+  }
+  spdlog::set_pattern("%Y-%m-%d %T.%e %l: %v");
+  spdlog::flush_on(spdlog::level::trace);
+  return {};
+}
+
+Result<> run_node(NodeOptions options) {
+  if (options.cluster_file.empty()) return bad_input("give --cluster FILE, as written by `tidewright init`");
+  const auto cluster = ClusterFile::load(options.cluster_file);
+  const auto address = platform::Address::parse(options.settings.address);
+  TW_TRY(cluster);
+  TW_TRY(address);
+  if (address->host == "0.0.0.0" || address->host == "::") {
+    return bad_input("--listen is also how the others reach this node; give this machine's name or address");
+  }
+  if (options.settings.host.empty()) options.settings.host = address->host;
+  TW_TRY(start_log(options.log));
+
+  std::unique_ptr<deploy::EtcdSupervisor> etcd;
+  const auto member =
+      std::ranges::find(cluster->etcd, options.settings.address, &ClusterFile::EtcdMember::node);
+  if (member != cluster->etcd.end()) {
+    auto started = deploy::EtcdSupervisor::start(*cluster, member - cluster->etcd.begin(),
+                                                 fs::path(options.data) / "etcd", options.trust_etcd_disk,
+                                                 *spdlog::default_logger_raw());
+    TW_TRY(started);
+    etcd = std::move(*started);
+  }
+  return node::serve(*cluster, options.data, options.settings);
+}
+
+void add_up(CLI::App& app, Action& action) {
+  struct Options : deploy::LocalOptions {
+    std::string folder;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& up = *app.add_subcommand("up", "Start a cluster on this machine, or restart what has stopped");
+  up.footer(
+      "Example: tidewright up --dir /tmp/tw --nodes 8 && export TIDEWRIGHT_CLUSTER=/tmp/tw/cluster.toml");
+  up.add_option("--dir", options->folder, "The cluster's folder")->required()->type_name("DIR");
+  up.add_option("--nodes", options->nodes, "How many: at least 2. More than before adds nodes");
+  add_resource_options(up, *options, "Stepping threads in each node (default: its share of the cores)");
+  up.callback([&action, options] { action = [options] { return deploy::up(options->folder, *options); }; });
+}
+
+void add_down(CLI::App& app, Action& action) {
+  const auto folder = std::make_shared<std::string>();
+  CLI::App& down = *app.add_subcommand("down", "Stop a cluster that `up` started, and keep its data");
+  down.footer("Example: tidewright down --dir /tmp/tw");
+  down.add_option("--dir", *folder, "The cluster's folder")->required()->type_name("DIR");
+  down.callback([&action, folder] { action = [folder] { return deploy::down(*folder); }; });
+}
+
+Result<> write_cluster_file(const std::string& path, const std::vector<std::string>& etcd_nodes) {
+  if (fs::exists(path))
+    return bad_input(path + " exists, and may hold a cluster's only keys; choose another name");
+  const auto etcd = deploy::etcd_beside(etcd_nodes);
+  TW_TRY(etcd);
+  TW_TRY(ClusterFile::create(path, *etcd, etcd_nodes));
+  return {};
+}
+
+void add_init(CLI::App& app, Action& action) {
+  struct Options {
+    std::string path;
+    std::vector<std::string> etcd_nodes;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& init = *app.add_subcommand("init", "Write the cluster file for a cluster on several machines");
+  init.footer(
+      "Example: tidewright init --cluster cluster.toml --etcd a:7400,b:7400,c:7400\n"
+      "Then run `tidewright node` on each machine.");
+  init.add_option("--cluster", options->path, "The file to write")->required()->type_name("FILE");
+  init.add_option("--etcd", options->etcd_nodes,
+                  "The 1, 3 or 5 nodes that also run etcd, on ports 1000, 2000 and 3000 above their own")
+      ->required()
+      ->delimiter(',')
+      ->type_name("HOST:PORT");
+  init.callback([&action, options] {
+    action = [options] { return write_cluster_file(options->path, options->etcd_nodes); };
+  });
+}
+
+void add_node(CLI::App& app, Action& action) {
+  const auto options = std::make_shared<NodeOptions>();
+  CLI::App& node = *app.add_subcommand("node", "Run one node in the foreground");
+  node.footer("Example: tidewright node --cluster cluster.toml --data /scratch/tw --listen $(hostname):7400");
+  add_cluster_option(node, options->cluster_file);
+  node.add_option("--data", options->data, "Its own folder, on a local disk")->required()->type_name("DIR");
+  node.add_option("--listen", options->settings.address, "Where the others reach it")
+      ->required()
+      ->type_name("HOST:PORT");
+  add_resource_options(node, options->settings, "Stepping threads (default: one for each core)");
+  node.add_option("--host", options->settings.host,
+                  "Nodes with the same host may fail together (default: HOST)");
+  node.add_option("--log", options->log, "Log to this file, of bounded size, and not to standard error")
+      ->type_name("FILE");
+  node.add_flag(
+      "--trust-etcd-disk", options->trust_etcd_disk,
+      "Start its etcd member without waiting for the others. Only if its data is surely not an old copy");
+  node.callback([&action, options] { action = [options] { return run_node(*options); }; });
+}
+
+}  // namespace
+
+void add_cluster_commands(CLI::App& app, Action& action) {
+  add_up(app, action);
+  add_down(app, action);
+  add_init(app, action);
+  add_node(app, action);
+}
+
+}  // namespace tidewright::cli
