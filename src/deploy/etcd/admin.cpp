@@ -6,31 +6,33 @@ namespace {
 using namespace std::chrono_literals;
 using platform::EtcdGateway;
 
-constexpr auto probe_timeout = 2s, call_timeout = 5s;
+constexpr auto call_timeout = 5s;
+// A read that is asked during an election may never be answered, so it is soon asked again.
+// If it was merely slow, its answer counts for the later asking.
+constexpr auto probe_wait = 400ms;
 
 }  // namespace
 
 EtcdAdmin::EtcdAdmin(platform::EventLoop& loop, const platform::ClusterFile& cluster)
-    : loop_(loop), members_(cluster.etcd), gateway_(loop, cluster.credentials) {}
+    : loop_(loop), members_(cluster.etcd), last_read_(members_.size()), gateway_(loop, cluster.credentials) {}
 
 std::optional<std::size_t> EtcdAdmin::first_in_quorum(const std::vector<std::size_t>& members) {
-  struct Race {
-    std::size_t ended = 0;
-    std::optional<std::size_t> winner;
-  };
-  const auto race = std::make_shared<Race>();
+  const auto began = std::chrono::steady_clock::now();
+  const auto ended = std::make_shared<std::size_t>(0);
   const auto any_read = std::make_shared<const std::string>(R"({"key": "AA=="})");
   for (const std::size_t member : members) {
-    gateway_.call(members_[member].client, {"/v3/kv/range", any_read, probe_timeout},
-                  [race, member](const EtcdGateway::Reply& reply) {
-                    ++race->ended;
-                    if (reply.outcome == EtcdGateway::Outcome::answered && !race->winner)
-                      race->winner = member;
+    gateway_.call(members_[member].client, {"/v3/kv/range", any_read, call_timeout},
+                  [this, ended, member](const EtcdGateway::Reply& reply) {
+                    ++*ended;
+                    if (reply.outcome == EtcdGateway::Outcome::answered)
+                      last_read_[member] = std::chrono::steady_clock::now();
                   });
   }
-  loop_.run_until([&] { return race->winner || race->ended == members.size() || loop_.stopped(); },
-                  call_timeout);
-  return race->winner;
+  const auto has_read = [&](std::size_t member) { return last_read_[member] > began; };
+  loop_.run_until([&] { return std::ranges::any_of(members, has_read) || *ended == members.size(); },
+                  probe_wait);
+  const auto first = std::ranges::find_if(members, has_read);
+  return first == members.end() ? std::nullopt : std::optional(*first);
 }
 
 Result<std::vector<Seat>> EtcdAdmin::seats(std::size_t member) {

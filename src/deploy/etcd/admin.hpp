@@ -27,6 +27,7 @@ class EtcdAdmin {
 
   platform::EventLoop& loop_;
   std::vector<platform::ClusterFile::EtcdMember> members_;
+  std::vector<std::chrono::steady_clock::time_point> last_read_;  // by member
   platform::EtcdGateway gateway_;
 };
 
