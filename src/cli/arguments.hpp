@@ -15,4 +15,9 @@ Result<JobId> job_id_in(const std::string& text);
 // "A:B" is trajectories A to B-1, and an empty text is all of them.
 Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& job);
 
+// JOB.toml and --set.
+void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::string>& settings);
+// Reads and checks the job, and compiles its physics. It still lacks a plan.
+Result<job::Submission> prepare_job(const std::string& job_file, const std::vector<std::string>& settings);
+
 }  // namespace tidewright::cli

@@ -15,6 +15,11 @@ int main(int argc, char** argv) {
   cli::add_read(app, action);
   cli::add_verify(app, action);
   cli::add_reference(app, action);
+  cli::add_submit(app, action);
+  cli::add_wait(app, action);
+  cli::add_status(app, action);
+  cli::add_cancel(app, action);
+  cli::add_delete(app, action);
 
   try {
     app.parse(argc, argv);

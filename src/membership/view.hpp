@@ -14,6 +14,10 @@ enum class Standing : std::uint8_t {
   present,
 };
 
+inline const char* name_of(Standing standing) {
+  return standing == Standing::absent ? "absent" : standing == Standing::slow ? "slow" : "present";
+}
+
 struct Member {
   std::string address;  // "host:port"
   std::string host;     // the machine: two copies of a chunk go to different ones, if there are several

@@ -15,10 +15,6 @@ constexpr Duration first_report_within = 2s;  // on top of the usual limit: it h
 constexpr Duration checking_max = 1min;       // a disk that takes longer does not hold up repairs
 constexpr std::size_t load_samples_max = 400;
 
-const char* name_of(Standing standing) {
-  return standing == Standing::absent ? "absent" : standing == Standing::slow ? "slow" : "present";
-}
-
 double total(const job::TimeSpent& time) {
   return time.stepping + time.loading + time.messaging + time.storing + time.idle;
 }

@@ -1,0 +1,99 @@
+// submit, wait, cancel and delete.
+#include <fmt/format.h>
+
+#include "cli/arguments.hpp"
+#include "cli/commands.hpp"
+#include "cli/progress.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+struct Options {
+  std::string cluster_file, job_file, id;
+  std::vector<std::string> settings;
+  std::optional<double> timeout_s;
+};
+
+Result<> submit(const Options& options) {
+  auto submission = prepare_job(options.job_file, options.settings);
+  TW_TRY(submission);
+  const auto client = open_client(options.cluster_file);
+  TW_TRY(client);
+  const Result<JobId> id = (*client)->submit(std::move(*submission));
+  TW_TRY(id);
+  fmt::print("{}\n", control::job_id_text(*id));
+  return {};
+}
+
+using JobAction = std::function<Result<>(client::Client&, JobId, const Options&)>;
+
+// A command that takes a job's id.
+std::pair<CLI::App&, Options&> add_job_command(CLI::App& app, Action& action, const char* name,
+                                               const char* summary, JobAction act) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand(name, summary);
+  command.add_option("ID", options->id, "The job")->required();
+  add_cluster_option(command, options->cluster_file);
+  command.callback([&action, options, act] {
+    action = [options, act]() -> Result<> {
+      const Result<JobId> id = job_id_in(options->id);
+      TW_TRY(id);
+      const auto client = open_client(options->cluster_file);
+      TW_TRY(client);
+      return act(**client, *id, *options);
+    };
+  });
+  return {command, *options};
+}
+
+Result<> wait(client::Client& client, JobId id, const Options& options) {
+  // However short the timeout, there is time for one answer.
+  constexpr double timeout_s_min = 0.5;
+  const auto began = std::chrono::steady_clock::now();
+  TW_TRY(await_done(client, id, [&] {
+    return !options.timeout_s || platform::seconds(std::chrono::steady_clock::now() - began) <
+                                     std::max(*options.timeout_s, timeout_s_min);
+  }));
+  return {};
+}
+
+}  // namespace
+
+void add_submit(CLI::App& app, Action& action) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("submit", "Check a job, make it durable, and print its id");
+  add_job_options(command, options->job_file, options->settings);
+  add_cluster_option(command, options->cluster_file);
+  command.footer(
+      "Examples:\n"
+      "  ID=$(tidewright submit gyre.toml --cluster lab/cluster.toml)\n"
+      "  ID=$(tidewright submit co2.toml --set particles.count=1000 --set 'time.step=\"1min\"')");
+  command.callback([&action, options] { action = [options] { return submit(*options); }; });
+}
+
+void add_wait(CLI::App& app, Action& action) {
+  auto [command, options] =
+      add_job_command(app, action, "wait", "Show a job's progress until it is done", wait);
+  command.add_option("--timeout", options.timeout_s, "Give up after this long; the job carries on")
+      ->type_name("SECONDS")
+      ->check(CLI::NonNegativeNumber.description(""));
+  command.footer(
+      "Exits 0 only when the job is done. It waits through pauses, repairs and restarts of the cluster.\n\n"
+      "Example:\n"
+      "  tidewright wait $ID --timeout 3600 && tidewright export $ID -o co2.nc");
+}
+
+void add_cancel(CLI::App& app, Action& action) {
+  add_job_command(app, action, "cancel", "Stop a job, and keep what it has stored so far",
+                  [](client::Client& client, JobId id, const Options&) { return client.cancel(id); })
+      .first.footer("Example:\n  tidewright cancel $ID && tidewright export $ID -o so_far.nc --partial");
+}
+
+void add_delete(CLI::App& app, Action& action) {
+  add_job_command(app, action, "delete", "Stop a job if need be, forget it, and free its storage",
+                  [](client::Client& client, JobId id, const Options&) { return client.erase(id); })
+      .first.footer(
+          "Nodes that are away erase their part when they return.\n\nExample:\n  tidewright delete $ID");
+}
+
+}  // namespace tidewright::cli

@@ -1,0 +1,221 @@
+#include "cli/status_formats.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/amounts.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+using control::ClusterStatus;
+using control::JobStatus;
+using Json = nlohmann::ordered_json;
+using Row = std::vector<std::string>;
+
+constexpr std::pair<const char*, double job::TimeSpent::*> uses_of_time[] = {
+    {"stepping", &job::TimeSpent::stepping},   {"loading", &job::TimeSpent::loading},
+    {"messaging", &job::TimeSpent::messaging}, {"storing", &job::TimeSpent::storing},
+    {"idle", &job::TimeSpent::idle},
+};
+
+std::vector<std::pair<const char*, std::uint64_t>> counts_of(const JobStatus& job) {
+  return {{"trajectories", job.trajectories},
+          {"finished", job.finished},
+          {"steps", job.steps},
+          {"steps_repeated", job.steps_repeated},
+          {"hops", job.counts.hops},
+          {"messages", job.counts.messages},
+          {"field_bytes", job.field_bytes},
+          {"field_bytes_loaded", job.counts.field_bytes_loaded}};
+}
+
+Json json_of(const JobStatus& job) {
+  Json json{{"id", control::job_id_text(job.id)},   {"name", job.name},
+            {"state", control::name_of(job.state)}, {"reason", job.reason},
+            {"submitted_at", job.submitted_at},     {"elapsed_s", job.elapsed_s},
+            {"share_done", job.share_done},         {"stored_until", job.stored_until}};
+  for (const auto& [key, count] : counts_of(job)) json[key] = count;
+  json["digest"] = job.digest ? Json(job.digest->hex()) : Json();
+  return json;
+}
+
+std::string text_of(const Json& json) {
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+// The mean of the living nodes' stepping time for each thread, over the greatest: 1 is perfectly even.
+double evenness(const ClusterStatus& cluster) {
+  double sum = 0, most = 0, living = 0;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    if (!cluster.view.alive(node)) continue;
+    const double stepping =
+        cluster.nodes[node].time_spent.stepping / std::max<int>(cluster.view.members[node].threads, 1);
+    sum += stepping;
+    most = std::max(most, stepping);
+    ++living;
+  }
+  return most > 0 ? sum / living / most : 1;
+}
+
+std::string table(const std::vector<Row>& rows) {
+  std::vector<std::size_t> widths(rows.front().size());
+  for (const Row& row : rows) {
+    for (std::size_t i = 0; i < row.size(); ++i) widths[i] = std::max(widths[i], row[i].size());
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    for (std::size_t i = 0; i < row.size(); ++i) text += fmt::format("{:<{}}", row[i], widths[i] + 2);
+    text.erase(text.find_last_not_of(' ') + 1);
+    text += '\n';
+  }
+  return text;
+}
+
+std::string percent(double share) { return fmt::format("{}%", static_cast<int>(100 * share)); }
+
+std::string table_of_nodes(const ClusterStatus& cluster) {
+  std::vector<Row> rows{{"NODE", "ADDRESS", "STANDING", "HOMES", "HELD", "FREE", "STEPPING", "LOADING",
+                         "MESSAGING", "STORING", "IDLE", ""}};
+  job::TimeSpent all;
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    const membership::Member& member = cluster.view.members[node];
+    const control::NodeStatus& status = cluster.nodes[node];
+    Row& row =
+        rows.emplace_back(Row{std::to_string(node), member.address, std::string(name_of(member.standing))});
+    if (!cluster.view.alive(node) || !status.ready) continue;
+    row.insert(row.end(),
+               {std::to_string(status.homes), bytes_text(static_cast<double>(status.disk.held_bytes)),
+                bytes_text(static_cast<double>(status.disk.free_bytes))});
+    for (const auto& [name, use] : uses_of_time) {
+      row.push_back(duration_text(status.time_spent.*use));
+      all.*use += status.time_spent.*use;
+    }
+    row.push_back(node == cluster.view.coordinator ? "coordinator " + status.disk.fault : status.disk.fault);
+  }
+  const double busy = all.stepping + all.loading + all.messaging + all.storing;
+  if (all.stepping == 0) return table(rows);
+  return table(rows) + fmt::format(
+                           "Of the time not idle: {} stepping, {} loading, {} messaging, {} storing.\n"
+                           "Evenness of stepping (mean over greatest): {}.\n",
+                           percent(all.stepping / busy), percent(all.loading / busy),
+                           percent(all.messaging / busy), percent(all.storing / busy),
+                           percent(evenness(cluster)));
+}
+
+std::string table_of_jobs(const ClusterStatus& cluster) {
+  if (cluster.jobs.empty()) return "No jobs.\n";
+  std::vector<Row> rows{{"JOB", "NAME", "STATE", "DONE", "TRAJECTORIES", "ELAPSED", ""}};
+  for (const JobStatus& job : cluster.jobs) {
+    rows.push_back({control::job_id_text(job.id), job.name, std::string(control::name_of(job.state)),
+                    percent(job.share_done), std::to_string(job.trajectories), duration_text(job.elapsed_s),
+                    job.reason});
+  }
+  return table(rows);
+}
+
+// Prometheus wants all of a metric's samples together, under its type.
+class Metrics {
+ public:
+  void add(const std::string& name, const std::string& labels, double value) {
+    samples_[name] +=
+        fmt::format("tidewright_{}{} {}\n", name, labels.empty() ? "" : "{" + labels + "}", value);
+  }
+  std::string text() const {
+    std::string text;
+    for (const auto& [name, samples] : samples_) {
+      text += fmt::format("# TYPE tidewright_{} {}\n{}", name, name.ends_with("_total") ? "counter" : "gauge",
+                          samples);
+    }
+    return text;
+  }
+
+ private:
+  std::map<std::string, std::string> samples_;
+};
+
+}  // namespace
+
+std::string as_json(const JobStatus& job) { return text_of(json_of(job)); }
+
+std::string as_json(const ClusterStatus& cluster) {
+  const NodeId coordinator = cluster.view.coordinator;
+  Json json{{"coordinator", coordinator == no_node ? Json() : Json(coordinator)},
+            {"trouble", cluster.trouble},
+            {"evenness", evenness(cluster)},
+            {"nodes", Json::array()},
+            {"jobs", Json::array()}};
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    const membership::Member& member = cluster.view.members[node];
+    const control::NodeStatus& status = cluster.nodes[node];
+    Json entry{{"id", node},
+               {"address", member.address},
+               {"host", member.host},
+               {"standing", name_of(member.standing)},
+               {"ready", status.ready && cluster.view.alive(node)},
+               {"threads", member.threads},
+               {"homes", status.homes},
+               {"held_bytes", status.disk.held_bytes},
+               {"free_bytes", status.disk.free_bytes},
+               {"disk_fault", status.disk.fault}};
+    for (const auto& [name, use] : uses_of_time) entry["seconds"][name] = status.time_spent.*use;
+    json["nodes"].push_back(std::move(entry));
+  }
+  for (const JobStatus& job : cluster.jobs) json["jobs"].push_back(json_of(job));
+  return text_of(json);
+}
+
+std::string as_text(const JobStatus& job) {
+  const auto count = [](std::uint64_t number) { return count_text(static_cast<double>(number)); };
+  std::vector<Row> rows{
+      {"job", control::job_id_text(job.id) + " " + job.name},
+      {"state",
+       fmt::format("{}{}{}", control::name_of(job.state), job.reason.empty() ? "" : ": ", job.reason)},
+      {"traced", fmt::format("{} in {}", percent(job.share_done), duration_text(job.elapsed_s))},
+      {"trajectories", fmt::format("{} finished, of {}", job.finished, job.trajectories)},
+      {"stored until", fmt::format("{}", job.stored_until)},
+      {"steps", fmt::format("{} useful, {} repeated", count(job.steps), count(job.steps_repeated))},
+      {"traffic", fmt::format("{} hops, {} messages", count(job.counts.hops), count(job.counts.messages))},
+      {"field", fmt::format("{}, of which nodes loaded {}", bytes_text(static_cast<double>(job.field_bytes)),
+                            bytes_text(static_cast<double>(job.counts.field_bytes_loaded)))}};
+  if (job.digest) rows.push_back({"digest", job.digest->hex()});
+  return table(rows);
+}
+
+std::string as_text(const ClusterStatus& cluster) {
+  const std::string trouble = cluster.trouble.empty() ? "" : "\nTrouble: " + cluster.trouble + "\n";
+  return table_of_nodes(cluster) + "\n" + table_of_jobs(cluster) + trouble;
+}
+
+std::string as_metrics(const ClusterStatus& cluster) {
+  Metrics metrics;
+  metrics.add("cluster_healthy", "", cluster.trouble.empty() ? 1 : 0);
+  metrics.add("cluster_evenness", "", evenness(cluster));
+  for (NodeId node = 0; node < cluster.nodes.size(); ++node) {
+    const control::NodeStatus& status = cluster.nodes[node];
+    const std::string labels =
+        fmt::format(R"(node="{}",address="{}")", node, cluster.view.members[node].address);
+    metrics.add("node_up", labels, cluster.view.alive(node) ? 1 : 0);
+    if (!cluster.view.alive(node)) continue;
+    metrics.add("node_slow", labels, cluster.view.present(node) ? 0 : 1);
+    metrics.add("node_homes", labels, status.homes);
+    metrics.add("node_held_bytes", labels, static_cast<double>(status.disk.held_bytes));
+    metrics.add("node_free_bytes", labels, static_cast<double>(status.disk.free_bytes));
+    for (const auto& [name, use] : uses_of_time) {
+      metrics.add("node_seconds_total", fmt::format(R"({},use="{}")", labels, name), status.time_spent.*use);
+    }
+  }
+  for (const JobStatus& job : cluster.jobs) {
+    const std::string labels = fmt::format(R"(id="{}")", control::job_id_text(job.id));
+    metrics.add("job_state", fmt::format(R"({},state="{}")", labels, control::name_of(job.state)), 1);
+    metrics.add("job_share_done", labels, job.share_done);
+    metrics.add("job_elapsed_seconds", labels, job.elapsed_s);
+    for (const auto& [key, count] : counts_of(job)) {
+      metrics.add(std::string("job_") + key, labels, static_cast<double>(count));
+    }
+  }
+  return metrics.text();
+}
+
+}  // namespace tidewright::cli

@@ -1,0 +1,14 @@
+// A status as JSON, as tables for people, and as Prometheus metrics. docs/control.md lists the keys.
+#pragma once
+
+#include "control/status.hpp"
+
+namespace tidewright::cli {
+
+std::string as_json(const control::JobStatus& job);
+std::string as_json(const control::ClusterStatus& cluster);
+std::string as_text(const control::JobStatus& job);
+std::string as_text(const control::ClusterStatus& cluster);
+std::string as_metrics(const control::ClusterStatus& cluster);
+
+}  // namespace tidewright::cli
