@@ -1,0 +1,106 @@
+#include "control/coordinator/catalog.hpp"
+
+#include <gtest/gtest.h>
+
+#include "control/inventory_feed.hpp"
+
+namespace tidewright::control {
+namespace {
+
+using membership::Standing;
+
+// One shard of ten legs, and four nodes on one host.
+class CatalogTest : public testing::Test {
+ protected:
+  CatalogTest() {
+    for (DiskId disk = 1; disk <= 4; ++disk) view.members.push_back({.disk = disk, .standing = Standing::present});
+  }
+  void hold(NodeId node, std::uint32_t first, std::uint32_t end, std::uint64_t variant = 0) {
+    const store::Holding holding{1, 0, first, end, {.digest = {variant}, .steps = end}};
+    catalog.replace(node, 0, {&holding, 1});
+  }
+  const Catalog::Cover& cover(bool several_hosts = false) {
+    catalog.refresh(view, several_hosts);
+    return catalog.cover(0);
+  }
+
+  membership::View view;
+  Catalog catalog{1, 10};
+};
+
+TEST_F(CatalogTest, FindsGapsAndSingleCopiesAmongOverlappingHoldings) {
+  hold(0, 0, 4);
+  hold(1, 0, 3);
+  hold(2, 6, 10);
+  EXPECT_EQ(cover().first_single, 3U);
+  EXPECT_EQ(cover().first_missing, 4U);
+  EXPECT_EQ(cover().legs_traced, 8U);
+  EXPECT_EQ(cover().tally.steps, 10U);
+  EXPECT_EQ(catalog.shortfall(), (Catalog::Shortfall{1, 1, 1}));
+  hold(0, 0, 10);
+  hold(3, 3, 6);
+  EXPECT_EQ(cover().first_single, 10U);
+  EXPECT_EQ(catalog.shortfall(), (Catalog::Shortfall{0, 0, 1}));
+}
+
+TEST_F(CatalogTest, AnAbsentNodeCountsAgainWhenItReturnsButAForgottenOneDoesNot) {
+  hold(0, 0, 10);
+  hold(1, 0, 10);
+  for (const Standing standing : {Standing::absent, Standing::slow}) {
+    view.members[1].standing = standing;
+    catalog.on_standing_change(1);
+    EXPECT_EQ(cover().first_single, standing == Standing::absent ? 0U : 10U);
+  }
+  catalog.forget(1);
+  EXPECT_EQ(cover().first_single, 0U);
+}
+
+TEST_F(CatalogTest, OneDiskAtTwoAddressesIsOneCopy) {
+  view.members[1].disk = view.members[0].disk;
+  hold(0, 0, 10);
+  hold(1, 0, 10);
+  EXPECT_EQ(cover().first_single, 0U);
+}
+
+TEST_F(CatalogTest, TwoCopiesOnOneHostAreOneWhileAnotherHostLives) {
+  view.members[3].host = "other";
+  hold(0, 0, 10);
+  hold(1, 0, 10);
+  EXPECT_EQ(cover(true).first_single, 0U);
+  hold(3, 0, 10);
+  EXPECT_EQ(cover(true).first_single, 10U);
+}
+
+TEST_F(CatalogTest, NoticesDifferentTalliesForOneLegAndIgnoresImpossibleHoldings) {
+  hold(0, 0, 5);
+  hold(1, 0, 6, 1);
+  hold(2, 0, 11);
+  EXPECT_FALSE(catalog.conflict());
+  EXPECT_FALSE(catalog.has_holdings(2));
+  hold(0, 0, 6);
+  EXPECT_EQ(catalog.conflict(), (std::pair{0U, 5U}));
+}
+
+TEST(InventoryFeed, RepeatsUntilAcknowledgedInPagesAndTellsOfLosses) {
+  std::vector<store::Holding> inventory;
+  for (std::uint32_t shard = 0; shard < 1500; ++shard) inventory.push_back({1, shard, 0, 1});
+  InventoryFeed feed;
+  feed.update(inventory);
+  EXPECT_FALSE(feed.delta().complete);
+  feed.acknowledge(feed.delta().next);
+  EXPECT_TRUE(feed.delta().complete);
+  EXPECT_EQ(feed.delta().shards.size(), 1500 - InventoryFeed::shards_per_delta_max);
+  feed.acknowledge(feed.delta().next);
+
+  inventory.resize(10);
+  feed.update(inventory);
+  EXPECT_TRUE(feed.delta().shards.at({1, 10}).empty());
+  feed.acknowledge(feed.delta().next);
+  feed.acknowledge(feed.delta().next);
+  EXPECT_TRUE(feed.delta().shards.empty());
+  feed.acknowledge(0);
+  EXPECT_EQ(feed.delta().shards.size(), 10U);
+}
+
+}  // namespace
+}  // namespace tidewright::control

@@ -1,0 +1,187 @@
+// Failure detection and election, on virtual time.
+#include "control/route.hpp"
+#include "unit/control/cluster.hpp"
+
+namespace tidewright::control {
+namespace {
+
+using membership::Standing;
+
+void expect_no_view_change(Cluster& cluster, Duration period) {
+  const std::uint64_t version = cluster.view().version;
+  cluster.world.run_for(period);
+  EXPECT_EQ(cluster.view().version, version);
+}
+
+TEST(Membership, AThousandNodesJoinInOrderAtOnceAndThenSayLittle) {
+  Cluster cluster(1000);
+  for (NodeId node = 0; node < 1000; ++node) {
+    EXPECT_EQ(cluster.nodes[node].tracer->self, node);
+    EXPECT_LE(cluster.nodes[node].tracer->views, 3);
+  }
+  cluster.world.run_for(2s);
+  const auto frames = [&](const Cluster::Node& node) {
+    const auto& traffic = node.process().network.traffic();
+    return traffic.frames_sent[0] + traffic.frames_received[0];
+  };
+  std::vector<std::uint64_t> before;
+  for (const auto& node : cluster.nodes) before.push_back(frames(node));
+  const auto gets = cluster.world.registry.load().gets;
+  expect_no_view_change(cluster, 10s);
+  for (NodeId node = 0; node < 1000; ++node) {
+    EXPECT_LE(frames(cluster.nodes[node]) - before[node], 10 * 5 * 32U);
+    EXPECT_LE(cluster.nodes[node].process().network.connections_used_since(0s), 70U);
+  }
+  EXPECT_LE(cluster.world.registry.load().gets - gets, 50U);
+
+  const NodeId coordinator = cluster.view().coordinator;
+  cluster.nodes[coordinator].machine->lose_power();
+  EXPECT_TRUE(cluster.await([&] { return cluster.view().coordinator != coordinator; }, 5s));
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.present(), 999U);
+  EXPECT_LE(cluster.world.registry.load().gets - gets, 500U);
+}
+
+TEST(Membership, AnyKilledNodeIsSoonAbsentAndKeepsItsIdWhenItReturns) {
+  for (std::size_t nth = 0; nth < 8; ++nth) {
+    Cluster cluster(9, nth);
+    cluster.world.run_for(1s);
+    const NodeId victim = cluster.other(nth);
+    const std::uint64_t incarnation = cluster.view().members[victim].incarnation;
+    cluster.nodes[victim].machine->kill();
+    EXPECT_TRUE(cluster.await([&] { return !cluster.view().alive(victim); }, 300ms)) << victim;
+    expect_no_view_change(cluster, 3s);
+    cluster.start(victim);
+    EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 1s));
+    EXPECT_EQ(cluster.nodes[victim].tracer->self, victim);
+    EXPECT_NE(cluster.view().members[victim].incarnation, incarnation);
+  }
+}
+
+TEST(Membership, APausedGathererIsAbsentButItsGroupIsNot) {
+  Cluster cluster(32);
+  cluster.world.run_for(1s);
+  const NodeId gatherer = relays_of_group(cluster.view(), 2)[0];
+  cluster.nodes[gatherer].process().loop.pause();
+  EXPECT_TRUE(cluster.await([&] { return !cluster.view().alive(gatherer); }, 1300ms));
+  EXPECT_EQ(cluster.present(), 31U);
+  expect_no_view_change(cluster, 30s);
+  cluster.nodes[gatherer].process().loop.resume();
+  EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 1s));
+  expect_no_view_change(cluster, 5s);
+}
+
+TEST(Membership, OneCutLinkLosesNobody) {
+  for (const bool above_the_gatherer : {false, true}) {
+    Cluster cluster(32);
+    cluster.world.run_for(1s);
+    const NodeId gatherer = relays_of_group(cluster.view(), 2)[0];
+    cluster.cut(gatherer, above_the_gatherer ? cluster.view().coordinator : gatherer + 3);
+    expect_no_view_change(cluster, 60s);
+  }
+}
+
+TEST(Membership, ALeapOfTheCoordinatorsClockOrAPauseOfEveryoneAccusesNobody) {
+  Cluster cluster(16);
+  cluster.world.run_for(1s);
+  cluster.nodes[cluster.view().coordinator].process().clock.leap(1h);
+  expect_no_view_change(cluster, 5s);
+  for (auto& node : cluster.nodes) node.process().loop.pause();
+  cluster.world.run_for(30s);
+  for (auto& node : cluster.nodes) node.process().loop.resume();
+  expect_no_view_change(cluster, 5s);
+}
+
+void throttle(Cluster& cluster, NodeId node, Duration period) {
+  for (const Duration end = cluster.world.now() + period; cluster.world.now() < end;) {
+    cluster.nodes[node].process().loop.pause();
+    cluster.world.run_for(90ms);
+    cluster.nodes[node].process().loop.resume();
+    cluster.world.run_for(10ms);
+  }
+}
+
+TEST(Membership, AThrottledNodeIsSlowUntilItHasBeenPunctualForAWhile) {
+  Cluster cluster(16);
+  cluster.submit(1, 16, 200);
+  cluster.world.run_for(1s);
+  const NodeId node = cluster.other(5);
+  throttle(cluster, node, 800ms);
+  EXPECT_EQ(cluster.view().members[node].standing, Standing::slow);
+  const std::uint64_t version = cluster.view().version;
+  throttle(cluster, node, 10s);
+  EXPECT_TRUE(cluster.nodes[node].tracer->activities().front().shards.empty());
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.view().version, version);
+  EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 3s));
+}
+
+TEST(Membership, AFlappingNodeIsKeptOutForLongerEachTime) {
+  Cluster cluster(9);
+  const NodeId node = cluster.other(4);
+  Duration kept_out{};
+  for (int flap = 0; flap < 4; ++flap) {
+    cluster.nodes[node].process().loop.pause();
+    ASSERT_TRUE(cluster.await([&] { return !cluster.view().alive(node); }, 4s));
+    cluster.nodes[node].process().loop.resume();
+    const Duration resumed = cluster.world.now();
+    ASSERT_TRUE(cluster.await([&] { return cluster.view().alive(node); }, 10s));
+    EXPECT_GT(cluster.world.now() - resumed, kept_out);
+    kept_out = cluster.world.now() - resumed;
+  }
+  EXPECT_GT(kept_out, 3s);
+}
+
+TEST(Election, ASilentCoordinatorIsReplacedAndMisleadsNobodyWhenItWakes) {
+  Cluster cluster(16);
+  cluster.submit(1, 16, 8);
+  cluster.world.run_for(1s);
+  const NodeId old = cluster.view().coordinator;
+  cluster.nodes[old].process().loop.pause();
+  EXPECT_TRUE(cluster.await([&] { return cluster.view().coordinator != old; }, 1500ms));
+  cluster.submit(2, 4, 1);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 10s));
+
+  for (NodeId node = 0; node < 16; ++node) {
+    if (node != old) cluster.cut(old, node);
+  }
+  cluster.send(old, ask::Status{2});
+  cluster.world.run_for(10ms);
+  cluster.nodes[old].process().loop.resume();
+  cluster.world.run_for(1s);
+  EXPECT_FALSE(cluster.reply && cluster.reply->confirmed);
+  EXPECT_FALSE(cluster.ask(old, ask::Status{1})->confirmed);
+  cluster.world.fabric.mend_all();
+  EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
+}
+
+TEST(Election, ACoordinatorGivesWayIfItIsSlowOrCannotReachTheRegistry) {
+  Cluster cluster(9);
+  cluster.world.run_for(1s);
+  const NodeId first = cluster.view().coordinator;
+  throttle(cluster, first, 3s);
+  const NodeId second = cluster.view().coordinator;
+  EXPECT_NE(second, first);
+  cluster.world.registry.cut_off.insert(cluster.nodes[second].machine->number);
+  EXPECT_TRUE(cluster.await([&] { return cluster.view().coordinator != second; }, 4s));
+  EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 5s));
+}
+
+TEST(Election, TheLargerSideOfAPartitionEndsUpWithTheLead) {
+  Cluster cluster(9);
+  cluster.submit(1, 9, 20);
+  const std::set<NodeId> minority{cluster.view().coordinator, cluster.other(0), cluster.other(5)};
+  for (const NodeId inside : minority) {
+    for (NodeId outside = 0; outside < 9; ++outside) {
+      if (!minority.contains(outside)) cluster.cut(inside, outside);
+    }
+  }
+  cluster.world.run_for(10s);
+  EXPECT_FALSE(minority.contains(cluster.view().coordinator));
+  EXPECT_EQ(cluster.present(), 6U);
+  expect_no_view_change(cluster, 60s);
+  EXPECT_EQ(cluster.status(1).state, JobState::done);
+}
+
+}  // namespace
+}  // namespace tidewright::control
