@@ -41,7 +41,7 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
   node.lateness = lateness;
   node.witnesses.clear();
   // A node that speaks but does not hear is no use either.
-  node.heard_at = std::max(node.heard_at, std::min(now, round + pace.silence()));
+  node.heard_at = std::min(now, std::max(node.heard_at, round + pace.silence()));
   if (node.heard_at == now && !node.back_since) node.back_since = now;
 }
 

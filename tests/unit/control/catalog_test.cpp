@@ -13,7 +13,8 @@ using membership::Standing;
 class CatalogTest : public testing::Test {
  protected:
   CatalogTest() {
-    for (DiskId disk = 1; disk <= 4; ++disk) view.members.push_back({.disk = disk, .standing = Standing::present});
+    for (DiskId disk = 1; disk <= 4; ++disk)
+      view.members.push_back({.disk = disk, .standing = Standing::present});
   }
   void hold(NodeId node, std::uint32_t first, std::uint32_t end, std::uint64_t variant = 0) {
     const store::Holding holding{1, 0, first, end, {.digest = {variant}, .steps = end}};

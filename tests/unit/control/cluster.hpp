@@ -134,10 +134,13 @@ class Cluster final : private platform::Network::Receiver {
     return std::ranges::count(view().members, membership::Standing::present, &membership::Member::standing);
   }
   bool is_whole() const {
-    return present() == nodes.size() && std::ranges::all_of(nodes, [](auto& node) { return node.tracer->view; });
+    return present() == nodes.size() &&
+           std::ranges::all_of(nodes, [](auto& node) { return node.tracer->views > 0; });
   }
   // The nth node that is not the coordinator.
-  NodeId other(std::size_t nth) const { return static_cast<NodeId>(nth + (nth >= view().coordinator ? 1 : 0)); }
+  NodeId other(std::size_t nth) const {
+    return static_cast<NodeId>(nth + (nth >= view().coordinator ? 1 : 0));
+  }
 
   void send(NodeId node, const Question& question) {
     reply.reset();
@@ -179,7 +182,8 @@ class Cluster final : private platform::Network::Receiver {
     for (const Node& node : nodes) {
       if (node.machine->running() == nullptr) continue;
       for (const store::Holding& held : node.store->holdings()) {
-        for (auto leg = held.first_leg; held.job == id && leg < held.end_leg; ++leg) ++copies[held.shard * legs + leg];
+        for (auto leg = held.first_leg; held.job == id && leg < held.end_leg; ++leg)
+          ++copies[held.shard * legs + leg];
       }
     }
     return std::ranges::min(copies);

@@ -124,7 +124,8 @@ TEST(Jobs, PausesWithAReasonAndResumes) {
   cluster.nodes[other].machine->kill();
   cluster.world.run_for(500ms);
   expect_pause("too few nodes");
-  EXPECT_FALSE(accepted(cluster.ask(cluster.view().coordinator, ask::Submit{2, Cluster::make_job(1, 1)})->answer));
+  EXPECT_FALSE(
+      accepted(cluster.ask(cluster.view().coordinator, ask::Submit{2, Cluster::make_job(1, 1)})->answer));
   cluster.start(other);
   ASSERT_TRUE(cluster.await(1, JobState::running, 3s));
   cluster.nodes[other].machine->drive.capacity_bytes = 0;
