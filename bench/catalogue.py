@@ -6,6 +6,8 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+import marrowfield
+
 HERE = Path(__file__).resolve().parent
 
 # The yardstick's flow and options, and the number of blocks for each rank at which the peer is fastest.
@@ -26,8 +28,12 @@ def last_json(*command):
 class Workload:
     job_file: Path
 
-    def before_run(self):
+    def before_run(self, _cluster):
         os.sync()
+
+    def after_run(self, _cluster):
+        """Figures of its own, by name."""
+        return {}
 
     def comparisons(self, _job, _status, _with_peer):
         """Seconds that something else takes for the same job, by name."""
@@ -51,10 +57,12 @@ class Public(Workload):
 
 
 def names():
-    return sorted(path.stem for path in HERE.glob("workloads/*.toml"))
+    return [*sorted(path.stem for path in HERE.glob("workloads/*.toml")), *marrowfield.LAYOUTS]
 
 
 def find(name):
+    if name in marrowfield.LAYOUTS:
+        return marrowfield.Marrowfield(name)
     if name in PUBLIC:
         return Public(HERE / f"workloads/{name}.toml")
     return Workload(HERE / f"workloads/{name}.toml" if name in names() else Path(name))
