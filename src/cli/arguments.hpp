@@ -20,4 +20,23 @@ void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::
 // Reads and checks the job, and compiles its physics. It still lacks a plan.
 Result<job::Submission> prepare_job(const std::string& job_file, const std::vector<std::string>& settings);
 
+void add_memory_option(CLI::App& command, const char* name, auto& bytes, const char* description) {
+  const auto enough = [](const std::string& text) {
+    return std::stoull(text) >= 64 * KiB ? "" : "that is too little; give a unit, as in 64MiB";
+  };
+  command.add_option(name, bytes, description)
+      ->transform(CLI::AsSizeValue(true).description(""))
+      ->check(enough)
+      ->type_name("SIZE");
+}
+
+// --threads, --field-memory and --particle-memory.
+void add_resource_options(CLI::App& command, auto& settings, const char* threads_description) {
+  command.add_option("--threads", settings.threads, threads_description)->check(CLI::Range(1, 1024));
+  add_memory_option(command, "--field-memory", settings.field_memory_bytes,
+                    "A node's cache of the field (default 256MiB)");
+  add_memory_option(command, "--particle-memory", settings.particle_memory_bytes,
+                    "A node's room for the trajectories that it is home to (default 256MiB)");
+}
+
 }  // namespace tidewright::cli

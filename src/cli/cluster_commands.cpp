@@ -20,24 +20,6 @@ using platform::ClusterFile;
 
 constexpr std::size_t log_bytes_max = 4 * MiB;  // and as much again in the file before it
 
-void add_memory_option(CLI::App& command, const char* name, auto& bytes, const char* description) {
-  const auto enough = [](const std::string& text) {
-    return std::stoull(text) >= 64 * KiB ? "" : "that is too little; give a unit, as in 64MiB";
-  };
-  command.add_option(name, bytes, description)
-      ->transform(CLI::AsSizeValue(true).description(""))
-      ->check(enough)
-      ->type_name("SIZE");
-}
-
-void add_resource_options(CLI::App& command, auto& settings, const char* threads_description) {
-  command.add_option("--threads", settings.threads, threads_description)->check(CLI::Range(1, 1024));
-  add_memory_option(command, "--field-memory", settings.field_memory_bytes,
-                    "A node's cache of the field (default 256MiB)");
-  add_memory_option(command, "--particle-memory", settings.particle_memory_bytes,
-                    "A node's room for the trajectories that it is home to (default 256MiB)");
-}
-
 struct NodeOptions {
   std::string cluster_file, data, log;
   node::Settings settings{.threads = std::uint16_t(deploy::usable_cores())};

@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", TIDEWRIGHT_VERSION);
   app.require_subcommand(1);
   cli::Action action;
+  cli::add_run(app, action);
   cli::add_cluster_commands(app, action);
   cli::add_read(app, action);
   cli::add_verify(app, action);

@@ -6,8 +6,6 @@
 #include "cli/commands.hpp"
 #include "export/csv.hpp"
 #include "export/export.hpp"
-#include "job/job_file.hpp"
-#include "physics/prepare.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -36,9 +34,8 @@ Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, j
 }
 
 Result<> reference(const Options& options) {
-  Result<job::Submission> submission = job::read_job_file(options.job_file, options.settings);
+  Result<job::Submission> submission = prepare_job(options.job_file, options.settings);
   TW_TRY(submission);
-  TW_TRY(physics::prepare(*submission));
   const job::Job job = submission->job;
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);
   TW_TRY(range);
@@ -57,10 +54,7 @@ void add_reference(CLI::App& app, Action& action) {
   const auto options = std::make_shared<Options>();
   CLI::App& command =
       *app.add_subcommand("reference", "Trace a job on this machine alone, to the cluster's bits");
-  command.add_option("JOB.toml", options->job_file, "The job file")->required();
-  command.add_option("--set", options->settings, "Overrule a key of the job file; may be repeated")
-      ->type_name("section.key=TOML_VALUE")
-      ->allow_extra_args(false);
+  add_job_options(command, options->job_file, options->settings);
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
   command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");

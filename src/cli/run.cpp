@@ -1,0 +1,143 @@
+// run: a job from start to finish on a cluster of its own, which leaves nothing behind.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <cstring>
+
+#include "cli/arguments.hpp"
+#include "cli/commands.hpp"
+#include "cli/progress.hpp"
+#include "client/results.hpp"
+#include "deploy/local_cluster.hpp"
+#include "deploy/process.hpp"
+#include "export/export.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct Options {
+  std::string job_file, out;
+  std::vector<std::string> settings;
+  deploy::LocalOptions cluster;
+};
+
+volatile std::sig_atomic_t interrupted = 0;
+
+// The first signal asks for a tidy end. A second of its kind is fatal, and leaves the rest to the janitor.
+void catch_interruptions() {
+  struct sigaction action {};
+  action.sa_handler = [](int) { interrupted = 1; };
+  action.sa_flags = SA_RESETHAND | SA_RESTART;
+  for (const int signal : {SIGINT, SIGTERM, SIGHUP}) sigaction(signal, &action, nullptr);
+}
+
+// A child that stops the cluster and removes its folder once a pipe closes, which it does however
+// this process ends.
+class Janitor {
+ public:
+  static Result<std::unique_ptr<Janitor>> hire(const fs::path& folder) {
+    int ends[2];
+    const pid_t child = pipe2(ends, O_CLOEXEC) == 0 ? fork() : -1;
+    if (child < 0) return failure(fmt::format("cannot start a process: {}", std::strerror(errno)));
+    if (child == 0) {
+      close(ends[1]);
+      serve(ends[0], folder);
+    }
+    close(ends[0]);
+    return std::make_unique<Janitor>(child, ends[1]);
+  }
+
+  Janitor(pid_t child, int pipe) : child_(child), pipe_(pipe) {}
+  Janitor(const Janitor&) = delete;
+  ~Janitor() {
+    close(pipe_);
+    waitpid(child_, nullptr, 0);
+  }
+
+ private:
+  [[noreturn]] static void serve(int pipe, const fs::path& folder) {
+    setsid();  // out of reach of Ctrl-C
+    for (char ignored = 0; read(pipe, &ignored, 1) != 0;) {
+    }
+    std::error_code error;
+    if (fs::exists(deploy::cluster_file_in(folder), error)) {
+      const Result<> stopped = deploy::down(folder);
+      if (!stopped) fmt::print(stderr, "tidewright: {}\n", stopped.error().message);
+    }
+    fs::remove_all(folder, error);
+    _exit(0);
+  }
+
+  pid_t child_;
+  int pipe_;
+};
+
+Result<> trace_and_export(const fs::path& folder, job::Submission submission, const std::string& out) {
+  const auto client = client::Client::open(deploy::cluster_file_in(folder));
+  TW_TRY(client);
+  const Result<JobId> id = (*client)->submit(std::move(submission));
+  TW_TRY(id);
+  const auto status = await_done(**client, *id, [] { return interrupted == 0; });
+  TW_TRY(status);
+
+  const auto results = client::Results::open(**client, *id);
+  TW_TRY(results);
+  const job::TrackSource source = [&](job::TrajectoryRange range, const job::TrackSink& sink) {
+    return results->source()(range, [&](std::span<const job::Track> tracks) {
+      return interrupted == 0 ? sink(tracks) : Result<>(failure("interrupted"));
+    });
+  };
+  TW_TRY(exports::write(results->job(), source,
+                        {.out = out, .range = {0, status->trajectories}, .digest = status->digest}));
+  fmt::print(stderr, "wrote {} trajectories to {}\ndigest {}\n", status->trajectories, out,
+             status->digest->hex());
+  return {};
+}
+
+Result<> run(Options options) {
+  TW_TRY(exports::check_destination(options.out));
+  auto submission = prepare_job(options.job_file, options.settings);
+  TW_TRY(submission);
+  if (!options.cluster.nodes) {
+    options.cluster.nodes =
+        std::clamp<std::uint32_t>(deploy::usable_cores() / options.cluster.threads.value_or(1), 2, 32);
+  }
+
+  std::error_code error;
+  std::string folder = fs::temp_directory_path(error) / "tidewright-XXXXXX";
+  if (error || mkdtemp(folder.data()) == nullptr) {
+    return failure(
+        "cannot make a temporary folder: set TMPDIR to one with room for two copies of the results");
+  }
+  const auto janitor = Janitor::hire(folder);
+  TW_TRY(janitor);
+  catch_interruptions();
+  Result<> outcome = deploy::up(folder, options.cluster);
+  if (outcome) outcome = trace_and_export(folder, std::move(*submission), options.out);
+  return !outcome && interrupted != 0 ? failure("interrupted; nothing was written") : outcome;
+}
+
+}  // namespace
+
+void add_run(CLI::App& app, Action& action) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("run", "Trace a job on a local cluster of its own, and export it");
+  add_job_options(command, options->job_file, options->settings);
+  command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
+  command.add_option("--nodes", options->cluster.nodes, "How many: at least 2");
+  add_resource_options(command, options->cluster,
+                       "Stepping threads in each node (default: its share of the cores)");
+  command.footer(
+      "Without --nodes there is one for each core. Their data goes in a folder under TMPDIR, which is "
+      "removed.\n\n"
+      "Example:\n"
+      "  tidewright run gyre.toml --nodes 4 --set particles.count=10000 -o gyre.nc");
+  command.callback([&action, options] { action = [options] { return run(*options); }; });
+}
+
+}  // namespace tidewright::cli
