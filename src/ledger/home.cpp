@@ -79,7 +79,7 @@ Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
   OpenLeg* open = leg_of_result(header.step, header.flags);
   if (open == nullptr) return {};
   header.home = no_node;
-  header.flags &= ParticleHeader::unrecorded;
+  header.flags &= ~ParticleHeader::journey;
   std::memcpy(particle.data(), &header, sizeof header);
   const std::size_t i = header.trajectory - range_.first;
   const Leg::Verdict verdict = open->leg.take_arrival(i, particle);

@@ -92,7 +92,8 @@ class BatchStepper final : public Stepper {
   // What a lane's particle needs, beyond what the physics sees.
   struct Ticket {
     NodeId home;
-    Step release;  // if it had taken no step when it came here
+    std::uint8_t journey;  // its flags of that kind
+    Step release;          // if it had taken no step when it came here
     Step leg_end;
     Step next_record;
   };
@@ -155,6 +156,7 @@ class BatchStepper final : public Stepper {
     if (crowd_.state_size() > 0)
       std::memcpy(crowd_.state(lane), &particle[sizeof header], crowd_.state_size());
     tickets_[lane] = {.home = header.home,
+                      .journey = static_cast<std::uint8_t>(header.flags & ParticleHeader::journey),
                       .release = header.flags & ParticleHeader::at_release ? header.step : never,
                       .leg_end = job_.leg_end(begins / job_.plan.leg_steps),
                       .next_record = (header.step / timeline.record_every + 1) * timeline.record_every};
@@ -253,7 +255,8 @@ class BatchStepper final : public Stepper {
             .step = step,
             .home = tickets_[lane].home,
             .ending = ending,
-            .flags = step == tickets_[lane].release ? ParticleHeader::at_release : std::uint8_t{0}};
+            .flags = static_cast<std::uint8_t>(
+                tickets_[lane].journey | (step == tickets_[lane].release ? ParticleHeader::at_release : 0))};
   }
 
   // The travelling form. The view lasts until the next is packed.
