@@ -144,3 +144,41 @@ class Cluster:
         return "\n".join(
             f"{log}:\n" + "\n".join(log.read_text(errors="replace").splitlines()[-lines:]) for log in logs
         )
+
+
+def write_drifters(folder, workload="jet", **sections):
+    """A job with the physics in drifters.cpp."""
+    physics = {"parameters": {"spread": 0.02, "far_share": 0.01}}
+    code = Path(__file__).with_name("drifters.cpp").read_text()
+    return write_job(folder, workload, name="drifters", code=code, physics=physics, **sections)
+
+
+class GatedJob:
+    """A job that stores its first tenth, and then needs minutes unless it is let through.
+
+    It lets a test act on a running job without a race.
+    """
+
+    def __init__(self, folder, name="gated"):
+        self._gate = folder / f"{name}.gate"
+        self.file = write_job(
+            folder,
+            "jet",
+            name=name,
+            code=Path(__file__).with_name("gated.cpp").read_text(),
+            physics={"parameters": {"gate": str(self._gate)}},
+            time={"step": 0.0005, "record_every": 0.05},
+            tuning={"leg_steps": 200, "shard_size": 100},
+        )
+
+    def start(self, cluster):
+        """Returns the job's id, once its first tenth is stored."""
+        job_id = cluster.submit(self.file)
+        until(lambda: cluster.status(job_id)["stored_until"] > 0.19, "the first legs are stored")
+        return job_id
+
+    def let_through(self):
+        self._gate.touch()
+
+    def reference(self):
+        return Reference(self.file, "--set", 'physics.parameters.gate="/"')
