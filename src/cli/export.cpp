@@ -1,0 +1,73 @@
+#include "export/export.hpp"
+
+#include <fmt/format.h>
+
+#include "cli/arguments.hpp"
+#include "cli/commands.hpp"
+#include "client/results.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+struct Options {
+  std::string cluster_file, id, out, ids;
+  bool partial = false, parallel = false;
+};
+
+Result<job::Digest> by_the_nodes(client::Client& client, const client::Results& results,
+                                 const exports::Request& request) {
+  const Result<control::ClusterStatus> cluster = client.cluster_status();
+  TW_TRY(cluster);
+  client::Connection& connection = client.connection();
+  exports::Scribes scribes{
+      .job = results.status().id,
+      .clock = connection.clock(),
+      .network = connection.network(),
+      .run_for = [&](platform::Duration time) { connection.run_until([] { return false; }, time); }};
+  for (const membership::Member& member : cluster->view.members) {
+    if (member.standing != membership::Standing::absent) scribes.addresses.push_back(member.address);
+  }
+  return exports::write_in_parallel(results.job(), scribes, request);
+}
+
+Result<> export_job(const Options& options) {
+  TW_TRY(exports::check_destination(options.out));
+  const Result<JobId> id = job_id_in(options.id);
+  TW_TRY(id);
+  const auto client = open_client(options.cluster_file);
+  TW_TRY(client);
+  const auto results = client::Results::open(**client, *id);
+  TW_TRY(results);
+  const auto range = range_in(options.ids, results->job());
+  TW_TRY(range);
+  if (!results->complete() && !options.partial) {
+    return failure(fmt::format("job {} is {}, not done; use --partial to export what is stored so far",
+                               options.id, control::name_of(results->status().state)));
+  }
+
+  exports::Request request{.out = options.out, .range = *range, .partial = !results->complete()};
+  if (range->size() == results->job().trajectories()) request.digest = results->status().digest;
+  TW_TRY(options.parallel ? by_the_nodes(**client, *results, request)
+                          : exports::write(results->job(), results->source(), request));
+  return {};
+}
+
+}  // namespace
+
+void add_export(CLI::App& app, Action& action) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("export", "Write a job's trajectories as CF NetCDF or Zarr");
+  command.add_option("ID", options->id, "The job")->required();
+  command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
+  command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
+  command.add_flag("--partial", options->partial, "Accept an unfinished job, and write its prefixes");
+  command.add_flag("--parallel", options->parallel, "Let the nodes write the Zarr store, in a shared folder");
+  add_cluster_option(command, options->cluster_file);
+  command.footer(
+      "Examples:\n"
+      "  tidewright export $ID -o first.nc --ids 0:1000\n"
+      "  tidewright export $ID -o /scratch/co2.zarr --parallel");
+  command.callback([&action, options] { action = [options] { return export_job(*options); }; });
+}
+
+}  // namespace tidewright::cli

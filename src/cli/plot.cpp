@@ -1,0 +1,145 @@
+// `plot` checks its arguments, and then becomes python/tidewright/plot_command.py, which has matplotlib.
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/arguments.hpp"
+#include "cli/commands.hpp"
+
+namespace tidewright::cli {
+namespace {
+
+namespace fs = std::filesystem;
+using Words = std::vector<std::string>;
+
+struct Options {
+  std::string cluster_file, subject, png;
+  std::uint32_t count = 500;
+  bool load = false;
+};
+
+std::vector<char*> argv_of(Words& words) {
+  std::vector<char*> argv;
+  for (std::string& word : words) argv.push_back(word.data());
+  argv.push_back(nullptr);
+  return argv;
+}
+
+// Importing them would take seconds; finding them does not.
+bool has_our_packages(const std::string& python) {
+  Words words = {python, "-c",
+                 "import importlib.util as u, sys; sys.exit(sys.version_info < (3, 11) or not all(map("
+                 "u.find_spec, 'matplotlib netCDF4 shapefile tomli_w tqdm xarray zarr'.split())))"};
+  pid_t child = 0;
+  int status = 0;
+  return ::posix_spawnp(&child, python.c_str(), nullptr, nullptr, argv_of(words).data(), environ) == 0 &&
+         ::waitpid(child, &status, 0) == child && status == 0;
+}
+
+// Returns only if it fails.
+Result<> become_python(const Words& arguments) {
+  std::error_code ignored;
+  const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
+  const fs::path prefix = program.parent_path().parent_path();
+  std::string search_path = prefix / "share/tidewright/python";
+  if (const char* more = std::getenv("PYTHONPATH")) search_path += fmt::format(":{}", more);
+  ::setenv("PYTHONPATH", search_path.c_str(), 1);
+  ::setenv("TIDEWRIGHT_BIN", program.c_str(), 1);
+
+  const char* chosen = std::getenv("TIDEWRIGHT_PYTHON");
+  const Words candidates =
+      chosen ? Words{chosen} : Words{"python3", "/usr/bin/python3", prefix / "venv/bin/python"};
+  const auto python = std::ranges::find_if(candidates, has_our_packages);
+  if (python == candidates.end()) {
+    return failure(
+        "plot needs Python 3.11 with matplotlib and xarray; run `pip install ./python` in Tidewright's "
+        "source, or set TIDEWRIGHT_PYTHON to an interpreter where that was done");
+  }
+  // -P: a folder or script named tidewright in the user's own folder must not be imported instead.
+  Words words = {*python, "-P", "-m", "tidewright.plot_command"};
+  words.insert(words.end(), arguments.begin(), arguments.end());
+  ::execvp(python->c_str(), argv_of(words).data());
+  return failure(fmt::format("cannot run {}: {}", *python, std::strerror(errno)));
+}
+
+Result<> put_on_standard_input(const std::string& text) {
+  const int file = ::memfd_create("input", 0);
+  if (file < 0 || ::pwrite(file, text.data(), text.size(), 0) != std::ssize(text) ||
+      ::dup2(file, STDIN_FILENO) < 0) {
+    return failure(fmt::format("cannot hand over to Python: {}", std::strerror(errno)));
+  }
+  return {};
+}
+
+// As JSON. With a job's id, only the samples from while it ran.
+Result<std::string> load_history(const Options& options) {
+  const auto client = open_client(options.cluster_file);
+  TW_TRY(client);
+  Result<control::LoadHistory> history = (*client)->load_history();
+  TW_TRY(history);
+  if (!options.subject.empty()) {
+    const auto status = job_id_in(options.subject).and_then([&](JobId id) { return (*client)->status(id); });
+    TW_TRY(status);
+    constexpr double last_sample_s = 1;  // it ends after the job does
+    std::erase_if(history->samples, [&](const control::LoadHistory::Sample& sample) {
+      const double since_s = sample.at - status->submitted_at;
+      return since_s < 0 || since_s > status->elapsed_s + last_sample_s;
+    });
+  }
+  if (history->samples.empty()) {
+    return failure("no load is on record: the coordinator keeps only its latest samples, taken while jobs run");
+  }
+  nlohmann::json json;
+  for (const control::LoadHistory::Sample& sample : history->samples) {
+    json["at"].push_back(sample.at);
+    json["stepping"].push_back(sample.stepping);
+  }
+  return json.dump();
+}
+
+Result<> plot(const Options& options) {
+  const fs::path png = options.png;
+  std::error_code ignored;
+  if (png.extension() != ".png" && png.extension() != ".pdf" && png.extension() != ".svg") {
+    return bad_input(fmt::format("-o {}: end the name with .png, .pdf or .svg", options.png));
+  }
+  if (png.has_parent_path() && !fs::is_directory(png.parent_path(), ignored)) {
+    return bad_input(fmt::format("-o {}: its folder does not exist; make it first", options.png));
+  }
+  if (options.load) {
+    TW_TRY(load_history(options).and_then(put_on_standard_input));
+    return become_python({options.png, "load"});
+  }
+  const std::string count = std::to_string(options.count);
+  if (fs::exists(options.subject, ignored)) return become_python({options.png, "file", options.subject, count});
+  if (!control::parse_job_id(options.subject)) {
+    return bad_input(fmt::format("'{}' is neither a file nor a job; give an export or an id", options.subject));
+  }
+  return become_python({options.png, "job", options.subject, count, options.cluster_file});
+}
+
+}  // namespace
+
+void add_plot(CLI::App& app, Action& action) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command = *app.add_subcommand("plot", "Draw trajectories, or the load on each node");
+  command.add_option("ID-or-OUT", options->subject, "A job, finished or not, or an export");
+  command.add_option("-o,--output", options->png, "The picture: .png, .pdf or .svg")->required();
+  command.add_option("--count", options->count, "How many trajectories to draw at most")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_flag("--load", options->load, "Draw each node's load over time: during the job, or else of late");
+  add_cluster_option(command, options->cluster_file);
+  command.footer(
+      "Examples:\n"
+      "  tidewright plot gyre.nc -o gyre.png\n"
+      "  tidewright plot $ID --load -o load.png");
+  command.callback([&action, options] { action = [options] { return plot(*options); }; });
+}
+
+}  // namespace tidewright::cli
