@@ -1,0 +1,51 @@
+"""`plot` draws what is there. Each test looks at the pixels."""
+
+import matplotlib.image
+import numpy as np
+import pytest
+from harness import GatedJob, tidewright, until, write_job
+from winds import write_sphere_job
+
+
+def share_of(png, colour):
+    pixels = matplotlib.image.imread(png)[..., :3]
+    return (np.abs(pixels - matplotlib.colors.to_rgb(colour)).max(axis=-1) < 0.01).mean()
+
+
+def coloured_share(png):
+    return (np.ptp(matplotlib.image.imread(png)[..., :3], axis=-1) > 0.1).mean()
+
+
+@pytest.mark.parametrize("out", ["out.nc", "out.zarr"])
+def test_an_export_on_a_map(tmp_path, out):
+    tidewright("reference", write_sphere_job(tmp_path), "-o", tmp_path / out)
+    assert tidewright("plot", out, "-o", "map.png", cwd=tmp_path).stderr == ""
+    assert coloured_share(tmp_path / "map.png") > 0.1
+    assert share_of(tmp_path / "map.png", "0.9") > 0.01, "land"
+
+
+def test_a_job_is_drawn_like_its_export(cluster, tmp_path):
+    job_id = cluster.trace(write_job(tmp_path))
+    cluster("export", job_id, "-o", tmp_path / "out.nc")
+    cluster("plot", job_id, "-o", tmp_path / "job.png")
+    tidewright("plot", tmp_path / "out.nc", "-o", tmp_path / "export.png")
+    assert coloured_share(tmp_path / "job.png") > 0.1
+    assert (tmp_path / "job.png").read_bytes() == (tmp_path / "export.png").read_bytes()
+
+
+def test_a_running_job_and_its_load(cluster, tmp_path):
+    job_id = GatedJob(tmp_path).start(cluster)
+    cluster("plot", job_id, "-o", tmp_path / "job.png")
+    until(lambda: cluster.status(job_id)["elapsed_s"] > 3, "there are samples of the load")
+    cluster("plot", job_id, "--load", "-o", tmp_path / "load.png")
+    cluster("cancel", job_id)
+    assert coloured_share(tmp_path / "job.png") > 0.05
+    assert share_of(tmp_path / "load.png", "white") < 0.5
+
+
+def test_mistakes(cluster, tmp_path):
+    (tmp_path / "junk.nc").write_text("junk")
+    for subject in ("junk.nc", "absent.nc", "0123456789abcdef"):
+        (line,) = cluster("plot", subject, "-o", "a.png", cwd=tmp_path, expect=2).stderr.splitlines()
+        assert subject in line
+    assert not (tmp_path / "a.png").exists()
