@@ -10,6 +10,7 @@ foreach(folder IN ITEMS base platform field job physics membership exchange plac
                         traversal control node client export deploy cli)
   add_subdirectory(src/${folder})
 endforeach()
+add_subdirectory(python)
 
 add_subdirectory(bench/kernel)
 

@@ -2,7 +2,7 @@
 
 from .cluster import Cluster, Job, reference
 from .command import BadInput, TidewrightError
+from .exports import open_dataset
 from .pictures import plot
-from .results import open_dataset
 
 __all__ = ["BadInput", "Cluster", "Job", "TidewrightError", "open_dataset", "plot", "reference"]

@@ -15,6 +15,7 @@ from tqdm.auto import tqdm
 
 from . import results
 from .command import BadInput, StrPath, TidewrightError, run
+from .exports import open_dataset
 from .job_file import JobSpec, job_file
 
 
@@ -182,5 +183,5 @@ def reference(
     with job_file(job, changes, seeds, release) as path, tempfile.TemporaryDirectory() as folder:
         out = Path(folder, "reference.nc")
         run("reference", path, "-o", out, *_options(ids=_ids(ids)))
-        with results.open_dataset(out) as dataset:
+        with open_dataset(out) as dataset:
             return dataset.load()

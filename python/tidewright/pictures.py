@@ -15,7 +15,7 @@ from matplotlib.colors import Normalize
 from matplotlib.figure import Figure
 
 from .command import BadInput
-from .results import Array
+from .exports import Array
 
 # From Debian's python-cartopy-data. Cartopy's own coastlines would need a download.
 COASTLINES = "/usr/share/cartopy/data/shapefiles/gshhs/c/GSHHS_c_L1.shp"

@@ -5,6 +5,7 @@ python -m tidewright.plot_command PNG file PATH COUNT | job ID COUNT CLUSTER_FIL
 
 import json
 import sys
+import warnings
 
 import xarray as xr
 from matplotlib.figure import Figure
@@ -31,6 +32,7 @@ def _figure(arguments: list[str]) -> Figure:
 
 
 def main(png: str, *arguments: str) -> int:
+    warnings.filterwarnings("ignore", "invalid value encountered in cast")  # older xarrays, on padded times
     try:
         _figure(list(arguments)).savefig(png)
     except (TidewrightError, OSError) as error:

@@ -1,4 +1,4 @@
-"""Results as xarray datasets. A job's are lazy: each page of trajectories is a small export."""
+"""A job's results as a lazy dataset: each page of trajectories is a small export."""
 
 import datetime
 import math
@@ -12,16 +12,15 @@ from typing import Any
 
 import cftime
 import numpy as np
-import numpy.typing as npt
 import pandas as pd
 import xarray as xr
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
-from .command import BadInput, StrPath
+from .command import BadInput
+from .exports import Array, decoded
 
 Time = float | str | datetime.datetime | np.datetime64
-Array = npt.NDArray[Any]
 Numbers = range | Array  # of trajectories; a range stays small for billions of them
 Exporter = Callable[[Path, range], object]
 
@@ -29,21 +28,6 @@ PAGE_BYTES = 64 << 20
 CACHE_BYTES = 1 << 30  # xarray asks for one variable after another, and a page holds them all
 
 _lock = threading.Lock()  # netCDF is not thread-safe, and dask has threads
-
-
-def _has_dates(dataset: xr.Dataset) -> bool:
-    return "tidewright_synthetic" not in dataset["time"].attrs
-
-
-def open_dataset(path: StrPath) -> xr.Dataset:
-    """Opens an export lazily. Unlike xarray.open_dataset, it leaves a synthetic flow's times as numbers."""
-    engine = "zarr" if Path(path).is_dir() else "netcdf4"
-    return _decoded(xr.open_dataset(path, engine=engine, decode_cf=False))
-
-
-def _decoded(raw: xr.Dataset) -> xr.Dataset:
-    dataset = xr.decode_cf(raw, decode_times=_has_dates(raw), decode_timedelta=False)
-    return dataset.reset_coords()  # xarray takes the position for a coordinate only if more was recorded
 
 
 def _read(path: Path, rows: slice = slice(None)) -> xr.Dataset:
@@ -214,7 +198,7 @@ class _Backend(BackendEntrypoint):
             name: (like.dims, indexing.LazilyIndexedArray(_LazyVariable(rows, name)), like.attrs)
             for name, like in rows.sample.data_vars.items()
         }
-        return _decoded(xr.Dataset(variables, attrs=rows.sample.attrs))
+        return decoded(xr.Dataset(variables, attrs=rows.sample.attrs))
 
 
 def job_dataset(

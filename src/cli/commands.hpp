@@ -21,5 +21,7 @@ void add_wait(CLI::App& app, Action& action);
 void add_status(CLI::App& app, Action& action);
 void add_cancel(CLI::App& app, Action& action);
 void add_delete(CLI::App& app, Action& action);
+void add_export(CLI::App& app, Action& action);
+void add_plot(CLI::App& app, Action& action);
 
 }  // namespace tidewright::cli

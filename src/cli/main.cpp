@@ -21,6 +21,8 @@ int main(int argc, char** argv) {
   cli::add_status(app, action);
   cli::add_cancel(app, action);
   cli::add_delete(app, action);
+  cli::add_export(app, action);
+  cli::add_plot(app, action);
 
   try {
     app.parse(argc, argv);

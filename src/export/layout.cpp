@@ -35,11 +35,15 @@ std::string free_name(std::string name, const std::vector<Variable>& taken) {
 
 Attributes time_attributes(const field::Description& field) {
   const bool synthetic = field.calendar.empty();
+  const std::string calendar = synthetic ? "standard" : field.calendar;
   Attributes attributes = {{"standard_name", "time"},
                            {"long_name", "time"},
                            {"units", "seconds since 1970-01-01 00:00:00"},
-                           {"calendar", synthetic ? "standard" : field.calendar},
+                           {"calendar", calendar},
                            {"axis", "T"}};
+  if (calendar == "standard" || calendar == "julian" || calendar.ends_with("gregorian")) {
+    attributes.emplace_back("units_metadata", "leap_seconds: none");
+  }
   if (synthetic) {
     attributes.emplace_back("tidewright_synthetic",
                             "A synthetic flow has no dates: one second stands for its unit of time.");

@@ -60,7 +60,7 @@ def test_records_and_provenance(jobs, exports, name, format):
 def test_xarray_decodes_it(exports, format):
     with xr.open_dataset(exports["sphere", format]) as dataset:
         assert dataset.time[1, 0] == np.datetime64("2020-01-01T04:30")
-        assert dataset.time[2].max() == np.datetime64("2020-01-01T10:30")
+        assert dataset.time[2, 4] == np.datetime64("2020-01-01T10:30")
         assert dataset.time[2, -1].isnull() and dataset.lon[2, -1].isnull() and dataset.steps[2, -1].isnull()
         assert (dataset.z.units, dataset.z.positive, dataset.temperature.units) == ("hPa", "down", "K")
         meaning = dict(zip(dataset.status.flag_values, dataset.status.flag_meanings.split()))
