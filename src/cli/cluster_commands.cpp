@@ -6,9 +6,11 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "client/results.hpp"
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/local_cluster.hpp"
 #include "deploy/process.hpp"
+#include "export/scribe.hpp"
 #include "node/serve.hpp"
 #include "platform/real/address.hpp"
 
@@ -44,6 +46,21 @@ Result<> start_log(const std::string& file) {
   return {};
 }
 
+// For `export --parallel`. It reads the job as a client of its own cluster.
+std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const fs::path& cluster_file) {
+  return std::make_shared<exports::Scribe>(network, [=](JobId id) -> Result<exports::Scribe::Readable> {
+    auto opened = client::Client::open(cluster_file);
+    TW_TRY(opened);
+    const std::shared_ptr<client::Client> client = std::move(*opened);
+    const auto results = client::Results::open(*client, id);
+    TW_TRY(results);
+    const auto source = [client, results](job::TrajectoryRange range, const job::TrackSink& sink) {
+      return results->source()(range, sink);
+    };
+    return exports::Scribe::Readable{results->job(), source};
+  });
+}
+
 Result<> run_node(NodeOptions options) {
   if (options.cluster_file.empty()) return bad_input("give --cluster FILE, as written by `tidewright init`");
   const auto cluster = ClusterFile::load(options.cluster_file);
@@ -66,7 +83,8 @@ Result<> run_node(NodeOptions options) {
     TW_TRY(started);
     etcd = std::move(*started);
   }
-  return node::serve(*cluster, options.data, options.settings);
+  return node::serve(*cluster, options.data, options.settings,
+                     [&](platform::Network& network) { return make_scribe(network, options.cluster_file); });
 }
 
 void add_up(CLI::App& app, Action& action) {

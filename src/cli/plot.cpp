@@ -92,7 +92,8 @@ Result<std::string> load_history(const Options& options) {
     });
   }
   if (history->samples.empty()) {
-    return failure("no load is on record: the coordinator keeps only its latest samples, taken while jobs run");
+    return failure(
+        "no load is on record: the coordinator keeps only its latest samples, taken while jobs run");
   }
   nlohmann::json json;
   for (const control::LoadHistory::Sample& sample : history->samples) {
@@ -116,9 +117,11 @@ Result<> plot(const Options& options) {
     return become_python({options.png, "load"});
   }
   const std::string count = std::to_string(options.count);
-  if (fs::exists(options.subject, ignored)) return become_python({options.png, "file", options.subject, count});
+  if (fs::exists(options.subject, ignored))
+    return become_python({options.png, "file", options.subject, count});
   if (!control::parse_job_id(options.subject)) {
-    return bad_input(fmt::format("'{}' is neither a file nor a job; give an export or an id", options.subject));
+    return bad_input(
+        fmt::format("'{}' is neither a file nor a job; give an export or an id", options.subject));
   }
   return become_python({options.png, "job", options.subject, count, options.cluster_file});
 }
@@ -133,7 +136,8 @@ void add_plot(CLI::App& app, Action& action) {
   command.add_option("--count", options->count, "How many trajectories to draw at most")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  command.add_flag("--load", options->load, "Draw each node's load over time: during the job, or else of late");
+  command.add_flag("--load", options->load,
+                   "Draw each node's load over time: during the job, or else of late");
   add_cluster_option(command, options->cluster_file);
   command.footer(
       "Examples:\n"

@@ -8,7 +8,8 @@
 
 namespace tidewright::node {
 
-Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data, Settings settings) {
+Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data, Settings settings,
+               const Lodger& lodger) {
   // Parcels and chunks come and go all the time. Handing each back to the kernel would cost a page
   // fault for every 4 KiB of the next.
   mallopt(M_MMAP_THRESHOLD, 16 * MiB);
@@ -30,6 +31,7 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
 
   settings.visit_time_max = std::chrono::milliseconds(10);
   Node node({*clock, **network, **disk, *registry, *background, random, log}, settings);
+  const std::shared_ptr<void> lodging = lodger(**network);
   Threads(loop, *clock, node).run(settings.threads);
   return {};
 }
