@@ -43,6 +43,7 @@ class Drive {
   void replace_with(Files files);
 
   std::uint64_t capacity_bytes = 1024 * GiB;
+  bool hides_fullness = false;  // as when another user of the filesystem takes the room at the last moment
   double sync_failure_chance = 0;
   bool sync_lies = false;  // says that it synced, and does not: for showing that a checker can fail
 

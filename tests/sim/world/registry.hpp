@@ -27,7 +27,7 @@ class RegistryService {
   const Load& load() const { return load_; }
 
   bool down = false;
-  std::set<std::size_t> cut_off;                      // machines
+  std::multiset<std::size_t> cut_off;                 // machines
   std::function<void(const Transaction&)> on_commit;  // just after it took effect
 
  private:

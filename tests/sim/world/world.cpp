@@ -6,18 +6,22 @@
 namespace tidewright::sim {
 namespace {
 
-class ReaderSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
+void print(const World& world, std::string_view who, std::string_view text) {
+  fmt::print(stderr, "{:11.6f} {:<10} {}\n", platform::seconds(world.now()), who, text);
+}
+
+class PrintingSink : public spdlog::sinks::base_sink<spdlog::details::null_mutex> {
  public:
-  explicit ReaderSink(World::LogReader reader) : reader_(std::move(reader)) {}
+  explicit PrintingSink(const World& world) : world_(world) {}
 
  private:
   void sink_it_(const spdlog::details::log_msg& message) override {
-    reader_({message.logger_name.data(), message.logger_name.size()},
-            {message.payload.data(), message.payload.size()});
+    print(world_, {message.logger_name.data(), message.logger_name.size()},
+          {message.payload.data(), message.payload.size()});
   }
   void flush_() override {}
 
-  World::LogReader reader_;
+  const World& world_;
 };
 
 Clock drifting_clock(World& world, EventLoop& loop) {
@@ -38,8 +42,7 @@ Process::Process(World& world, Machine& machine, unsigned threads, bool listens)
       random(world.dice.bits()),
       log(machine.address, world.log_sinks_.begin(), world.log_sinks_.end()),
       world_(world) {
-  log.set_level(spdlog::level::off);
-  for (const spdlog::sink_ptr& sink : log.sinks()) log.set_level(std::min(log.level(), sink->level()));
+  log.set_level(log.sinks().empty() ? spdlog::level::off : spdlog::level::trace);
 }
 
 void Process::kill() {
@@ -88,7 +91,7 @@ void Machine::lose_power() {
 World::World(std::uint64_t seed, Conditions initial)
     : conditions(initial), dice(seed), fabric(scheduler, conditions.network, dice.fork()) {}
 
-World::~World() {
+void World::end() {
   for (const auto& machine : machines_) machine->kill();
 }
 
@@ -111,15 +114,10 @@ bool World::run_until(const std::function<bool()>& condition, Duration limit) {
   return true;
 }
 
-void World::show_logs(spdlog::level::level_enum least) {
-  read_logs(least, [this](std::string_view address, std::string_view text) {
-    fmt::print(stderr, "{:11.6f} {:<10} {}\n", platform::seconds(now()), address, text);
-  });
-}
+void World::show_logs() { log_sinks_.push_back(std::make_shared<PrintingSink>(*this)); }
 
-void World::read_logs(spdlog::level::level_enum least, LogReader reader) {
-  log_sinks_.push_back(std::make_shared<ReaderSink>(std::move(reader)));
-  log_sinks_.back()->set_level(least);
+void World::remark(std::string_view text) {
+  if (!log_sinks_.empty()) print(*this, "", text);
 }
 
 }  // namespace tidewright::sim

@@ -79,7 +79,8 @@ class Machine {
 class World {
  public:
   explicit World(std::uint64_t seed, Conditions initial = {});
-  ~World();
+  ~World() { end(); }
+  void end();  // kills every process
 
   // With cores enough of its own, unless it is given some to share.
   Machine& add_machine(std::string address, std::shared_ptr<Cores> cores = nullptr);
@@ -90,11 +91,9 @@ class World {
   // False if `limit` passed first. The condition is tried after every event.
   bool run_until(const std::function<bool()>& condition, Duration limit);
 
-  // Prints the processes' logs, with true time, on standard error.
-  void show_logs(spdlog::level::level_enum least = spdlog::level::debug);
-  // Hears the logs of processes started from now on, at `least` and above.
-  using LogReader = std::function<void(std::string_view address, std::string_view text)>;
-  void read_logs(spdlog::level::level_enum least, LogReader reader);
+  // Prints the logs of processes started from now on, with true time, on standard error.
+  void show_logs();
+  void remark(std::string_view text);  // among them
 
   Conditions conditions;
   Dice dice;

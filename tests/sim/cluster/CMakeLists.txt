@@ -1,0 +1,1 @@
+tidewright_library(simcluster tw_simworld tw_node tw_client)

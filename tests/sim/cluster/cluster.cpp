@@ -1,0 +1,76 @@
+#include "sim/cluster/cluster.hpp"
+
+#include <list>
+
+namespace tidewright::sim {
+
+class Cluster::Shell {
+ public:
+  Shell(Cluster& cluster, std::size_t index, Process& process)
+      : cluster_(cluster),
+        index_(index),
+        loop_(process.loop),
+        node_(process.platform(), cluster.settings(index)) {
+    loop_.when_idle([this] { take_tasks(); });
+  }
+
+ private:
+  void take_tasks() {
+    while (loop_.has_free_thread()) {
+      std::unique_ptr<traversal::Task> next = node_.next_task();
+      if (!next) return;
+      const Duration cost = charge(next->run());
+      const auto task = out_.insert(out_.end(), std::move(next));
+      loop_.occupy_thread(cost, [this, task](Duration took) {
+        node_.finish(std::move(*task), took);
+        out_.erase(task);
+      });
+    }
+  }
+
+  Duration charge(const traversal::Task::Effort& effort) {
+    cluster_.effort_.steps += effort.steps;
+    cluster_.effort_.particles += effort.particles;
+    cluster_.effort_.field_bytes_generated += effort.field_bytes_generated;
+    if (effort.steps > 0) cluster_.last_to_step_ = index_;
+    const TaskCosts& costs = cluster_.costs_;
+    const double ns = effort.steps * costs.step_ns + effort.particles * costs.particle_ns +
+                      effort.field_bytes_generated * costs.field_byte_ns;
+    return std::min(costs.task + scaled(1ns, ns), costs.task_max);
+  }
+
+  Cluster& cluster_;
+  const std::size_t index_;
+  EventLoop& loop_;
+  node::Node node_;
+  std::list<std::unique_ptr<traversal::Task>> out_;
+};
+
+void Cluster::add(node::Settings settings, std::shared_ptr<Cores> cores, double slowness) {
+  Machine& machine = world_.add_machine(settings.address, std::move(cores));
+  places_.push_back({&machine, std::move(settings), slowness});
+}
+
+void Cluster::start(std::size_t index) {
+  Process& process = machine(index).start(settings(index).threads);
+  process.loop.slow_down(places_[index].slowness);
+  process.host<Shell>(*this, index, process);
+}
+
+std::optional<std::size_t> Cluster::index_of(std::string_view address) const {
+  for (std::size_t index = 0; index < size(); ++index) {
+    if (settings(index).address == address) return index;
+  }
+  return std::nullopt;
+}
+
+std::vector<std::string> Cluster::contacts() const {
+  constexpr std::size_t contacts_max = 3;
+  std::vector<std::string> contacts;
+  for (std::size_t index = 0; index < std::min(size(), contacts_max); ++index) {
+    contacts.push_back(settings(index).address);
+  }
+  return contacts;
+}
+
+}  // namespace tidewright::sim

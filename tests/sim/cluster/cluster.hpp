@@ -1,0 +1,50 @@
+// The shipped node::Node, many times over, in a shell that has neither threads nor sockets. A task
+// is really run, at once, and is handed back after the time that its effort would have taken.
+#pragma once
+
+#include "node/node.hpp"
+#include "sim/world/world.hpp"
+
+namespace tidewright::sim {
+
+struct TaskCosts {
+  double step_ns = 50;
+  double particle_ns = 100;  // for each one in a task: queueing, sorting and posting it
+  double field_byte_ns = 1;
+  Duration task = 2us;
+  Duration task_max = 1h;
+};
+
+class Cluster {
+ public:
+  Cluster(World& world, TaskCosts costs) : world_(world), costs_(costs) {}
+
+  // Nodes are known here by the order of adding, which need not be that of their ids.
+  void add(node::Settings settings, std::shared_ptr<Cores> cores = nullptr, double slowness = 1);
+  void start(std::size_t index);
+
+  std::size_t size() const { return places_.size(); }
+  Machine& machine(std::size_t index) const { return *places_[index].machine; }
+  const node::Settings& settings(std::size_t index) const { return places_[index].settings; }
+  std::optional<std::size_t> index_of(std::string_view address) const;
+  std::vector<std::string> contacts() const;
+
+  const traversal::Task::Effort& effort() const { return effort_; }  // of all tasks so far
+  std::size_t last_to_step() const { return last_to_step_; }
+
+ private:
+  class Shell;
+  struct Place {
+    Machine* machine;
+    node::Settings settings;
+    double slowness;
+  };
+
+  World& world_;
+  const TaskCosts costs_;
+  std::vector<Place> places_;
+  traversal::Task::Effort effort_;
+  std::size_t last_to_step_ = 0;
+};
+
+}  // namespace tidewright::sim

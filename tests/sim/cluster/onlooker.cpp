@@ -1,0 +1,44 @@
+#include "sim/cluster/onlooker.hpp"
+
+#include "base/wire.hpp"
+#include "control/keys.hpp"
+#include "control/messages.hpp"
+
+namespace tidewright::sim {
+
+Onlooker::Onlooker(World& world) {
+  world.registry.on_commit = [this](const auto& transaction) { read_commit(transaction); };
+  world.fabric.tap = [this](std::size_t from, std::size_t to, platform::Channel channel, Bytes& frame) {
+    if (from == to && channel == platform::Channel::control) read_own_frame(frame);
+    return true;
+  };
+}
+
+bool Onlooker::any_job_open() const {
+  return std::ranges::any_of(jobs_, [](const auto& job) { return !control::has_ended(job.second.state); });
+}
+
+void Onlooker::read_commit(const RegistryService::Transaction& transaction) {
+  for (const auto& [key, value] : transaction.put) {
+    if (key == control::keys::lead) {
+      lead_ = wire::decode<control::Lead>(value).value().address;
+      on_lead();
+    } else if (key.starts_with(control::keys::jobs)) {
+      const control::JobRecord record = wire::decode<control::JobRecord>(value).value();
+      if (record.uploading) continue;
+      on_record(record);
+      jobs_[record.status.id] = record.status;
+    }
+  }
+}
+
+void Onlooker::read_own_frame(ByteView frame) {
+  const std::optional<control::Message> message = control::decode(frame);
+  const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
+  if (!pulse) return;
+  const std::uint64_t before = view().version;
+  bulletin_.apply(pulse->news);
+  if (view().version != before) on_view();
+}
+
+}  // namespace tidewright::sim

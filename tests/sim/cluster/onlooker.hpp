@@ -1,0 +1,35 @@
+// What the cluster has decided, as seen from outside: from the registry's commits, and from the
+// pulses that a coordinator sends itself. It sends nothing.
+#pragma once
+
+#include "control/bulletin.hpp"
+#include "control/coordinator/job_book.hpp"
+#include "sim/world/world.hpp"
+
+namespace tidewright::sim {
+
+class Onlooker {
+ public:
+  explicit Onlooker(World& world);
+
+  const std::string& lead() const { return lead_; }  // the coordinator's address; empty at first
+  const membership::View& view() const { return *bulletin_.view(); }
+  // As recorded, so a job is `queued` until it ends.
+  const std::map<JobId, control::JobStatus>& jobs() const { return jobs_; }
+  bool any_job_open() const;
+
+  // Called as a change takes effect. They may deal faults only through World::after.
+  std::function<void()> on_lead = [] {};
+  std::function<void()> on_view = [] {};
+  std::function<void(const control::JobRecord&)> on_record = [](const auto&) {};
+
+ private:
+  void read_commit(const RegistryService::Transaction& transaction);
+  void read_own_frame(ByteView frame);
+
+  std::string lead_;
+  control::Bulletin bulletin_;
+  std::map<JobId, control::JobStatus> jobs_;
+};
+
+}  // namespace tidewright::sim

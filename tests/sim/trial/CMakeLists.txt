@@ -1,0 +1,1 @@
+tidewright_library(simtrial tw_simcluster)

@@ -1,0 +1,90 @@
+#include "sim/trial/durability.hpp"
+
+namespace tidewright::sim {
+
+void Durability::track(JobId id, const job::Job& outline) {
+  jobs_.try_emplace(id, Job{outline.shards(), outline.legs()});
+}
+
+void Durability::on_new_coordinator() {
+  for (auto& [id, job] : jobs_) job.best = {};
+}
+
+void Durability::damage(std::size_t index, const std::function<void(Drive&)>& harm) {
+  take_stock();
+  const auto before = chunks_on(index, Kept::at_all);
+  harm(cluster_.machine(index).drive);
+  if (!cluster_.machine(index).running()) return;
+  std::ranges::set_difference(before, chunks_on(index, Kept::at_all),
+                              std::inserter(unnoticed_[index], unnoticed_[index].end()));
+}
+
+void Durability::on_death(std::size_t index) {
+  if (unnoticed_[index].empty()) return;
+  take_stock();
+  unnoticed_[index].clear();
+}
+
+// Between the calls of this the cover only grows, so no other instant is worth trying.
+void Durability::take_stock() {
+  Shelves shelves;
+  for (std::size_t index = 0; index < cluster_.size(); ++index) {
+    shelves.push_back(chunks_on(index));
+    shelves.back().insert(unnoticed_[index].begin(), unnoticed_[index].end());
+  }
+  for (auto& [id, job] : jobs_) {
+    const Cover now = cover_of(id, shelves);
+    job.best = {std::max(job.best.drives, now.drives), std::max(job.best.hosts, now.hosts)};
+  }
+}
+
+Durability::Cover Durability::best_cover(JobId id) {
+  take_stock();
+  return jobs_.at(id).best;
+}
+
+Durability::Cover Durability::cover(JobId id) const {
+  Shelves shelves(cluster_.size());
+  for (std::size_t index = 0; index < cluster_.size(); ++index) {
+    shelves[index] = chunks_on(index);
+  }
+  return cover_of(id, shelves);
+}
+
+Durability::Cover Durability::cover_of(JobId id, const Shelves& shelves) const {
+  const Job& job = jobs_.at(id);
+  Cover least{shelves.size(), shelves.size()};
+  for (std::uint32_t shard = 0; shard < job.shards; ++shard) {
+    for (std::uint32_t leg = 0; leg < job.legs; ++leg) {
+      std::size_t drives = 0;
+      std::set<std::string_view> hosts;
+      for (std::size_t index = 0; index < shelves.size(); ++index) {
+        if (!shelves[index].contains({id, shard, leg})) continue;
+        ++drives;
+        hosts.insert(cluster_.settings(index).host);
+      }
+      least = {std::min(least.drives, drives), std::min(least.hosts, hosts.size())};
+    }
+  }
+  return least;
+}
+
+// It knows a chunk when it sees one, and nothing else of how the store lays out its files.
+std::set<store::ChunkKey> Durability::chunks_on(std::size_t index, Kept kept) const {
+  const ByteView signature = bytes_of(store::ChunkHeader::signature);
+  std::set<store::ChunkKey> chunks;
+  for (const auto& [name, file] : cluster_.machine(index).drive.files()) {
+    const Bytes bytes = kept == Kept::durably ? file.durable() : file.bytes;
+    for (ByteView rest = bytes;
+         !(rest = {std::ranges::search(rest, signature).begin(), rest.end()}).empty();) {
+      const std::optional<store::ChunkHeader> header = store::read_header(rest);
+      const bool intact =
+          header && header->bytes <= rest.size() && store::check_chunk(rest.first(header->bytes));
+      if (intact) chunks.insert(header->key);
+      rest = rest.subspan(intact ? header->bytes : 1);
+    }
+  }
+  return chunks;
+}
+
+}  // namespace tidewright::sim

@@ -1,0 +1,55 @@
+// Judges "done" by the bytes that the drives would keep through a power loss, and not by any claim.
+//
+// A disk can be destroyed just after its node last spoke, and no protocol can know. So when a
+// coordinator records a job as done, there must have been one instant in that coordinator's own tenure
+// at which every chunk was durable on two drives. A power loss or a crash takes nothing that was
+// durable, so it excuses nothing. A copy that is damaged under a running process still counts until
+// that process ends, since only reading it again would tell.
+#pragma once
+
+#include <set>
+
+#include "sim/cluster/cluster.hpp"
+#include "store/chunk.hpp"
+
+namespace tidewright::sim {
+
+class Durability {
+ public:
+  // The least that any chunk of a job has.
+  struct Cover {
+    std::size_t drives = 0, hosts = 0;
+  };
+
+  explicit Durability(const Cluster& cluster) : cluster_(cluster), unnoticed_(cluster.size()) {}
+
+  void track(JobId id, const job::Job& outline);
+  void on_new_coordinator();
+  // All harm to what is on a node's drive, other than a power loss, must be done through this.
+  void damage(std::size_t index, const std::function<void(Drive&)>& harm);
+  // Just after a node's process has ended.
+  void on_death(std::size_t index);
+
+  // By the rule above.
+  Cover best_cover(JobId id);
+  // At this instant, and with no excuses.
+  Cover cover(JobId id) const;
+  enum class Kept { durably, at_all };
+  std::set<store::ChunkKey> chunks_on(std::size_t index, Kept kept = Kept::durably) const;
+
+ private:
+  struct Job {
+    std::uint32_t shards = 0, legs = 0;
+    Cover best;
+  };
+  using Shelves = std::vector<std::set<store::ChunkKey>>;  // by node
+
+  void take_stock();
+  Cover cover_of(JobId id, const Shelves& shelves) const;
+
+  const Cluster& cluster_;
+  std::map<JobId, Job> jobs_;
+  Shelves unnoticed_;  // destroyed under the running process
+};
+
+}  // namespace tidewright::sim

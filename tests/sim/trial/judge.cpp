@@ -1,0 +1,157 @@
+#include "sim/trial/judge.hpp"
+
+#include <fmt/format.h>
+
+#include "store/holders.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+using control::JobState;
+
+bool is_prefix(const auto& part, const auto& whole) {
+  return part.size() <= whole.size() && std::equal(part.begin(), part.end(), whole.begin());
+}
+
+}  // namespace
+
+Judge::Judge(const Scenario& scenario, const Onlooker& onlooker, Durability& durability, Findings& findings)
+    : scenario_(scenario), onlooker_(onlooker), durability_(durability), findings_(findings) {}
+
+void Judge::breach(Promise promise, JobId id, std::string_view how) {
+  findings_.breach(promise, fmt::format("job {}: {}", control::job_id_text(id), how));
+}
+
+bool Judge::regretted(JobId id, JobState wish) const {
+  return regrets_.contains(id) && regrets_.at(id) == wish;
+}
+
+void Judge::on_record(const control::JobRecord& record) {
+  const control::JobStatus& status = record.status;
+  const JobId id = status.id;
+  if (!jobs_.contains(id)) {
+    if (status.state == JobState::deleted) return findings_.mark("an unfinished upload was dropped");
+    for (const Scenario::Errand& errand : scenario_.errands) {
+      if (errand.job.submission.job.name == status.name) jobs_[id].sample = &errand.job;
+    }
+    durability_.track(id, record.outline);
+    on_view();
+  }
+  Job& job = jobs_.at(id);
+  const auto before = onlooker_.jobs().find(id);
+  if (before != onlooker_.jobs().end() && control::has_ended(before->second.state) &&
+      status.state != JobState::deleted && status.state != JobState::failed) {
+    breach(Promise::honest_status, id, "its record changed after it had ended");
+  }
+  if (status.state == JobState::failed)
+    breach(Promise::no_failure_from_faults, id, "failed: " + status.reason);
+  if ((status.state == JobState::cancelled || status.state == JobState::deleted) &&
+      !regretted(id, status.state)) {
+    breach(Promise::never_forgotten, id, "was ended though nobody asked");
+  }
+  if (status.state != JobState::done) return;
+  judge_done(id, job);
+  judge_totals(status, job);
+}
+
+void Judge::judge_done(JobId id, Job& job) {
+  job.recorded_done = true;
+  const Durability::Cover cover = durability_.best_cover(id);
+  if (cover.drives < 2) {
+    breach(Promise::durable_when_done, id,
+           fmt::format("done, with a chunk durable on {} drives", cover.drives));
+  } else if (durability_.cover(id).drives < 2) {
+    findings_.mark("a copy was destroyed in a race with done");
+  }
+  job.done_on_one_host = cover.hosts < 2;
+}
+
+void Judge::on_view() {
+  if (store::several_hosts_alive(onlooker_.view())) return;
+  for (auto& [id, job] : jobs_) job.saw_one_host = true;
+}
+
+// A view is published a moment after it is acted on, so this can be judged only afterwards.
+void Judge::close() {
+  for (const auto& [id, job] : jobs_) {
+    if (!job.done_on_one_host || job.saw_one_host) continue;
+    breach(Promise::durable_when_done, id,
+           "done with a chunk on one host, though several were always in view");
+  }
+}
+
+void Judge::judge_totals(const control::JobStatus& status, const Job& job) {
+  const SampleJob& sample = *job.sample;
+  if (status.digest != sample.digest) breach(Promise::exact_trajectories, status.id, "the digest is wrong");
+  if (status.finished != sample.tracks.size() || status.steps != sample.steps) {
+    breach(Promise::exact_trajectories, status.id,
+           fmt::format("done after {} steps of {} trajectories, not {} of {}", status.steps, status.finished,
+                       sample.steps, sample.tracks.size()));
+  }
+}
+
+void Judge::on_acknowledged(JobId id) {
+  if (!jobs_.contains(id)) breach(Promise::never_forgotten, id, "acknowledged before the registry had it");
+}
+
+void Judge::on_regret_accepted(JobId id) {
+  findings_.mark(regretted(id, JobState::deleted) ? "a job was deleted" : "a job was cancelled");
+  if (!regretted(id, onlooker_.jobs().at(id).state)) {
+    breach(Promise::honest_status, id, "its end was acknowledged before the registry had it");
+  }
+}
+
+void Judge::on_status(JobId id, const Result<control::JobStatus>& status) {
+  if (!status) return on_error(id, status.error());
+  const Job& job = jobs_.at(id);
+  findings_.marks[fmt::format("a client saw a job {}", control::name_of(status->state))] = 1;
+  const bool said_done =
+      status->state == JobState::done || status->state == JobState::repairing || status->digest;
+  if (said_done && !job.recorded_done)
+    breach(Promise::durable_when_done, id, "shown as done before it was recorded");
+  if (said_done) judge_totals(*status, job);
+  if (status->state == JobState::failed)
+    breach(Promise::no_failure_from_faults, id, "failed: " + status->reason);
+  if (status->state == JobState::cancelled && !regretted(id, JobState::cancelled)) {
+    breach(Promise::honest_status, id, "shown as cancelled");
+  }
+  if (status->state == JobState::paused && status->reason.empty()) {
+    breach(Promise::honest_status, id, "paused for no reason");
+  }
+  if (status->finished > status->trajectories || status->steps > job.sample->steps) {
+    breach(Promise::honest_status, id, "shown as further on than it can be");
+  }
+}
+
+void Judge::on_error(JobId id, const Error& error) {
+  if (error.kind == Error::Kind::unavailable) return findings_.mark("a client was told to try later");
+  if (error.kind == Error::Kind::bad_input && regretted(id, JobState::deleted)) return;
+  const Promise promise =
+      error.kind == Error::Kind::bad_input ? Promise::never_forgotten : Promise::no_failure_from_faults;
+  breach(promise, id, "a client was told: " + error.message);
+}
+
+void Judge::on_tracks(JobId id, job::TrajectoryRange range, std::span<const job::Track> tracks, bool whole) {
+  const Promise promise = whole ? Promise::exact_trajectories : Promise::true_prefixes;
+  const SampleJob& sample = *jobs_.at(id).sample;
+  if (tracks.size() > range.size())
+    return breach(promise, id, "a read gave more trajectories than it asked for");
+  for (Trajectory trajectory = range.first; const job::Track& track : tracks) {
+    const job::Track& truth = sample.tracks[trajectory];
+    const bool ended = whole || track.ending != job::Ending::not_yet;
+    const bool true_prefix = track.trajectory == trajectory && is_prefix(track.steps, truth.steps) &&
+                             is_prefix(track.values, truth.values) &&
+                             track.values.size() == track.steps.size() * sample.submission.job.record_bytes();
+    if (ended ? track != truth : !true_prefix) {
+      return breach(
+          promise, id,
+          fmt::format(
+              "trajectory {} was read as steps {}, and the single-machine run has {}, or other values",
+              trajectory, fmt::join(track.steps, " "), fmt::join(truth.steps, " ")));
+    }
+    if (!ended && !track.steps.empty()) findings_.marks["seeds in which a proper prefix was read"] = 1;
+    ++trajectory;
+  }
+}
+
+}  // namespace tidewright::sim

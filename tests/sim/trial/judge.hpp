@@ -1,0 +1,49 @@
+// Holds what the cluster records, and what its clients are told, against the promises.
+#pragma once
+
+#include "sim/cluster/onlooker.hpp"
+#include "sim/trial/durability.hpp"
+#include "sim/trial/findings.hpp"
+#include "sim/trial/scenario.hpp"
+
+namespace tidewright::sim {
+
+class Judge {
+ public:
+  Judge(const Scenario& scenario, const Onlooker& onlooker, Durability& durability, Findings& findings);
+
+  // From the onlooker.
+  void on_record(const control::JobRecord& record);
+  void on_view();
+
+  // From clients.
+  void on_acknowledged(JobId id);
+  void on_regret(JobId id, control::JobState wish) { regrets_[id] = wish; }  // before it is sent
+  void on_regret_accepted(JobId id);
+  void on_status(JobId id, const Result<control::JobStatus>& status);
+  void on_error(JobId id, const Error& error);
+  // `whole` if the client took the job for complete.
+  void on_tracks(JobId id, job::TrajectoryRange range, std::span<const job::Track> tracks, bool whole);
+
+  void close();
+
+ private:
+  struct Job {
+    const SampleJob* sample = nullptr;
+    bool recorded_done = false;
+    bool done_on_one_host = false, saw_one_host = false;
+  };
+  void judge_done(JobId id, Job& job);
+  void judge_totals(const control::JobStatus& status, const Job& job);
+  bool regretted(JobId id, control::JobState wish) const;
+  void breach(Promise promise, JobId id, std::string_view how);
+
+  const Scenario& scenario_;
+  const Onlooker& onlooker_;
+  Durability& durability_;
+  Findings& findings_;
+  std::map<JobId, Job> jobs_;
+  std::map<JobId, control::JobState> regrets_;
+};
+
+}  // namespace tidewright::sim

@@ -1,0 +1,35 @@
+// All that a seed decides before the world begins: the cluster, its conditions, and what is asked of it.
+#pragma once
+
+#include "sim/cluster/cluster.hpp"
+#include "sim/trial/sample_job.hpp"
+
+namespace tidewright::sim {
+
+struct Scenario {
+  struct Node {
+    node::Settings settings;
+    Duration starts_at{};
+  };
+  struct Errand {
+    enum class Aim { finish, cancel, erase };
+
+    SampleJob job;
+    Duration submitted_at{};
+    Aim aim = Aim::finish;
+    Duration regret_after{};  // from the acknowledgement to the cancelling or deleting
+    bool read_meanwhile = false;
+  };
+
+  Conditions conditions;
+  TaskCosts costs;
+  std::vector<Node> nodes;
+  std::vector<Errand> errands;
+
+  std::uint64_t steps() const;
+  std::string describe() const;
+};
+
+Scenario draw_scenario(Dice dice);
+
+}  // namespace tidewright::sim

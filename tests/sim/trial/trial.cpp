@@ -1,0 +1,193 @@
+#include "sim/trial/trial.hpp"
+
+#include <fmt/format.h>
+
+#include "client/results.hpp"
+#include "sim/trial/saboteur.hpp"
+#include "sim/trial/scripts.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+using control::JobState;
+using Cue = Saboteur::Cue;
+
+// Virtual time. A job alone takes a few seconds, and the longest of the cluster's timeouts is a minute.
+constexpr Duration storm_max = 10min, recovery_max = 3min;
+
+class Trial {
+ public:
+  Trial(std::uint64_t seed, const TrialOptions& options)
+      : dice_(seed),
+        scenario_(draw_scenario(dice_.fork())),
+        world_(dice_.bits(), scenario_.conditions),
+        cluster_(make_cluster()),
+        onlooker_(world_),
+        durability_(cluster_),
+        judge_(scenario_, onlooker_, durability_, findings_),
+        saboteur_(world_, cluster_, onlooker_, durability_, make_users(), scenario_.steps(), findings_,
+                  dice_.fork()) {
+    if (options.show_logs) {
+      world_.show_logs();
+      world_.remark(scenario_.describe());
+    }
+    listen_to_onlooker();
+    for (std::size_t node = 0; node < cluster_.size(); ++node) {
+      world_.after(scenario_.nodes[node].starts_at, [this, node] { saboteur_.start(node); });
+    }
+    if (options.meddle) options.meddle(world_, cluster_);
+  }
+  ~Trial() { world_.end(); }
+
+  Findings run() {
+    await([this] { return saboteur_.finished(); }, storm_max, Promise::ends_once_healed, "the storm to pass");
+    world_.remark("HEALED");
+    await([this] { return all_ended(); }, recovery_max, Promise::ends_once_healed,
+          "every job to end and be read");
+    inspect();
+    judge_.close();
+    if (!findings_.sound()) world_.remark("BROKEN " + findings_.how);
+    if (cluster_.effort().steps > scenario_.steps()) findings_.mark("seeds in which steps were repeated");
+    if (onlooker_.jobs().size() > scenario_.errands.size())
+      findings_.mark("a job was taken without its client knowing");
+    findings_.marks["virtual seconds"] = world_.now() / 1s;
+    findings_.marks["events"] = world_.scheduler.events_run();
+    findings_.trace = world_.scheduler.trace();
+    return findings_;
+  }
+
+ private:
+  Cluster make_cluster() {
+    Cluster cluster(world_, scenario_.costs);
+    for (const Scenario::Node& node : scenario_.nodes) cluster.add(node.settings);
+    return cluster;
+  }
+
+  std::vector<User*> make_users() {
+    std::vector<User*> users;
+    for (const Scenario::Errand& errand : scenario_.errands) {
+      Scripts& scripts = scripts_.emplace_back(errand, judge_, findings_, dice_.fork());
+      const auto add = [&](std::string_view role, void (Scripts::*script)(client::Client&)) {
+        User& user = users_.emplace_back(world_, cluster_, fmt::format("{}{}", role, scripts_.size() - 1),
+                                         std::bind_front(script, &scripts));
+        world_.after(errand.submitted_at, [&user] { user.start(); });
+        users.push_back(&user);
+      };
+      add("owner", &Scripts::own);
+      if (errand.read_meanwhile) add("reader", &Scripts::peek);
+    }
+    return users;
+  }
+
+  void listen_to_onlooker() {
+    onlooker_.on_lead = [this] {
+      if (onlooker_.any_job_open()) findings_.mark("the coordinator changed during a job");
+      durability_.on_new_coordinator();
+      saboteur_.cue(Cue::new_coordinator);
+    };
+    onlooker_.on_view = [this] {
+      judge_.on_view();
+      saboteur_.cue(Cue::new_view);
+    };
+    onlooker_.on_record = [this](const control::JobRecord& record) {
+      judge_.on_record(record);
+      if (record.is_open()) saboteur_.cue(Cue::submission);
+      if (record.status.state == JobState::done) saboteur_.cue(Cue::done);
+    };
+  }
+
+  void await(const std::function<bool()>& condition, Duration limit, Promise promise, std::string_view what) {
+    const auto settled = [&] {
+      saboteur_.watch_progress();
+      return !findings_.sound() || condition();
+    };
+    if (!world_.run_until(settled, limit))
+      findings_.breach(promise, fmt::format("waited in vain for {}", what));
+  }
+
+  // For a condition that is too dear to try after every event.
+  void await_slowly(const std::function<bool()>& condition, Promise promise, std::string_view what) {
+    Duration next_try{};
+    await([&] { return world_.now() >= next_try && (next_try = world_.now() + 250ms, condition()); },
+          recovery_max, promise, what);
+  }
+
+  bool all_ended() const { return std::ranges::all_of(users_, &User::finished) && !onlooker_.any_job_open(); }
+
+  std::vector<JobId> jobs_in(JobState state) const {
+    std::vector<JobId> ids;
+    for (const auto& [id, status] : onlooker_.jobs()) {
+      if (status.state == state) ids.push_back(id);
+    }
+    return ids;
+  }
+
+  // Verifying finds the damage that nobody has noticed, and the cluster must then mend it.
+  void inspect() {
+    if (!findings_.sound()) return;
+    User& inspector = users_.emplace_back(world_, cluster_, "inspector", [this](client::Client& client) {
+      for (const JobId id : jobs_in(JobState::done)) {
+        const job::TrajectoryRange all{0, onlooker_.jobs().at(id).trajectories};
+        while (!verify(client, id) || !read_range(client, judge_, id, all)) sleep(client, 500ms);
+      }
+    });
+    inspector.start();
+    await([&] { return inspector.finished(); }, recovery_max, Promise::copies_made_again, "`verify` to pass");
+
+    std::size_t sound_nodes = 0;
+    for (std::size_t node = 0; node < cluster_.size(); ++node) sound_nodes += !saboteur_.is_lost(node);
+    const bool spare = sound_nodes == cluster_.size() && sound_nodes >= 3 && dice_.chance(0.1);
+    if (spare) findings_.mark("a third copy was awaited");
+    await_slowly([&] { return all_have_copies(spare ? 3 : 2); }, Promise::copies_made_again,
+                 "copies to be made");
+    await_slowly([&] { return deleted_jobs_are_gone(); }, Promise::storage_freed,
+                 "a deleted job to be erased");
+  }
+
+  bool verify(client::Client& client, JobId id) {
+    const Result<client::Verification> found =
+        client::Results::open(client, id).and_then([](const client::Results& results) {
+          return results.verify();
+        });
+    if (!found) {
+      judge_.on_error(id, found.error());
+      return false;
+    }
+    if (found->damaged_copies > 0) findings_.mark("verify found a damaged copy");
+    if (found->chunks_missing > 0) findings_.mark("verify found a chunk with no copy");
+    return found->sound();
+  }
+
+  bool all_have_copies(std::size_t copies) const {
+    return std::ranges::all_of(jobs_in(JobState::done),
+                               [&](JobId id) { return durability_.cover(id).drives >= copies; });
+  }
+
+  bool deleted_jobs_are_gone() const {
+    for (const JobId id : jobs_in(JobState::deleted)) {
+      for (std::size_t node = 0; node < cluster_.size(); ++node) {
+        if (saboteur_.is_lost(node)) continue;
+        if (std::ranges::count(durability_.chunks_on(node), id, &store::ChunkKey::job) > 0) return false;
+      }
+    }
+    return true;
+  }
+
+  Dice dice_;
+  Findings findings_;
+  const Scenario scenario_;
+  World world_;
+  Cluster cluster_;
+  Onlooker onlooker_;
+  Durability durability_;
+  Judge judge_;
+  std::deque<Scripts> scripts_;
+  std::deque<User> users_;
+  Saboteur saboteur_;
+};
+
+}  // namespace
+
+Findings run_trial(std::uint64_t seed, const TrialOptions& options) { return Trial(seed, options).run(); }
+
+}  // namespace tidewright::sim
