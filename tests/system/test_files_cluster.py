@@ -1,0 +1,136 @@
+"""Wind files on a real cluster: the same bits as `reference`, read about once, whatever befalls them."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE_S, ROOT, Reference, until
+from wind_files import edit, flat_winds, write, write_job
+
+EXAMPLE = ROOT / "examples/marrowfield"
+
+
+def ensemble(folder, options):
+    """Three days of the example: three members, and parcels from pole to pole."""
+    subprocess.run(
+        [sys.executable, EXAMPLE / "winds.py", folder / "winds", "--days=3", *options.split()], check=True
+    )
+    shutil.copy(EXAMPLE / "co2.cpp", folder)
+    return [
+        shutil.copy(EXAMPLE / "job.toml", folder),
+        "--set=time.end=2020-01-04T00:00:00Z",
+        "--set=particles.region=[[-180, 180], [-90, 90], [200, 950]]",
+    ]
+
+
+@pytest.fixture(scope="module")
+def marrowfield(tmp_path_factory):
+    options = "--interval-h 3 --compress --chunk 2 5 20 32 --snapshots-per-file 5"
+    job = ensemble(tmp_path_factory.mktemp("winds"), options)
+    return job, Reference(*job)
+
+
+@pytest.mark.parametrize(("nodes", "threads", "memory"), [(2, 1, "2MiB"), (3, 4, "64MiB"), (10, 1, "8MiB")])
+def test_the_digest_is_the_references(start_cluster, marrowfield, nodes, threads, memory):
+    job, reference = marrowfield
+    cluster = start_cluster(nodes, threads, field_memory=memory)
+    assert cluster.wait(cluster.submit(*job))["digest"] == reference.digest
+
+
+def test_backward(cluster, marrowfield):
+    job = [*marrowfield[0], "--set=time.start=2020-01-03T01:00:00Z", "--set=time.end=2020-01-01T00:00:00Z"]
+    assert cluster.wait(cluster.submit(*job))["digest"] == Reference(*job).digest
+
+
+@pytest.mark.parametrize("harm", [signal.SIGKILL, signal.SIGSTOP])
+def test_a_reader_is_lost_as_the_job_starts(start_cluster, marrowfield, harm):
+    job, reference = marrowfield
+    cluster = start_cluster(7, field_memory="8MiB")
+    job_id, victim = cluster.submit(*job), cluster.pid(5)
+    os.kill(victim, harm)
+    try:
+        assert cluster.wait(job_id)["digest"] == reference.digest
+    finally:
+        if harm == signal.SIGSTOP:
+            os.kill(victim, signal.SIGCONT)
+
+
+@pytest.mark.parametrize("storage", ["", "--compress"])
+def test_the_cluster_reads_the_files_about_once(start_cluster, tmp_path, storage):
+    job = ensemble(tmp_path, f"--shape 16 181 360 --interval-h 12 {storage}")
+    cluster = start_cluster(9, field_memory="128MiB")
+
+    def bytes_read():
+        return sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in cluster.pids())
+
+    before = bytes_read()
+    cluster.trace(*job)
+    size = sum(path.stat().st_size for path in tmp_path.glob("winds/*/*.nc"))
+    assert 0.9 < (bytes_read() - before) / size < 1.3
+    shutil.rmtree(tmp_path / "winds")
+
+
+DAWDLING_PHYSICS = """
+#include <unistd.h>
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Dawdler {
+  void step(tw::Batch<>& batch, const tw::Field& field, double dt) const {
+    if (access("%s", F_OK) == 0) usleep(20'000);
+    tw::rk4(batch, field, dt);
+  }
+};
+TIDEWRIGHT_PHYSICS(Dawdler)
+"""
+
+
+@pytest.fixture
+def held_job(cluster, tmp_path):
+    """A paused job. Its last file was moved away after `submit`, while the job dawdled far from it."""
+    winds = flat_winds(hours=range(201))
+    winds = winds.with_values(**{name: values / 50 for name, values in winds.values.items()})
+    write(tmp_path / "first.nc", winds, records=slice(200))
+    last = write(tmp_path / "last.nc", winds, records=[200])
+    job = write_job(tmp_path, winds, 0, 200, DAWDLING_PHYSICS % (tmp_path / "dawdle"))
+    reference = Reference(job)
+    (tmp_path / "dawdle").touch()
+    job_id = cluster.submit(job)
+    away = last.rename(tmp_path / "away")
+    (tmp_path / "dawdle").unlink()
+    until(
+        lambda: (now := cluster.status(job_id))["state"] == "paused" and "last.nc" in now["reason"],
+        "it pauses",
+    )
+    return cluster, job_id, reference, away, last
+
+
+def test_a_file_that_is_briefly_unreadable_only_pauses_the_job(held_job):
+    cluster, job_id, reference, away, last = held_job
+    away.rename(last)
+    assert cluster.wait(job_id)["digest"] == reference.digest
+
+
+def test_a_file_that_changes_fails_its_job_and_no_other(held_job):
+    cluster, job_id, _, away, last = held_job
+    with edit(away) as file:
+        file["u"][0, 0, 0, 0] += 1
+    away.rename(last)
+    assert "last.nc has changed" in cluster("wait", job_id, expect=1).stderr
+    assert cluster.status(job_id)["state"] == "failed"
+    job = last.with_name("job.toml")
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+
+
+def test_the_example_reports_that_parcels_near_the_equator_cross_soonest(tmp_path):
+    environment = os.environ | {"PYTHON": sys.executable, "TIDEWRIGHT_BIN": str(BINARY)}
+    report = subprocess.check_output(
+        [EXAMPLE / "run", tmp_path], env=environment, text=True, timeout=PATIENCE_S
+    )
+    shutil.rmtree(tmp_path / "winds")
+    assert "of 9000 parcels changed hemisphere" in report
+    far, middle, near = (float(line.split()[-1]) for line in report.splitlines()[-6:-3])
+    assert 20 > far > middle > near > 0
