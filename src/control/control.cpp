@@ -210,7 +210,9 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void send_up(std::vector<Report> reports) {
-    if (introduced_ && !lead_address_.empty()) links_.send(lead_address_, Bundle{id_, std::move(reports)});
+    // A coordinator that missed its own first pulse is not yet introduced, and must hear of that.
+    if (id_ == no_node || lead_address_.empty()) return;
+    links_.send(lead_address_, Bundle{id_, std::move(reports)});
   }
 
   void on_request(platform::Peer from, Request request) {

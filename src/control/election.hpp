@@ -35,7 +35,7 @@ class Election {
   Pace pace_;
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
-  std::uint32_t reached_ = 0;           // living nodes, in its last view
+  std::uint32_t reached_ = 0;           // living nodes, in the last view that had it among them
   bool punctual_ = true;
 
   std::optional<Duration> discontented_since_;
