@@ -51,6 +51,11 @@ bool stored_twice(const View& view, std::span<const NodeId> holders, bool severa
 
 NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
                    const std::function<bool(NodeId)>& usable) {
+  return next_holder(view, anchor, holders, usable, several_hosts_alive(view));
+}
+
+NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
+                   const std::function<bool(NodeId)>& usable, bool several_hosts) {
   if (view.members.empty()) return no_node;
   const auto shares = [&](NodeId node, auto part) {
     return std::ranges::any_of(holders, [&](NodeId holder) {
@@ -68,7 +73,7 @@ NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> hold
     return no_node;
   };
 
-  if (!several_hosts_alive(view)) return search(false);
+  if (!several_hosts) return search(false);
   const NodeId apart = search(true);
   return apart == no_node && stored_twice(view, holders) ? search(false) : apart;
 }

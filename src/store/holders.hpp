@@ -25,6 +25,9 @@ bool stored_twice(const membership::View& view, std::span<const NodeId> holders,
 NodeId next_holder(
     const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
     const std::function<bool(NodeId)>& usable = [](NodeId) { return true; });
+// The same, as if several hosts were alive or not.
+NodeId next_holder(const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
+                   const std::function<bool(NodeId)>& usable, bool several_hosts);
 
 // Where up to `count` copies go when all is well: `anchor`, if it is alive, and then its partners.
 std::vector<NodeId> preferred_holders(const membership::View& view, NodeId anchor, std::size_t count);

@@ -5,6 +5,7 @@
 namespace tidewright::store {
 namespace {
 
+constexpr std::uint32_t blocked_ticks_before_one_host = 8;
 constexpr std::uint32_t blocked_ticks_reported = 10;
 // When so many nodes have failed us the fault is general, and trying the rest would only cost sockets.
 constexpr std::size_t shunned_max = 40;
@@ -63,17 +64,25 @@ SharedBytes Replicator::pending(ChunkKey key) const {
   return found == pending_.end() ? nullptr : found->second.chunk;
 }
 
+// If this node is cut off from every other host, two disks of its own host let the shard go on. The
+// coordinator counts them as one copy, and has the second holder pass the chunk to another host.
+bool Replicator::needs_two_hosts(const Pending& pending) const {
+  return pending.blocked_ticks < blocked_ticks_before_one_host && several_hosts_alive(*view_);
+}
+
 // Starts deliveries until those under way would be enough. False if they cannot be.
 bool Replicator::advance(Pending& pending) {
   std::vector<NodeId> planned = pending.holders;
   planned.insert(planned.end(), pending.trying.begin(), pending.trying.end());
-  while (!stored_twice(*view_, planned)) {
+  const bool two_hosts = needs_two_hosts(pending);
+  while (!stored_twice(*view_, planned, two_hosts)) {
     std::size_t passed_over = 0;
-    const NodeId node = next_holder(*view_, self_, planned, [&](NodeId candidate) {
+    const auto usable = [&](NodeId candidate) {
       if (passed_over < shunned_max && courier_.usable(candidate)) return true;
       ++passed_over;
       return false;
-    });
+    };
+    const NodeId node = next_holder(*view_, self_, planned, usable, two_hosts);
     if (node == no_node) return false;
     planned.push_back(node);
     pending.trying.push_back(node);
@@ -85,7 +94,8 @@ bool Replicator::advance(Pending& pending) {
 
 void Replicator::settle(ChunkKey key) {
   const auto found = pending_.find(key);
-  if (found == pending_.end() || !stored_twice(*view_, found->second.holders)) return;
+  if (found == pending_.end()) return;
+  if (!stored_twice(*view_, found->second.holders, needs_two_hosts(found->second))) return;
   const auto finished = pending_.extract(found);
   for (const auto& waiter : finished.mapped().waiters) waiter();
 }

@@ -30,6 +30,7 @@ class Replicator {
     std::uint32_t blocked_ticks = 0;
   };
 
+  bool needs_two_hosts(const Pending& pending) const;
   bool advance(Pending& pending);
   void settle(ChunkKey key);
   void tick();
