@@ -112,8 +112,10 @@ Faults::Paths Faults::paths_between(const Victims& victims, bool outward, bool i
   for (std::size_t node = 0; node < cluster_.size(); ++node) {
     (std::ranges::count(victims, node) > 0 ? inside : outside).push_back(cluster_.machine(node).number);
   }
-  for (const Machine* other : others_)
-    (!lasting_ && dice_.chance(0.3) ? inside : outside).push_back(other->number);
+  // A user who is cut off for good from the side that does the work could never learn that it was done.
+  if (!lasting_) {
+    for (const Machine* other : others_) (dice_.chance(0.3) ? inside : outside).push_back(other->number);
+  }
   Paths paths;
   for (const std::size_t in : inside) {
     for (const std::size_t out : outside) {
