@@ -11,3 +11,6 @@ foreach(folder IN LISTS folders)
   target_link_libraries(${folder}_test PRIVATE tw_${folder} tw_simworld GTest::gtest_main)
   add_test(NAME ${folder} COMMAND ${folder}_test)
 endforeach()
+
+# This test includes the yardstick, which is written for OpenMP and AVX, and is right without them.
+set_source_files_properties(unit/physics/accuracy_test.cpp PROPERTIES COMPILE_OPTIONS "-Wno-unknown-pragmas;-Wno-psabi")

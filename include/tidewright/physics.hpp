@@ -100,6 +100,7 @@ struct alignas(64) Crowd {
   Lanes<std::uint32_t> step;
   Lanes<bool> stopped;
   void* states;
+  const bool* interrupted;  // the engine threw, even if the physics caught it
   std::uint64_t seed, first_trajectory;
   std::uint32_t member;
   int size;

@@ -1,7 +1,6 @@
 // How the engine ends a call to the physics from inside it.
 #pragma once
 
-#include <optional>
 #include <string>
 #include <utility>
 
@@ -19,17 +18,21 @@ class Complaint {
   };
 
   [[noreturn]] void raise(Reason reason) {
-    if (!reason_) reason_ = std::move(reason);
+    if (!std::exchange(raised_, true)) reason_ = std::move(reason);
     throw Unwind{};
   }
   [[noreturn]] void misuse(std::string what) { raise({Reason::Kind::misuse, {.message = std::move(what)}}); }
 
-  bool raised() const { return reason_.has_value(); }
-  std::optional<Reason> take() { return std::exchange(reason_, std::nullopt); }
+  const bool& raised() const { return raised_; }
+  Reason take() {
+    raised_ = false;
+    return std::move(reason_);
+  }
 
  private:
   struct Unwind {};
-  std::optional<Reason> reason_;
+  bool raised_ = false;
+  Reason reason_{};
 };
 
 }  // namespace tidewright::physics

@@ -55,7 +55,7 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const Library& 
 
 std::optional<Runner::Trouble> Runner::call(const volatile int& progress, auto code) {
   const std::optional<Fault> fault = guard_.call(progress, code);
-  if (complaint_.raised()) return Trouble{*complaint_.take()};
+  if (complaint_.raised()) return Trouble{complaint_.take()};
   if (fault) return Trouble{{Kind::misuse, {.message = fault->what}}, fault->endless};
   return std::nullopt;
 }
@@ -138,6 +138,7 @@ Result<ByteView> Runner::record(const Crowd& crowd, int lane) {
 std::optional<Runner::Trouble> Runner::try_step(Crowd& crowd, const Vecs& start, LaneMask& missing) {
   const double dt = job_.timeline.dt;
   field_.for_steps(crowd, entry_.takes_batches, start, dt);
+  crowd.interrupted = &complaint_.raised();
   crowd.current = entry_.takes_batches && crowd.size > 1 ? whole_batch : 0;
   while (auto trouble = call(crowd.current, [&] { step_(physics_, crowd, field_, dt); })) {
     const int lane = crowd.current;

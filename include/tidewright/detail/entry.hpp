@@ -44,7 +44,8 @@ struct Adapter {
   static constexpr bool records = requires(const P& p, const One& one, const Field& field, Recorder& out) {
     p.record(one, field, out);
   };
-  static constexpr bool names_seed = !requires { &WithOptionalNames<P>::seed; };
+  static constexpr bool names_seed = !requires { &WithOptionalNames<P>::seed; }
+  &&!requires(const P& p) { +p.seed; };  // a number may be
   static constexpr bool names_record = !requires { &WithOptionalNames<P>::record; };
   // Taken by value, the particle would be changed in vain.
   static constexpr bool steps_a_copy =
@@ -99,6 +100,7 @@ struct Adapter {
         One one = take(crowd, i);
         Random random = crowd.random(i);
         static_cast<const P*>(physics)->step(one, field, dt, random);
+        if (*crowd.interrupted) return;
         put_back(one, crowd, i);
       }
     }

@@ -1,0 +1,135 @@
+// No result depends on bricks, halos, legs, batches, time limits or the processor.
+#include <cmath>
+
+#include "physics/prepare.hpp"
+#include "physics/reference.hpp"
+#include "unit/physics/harness.hpp"
+
+namespace tidewright::physics::test {
+namespace {
+
+// Uneven levels and times, converted units, steps that straddle snapshots, and a patch of fill values.
+Case awkward_sphere(field::Axis longitudes, field::Axis latitudes) {
+  Case test =
+      gridded({longitudes, latitudes, field::Axis{{100, 150, 300, 500, 700, 850, 925, 1000}}},
+              {0, 10'800, 20'000, 43'200, 90'000}, {0, 1800, 48, 5}, [](const Vec& p, double t) {
+                const bool fill = p[2] > 900 && p[1] > 0 && p[1] < 50 && t > 0;
+                return std::array<double, 4>{fill ? NAN : 60 * std::sin(p[1] / 20 + t / 3e4) + p[2] / 50,
+                                             40 * std::cos(p[0] / 19), 0.6 * std::sin(p[0] / 30 + p[1] / 10),
+                                             250 + p[1] + t / 1e4};
+              });
+  test.job().field.radius = 6.4e6;
+  test.job().field.variables[2].to_grid_units = 0.01;
+  test.job().seeding.count = 300;
+  return test;
+}
+
+TEST(Bits, OfTheSyntheticFlows) {
+  for (const char* flow : {"double-gyre", "jet", "vortices"})
+    expect_same_bits_however_traced(synthetic(flow));
+  expect_same_bits_however_traced(
+      synthetic("jet", {"physics.name=midpoint", "time.start=2.4", "field.interval=0.033"}));
+  expect_same_bits_however_traced(
+      synthetic("vortices", {"physics.name=euler", "particles.release=[0.1, 1.2]"}));
+}
+
+TEST(Bits, OnTheSphere) {
+  const Case global = awkward_sphere(even_axis(0, 10, 36, 360), even_axis(-90, 10, 19));
+  EXPECT_GT(std::ranges::count(trace(global).tracks, job::Ending::missing_data, &job::Track::ending), 5);
+  expect_same_bits_however_traced(global);
+  const field::Axis uneven_longitudes{{-170, -120, -100, -30, 0, 5, 40, 90, 130, 175}, 360};
+  expect_same_bits_however_traced(
+      awkward_sphere(uneven_longitudes, field::Axis{{-80, -61, -40, -15, 15, 40, 61, 80}}));
+  expect_same_bits_however_traced(
+      awkward_sphere(even_axis(150, 5, 20), even_axis(10, 5, 16)));  // over the date line
+}
+
+TEST(Bits, WithTwoComponents) {
+  Case test = awkward_sphere(even_axis(-180, 10, 36, 360), even_axis(-85, 10, 18));
+  test.job().field.wind_components = 2;
+  expect_same_bits_however_traced(test);
+  test.job().field.axes[2].points = {950};
+  expect_same_bits_however_traced(test);
+}
+
+constexpr auto walk_in_both_forms = R"(
+  struct State { char tag; double path; short turns; float history[900]; };
+  void seed(tw::Particle<State>& p, tw::Random& random) const {
+    p.time += (p.id % 7) * 0.013 * (p.position[2] > 1 ? 1e5 : 1);
+    p.state.path = random.uniform();
+  }
+  static bool walk(tw::Vec& at, double time, State& state, const tw::Field& field, tw::Random& random) {
+    at = field.moved(at, {0.01 * random.normal(), 0.003 * random.normal(), 0});
+    state.history[++state.turns] = field.scalar("u", at, time);
+    state.path += tw::exp(-state.history[state.turns / 2] / 100) + field.at("v", 1, 2, 0, 0);
+    return random.uniform() < 0.005;
+  }
+  void record(const tw::Particle<State>& p, const tw::Field& field, tw::Recorder& out) const {
+    out.position<float>(p);
+    out("path", p.state.path);
+    out("turns", p.state.turns);
+    out("u", field.wind(p.position, p.time)[0]);
+  })";
+
+TEST(Bits, AreTheSameInBothFormsOfStep) {
+  for (Case one : {synthetic("jet", {"particles.count=50"}),
+                   awkward_sphere(even_axis(0, 10, 36, 360), even_axis(-90, 10, 19))}) {
+    Case batch = one;
+    one.use_physics(walk_in_both_forms + std::string(R"(
+      void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
+        tw::rk4(p, field, dt);
+        if (walk(p.position, p.time + dt, p.state, field, random)) p.stop();
+      })"));
+    batch.use_physics(walk_in_both_forms + std::string(R"(
+      void step(tw::Batch<State>& batch, const tw::Field& field, double dt) const {
+        tw::rk4(batch, field, dt);
+        for (int i = 0; i < batch.size; ++i) {
+          tw::Vec at = batch.position_of(i);
+          if (walk(at, batch.time[i] + dt, batch.state[i], field, batch.random(i))) batch.stop(i);
+          batch.set_position(i, at);
+        }
+      })"));
+    EXPECT_TRUE(trace(one) == trace(batch));
+    expect_same_bits_however_traced(one);
+    expect_same_bits_however_traced(batch);
+  }
+}
+
+TEST(Bits, OfAHandWrittenRk4AreThoseOfTheBuiltIn) {
+  Case test = synthetic("vortices");
+  const Outcome built_in = trace(test);
+  test.use_physics(R"(void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {
+    const auto ahead = [&](const tw::Vec& k, double h) {
+      return field.wind({p.position[0] + h * k[0], p.position[1] + h * k[1], p.position[2] + h * k[2]}, p.time + h);
+    };
+    const tw::Vec k1 = field.wind(p.position, p.time), k2 = ahead(k1, dt / 2), k3 = ahead(k2, dt / 2), k4 = ahead(k3, dt);
+    for (int a = 0; a < 3; ++a) p.position[a] += dt / 6 * (k1[a] + 2 * k2[a] + 2 * k3[a] + k4[a]);
+  })");
+  EXPECT_TRUE(trace(test) == built_in);
+}
+
+TEST(Bits, OfAStepThatReadsAndMovesFar) {
+  Case test = synthetic("vortices", {"particles.count=40"});
+  test.use_physics(
+      R"(void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random& random) const {
+    const tw::Vec far = field.wind({1e7 * random.normal(), -random.uniform(), 1e300}, 2 * random.uniform() - 0.5);
+    for (int a = 0; a < 3; ++a) p.position[a] += far[a];
+    tw::midpoint(p, field, -3 * dt);
+  })");
+  expect_same_bits_however_traced(test);
+}
+
+TEST(Reference, GivesAnyRangeTheSameTracks) {
+  Case test = synthetic("jet");
+  const Outcome expected = trace(test);
+  ASSERT_TRUE(prepare(test.submission));
+  std::vector<job::Track> tracks;
+  ASSERT_TRUE(reference(test.submission).value()({150, 420}, [&](std::span<const job::Track> some) {
+    tracks.insert(tracks.end(), some.begin(), some.end());
+    return Result<>();
+  }));
+  EXPECT_TRUE(std::ranges::equal(tracks, std::span(expected.tracks).subspan(150, 270)));
+}
+
+}  // namespace
+}  // namespace tidewright::physics::test

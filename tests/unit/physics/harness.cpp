@@ -1,0 +1,229 @@
+#include "unit/physics/harness.hpp"
+
+#include <fmt/format.h>
+
+#include "field/source.hpp"
+#include "job/job_file.hpp"
+#include "job/windows.hpp"
+#include "physics/prepare.hpp"
+
+namespace tidewright::physics::test {
+namespace {
+
+class Provider final : public field::BrickProvider {
+ public:
+  Provider(const field::Bricks& bricks, Formula formula) : bricks_(bricks), formula_(std::move(formula)) {}
+
+  Result<field::BrickValues> get(field::BrickKey key) override {
+    auto& values = made_[key];
+    if (!values) {
+      values = std::make_shared<float[]>(bricks_.floats_max());
+      formula_ ? fill(key, values.get()) : field::generate_brick(bricks_, key, values.get());
+    }
+    return field::BrickValues(values, values.get());
+  }
+
+ private:
+  void fill(field::BrickKey key, float* values) const {
+    const field::Description& field = bricks_.field();
+    const field::Box box = bricks_.box(key.brick);
+    for (std::size_t point = 0; point < box.points(); ++point) {
+      Vec position;
+      std::size_t rest = point;
+      for (int a = 0; a < 3; rest /= box.size[a++]) {
+        const std::vector<double>& points = field.axes[a].points;
+        position[a] = points[(box.first[a] + points.size() + rest % box.size[a]) % points.size()];
+      }
+      const auto given = formula_(position, field.times[key.snapshot]);
+      for (std::size_t v = 0; v < field.variables.size(); ++v) {
+        const std::size_t at =
+            v < field.wind_components ? point * field.wind_components + v : v * box.points() + point;
+        values[at] = static_cast<float>(given[v]);
+      }
+    }
+  }
+
+  const field::Bricks& bricks_;
+  Formula formula_;
+  std::map<field::BrickKey, std::shared_ptr<float[]>> made_;
+};
+
+struct Collector final : Outlet {
+  Collector(const job::Job& traced, const field::Bricks& cut) : job(traced), bricks(cut) {
+    outcome.tracks.resize(job.trajectories());
+    outcome.last_forms.resize(job.trajectories());
+  }
+
+  void record(const job::ParticleHeader& particle, ByteView values) override {
+    job::Track& track = outcome.tracks[particle.trajectory];
+    EXPECT_TRUE(track.steps.empty() || track.steps.back() < particle.step);
+    track.trajectory = particle.trajectory;
+    track.steps.push_back(particle.step);
+    append(track.values, values);
+  }
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override {
+    const auto header = load<job::ParticleHeader>(particle.data());
+    EXPECT_EQ(window, windows.containing(header.step));
+    EXPECT_EQ(brick, bricks.containing(header.position));
+    append(waiting[{header.trajectory / job.seeding.count, window, brick}], particle);
+  }
+  void arrive(ByteView particle) override {
+    const auto header = load<job::ParticleHeader>(particle.data());
+    if (header.ending == job::Ending::not_yet) {
+      EXPECT_EQ(header.step % job.plan.leg_steps, 0u);
+      return release(particle);
+    }
+    job::Track& track = outcome.tracks[header.trajectory];
+    EXPECT_EQ(std::exchange(track.ending, header.ending), job::Ending::not_yet);
+    EXPECT_EQ(track.steps.back(), header.step);
+    append(outcome.last_forms[header.trajectory], particle);
+  }
+  void release(ByteView particle) {
+    const auto header = load<job::ParticleHeader>(particle.data());
+    depart(windows.containing(header.step), bricks.containing(header.position), particle);
+  }
+
+  const job::Job& job;
+  const field::Bricks& bricks;
+  const job::Windows windows{job};
+  std::map<std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>, Bytes> waiting;
+  Outcome outcome;
+};
+
+// There are no files to read, so the probe is shown a synthetic flow on the same grid.
+Result<> prepare_without_files(job::Submission& submission) {
+  field::Description& field = submission.job.field;
+  const field::Flow flow = field.flow;
+  if (flow == field::Flow::files)
+    field.flow = field.wind_components == 2 ? field::Flow::double_gyre : field::Flow::jet;
+  const Result<> prepared = prepare(submission);
+  field.flow = flow;
+  return prepared;
+}
+
+}  // namespace
+
+void Case::start_at(const std::vector<Vec>& positions) {
+  job().seeding = {.count = positions.size(), .listed = true};
+  submission.seeds.clear();
+  for (const Vec& position : positions) submission.seeds.push_back({position});
+}
+
+void Case::use_physics(const std::string& body) {
+  job().physics.builtin.clear();
+  job().physics.path = "mine.cpp";
+  job().physics.source = fmt::format(R"(#include <tidewright/physics.hpp>
+#include <cassert>
+#include <cstdlib>
+#include <stdexcept>
+#include <unistd.h>
+namespace tw = tidewright;
+struct Mine {{ {} }};
+TIDEWRIGHT_PHYSICS(Mine))",
+                                     body);
+}
+
+Case synthetic(const std::string& flow, std::vector<std::string> settings) {
+  const std::string text = fmt::format(R"(
+    field = {{ source = "{}", cells = {}, interval = 0.25, members = 3 }}
+    time = {{ start = 0.0, end = 1.2, step = 0.01, record_every = 0.1 }}
+    particles = {{ count = 200, seed = 5 }}
+    physics = {{ name = "rk4" }}
+    tuning = {{ brick = [8, 8, 8], halo = [1, 1, 1], leg_steps = 35 }})",
+                                       flow, flow == "double-gyre" ? "[40, 20]" : "[24, 20, 18]");
+  return {job::parse_job(text, "job.toml", settings).value()};
+}
+
+Case gridded(std::array<field::Axis, 3> axes, std::vector<double> times, job::Timeline timeline,
+             Formula formula) {
+  Case test{.formula = std::move(formula)};
+  test.job() = {.engine = TIDEWRIGHT_VERSION,
+                .field = {.axes = axes, .times = times, .variables = {{"u"}, {"v"}, {"w"}, {"t"}}},
+                .timeline = timeline,
+                .seeding = {.count = 100},
+                .physics = {.builtin = "rk4"},
+                .plan = {.bricks = {{8, 8, 8}, {1, 1, 1}}, .leg_steps = 7}};
+  for (int a = 0; a < 3; ++a) test.job().seeding.region[a] = {axes[a].points.front(), axes[a].points.back()};
+  return test;
+}
+
+field::Axis even_axis(double first, double spacing, int points, double period) {
+  field::Axis axis{.period = period};
+  for (int i = 0; i < points; ++i) axis.points.push_back(first + i * spacing);
+  return axis;
+}
+
+std::vector<double> Outcome::row(std::size_t trajectory, std::size_t record) const {
+  const job::Track& track = tracks.at(trajectory);
+  const std::size_t bytes = track.values.size() / track.steps.size();
+  std::vector<double> values(bytes / sizeof(double));
+  std::memcpy(values.data(), &track.values.at(record * bytes), values.size() * sizeof(double));
+  return values;
+}
+
+Result<Outcome> try_trace(Case test) {
+  TW_TRY(prepare_without_files(test.submission));
+  const auto job = std::make_shared<const job::Job>(test.job());
+  const auto program = Program::load(job, test.set);
+  TW_TRY(program);
+  const auto stepper = (*program)->stepper();
+  const field::Bricks bricks(job->field, job->plan.bricks);
+  Provider provider(bricks, test.formula);
+  Collector collector(*job, bricks);
+
+  const std::size_t bytes = job->particle_bytes();
+  Bytes seeded;
+  TW_TRY(stepper->seed({0, job->trajectories()}, test.submission.seeds, seeded));
+  for (std::size_t at = 0; at < seeded.size(); at += bytes)
+    collector.release(ByteView(seeded).subspan(at, bytes));
+  while (!collector.waiting.empty()) {
+    const auto taken = collector.waiting.extract(collector.waiting.begin());
+    const auto [member, window, brick] = taken.key();
+    for (ByteView rest = taken.mapped(); !rest.empty();) {
+      const ByteView some = rest.first(std::min(rest.size(), test.visit_size_max * bytes));
+      rest = rest.subspan(some.size());
+      const auto steps =
+          stepper->advance({member, window, brick, some, test.time_limit}, provider, collector);
+      TW_TRY(steps);
+      collector.outcome.steps += *steps;
+    }
+  }
+  return std::move(collector.outcome);
+}
+
+Outcome trace(const Case& test) {
+  Result<Outcome> outcome = try_trace(test);
+  if (!outcome) throw std::runtime_error(outcome.error().message);
+  return std::move(*outcome);
+}
+
+std::string error_of(const Case& test) {
+  const Result<Outcome> outcome = try_trace(test);
+  return outcome ? "no error" : outcome.error().message;
+}
+
+void expect_same_bits_however_traced(const Case& test) {
+  Case plain = test;
+  plain.set = field::InstructionSet::plain;
+  const Outcome expected = trace(plain);
+  for (const job::Track& track : expected.tracks) ASSERT_NE(track.ending, job::Ending::not_yet);
+
+  const field::BrickShape shapes[] = {{{1000, 1000, 1000}, {0, 0, 0}},
+                                      {{1000, 1000, 1000}, {2, 2, 2}},
+                                      {{5, 3, 2}, {0, 0, 0}},
+                                      {{16, 7, 4}, {3, 1, 2}}};
+  for (const field::InstructionSet set : {field::InstructionSet::avx2, field::InstructionSet::avx512}) {
+    Case other = test;
+    other.set = std::min(set, field::best_instruction_set());
+    for (int i = 0; i < 4; ++i) {
+      other.job().plan.bricks = shapes[i];
+      other.job().plan.leg_steps = std::array{1000, 13, 1, 50}[i];
+      other.visit_size_max = std::array{1000, 21, 1000, 1}[i];
+      other.time_limit = i == 1 ? std::chrono::nanoseconds(0) : std::chrono::nanoseconds::max();
+      EXPECT_TRUE(trace(other) == expected)
+          << "with instruction set " << static_cast<int>(set) << " and plan " << i;
+    }
+  }
+}
+
+}  // namespace tidewright::physics::test
