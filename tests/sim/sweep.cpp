@@ -11,6 +11,7 @@
 
 #include "base/wire.hpp"
 #include "sim/trial/faults.hpp"
+#include "sim/trial/sample_job.hpp"
 #include "sim/trial/trial.hpp"
 
 namespace tidewright::sim {
@@ -27,6 +28,7 @@ constexpr std::array rare_events = {
     "a client saw a job repairing",
     "a copy was destroyed in a race with done",
     "a fault was never undone",
+    "a job failed for its physics",
     "a job was cancelled",
     "a job was deleted",
     "a submission was tried again",
@@ -95,7 +97,7 @@ Findings judge_seed(std::uint64_t seed, bool twice, bool show_logs) {
     add(marks, findings.marks);
     desk.set_marks(marks);
   }
-  std::exit(0);
+  std::_Exit(0);
 }
 
 bool is_covered(const Marks& marks, std::uint64_t seeds) {
@@ -120,6 +122,7 @@ bool run_seed(std::uint64_t seed, bool show_logs) {
 }
 
 bool run_sweep(const Sweep& sweep) {
+  prepare_job_inputs();
   auto* const next_seed = share<std::atomic<std::uint64_t>>();
   *next_seed = sweep.first_seed;
   std::map<pid_t, Desk*> children;

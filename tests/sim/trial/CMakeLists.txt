@@ -1,1 +1,1 @@
-tidewright_library(simtrial tw_simcluster)
+tidewright_library(simtrial tw_simcluster GTest::gtest)

@@ -43,8 +43,7 @@ void Judge::on_record(const control::JobRecord& record) {
       status.state != JobState::deleted && status.state != JobState::failed) {
     breach(Promise::honest_status, id, "its record changed after it had ended");
   }
-  if (status.state == JobState::failed)
-    breach(Promise::no_failure_from_faults, id, "failed: " + status.reason);
+  if (status.state == JobState::failed) judge_failure(status, job);
   if ((status.state == JobState::cancelled || status.state == JobState::deleted) &&
       !regretted(id, status.state)) {
     breach(Promise::never_forgotten, id, "was ended though nobody asked");
@@ -56,6 +55,7 @@ void Judge::on_record(const control::JobRecord& record) {
 
 void Judge::judge_done(JobId id, Job& job) {
   job.recorded_done = true;
+  if (job.sample->doomed) breach(Promise::exact_trajectories, id, "done, though its physics throws");
   const Durability::Cover cover = durability_.best_cover(id);
   if (cover.drives < 2) {
     breach(Promise::durable_when_done, id,
@@ -64,6 +64,14 @@ void Judge::judge_done(JobId id, Job& job) {
     findings_.mark("a copy was destroyed in a race with done");
   }
   job.done_on_one_host = cover.hosts < 2;
+}
+
+void Judge::judge_failure(const control::JobStatus& status, const Job& job) {
+  if (!job.sample->doomed) return breach(Promise::no_failure_from_faults, status.id, "failed: " + status.reason);
+  findings_.marks["a job failed for its physics"] = 1;
+  if (status.reason.find("particle ") == std::string::npos || status.reason.find("step ") == std::string::npos) {
+    breach(Promise::honest_status, status.id, "failed without naming the particle and the step: " + status.reason);
+  }
 }
 
 void Judge::on_view() {
@@ -110,8 +118,7 @@ void Judge::on_status(JobId id, const Result<control::JobStatus>& status) {
   if (said_done && !job.recorded_done)
     breach(Promise::durable_when_done, id, "shown as done before it was recorded");
   if (said_done) judge_totals(*status, job);
-  if (status->state == JobState::failed)
-    breach(Promise::no_failure_from_faults, id, "failed: " + status->reason);
+  if (status->state == JobState::failed) judge_failure(*status, job);
   if (status->state == JobState::cancelled && !regretted(id, JobState::cancelled)) {
     breach(Promise::honest_status, id, "shown as cancelled");
   }

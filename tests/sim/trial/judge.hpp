@@ -34,6 +34,7 @@ class Judge {
     bool done_on_one_host = false, saw_one_host = false;
   };
   void judge_done(JobId id, Job& job);
+  void judge_failure(const control::JobStatus& status, const Job& job);
   void judge_totals(const control::JobStatus& status, const Job& job);
   bool regretted(JobId id, control::JobState wish) const;
   void breach(Promise promise, JobId id, std::string_view how);

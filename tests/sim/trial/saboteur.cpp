@@ -50,7 +50,7 @@ void Saboteur::draw_plan(std::uint64_t steps) {
   std::vector<const Faults::Kind*> kinds(dice_.one_of({1, 2, 3, 3, 8}));
   for (const Faults::Kind*& kind : kinds) kind = &Faults::kinds()[dice_.below(Faults::kinds().size())];
   const bool some_last = dice_.chance(0.25);
-  plan_.resize(dice_.chance(0.02) ? 0 : dice_.between(1, dice_.one_of({3, 10})));
+  plan_.resize(dice_.chance(0.02) ? 0 : dice_.between(1, dice_.one_of({3, 10, 10, 25})));
 
   double progress = 0;
   for (Strike& strike : plan_) {

@@ -5,51 +5,131 @@
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
 #include "physics/reference.hpp"
+#include "unit/supply/wind_files.hpp"
 
 namespace tidewright::sim {
 namespace {
 
-std::string sizes(Dice& dice, int axes, std::uint64_t least, std::uint64_t most) {
-  std::vector<std::uint64_t> values(axes);
-  for (std::uint64_t& value : values) value = dice.between(least, most);
-  return fmt::format("[{}]", fmt::join(values, ", "));
+// It has state, chance, late release, early stops and leaps. Ballast makes a few particles fill queues.
+constexpr std::string_view wanderer = R"(
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Wanderer {
+  struct State { double age; unsigned char ballast[BALLAST]; };
+  double doomed_step;
+  explicit Wanderer(const tw::Parameters& p) : doomed_step(p.number("doomed_step", -1)) {}
+  void seed(tw::Particle<State>& p, tw::Random& random) const {
+    if (random.uniform() < 0.03) p.stop();
+  }
+  void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
+    if (p.state.age++ == doomed_step) throw 0;
+    tw::midpoint(p, field, dt);
+    p.position[0] += (random.uniform() < 0.05 ? 0.3 : 0.005) * random.normal();
+    p.state.ballast[random.bits() % BALLAST] += 1;
+    if (random.uniform() < 0.01) p.stop();
+  }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out.position(p);
+    out("age", p.state.age + p.state.ballast[0]);
+  }
+};
+TIDEWRIGHT_PHYSICS(Wanderer)
+)";
+
+template <class T>
+T must(Result<T> result) {
+  if (!result) throw std::runtime_error("a drawn job was refused: " + result.error().message);
+  if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
-std::string draw_text(Dice& dice, const std::string& name) {
-  const std::string_view flow = dice.one_of({"double-gyre", "jet", "vortices"});
-  const int axes = flow == "double-gyre" ? 2 : 3;
-  const std::uint64_t members = dice.one_of({1, 1, 1, 2, 3, 5});
-  const std::uint64_t count = dice.between(1, dice.one_of({3, 40, 120}) / members + 1);
-  const std::uint64_t steps = dice.between(1, dice.one_of({8, 60, 60}));
-  const double step = dice.one_of({1.0 / 128, 1.0 / 32, 1.0 / 32, 1.0 / 8});
-  const bool backward = dice.chance(0.15);
-  const double start = backward ? steps * step : 0, end = backward ? 0 : steps * step;
-
-  std::string text = fmt::format("name = '{}'\n", name);
-  const auto set = [&](std::string_view key, const auto& value) {
-    text += fmt::format("{} = {}\n", key, value);
-  };
-  set("field.source", fmt::format("'{}'", flow));
-  set("field.cells", sizes(dice, axes, 4, axes == 2 ? 32 : 10));
-  set("field.interval", step * steps / dice.one_of({0.5, 1.0, 2.7, 6.0}));
-  set("field.members", members);
-  if (dice.chance(0.3)) set("field.top_and_bottom", "'leave'");
-  set("time.start", start);
-  set("time.end", end);
-  set("time.step", step);
-  set("time.record_every", step * dice.between(1, dice.one_of({1, 7, 70})));
-  set("particles.count", count);
-  set("particles.seed", dice.below(1000));
-  if (dice.chance(0.25))
-    set("particles.region",
-        axes == 2 ? "[[0.3, 0.31], [0.3, 0.31]]" : "[[0.3, 0.31], [0.3, 0.31], [0.3, 0.31]]");
-  if (dice.chance(0.3)) set("particles.release", fmt::format("[0, {}]", steps * step));
-  set("physics.name", dice.one_of({"'rk4'", "'midpoint'", "'euler'"}));
-  if (dice.chance(0.9)) set("tuning.brick", sizes(dice, axes, 2, axes == 2 ? 12 : 6));
-  if (dice.chance(0.9)) set("tuning.shard_size", dice.between(count / 8 + 1, count / 2 + 1));
-  if (dice.chance(0.9)) set("tuning.leg_steps", dice.between(steps / 8 + 1, steps / 2 + 1));
-  return text;
+job::Physics compile_wanderer(std::size_t ballast_bytes) {
+  job::Submission submission = must(job::parse_job(R"(
+      field = {source = "jet", cells = [4, 4, 4], interval = 1}
+      time = {start = 0, end = 1, step = 1, record_every = 1}
+      particles.count = 1
+      physics.name = "rk4")"));
+  submission.job.physics = {.source = fmt::format("#define BALLAST {}\n{}", ballast_bytes, wanderer)};
+  must(physics::prepare(submission));
+  return submission.job.physics;
 }
+
+const job::Physics& light_wanderer() {
+  static const job::Physics physics = compile_wanderer(5);
+  return physics;
+}
+
+const job::Physics& heavy_wanderer() {
+  static const job::Physics physics = compile_wanderer(24 * KiB);
+  return physics;
+}
+
+const supply::WindFiles& wind_files() {
+  static const supply::WindFiles files(2, {1, 3, 10, 18});
+  return files;
+}
+
+class JobText {
+ public:
+  JobText(Dice& dice, const std::string& name) : dice_(dice) {
+    set("name", fmt::format("'{}'", name));
+    steps_ = dice.between(1, dice.one_of({8, 60, 60, 200}));
+    dice.chance(0.06) ? draw_files() : draw_flow();
+    if (dice.chance(0.3)) set("field.top_and_bottom", "'leave'");
+    const std::uint64_t count = dice.between(1, dice.one_of({3, 40, 120, 300}) / members_ + 1);
+    set("particles.count", count);
+    set("particles.seed", dice.below(1000));
+    set("physics.name", dice.one_of({"'rk4'", "'midpoint'", "'euler'"}));
+    if (dice.chance(0.9)) set("tuning.shard_size", dice.between(count / 12 + 1, count / 2 + 1));
+    if (dice.chance(0.9)) set("tuning.leg_steps", dice.between(steps_ / 16 + 1, steps_ / 2 + 1));
+  }
+  const std::string& text() const { return text_; }
+
+ private:
+  void set(std::string_view key, const auto& value) { text_ += fmt::format("{} = {}\n", key, value); }
+
+  std::string sizes(int axes, std::uint64_t least, std::uint64_t most) {
+    std::vector<std::uint64_t> values(axes);
+    for (std::uint64_t& value : values) value = dice_.between(least, most);
+    return fmt::format("[{}]", fmt::join(values, ", "));
+  }
+
+  void draw_flow() {
+    const std::string_view flow = dice_.one_of({"double-gyre", "jet", "vortices"});
+    const int axes = flow == "double-gyre" ? 2 : 3;
+    const double step = dice_.one_of({1.0 / 128, 1.0 / 32, 1.0 / 32, 1.0 / 8}), length = steps_ * step;
+    const bool backward = dice_.chance(0.15);
+    members_ = dice_.one_of({1, 1, 1, 2, 3, 5});
+    set("field.source", fmt::format("'{}'", flow));
+    set("field.cells", sizes(axes, 4, axes == 2 ? 32 : 10));
+    set("field.interval", length / dice_.one_of({0.5, 1.0, 2.7, 6.0}));
+    set("field.members", members_);
+    set("time.start", backward ? length : 0);
+    set("time.end", backward ? 0 : length);
+    set("time.step", step);
+    set("time.record_every", step * dice_.between(1, dice_.one_of({1, 7, 70})));
+    if (dice_.chance(0.25)) set("particles.region", fmt::format("[{}]", fmt::join(std::vector<std::string>(axes, "[0.3, 0.31]"), ", ")));
+    if (dice_.chance(0.3)) set("particles.release", fmt::format("[0, {}]", length));
+    if (dice_.chance(0.9)) set("tuning.brick", sizes(axes, 2, axes == 2 ? 12 : 6));
+  }
+
+  void draw_files() {
+    const std::uint64_t seconds = dice_.between(1, 4);
+    steps_ = 4 * seconds;
+    members_ = 2;
+    set("field.source", "'netcdf'");
+    set("field.files", fmt::format("['{}', '{}']", wind_files().path(0).string(), wind_files().path(1).string()));
+    set("field.wind", "['u', 'v', 'w']");
+    set("time.start", "1970-01-01T00:00:00Z");
+    set("time.end", fmt::format("1970-01-01T00:00:0{}Z", seconds));
+    set("time.step", 0.25);
+    set("time.record_every", 0.25 * dice_.between(1, 5));
+    set("tuning.brick", sizes(3, 5, 14));
+  }
+
+  Dice& dice_;
+  std::string text_;
+  std::uint64_t steps_ = 0, members_ = 1;
+};
 
 // As if they had come from a seed file.
 void list_seeds(Dice& dice, job::Submission& submission) {
@@ -64,15 +144,12 @@ void list_seeds(Dice& dice, job::Submission& submission) {
     }
     seed.release = dice.chance(0.5) ? 0 : dice.between(0, job.timeline.steps);
   }
+  job.text += "# with listed seeds\n";
 }
 
-template <class T>
-T must(Result<T> result) {
-  if (!result) throw std::runtime_error("a drawn job was refused: " + result.error().message);
-  if constexpr (!std::is_void_v<T>) return std::move(*result);
-}
-
-void trace_alone(SampleJob& sample) {
+SampleJob trace_alone(job::Submission submission) {
+  if (!submission.job.physics.builtin.empty()) must(physics::prepare(submission));
+  SampleJob sample{std::move(submission)};
   const job::Job& job = sample.submission.job;
   must(must(physics::reference(sample.submission))({0, job.trajectories()}, [&](auto tracks) -> Result<> {
     sample.tracks.insert(sample.tracks.end(), tracks.begin(), tracks.end());
@@ -85,16 +162,40 @@ void trace_alone(SampleJob& sample) {
       sample.digest.add(track.trajectory, job.timeline.time_at(track.steps[record]), values);
     }
   }
+  return sample;
+}
+
+void doom(Dice& dice, SampleJob& sample) {
+  const job::Track& track = sample.tracks[dice.below(sample.tracks.size())];
+  if (track.steps.back() == track.steps.front()) return;
+  const double step = dice.below(track.steps.back() - track.steps.front());
+  sample.submission.job.physics.parameters["doomed_step"] = step;
+  sample.submission.job.text += fmt::format("# which throws at an age of {} steps\n", step);
+  sample.doomed = true;
 }
 
 }  // namespace
 
 SampleJob draw_job(Dice dice, const std::string& name) {
-  SampleJob sample{must(job::parse_job(draw_text(dice, name)))};
-  if (dice.chance(0.15)) list_seeds(dice, sample.submission);
-  must(physics::prepare(sample.submission));
-  trace_alone(sample);
+  job::Submission submission = must(job::parse_job(JobText(dice, name).text()));
+  job::Job& job = submission.job;
+  if (dice.chance(0.15)) list_seeds(dice, submission);
+  const bool wanders = dice.chance(0.15) && job.field.flow != field::Flow::files;
+  if (wanders) {
+    job.physics = job.timeline.steps <= 30 && dice.chance(0.15) ? heavy_wanderer() : light_wanderer();
+    job.text += fmt::format("# with the wandering physics, and {} bytes of state\n", job.physics.state_bytes);
+  }
+  SampleJob sample = trace_alone(std::move(submission));
+  if (wanders && dice.chance(0.15)) doom(dice, sample);
   return sample;
+}
+
+SampleJob sample_job(std::string_view text) { return trace_alone(must(job::parse_job(text))); }
+
+void prepare_job_inputs() {
+  light_wanderer();
+  heavy_wanderer();
+  wind_files();
 }
 
 }  // namespace tidewright::sim

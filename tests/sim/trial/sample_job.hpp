@@ -12,8 +12,16 @@ struct SampleJob {
   std::vector<job::Track> tracks;  // by trajectory
   job::Digest digest;
   std::uint64_t steps = 0;
+  // Its physics throws, so it must fail. The tracks are what it would have given otherwise.
+  bool doomed = false;
 };
 
 SampleJob draw_job(Dice dice, const std::string& name);
+// From the text of a job file with a built-in physics.
+SampleJob sample_job(std::string_view text);
+
+// Compiles the physics and writes the wind files that some jobs use. That is otherwise done on first use,
+// and takes seconds, so do it before forking. A child must then end by _Exit, or it removes the files.
+void prepare_job_inputs();
 
 }  // namespace tidewright::sim

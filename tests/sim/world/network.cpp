@@ -72,7 +72,9 @@ bool Network::send(Peer to, Channel channel, Bytes frame) {
   ++traffic_.frames_sent[static_cast<std::size_t>(channel)];
   traffic_.bytes_sent[static_cast<std::size_t>(channel)] += frame.size();
   loop_.spend((conditions.frame_cpu + scaled(1ns, frame.size() * conditions.byte_cpu_ns)) / 2);
-  fabric_.scheduler_.note(XXH3_64bits_withSeed(frame.data(), frame.size(), to));
+  // A job's definition may name temporary files, so control's frames count only by their size.
+  const std::size_t bytes_noted = channel == Channel::control ? 0 : frame.size();
+  fabric_.scheduler_.note(XXH3_64bits_withSeed(frame.data(), bytes_noted, to << 32 | frame.size()));
   if (fabric_.tap && !fabric_.tap(machine_, connection->other_than(this).machine, channel, frame))
     return true;
   if (!fabric_.dice_.chance(conditions.loss_chance)) transmit(connection, channel, std::move(frame));
