@@ -37,6 +37,9 @@ void Route::detour(const membership::View& view, NodeId self, std::mt19937_64& r
   if (next == no_node && random() % std::max<std::size_t>(3, groups.nodes() / 16) != 0) {
     const std::size_t group = random() % groups.count();
     next = relays_of_group(view, group)[random() % 2];
+    // The view is as old as the silence, so a node that it calls absent may be the only way.
+    if (next == no_node) next = groups.node(group, random() % groups.size());
+    if (next == view.coordinator) next = self;
   }
   relay_ = next == no_node || next == relay_ ? self : next;
 }
