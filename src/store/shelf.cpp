@@ -218,8 +218,11 @@ void Shelf::audit(std::function<void(std::map<JobId, std::uint32_t>)> done) {
 void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
   const Entry* entry = catalog_.find(key);
   if (entry == nullptr || entry->place != place) return;
-  platform_.log.warn("store: lost shard {}, leg {}, at {} in {}: {}", key.shard, key.leg, place.offset,
-                     place.file, why);
+  // One bad file may have thousands of chunks.
+  const bool news = std::exchange(last_bad_file_, place.file) != place.file;
+  platform_.log.log(news ? spdlog::level::warn : spdlog::level::debug,
+                    "store: lost shard {}, leg {}, at {} in {}: {}", key.shard, key.leg, place.offset,
+                    place.file, why);
   catalog_.remove(key);
   changed_();
 }

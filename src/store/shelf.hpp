@@ -55,6 +55,7 @@ class Shelf {
   Catalog catalog_;
   std::map<ChunkKey, Arrival> arriving_;
   std::map<JobId, platform::Instant> erased_;
+  std::string last_bad_file_;
 
   bool checked_ = false;
   std::vector<std::string> unscanned_;
