@@ -32,7 +32,11 @@ void Scrubber::read_next() {
   const ChunkKey key = entry->first;
   next_ = {key.job, key.shard, key.leg + 1};
   credit_bytes_ -= std::max<std::int64_t>(entry->second.bytes(), read_cost_bytes_min);
-  shelf_.reread(key, [this](const auto&) { read_next(); });
+  shelf_.reread(key, [this](const std::optional<Bytes>& chunk) {
+    // Damage comes in runs, and a dead disk must not take days to be found out.
+    if (!chunk) credit_bytes_ = bytes_each_interval;
+    read_next();
+  });
 }
 
 }  // namespace tidewright::store

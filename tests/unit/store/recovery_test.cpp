@@ -131,6 +131,15 @@ TEST(Scrub, FindsDamageAndMissingFilesThatNobodyReads) {
   EXPECT_EQ(cluster.durable_on(leg(2)), (Nodes{0, 1}));
 }
 
+TEST(Scrub, HurriesThroughARuinedDisk) {
+  Cluster cluster(2);
+  cluster.job = sample::make_job(400, 400, 200);
+  cluster.keep_shard(0, 0);
+  cluster.tamper(1, [](Bytes& bytes) { std::ranges::fill(bytes, std::byte{0}); });
+  cluster.world.run_for(11s);
+  EXPECT_EQ(legs_on(cluster, 1), Legs{});
+}
+
 TEST(Copy, GivesANodeOnlyWhatItLacks) {
   for (const bool spare : {false, true}) {
     Cluster cluster(4);
