@@ -43,7 +43,7 @@ class Slabs {
 // One slab at one snapshot: unpacked, with fill values as NaN, and in the order that the file had.
 struct Slab {
   Box box;
-  std::unique_ptr<float[]> values;
+  std::shared_ptr<float> values;
   std::size_t bytes = 0;
   std::ptrdiff_t origin = 0;  // where box.first is in `values`
   std::array<std::ptrdiff_t, 3> strides{};

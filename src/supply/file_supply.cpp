@@ -287,6 +287,8 @@ void FileSupply::fetch(JobId id, field::BrickKey key, std::shared_ptr<float> val
   parts_->begin({id, key, std::move(values), std::move(done)});
 }
 
+std::uint32_t FileSupply::lead_max(JobId id) const { return parts_->server.reach(id).lead_max; }
+
 std::uint64_t FileSupply::bytes_loaded(JobId id) const {
   const auto found = parts_->jobs.find(id);
   return found == parts_->jobs.end() ? 0 : found->second.bytes_received + parts_->server.bytes_read(id);

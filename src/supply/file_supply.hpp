@@ -23,6 +23,8 @@ class FileSupply {
   // The errors are read_brick's. Callers bound what is outstanding.
   void fetch(JobId id, field::BrickKey key, std::shared_ptr<float> values,
              std::function<void(Result<>)> done);
+  // Each slab is read once if no fetch is more than this many windows ahead of its member's frontier.
+  std::uint32_t lead_max(JobId id) const;
   // Read from files or got from other nodes, at 4 bytes a value.
   std::uint64_t bytes_loaded(JobId id) const;
 

@@ -3,6 +3,9 @@
 namespace tidewright::supply {
 namespace {
 
+// Tracing needs two snapshots and usually fetches about three more.
+constexpr std::int64_t snapshots_in_use = 5;
+
 // With the map's node, so that the number of tiny slabs has a bound too.
 std::size_t cost_of(const field::Slab& slab) { return slab.bytes + 256; }
 

@@ -54,7 +54,4 @@ class SlabCache {
   Slabs slabs_;
 };
 
-// Tracing needs two snapshots and fetches up to three more, so these are in use at once.
-constexpr std::int64_t snapshots_in_use = 5;
-
 }  // namespace tidewright::supply

@@ -49,6 +49,20 @@ void SlabServer::stop(JobId id) {
   });
 }
 
+SlabServer::Reach SlabServer::reach(JobId id) const {
+  const field::Description& field = jobs_.at(id).job->field();
+  const std::int64_t held =
+      std::min(nodes_ * cache_.bytes_max() / field.members / field.snapshot_bytes(), std::size_t{1} << 24);
+  // A window has two snapshots, and one more is set aside because slabs are not dealt quite evenly.
+  const std::int64_t spare = held - 3;
+  const std::int64_t together =
+      std::ranges::max(field.files.layouts, {}, &field::Layout::slab_snapshots).slab_snapshots;
+  const std::int64_t kept = std::clamp<std::int64_t>(spare, 1, together);
+  const std::int64_t read_ahead = std::max<std::int64_t>(kept - 1, 1);
+  return {static_cast<std::uint32_t>(kept),
+          static_cast<std::uint32_t>(std::max<std::int64_t>(spare - read_ahead, 1))};
+}
+
 std::uint64_t SlabServer::bytes_read(JobId id) const {
   const auto found = jobs_.find(id);
   return found == jobs_.end() ? 0 : found->second.bytes_read;
@@ -161,13 +175,10 @@ void SlabServer::read_next() {
 
 bool SlabServer::begin_read(const SlabName& name, bool ahead) {
   const Served& served = jobs_.at(name.job);
-  const field::Description& field = served.job->field();
-  const field::Slabs slabs(field, name.key);
+  const field::Slabs slabs(served.job->field(), name.key);
 
-  // Snapshots that are inflated anyway are kept, if the cluster has room for them beside those in use.
-  const auto held =
-      static_cast<std::int64_t>(nodes_ * cache_.bytes_max() / field.members / field.snapshot_bytes());
-  const std::int64_t kept_max = held - snapshots_in_use + 2;
+  // Later snapshots that are inflated anyway are kept too.
+  const std::int64_t kept_max = reach(name.job).kept_max;
   const auto [earliest, latest] = slabs.inflated_together();
   field::SlabKey end = name.key;
   std::int64_t kept = 1;

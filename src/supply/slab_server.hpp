@@ -25,12 +25,19 @@ class SlabServer {
     virtual void on_error(Ticket ticket, const Error& error) = 0;
   };
 
+  // What a member's readers have room for, if they have as much memory as this one.
+  struct Reach {
+    std::uint32_t kept_max;  // of the snapshots that are inflated together
+    std::uint32_t lead_max;  // as in FileSupply
+  };
+
   SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker, std::size_t memory_bytes);
 
   void set_cluster_size(std::size_t nodes) { nodes_ = nodes; }
   void start(JobId id, std::shared_ptr<const FileJob> job);
   void stop(JobId id);
   void on_ask(NodeId from, Ask ask);
+  Reach reach(JobId id) const;
   std::uint64_t bytes_read(JobId id) const;
 
  private:

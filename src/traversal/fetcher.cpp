@@ -31,10 +31,10 @@ bool Fetcher::prepare(QueueKey key, Pins& pins, std::ptrdiff_t& pins_left) {
   return ready;
 }
 
-void Fetcher::read_ahead(QueueKey key) {
+void Fetcher::read_ahead(QueueKey key, std::uint32_t frontier) {
   const std::uint32_t end =
       std::min<std::uint32_t>(key.window + 1 + KNOB("READAHEAD", 2), kit_.windows.count());
-  for (std::uint32_t window = key.window + 1; window < end; ++window) {
+  for (std::uint32_t window = key.window + 1; window < end && window <= horizon(frontier); ++window) {
     const field::BrickKey brick{key.member, kit_.windows.snapshots(window)[1], key.brick};
     if (cache_.contains(kit_.id, brick)) continue;
     if (trouble() || outstanding_ >= pins_max() || !cache_.has_room_ahead()) return;

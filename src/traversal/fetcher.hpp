@@ -19,7 +19,9 @@ class Fetcher {
   // How many bricks all the queues together may pin.
   std::ptrdiff_t pins_max() const;
   // Particles are in this brick now, so some will probably be in it in the next windows.
-  void read_ahead(QueueKey key);
+  void read_ahead(QueueKey key, std::uint32_t frontier);
+  // The last window to fetch for. Beyond it, readers would evict slabs that the frontier still needs.
+  std::uint32_t horizon(std::uint32_t frontier) const { return frontier + files_.lead_max(kit_.id); }
 
   // A `failure` stays. A file that is `unavailable` is tried again, and forgotten once that works.
   std::optional<Error> trouble() const;

@@ -29,8 +29,8 @@ bool Scheduler::is_resident(QueueKey key, Queue& queue) const {
 }
 
 void Scheduler::survey() {
-  auto frontier = oldest_windows();
-  for (auto& [member, window] : frontier) {
+  frontier_ = oldest_windows();
+  for (auto& [member, window] : frontier_) {
     window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
     cache_.set_frontier(kit_.id, member, kit_.windows.snapshots(window)[0]);
   }
@@ -46,9 +46,10 @@ void Scheduler::survey() {
     auto& [key, queue] = *entry;
     if (before && (before->window != key.window || before->member != key.member)) weight /= KNOB("AGE", 4);
     before = key;
-    bool ready = room_ahead || key.window == frontier[key.member] || is_resident(key, queue);
+    bool ready = room_ahead || key.window == frontier_[key.member] || is_resident(key, queue);
     if (kit_.from_files())
-      ready = ready && fetcher_.prepare(key, queue.pins, pins_left) && !fetcher_.resting();
+      ready = ready && key.window <= fetcher_.horizon(frontier_[key.member]) &&
+              fetcher_.prepare(key, queue.pins, pins_left) && !fetcher_.resting();
     holding_back_ |= !ready;
     if (!ready) continue;
     const std::size_t particles = queue.particles.size() / kit_.particle_bytes;
@@ -77,7 +78,7 @@ std::vector<Work::Visit> Scheduler::take_visits() {
     Bytes particles = queues_.take(candidate->queue, particles_max * kit_.particle_bytes);
     task_ns += static_cast<double>(particles.size()) / static_cast<double>(kit_.particle_bytes) *
                visit_ns(key.brick);
-    if (kit_.from_files()) fetcher_.read_ahead(key);
+    if (kit_.from_files()) fetcher_.read_ahead(key, frontier_.at(key.member));
     being_stepped_.insert(key);
     visits.push_back({key, std::move(particles), std::move(pins)});
   }

@@ -56,6 +56,7 @@ class Scheduler {
   const exchange::Exchange& exchange_;
   Fetcher& fetcher_;
   Queues queues_;
+  std::map<std::uint32_t, std::uint32_t> frontier_;  // a window for each member
   std::multiset<QueueKey> being_stepped_;
   std::vector<Candidate> candidates_;
   std::vector<float> brick_ns_;

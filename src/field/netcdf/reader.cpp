@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netcdf.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -11,6 +12,17 @@
 
 namespace tidewright::field::netcdf {
 namespace {
+
+// Large slabs get pages of their own. On the heap, the library's small blocks settle in the holes that
+// evicted slabs leave, and the heap grows well beyond what is cached.
+std::shared_ptr<float> allocate(std::size_t floats) {
+  const std::size_t bytes = floats * sizeof(float);
+  if (bytes < 256 * KiB) return {new float[floats], std::default_delete<float[]>()};
+  void* pages =
+      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  if (pages == MAP_FAILED) throw std::bad_alloc();
+  return {static_cast<float*>(pages), [bytes](float* values) { ::munmap(values, bytes); }};
+}
 
 // HDF5 reports a failing disk and a chunk that will not inflate alike. Only the first sets errno.
 tl::unexpected<Error> unreadable(const File& file, const Array& array, int status) {
@@ -44,7 +56,7 @@ Result<SharedSlab> read_one(const Description& field, SlabKey key, const Array& 
       slab->strides[a] = field.axes[a].reversed ? -stride : stride;
       if (field.axes[a].reversed) slab->origin += stride * (in_file.size[a] - 1);
     }
-  slab->values = std::make_unique_for_overwrite<float[]>(values);
+  slab->values = allocate(values);
   slab->bytes = values * sizeof(float);
 
   // Floats are unpacked where they are read.

@@ -148,6 +148,20 @@ TEST_F(FileSupplyTest, WithTooLittleMemoryItReadsAgain) {
   EXPECT_GT(times_read(), 1);
 }
 
+TEST_P(ReadOnce, WhenTracingLeadsItsFrontierByAllThatIsAllowed) {
+  const WindFiles files(1, std::get<0>(GetParam()));
+  const bool backward = std::get<1>(GetParam());
+  start(files, 3, 3.1, backward);
+  const std::uint32_t span = nodes_[0]->supply.lead_max(job_id) + 2;
+  EXPECT_GE(span, 6);
+  for (std::uint32_t frontier = 0; frontier + span <= WindFiles::snapshots; ++frontier)
+    for (std::uint32_t n = frontier; n < frontier + span; ++n) {
+      fetch_snapshot(backward ? WindFiles::snapshots - 1 - n : n);
+      settle();
+    }
+  EXPECT_EQ(times_read(), 1);
+}
+
 TEST_F(FileSupplyTest, TheNextSnapshotIsReadAhead) {
   const WindFiles files(1, {});
   start(files, 3, 4);
