@@ -145,6 +145,8 @@ class Control::Parts final : public platform::Network::Receiver {
       lead_refused_ = false;
     }
     beat_ = pulse.beat;
+    // A coordinator that speaks but does not hear finds everyone absent, which says nothing of our side.
+    if (view().alive(id_)) election_->set_reached(beat_.reached);
     pulse_sender_ = from;
     worker_.acknowledge_inventory(recognised_ ? own->inventory : 0);
     if (recognised_ && introduced_ && bulletin_.version() == pulse.news.version) {

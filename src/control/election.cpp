@@ -20,13 +20,9 @@ void Election::set_view(const membership::View& view, NodeId self) {
     return std::tuple(!view.present(node), groups.rank_of(node), groups.group_of(node));
   };
   place_ = 0;
-  std::uint32_t alive = 0;
   for (NodeId node = 0; node < view.members.size(); ++node) {
-    if (view.alive(node)) ++alive;
     if (node != view.coordinator && turn(node) < turn(self)) ++*place_;
   }
-  // A coordinator that speaks but does not hear finds everyone absent. That says nothing of our side.
-  if (view.alive(self)) reached_ = alive;
   punctual_ = view.members[self].standing != membership::Standing::slow;
 }
 
@@ -115,7 +111,7 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.
   // The smaller tries again now and then, since it may have grown. A side of unknown size goes first.
-  const Duration turn = reached_ > vigil.reached ? 2s : reached_ == 0 ? 20s : 30s;
+  const Duration turn = !reached_ ? 20s : *reached_ > vigil.reached ? 2s : 30s;
   if (vigil.reached * 2 <= vigil.nodes && now - lead_since_ > turn + pace_.slack) {
     return "it cannot reach most nodes";
   }

@@ -17,6 +17,8 @@ class Election {
 
   // The view fixes the order of succession, in which nodes wait their turn to look.
   void set_view(const membership::View& view, NodeId self);
+  // The strength of this node's side, from a coordinator that counts it in.
+  void set_reached(std::uint32_t reached) { reached_ = reached; }
   // Called several times a beat.
   void tick(bool discontented, const Pace& pace);
 
@@ -35,7 +37,7 @@ class Election {
   Pace pace_;
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
-  std::uint32_t reached_ = 0;           // living nodes, in the last view that had it among them
+  std::optional<std::uint32_t> reached_;
   bool punctual_ = true;
 
   std::optional<Duration> discontented_since_;

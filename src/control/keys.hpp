@@ -17,7 +17,8 @@ struct Lead {
 // Rewritten by the coordinator a few times a second, to show that it lives and can reach the registry.
 struct Vigil {
   Duration period{};
-  std::uint32_t reached = 0, nodes = 0;
+  std::uint32_t reached = 0;  // living nodes whose disks work: the side of a partition with most should lead
+  std::uint32_t nodes = 0;
   bool yielding = false;
 
   void serialize(auto& archive) { archive(period, reached, nodes, yielding); }

@@ -78,10 +78,11 @@ struct Beat {
   Epoch epoch = 0;
   Duration round{};  // the coordinator's watch when it was sent
   Pace pace;
+  std::uint32_t reached = 0;   // as in the vigil
   bool yielding = false;       // the coordinator would like to be replaced
   std::vector<Traced> traced;  // the jobs that every node should have started
 
-  void serialize(auto& archive) { archive(epoch, round, pace, yielding, traced); }
+  void serialize(auto& archive) { archive(epoch, round, pace, reached, yielding, traced); }
 };
 
 // From the coordinator to a relay, with a directive for each node behind it; and then to each of those.

@@ -125,7 +125,7 @@ void Coordinator::pulse() {
   pulsed_at_ = platform_.clock.now();
   pulse_alarm_->set(pace.beat());
   tenure_.keep_vigil({.period = std::max<Duration>(busy_ ? 200ms : 400ms, pace.beat()),
-                      .reached = static_cast<std::uint32_t>(nodes_ ? nodes_->alive() : 0),
+                      .reached = nodes_ ? nodes_->with_sound_disks() : 0,
                       .nodes = pace.nodes,
                       .yielding = is_slow()});
   roster_.tick();

@@ -181,6 +181,7 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
   beat.epoch = epoch_;
   beat.round = now;
   beat.pace = pace_;
+  beat.reached = with_sound_disks();
   // Calling the absent finds those that have lost track of the coordinator, even while etcd is down.
   const bool call = now - called_at_ > std::max<Duration>(500ms, 2 * pace_.beat());
   if (call) {
@@ -213,6 +214,14 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
     add_definitions(pulse, definitions);
     links_.send(view().members[relay].address, std::move(pulse));
   }
+}
+
+std::uint32_t Nodes::with_sound_disks() const {
+  std::uint32_t count = 0;
+  for (NodeId node = 0; node < facts_.size(); ++node) {
+    if (view().alive(node) && facts_[node].status.disk.fault.empty()) ++count;
+  }
+  return count;
 }
 
 bool Nodes::all_ready() const {

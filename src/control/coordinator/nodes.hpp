@@ -36,6 +36,7 @@ class Nodes {
   const membership::View& view() const { return editor_.view(); }
   Census census() const { return {view(), facts_, several_hosts_, watch_.now(), pace_}; }
   std::size_t alive() const { return alive_; }
+  std::uint32_t with_sound_disks() const;  // of those alive
 
   // The roster has grown. Its new nodes are absent until they join.
   void extend(const std::vector<std::string>& addresses);
