@@ -58,7 +58,7 @@ class Cluster:
         """Returns the seconds from before `submit` to the end of `wait`."""
         began = time.monotonic()
         job.id = self.call("submit", *job.arguments()).strip()
-        self.call("wait", job.id, "--timeout", 1800)
+        self.call("wait", job.id, "--timeout", os.environ.get("TIDEWRIGHT_BENCH_TIMEOUT_S", 1800))
         return time.monotonic() - began
 
     def status(self, job):
