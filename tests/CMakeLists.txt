@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 
 add_subdirectory(sim)
+if(TIDEWRIGHT_SANITIZE MATCHES fuzzer)
+  add_subdirectory(fuzz)
+endif()
 
 # tests/unit/FOLDER tests src/FOLDER.
 file(GLOB folders CONFIGURE_DEPENDS LIST_DIRECTORIES true RELATIVE ${CMAKE_CURRENT_SOURCE_DIR}/unit unit/*)

@@ -18,7 +18,11 @@ using maths::sin;
 constexpr int width = 8;
 using Doubles = double __attribute__((vector_size(8 * width)));
 using Floats = float __attribute__((vector_size(4 * width)));
+#ifdef __clang__  // which only lints and fuzzes, and cannot combine the two
+#define FOR_EACH_PROCESSOR
+#else
 #define FOR_EACH_PROCESSOR [[gnu::target_clones("avx512f", "avx2", "default"), gnu::flatten]]
+#endif
 
 // What depends on x alone, for eight points.
 struct alignas(64) Terms {

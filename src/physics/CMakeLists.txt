@@ -1,5 +1,5 @@
 tidewright_library(physics tw_job ${CMAKE_DL_LIBS})
-target_compile_options(tw_physics PRIVATE -fvect-cost-model=dynamic)
+target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
 
 # The kit (kit.hpp): what each user's physics is compiled with.
 set(include ${PROJECT_SOURCE_DIR}/include)
@@ -19,7 +19,7 @@ fixed_maths_object(${here}/maths.o "" ${inexact} ${inexact_float} ${exact} ${exa
 set_source_files_properties(runtime/runtime.cpp PROPERTIES HEADER_FILE_ONLY ON)
 add_custom_command(
   OUTPUT ${here}/runtime.o
-  COMMAND ${CMAKE_CXX_COMPILER} -std=c++20 -O2 -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
+  COMMAND g++ -std=c++20 -O2 -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
           -I${include} -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/runtime.cpp -o ${here}/runtime.o
   DEPENDS runtime/runtime.cpp ${headers}
   VERBATIM)

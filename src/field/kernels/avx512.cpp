@@ -31,9 +31,13 @@ Words only(unsigned lanes, Words x) { return Words(_mm512_maskz_mov_epi32(lanes,
 
 constexpr Ints iota = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15};
 
+template <class Vector>
+Vector shuffled(Vector a, Vector b, Ints lanes) {
+  return Vector(_mm512_permutex2var_ps(__m512(a), __m512i(lanes), __m512(b)));
+}
+
 WordsOfDoubles words_of(Doubles a, Doubles b) {
-  return {__builtin_shuffle(Words(a), Words(b), 2 * iota + 1),
-          __builtin_shuffle(Words(a), Words(b), 2 * iota)};
+  return {shuffled(Words(a), Words(b), 2 * iota + 1), shuffled(Words(a), Words(b), 2 * iota)};
 }
 Floats narrowed(Doubles a, Doubles b) {
   return _mm512_insertf32x8(_mm512_castps256_ps512(_mm512_cvtpd_ps(a)), _mm512_cvtpd_ps(b), 1);
@@ -59,19 +63,19 @@ template <int components>
   const auto two = [&](int i) {  // the rows of two lanes, interleaved
     constexpr Ints earlier = iota / 2 + iota % 2 * 16;
     const Floats a = one(i), b = one(i + 1);
-    return lerp(__builtin_shuffle(a, b, earlier), __builtin_shuffle(a, b, earlier + 8),
+    return lerp(shuffled(a, b, earlier), shuffled(a, b, earlier + 8),
                 Floats(_mm512_set1_pd(read<double>(&s.later_weights[i]))));
   };
   const auto four = [&](int i) {  // u of four lanes, then v, then w
     constexpr Ints west = iota / 4 * 2 + iota % 2 + iota % 4 / 2 * 16;
     const Floats a = two(i), b = two(i + 2);
-    return lerp(__builtin_shuffle(a, b, west), __builtin_shuffle(a, b, west + 2 * components),
+    return lerp(shuffled(a, b, west), shuffled(a, b, west + 2 * components),
                 _mm512_broadcast_f32x4(_mm_loadu_ps(&s.parts[0][i])));
   };
   const Floats a = four(lane), b = four(lane + 4);
   constexpr Ints u = iota % 4 + iota % 8 / 4 * 16;
 #pragma GCC unroll 3
-  for (int c = 0; c < components; ++c) out[c] = _mm512_castps512_ps256(__builtin_shuffle(a, b, u + 4 * c));
+  for (int c = 0; c < components; ++c) out[c] = _mm512_castps512_ps256(shuffled(a, b, u + 4 * c));
 }
 
 // A row of a single level is four floats, so a register takes four lanes' rows.
@@ -85,7 +89,8 @@ template <int components>
       return _mm512_insertf32x4(values, _mm_loadu_ps(from + s.offsets[i + 3]), 3);
     };
     const auto spread = [&](const Lanes<float>& weights) {
-      return __builtin_shuffle(Floats(_mm512_castps128_ps512(_mm_loadu_ps(&weights[i]))), iota / 4);
+      return Floats(
+          _mm512_permutexvar_ps(__m512i(iota / 4), _mm512_castps128_ps512(_mm_loadu_ps(&weights[i]))));
     };
     const Floats y = spread(s.parts[1]);
     return lerp(lerp(row(rows.earlier), row(rows.earlier + rows.dy), y),
@@ -93,7 +98,7 @@ template <int components>
   };
   const Floats a = four(lane), b = four(lane + 4);
   constexpr Ints west = iota % 8 * 4 + iota / 8;
-  const Floats both = lerp(__builtin_shuffle(a, b, west), __builtin_shuffle(a, b, west + 2),
+  const Floats both = lerp(shuffled(a, b, west), shuffled(a, b, west + 2),
                            _mm512_broadcast_f32x8(_mm256_loadu_ps(&s.parts[0][lane])));
   out[0] = _mm512_castps512_ps256(both);
   out[1] = _mm512_extractf32x8_ps(both, 1);

@@ -1,0 +1,79 @@
+# Each target installs what it needs, on Debian 12. CMake does the building.
+#
+#   make          builds build/bin/tidewright
+#   make demo     traces the double gyre on a local cluster, and draws it
+#   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-sanitize, test-fuzz
+#   make bundle   makes build/bundle, which runs on machines with none of our packages
+#   make format   rewrites the C++ in our layout
+
+JOBS ?= $(shell nproc)
+SEEDS ?= 2000
+SANITIZED_SEEDS ?= 40
+FUZZ_SECONDS ?= 20
+
+SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
+# A test cluster keeps several cores busy.
+PYTEST_JOBS = $(shell expr \( $(JOBS) + 3 \) / 4)
+
+.NOTPARALLEL:
+.PHONY: all demo bundle test lint format test-unit test-sim test-system test-sanitize test-fuzz built venv clean
+.PHONY: packages-build packages-demo packages-test
+
+# $(call build,PRESET,OPTIONS)
+build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
+
+all: packages-build
+	$(call build,release,--target tidewright)
+
+demo: packages-demo all venv
+	mkdir -p demo
+	build/bin/tidewright run examples/double-gyre/gyre.toml -o demo/gyre.nc
+	TIDEWRIGHT_PYTHON=$(CURDIR)/build/venv/bin/python build/bin/tidewright plot demo/gyre.nc -o demo/gyre.png
+	@echo "The trajectories are in demo/gyre.nc, and their picture is demo/gyre.png."
+
+bundle: all
+	tools/bundle build build/bundle
+
+test: test-unit test-sim test-system lint test-sanitize test-fuzz
+
+test-unit: built
+	ctest --test-dir build -j $(JOBS) --output-on-failure
+
+test-sim: built
+	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
+
+test-system: built venv
+	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests
+
+test-sanitize: packages-test
+	$(call build,sanitize)
+	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure
+	build-sanitize/bin/tidewright-sim --seeds $(SANITIZED_SEEDS) -j $(JOBS)
+
+test-fuzz: packages-test
+	$(call build,fuzz)
+	tests/fuzz/run $(FUZZ_SECONDS)
+
+lint: packages-test
+	@clang-format-14 --dry-run -Werror $(SOURCES)
+	cmake --preset release --log-level=WARNING >/dev/null
+	@tools/tidy $(JOBS)
+
+format: packages-test
+	@clang-format-14 -i $(SOURCES)
+
+built: packages-test
+	$(call build,release)
+
+packages-build packages-demo packages-test:
+	@tools/install-packages $(@:packages-%=%)
+
+venv: packages-demo build/venv/installed
+
+build/venv/installed: tests/requirements.txt
+	/usr/bin/python3 -m venv build/venv
+	build/venv/bin/pip install --quiet --disable-pip-version-check -r $<
+	touch $@
+
+clean:
+	rm -rf build build-sanitize build-fuzz demo

@@ -1,0 +1,45 @@
+// Chunks from a disk or a peer. Checksums would stop nearly every input at the door, so the input is also
+// tried as the one slice of a chunk whose checksums are right, as docs/storage.md defines them.
+#include "store/chunk.hpp"
+
+#include <xxhash.h>
+
+namespace tidewright::store {
+namespace {
+
+std::uint64_t hash(ByteView bytes, std::uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+Bytes chunk_around(ByteView rows, const SliceFormat& format) {
+  ChunkHeader header{.trajectories = format.trajectories, .slices = 1, .format = format};
+  const std::uint64_t slice_checksum = hash(bytes_of(header.key), hash(rows, 0));
+  const std::uint32_t begin = sizeof header + sizeof(std::uint32_t);
+  header.bytes = begin + sizeof slice_checksum + rows.size();
+  const std::array offsets{begin, header.bytes};
+  header.fingerprint =
+      hash(bytes_of(slice_checksum), hash(bytes_of(offsets), hash(bytes_of(header.tally), 0)));
+  header.checksum = hash(bytes_of(header).subspan(offsetof(ChunkHeader, fingerprint)), 0);
+  Bytes chunk;
+  for (const ByteView part : {bytes_of(header), bytes_of(header.bytes), bytes_of(slice_checksum), rows})
+    append(chunk, part);
+  return chunk;
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
+  const ByteView bytes(data, size);
+  TW_CHECK(!read_checkpoint(bytes) || check_chunk(bytes));
+  if (size < 3) return 0;
+
+  const SliceFormat format{1 + unsigned(data[0]) % 8, unsigned(data[1]) % 64, unsigned(data[2]) % 16};
+  const Bytes chunk = chunk_around(bytes.subspan(3), format);
+  TW_CHECK(check_chunk(chunk).has_value());
+  std::vector<job::Track> tracks(format.trajectories);
+  const bool readable = read_slice({}, 0, ByteView(chunk).subspan(slice_offsets(chunk)[0]), format, tracks);
+  TW_CHECK(readable == read_checkpoint(chunk).has_value());
+  return 0;
+}
+
+}  // namespace tidewright::store
