@@ -1,8 +1,8 @@
 #include "deploy/local_settings.hpp"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
+#include "base/toml.hpp"
 #include "deploy/ports.hpp"
 #include "deploy/process.hpp"
 #include "platform/real/files.hpp"

@@ -1,11 +1,11 @@
 // One table of a job file, read with messages that name the key and the remedy.
 #pragma once
 
-#include <toml++/toml.h>
-
 #include <optional>
 #include <string>
 #include <vector>
+
+#include "base/toml.hpp"
 
 namespace tidewright::job {
 

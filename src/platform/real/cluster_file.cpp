@@ -1,8 +1,8 @@
 #include "platform/real/cluster_file.hpp"
 
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
+#include "base/toml.hpp"
 #include "platform/real/address.hpp"
 #include "platform/real/files.hpp"
 
