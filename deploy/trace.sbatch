@@ -5,26 +5,59 @@
 # Usage: sbatch --nodes=N trace.sbatch STATE JOB.toml OUT [OPTIONS OF `tidewright node`]
 #
 # Starts a node on each machine of the allocation, traces the job, and exports it to OUT.
-# If the allocation ends first, submit the same command again: it goes on from what was stored.
+# If the allocation ends first, submit it again on the same machines: it goes on from what was stored.
 #
-#   STATE            a private folder that all the machines share; it keeps the cluster file and the job's id
-#   TIDEWRIGHT_DATA  where the nodes' data folders are (default STATE/data). If this is on local disks,
-#                    a later allocation must have the same machines: use --nodelist.
-#   TIDEWRIGHT_PORT  the first node's port (default 7400)
-#   TIDEWRIGHT       the program (default: tidewright, on PATH)
+#   STATE            a folder that all the machines share, for the cluster file, the job's id and the logs
+#   TIDEWRIGHT_DATA  where to put the nodes' data folders, best on local disks (default STATE/data)
+#   TIDEWRIGHT_PORT  the first node's port; the others count up from it (default 7400)
+#   TIDEWRIGHT       the program (default tidewright, on PATH)
 set -euo pipefail
-state=$(realpath -m "$1") job=$2 out=$3
+STATE=$(realpath -m "$1") job=$2 out=$3
 shift 3
-tidewright=${TIDEWRIGHT:-tidewright}
-data=${TIDEWRIGHT_DATA:-$state/data}
-(umask 077 && mkdir -p "$state")
+export STATE TIDEWRIGHT=${TIDEWRIGHT:-tidewright} TIDEWRIGHT_DATA=${TIDEWRIGHT_DATA:-$STATE/data}
+export TIDEWRIGHT_CLUSTER=$STATE/cluster.toml
+(umask 077 && mkdir -p "$STATE" "$STATE/logs")
 
-# Slurm's names for machines need not be names on the network.
-mapfile -t hosts < <(scontrol show node "$SLURM_JOB_NODELIST" | grep -oP '\bNodeAddr=\K\S+')
-addresses=()
-for i in "${!hosts[@]}"; do addresses+=("${hosts[i]}:$((${TIDEWRIGHT_PORT:-7400} + i))"); done
+# One line for each machine: Slurm's name for it, which need not be a name on the network, and its address.
+machines=$(scontrol --oneliner show node "$SLURM_JOB_NODELIST" |
+  sed -E 's/^NodeName=(\S+).* NodeAddr=(\S+).*/\1 \2/' |
+  awk -v port="${TIDEWRIGHT_PORT:-7400}" '{ print $1, $2 ":" port++ }')
+count=$(wc -l <<<"$machines")
 
-# On other machines than last time, the cluster keeps its keys and its data, and takes new addresses.
-export TIDEWRIGHT_CLUSTER=$state/cluster.toml
-etcd=$(IFS=, && echo "${addresses[*]:0:${#addresses[@]} < 3 ? 1 : 3}")
-[[ -e $TIDEWRIGHT_CLUSTER ]] || "$tidewright" init --cluster "$TIDEWRIGHT_CLUSTER" --etcd "$etcd"
+if [[ ! -e $TIDEWRIGHT_CLUSTER ]]; then
+  echo "$machines" >"$STATE/machines"
+  etcd=$(head -n $((count < 3 ? 1 : 3)) "$STATE/machines" | cut -d' ' -f2 | paste -sd,)
+  "$TIDEWRIGHT" init --cluster "$TIDEWRIGHT_CLUSTER" --etcd "$etcd"
+elif [[ $machines != "$(<"$STATE/machines")" ]]; then
+  echo "The cluster in $STATE lives on other machines or ports." \
+    "Give sbatch --nodelist=$(cut -d' ' -f1 "$STATE/machines" | paste -sd,)" >&2
+  exit 2
+fi
+
+# A node that crashes is started again. A task that is lost altogether is done without.
+keep_node_running() {
+  local name=$SLURMD_NODENAME address status
+  address=$(awk -v name="$name" '$1 == name { print $2 }' "$STATE/machines")
+  while true; do
+    "$TIDEWRIGHT" node --data "$TIDEWRIGHT_DATA/$name" --listen "$address" --host "$name" \
+      --log "$STATE/logs/$name.log" "$@"
+    status=$?
+    ((status != 0 && status != 2)) || return $status
+    sleep 1
+  done
+}
+srun --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
+  bash -c "$(declare -f keep_node_running); keep_node_running \"\$@\"" node "$@" &
+nodes=$!
+trap 'kill $nodes 2>/dev/null || true; wait' EXIT
+
+# A job is cut to suit the nodes that are there when it is submitted, so give them all two minutes to come.
+ready() { "$TIDEWRIGHT" status --json 2>/dev/null | grep -o '"ready": *true' | wc -l; }
+while (($(ready) < count && SECONDS < 120)); do
+  kill -0 $nodes
+  sleep 1
+done
+
+[[ -s $STATE/job ]] || "$TIDEWRIGHT" submit "$job" >"$STATE/job"
+"$TIDEWRIGHT" wait "$(<"$STATE/job")"
+"$TIDEWRIGHT" export "$(<"$STATE/job")" -o "$out"

@@ -1,4 +1,5 @@
 find_package(GTest REQUIRED)
+include(GoogleTest)
 
 add_subdirectory(sim)
 if(TIDEWRIGHT_SANITIZE MATCHES fuzzer)
@@ -12,7 +13,7 @@ foreach(folder IN LISTS folders)
   add_executable(${folder}_test ${sources})
   target_include_directories(${folder}_test PRIVATE .)
   target_link_libraries(${folder}_test PRIVATE tw_${folder} tw_simworld GTest::gtest_main)
-  add_test(NAME ${folder} COMMAND ${folder}_test)
+  gtest_discover_tests(${folder}_test TEST_PREFIX ${folder}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
 endforeach()
 
 # This test includes the yardstick, which is written for OpenMP and AVX, and is right without them.

@@ -1,0 +1,41 @@
+"""Ports for servers that a test starts by itself."""
+
+import os
+import random
+import socket
+from pathlib import Path
+
+
+def _is_free(port):
+    with socket.socket() as probe:
+        try:
+            probe.bind(("", port))
+        except OSError:
+            return False
+    return True
+
+
+def free_ports(count):
+    """Consecutive free ports, below those that `up` uses, with those that `init` derives from them free too."""
+    choose = random.SystemRandom()
+    for _ in range(100):
+        first = choose.randrange(6100, 7000)
+        ports = range(first, first + count)
+        if all(_is_free(port + offset) for port in ports for offset in (0, 1000, 2000, 3000)):
+            return ports
+    raise AssertionError("no free ports")
+
+
+def listening(pid):
+    """The (address, port) of each TCP socket on which a process listens."""
+    own = {os.path.realpath(link).rpartition("[")[2].rstrip("]") for link in Path(f"/proc/{pid}/fd").iterdir()}
+    found = []
+    for table, family in (("tcp", socket.AF_INET), ("tcp6", socket.AF_INET6)):
+        path = Path(f"/proc/{pid}/net/{table}")
+        for fields in map(str.split, path.read_text().splitlines()[1:] if path.exists() else []):
+            if fields[3] == "0A" and fields[9] in own:
+                address, port = fields[1].split(":")
+                raw = bytes.fromhex(address)
+                words = b"".join(raw[at : at + 4][::-1] for at in range(0, len(raw), 4))
+                found.append((socket.inet_ntop(family, words), int(port, 16)))
+    return found

@@ -1,0 +1,113 @@
+"""deploy/trace.sbatch, against a real Slurm with four nodes on this machine."""
+
+import contextlib
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE_S, ROOT, Cluster, GatedJob, until
+from ports import free_ports
+
+CONFIGURATION = """
+ClusterName=test
+SlurmctldHost={host}(127.0.0.1)
+SlurmctldPort={ports[0]}
+SlurmUser=root
+AuthInfo=socket={folder}/munge.sock
+StateSaveLocation={folder}/state
+SlurmdSpoolDir={folder}/spool-%n
+SlurmctldPidFile={folder}/slurmctld.pid
+SlurmdPidFile={folder}/%n.pid
+ProctrackType=proctrack/linuxproc
+SelectType=select/cons_tres
+SlurmdParameters=config_overrides
+ReturnToService=2
+NodeName=n[1-4] NodeHostname={host} NodeAddr=127.0.0.1 Port=[{ports[1]}-{ports[4]}] CPUs=1
+PartitionName=all Nodes=ALL Default=YES
+"""
+
+
+@pytest.fixture
+def slurm():
+    """Runs one of Slurm's commands, and returns what it prints."""
+    if os.geteuid() != 0 or not shutil.which("slurmctld"):
+        pytest.skip("needs Slurm, and to be root")
+    with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as daemons:
+        folder = Path(name)  # short, since it holds sockets
+        environment = os.environ | {"SLURM_CONF": str(folder / "slurm.conf"), "TIDEWRIGHT": str(BINARY)}
+        host = socket.gethostname().partition(".")[0]
+        (folder / "slurm.conf").write_text(CONFIGURATION.format(host=host, folder=folder, ports=free_ports(5)))
+        (folder / "key").write_bytes(os.urandom(64))
+        environment["TIDEWRIGHT_PORT"] = str(free_ports(4)[0])
+
+        def start(*line):
+            daemon = daemons.enter_context(subprocess.Popen(line, env=environment, stdin=subprocess.DEVNULL))
+            daemons.callback(daemon.terminate)
+
+        def command(*line):
+            done = subprocess.run(line, env=environment, capture_output=True, text=True, timeout=PATIENCE_S, check=True)
+            return done.stdout.strip()
+
+        files = {"key-file": "key", "socket": "munge.sock", "pid-file": "munge.pid", "seed-file": "seed"}
+        start("munged", "-F", "-f", *(f"--{option}={folder / file}" for option, file in files.items()))
+        until((folder / "munge.sock").exists, "munge is up")
+        start("slurmctld", "-D")
+        for node in range(1, 5):
+            start("slurmd", "-D", "-N", f"n{node}")
+        until(lambda: command("sinfo", "--noheader", "--format=%D %T") == "4 idle", "Slurm's nodes are up")
+        yield command
+        command("scancel", "--user=root")
+        until(lambda: not command("squeue", "--noheader"), "Slurm's jobs have ended")
+
+
+def node_process(data):
+    """The pid of the node that uses this data folder, and its parent's; or nothing."""
+    for process in Path("/proc").glob("[0-9]*"):
+        with contextlib.suppress(OSError):
+            if f"\0--data\0{data}\0".encode() in (process / "cmdline").read_bytes():
+                return int(process.name), int((process / "stat").read_text().rpartition(")")[2].split()[1])
+    return None
+
+
+def test_a_job_outlives_a_crash_a_lost_task_and_its_allocation(slurm, tmp_path):
+    state, out, job = tmp_path / "state", tmp_path / "out.nc", GatedJob(tmp_path)
+    cluster = Cluster(state)
+
+    def allocate(nodes):
+        options = ["--parsable", f"--nodes={nodes}", f"--output={tmp_path}/%j.out"]
+        return slurm("sbatch", *options, ROOT / "deploy/trace.sbatch", state, job.file, out, "--threads", "1")
+
+    def await_end(allocation):
+        until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+        return (tmp_path / f"{allocation}.out").read_text()
+
+    def ready():
+        return [node["host"] for node in cluster.status()["nodes"] if node["ready"]]
+
+    first = allocate(4)
+    job_id = until(lambda: (state / "job").exists() and (state / "job").read_text().strip(), "the job is submitted")
+    until(lambda: cluster.status(job_id)["stored_until"] > 0, "something is stored")
+    slurm("scancel", first)
+    await_end(first)
+    assert not out.exists()
+    assert "--nodelist=n1,n2,n3,n4" in await_end(allocate(3))
+
+    second = allocate(4)
+    until(lambda: "running" in cluster("status", job_id, expect=None).stdout and len(ready()) == 4, "it has resumed")
+    crashed, _ = node_process(state / "data/n2")
+    os.kill(crashed, signal.SIGKILL)
+    until(lambda: (node_process(state / "data/n2") or [crashed])[0] != crashed, "the node is started again")
+    for pid in reversed(node_process(state / "data/n4")):
+        os.kill(pid, signal.SIGKILL)
+    job.let_through()
+    print(await_end(second))
+
+    assert (state / "job").read_text().strip() == job_id
+    assert job.reference().digest.encode() in subprocess.check_output(["ncdump", "-h", out])
+    assert not any(node_process(state / f"data/n{node}") for node in range(1, 5))
+    shutil.rmtree(state)
