@@ -78,15 +78,4 @@ NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> hold
   return apart == no_node && stored_twice(view, holders) ? search(false) : apart;
 }
 
-std::vector<NodeId> preferred_holders(const View& view, NodeId anchor, std::size_t count) {
-  std::vector<NodeId> holders;
-  if (count > 0 && view.alive(anchor)) holders.push_back(anchor);
-  while (holders.size() < count) {
-    const NodeId next = next_holder(view, anchor, holders);
-    if (next == no_node) break;
-    holders.push_back(next);
-  }
-  return holders;
-}
-
 }  // namespace tidewright::store

@@ -29,7 +29,4 @@ NodeId next_holder(
 NodeId next_holder(const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
                    const std::function<bool(NodeId)>& usable, bool several_hosts);
 
-// Where up to `count` copies go when all is well: `anchor`, if it is alive, and then its partners.
-std::vector<NodeId> preferred_holders(const membership::View& view, NodeId anchor, std::size_t count);
-
 }  // namespace tidewright::store

@@ -74,7 +74,7 @@ void Shelf::rewrite(ChunkKey key, const Entry& entry) {
   platform_.disk.read(entry.place.file, entry.place.offset, entry.bytes(), check);
 }
 
-Verdict Shelf::ask(const Ticket& ticket) const {
+Verdict Shelf::ask(const Ticket& ticket) {
   // A chunk that differs is wanted, so that `put` can say where it does.
   if (const Entry* held = catalog_.find(ticket.key)) {
     return {held->fingerprint == ticket.fingerprint ? Kind::stored : Kind::wanted};
@@ -84,7 +84,10 @@ Verdict Shelf::ask(const Ticket& ticket) const {
       (erased != erased_.end() && platform_.clock.now() < erased->second)) {
     return {Kind::wait};
   }
-  if (std::string fault = log_.fault(ticket.bytes); !fault.empty()) return {Kind::refused, std::move(fault)};
+  if (std::string fault = log_.fault(ticket.bytes); !fault.empty()) {
+    if (std::exchange(refused_bytes_, ticket.bytes) == 0) changed_();
+    return {Kind::refused, std::move(fault)};
+  }
   const bool swamped = log_.unsynced_bytes() >= unsynced_bytes_max || log_.busy_for() > stalled_after;
   return {swamped ? Kind::wait : Kind::wanted};
 }
@@ -132,6 +135,7 @@ void Shelf::erase(JobId job) {
   const platform::Instant now = platform_.clock.now();
   std::erase_if(erased_, [now](const auto& erased) { return erased.second <= now; });
   erased_[job] = now + erased_jobs_refused_for;
+  refused_bytes_ = 0;
   catalog_.remove(job);
   log_.erase(job);
 }

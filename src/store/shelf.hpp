@@ -19,9 +19,11 @@ class Shelf {
   const Log& log() const { return log_; }
   const Catalog& catalog() const { return catalog_; }
   bool checked() const { return checked_; }
+  // A disk that the store has filled still has some room, though not for the chunk that it last refused.
+  std::string fault() const { return log_.fault(refused_bytes_); }
 
   // What a `put` of this chunk would meet with.
-  Verdict ask(const Ticket& ticket) const;
+  Verdict ask(const Ticket& ticket);
   // For a checked chunk. The verdict is never `wanted`.
   void put(SharedBytes chunk, std::function<void(Verdict)> done);
   void erase(JobId job);
@@ -56,6 +58,7 @@ class Shelf {
   std::map<ChunkKey, Arrival> arriving_;
   std::map<JobId, platform::Instant> erased_;
   std::string last_bad_file_;
+  std::size_t refused_bytes_ = 0;
 
   bool checked_ = false;
   std::vector<std::string> unscanned_;

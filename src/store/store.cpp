@@ -155,7 +155,7 @@ DiskHealth Store::health() const {
   return {.free_bytes = parts_->platform.disk.free_bytes(),
           .held_bytes = shelf.catalog().bytes(),
           .checked = shelf.checked(),
-          .fault = shelf.log().fault(0)};
+          .fault = shelf.fault()};
 }
 
 std::map<JobId, Error> Store::troubles() const {

@@ -19,6 +19,16 @@ membership::View make_view(std::size_t nodes, std::size_t nodes_on_each_host) {
   return view;
 }
 
+Nodes preferred_holders(const membership::View& view, NodeId home, std::size_t count) {
+  Nodes holders;
+  while (holders.size() < count) {
+    const NodeId next = next_holder(view, home, holders);
+    if (next == no_node) break;
+    holders.push_back(next);
+  }
+  return holders;
+}
+
 TEST(Holders, SecondCopiesAreSpreadEvenlyAndLeaveTheHost) {
   for (const auto& [nodes, on_each] : {std::pair(2, 1), {7, 7}, {32, 16}, {33, 4}, {1000, 31}, {4096, 8}}) {
     const membership::View view = make_view(nodes, on_each);

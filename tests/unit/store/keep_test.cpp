@@ -123,6 +123,25 @@ TEST(Keep, FullDisksAreTroubleUntilThereIsRoom) {
   EXPECT_TRUE(cluster[0].troubles().empty());
 }
 
+TEST(Keep, ADiskThatChunksHaveFilledSaysSo) {
+  Cluster cluster(3);
+  cluster.job = sample::make_job(400, 400, 8);
+  cluster.drive(1).capacity_bytes = 128 * MiB + 100 * KiB;
+  cluster.keep_shard(0, 0);
+  EXPECT_EQ(cluster.holders(first), (Nodes{0, 1}));
+  EXPECT_EQ(cluster.holders({sample::id, 0, 7}), (Nodes{0, 2}));
+  EXPECT_EQ(cluster[1].health().fault, "its disk is full");
+  cluster.drive(1).capacity_bytes = GiB;
+  EXPECT_EQ(cluster[1].health().fault, "");
+}
+
+TEST(Keep, AHomeCutOffFromTheOtherHostGoesOnWithTwoDisksOfItsOwn) {
+  Cluster cluster(3, 2);
+  cluster.world.fabric.cut(cluster.machine(0).number, cluster.machine(2).number);
+  ASSERT_TRUE(cluster.keep(0, first, 4s));
+  EXPECT_EQ(cluster.durable_on(first), (Nodes{0, 1}));
+}
+
 TEST(Keep, ALoneNodeWaitsForAnother) {
   Cluster cluster(2);
   cluster.machine(1).kill();
