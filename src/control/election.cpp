@@ -110,8 +110,9 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
   if (now - vigil_since_ > vigil.period * 5 / 2 + pace_.slack / 2) return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.
-  // The smaller tries again now and then, since it may have grown. A side of unknown size goes first.
-  const Duration turn = !reached_ ? 20s : *reached_ > vigil.reached ? 2s : 30s;
+  // The smaller tries again now and then, since it may have grown. Whoever led longest ago goes first,
+  // or two lone nodes could pass the lead between them for ever.
+  const Duration turn = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
   if (vigil.reached * 2 <= vigil.nodes && now - lead_since_ > turn + pace_.slack) {
     return "it cannot reach most nodes";
   }
@@ -128,6 +129,7 @@ void Election::take_lead(Registry::Revision lead, Registry::Revision vigil, cons
     waiting_ = false;
     if (!revision) look_at_ = {};  // it may have worked, and the next look will tell
     if (!revision || *revision == 0) return;
+    led_at_ = watch_.now();
     platform_.log.info("taking over as coordinator, in epoch {}: {}", *revision, reason);
     on_lead_(own, static_cast<Epoch>(*revision));
   });

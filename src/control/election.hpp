@@ -37,7 +37,7 @@ class Election {
   Pace pace_;
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
-  std::optional<std::uint32_t> reached_;
+  std::uint32_t reached_ = 0;
   bool punctual_ = true;
 
   std::optional<Duration> discontented_since_;
@@ -46,6 +46,7 @@ class Election {
   std::uint32_t looks_ = 0;
   platform::Registry::Revision lead_seen_ = 0, vigil_seen_ = 0;
   Duration lead_since_{}, vigil_since_{};
+  Duration led_at_{};  // when it last took the lead
 };
 
 }  // namespace tidewright::control
