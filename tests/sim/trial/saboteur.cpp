@@ -24,7 +24,7 @@ std::vector<Machine*> machines_of(const std::vector<User*>& users) {
 }  // namespace
 
 Saboteur::Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Durability& durability,
-                   std::vector<User*> users, std::uint64_t steps, Findings& findings, Dice dice)
+                   std::vector<User*> users, Findings& findings, Dice dice)
     : world_(world),
       cluster_(cluster),
       onlooker_(onlooker),
@@ -32,8 +32,7 @@ Saboteur::Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Dur
       users_(std::move(users)),
       findings_(findings),
       dice_(dice),
-      faults_(world, cluster, durability, machines_of(users_), dice_.fork()),
-      steps_between_backups_(steps / 3 + 1) {
+      faults_(world, cluster, durability, machines_of(users_), dice_.fork()) {
   const std::size_t first = dice_.below(cluster.size());
   Victims others = choose(Role::everyone);
   std::erase(others, first);
@@ -41,12 +40,11 @@ Saboteur::Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Dur
   const auto apart = std::ranges::find_if(
       others, [&](std::size_t node) { return cluster.settings(node).host != cluster.settings(first).host; });
   spared_ = {first, apart == others.end() ? others.front() : *apart};
-  draw_plan(steps);
-  await_next();
 }
 
 // Each seed uses a few kinds of fault, again and again: that finds more than a little of everything.
-void Saboteur::draw_plan(std::uint64_t steps) {
+void Saboteur::plan_storm(std::uint64_t steps) {
+  steps_between_backups_ = steps / 3 + 1;
   std::vector<const Faults::Kind*> kinds(dice_.one_of({1, 2, 3, 3, 8}));
   for (const Faults::Kind*& kind : kinds) kind = &Faults::kinds()[dice_.below(Faults::kinds().size())];
   const bool some_last = dice_.chance(0.25);
@@ -72,6 +70,7 @@ void Saboteur::draw_plan(std::uint64_t steps) {
     if (dice_.chance(0.15)) strike.role = Role::coordinator;
     strike.lasting = some_last && strike.kind->may_last && dice_.chance(0.5);
   }
+  await_next();
 }
 
 void Saboteur::watch_progress() {

@@ -13,10 +13,10 @@ class Saboteur {
  public:
   enum class Cue { progress, last_strike, submission, new_view, new_coordinator, done };
 
-  // `steps` is how many the jobs need in all.
   Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Durability& durability,
-           std::vector<User*> users, std::uint64_t steps, Findings& findings, Dice dice);
+           std::vector<User*> users, Findings& findings, Dice dice);
 
+  void plan_storm(std::uint64_t steps);  // that the jobs need in all
   void watch_progress();  // after every event
   void cue(Cue cue);
   // Every strike has been dealt, and undone unless it is to last.
@@ -35,7 +35,6 @@ class Saboteur {
     bool lasting;
   };
 
-  void draw_plan(std::uint64_t steps);
   void await_next();
   void launch();
   void deal(const Strike& strike);
@@ -57,7 +56,7 @@ class Saboteur {
   std::size_t next_ = 0, pending_ = 0;
   Victims spared_;  // by lasting faults: two nodes, on two hosts if there are two
   std::uint64_t back_up_at_step_ = 0;
-  const std::uint64_t steps_between_backups_;
+  std::uint64_t steps_between_backups_ = 0;
 };
 
 }  // namespace tidewright::sim

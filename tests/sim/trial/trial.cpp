@@ -18,14 +18,15 @@ constexpr Duration storm_max = 10min, recovery_max = 3min;
 class Trial {
  public:
   Trial(std::uint64_t seed, const TrialOptions& options)
-      : dice_(seed),
-        scenario_(draw_scenario(dice_.fork())),
+      : stormy_(!options.scenario),
+        dice_(seed),
+        scenario_(options.scenario ? *options.scenario : draw_scenario(dice_.fork())),
         world_(dice_.bits(), scenario_.conditions),
         cluster_(make_cluster()),
         onlooker_(world_),
         durability_(cluster_),
         judge_(scenario_, onlooker_, durability_, findings_),
-        saboteur_(world_, cluster_, onlooker_, durability_, make_users(), scenario_.steps(), findings_,
+        saboteur_(world_, cluster_, onlooker_, durability_, make_users(), findings_,
                   dice_.fork()) {
     if (options.show_logs) {
       world_.show_logs();
@@ -35,15 +36,21 @@ class Trial {
     for (std::size_t node = 0; node < cluster_.size(); ++node) {
       world_.after(scenario_.nodes[node].starts_at, [this, node] { saboteur_.start(node); });
     }
-    if (options.meddle) options.meddle(world_, cluster_);
+    if (stormy_) saboteur_.plan_storm(scenario_.steps());
+    if (options.meddle) options.meddle({world_, cluster_, onlooker_, durability_});
   }
   ~Trial() { world_.end(); }
 
   Findings run() {
     await([this] { return saboteur_.finished(); }, storm_max, Promise::ends_once_healed, "the storm to pass");
     world_.remark("HEALED");
+    const Duration healed_at = world_.now();
     await([this] { return all_ended(); }, recovery_max, Promise::ends_once_healed,
           "every job to end and be read");
+    const Duration took = world_.now() - healed_at;
+    findings_.mark(took < 10s   ? "jobs ended within 10 s of healing"
+                   : took < 30s ? "jobs ended within 30 s of healing"
+                                : "jobs ended later");
     inspect();
     judge_.close();
     if (!findings_.sound()) world_.remark("BROKEN " + findings_.how);
@@ -136,7 +143,7 @@ class Trial {
 
     std::size_t sound_nodes = 0;
     for (std::size_t node = 0; node < cluster_.size(); ++node) sound_nodes += !saboteur_.is_lost(node);
-    const bool spare = sound_nodes == cluster_.size() && sound_nodes >= 3 && dice_.chance(0.1);
+    const bool spare = stormy_ && sound_nodes == cluster_.size() && sound_nodes >= 3 && dice_.chance(0.1);
     if (spare) findings_.mark("a third copy was awaited");
     await_slowly([&] { return all_have_copies(spare ? 3 : 2); }, Promise::copies_made_again,
                  "copies to be made");
@@ -173,6 +180,7 @@ class Trial {
     return true;
   }
 
+  const bool stormy_;
   Dice dice_;
   Findings findings_;
   const Scenario scenario_;

@@ -2,15 +2,26 @@
 // be read whole, and have its lost copies made again. docs/simulator.md lists what is checked.
 #pragma once
 
-#include "sim/cluster/cluster.hpp"
+#include "sim/cluster/onlooker.hpp"
+#include "sim/trial/durability.hpp"
 #include "sim/trial/findings.hpp"
+#include "sim/trial/scenario.hpp"
 
 namespace tidewright::sim {
 
+struct Stage {
+  World& world;
+  Cluster& cluster;
+  const Onlooker& onlooker;
+  Durability& durability;
+};
+
 struct TrialOptions {
   bool show_logs = false;
-  // Is given the world before it runs, to plant a defect that the checks should then find.
-  std::function<void(World&, Cluster&)> meddle;
+  // In place of the one that the seed would draw. There is then no storm, but for what `meddle` does.
+  std::optional<Scenario> scenario;
+  // Is given the stage before anything runs, to script a fault or to plant a defect.
+  std::function<void(const Stage&)> meddle;
 };
 
 Findings run_trial(std::uint64_t seed, const TrialOptions& options = {});

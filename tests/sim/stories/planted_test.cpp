@@ -1,0 +1,116 @@
+// A checker that has never failed proves nothing. Each test plants one defect and expects its complaint.
+//
+// Shipped code has no switch for any of this. A defect is a drive that lies, or a shipped function that the
+// linker sends through a wrapper here (see --wrap in CMakeLists.txt).
+#include "sim/stories/story.hpp"
+#include "store/chunk.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+enum class Defect { none, one_copy_is_enough, one_host_is_enough, lost_particle, doubled_record, flipped_value };
+Defect planted = Defect::none;
+
+constexpr Trajectory victim = 17;
+
+}  // namespace
+
+bool real_stored_twice(const membership::View&, std::span<const NodeId>, bool) asm("__real_" STORED_TWICE);
+bool stored_twice(const membership::View&, std::span<const NodeId>, bool) asm("__wrap_" STORED_TWICE);
+void real_add(store::ChunkBuilder*, Trajectory, Step, ByteView) asm("__real_" ADD_RECORD);
+void add(store::ChunkBuilder*, Trajectory, Step, ByteView) asm("__wrap_" ADD_RECORD);
+
+bool stored_twice(const membership::View& view, std::span<const NodeId> holders, bool several_hosts) {
+  if (planted == Defect::one_copy_is_enough) return !holders.empty();
+  return real_stored_twice(view, holders, several_hosts && planted != Defect::one_host_is_enough);
+}
+
+// The home still sums the right digest, so only reading the records can tell.
+void add(store::ChunkBuilder* builder, Trajectory trajectory, Step step, ByteView values) {
+  if (trajectory == victim && step >= 16 && planted == Defect::lost_particle) return;
+  Bytes written(values.begin(), values.end());
+  const bool spoilt = trajectory == victim && step == 12;
+  if (spoilt && planted == Defect::flipped_value) written[0] ^= std::byte{1};
+  if (spoilt && planted == Defect::doubled_record) real_add(builder, trajectory, step - 1, written);
+  real_add(builder, trajectory, step, written);
+}
+
+namespace {
+
+struct Planted : testing::Test {
+  ~Planted() override { planted = Defect::none; }
+
+  static Promise broken_by(Defect defect, bool read_meanwhile, const std::function<void(const Stage&)>& story = {}) {
+    planted = defect;
+    Scenario scenario = plain_scenario({"a", "b", "c"});
+    scenario.errands[0].read_meanwhile = read_meanwhile;
+    return tell(scenario, story).broken;
+  }
+};
+
+TEST_F(Planted, NothingIsFoundWithoutADefect) { EXPECT_EQ(broken_by(Defect::none, true), Promise::none); }
+
+TEST_F(Planted, ADroppedFsync) {
+  const auto lie = [](const Stage& stage) { stage.cluster.machine(1).drive.sync_lies = true; };
+  EXPECT_EQ(broken_by(Defect::none, false, lie), Promise::durable_when_done);
+}
+
+TEST_F(Planted, DoneAtOneCopy) {
+  EXPECT_EQ(broken_by(Defect::one_copy_is_enough, false), Promise::durable_when_done);
+}
+
+TEST_F(Planted, BothCopiesOnOneHost) {
+  planted = Defect::one_host_is_enough;
+  const Findings findings = tell(plain_scenario({"a", "a", "b"}), [](const Stage& stage) {
+    stage.cluster.machine(2).drive.capacity_bytes = 0;
+  });
+  EXPECT_EQ(findings.broken, Promise::durable_when_done);
+}
+
+TEST_F(Planted, ALostParticle) { EXPECT_EQ(broken_by(Defect::lost_particle, false), Promise::exact_trajectories); }
+
+TEST_F(Planted, ADoubledRecord) {
+  EXPECT_EQ(broken_by(Defect::doubled_record, false), Promise::exact_trajectories);
+}
+
+TEST_F(Planted, AFalsePrefix) { EXPECT_EQ(broken_by(Defect::flipped_value, true), Promise::true_prefixes); }
+
+// To the checker this is a restart on an old disk. The node goes on from its memory of what it held,
+// as one would that trusted an index.
+TEST_F(Planted, AStaleDiskTakenOnTrust) {
+  const auto swap_disk = [](const Stage& stage) {
+    stage.world.after(1500ms, [stage] {
+      stage.world.after(1s, [stage, old = stage.cluster.machine(1).drive.files()] {
+        stage.durability.damage(1, [&](Drive& drive) { drive.replace_with(old); });
+        stage.durability.on_death(1);
+      });
+    });
+  };
+  EXPECT_EQ(broken_by(Defect::none, false, swap_disk), Promise::durable_when_done);
+}
+
+TEST_F(Planted, AForgottenJob) {
+  const auto forget = [](const Stage& stage) {
+    stage.world.after(1500ms, [stage] {
+      std::ignore = stage.world.registry.commit({.erase_prefixes = {control::keys::jobs}});
+      stage.cluster.machine(0).kill();
+    });
+  };
+  EXPECT_EQ(broken_by(Defect::none, false, forget), Promise::never_forgotten);
+}
+
+TEST_F(Planted, AJobThatNeverEnds) {
+  const auto block = [](const Stage& stage) {
+    drop_frames(stage, [](auto, auto, platform::Channel channel, auto) { return channel == platform::Channel::store; });
+  };
+  EXPECT_EQ(broken_by(Defect::none, false, block), Promise::ends_once_healed);
+}
+
+TEST(Trace, DependsOnTheSeedAlone) {
+  const auto trace_of = [](std::uint64_t seed) { return run_trial(seed, {.scenario = plain_scenario({"a", "b"})}).trace; };
+  EXPECT_EQ(trace_of(1), trace_of(1));
+  EXPECT_NE(trace_of(1), trace_of(2));
+}
+
+}  // namespace
+}  // namespace tidewright::sim

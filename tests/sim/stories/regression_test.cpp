@@ -1,0 +1,67 @@
+// Each of these failed once. journal/bugs-the-simulator-found.md tells how.
+#include "sim/stories/story.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+TEST(Regression, AJobOfSeveralLegsEndsWithNoFaultAtAll) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), {}));
+}
+
+TEST(Regression, TheCoordinatorMissesItsOwnFirstPulse) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), [](const Stage& stage) {
+    drop_frames(stage, [dropped = false](std::size_t from, std::size_t to, auto, auto) mutable {
+      return from == to && !std::exchange(dropped, true);
+    });
+  }));
+}
+
+TEST(Regression, TwoDeafNodesDoNotKeepTheLeadBetweenThem) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
+    stage.world.after(1500ms, [stage] { deafen(stage, 0); });
+    stage.world.after(1500ms, [stage] { deafen(stage, 1); });
+  }));
+}
+
+TEST(Regression, NodesThatOnceStoodAloneGetAnotherTurnToLead) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [](const Stage& stage) {
+    stage.world.after(1500ms, [stage] {
+      for (std::size_t node = 0; node < 4; ++node) deafen(stage, node);
+    });
+    stage.world.after(20s, [stage] {
+      stage.world.fabric.mend_all();
+      deafen(stage, 0);
+      deafen(stage, 1);
+    });
+  }));
+}
+
+TEST(Regression, AHomeIsCutOffFromTheOnlyOtherHost) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "a", "a", "b"}),
+                    [](const Stage& stage) { stage.world.after(1500ms, [stage] { cut_link(stage, 1, 3); }); }));
+}
+
+TEST(Regression, TheOnlyRelayIsAbsentInAnOldView) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), [](const Stage& stage) {
+    // The job then needs nodes 1 and 2, and node 1 can reach the coordinator only through node 2.
+    stage.cluster.machine(0).drive.capacity_bytes = 0;
+    stage.world.after(1500ms, [stage] { stage.cluster.machine(2).kill(); });
+    stage.world.after(4s, [stage] { cut_link(stage, 0, 1); });
+    stage.world.after(5s, [stage] { stage.cluster.start(2); });
+  }));
+}
+
+TEST(Regression, TheLargerSideOfAPartitionHasNoWorkingDisk) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
+    stage.world.after(1500ms, [stage] {
+      for (std::size_t node = 0; node < 3; ++node) {
+        stage.cluster.machine(node).drive.capacity_bytes = 0;
+        cut_link(stage, node, 3);
+        cut_link(stage, node, 4);
+      }
+    });
+  }));
+}
+
+}  // namespace
+}  // namespace tidewright::sim
