@@ -10,6 +10,7 @@ using membership::Standing;
 constexpr Duration slack_max = 10s;
 constexpr Duration slow_lateness_min = 20ms;
 constexpr int slow_lateness_factor = 6;
+constexpr Duration stranded_max = 3s;
 
 // The greatest value once an eighth of them, and at least one, are left out.
 Duration typical(std::vector<Duration> values) {
@@ -43,6 +44,11 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
   // A node that speaks but does not hear is no use either.
   node.heard_at = std::min(now, std::max(node.heard_at, round + pace.silence()));
   if (node.heard_at == now && !node.back_since) node.back_since = now;
+}
+
+void Detector::stranded(NodeId id, bool is_stranded, Duration now) {
+  std::optional<Duration>& since = nodes_.at(id).stranded_since;
+  since = is_stranded ? std::optional(since.value_or(now)) : std::nullopt;
 }
 
 bool Detector::refused(NodeId id, NodeId witness, Duration now) {
@@ -107,7 +113,8 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
       continue;
     }
     const Duration threshold = std::max(slow_lateness_min, slow_lateness_factor * climate.usual);
-    if (climate.alive >= 3 && node.lateness.usual > threshold) {
+    const bool stranded = node.stranded_since && now - *node.stranded_since > stranded_max + pace.slack;
+    if (climate.alive >= 3 && (node.lateness.usual > threshold || stranded)) {
       if (node.standing == Standing::present) node.slownesses.add(now);
       node.late_at = now;
     }
@@ -115,7 +122,8 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
     const Standing standing = slow ? Standing::slow : Standing::present;
     if (standing == node.standing) continue;
     const char* reason = was_absent ? "it has been heard again" : "it is punctual again";
-    verdicts.push_back({id, standing, slow ? "its alarms ring far later than the others'" : reason});
+    if (slow) reason = stranded ? "it cannot store its chunks" : "its alarms ring far later than the others'";
+    verdicts.push_back({id, standing, reason});
   }
 
   for (const Verdict& verdict : verdicts) {

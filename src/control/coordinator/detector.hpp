@@ -24,6 +24,8 @@ class Detector {
   void admit(NodeId node, membership::Standing standing, Duration from);
   // A report has come by `relay`, from a node that last heard the pulse sent at `round`.
   void heard(NodeId node, NodeId relay, Duration round, Lateness lateness, Duration now, const Pace& pace);
+  // Whether it finds no two disks for its chunks, though the cluster has them. It is then a poor home.
+  void stranded(NodeId node, bool is_stranded, Duration now);
   // Returns whether that is the first such word since the node was last heard.
   bool refused(NodeId node, NodeId witness, Duration now);
 
@@ -46,6 +48,7 @@ class Detector {
     Duration heard_at{};
     std::optional<Duration> back_since;  // while absent: heard without a break since then
     Lateness lateness;
+    std::optional<Duration> stranded_since;
     std::map<NodeId, Duration> witnesses;
     Duration late_at{};
     Record absences, slownesses;

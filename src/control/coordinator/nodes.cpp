@@ -96,6 +96,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   line.round = report.round;
   if (report.round >= line.version_sent_in) line.version_sent = report.version;
   detector_.heard(node, relay, report.round, report.lateness, now, pace_);
+  detector_.stranded(node, !report.store_troubles.empty() && trouble().empty(), now);
   for (const auto& [other, incarnation] : report.refused) {
     if (!view().alive(other) || view().members[other].incarnation != incarnation) continue;
     // A second witness is needed, and if the node is dead that costs no socket.

@@ -45,6 +45,9 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   }
   if (has_started(node) && activity->counts.steps < nodes_[node].counts.steps) retire(node);
   std::optional<Error> trouble = activity->trouble;
+  // Chunks that a node cannot store hold nobody up once its shards have other homes.
+  if (store_trouble != nullptr && store_trouble->kind == Error::Kind::unavailable && activity->shards.empty())
+    store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
   nodes_[node] = {activity->counts, activity->frontier, std::move(trouble)};

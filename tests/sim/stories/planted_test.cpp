@@ -8,7 +8,14 @@
 namespace tidewright::sim {
 namespace {
 
-enum class Defect { none, one_copy_is_enough, one_host_is_enough, lost_particle, doubled_record, flipped_value };
+enum class Defect {
+  none,
+  one_copy_is_enough,
+  one_host_is_enough,
+  lost_particle,
+  doubled_record,
+  flipped_value
+};
 Defect planted = Defect::none;
 
 constexpr Trajectory victim = 17;
@@ -40,7 +47,8 @@ namespace {
 struct Planted : testing::Test {
   ~Planted() override { planted = Defect::none; }
 
-  static Promise broken_by(Defect defect, bool read_meanwhile, const std::function<void(const Stage&)>& story = {}) {
+  static Promise broken_by(Defect defect, bool read_meanwhile,
+                           const std::function<void(const Stage&)>& story = {}) {
     planted = defect;
     Scenario scenario = plain_scenario({"a", "b", "c"});
     scenario.errands[0].read_meanwhile = read_meanwhile;
@@ -67,7 +75,9 @@ TEST_F(Planted, BothCopiesOnOneHost) {
   EXPECT_EQ(findings.broken, Promise::durable_when_done);
 }
 
-TEST_F(Planted, ALostParticle) { EXPECT_EQ(broken_by(Defect::lost_particle, false), Promise::exact_trajectories); }
+TEST_F(Planted, ALostParticle) {
+  EXPECT_EQ(broken_by(Defect::lost_particle, false), Promise::exact_trajectories);
+}
 
 TEST_F(Planted, ADoubledRecord) {
   EXPECT_EQ(broken_by(Defect::doubled_record, false), Promise::exact_trajectories);
@@ -101,13 +111,17 @@ TEST_F(Planted, AForgottenJob) {
 
 TEST_F(Planted, AJobThatNeverEnds) {
   const auto block = [](const Stage& stage) {
-    drop_frames(stage, [](auto, auto, platform::Channel channel, auto) { return channel == platform::Channel::store; });
+    drop_frames(stage, [](auto, auto, platform::Channel channel, auto) {
+      return channel == platform::Channel::store;
+    });
   };
   EXPECT_EQ(broken_by(Defect::none, false, block), Promise::ends_once_healed);
 }
 
 TEST(Trace, DependsOnTheSeedAlone) {
-  const auto trace_of = [](std::uint64_t seed) { return run_trial(seed, {.scenario = plain_scenario({"a", "b"})}).trace; };
+  const auto trace_of = [](std::uint64_t seed) {
+    return run_trial(seed, {.scenario = plain_scenario({"a", "b"})}).trace;
+  };
   EXPECT_EQ(trace_of(1), trace_of(1));
   EXPECT_NE(trace_of(1), trace_of(2));
 }

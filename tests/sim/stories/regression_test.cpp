@@ -37,8 +37,9 @@ TEST(Regression, NodesThatOnceStoodAloneGetAnotherTurnToLead) {
 }
 
 TEST(Regression, AHomeIsCutOffFromTheOnlyOtherHost) {
-  EXPECT_SOUND(tell(plain_scenario({"a", "a", "a", "b"}),
-                    [](const Stage& stage) { stage.world.after(1500ms, [stage] { cut_link(stage, 1, 3); }); }));
+  EXPECT_SOUND(tell(plain_scenario({"a", "a", "a", "b"}), [](const Stage& stage) {
+    stage.world.after(1500ms, [stage] { cut_link(stage, 1, 3); });
+  }));
 }
 
 TEST(Regression, TheOnlyRelayIsAbsentInAnOldView) {
@@ -48,6 +49,13 @@ TEST(Regression, TheOnlyRelayIsAbsentInAnOldView) {
     stage.world.after(1500ms, [stage] { stage.cluster.machine(2).kill(); });
     stage.world.after(4s, [stage] { cut_link(stage, 0, 1); });
     stage.world.after(5s, [stage] { stage.cluster.start(2); });
+  }));
+}
+
+TEST(Regression, AHomeWithAFullDiskCanReachOnlyOneOther) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), [](const Stage& stage) {
+    stage.cluster.machine(1).drive.capacity_bytes = 0;
+    stage.world.after(1500ms, [stage] { cut_link(stage, 1, 2); });
   }));
 }
 

@@ -16,14 +16,15 @@ inline Scenario plain_scenario(const std::vector<std::string>& hosts) {
   for (const std::string& host : hosts) {
     const std::size_t index = scenario.nodes.size();
     scenario.nodes.push_back(
-        {{.address = fmt::format("{}:{}", host, index), .host = host, .field_memory_bytes = MiB}, 20ms * index});
+        {{.address = fmt::format("{}:{}", host, index), .host = host, .field_memory_bytes = MiB},
+         20ms * index});
   }
   scenario.errands.push_back({.job = sample_job(R"(
       field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
-      time = {start = 0, end = 2, step = 0.03125, record_every = 0.125}
+      time = {start = 0, end = 8, step = 0.03125, record_every = 0.125}
       particles.count = 96
       physics.name = "rk4"
-      tuning = {brick = [4, 4, 4], shard_size = 8, leg_steps = 8})"),
+      tuning = {brick = [4, 4, 4], shard_size = 8, leg_steps = 16})"),
                               .submitted_at = 1s,
                               .read_meanwhile = true});
   scenario.costs = {.step_ns = 3e9 * hosts.size() / scenario.steps(), .task_max = 10ms};
@@ -52,8 +53,9 @@ inline void deafen(const Stage& stage, std::size_t node) {
 }
 
 // Sees frames before the onlooker does, and drops those for which it returns true.
-inline void drop_frames(const Stage& stage,
-                        std::function<bool(std::size_t from, std::size_t to, platform::Channel, ByteView)> drop) {
+inline void drop_frames(
+    const Stage& stage,
+    std::function<bool(std::size_t from, std::size_t to, platform::Channel, ByteView)> drop) {
   auto& tap = stage.world.fabric.tap;
   tap = [drop, next = tap](std::size_t from, std::size_t to, platform::Channel channel, Bytes& frame) {
     return !drop(from, to, channel, frame) && next(from, to, channel, frame);

@@ -67,10 +67,13 @@ void Judge::judge_done(JobId id, Job& job) {
 }
 
 void Judge::judge_failure(const control::JobStatus& status, const Job& job) {
-  if (!job.sample->doomed) return breach(Promise::no_failure_from_faults, status.id, "failed: " + status.reason);
+  if (!job.sample->doomed)
+    return breach(Promise::no_failure_from_faults, status.id, "failed: " + status.reason);
   findings_.marks["a job failed for its physics"] = 1;
-  if (status.reason.find("particle ") == std::string::npos || status.reason.find("step ") == std::string::npos) {
-    breach(Promise::honest_status, status.id, "failed without naming the particle and the step: " + status.reason);
+  if (status.reason.find("particle ") == std::string::npos ||
+      status.reason.find("step ") == std::string::npos) {
+    breach(Promise::honest_status, status.id,
+           "failed without naming the particle and the step: " + status.reason);
   }
 }
 

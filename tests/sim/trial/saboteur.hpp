@@ -17,7 +17,7 @@ class Saboteur {
            std::vector<User*> users, Findings& findings, Dice dice);
 
   void plan_storm(std::uint64_t steps);  // that the jobs need in all
-  void watch_progress();  // after every event
+  void watch_progress();                 // after every event
   void cue(Cue cue);
   // Every strike has been dealt, and undone unless it is to last.
   bool finished() const { return next_ == plan_.size() && pending_ == 0; }

@@ -107,7 +107,9 @@ class JobText {
     set("time.end", backward ? 0 : length);
     set("time.step", step);
     set("time.record_every", step * dice_.between(1, dice_.one_of({1, 7, 70})));
-    if (dice_.chance(0.25)) set("particles.region", fmt::format("[{}]", fmt::join(std::vector<std::string>(axes, "[0.3, 0.31]"), ", ")));
+    if (dice_.chance(0.25))
+      set("particles.region",
+          fmt::format("[{}]", fmt::join(std::vector<std::string>(axes, "[0.3, 0.31]"), ", ")));
     if (dice_.chance(0.3)) set("particles.release", fmt::format("[0, {}]", length));
     if (dice_.chance(0.9)) set("tuning.brick", sizes(axes, 2, axes == 2 ? 12 : 6));
   }
@@ -117,7 +119,8 @@ class JobText {
     steps_ = 4 * seconds;
     members_ = 2;
     set("field.source", "'netcdf'");
-    set("field.files", fmt::format("['{}', '{}']", wind_files().path(0).string(), wind_files().path(1).string()));
+    set("field.files",
+        fmt::format("['{}', '{}']", wind_files().path(0).string(), wind_files().path(1).string()));
     set("field.wind", "['u', 'v', 'w']");
     set("time.start", "1970-01-01T00:00:00Z");
     set("time.end", fmt::format("1970-01-01T00:00:0{}Z", seconds));

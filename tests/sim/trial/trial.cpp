@@ -26,8 +26,7 @@ class Trial {
         onlooker_(world_),
         durability_(cluster_),
         judge_(scenario_, onlooker_, durability_, findings_),
-        saboteur_(world_, cluster_, onlooker_, durability_, make_users(), findings_,
-                  dice_.fork()) {
+        saboteur_(world_, cluster_, onlooker_, durability_, make_users(), findings_, dice_.fork()) {
     if (options.show_logs) {
       world_.show_logs();
       world_.remark(scenario_.describe());
