@@ -154,7 +154,7 @@ def write_drifters(folder, workload="jet", **sections):
 
 
 class GatedJob:
-    """A job that stores its first tenth, and then needs minutes unless it is let through.
+    """A job that stores its first leg, and then needs minutes unless it is let through.
 
     It lets a test act on a running job without a race.
     """
@@ -168,13 +168,13 @@ class GatedJob:
             code=Path(__file__).with_name("gated.cpp").read_text(),
             physics={"parameters": {"gate": str(self._gate)}},
             time={"step": 0.0005, "record_every": 0.05},
-            tuning={"leg_steps": 200, "shard_size": 100},
+            tuning={"leg_steps": 500, "shard_size": 100},
         )
 
     def start(self, cluster):
-        """Returns the job's id, once its first tenth is stored."""
+        """Returns the job's id, once its first leg is stored."""
         job_id = cluster.submit(self.file)
-        until(lambda: cluster.status(job_id)["stored_until"] > 0.19, "the first legs are stored")
+        until(lambda: cluster.status(job_id)["stored_until"] >= 0.25, "the first leg is stored")
         return job_id
 
     def let_through(self):

@@ -121,7 +121,7 @@ def test_nodes_join_a_running_job(start_cluster, tmp_path):
     job = GatedJob(tmp_path)
     job_id = job.start(cluster)
     cluster.up(nodes=4)
-    until(lambda: all(node["stepping_s"] > 0 for node in cluster.status()["nodes"]), "the new nodes step")
+    until(lambda: all(node["seconds"]["stepping"] > 0 for node in cluster.status()["nodes"]), "the new nodes step")
     job.let_through()
     assert cluster.wait(job_id)["digest"] == job.reference().digest
 

@@ -120,7 +120,7 @@ def test_prefixes_of_a_running_job(cluster, connection, tmp_path):
     job = connection.job(gated.start(cluster))
     with pytest.raises(tw.TidewrightError, match="partial"):
         job.dataset()
-    with pytest.raises(tw.TidewrightError, match="running"):
+    with pytest.raises(tw.TidewrightError, match=job.id):
         job.wait(timeout=0.5)
     early = job.dataset(trajectory=slice(100, 200), partial=True)
     times = early.time.load()
