@@ -62,9 +62,11 @@ void Scheduler::survey() {
 std::vector<Work::Visit> Scheduler::take_visits() {
   constexpr std::size_t visits_max = 32;
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
-  std::partial_sort(candidates_.begin(), last, candidates_.end(), [](const Candidate& a, const Candidate& b) {
-    return a.score != b.score ? a.score > b.score : a.queue->first < b.queue->first;
-  });
+  // Slow physics gains nothing from full queues, and would keep a leg's last particles waiting for minutes.
+  std::partial_sort(
+      candidates_.begin(), last, candidates_.end(), [&](const Candidate& a, const Candidate& b) {
+        return a.score != b.score && !slow_steps_ ? a.score > b.score : a.queue->first < b.queue->first;
+      });
 
   std::vector<Work::Visit> visits;
   double task_ns = 0;
@@ -105,6 +107,7 @@ void Scheduler::finish(Work& work, platform::Duration took) {
 
   // Averages that a large visit moves more than a small one.
   const double step_ns = static_cast<double>((took - work.time_loading).count()) / static_cast<double>(steps);
+  slow_steps_ = step_ns > 20e3;
   for (const Work::Visit& visit : work.visits) {
     const double particles =
         static_cast<double>(visit.particles.size()) / static_cast<double>(kit_.particle_bytes);

@@ -63,6 +63,7 @@ class Scheduler {
   double mean_ns_ = 1000;
   double backlog_ns_ = 0;
   bool holding_back_ = false;
+  bool slow_steps_ = false;  // in the last task
 };
 
 }  // namespace tidewright::traversal
