@@ -19,13 +19,10 @@ class Homes::Chooser {
 
   // A holder of the checkpoint need not fetch it, and so is preferred while it has less than its share.
   NodeId choose(std::uint32_t shard, const std::vector<NodeId>& holders, NodeId avoid) {
-    const job::Job& outline = homes_.outline_;
-    const auto team =
-        placement::team_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
-    Queue& queue = queue_of(team);
+    Queue& queue = queue_of(shard);
     auto pick = queue.begin();
     if (std::get<NodeId>(*pick) == avoid && queue.size() > 1) ++pick;
-    const std::size_t share = (outline.shards_per_member() + queue.size() - 1) / queue.size();
+    const std::size_t share = (homes_.outline_.shards_per_member() + queue.size() - 1) / queue.size();
     for (const NodeId holder : holders) {
       const auto entry = queue.find(place_of(holder));
       if (holder == avoid || entry == queue.end()) continue;
@@ -38,6 +35,17 @@ class Homes::Chooser {
     return node;
   }
 
+  // If another node would be clearly less loaded with the shard than `home` is, takes it off `home`.
+  bool relieve(std::uint32_t shard, NodeId home) {
+    Queue& queue = queue_of(shard);
+    const double load = static_cast<double>(shards_[home]) / std::max<int>(view_.members[home].threads, 1);
+    if (std::get<double>(*queue.begin()) >= load) return false;
+    const bool queued = queue.erase(place_of(home)) > 0;
+    --shards_[home];
+    if (queued) queue.insert(place_of(home));
+    return true;
+  }
+
  private:
   using Queue = std::set<std::tuple<double, std::uint64_t, NodeId>>;
 
@@ -47,7 +55,10 @@ class Homes::Chooser {
     return {load, (node + homes_.id_ % shards_.size()) % shards_.size(), node};
   }
 
-  Queue& queue_of(placement::Team team) {
+  Queue& queue_of(std::uint32_t shard) {
+    const job::Job& outline = homes_.outline_;
+    const auto team =
+        placement::team_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
     Queue& queue = queues_[team.first];
     const auto fill = [&](std::size_t first, std::size_t end, membership::Standing standing) {
       if (!queue.empty()) return;
@@ -141,10 +152,19 @@ void Homes::abandon_extra_homes(std::uint32_t index, const Catalog& catalog, con
   for (const NodeId home : living) orders[home].abandon.emplace_back(id_, index);
 }
 
+// Moving a shard wastes the leg in hand, so it is done only when the cluster has grown by half, and settled.
+bool Homes::cluster_has_grown(std::size_t present, Duration now) {
+  if (std::exchange(present_, present) != present) present_since_ = now;
+  if (!dealt_among_ || 2 * present < 3 * *dealt_among_ || now - present_since_ < 2s) return false;
+  dealt_among_ = present;
+  return true;
+}
+
 std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
                              OrdersByNode& orders) {
-  const bool anyone_present = std::ranges::count(census.view.members, membership::Standing::present,
-                                                 &membership::Member::standing) > 0;
+  const std::size_t present =
+      std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
+  const bool spread = cluster_has_grown(present, census.now);
   const std::uint32_t legs = outline_.legs();
   std::optional<Chooser> chooser;
   std::size_t placed = 0;
@@ -152,7 +172,11 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     abandon_extra_homes(index, catalog, census, orders);
     Shard& shard = shards_[index];
     const std::uint32_t first_leg = catalog.cover(index).first_missing;
-    if (first_leg == legs || !needs_home(shard, census, anyone_present)) continue;
+    if (first_leg == legs) continue;
+    const bool homeless = needs_home(shard, census, present > 0);
+    if (!homeless && !(spread && shard.homes.size() == 1 && !shard.ordered && first_leg + 2 < legs)) continue;
+    if (!chooser) chooser.emplace(*this, census.view);
+    if (!homeless && !chooser->relieve(index, shard.homes.front())) continue;
 
     ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = first_leg};
     if (first_leg == 0 && outline_.seeding.listed) {
@@ -164,14 +188,14 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
       if (stretch.end_leg == first_leg) order.holders = std::move(stretch.holders);
       if (stretch.first_leg == first_leg) order.end_leg = stretch.end_leg;
     }
-    if (!chooser) chooser.emplace(*this, census.view);
-    shard.chosen = chooser->choose(index, order.holders, shard.chosen);
-    shard.chosen_leg = first_leg;
+    shard.chosen = chooser->choose(index, order.holders, homeless ? shard.chosen : shard.homes.front());
+    shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got
     shard.chosen_at = census.now;
     shard.ordered = true;
     orders[shard.chosen].trace.push_back(std::move(order));
     ++placed;
   }
+  if (placed > 0) dealt_among_ = std::min(std::max<std::size_t>(present, 1), dealt_among_.value_or(no_node));
   return placed;
 }
 

@@ -38,6 +38,7 @@ class Homes {
   };
   class Chooser;
 
+  bool cluster_has_grown(std::size_t present, Duration now);
   bool needs_home(const Shard& shard, const Census& census, bool anyone_present) const;
   void abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
                            OrdersByNode& orders);
@@ -46,6 +47,9 @@ class Homes {
   const job::Job& outline_;
   std::vector<Shard> shards_;
   std::map<NodeId, std::vector<std::uint32_t>> reported_;
+  std::optional<std::size_t> dealt_among_;  // the fewest present nodes among which shards have been dealt
+  std::size_t present_ = 0;
+  Duration present_since_{};
 };
 
 }  // namespace tidewright::control

@@ -149,7 +149,7 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
       std::ranges::count(census.view.members, membership::Standing::absent, &membership::Member::standing);
   if (!traced_ || std::ssize(census.view.members) - absent < 2) return;
   if (const std::size_t placed = homes_.reconcile(catalog_, census, seeds, orders); placed > 0) {
-    log_.info("job {}: gave a home to {} of {} shards, which lacked legs and had none",
+    log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
               job_id_text(recorded_.id), placed, outline_.shards());
   }
 }

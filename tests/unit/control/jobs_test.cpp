@@ -65,6 +65,20 @@ TEST(Jobs, AHomeThatWakesGivesUpItsShards) {
   EXPECT_TRUE(cluster.await(1, JobState::done, 15s));
 }
 
+TEST(Jobs, ShardsCrowdedOntoTwoSurvivorsSpreadOutWhenTheOthersReturn) {
+  Cluster cluster(8);
+  cluster.submit(1, 16, 60);
+  std::vector<NodeId> victims;
+  for (std::size_t nth = 1; nth < 7; ++nth) victims.push_back(cluster.other(nth));
+  for (const NodeId victim : victims) cluster.nodes[victim].machine->kill();
+  cluster.world.run_for(5s);
+  EXPECT_EQ(cluster.nodes[cluster.other(0)].tracer->activities().front().shards.size(), 8U);
+  for (const NodeId victim : victims) cluster.start(victim);
+  cluster.world.run_for(4s);
+  for (const auto& node : cluster.nodes) EXPECT_EQ(node.tracer->activities().front().shards.size(), 2U);
+  EXPECT_TRUE(cluster.await(1, JobState::done, 20s));
+}
+
 TEST(Jobs, TheClaimsOfANodeThatLostItsDiskDoNotFinishAJob) {
   Cluster cluster(4);
   cluster.submit(1, 8, 3);
