@@ -29,6 +29,24 @@ struct Queues final : physics::Outlet {
   std::array<std::vector<Bytes>, 2> waiting;  // for this window and the next, by brick
 };
 
+// On a busy machine the mean says little, so the run is cut into laps of a millisecond or so.
+class Laps {
+ public:
+  void add(double ns, double steps) {
+    ns_ += ns;
+    steps_ += steps;
+    if (steps_ >= 40'000) laps_.push_back(std::exchange(ns_, 0) / std::exchange(steps_, 0));
+  }
+  double ns_a_step(double quantile) {
+    std::ranges::sort(laps_);
+    return laps_.empty() ? ns_ / steps_ : laps_[static_cast<std::size_t>(quantile * laps_.size())];
+  }
+
+ private:
+  double ns_ = 0, steps_ = 0;
+  std::vector<double> laps_;
+};
+
 // Brings a brick into the processor's cache.
 void touch(const float* values, std::size_t floats) {
   for (std::size_t i = 0; i < floats; i += 16)
@@ -68,7 +86,8 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
                   ByteView(particles).subspan(at, job->particle_bytes()));
   }
 
-  double steps = 0, visits = 0, stays = 0, stepping_ns = 0;
+  double steps = 0, visits = 0, stays = 0;
+  Laps laps;
   for (std::uint32_t window = 0; window < windows.count(); ++window) {
     provider.keep_only(0, windows.snapshots(window));
     for (bool busy = true; std::exchange(busy, false);) {
@@ -84,16 +103,18 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
         }
         const Clock::time_point began = Clock::now();
         const Result<std::uint64_t> taken = stepper->advance({0, window, brick, particles}, provider, queues);
-        stepping_ns += ns_since(began);
         TW_TRY(taken);
+        laps.add(ns_since(began), static_cast<double>(*taken));
         steps += static_cast<double>(*taken);
         stays += static_cast<double>(particles.size() / job->particle_bytes());
         ++visits;
       }
     }
   }
-  fmt::print("{:.1f} ns a step; {:.0f} particles a visit; {:.0f} steps a stay; {:.2f} ns to make a point\n",
-             stepping_ns / steps, stays / visits, steps / stays, ns_to_make_a_point(bricks));
+  fmt::print(
+      "{:5.1f} ns a step (best tenth {:5.1f}); {:4.0f} particles a visit; {:3.0f} steps a stay; {:.2f} ns to "
+      "make a point\n",
+      laps.ns_a_step(0.5), laps.ns_a_step(0.1), stays / visits, steps / stays, ns_to_make_a_point(bricks));
   return {};
 }
 

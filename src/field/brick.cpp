@@ -15,6 +15,8 @@ Bricks::Bricks(const Description& field, BrickShape shape)
     shape_.cells[a] = std::max(1, std::min(shape.cells[a], cells));
     shape_.halo[a] = std::min(shape.halo[a], cells);
     counts_[a] = std::max(1, (cells + shape_.cells[a] - 1) / shape_.cells[a]);
+    for (Index place{}; place[a] < counts_[a]; ++place[a])
+      shares_[a].insert(shares_[a].end(), shape_.cells[a], at(place));
   }
 }
 
@@ -25,15 +27,6 @@ Index Bricks::place_of(BrickIndex brick) const {
 
 BrickIndex Bricks::at(Index place) const {
   return (place[2] * counts_[1] + place[1]) * counts_[0] + place[0];
-}
-
-BrickIndex Bricks::containing(const Vec& position) const {
-  return owning({rulers_[0].locate(position[0]).cell, rulers_[1].locate(position[1]).cell,
-                 rulers_[2].locate(position[2]).cell});
-}
-
-BrickIndex Bricks::owning(const Index& cell) const {
-  return at({cell[0] / shape_.cells[0], cell[1] / shape_.cells[1], cell[2] / shape_.cells[2]});
 }
 
 Box Bricks::box(BrickIndex brick) const {

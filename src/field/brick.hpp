@@ -54,8 +54,13 @@ class Bricks {
   Index place_of(BrickIndex brick) const;
   BrickIndex at(Index place) const;
   // The brick whose cells hold the position, or the nearest one. Any position will do, even NaN.
-  BrickIndex containing(const Vec& position) const;
-  BrickIndex owning(const Index& cell) const;
+  BrickIndex containing(const Vec& position) const {
+    return owning({rulers_[0].locate(position[0]).cell, rulers_[1].locate(position[1]).cell,
+                   rulers_[2].locate(position[2]).cell});
+  }
+  BrickIndex owning(const Index& cell) const {
+    return shares_[0][cell[0]] + shares_[1][cell[1]] + shares_[2][cell[2]];
+  }
   Box box(BrickIndex brick) const;  // with its halo, which ends at a wall
   // Room for the values of any brick, and for a wide load of the last of them.
   std::size_t floats_max() const;
@@ -65,6 +70,7 @@ class Bricks {
   BrickShape shape_;
   std::array<Ruler, 3> rulers_;
   Index counts_{};
+  std::array<std::vector<BrickIndex>, 3> shares_;  // what each cell of an axis adds to its brick's index
 };
 
 // A brick's values. They stay in memory as long as this is held.

@@ -24,11 +24,13 @@ Edges::Edges(const Bricks& bricks) : bricks_(bricks), on_sphere_(bricks.field().
     wall_low_[a] = open ? -far : ruler.low;
     wall_high_[a] = open ? far : ruler.high;
   }
-  if (!on_sphere_) return;
-  wrap_low_[0] = -180;
-  period_[0] = 360;
-  wall_low_[1] = latitudes_covered(field)[0];
-  wall_high_[1] = latitudes_covered(field)[1];
+  if (on_sphere_) {
+    wrap_low_[0] = -180;
+    period_[0] = 360;
+    wall_low_[1] = latitudes_covered(field)[0];
+    wall_high_[1] = latitudes_covered(field)[1];
+  }
+  settled_ = interior_of({}, {bricks.ruler(0).cells, bricks.ruler(1).cells, bricks.ruler(2).cells});
 }
 
 void Edges::wrap(Vec& position) const {
@@ -43,7 +45,7 @@ void Edges::wrap(Vec& position) const {
   }
 }
 
-bool Edges::settle(Vec& position) const {
+bool Edges::settle_at_edge(Vec& position) const {
   wrap(position);
   if (!bricks_.field().leave_at_top_and_bottom)
     position[2] = std::clamp(position[2], wall_low_[2], wall_high_[2]);
@@ -55,12 +57,19 @@ bool Edges::settle(Vec& position) const {
 }
 
 Edges::Interior Edges::interior(BrickIndex brick) const {
-  const Index place = bricks_.place_of(brick);
+  Index first = bricks_.place_of(brick), last;
+  for (int a = 0; a < 3; ++a) {
+    first[a] *= bricks_.shape().cells[a];
+    last[a] = std::min(first[a] + bricks_.shape().cells[a], bricks_.ruler(a).cells);
+  }
+  return interior_of(first, last);
+}
+
+Edges::Interior Edges::interior_of(const Index& first_point, const Index& last_point) const {
   Interior box;
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks_.ruler(a);
-    const std::int32_t first = place[a] * bricks_.shape().cells[a];
-    const std::int32_t last = std::min(first + bricks_.shape().cells[a], ruler.cells);
+    const std::int32_t first = first_point[a], last = last_point[a];
     const double margin = 1e-6 * (ruler.point(last) - ruler.point(first));  // for the ruler's rounding
     const bool is_longitude = a == 0 && on_sphere_;
     const bool circular = ruler.periodic || is_longitude;
@@ -68,7 +77,7 @@ Edges::Interior Edges::interior(BrickIndex brick) const {
     double high = last == ruler.cells && !circular ? wall_high_[a] : ruler.point(last) - margin;
     if (is_longitude) {  // of a brick across the date line, the larger side
       const double shift = 360 * std::round((low + high) / 720);
-      const bool whole = bricks_.counts()[0] == 1 && wall_high_[0] == far;
+      const bool whole = last - first == ruler.cells && wall_high_[0] == far;
       low = whole ? -180 : std::max(low - shift, -180.0);
       high = std::min(whole ? 180 : high - shift, 180 - margin);
     }

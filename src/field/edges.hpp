@@ -12,7 +12,12 @@ class Edges {
   // Wraps a finite position round periodic axes and over the poles.
   void wrap(Vec& position) const;
   // For the end of a step: wraps it, and holds it at the top and bottom. False if it has left the domain.
-  bool settle(Vec& position) const;
+  bool settle(Vec& position) const {
+    bool settled = true;
+    for (int a = 0; a < 3; ++a)
+      settled &= (position[a] >= settled_.low[a]) & (position[a] <= settled_.high[a]);
+    return settled || settle_at_edge(position);
+  }
 
   // A position from `low` to `high` is in the brick, and settle() has nothing to do.
   struct Interior {
@@ -21,10 +26,14 @@ class Edges {
   Interior interior(BrickIndex brick) const;
 
  private:
+  bool settle_at_edge(Vec& position) const;
+  Interior interior_of(const Index& first, const Index& last) const;
+
   const Bricks& bricks_;
   bool on_sphere_;
   Vec wrap_low_{}, period_{};  // a period of 0 does not wrap
   Vec wall_low_{}, wall_high_{};
+  Interior settled_;  // of the whole grid
 };
 
 }  // namespace tidewright::field

@@ -1,7 +1,6 @@
 #include "field/ruler.hpp"
 
 #include <algorithm>
-#include <bit>
 #include <cmath>
 
 #include "base/result.hpp"
@@ -13,7 +12,7 @@ Ruler::Ruler(const Axis& axis, bool is_longitude)
   TW_CHECK(!axis.points.empty() && cells <= cells_max);
   low = axis.points.front();
   high = periodic ? low + axis.period : axis.points.back();
-  if (cells == 0) return;
+  if (cells == 0) return;  // every coordinate is at the start of cell 0
 
   scale = cells / (high - low);
   for (std::int32_t i = 0; i < cells && even; ++i) even = std::abs((points[i] - low) * scale - i) < 1e-9;
@@ -28,21 +27,20 @@ Ruler::Ruler(const Axis& axis, bool is_longitude)
   }
 }
 
-Place Ruler::locate(double x) const {
-  if (turn > 0) x = centred(x);
-  if (!even) {
-    x = x > low ? std::min(x, high) : low;
-    const std::int32_t cell = search(x);
-    return {cell, static_cast<float>((x - points[cell]) * per_width(cell))};
-  }
+Place Ruler::locate_unevenly(double x) const {
+  x = x > low ? std::min(x, high) : low;
+  const std::int32_t cell = search(x);
+  return {cell, static_cast<float>((x - points[cell]) * per_width(cell))};
+}
+
+Place Ruler::locate_beyond(double x) const {
   double fixed = x * scale + offset;
   if (periodic && !(fixed >= fixed_min && fixed <= fixed_max)) {
     fixed = std::fmod(x - low, high - low) * scale + fixed_point_zero;
   }
-  const auto bits = std::bit_cast<std::uint64_t>(fixed > fixed_min ? std::min(fixed, fixed_max) : fixed_min);
-  std::int32_t cell = static_cast<std::int32_t>(bits >> 32) - fixed_point_upper_word;
-  if (periodic && (cell < 0 || cell >= cells)) cell = (cell % cells + cells) % cells;
-  return {cell, static_cast<float>(static_cast<std::int32_t>(bits >> 1 & 0x7fffffff)) * 0x1p-31f};
+  Place place = place_of_fixed(fixed > fixed_min ? std::min(fixed, fixed_max) : fixed_min);
+  if (periodic) place.cell = (place.cell % cells + cells) % cells;
+  return place;
 }
 
 std::int32_t Ruler::search(double x) const {

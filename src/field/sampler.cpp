@@ -60,7 +60,11 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
   focus_.components = static_cast<int>(field_.wind_components);
   focus_.to_grid_units = {1, 1, 1};
   for (int a = 0; a < focus_.components; ++a) focus_.to_grid_units[a] = field_.variables[a].to_grid_units;
+  const auto is_simple = [](const Ruler& ruler) { return ruler.even && ruler.turn == 0; };
+  focus_.is_simple =
+      std::all_of(focus_.rulers, focus_.rulers + 3, is_simple) && focus_.to_grid_units == Vec{1, 1, 1};
   if (field_.radius == 0) return;
+  focus_.is_simple = false;
   focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
   latitudes_covered_ = latitudes_covered(field_);
   const Ruler& rows = bricks.ruler(1);
@@ -79,6 +83,7 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   focus_.later = focused_[1].get();
   focus_.earlier_time = field_.times[snapshots_[0]];
   focus_.per_duration = per_duration(focus_.earlier_time, field_.times[snapshots_[1]]);
+  focus_.stencils.offsets = {};
   focus_.first = box_.first;
   focus_.strides = strides_of(box_, focus_.components);
   for (int a = 0; a < 3; ++a) {

@@ -31,9 +31,9 @@ class Sampler {
   LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
     return kernels_.wind(focus_, count, at, times, winds);
   }
-  LaneMask try_advect(const Scheme& scheme, int count, const Vecs& from, const Lanes<double>& times,
-                      double dt, Vecs& to) {
-    return kernels_.advect(focus_, scheme, count, from, times, dt, to);
+  LaneMask try_advect(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
+                      double dt) {
+    return kernels_.advect(focus_, scheme, count, positions, times, dt);
   }
 
  private:

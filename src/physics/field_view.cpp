@@ -90,9 +90,8 @@ void FieldView::advect(detail::Scheme named, Vecs& positions, const Lanes<double
   const field::Scheme& scheme = scheme_of(named);
   const int size = batch_size();
   if (!std::isfinite(dt)) complaint_.misuse("asked for a step whose length is NaN or infinite");
-  read_undone(sampler_.try_advect(scheme, size, positions, times, dt, results_), positions, times, results_,
+  read_undone(sampler_.try_advect(scheme, size, positions, times, dt), positions, times, positions,
               [&](const Vec& position, double time) { return sampler_.advect(scheme, position, time, dt); });
-  copy_lanes(results_, size, positions);
 }
 
 double FieldView::scalar(std::string_view name, const Vec& position, double time) const {

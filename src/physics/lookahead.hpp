@@ -9,6 +9,7 @@
 #include <bit>
 
 #include "field/sampler.hpp"
+#include "physics/crowd.hpp"
 
 namespace tidewright::physics {
 
@@ -34,7 +35,8 @@ class Lookahead {
     if (dt != dt_ || time != (*times_)[lane] || !same(*positions_, lane, position)) return false;
     if (!scheme_) {
       scheme_ = &scheme;
-      advected_.undone = sampler_.try_advect(scheme, count_, *positions_, *times_, dt, advected_.values);
+      copy_lanes(*positions_, count_, advected_.values);
+      advected_.undone = sampler_.try_advect(scheme, count_, advected_.values, *times_, dt);
     }
     return scheme_ == &scheme && advected_.get(lane, position);
   }

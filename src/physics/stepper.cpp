@@ -138,7 +138,8 @@ class BatchStepper final : public Stepper {
     const auto header = load<ParticleHeader>(particle.data());
     const job::Timeline& timeline = job_.timeline;
     const std::uint64_t id = header.trajectory - crowd_.first_trajectory;
-    if (id >= job_.seeding.count || header.step > timeline.steps || header.ending != Ending::not_yet) {
+    if (id >= job_.seeding.count || !is_finite(header.position) || header.step > timeline.steps ||
+        header.ending != Ending::not_yet) {
       return failure(fmt::format("trajectory {} cannot be at step {} of member {}", header.trajectory,
                                  header.step, visit_.member));
     }

@@ -1,4 +1,4 @@
-#include "field/kernels/stencils.hpp"
+#include "field/kernels/registers.hpp"
 
 namespace tidewright::field {
 namespace {
@@ -22,14 +22,22 @@ unsigned at_most(Doubles a, Doubles b) { return _mm256_movemask_pd(Doubles(a <= 
 unsigned lanes_between(Floats x, float low, float high) {
   return _mm256_movemask_ps(Floats((x >= low) & (x <= high)));
 }
-unsigned lanes_below(Words x, std::int32_t end) {
-  return _mm256_movemask_ps(Floats(x <= static_cast<std::uint32_t>(end - 1)));
+unsigned lanes_below(unsigned among, Words x, std::int32_t end) {
+  return among & _mm256_movemask_ps(Floats(x <= static_cast<std::uint32_t>(end - 1)));
 }
+unsigned differing(Words a, Words b) { return _mm256_movemask_ps(Floats(a == b)) ^ 0xff; }
+Doubles chosen(unsigned lanes, Doubles a, Doubles otherwise) {
+  const __m256i signs = _mm256_sllv_epi64(_mm256_set1_epi64x(lanes), _mm256_setr_epi64x(63, 62, 61, 60));
+  return _mm256_blendv_pd(otherwise, a, Doubles(signs));
+}
+Doubles fused(Doubles a, Doubles b, Doubles c) { return _mm256_fmadd_pd(a, b, c); }
 Words least(Words a, Words b) { return Words(_mm256_min_epu32(__m256i(a), __m256i(b))); }
 Words only(unsigned lanes, Words x) {
   constexpr Words bits = {1, 2, 4, 8, 16, 32, 64, 128};
   return x & Words((bits & lanes) == bits);
 }
+
+Floats shuffled(Floats a, Ints lanes) { return _mm256_permutevar8x32_ps(a, __m256i(lanes)); }
 
 WordsOfDoubles words_of(Doubles a, Doubles b) {
   const Floats first = _mm256_permute2f128_ps(Floats(a), Floats(b), 0x20);
@@ -51,53 +59,39 @@ Doubles widened(__m256 values, int half) {
   rows[3] = _mm256_shuffle_ps(c, d, 0xee);
 }
 
-template <int components>
-[[gnu::always_inline]] inline void gather_with_levels(const Rows& rows, const Stencils& s, int lane,
-                                                      __m256 (&out)[3]) {
-  const auto one = [&](int i) {  // an x-row
-    const __m256 y = _mm256_set1_ps(s.parts[1][i]), z = _mm256_set1_ps(s.parts[2][i]);
-    const auto line = [&](const float* at) {
-      return lerp(_mm256_loadu_ps(at), _mm256_loadu_ps(at + rows.dy), y);
-    };
-    const auto face = [&](const float* at) { return lerp(line(at), line(at + rows.dz), z); };
-    return lerp(face(rows.earlier + s.offsets[i]), face(rows.later + s.offsets[i]),
-                _mm256_set1_ps(s.later_weights[i]));
-  };
-  __m256 a[4] = {one(lane), one(lane + 1), one(lane + 2), one(lane + 3)};
-  transpose(a);
-  __m256 b[4] = {one(lane + 4), one(lane + 5), one(lane + 6), one(lane + 7)};
-  transpose(b);
-  const auto column = [&](int c) {
-    return c < 4 ? _mm256_permute2f128_ps(a[c], b[c], 0x20)
-                 : _mm256_permute2f128_ps(a[c - 4], b[c - 4], 0x31);
-  };
-#pragma GCC unroll 3
-  for (int c = 0; c < components; ++c)
-    out[c] = lerp(column(c), column(c + components), _mm256_loadu_ps(&s.parts[0][lane]));
-}
-
-// A row of a single level is four floats, so a register takes two lanes' rows.
-[[gnu::always_inline]] inline void gather_flat(const Rows& rows, const Stencils& s, int lane,
-                                               __m256 (&out)[3]) {
-  const auto two = [&](int k) {
-    const auto row = [&](const float* from) {
-      return _mm256_loadu2_m128(from + s.offsets[lane + k + 4], from + s.offsets[lane + k]);
-    };
-    const auto spread = [&](const Lanes<float>& weights) {
-      return _mm256_permutevar_ps(_mm256_loadu_ps(&weights[lane]), _mm256_set1_epi32(k));
-    };
-    const __m256 y = spread(s.parts[1]);
-    return lerp(lerp(row(rows.earlier), row(rows.earlier + rows.dy), y),
-                lerp(row(rows.later), row(rows.later + rows.dy), y), spread(s.later_weights));
-  };
-  __m256 columns[4] = {two(0), two(1), two(2), two(3)};
-  transpose(columns);
-  for (int c = 0; c < 2; ++c) out[c] = lerp(columns[c], columns[c + 2], _mm256_loadu_ps(&s.parts[0][lane]));
-}
-
 template <int components, bool has_levels>
-[[gnu::always_inline]] inline void gather(const Rows& rows, const Stencils& s, int lane, __m256 (&out)[3]) {
-  has_levels ? gather_with_levels<components>(rows, s, lane, out) : gather_flat(rows, s, lane, out);
+void interpolate(const Stencils& s, int lane, __m256 (&out)[3]) {
+  const auto along_y = [&](int at, __m256 part) {
+    return _mm256_fmadd_ps(part, read<Floats>(&s.rises[at]), read<Floats>(&s.rows[at]));
+  };
+  const __m256 x = _mm256_loadu_ps(&s.parts[0][lane]);
+  if constexpr (has_levels) {
+    const auto one = [&](int i) {
+      const __m256 y = _mm256_set1_ps(s.parts[1][i]);
+      return lerp(along_y(16 * i, y), along_y(16 * i + 8, y), _mm256_set1_ps(s.parts[2][i]));
+    };
+    __m256 a[4] = {one(lane), one(lane + 1), one(lane + 2), one(lane + 3)};
+    transpose(a);
+    __m256 b[4] = {one(lane + 4), one(lane + 5), one(lane + 6), one(lane + 7)};
+    transpose(b);
+    const auto column = [&](int c) {
+      return c < 4 ? _mm256_permute2f128_ps(a[c], b[c], 0x20)
+                   : _mm256_permute2f128_ps(a[c - 4], b[c - 4], 0x31);
+    };
+#pragma GCC unroll 3
+    for (int c = 0; c < components; ++c) out[c] = lerp(column(c), column(c + components), x);
+  } else {
+    const Floats y = _mm256_loadu_ps(&s.parts[1][lane]);
+    const auto two = [&](int i) {
+      return along_y(4 * (lane + i), shuffled(y, Ints{0, 0, 0, 0, 1, 1, 1, 1} + i));
+    };
+    __m256 columns[4] = {two(0), two(2), two(4), two(6)};
+    transpose(columns);  // which leaves the even lanes first
+    const Floats x_in_turn = shuffled(Floats(x), Ints{0, 2, 4, 6, 1, 3, 5, 7});
+    for (int c = 0; c < 2; ++c) {
+      out[c] = shuffled(Floats(lerp(columns[c], columns[c + 2], x_in_turn)), Ints{0, 4, 1, 5, 2, 6, 3, 7});
+    }
+  }
 }
 
 }  // namespace

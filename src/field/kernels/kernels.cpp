@@ -11,13 +11,11 @@ float lerp(float a, float b, float weight) { return std::fma(weight, b - a, a); 
 
 Blend blend(const Corners& c) {
   const auto [dx, dy, dz] = c.strides;
-  const auto line = [&](const float* at) { return lerp(at[0], at[dy], c.parts[1]); };
-  const auto face = [&](const float* at) {
-    return dz == 0 ? line(at) : lerp(line(at), line(at + dz), c.parts[2]);
-  };
-  const auto now = [&](int at) { return lerp(face(c.earlier + at), face(c.later + at), c.later_weight); };
+  const auto now = [&](int at) { return lerp(c.earlier[at], c.later[at], c.later_weight); };
+  const auto line = [&](int at) { return lerp(now(at), now(at + dy), c.parts[1]); };
+  const auto face = [&](int at) { return dz == 0 ? line(at) : lerp(line(at), line(at + dz), c.parts[2]); };
   Blend values{};
-  for (int i = 0; i < 3; ++i) values[i] = lerp(now(i), now(i + dx), c.parts[0]);
+  for (int i = 0; i < 3; ++i) values[i] = lerp(face(i), face(i + dx), c.parts[0]);
   return values;
 }
 
@@ -25,8 +23,8 @@ Blend blend(const Corners& c) {
 const Kernels plain_kernels = {
     .blend = blend,
     .wind = [](Focus&, int count, const Vecs&, const Lanes<double>&, Vecs&) { return first_lanes(count); },
-    .advect = [](Focus&, const Scheme&, int count, const Vecs&, const Lanes<double>&, double,
-                 Vecs&) { return first_lanes(count); },
+    .advect = [](Focus&, const Scheme&, int count, Vecs&, const Lanes<double>&,
+                 double) { return first_lanes(count); },
     .outside = [](int count, const Vecs&, const Vec&, const Vec&) { return first_lanes(count); },
 };
 
@@ -41,10 +39,10 @@ void RecentCells::find(const Ruler& ruler, int lane, double x) {
 }
 
 InstructionSet best_instruction_set() {
-  if (!__builtin_cpu_supports("avx2") || !__builtin_cpu_supports("fma")) return InstructionSet::plain;
-  const bool wide = __builtin_cpu_supports("avx512f") && __builtin_cpu_supports("avx512dq") &&
-                    __builtin_cpu_supports("avx512vl");
-  return wide ? InstructionSet::avx512 : InstructionSet::avx2;
+  const bool avx2 =
+      __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2");
+  const bool avx512 = __builtin_cpu_supports("avx512dq") && __builtin_cpu_supports("avx512vl");
+  return !avx2 ? InstructionSet::plain : avx512 ? InstructionSet::avx512 : InstructionSet::avx2;
 }
 
 const Kernels& kernels_for(InstructionSet set) {

@@ -28,6 +28,17 @@ struct alignas(64) RecentCells {
   void find(const Ruler& ruler, int lane, double x);
 };
 
+// Each lane's last sample. RK4's second and third stages are at one time and nearly one place, and so
+// are its last and the next step's first. So half of all samples find their cell's corners here.
+struct alignas(64) Stencils {
+  Lanes<std::uint32_t> offsets{};  // of the cell's first corner in the brick, plus 1; 0 for none
+  Lanes<float> later_weights{};
+  std::array<Lanes<float>, 3> parts{};
+  // At that time: the cell's rows along x at its lower y, and what they gain by its upper y. A lane has
+  // two rows of 8 floats (its lower z and its upper), or on a single level one row of 4.
+  std::array<float, 16 * lanes_max> rows{}, rises{};
+};
+
 // A time weight this far beyond 0 or 1 is rounding, and stays with the window's own snapshots.
 constexpr float time_weight_slack = 1e-6f;
 
@@ -35,6 +46,7 @@ constexpr float time_weight_slack = 1e-6f;
 struct Focus {
   const Ruler* rulers = nullptr;
   int components = 0;
+  bool is_simple = false;  // even Cartesian axes that need no centring, and no units to convert
   Vec to_grid_units{};
   double degrees_per_metre = 0;             // 0 unless on a sphere
   std::array<double, 2> plain_latitudes{};  // beyond these, the pole needs care
@@ -45,6 +57,7 @@ struct Focus {
   Index strides{};         // in floats; 0 along an axis with a single point
   std::array<bool, 3> at_wall{};
   std::array<RecentCells, 3> recent;
+  Stencils stencils;
 };
 
 // The corners of one cell at two snapshots, and a place among them.
@@ -56,14 +69,14 @@ struct Corners {
 };
 using Blend = std::array<float, 4>;  // of the four floats that begin at each corner
 
-// The batch functions may write to lanes beyond `count`. Their outputs are not their inputs.
+// `winds` is not `at`, and may be written beyond `count`. A position left undone is left as it was.
 struct Kernels {
-  // Linear in y, z, time and then x, each as fma(weight, b - a, a).
+  // Linear in time, y, z and then x, each as fma(weight, b - a, a).
   Blend (*blend)(const Corners& corners);
   // These return the lanes left undone.
   LaneMask (*wind)(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds);
-  LaneMask (*advect)(Focus& focus, const Scheme& scheme, int count, const Vecs& from,
-                     const Lanes<double>& times, double dt, Vecs& to);
+  LaneMask (*advect)(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
+                     const Lanes<double>& times, double dt);
   // The lanes that are not from low to high on every axis.
   LaneMask (*outside)(int count, const Vecs& at, const Vec& low, const Vec& high);
 };

@@ -2,7 +2,7 @@
 //
 //   Doubles, Floats, Ints, Words: one register of each
 //   a few operations on them, whose comparisons give a bit for each lane
-//   gather<components, has_levels>, which interpolates eight lanes
+//   interpolate<components, has_levels>, which takes eight lanes from their stencils to their winds
 //
 // A batch goes stage by stage, so that the loads of many lanes are in flight at once.
 // Those files are compiled for processors that a machine may lack, so all here stays local to them.
@@ -13,13 +13,15 @@
 namespace tidewright::field {
 namespace {
 
+using Four = float __attribute__((vector_size(16)));
+using Eight = float __attribute__((vector_size(32)));
+
 constexpr int doubles = sizeof(Doubles) / sizeof(double), width = 2 * doubles;
 constexpr unsigned all_lanes = (1u << width) - 1;
 
 // The cell, and the part of it, of `width` lanes along an axis that is not evenly spaced.
-[[gnu::always_inline]] inline void locate_unevenly(const Ruler& ruler, RecentCells& recent, int lane,
-                                                   unsigned live, Doubles (&x)[2], Words& cell, Floats& part,
-                                                   unsigned& good) {
+void locate_unevenly(const Ruler& ruler, RecentCells& recent, int lane, unsigned live, Doubles (&x)[2],
+                     Words& cell, Floats& part, unsigned& good) {
   unsigned known = 0, numbers = 0;
   for (int h = 0; h < 2; ++h) {
     const int i = lane + h * doubles;
@@ -44,30 +46,27 @@ constexpr unsigned all_lanes = (1u << width) - 1;
   part = narrowed(part_of(0), part_of(1));
 }
 
-// Ruler::locate for `width` lanes. Returns those that the focus holds; the others get a harmless offset.
-[[gnu::always_inline]] inline unsigned locate(Focus& focus, const Vecs& at, int lane, unsigned live,
-                                              Stencils& out) {
-  Words offset{};
-  unsigned good = all_lanes;
+// Ruler::locate for `width` lanes. Gives their parts, and the offsets of their cells in the brick.
+// Returns those of the live lanes that the brick holds.
+template <bool is_simple, bool has_levels>
+unsigned locate(Focus& focus, const Vecs& at, int lane, unsigned live, Words& offset) {
+  unsigned good = live;
 #pragma GCC unroll 3
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = focus.rulers[a];
     Doubles x[2] = {read<Doubles>(&at[a][lane]), read<Doubles>(&at[a][lane + doubles])};
-    if (a == 2 && ruler.cells == 0) {
-      good &= at_most(x[0], x[0]) | at_most(x[1], x[1]) << doubles;
-      break;
-    }
-    if (a == 1 && focus.degrees_per_metre > 0) {
+    if (a == 2 && !has_levels) return good & (at_most(x[0], x[0]) | at_most(x[1], x[1]) << doubles);
+    if (!is_simple && a == 1 && focus.degrees_per_metre > 0) {
       const Doubles south = all_of(focus.plain_latitudes[0]), north = all_of(focus.plain_latitudes[1]);
       good &= (at_most(south, x[0]) & at_most(x[0], north)) | (at_most(south, x[1]) & at_most(x[1], north))
                                                                   << doubles;
     }
-    if (ruler.turn > 0) {
+    if (!is_simple && ruler.turn > 0) {
       for (Doubles& half : x) half = ruler.centred(half);
     }
     Words cell;
     Floats part;
-    if (ruler.even) {
+    if (is_simple || ruler.even) {
       for (Doubles& half : x) half = half * ruler.scale + ruler.offset;
       if (focus.at_wall[a]) {
         for (Doubles& half : x) half = clamped(half, ruler.fixed_min, ruler.fixed_max);
@@ -79,127 +78,164 @@ constexpr unsigned all_lanes = (1u << width) - 1;
       locate_unevenly(ruler, focus.recent[a], lane, live, x, cell, part, good);
       cell -= static_cast<unsigned>(focus.first[a]);
     }
-    // Cells before the box have wrapped round to large numbers.
-    const auto period = static_cast<unsigned>(ruler.cells);
-    if (ruler.turn > 0 && ruler.periodic) cell = least(cell, least(cell + period, cell - period));
-    good &= lanes_below(cell, focus.cells[a]);
+    if (!is_simple && ruler.turn > 0 && ruler.periodic) {  // a cell before the box is a very large number
+      const auto period = static_cast<unsigned>(ruler.cells);
+      cell = least(cell, least(cell + period, cell - period));
+    }
+    good = lanes_below(good, cell, focus.cells[a]);
     offset += cell * static_cast<unsigned>(focus.strides[a]);
-    write(&out.parts[a][lane], part);
+    write(&focus.stencils.parts[a][lane], part);
   }
-  write(&out.offsets[lane], only(good, offset));
   return good;
 }
 
-[[gnu::always_inline]] inline unsigned weigh_times(const Focus& focus, const Lanes<double>& times,
-                                                   double ahead, int lane, Stencils& out) {
-  const auto weight_of = [&](int i) {
-    return (read<Doubles>(&times[i]) + ahead - focus.earlier_time) * focus.per_duration;
-  };
-  const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
-  write(&out.later_weights[lane], weight);
-  return lanes_between(weight, -time_weight_slack, 1 + time_weight_slack);
+// Loads the lanes' cells from the brick, and interpolates them in time. A corner and its neighbour
+// along x are adjacent, so one load takes both.
+template <bool has_levels>
+void load_cells(Focus& focus, LaneMask lanes) {
+  using Row = std::conditional_t<has_levels, Eight, Four>;
+  constexpr int row_floats = sizeof(Row) / sizeof(float), levels = has_levels ? 2 : 1;
+  Stencils& stencils = focus.stencils;
+  const float *const earlier = focus.earlier, *const later = focus.later;
+  const std::size_t dy = focus.strides[1], dz = focus.strides[2];
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const std::size_t lane = __builtin_ctzll(lanes), corner = std::size_t{stencils.offsets[lane]} - 1;
+    const Row weight = stencils.later_weights[lane] - Row{};
+    const auto now = [&](std::size_t at) {
+      return lerp(read<Row>(earlier + corner + at), read<Row>(later + corner + at), weight);
+    };
+#pragma GCC unroll 2
+    for (int level = 0; level < levels; ++level) {
+      const Row row = now(level * dz), rise = now(level * dz + dy) - row;
+      write(&stencils.rows[(lane * levels + level) * row_floats], row);
+      write(&stencils.rises[(lane * levels + level) * row_floats], rise);
+    }
+  }
+}
+
+// Makes the stencils those of `at`, and of `times` + `ahead`; or of their last times, if `times` is null.
+// Returns the lanes for which it could.
+template <bool is_simple, bool has_levels>
+LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times, double ahead) {
+  Stencils& stencils = focus.stencils;
+  const LaneMask live = first_lanes(count);
+  LaneMask aimed = 0, moved = 0;
+  for (int lane = 0; lane < count; lane += width) {
+    Words offset = Words{} + 1;
+    unsigned good = locate<is_simple, has_levels>(focus, at, lane, live >> lane & all_lanes, offset),
+             changed = 0;
+    if (times) {
+      const auto weight_of = [&](int i) {
+        return (read<Doubles>(&(*times)[i]) + ahead - focus.earlier_time) * focus.per_duration;
+      };
+      const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
+      good &= lanes_between(weight, -time_weight_slack, 1 + time_weight_slack);
+      changed = differing(Words(weight), read<Words>(&stencils.later_weights[lane]));
+      write(&stencils.later_weights[lane], weight);
+    }
+    changed |= differing(offset, read<Words>(&stencils.offsets[lane]));
+    write(&stencils.offsets[lane], only(good, offset));
+    aimed |= LaneMask{good} << lane;
+    moved |= LaneMask{changed} << lane;
+  }
+  load_cells<has_levels>(focus, aimed & moved);
+  return aimed;
 }
 
 // Calls take(lane, wind) for each register of lanes, with the wind in grid units.
-template <int components, bool has_levels>
-[[gnu::always_inline]] inline void sample(const Focus& focus, const Stencils& stencils, int count,
-                                          auto take) {
-  const bool converts =
-      focus.to_grid_units[0] != 1 || focus.to_grid_units[1] != 1 || focus.to_grid_units[2] != 1;
-  const Rows rows(focus);
+template <bool is_simple, int components, bool has_levels>
+void sample(const Focus& focus, int count, auto take) {
   for (int lane = 0; lane < count; lane += 8) {
     __m256 values[3] = {};
-    gather<components, has_levels>(rows, stencils, lane, values);
+    interpolate<components, has_levels>(focus.stencils, lane, values);
 #pragma GCC unroll 2
     for (int h = 0; h < 8 / doubles; ++h) {
-      Doubles wind[3] = {widened(values[0], h), widened(values[1], h), widened(values[2], h)};
-      if (converts) {
-        for (int a = 0; a < 3; ++a) wind[a] *= focus.to_grid_units[a];
-      }
+      Doubles wind[3] = {widened(values[0], h), widened(values[1], h),
+                         components == 3 ? widened(values[2], h) : Doubles{}};
+      for (int a = 0; a < components && !is_simple; ++a) wind[a] *= focus.to_grid_units[a];
       take(lane + h * doubles, wind);
     }
   }
 }
 
-[[gnu::always_inline]] inline LaneMask not_numbers(const Doubles (&values)[3], int lane) {
-  const Doubles sum = values[0] + values[1] + values[2];
-  return LaneMask{~at_most(sum, sum) & ((1u << doubles) - 1)} << lane;
+LaneMask not_finite(const Doubles (&values)[3], int lane) {
+  const Doubles sum = values[0] + values[1] + values[2], zero = sum - sum;
+  return LaneMask{~at_most(zero, zero) & ((1u << doubles) - 1)} << lane;
 }
 
-template <int components, bool has_levels>
+template <bool is_simple, int components, bool has_levels>
 [[gnu::flatten]] LaneMask wind_in(Focus& focus, int count, const Vecs& at, const Lanes<double>& times,
                                   Vecs& winds) {
-  const LaneMask live = first_lanes(count);
-  Stencils stencils;
-  LaneMask done = 0;
-  for (int lane = 0; lane < count; lane += width) {
-    const unsigned good = locate(focus, at, lane, live >> lane & all_lanes, stencils);
-    done |= LaneMask{good & weigh_times(focus, times, 0, lane, stencils)} << lane;
-  }
-  sample<components, has_levels>(focus, stencils, count, [&](int lane, const Doubles(&wind)[3]) {
+  LaneMask done = aim<is_simple, has_levels>(focus, count, at, &times, 0);
+  sample<is_simple, components, has_levels>(focus, count, [&](int lane, const Doubles(&wind)[3]) {
     for (int a = 0; a < 3; ++a) write(&winds[a][lane], wind[a]);
-    done &= ~not_numbers(wind, lane);
+    done &= ~not_finite(wind, lane);
   });
-  return live & ~done;
+  return first_lanes(count) & ~done;
 }
 
-template <int components, bool has_levels>
-[[gnu::flatten]] LaneMask advect_in(Focus& focus, const Scheme& scheme, int count, const Vecs& from,
-                                    const Lanes<double>& times, double dt, Vecs& to) {
-  const LaneMask live = first_lanes(count);
+template <bool is_simple, int components, bool has_levels>
+[[gnu::flatten]] LaneMask advect_in(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
+                                    const Lanes<double>& times, double dt) {
   const double degrees_per_metre = focus.degrees_per_metre;
-  Stencils stencils;
-  alignas(64) Vecs sums;
-  LaneMask undone = 0;
+  alignas(64) Vecs sums, ahead;
+  // aim() reads whole registers of floats, which may be more than sample() has written.
+  for (int a = 0; a < 3 && count % width != 0; ++a)
+    write(&ahead[a][(count - 1) / width * width + doubles], Doubles{});
+  LaneMask done = first_lanes(count);
   for (int stage = 0; stage < scheme.stages; ++stage) {
     const bool first = stage == 0, last = stage + 1 == scheme.stages;
     const bool later = first || scheme.when[stage] != scheme.when[stage - 1];
-    const Vecs& probes = first ? from : to;
-    for (int lane = 0; lane < count; lane += width) {
-      unsigned good = locate(focus, probes, lane, live >> lane & all_lanes, stencils);
-      if (later) good &= weigh_times(focus, times, dt * scheme.when[stage], lane, stencils);
-      undone |= LaneMask{good ^ all_lanes} << lane;
-    }
+    const Vecs& probes = first ? positions : ahead;
+    done &=
+        aim<is_simple, has_levels>(focus, count, probes, later ? &times : nullptr, dt * scheme.when[stage]);
     const double weight = scheme.weight[stage],
                  reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1];
-    sample<components, has_levels>(focus, stencils, count, [&](int lane, Doubles(&slope)[3]) {
-      if (degrees_per_metre > 0)
+    sample<is_simple, components, has_levels>(focus, count, [&](int lane, Doubles(&slope)[3]) {
+      if (!is_simple && degrees_per_metre > 0) {
         to_degrees(slope[0], slope[1], read<Doubles>(&probes[1][lane]), degrees_per_metre);
-      Doubles next[3];
-#pragma GCC unroll 3
-      for (int a = 0; a < 3; ++a) {
-        Doubles sum = weight * slope[a];
-        if (!first) sum = read<Doubles>(&sums[a][lane]) + sum;
-        write(&sums[a][lane], sum);
-        next[a] = read<Doubles>(&from[a][lane]) + reach * (last ? sum : slope[a]);
-        write(&to[a][lane], next[a]);
       }
-      if (last) undone |= not_numbers(next, lane);
+      Doubles from[3], sum[3];
+      for (int a = 0; a < 3; ++a) {
+        from[a] = read<Doubles>(&positions[a][lane]);
+        // A weight is 0, 1 or 2, so its product is exact, and fusing changes nothing.
+        sum[a] = first ? weight * slope[a] : fused(all_of(weight), slope[a], read<Doubles>(&sums[a][lane]));
+      }
+      if (last) {
+        const Doubles to[3] = {from[0] + reach * sum[0], from[1] + reach * sum[1], from[2] + reach * sum[2]};
+        done &= ~not_finite(to, lane);
+        for (int a = 0; a < 3; ++a) write(&positions[a][lane], chosen(done >> lane, to[a], from[a]));
+      } else {
+        for (int a = 0; a < 3; ++a) write(&sums[a][lane], sum[a]);
+        for (int a = 0; a < 3; ++a) write(&ahead[a][lane], from[a] + reach * slope[a]);
+      }
     });
   }
-  return undone & live;
+  return first_lanes(count) & ~done;
 }
 
-// Runs a kernel that is made for the focus's layout.
-LaneMask for_layout(const Focus& focus, int count, auto kernel) {
+// Runs the form of a kernel that is made for the focus's grid.
+LaneMask for_grid(const Focus& focus, int count, auto kernel) {
+  const auto with = [&]<int components, bool has_levels> {
+    return focus.is_simple ? kernel.template operator()<true, components, has_levels>()
+                           : kernel.template operator()<false, components, has_levels>();
+  };
   if (focus.strides[0] == 0 || focus.strides[1] == 0) return first_lanes(count);
-  if (focus.strides[2] == 0) {
-    return focus.components == 2 ? kernel.template operator()<2, false>() : first_lanes(count);
-  }
-  return focus.components == 2 ? kernel.template operator()<2, true>()
-                               : kernel.template operator()<3, true>();
+  if (focus.strides[2] == 0)
+    return focus.components == 2 ? with.template operator()<2, false>() : first_lanes(count);
+  return focus.components == 2 ? with.template operator()<2, true>() : with.template operator()<3, true>();
 }
 
 LaneMask wind(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
-  return for_layout(focus, count, [&]<int components, bool has_levels> {
-    return wind_in<components, has_levels>(focus, count, at, times, winds);
+  return for_grid(focus, count, [&]<bool is_simple, int components, bool has_levels> {
+    return wind_in<is_simple, components, has_levels>(focus, count, at, times, winds);
   });
 }
 
-LaneMask advect(Focus& focus, const Scheme& scheme, int count, const Vecs& from, const Lanes<double>& times,
-                double dt, Vecs& to) {
-  return for_layout(focus, count, [&]<int components, bool has_levels> {
-    return advect_in<components, has_levels>(focus, scheme, count, from, times, dt, to);
+LaneMask advect(Focus& focus, const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
+                double dt) {
+  return for_grid(focus, count, [&]<bool is_simple, int components, bool has_levels> {
+    return advect_in<is_simple, components, has_levels>(focus, scheme, count, positions, times, dt);
   });
 }
 
@@ -219,17 +255,15 @@ LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
 
 Blend blend(const Corners& c) {
   const auto [dx, dy, dz] = c.strides;
-  const auto line = [&](const float* at) {
-    return lerp(_mm_loadu_ps(at), _mm_loadu_ps(at + dy), _mm_set1_ps(c.parts[1]));
+  const auto now = [&](int at) {
+    return lerp(_mm_loadu_ps(c.earlier + at), _mm_loadu_ps(c.later + at), _mm_set1_ps(c.later_weight));
   };
-  const auto face = [&](const float* at) {
+  const auto line = [&](int at) { return lerp(now(at), now(at + dy), _mm_set1_ps(c.parts[1])); };
+  const auto face = [&](int at) {
     return dz == 0 ? line(at) : lerp(line(at), line(at + dz), _mm_set1_ps(c.parts[2]));
   };
-  const auto now = [&](int at) {
-    return lerp(face(c.earlier + at), face(c.later + at), _mm_set1_ps(c.later_weight));
-  };
   Blend values;
-  write(values.data(), lerp(now(0), now(dx), _mm_set1_ps(c.parts[0])));
+  write(values.data(), lerp(face(0), face(dx), _mm_set1_ps(c.parts[0])));
   return values;
 }
 

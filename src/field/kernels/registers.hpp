@@ -8,22 +8,6 @@
 namespace tidewright::field {
 namespace {
 
-// For each lane, its cell's first corner in the brick, and its weights.
-struct alignas(64) Stencils {
-  Lanes<std::uint32_t> offsets;
-  std::array<Lanes<float>, 3> parts;
-  Lanes<float> later_weights;
-};
-
-// A corner and its neighbour along x are adjacent, so one load takes a row of the cell.
-struct Rows {
-  const float *earlier, *later;
-  std::ptrdiff_t dy, dz;
-
-  explicit Rows(const Focus& focus)
-      : earlier(focus.earlier), later(focus.later), dy(focus.strides[1]), dz(focus.strides[2]) {}
-};
-
 template <class Vector>
 [[gnu::always_inline]] inline Vector read(const void* from) {
   Vector vector;
