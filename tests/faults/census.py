@@ -1,0 +1,63 @@
+"""Counts a job's copies in the data folders, by docs/storage.md and with no help from the product."""
+
+import hashlib
+import struct
+from collections import Counter
+from typing import NamedTuple
+
+MAGIC = b"TwChunk1"
+HEADER = struct.Struct("<36xI24xQQII16x")
+
+
+class Chunk(NamedTuple):
+    leg: int
+    first: int
+    trajectories: int
+    finished: int
+    content: str  # a hash of every byte
+
+
+def files_of(data, job_id):
+    return sorted(data.glob(f"{job_id}-*.chunks"))
+
+
+def chunks_in(file):
+    """Yields the offset, size and description of each chunk that is there to its full length."""
+    try:
+        content = file.read_bytes()
+    except OSError:
+        return
+    at = content.find(MAGIC)
+    while 0 <= at <= len(content) - HEADER.size:
+        leg, finished, first, trajectories, size = HEADER.unpack_from(content, at)
+        if HEADER.size <= size <= len(content) - at:
+            digest = hashlib.blake2b(content[at : at + size], digest_size=8).hexdigest()
+            yield at, size, Chunk(leg, first, trajectories, finished, digest)
+        at = content.find(MAGIC, at + 1)
+
+
+def chunks_on(data, job_id):
+    return {chunk for file in files_of(data, job_id) for _, _, chunk in chunks_in(file)}
+
+
+def count_copies(disks):
+    """Given each disk's chunks: rows of leg, first, trajectories, finished, and disks with the same bytes."""
+    most = Counter()
+    for chunk, copies in Counter(chunk for disk in disks for chunk in disk).items():
+        most[chunk[:4]] = max(most[chunk[:4]], copies)
+    return [[*key, copies] for key, copies in sorted(most.items())]
+
+
+def shortfall(rows, trajectories, copies=2):
+    """What is not on that many disks, in words; None if all is."""
+    kept = [row for row in rows if row[4] >= copies]
+    for leg in range(max((row[0] for row in kept), default=0) + 1):
+        covered = ended = 0
+        for _, first, count, finished, _ in (row for row in kept if row[0] == leg):
+            if first == covered:
+                covered, ended = covered + count, ended + finished
+        if covered != trajectories:
+            return f"leg {leg} of trajectory {covered} is on fewer than {copies} disks"
+    if ended != trajectories:
+        return f"only {ended} trajectories have their last leg on {copies} disks"
+    return None

@@ -1,0 +1,104 @@
+"""Runs client commands, and writes each into the history."""
+
+import contextlib
+import json
+import random
+import subprocess
+import threading
+import time
+
+import census
+from history import summary
+
+
+class Clients:
+    """`command(*arguments, anywhere=)` gives a command line; with `anywhere`, from any side of a partition."""
+
+    def __init__(self, command, history):
+        self.history = history
+        self.watched = []  # the jobs that the readers ask about
+        self._command = command
+        self._running = set()
+        self._threads = []
+        self._closing = threading.Event()
+
+    def _call(self, *arguments, anywhere=False):
+        began = time.time()
+        line = self._command(*arguments, anywhere=anywhere)
+        pipe = subprocess.PIPE
+        with subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True) as process:
+            self._running.add(process)
+            try:
+                if self._closing.is_set():
+                    process.kill()
+                out, error = process.communicate()
+            finally:
+                process.kill()
+                self._running.discard(process)
+        return began, out, {"exit": process.returncode, "error": error[-400:]}
+
+    def submit(self, job):
+        """Sets the job's id, unless it is refused."""
+        began, out, result = self._call("submit", job.file)
+        job.id = out.strip() if result["exit"] == 0 else None
+        return self.history.add("submit", began, job=job.id, file=job.file.name, **result)
+
+    def status(self, job, anywhere=False):
+        """Empty if there is no answer."""
+        began, out, result = self._call("status", job.id, "--json", anywhere=anywhere)
+        status = json.loads(out) if result["exit"] == 0 else {}
+        return self.history.add("status", began, job=job.id, status=status, **result)["status"]
+
+    def read(self, job, ids=None, anywhere=False):
+        options = ["--ids", f"{ids[0]}:{ids[1]}"] if ids else []
+        began, out, result = self._call("read", job.id, *options, anywhere=anywhere)
+        return self.history.add("read", began, job=job.id, ids=ids, **summary(out), **result)
+
+    def wait(self, job):
+        began, _, result = self._call("wait", job.id)
+        return self.history.add("wait", began, job=job.id, **result)
+
+    def verify(self, job, must_pass):
+        began, out, result = self._call("verify", job.id)
+        return self.history.add("verify", began, job=job.id, must_pass=must_pass, report=out[-400:], **result)
+
+    def end(self, job, how):
+        """`how` is cancel or delete."""
+        began, _, result = self._call(how, job.id)
+        return self.history.add(how, began, job=job.id, **result)
+
+    def count_copies(self, job, folders, settled):
+        """`settled` says that all damage so far must have been made good."""
+        began = time.time()
+        rows = census.count_copies(census.chunks_on(data, job.id) for data in folders)
+        return self.history.add("census", began, job=job.id, rows=rows, settled=settled)
+
+    def in_background(self, task, *arguments):
+        thread = threading.Thread(target=task, args=arguments, daemon=True)
+        thread.start()
+        self._threads.append(thread)
+        return thread
+
+    def start_readers(self, count, gap_s=0.3):
+        """Each reads prefixes of the watched jobs from anywhere; as many again ask for their status."""
+
+        def read(job):
+            first = random.randrange(job.trajectories)
+            self.read(job, (first, min(first + random.choice((1, 8, 80)), job.trajectories)), anywhere=True)
+
+        def repeat(ask):
+            while not self._closing.wait(gap_s):
+                if jobs := list(self.watched):
+                    ask(random.choice(jobs))
+
+        for _ in range(count):
+            self.in_background(repeat, read)
+            self.in_background(repeat, lambda job: self.status(job, anywhere=True))
+
+    def close(self):
+        self._closing.set()
+        for process in list(self._running):
+            with contextlib.suppress(ProcessLookupError):
+                process.kill()
+        for thread in self._threads:
+            thread.join()

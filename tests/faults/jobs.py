@@ -1,0 +1,80 @@
+"""Jobs that last by the clock, so that a fault hits them on any machine."""
+
+import tomllib
+from dataclasses import dataclass
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+
+import tomli_w
+from product import write_job, write_winds
+
+PHYSICS = Path(__file__).parent / "physics"
+LEGS = 120
+
+
+@dataclass
+class Job:
+    file: Path
+    trajectories: int
+    start: float = 0.0
+    leg_time: float = 0.05  # simulated
+    id: str | None = None  # once it has been submitted
+
+    def hurry(self):
+        """Lets it run at full speed from now on."""
+        self.file.with_suffix(".gate").touch()
+
+
+def _code(physics):
+    return (PHYSICS / "pace.hpp").read_text() + (PHYSICS / f"{physics}.cpp").read_text()
+
+
+def _pace(file, step_us, crawl_after):
+    return {"step_us": step_us, "crawl_after": crawl_after, "gate": str(file.with_suffix(".gate"))}
+
+
+def synthetic(folder, name, threads, *, flow="jet", physics="plain", members=1, shards=None, leg_s=0.5, crawl=True):
+    """Each leg takes `threads` threads at least `leg_s`, until the job is hurried."""
+    trajectories, leg_steps, end = 2400, 20, LEGS * Job.leg_time
+    step_us = 1e6 * leg_s * threads / (trajectories * leg_steps)
+    file = write_job(
+        folder,
+        flow,
+        name=name,
+        code=_code(physics),
+        field={"members": members},
+        time={"end": end, "step": Job.leg_time / leg_steps, "record_every": Job.leg_time},
+        particles={"count": trajectories // members},
+        tuning={"leg_steps": leg_steps, "shard_size": shards and trajectories // shards},
+    )
+    job = tomllib.loads(file.read_text())
+    job["physics"]["parameters"] = _pace(file, step_us, end * 5 / 6 if crawl else end)
+    file.write_text(tomli_w.dumps(job))
+    return Job(file, trajectories)
+
+
+def on_files(folder, name, threads, *, leg_s=0.5, crawl=True):
+    """The same on a sphere, with two members that are read from NetCDF files."""
+    count, leg_steps, leg = 1200, 20, timedelta(minutes=40)
+    start = datetime(2020, 1, 1, tzinfo=UTC)
+    file = folder / f"{name}.toml"
+    write_winds(file.with_suffix(".nc"))
+    file.with_suffix(".cpp").write_text(_code("plain"))
+    step_us = 1e6 * leg_s * threads / (2 * count * leg_steps)
+    crawl_after = start + leg * LEGS * (5 / 6 if crawl else 1)
+    job = {
+        "name": name,
+        "field": {"source": "netcdf", "files": [f"{name}.nc"] * 2, "wind": ["u", "v", "w"]},
+        "time": {"start": start, "end": start + LEGS * leg, "step": "2min", "record_every": "40min"},
+        "particles": {"count": count, "seed": 3, "region": [[-180, 180], [-85, 85], [300, 900]]},
+        "physics": {"source": f"{name}.cpp", "parameters": _pace(file, step_us, crawl_after.timestamp())},
+        "tuning": {"leg_steps": leg_steps},
+    }
+    file.write_text(tomli_w.dumps(job))
+    return Job(file, 2 * count, start.timestamp(), leg.total_seconds())
+
+
+def flat_out(folder, name, flow, count):
+    """A public workload with the built-in physics and the cluster's own plan. It keeps every core busy."""
+    time = {"end": 30.0, "step": 0.0025, "record_every": 2.0}
+    return Job(write_job(folder, flow, name=name, time=time, particles={"count": count}), count)

@@ -1,0 +1,11 @@
+"""The end-to-end tests' helpers, which are all that this suite shares with the rest of the repository."""
+
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
+
+from harness import BINARY, PATIENCE_S, ROOT, tidewright, tracks, until, write_job
+from winds import write_winds
+
+__all__ = ["BINARY", "PATIENCE_S", "ROOT", "tidewright", "tracks", "until", "write_job", "write_winds"]

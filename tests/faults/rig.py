@@ -1,0 +1,222 @@
+"""A cluster to do harm to. Nodes are numbered as their folders are, which need not be as `status` does."""
+
+import contextlib
+import json
+import math
+import os
+import shutil
+import signal
+import subprocess
+import threading
+import time
+import tomllib
+from pathlib import Path
+
+from product import BINARY, tidewright, until
+
+
+def shell(*line, **options):
+    done = subprocess.run([str(part) for part in line], capture_output=True, text=True, check=False, **options)
+    assert done.returncode == 0, f"{line}: {done.stderr}"
+    return done.stdout
+
+
+def send(pids, number):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, number)
+
+
+def is_running(pid):
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+    except OSError:
+        return False
+    return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
+
+
+def kill(pids):
+    send(pids, signal.SIGKILL)
+    until(lambda: not any(map(is_running, pids)), "the killed processes are gone")
+
+
+@contextlib.contextmanager
+def frozen(pids):
+    send(pids, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        send(pids, signal.SIGCONT)
+
+
+@contextlib.contextmanager
+def repeating(action):
+    """Calls `action` over and over on another thread, for as long as the block runs."""
+    over = threading.Event()
+
+    def repeat():
+        while not over.is_set():
+            action()
+
+    thread = threading.Thread(target=repeat, daemon=True)
+    thread.start()
+    try:
+        yield
+    finally:
+        over.set()
+        thread.join()
+
+
+def slowed(pids):
+    """They run for a tenth of the time."""
+
+    def stutter():
+        with frozen(pids):
+            time.sleep(0.09)
+        time.sleep(0.01)
+
+    return repeating(stutter)
+
+
+def copy_folder(source, target):
+    shell("cp", "-a", "--sparse=always", f"{source}/.", target)
+
+
+def empty_folder(folder):
+    for entry in folder.iterdir():
+        shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+
+
+class Rig:
+    """What a cluster made by `up` and one made of separate machines have in common."""
+
+    def __init__(self, folder, nodes):
+        self.folder = folder
+        self.file = folder / "cluster.toml"
+        self.nodes = list(range(nodes))
+        self.addresses = {}
+        self.orders = folder / "tamper"
+        self.orders.mkdir()
+        shell("cc", "-O1", "-shared", "-fPIC", Path(__file__).with_name("tamper.c"), "-o", self.orders / "tamper.so")
+        self.node_environment = {"LD_PRELOAD": str(self.orders / "tamper.so"), "TAMPER": str(self.orders)}
+
+    def entrance(self, anywhere=False):
+        """What goes before a client's command line."""
+        return []
+
+    def command(self, *arguments, anywhere=False):
+        return [str(part) for part in (*self.entrance(anywhere), BINARY, *arguments, "--cluster", self.file)]
+
+    def call(self, *arguments):
+        return subprocess.run(self.command(*arguments), capture_output=True, text=True, check=False)
+
+    def data(self, node):
+        return self.folder / "nodes" / str(node) / "data"
+
+    def all_data(self):
+        return [self.data(node) for node in self.nodes]
+
+    def tamper(self, nodes, order, text=""):
+        """See tamper.c. With None for `text`, takes the order back."""
+        for node in nodes:
+            file = self.orders / f"{self.pid(node)}.{order}"
+            file.unlink() if text is None else file.write_text(str(text))
+
+    def tampered_with(self, node):
+        return (self.orders / f"{self.pid(node)}.hit").exists()
+
+    def status(self):
+        """The cluster's status, with each entry's `node` added; None without an answer."""
+        done = self.call("status", "--json")
+        if done.returncode != 0:
+            return None
+        status = json.loads(done.stdout)
+        numbers = {address: node for node, address in self.addresses.items()}
+        for entry in status["nodes"]:
+            entry["node"] = numbers[entry["address"]]
+        return status
+
+    def await_ready(self, nodes=None):
+        def ready():
+            status = self.status()
+            return status and {entry["node"] for entry in status["nodes"] if entry["ready"]} >= set(nodes or self.nodes)
+
+        until(ready, "the nodes are ready")
+
+    def in_role(self, role):
+        """The nodes that have a role just now. Every node steps particles, and is a gateway."""
+        status = until(lambda: (now := self.status()) and now["coordinator"] is not None and now, "one coordinates")
+        entries, coordinator = status["nodes"], status["coordinator"]
+        others = [entry for entry in entries if entry["id"] != coordinator and entry["ready"]]
+        size = math.ceil(math.sqrt(len(entries)))
+        own_group = coordinator // size
+        choose = {
+            "coordinator": lambda: [entries[coordinator]],
+            "home": lambda: [max(others, key=lambda entry: (entry["homes"], entry["held_bytes"]))],
+            "holder": lambda: [max(others, key=lambda entry: (-entry["homes"], entry["held_bytes"]))],
+            "gateway": lambda: [max(others, key=lambda entry: (-entry["held_bytes"], entry["seconds"]["stepping"]))],
+            "coordinators_group": lambda: entries[own_group * size :][:size],
+            "other_group": lambda: entries[size if own_group == 0 else 0 :][:size],
+        }
+        return [entry["node"] for entry in choose[role]()]
+
+    def etcd(self, member, *arguments):
+        """What etcdctl says of one member; None if it fails."""
+        cluster = tomllib.loads(self.file.read_text())
+        options = []
+        for option, secret in {"cacert": "certificate", "cert": "certificate", "key": "private_key"}.items():
+            if not (file := self.folder / f"etcdctl-{secret}.pem").exists():
+                file.write_text(cluster["credentials"][secret])
+            options.append(f"--{option}={file}")
+        endpoint = f"--endpoints=https://{cluster['etcd'][member]['client']}"
+        line = [*self.entrance(), "etcdctl", *options, endpoint, "-w", "json", *arguments]
+        done = subprocess.run(line, capture_output=True, text=True, check=False, env=os.environ | {"ETCDCTL_API": "3"})
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def etcd_leader(self):
+        def leaders():
+            answers = {member: self.etcd(member, "endpoint", "status") for member in range(3)}
+            statuses = {member: answer[0]["Status"] for member, answer in answers.items() if answer}
+            return [member for member, says in statuses.items() if says.get("leader") == says["header"]["member_id"]]
+
+        return until(leaders, "etcd has a leader")[0]
+
+    def await_etcd(self):
+        # A learner refuses to read.
+        until(lambda: all(self.etcd(member, "get", "anything") for member in range(3)), "all of etcd votes")
+
+    def save_logs(self, target):
+        for log in [*self.folder.glob("*.log"), *self.folder.glob("*/*/log"), *self.folder.glob("*/*/data/etcd/log")]:
+            with contextlib.suppress(OSError):
+                shutil.copy(log, target / "-".join(log.relative_to(self.folder).parts))
+
+
+class LocalRig(Rig):
+    """Made by `up`. Its etcd members are processes of their own."""
+
+    def up(self, nodes=None):
+        """Starts whatever is not running."""
+        self.nodes = list(range(nodes or len(self.nodes)))
+        tidewright("up", "--dir", self.folder, "--nodes", len(self.nodes), "--threads", 1, env=self.node_environment)
+        for node in self.nodes:
+            line = Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")
+            self.addresses[node] = line[line.index("--listen") + 1]
+
+    def down(self):
+        if self.file.exists():
+            tidewright("down", "--dir", self.folder)
+
+    def pid(self, node):
+        return int((self.folder / "nodes" / str(node) / "pid").read_text())
+
+    def pids(self, nodes):
+        return [self.pid(node) for node in nodes]
+
+    def etcd_pids(self, members):
+        return [int((self.folder / "etcd" / str(member) / "pid").read_text()) for member in members]
+
+    def etcd_data(self, member):
+        return self.folder / "etcd" / str(member) / "data"
+
+    def close(self):
+        self.down()

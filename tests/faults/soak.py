@@ -1,0 +1,153 @@
+"""Runs several jobs and their readers under continuous random faults, and judges what they saw.
+
+As root the nodes are separate machines with their own disks; otherwise they come from `up`, and suffer
+only signals and damaged files. The seed fixes which faults are drawn, but not what they happen to hit.
+With --cluster it only makes the load and the history, for a cluster that something else is harming.
+"""
+
+import argparse
+import contextlib
+import dataclasses
+import random
+import sys
+import tempfile
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import jobs
+import machines
+import nemesis
+from clients import Clients
+from history import History
+from judge import judge
+from product import BINARY, until
+from rig import LocalRig
+
+JOBS_AT_ONCE, READERS, DONE_JOBS_KEPT = 3, 3, 4
+
+
+class Load:
+    """Submits one job after another, reads each when it is done, and deletes the oldest."""
+
+    def __init__(self, clients, nodes, data_folders):
+        self.clients = clients
+        self.data_folders = data_folders
+        self.over = threading.Event()
+        self.done = []
+        folder, pace = clients.history.folder, {"leg_s": 0.04, "crawl": False}
+        self.kinds = [
+            jobs.flat_out(folder, "jet", "jet", 1500 * nodes),
+            jobs.flat_out(folder, "plume", "plume", 1500 * nodes),
+            jobs.synthetic(folder, "walkers", nodes, flow="gyre", physics="walkers", **pace),
+            jobs.synthetic(folder, "ensemble", nodes, flow="vortices", members=3, **pace),
+            jobs.on_files(folder, "files", nodes, **pace),
+        ]
+
+    def run(self, seed):
+        clients, dice = self.clients, random.Random(seed)
+        while not self.over.is_set():
+            job = dataclasses.replace(dice.choice(self.kinds))
+            if clients.submit(job)["exit"] != 0:
+                time.sleep(1)
+                continue
+            clients.watched.append(job)
+            while clients.wait(job)["exit"] != 0:
+                if clients.status(job).get("state") == "failed":
+                    return
+                time.sleep(1)
+            self.count_copies(job, settled=False)
+            clients.read(job, anywhere=True)
+            self.done.append(job)
+            if len(self.done) > DONE_JOBS_KEPT:
+                clients.watched.remove(oldest := self.done.pop(0))
+                clients.end(oldest, "delete")
+
+    def count_copies(self, job, settled):
+        if self.data_folders:
+            self.clients.count_copies(job, self.data_folders, settled)
+
+    def check_what_is_kept(self):
+        for job in self.done:
+            until(lambda job=job: self.clients.verify(job, must_pass=False)["exit"] == 0, "verify passes")
+            self.count_copies(job, settled=True)
+            assert self.clients.read(job)["exit"] == 0, "a done job cannot be read"
+
+
+def record(clients, load, harmers, minutes, seed):
+    """Stops making faults and jobs after `minutes`. Then every job must end."""
+
+    def harm(harmer):
+        while not load.over.is_set():
+            harmer.strike()
+
+    clients.start_readers(READERS)
+    with ThreadPoolExecutor(JOBS_AT_ONCE + len(harmers)) as pool, contextlib.closing(clients):
+        try:
+            lanes = [pool.submit(load.run, f"{seed}/job{lane}") for lane in range(JOBS_AT_ONCE)]
+            until(lambda: clients.watched, "a job is accepted")
+            faults = [pool.submit(harm, harmer) for harmer in harmers]
+            deadline = time.monotonic() + 60 * minutes
+            while time.monotonic() < deadline and not any(task.done() for task in lanes + faults):
+                time.sleep(0.5)
+        finally:
+            load.over.set()
+        for task in faults:
+            task.result()
+        until(lambda: all(lane.done() for lane in lanes), "every job ends now that the faults have")
+        for lane in lanes:
+            lane.result()
+        load.check_what_is_kept()
+
+
+def soak(folder, scratch, nodes, minutes, seed):
+    """The history and the logs go to `folder`, and the cluster to `scratch`."""
+    separate = not machines.lacking()
+    rig = machines.Machines(scratch, nodes, with_disks=True) if separate else LocalRig(scratch, nodes)
+    try:
+        rig.up()
+        clients = Clients(rig.command, History(folder))
+        kinds = [nemesis.OfProcesses, nemesis.OfNetwork][: 1 + separate]
+        harmers = [kind(rig, clients, f"{seed}/{kind.__name__}") for kind in kinds]
+        record(clients, Load(clients, nodes, rig.all_data()), harmers, minutes, seed)
+        assert not (separate and rig.stopped_by_themselves()), rig.stopped_by_themselves()
+    except AssertionError:
+        print(rig.call("status").stdout, judge(folder))
+        raise
+    finally:
+        rig.save_logs(folder)
+        rig.close()
+
+
+def passes(verdict):
+    return not verdict.broken and len(verdict.missed) <= verdict.counts["fault"] / 2 and verdict.counts["wait"] > 0
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("folder", type=Path, help="a new folder, for the history and the logs")
+    parser.add_argument("--minutes", type=float, default=10)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--nodes", type=int, default=9)
+    parser.add_argument("--cluster", help="an existing cluster's file; its nodes must see the folder's .nc file")
+    options = parser.parse_args()
+    folder = options.folder.resolve()
+    folder.mkdir(parents=True, exist_ok=bool(options.cluster))
+    if options.cluster:
+
+        def command(*arguments, anywhere):
+            return [BINARY, *arguments, "--cluster", options.cluster]
+
+        clients = Clients(command, History(folder))
+        record(clients, Load(clients, options.nodes, []), [], options.minutes, options.seed)
+    else:
+        with tempfile.TemporaryDirectory() as scratch:
+            soak(folder, Path(scratch), options.nodes, options.minutes, options.seed)
+    verdict = judge(folder)
+    print(verdict)
+    return not passes(verdict)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

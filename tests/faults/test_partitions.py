@@ -1,0 +1,137 @@
+"""Real packets are dropped between network namespaces. Readers ask from every side."""
+
+import random
+import time
+
+import jobs
+import pytest
+from machines import apart, one_way
+from rig import repeating
+
+
+def rest(rig, nodes):
+    return [node for node in rig.nodes if node not in nodes]
+
+
+def cut(trial, what, pairs):
+    with trial.fault(what):
+        trial.rig.block(pairs)
+
+
+def heal(trial, job):
+    assert trial.rig.packets_blocked() > 0, "the cut missed all traffic"
+    trial.rig.heal()
+    trial.rig.await_ready()
+    trial.advance(job, legs=2)
+
+
+def minority_with(rig, node):
+    """Four of nine, with at most one member of etcd."""
+    return [node, *rest(rig, [node, *rig.etcd_nodes])[:3]]
+
+
+@pytest.mark.parametrize("ending", ["healed", "still_cut"])
+@pytest.mark.parametrize("role", ["coordinator", "etcd_leader"])
+def test_a_minority_is_cut_off(separate, role, ending):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.start()
+        node = rig.etcd_nodes[rig.etcd_leader()] if role == "etcd_leader" else rig.in_role(role)[0]
+        minority = minority_with(rig, node)
+        cut(trial, f"cut off {minority}", apart(minority, rest(rig, minority)))
+        trial.advance(job)
+        if ending == "healed":
+            heal(trial, job)
+        trial.finish(job)
+        # The minority still believes that the job is running.
+        for _ in range(3):
+            trial.clients.read(job, (0, job.trajectories // 4), anywhere=True)
+
+
+def test_most_nodes_are_cut_off_from_etcds_quorum(separate):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.start()
+        few = [node for node in rig.etcd_nodes if node not in rig.in_role("coordinator")][:2]
+        cut(trial, f"cut off {few}", apart(few, rest(rig, few)))
+        trial.advance(job, legs=2)
+        heal(trial, job)
+        trial.finish(job)
+
+
+def test_no_side_has_a_quorum(separate):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.start()
+        cut(trial, "three sides", apart(rig.nodes[:3], rig.nodes[3:6], rig.nodes[6:]))
+        trial.await_state(job, "paused")
+        heal(trial, job)
+        trial.finish(job)
+
+
+@pytest.mark.parametrize("loss", ["deaf", "mute"])
+@pytest.mark.parametrize("role", ["home", "coordinator"])
+def test_one_way(separate, role, loss):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.start()
+        nodes = rig.in_role(role)
+        cut(trial, f"{role} is {loss}", one_way(rig.nodes, nodes) if loss == "deaf" else one_way(nodes, rig.nodes))
+        trial.advance(job)
+        heal(trial, job)
+        trial.finish(job)
+
+
+@pytest.mark.parametrize("link", ["to_coordinator", "in_group", "between_groups", "to_partner"])
+def test_one_link_is_cut_until_the_end(separate, link):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.start()
+        status = rig.status()
+        # By node id, counted from the first of the coordinator's group. Groups are of three.
+        own, rank = divmod(status["coordinator"], 3)
+        ids = {
+            "to_coordinator": (rank, (rank + 1) % 3),
+            "in_group": (3, 4),
+            "between_groups": (4, 7),
+            "to_partner": (4, 8),
+        }
+        one, other = ([status["nodes"][(3 * own + id) % 9]["node"]] for id in ids[link])
+        cut(trial, f"cut between {one} and {other}", apart(one, other))
+        trial.advance(job, legs=8)
+        trial.finish(job)
+        assert rig.packets_blocked() > 0
+
+
+@pytest.mark.parametrize("role", ["home", "coordinator", "other_group"])
+def test_flapping(separate, role):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.start()
+        nodes, dice = rig.in_role(role), random.Random(1)
+
+        def flap():
+            cut(trial, f"cut off {nodes}", apart(nodes, rest(rig, nodes)))
+            time.sleep(dice.uniform(0.2, 2.5))
+            rig.heal()
+            time.sleep(dice.uniform(0.2, 1.5))
+
+        with repeating(flap):
+            trial.advance(job, legs=10)
+        trial.advance(job, legs=2)
+        trial.finish(job)
+
+
+@pytest.mark.parametrize("kind", [jobs.synthetic, jobs.on_files])
+def test_connections_are_reset_with_data_in_them(separate, kind):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.start(kind)
+        dice, resets = random.Random(1), []
+
+        def reset():
+            nodes = dice.sample(rig.nodes, 3)
+            with trial.fault(f"reset the connections of {nodes}"):
+                rig.block(apart(nodes, rig.nodes), "reject with tcp reset")
+                resets.append(rig.packets_blocked())
+                rig.heal()
+            time.sleep(1)
+
+        with repeating(reset):
+            trial.advance(job, legs=10)
+        assert sum(resets) > 0
+        trial.advance(job, legs=2)
+        trial.finish(job)
