@@ -19,21 +19,23 @@ TEST(Regression, TheCoordinatorMissesItsOwnFirstPulse) {
 TEST(Regression, TwoDeafNodesDoNotKeepTheLeadBetweenThem) {
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
     stage.world.after(1500ms, [stage] { deafen(stage, 0); });
-    stage.world.after(1500ms, [stage] { deafen(stage, 1); });
+    stage.world.after(6s, [stage] { deafen(stage, stage.cluster.index_of(stage.onlooker.lead()).value()); });
   }));
 }
 
 TEST(Regression, NodesThatOnceStoodAloneGetAnotherTurnToLead) {
-  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [](const Stage& stage) {
-    stage.world.after(1500ms, [stage] {
-      for (std::size_t node = 0; node < 4; ++node) deafen(stage, node);
-    });
-    stage.world.after(20s, [stage] {
-      stage.world.fabric.mend_all();
-      deafen(stage, 0);
-      deafen(stage, 1);
-    });
-  }));
+  for (std::size_t first_mended = 0; first_mended < 4; ++first_mended) {
+    EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [=](const Stage& stage) {
+      stage.world.after(1500ms, [=] {
+        for (std::size_t node = 0; node < 4; ++node) deafen(stage, node);
+      });
+      stage.world.after(40s, [=] {
+        stage.world.fabric.mend_all();
+        deafen(stage, (first_mended + 2) % 4);
+        deafen(stage, (first_mended + 3) % 4);
+      });
+    }));
+  }
 }
 
 TEST(Regression, AHomeIsCutOffFromTheOnlyOtherHost) {
