@@ -52,8 +52,9 @@ nodes=$!
 trap 'kill $nodes 2>/dev/null || true; wait' EXIT
 
 # A job is cut to suit the nodes that are there when it is submitted, so give them all two minutes to come.
+[[ -s $STATE/job ]] && wanted=2 || wanted=$count
 ready() { "$TIDEWRIGHT" status --json 2>/dev/null | grep -o '"ready": *true' | wc -l; }
-while (($(ready) < count && SECONDS < 120)); do
+while (($(ready) < wanted && SECONDS < 120)); do
   kill -0 $nodes
   sleep 1
 done

@@ -60,7 +60,10 @@ Result<> EtcdAdmin::add_learner(std::size_t through, std::size_t member) {
 }
 
 Result<> EtcdAdmin::promote(std::size_t through, const Seat& seat) {
-  return order(through, "/v3/cluster/member/promote", {{"ID", std::to_string(seat.id)}});
+  TW_TRY(order(through, "/v3/cluster/member/promote", {{"ID", std::to_string(seat.id)}}));
+  // A member saves the news that an entry is committed only with the next entry. Without this empty
+  // one, a crash of all would bring the member back as a learner.
+  return order(through, "/v3/kv/deleterange", {{"key", "AA=="}});
 }
 
 Result<> EtcdAdmin::order(std::size_t through, const char* path, const Json& body) {

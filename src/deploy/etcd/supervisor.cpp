@@ -54,7 +54,7 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
   void supervise(bool trust_disk) {
     if (trust_disk && member_.sighting().log != LogEnd()) {
       log_.warn("etcd member {} starts on its own disk, as it was told to", member_.index());
-      report(member_.start_on_own_disk());
+      if (const auto started = member_.start_on_own_disk(); !started) report(started);
     }
     Warden warden(
         loop_, cluster_, {&member_, 1}, [this] { return survey(); }, log_);

@@ -81,11 +81,12 @@ Result<> Warden::tend_without_quorum() {
     switch (starts[ward.index()]) {
       case Start::wait: break;
       case Start::new_cluster:
-        log_.info("etcd member {} starts a new cluster, since no member has a log", ward.index());
+        log_.info("etcd member {} starts a new cluster, since none has ever had a leader", ward.index());
         TW_TRY(ward.start_new_cluster());
         break;
       case Start::own_disk:
-        log_.info("etcd member {} starts on its own disk, since no member has a greater log", ward.index());
+        log_.info("etcd member {} starts on its own disk, now that all logs have been compared",
+                  ward.index());
         TW_TRY(ward.start_on_own_disk());
         break;
       case Start::blank:

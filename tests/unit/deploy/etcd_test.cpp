@@ -126,6 +126,14 @@ TEST_F(Etcd, AnyMemberMayDieAndRejoinsUnderANewName) {
   EXPECT_EQ(get("while").size(), 3u);
 }
 
+TEST_F(Etcd, AClusterIsFoundedThoughOneMemberStartsLongBeforeTheOthers) {
+  kill({0, 1, 2});
+  for (const std::size_t i : {0, 1, 2}) fs::remove_all(data(i));
+  ASSERT_TRUE(members[2].start_new_cluster());
+  ASSERT_TRUE(run_until(loop, [&] { return members[2].sighting().log != LogEnd(); }));
+  up();
+}
+
 TEST_F(Etcd, WithoutTheWardenAnOldDiskLosesAnAcknowledgedWrite) {
   lay_the_trap();
   for (const std::size_t i : {1, 2}) ASSERT_TRUE(members[i].start_on_own_disk());

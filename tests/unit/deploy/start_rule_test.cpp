@@ -17,6 +17,11 @@ TEST(StartRule, OnlyMembersThatAreAllEmptyBeginAfresh) {
             (std::vector{wait, wait, wait}));
 }
 
+TEST(StartRule, FoundersNeedNotStartTogether) {
+  const std::vector<Sighting> members{{.running = true, .log = {1, 3}}, {.log = {1, 3}}, {}};
+  EXPECT_EQ(choose_starts(members, unknown), (std::vector{wait, own_disk, new_cluster}));
+}
+
 TEST(StartRule, TheGreatestLogStartsFirstAndTheLeastIsSpared) {
   std::vector<Sighting> members{{.log = {2, 90}}, {.log = {3, 7}}, {.log = {3, 5}}};
   EXPECT_EQ(choose_starts(members, unknown), (std::vector{wait, own_disk, wait}));
@@ -32,7 +37,7 @@ TEST(StartRule, ThoseWhoAreBehindNeverBecomeAMajorityButAMajorityAlwaysStarts) {
       std::vector<Sighting> members(count);
       unsigned digits = state;
       for (Sighting& member : members) {
-        member = {.running = digits % 2 == 1, .log = {1, digits % 6 / 2 + 1}};
+        member = {.running = digits % 2 == 1, .log = {2, digits % 6 / 2 + 1}};
         digits /= 6;
       }
       const LogEnd greatest = greatest_log(members);
