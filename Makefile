@@ -26,10 +26,7 @@ all: packages-build
 	$(call build,release,--target tidewright)
 
 demo: packages-demo all venv
-	mkdir -p demo
-	build/bin/tidewright run examples/double-gyre/gyre.toml -o demo/gyre.nc
-	TIDEWRIGHT_PYTHON=$(CURDIR)/build/venv/bin/python build/bin/tidewright plot demo/gyre.nc -o demo/gyre.png
-	@echo "The trajectories are in demo/gyre.nc, and their picture is demo/gyre.png."
+	@TIDEWRIGHT_PYTHON=$(CURDIR)/build/venv/bin/python tools/demo
 
 bundle: all
 	tools/bundle build build/bundle
