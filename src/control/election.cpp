@@ -1,13 +1,15 @@
 #include "control/election.hpp"
 
-#include <bit>
-
 #include "base/wire.hpp"
 #include "membership/groups.hpp"
 
 namespace tidewright::control {
 
 using platform::Registry;
+
+// Each look may cost etcd a handshake, and a slow etcd is one reason to look. If nodes did not take turns,
+// they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
+constexpr Duration turn = 250ms;
 
 Election::Election(platform::Platform platform, Watch& watch, membership::Member self,
                    std::function<void(const Lead&, Epoch)> on_lead)
@@ -16,12 +18,12 @@ Election::Election(platform::Platform platform, Watch& watch, membership::Member
 // Rank by rank, so that the first successors are in different groups and do not all die together.
 void Election::set_view(const membership::View& view, NodeId self) {
   const membership::Groups groups(view.members.size());
-  const auto turn = [&](NodeId node) {
+  const auto order = [&](NodeId node) {
     return std::tuple(!view.present(node), groups.rank_of(node), groups.group_of(node));
   };
   place_ = 0;
   for (NodeId node = 0; node < view.members.size(); ++node) {
-    if (node != view.coordinator && turn(node) < turn(self)) ++*place_;
+    if (node != view.coordinator && order(node) < order(self)) ++*place_;
   }
   punctual_ = view.members[self].standing != membership::Standing::slow;
 }
@@ -36,8 +38,7 @@ void Election::tick(bool discontented, const Pace& pace) {
   if (!discontented_since_) {
     discontented_since_ = now;
     lead_seen_ = vigil_seen_ = 0;
-    // Twice as many nodes start to look in each interval, until one of them has taken over.
-    look_at_ = now + pace.beat() * 2 * static_cast<int>(std::bit_width(place_.value_or(0)));
+    look_at_ = now + turn * place_.value_or(0);
   }
   if (waiting_) return;
   if (!place_ && now >= join_at_) {
@@ -52,8 +53,7 @@ void Election::ask_to_join() {
   platform_.registry.commit({.put = {{keys::join(self_.address), wire::encode(self_)}}},
                             [this](Result<Registry::Revision> revision) {
                               waiting_ = false;
-                              const Duration pause = revision ? 4s + 1s * std::min(looks_, 10U) : 300ms;
-                              join_at_ = watch_.now() + pause;
+                              join_at_ = watch_.now() + (revision ? 4s : 0s) + back_off(joins_);
                               if (revision && watch_.now() >= look_at_) look();
                             });
 }
@@ -70,12 +70,15 @@ void Election::look() {
   });
 }
 
-// The whole cluster together looks about a hundred times a second, however long it goes on.
 void Election::rest() {
   waiting_ = false;
-  const auto spread = 1ms * static_cast<int>(platform_.random() % 1000);
-  const Duration pause = place_ ? 80ms + 50ms * *place_ : (500ms + spread) * std::min(++looks_, 5U);
-  look_at_ = watch_.now() + std::min<Duration>(pause, 30s);
+  look_at_ = watch_.now() + (place_ ? 80ms + 2 * turn * *place_ : back_off(looks_));
+}
+
+// For a node that has not joined, and so knows neither its turn nor how many others there are.
+Duration Election::back_off(std::uint32_t& attempts) {
+  const Duration spread = 1ms * static_cast<int>(platform_.random() % 1000);
+  return (300ms + spread) * std::min(++attempts, 15U);
 }
 
 void Election::consider(const std::vector<Registry::Entry>& entries) {
@@ -94,6 +97,8 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
   const Duration now = watch_.now();
   if (std::exchange(lead_seen_, lead_revision) != lead_revision) lead_since_ = now;
   const Registry::Revision latest = std::max(lead_revision, vigil_revision);
+  // It takes a second look to see whether the vigil has stopped, and that need not wait for another turn.
+  if (vigil_seen_ == 0 && place_) look_at_ = std::min(look_at_, now + stale_after(vigil) + 1ms);
   if (std::exchange(vigil_seen_, latest) != latest) vigil_since_ = now;
 
   if (lead_revision != 0) on_lead_(lead, static_cast<Epoch>(lead_revision));
@@ -107,13 +112,13 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
   const Duration now = watch_.now();
   if (lead.address.empty()) return "there is none";
   if (lead.address == self_.address) return "it was an earlier process at this address";
-  if (now - vigil_since_ > vigil.period * 5 / 2 + pace_.slack / 2) return "it has stopped writing to etcd";
+  if (now - vigil_since_ > stale_after(vigil)) return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.
   // The smaller tries again now and then, since it may have grown. Whoever led longest ago goes first,
   // or two lone nodes could pass the lead between them for ever.
-  const Duration turn = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
-  if (vigil.reached * 2 <= vigil.nodes && now - lead_since_ > turn + pace_.slack) {
+  const Duration term = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
+  if (vigil.reached * 2 <= vigil.nodes && now - lead_since_ > term + pace_.slack) {
     return "it cannot reach most nodes";
   }
   return nullptr;

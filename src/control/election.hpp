@@ -29,6 +29,8 @@ class Election {
   const char* reason_to_replace(const Lead& lead, const Vigil& vigil);
   void take_lead(platform::Registry::Revision lead, platform::Registry::Revision vigil, const char* reason);
   void rest();
+  Duration back_off(std::uint32_t& attempts);
+  Duration stale_after(const Vigil& vigil) const { return vigil.period * 5 / 2 + pace_.slack / 2; }
 
   platform::Platform platform_;
   Watch& watch_;
@@ -43,7 +45,7 @@ class Election {
   std::optional<Duration> discontented_since_;
   bool waiting_ = false;  // for the registry
   Duration look_at_{}, join_at_{};
-  std::uint32_t looks_ = 0;
+  std::uint32_t looks_ = 0, joins_ = 0;
   platform::Registry::Revision lead_seen_ = 0, vigil_seen_ = 0;
   Duration lead_since_{}, vigil_since_{};
   Duration led_at_{};  // when it last took the lead

@@ -48,6 +48,7 @@ Result<std::vector<std::uint16_t>> claim_ports(std::size_t count, const fs::path
     for (unsigned port = first; port < first + block_ports && ports.size() < count; ++port)
       ports.push_back(port);
   }
+  std::ranges::sort(ports);  // ids follow addresses, so node i of a new cluster is the one in nodes/i
   if (ports.size() == count) return ports;
   return failure("too few ports are free; delete the folders of local clusters that you no longer need");
 }

@@ -132,6 +132,17 @@ TEST(Membership, AFlappingNodeIsKeptOutForLongerEachTime) {
   EXPECT_GT(kept_out, 3s);
 }
 
+// On a real cluster, a crowd of nodes looking for a new coordinator once kept a slow etcd from recovering.
+TEST(Election, AThousandNodesDoNotStampedeARegistryThatFails) {
+  Cluster cluster(1000);
+  cluster.world.run_for(2s);
+  cluster.world.conditions.registry.error_chance = 1;
+  const auto before = cluster.world.registry.load().gets;
+  cluster.world.run_for(30s);
+  const auto arrived = cluster.world.registry.load().gets - before;  // three in five of those that fail do
+  EXPECT_LE(arrived, 30 * 15U);
+}
+
 TEST(Election, ASilentCoordinatorIsReplacedAndMisleadsNobodyWhenItWakes) {
   Cluster cluster(16);
   cluster.submit(1, 16, 8);
