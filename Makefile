@@ -17,7 +17,7 @@ PYTEST_JOBS = $(shell expr \( $(JOBS) + 3 \) / 4)
 
 .NOTPARALLEL:
 .PHONY: all demo bundle test lint format test-unit test-sim test-system test-sanitize test-fuzz built venv clean
-.PHONY: packages-build packages-demo packages-test
+.PHONY: packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -25,8 +25,11 @@ build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --pr
 all: packages-build
 	$(call build,release,--target tidewright)
 
-demo: packages-demo all venv
-	@TIDEWRIGHT_PYTHON=$(CURDIR)/build/venv/bin/python tools/demo
+demo: all
+	mkdir -p demo
+	build/bin/tidewright run examples/double-gyre/gyre.toml -o demo/gyre.nc
+	build/bin/tidewright plot demo/gyre.nc -o demo/gyre.png
+	@echo "The trajectories are in demo/gyre.nc, and their picture is demo/gyre.png."
 
 bundle: all
 	tools/bundle build build/bundle
@@ -62,10 +65,10 @@ format: packages-test
 built: packages-test
 	$(call build,release)
 
-packages-build packages-demo packages-test:
+packages-build packages-test:
 	@tools/install-packages $(@:packages-%=%)
 
-venv: packages-demo build/venv/installed
+venv: packages-build build/venv/installed
 
 build/venv/installed: tests/requirements.txt
 	/usr/bin/python3 -m venv build/venv
