@@ -1,5 +1,6 @@
 #include "export/netcdf_file.hpp"
 
+#include <H5Epublic.h>
 #include <fmt/format.h>
 #include <netcdf.h>
 
@@ -29,6 +30,7 @@ Result<> NetcdfFile::create() {
 
 Result<> NetcdfFile::write(const Block& block) {
   const auto lock = field::netcdf::lock_library();
+  H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // netCDF silences HDF5 only on the thread that began it
   const std::size_t start[] = {block.index * layout_.block_rows, 0}, count[] = {block.rows, layout_.obs};
   for (std::size_t v = 0; v < block.arrays.size(); ++v) {  // variables are numbered as they are defined
     TW_TRY(checked(nc_put_vara(file_, static_cast<int>(v), start, count, block.arrays[v].data())));
