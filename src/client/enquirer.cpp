@@ -82,7 +82,9 @@ class Enquirer::Enquiry {
       const std::string& contact = owner_.contacts_[owner_.next_contact_++ % owner_.contacts_.size()];
       owner_.send(contact, anyone_may_answer_ ? question_ : ask::Shape{}, anyone_may_answer_);
     }
-    if (owner_.contacts_.empty() || rounds_++ > 0) owner_.look_up_coordinator();
+    // The nodes get the first chances: etcd is the one part that does not grow with the cluster.
+    if (owner_.contacts_.empty() || rounds_++ > (owner_.coordinator_.empty() ? 0 : 1))
+      owner_.look_up_coordinator();
   }
 
   void hear_of(const std::string& coordinator) {

@@ -118,7 +118,10 @@ void Coordinator::pulse_soon() {
   pulse_alarm_->set(std::max<Duration>(0s, pulsed_at_ + gap - platform_.clock.now()));
 }
 
-bool Coordinator::is_slow() const { return nodes_ && !nodes_->view().present(nodes_->view().coordinator); }
+// Its own duties can make it late for a moment, and would do the same to a successor.
+bool Coordinator::is_slow() const {
+  return nodes_ && nodes_->own_lateness_lasted() > 10 * nodes_->census().pace.gap() + 500ms;
+}
 
 void Coordinator::pulse() {
   const Pace pace = nodes_ ? nodes_->census().pace : Pace{.busy = true};

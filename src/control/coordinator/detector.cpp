@@ -32,7 +32,7 @@ void Detector::admit(NodeId node, Standing standing, Duration from) {
   if (node >= nodes_.size()) nodes_.resize(node + 1);
   nodes_[node] = {.standing = standing};
   if (standing != Standing::absent) nodes_[node].heard_at = from;
-  if (standing == Standing::slow) nodes_[node].late_at = from;
+  if (standing == Standing::slow) nodes_[node].late_since = nodes_[node].late_at = from;
 }
 
 void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness, Duration now,
@@ -56,6 +56,11 @@ bool Detector::refused(NodeId id, NodeId witness, Duration now) {
   const bool first = witnesses.empty();
   witnesses[witness] = now;
   return first;
+}
+
+Duration Detector::late_for(NodeId id) const {
+  const Node& node = nodes_.at(id);
+  return node.standing == Standing::slow ? node.late_at - node.late_since : Duration{};
 }
 
 Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) {
@@ -116,6 +121,7 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
     const bool stranded = node.stranded_since && now - *node.stranded_since > stranded_max + pace.slack;
     if (climate.alive >= 3 && (node.lateness.usual > threshold || stranded)) {
       if (node.standing == Standing::present) node.slownesses.add(now);
+      if (node.standing != Standing::slow) node.late_since = now;
       node.late_at = now;
     }
     const bool slow = now - node.late_at < 1s * (1 << std::max(node.slownesses.offences, 1U));

@@ -31,6 +31,8 @@ class Detector {
 
   // The changes since the last call. The coordinator, `self`, is never absent.
   std::vector<Verdict> judge(NodeId self, Duration now, const Pace& pace);
+  // How long a node that is slow went on being late.
+  Duration late_for(NodeId node) const;
   // For Pace, as of the last judgement.
   Duration slack() const { return slack_; }
 
@@ -50,7 +52,7 @@ class Detector {
     Lateness lateness;
     std::optional<Duration> stranded_since;
     std::map<NodeId, Duration> witnesses;
-    Duration late_at{};
+    Duration late_since{}, late_at{};
     Record absences, slownesses;
   };
   struct Climate {

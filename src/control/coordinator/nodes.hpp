@@ -35,6 +35,7 @@ class Nodes {
   Editor& editor() { return editor_; }
   const membership::View& view() const { return editor_.view(); }
   Census census() const { return {view(), facts_, several_hosts_, watch_.now(), pace_}; }
+  Duration own_lateness_lasted() const { return detector_.late_for(self_); }
   std::size_t alive() const { return alive_; }
   std::uint32_t with_sound_disks() const;  // of those alive
 

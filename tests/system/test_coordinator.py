@@ -1,0 +1,80 @@
+"""What clients see when the coordinator, etcd or the client itself goes away."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from harness import BINARY, PATIENCE_S, GatedJob, Reference, until, write_job
+
+
+def coordinator_pid(cluster):
+    status = until(lambda: (s := cluster.status())["coordinator"] is not None and s, "there is a coordinator")
+    address = status["nodes"][status["coordinator"]]["address"].encode()
+    (pid,) = (pid for pid in cluster.pids() if address in command_line(pid))
+    return pid
+
+
+def command_line(pid):
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
+    except OSError:
+        return []
+
+
+def start(*arguments, **options):
+    return subprocess.Popen([str(part) for part in (BINARY, *arguments)], stdin=subprocess.DEVNULL, **options)
+
+
+def test_wait_outlasts_a_paused_coordinator_a_killed_one_and_a_restart(start_cluster, tmp_path):
+    cluster, job = start_cluster(4), GatedJob(tmp_path)
+    job_id = job.start(cluster)
+    waiting = start("wait", job_id, "--cluster", cluster.file, "--timeout", PATIENCE_S, stderr=subprocess.PIPE)
+    until(lambda: b"%" in waiting.stderr.readline(), "wait shows progress")
+
+    for fault in (signal.SIGSTOP, signal.SIGKILL):
+        os.kill(victim := coordinator_pid(cluster), fault)
+        until(lambda victim=victim: coordinator_pid(cluster) != victim, "another node coordinates")
+    cluster.down()
+    assert waiting.poll() is None
+    job.let_through()
+    cluster.up()
+    waiting.communicate(timeout=PATIENCE_S)
+    assert waiting.returncode == 0
+    assert cluster.status(job_id)["digest"] == job.reference().digest
+
+
+def test_without_etcd_or_a_coordinator_jobs_pause_and_results_can_be_read(start_cluster, tmp_path):
+    cluster, job, file = start_cluster(4), GatedJob(tmp_path), write_job(tmp_path)
+    done, running = cluster.trace(file), job.start(cluster)
+    coordinator = coordinator_pid(cluster)
+    for member in cluster.folder.glob("etcd/*/pid"):
+        os.kill(int(member.read_text()), signal.SIGKILL)
+    os.kill(coordinator, signal.SIGKILL)
+
+    status = cluster.status(running)
+    assert status["state"] == "paused" and "etcd" in status["reason"]
+    assert cluster.read(done) == Reference(file).csv
+    assert "etcd" in cluster("submit", file, expect=1).stderr
+
+    job.let_through()
+    cluster.up()
+    assert cluster.wait(running)["digest"] == job.reference().digest
+    assert len(cluster.status()["jobs"]) == 2
+
+
+@pytest.mark.parametrize("end", [signal.SIGINT, signal.SIGKILL], ids=["interrupted", "killed"])
+def test_run_leaves_nothing_behind(tmp_path, end):
+    (scratch := tmp_path / "scratch").mkdir()
+    out, env = tmp_path / "out.nc", os.environ | {"TMPDIR": str(scratch)}
+    run = start("run", GatedJob(tmp_path).file, "--nodes", 2, "-o", out, env=env, stderr=subprocess.PIPE)
+    until(lambda: b"%" in run.stderr.readline(), "run shows progress")
+    pids = [int(file.read_text()) for file in scratch.glob("*/*/*/pid")]
+    assert len(pids) > 2
+
+    run.send_signal(end)
+    run.communicate(timeout=PATIENCE_S)  # its standard error is open until it has been cleaned up after
+    assert run.returncode != 0 and not out.exists()
+    assert not list(scratch.iterdir())
+    assert not any(bytes(scratch) in part for pid in pids for part in command_line(pid))
