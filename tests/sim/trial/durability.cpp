@@ -12,10 +12,10 @@ void Durability::on_new_coordinator() {
 
 void Durability::damage(std::size_t index, const std::function<void(Drive&)>& harm) {
   take_stock();
-  const auto before = chunks_on(index, Kept::at_all);
+  const auto before = chunks_on(index, Kept::once_synced);
   harm(cluster_.machine(index).drive);
   if (!cluster_.machine(index).running()) return;
-  std::ranges::set_difference(before, chunks_on(index, Kept::at_all),
+  std::ranges::set_difference(before, chunks_on(index, Kept::once_synced),
                               std::inserter(unnoticed_[index], unnoticed_[index].end()));
 }
 
@@ -74,7 +74,7 @@ std::set<store::ChunkKey> Durability::chunks_on(std::size_t index, Kept kept) co
   const ByteView signature = bytes_of(store::ChunkHeader::signature);
   std::set<store::ChunkKey> chunks;
   for (const auto& [name, file] : cluster_.machine(index).drive.files()) {
-    const Bytes bytes = kept == Kept::durably ? file.durable() : file.bytes;
+    const Bytes bytes = kept == Kept::durably ? file.durable() : file.once_synced();
     for (ByteView rest = bytes;
          !(rest = {std::ranges::search(rest, signature).begin(), rest.end()}).empty();) {
       const std::optional<store::ChunkHeader> header = store::read_header(rest);

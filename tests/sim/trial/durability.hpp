@@ -34,7 +34,7 @@ class Durability {
   Cover best_cover(JobId id);
   // At this instant, and with no excuses.
   Cover cover(JobId id) const;
-  enum class Kept { durably, at_all };
+  enum class Kept { durably, once_synced };
   std::set<store::ChunkKey> chunks_on(std::size_t index, Kept kept = Kept::durably) const;
 
  private:

@@ -14,10 +14,15 @@ void clear(Bytes& bytes, std::size_t first, std::size_t end) {
 
 }  // namespace
 
-Bytes Drive::File::durable() const {
-  if (!name_synced) return {};
-  Bytes kept(bytes.begin(), bytes.begin() + synced_bytes);
+Bytes Drive::File::once_synced() const {
+  Bytes kept = bytes;
   for (const auto& [first, end] : unwritten) clear(kept, first, end);
+  return kept;
+}
+
+Bytes Drive::File::durable() const {
+  Bytes kept = once_synced();
+  kept.resize(name_synced ? synced_bytes : 0);
   return kept;
 }
 

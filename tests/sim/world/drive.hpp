@@ -19,7 +19,8 @@ class Drive {
     // Ranges that a failed sync left in memory only: a power loss turns them to zeros.
     std::vector<std::pair<std::size_t, std::size_t>> unwritten;
 
-    Bytes durable() const;  // what the worst power loss leaves
+    Bytes once_synced() const;  // what a power loss would leave after a sync that works
+    Bytes durable() const;      // what the worst power loss leaves now
   };
   using Files = std::map<std::string, File>;
 
