@@ -87,8 +87,11 @@ class Enquirer::Enquiry {
       owner_.look_up_coordinator();
   }
 
-  void hear_of(const std::string& coordinator) {
-    if (coordinator.empty() || coordinator == owner_.coordinator_) return;
+  // A coordinator that is cut off from etcd goes on naming itself, and so do its followers.
+  void hear_of(const std::string& coordinator, control::Epoch epoch) {
+    if (coordinator.empty() || epoch < owner_.epoch_) return;
+    owner_.epoch_ = epoch;
+    if (coordinator == owner_.coordinator_) return;
     owner_.coordinator_ = coordinator;
     // Nodes may disagree for a while, and must not send it to and fro at full speed.
     coordinator_due_ = redirections_++ < 2 ? now() : std::min(coordinator_due_, now() + retry_after);
@@ -96,7 +99,7 @@ class Enquirer::Enquiry {
 
   // Returns a reply that settles the question, if one has come.
   std::optional<control::Reply> read_replies() {
-    if (owner_.looked_up_) hear_of(*std::exchange(owner_.looked_up_, std::nullopt));
+    if (const auto lead = std::exchange(owner_.looked_up_, std::nullopt)) hear_of(lead->first, lead->second);
     for (const platform::Peer peer : std::exchange(owner_.broken_, {})) {
       others_due_ = std::min(others_due_, now() + retry_after);
       if (!owner_.coordinator_.empty() && peer == owner_.connection_.network().peer(owner_.coordinator_)) {
@@ -105,7 +108,7 @@ class Enquirer::Enquiry {
     }
     for (auto& [sent, reply] : std::exchange(owner_.replies_, {})) {
       heard_ = true;
-      hear_of(reply.coordinator);
+      hear_of(reply.coordinator, control::epoch_of(reply.version));
       if (!sent.in_earnest) continue;
       const bool from_coordinator = reply.coordinator == sent.address;
       if (from_coordinator) coordinator_due_ = now() + retry_after;
@@ -214,7 +217,8 @@ void Enquirer::look_up_coordinator() {
     looking_up_ = false;
     registry_answered_ = entries.has_value();
     if (!entries || entries->empty()) return;
-    if (const auto lead = wire::decode<control::Lead>(entries->front().value)) looked_up_ = lead->address;
+    if (const auto lead = wire::decode<control::Lead>(entries->front().value))
+      looked_up_.emplace(lead->address, entries->front().revision);
   });
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "client/connection.hpp"
+#include "control/bulletin.hpp"
 #include "control/requests.hpp"
 
 namespace tidewright::client {
@@ -42,6 +43,7 @@ class Enquirer final : private platform::Network::Receiver {
   std::vector<std::string> contacts_;
   std::size_t next_contact_ = 0;
   std::string coordinator_;
+  control::Epoch epoch_ = 0;  // the latest that it has heard of
   bool has_heard_ = false;
   platform::Instant fell_back_at_;
 
@@ -50,7 +52,7 @@ class Enquirer final : private platform::Network::Receiver {
   std::vector<std::pair<Sent, control::Reply>> replies_;
   std::vector<platform::Peer> broken_;
   bool looking_up_ = false, registry_answered_ = false;
-  std::optional<std::string> looked_up_;
+  std::optional<std::pair<std::string, control::Epoch>> looked_up_;
 };
 
 }  // namespace tidewright::client

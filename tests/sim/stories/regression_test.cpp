@@ -61,6 +61,20 @@ TEST(Regression, AHomeWithAFullDiskCanReachOnlyOneOther) {
   }));
 }
 
+TEST(Regression, AClientLeavesACoordinatorThatWasReplacedUnawares) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
+    stage.world.conditions.network.latency = 5ms;  // so the nodes' stale word comes after the registry's
+    stage.world.after(1500ms, [stage] {
+      // All of the client's contacts are on the side that has lost the registry.
+      for (std::size_t node = 0; node < 3; ++node) {
+        stage.world.registry.cut_off.insert(stage.cluster.machine(node).number);
+        cut_link(stage, node, 3);
+        cut_link(stage, node, 4);
+      }
+    });
+  }));
+}
+
 TEST(Regression, TheLargerSideOfAPartitionHasNoWorkingDisk) {
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
     stage.world.after(1500ms, [stage] {
