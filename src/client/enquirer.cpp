@@ -40,7 +40,7 @@ class Enquirer::Enquiry {
 
   Result<Outcome> run(const GoOn& go_on) {
     // Having had to fall back a moment ago, it does not wait as long again.
-    const Duration patience = began_ - owner_.fell_back_at_ < 5s ? 2 * ask_around_after : fall_back_after;
+    const Duration patience = lately_orphaned() ? 2 * ask_around_after : fall_back_after;
     while (!go_on || go_on()) {
       send_what_is_due();
       const Duration pause = std::min({coordinator_due_, others_due_, now() + 100ms}) - now();
@@ -63,6 +63,8 @@ class Enquirer::Enquiry {
  private:
   Instant now() const { return owner_.connection_.clock().now(); }
 
+  bool lately_orphaned() const { return began_ - owner_.fell_back_at_ < 5s; }
+
   static Result<Outcome> outcome(control::Answer answer, bool from_coordinator) {
     if (const auto* error = std::get_if<Error>(&answer)) return tl::unexpected(*error);
     return Outcome{std::move(answer), from_coordinator};
@@ -83,7 +85,8 @@ class Enquirer::Enquiry {
       owner_.send(contact, anyone_may_answer_ ? question_ : ask::Shape{}, anyone_may_answer_);
     }
     // The nodes get the first chances: etcd is the one part that does not grow with the cluster.
-    if (owner_.contacts_.empty() || rounds_++ > (owner_.coordinator_.empty() ? 0 : 1))
+    // But if they have just failed, they may all be on the wrong side of a partition.
+    if (owner_.contacts_.empty() || lately_orphaned() || rounds_++ > (owner_.coordinator_.empty() ? 0 : 1))
       owner_.look_up_coordinator();
   }
 

@@ -62,17 +62,20 @@ TEST(Regression, AHomeWithAFullDiskCanReachOnlyOneOther) {
 }
 
 TEST(Regression, AClientLeavesACoordinatorThatWasReplacedUnawares) {
-  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
-    stage.world.conditions.network.latency = 5ms;  // so the nodes' stale word comes after the registry's
-    stage.world.after(1500ms, [stage] {
-      // All of the client's contacts are on the side that has lost the registry.
-      for (std::size_t node = 0; node < 3; ++node) {
-        stage.world.registry.cut_off.insert(stage.cluster.machine(node).number);
-        cut_link(stage, node, 3);
-        cut_link(stage, node, 4);
-      }
-    });
-  }));
+  for (const Duration replaced_at : {2s, 4s, 15s}) {
+    EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [=](const Stage& stage) {
+      // All of the client's contacts lose the registry for good, and the other nodes for a while.
+      stage.world.after(1500ms, [=] {
+        stage.world.registry.down = true;
+        for (std::size_t node = 0; node < 3; ++node) {
+          stage.world.registry.cut_off.insert(stage.cluster.machine(node).number);
+          cut_link(stage, node, 3);
+          cut_link(stage, node, 4);
+        }
+      });
+      stage.world.after(replaced_at, [=] { stage.world.registry.down = false; });
+    }));
+  }
 }
 
 TEST(Regression, TheLargerSideOfAPartitionHasNoWorkingDisk) {
