@@ -1,13 +1,57 @@
+#include <fmt/format.h>
+
 #include <CLI/CLI.hpp>
 #include <optional>
 #include <thread>
 
+#include "sim/scale/scale.hpp"
 #include "sim/sweep.hpp"
 
-int main(int argc, char** argv) {
-  using namespace tidewright::sim;
-  CLI::App app("Runs Tidewright's own nodes and clients on a virtual clock, network and disk.");
+namespace tidewright::sim {
+namespace {
 
+void add_scale_options(CLI::App& command, ScaleOptions& options) {
+  command.option_defaults()->always_capture_default();
+  const auto positive = [&](const char* name, auto& value, const char* help) {
+    command.add_option(name, value, help)->check(CLI::PositiveNumber.description(""));
+  };
+  command.add_option("job", options.job_file, "A job file with a synthetic field, at full size")->required();
+  command.add_option("--set", options.settings, "section.key=TOML_VALUE")->allow_extra_args(false);
+  positive("--particle-weight", options.shrinkage.particles, "Particles that one simulated stands for");
+  positive("--step-weight", options.shrinkage.steps, "Steps that one simulated stands for");
+  positive("--cell-weight", options.shrinkage.cells, "Cells that one simulated stands for, along each axis");
+
+  command.add_option("--nodes", options.nodes)->check(CLI::Range(2, 16384));
+  positive("--threads", options.threads, "Of each node");
+  positive("--nodes-per-machine", options.nodes_per_machine, "They share its cores, network and disk");
+  positive("--cores-per-machine", options.cores_per_machine, "By default there are enough");
+  positive("--speed-spread", options.speed_spread, "The slowest machine's time over the fastest's");
+  positive("--field-memory-mib", options.field_memory_mib, "Of each node");
+  positive("--particle-memory-mib", options.particle_memory_mib, "Of each node");
+
+  command.add_option("--step-ns", options.step_ns, "For one step of one particle");
+  command.add_option("--particle-ns", options.particle_ns, "For each visit of a particle to a brick");
+  command.add_option("--task-us", options.task_us, "For choosing and starting each task");
+  command.add_option("--field-byte-ns", options.field_byte_ns, "For each byte of a brick that is loaded");
+  command.add_option("--file-mb-s", options.file_mb_s, "The field comes at this rate, shared by all nodes");
+  command.add_option("--frame-us", options.frame_us, "For sending and receiving one frame");
+  command.add_option("--byte-ns", options.byte_ns, "For sending and receiving each of its bytes");
+  command.add_option("--latency-us", options.latency_us, "One way");
+  positive("--network-gbit-s", options.network_gbit_s, "Of each machine");
+  positive("--disk-mb-s", options.disk_mb_s, "Of each machine");
+  command.add_option("--sync-ms", options.sync_ms, "For one fsync");
+
+  command.add_option("--losses", options.losses, "Machines that lose power for good, at random");
+  command.add_option("--pauses", options.pauses, "Machines that pause for 30 s, at random");
+  command.add_option("--faults-from-s", options.faults_from_s, "After submission");
+  command.add_option("--faults-until-s", options.faults_until_s, "After submission");
+  command.add_option("--readers", options.readers, "Clients that each read a trajectory about once a second");
+  command.add_option("--seed", options.seed);
+  command.add_flag("--log", options.show_logs, "Print every node's log");
+}
+
+int run(int argc, char** argv) {
+  CLI::App app("Runs Tidewright's own nodes and clients on a virtual clock, network and disk.");
   Sweep sweep{.processes = std::thread::hardware_concurrency()};
   std::optional<std::uint64_t> seed;
   bool show_logs = false;
@@ -18,7 +62,19 @@ int main(int argc, char** argv) {
   app.add_option("--from", sweep.first_seed, "The first of them")->capture_default_str();
   app.add_option("-j,--processes", sweep.processes, "How many to run at once")->check(CLI::PositiveNumber);
   app.add_flag("--demand-coverage", sweep.demand_coverage, "Fail unless every fault and rare event was seen");
+
+  ScaleOptions scale;
+  CLI::App* at_scale = app.add_subcommand("scale", "Reckon what one job costs on a large cluster");
+  add_scale_options(*at_scale, scale);
   CLI11_PARSE(app, argc, argv);
 
-  return (seed ? run_seed(*seed, show_logs) : run_sweep(sweep)) ? 0 : 1;
+  if (!*at_scale) return (seed ? run_seed(*seed, show_logs) : run_sweep(sweep)) ? 0 : 1;
+  const Result<> ran = run_at_scale(scale);
+  if (!ran) fmt::print(stderr, "tidewright-sim: {}\n", ran.error().message);
+  return ran ? 0 : 1;
 }
+
+}  // namespace
+}  // namespace tidewright::sim
+
+int main(int argc, char** argv) { return tidewright::sim::run(argc, argv); }

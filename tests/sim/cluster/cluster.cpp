@@ -36,12 +36,22 @@ class Cluster::Shell {
     const TaskCosts& costs = cluster_.costs_;
     const double ns = effort.steps * costs.step_ns + effort.particles * costs.particle_ns +
                       effort.field_bytes_generated * costs.field_byte_ns;
-    return std::min(costs.task + scaled(1ns, ns), costs.task_max);
+    return std::min(costs.task + scaled(1ns, ns), costs.task_max) +
+           wait_for_field(effort.field_bytes_generated);
+  }
+
+  Duration wait_for_field(std::uint64_t bytes) {
+    const double rate = cluster_.costs_.field_bytes_per_second;
+    if (rate == 0 || bytes == 0) return {};
+    const Duration now = cluster_.world_.now();
+    field_comes_at_ = std::max(field_comes_at_, now) + scaled(1s, bytes / rate);
+    return field_comes_at_ - now;
   }
 
   Cluster& cluster_;
   const std::size_t index_;
   EventLoop& loop_;
+  Duration field_comes_at_{};
   node::Node node_;
   std::list<std::unique_ptr<traversal::Task>> out_;
 };
@@ -52,7 +62,9 @@ void Cluster::add(node::Settings settings, std::shared_ptr<Cores> cores, double 
 }
 
 void Cluster::start(std::size_t index) {
-  Process& process = machine(index).start(settings(index).threads);
+  // A wait for files does not hold up the event loop.
+  Process& process =
+      machine(index).start(settings(index).threads + (costs_.field_bytes_per_second > 0 ? 1 : 0));
   process.loop.slow_down(places_[index].slowness);
   process.host<Shell>(*this, index, process);
 }

@@ -13,6 +13,8 @@ struct TaskCosts {
   double field_byte_ns = 1;
   Duration task = 2us;
   Duration task_max = 1h;
+  // If not 0, the field is not computed but waited for: it comes to each node at this rate, as from files.
+  double field_bytes_per_second = 0;
 };
 
 class Cluster {

@@ -25,7 +25,7 @@ void EventLoop::turn() {
   while (!ready_.empty() && !paused_) {
     const Action callback = std::move(ready_.front());
     ready_.pop_front();
-    callback();
+    caller_ ? caller_(callback) : callback();
   }
   if (look_for_work_ && !paused_ && !stopped_) look_for_work_();
   turning_ = false;

@@ -35,6 +35,9 @@ class EventLoop {
   // Takes a free thread for `cpu`. Then `done` runs on the loop, and is told how long it took.
   void occupy_thread(Duration cpu, std::function<void(Duration)> done);
 
+  // Runs each callback, for a caller that wants to time them.
+  void call_through(std::function<void(const Action&)> caller) { caller_ = std::move(caller); }
+
   void pause() { paused_ = true; }
   void resume();
   void slow_down(double factor) { slowdown_ = factor; }
@@ -56,6 +59,7 @@ class EventLoop {
   unsigned threads_busy_ = 0;
   std::deque<Action> ready_;
   Action look_for_work_;
+  std::function<void(const Action&)> caller_;
   Duration spent_{}, callback_cpu_{}, task_cpu_{};
   double slowdown_ = 1;
   bool turning_ = false, paused_ = false, stopped_ = false;

@@ -32,6 +32,7 @@ void Fabric::mend(std::size_t from, std::size_t to) {
 struct Network::Frame {
   Channel channel;
   Bytes bytes;
+  std::size_t size;  // as weighed
 };
 
 struct Network::Connection {
@@ -69,15 +70,16 @@ bool Network::send(Peer to, Channel channel, Bytes frame) {
     ++traffic_.frames_refused;
     return false;
   }
+  const std::size_t size = fabric_.weigh ? fabric_.weigh(channel, frame) : frame.size();
   ++traffic_.frames_sent[static_cast<std::size_t>(channel)];
-  traffic_.bytes_sent[static_cast<std::size_t>(channel)] += frame.size();
-  loop_.spend((conditions.frame_cpu + scaled(1ns, frame.size() * conditions.byte_cpu_ns)) / 2);
+  traffic_.bytes_sent[static_cast<std::size_t>(channel)] += size;
+  loop_.spend((conditions.frame_cpu + scaled(1ns, size * conditions.byte_cpu_ns)) / 2);
   // A job's definition may name temporary files, so control's frames count only by their size.
   const std::size_t bytes_noted = channel == Channel::control ? 0 : frame.size();
   fabric_.scheduler_.note(XXH3_64bits_withSeed(frame.data(), bytes_noted, to << 32 | frame.size()));
   if (fabric_.tap && !fabric_.tap(machine_, connection->other_than(this).machine, channel, frame))
     return true;
-  if (!fabric_.dice_.chance(conditions.loss_chance)) transmit(connection, channel, std::move(frame));
+  if (!fabric_.dice_.chance(conditions.loss_chance)) transmit(connection, {channel, std::move(frame), size});
   return true;
 }
 
@@ -103,26 +105,26 @@ Network::SharedConnection Network::connect(Peer to) {
   return connections_[to] = connection;
 }
 
-void Network::transmit(const SharedConnection& connection, Channel channel, Bytes bytes) {
+void Network::transmit(const SharedConnection& connection, Frame frame) {
   const NetworkConditions& conditions = fabric_.conditions_;
-  const auto lane = static_cast<std::size_t>(channel);
+  const auto lane = static_cast<std::size_t>(frame.channel);
   const Duration now = fabric_.scheduler_.now();
   Connection::End& mine = connection->end_of(this);
   Network* const other = connection->other_than(this).network;
   connection->last_used = now;
-  mine.unhandled_bytes += bytes.size();
-  traffic_.queued_bytes += bytes.size();
+  mine.unhandled_bytes += frame.size;
+  traffic_.queued_bytes += frame.size;
   traffic_.queued_bytes_peak = std::max(traffic_.queued_bytes_peak, traffic_.queued_bytes);
 
   Duration arrival = now + loop_.ahead();
   if (other != this) {
     // A frame waits for those of its own and earlier channels, and holds up those of later ones.
-    const Duration on_wire = scaled(1s, bytes.size() / conditions.bytes_per_second);
+    const Duration on_wire = scaled(1s, frame.size / conditions.bytes_per_second);
     for (std::size_t later = lane; later < platform::channel_count; ++later) {
       wire_free_at_[later] = std::max(wire_free_at_[later], arrival) + on_wire;
     }
     arrival = wire_free_at_[lane];
-    if (other && channel != Channel::control) {
+    if (other && frame.channel != Channel::control) {
       other->inlet_free_at_ = std::max(other->inlet_free_at_, now) + on_wire;
       arrival = std::max(arrival, other->inlet_free_at_);
     }
@@ -130,10 +132,9 @@ void Network::transmit(const SharedConnection& connection, Channel channel, Byte
   }
   arrival = mine.last_arrival[lane] = std::max(arrival, mine.last_arrival[lane]);
   if (fabric_.dice_.chance(conditions.reorder_chance)) arrival += fabric_.dice_.any_scale(1ms, 2s);
-  fabric_.scheduler_.after(arrival - now,
-                           [this, connection, frame = Frame{channel, std::move(bytes)}]() mutable {
-                             arrive(connection, std::move(frame));
-                           });
+  fabric_.scheduler_.after(arrival - now, [this, connection, frame = std::move(frame)]() mutable {
+    arrive(connection, std::move(frame));
+  });
 }
 
 void Network::arrive(const SharedConnection& connection, Frame frame) {
@@ -176,10 +177,11 @@ void Network::hand_over(const SharedConnection& connection, Frame frame) {
     if (!connection->open) return;
     const NetworkConditions& conditions = fabric_.conditions_;
     const auto lane = static_cast<std::size_t>(frame.channel);
-    connection->end_of(this).unhandled_bytes -= frame.bytes.size();
-    traffic_.queued_bytes -= frame.bytes.size();
+    connection->end_of(this).unhandled_bytes -= frame.size;
+    traffic_.queued_bytes -= frame.size;
     ++other->traffic_.frames_received[lane];
-    other->loop_.spend((conditions.frame_cpu + scaled(1ns, frame.bytes.size() * conditions.byte_cpu_ns)) / 2);
+    other->traffic_.bytes_received[lane] += frame.size;
+    other->loop_.spend((conditions.frame_cpu + scaled(1ns, frame.size * conditions.byte_cpu_ns)) / 2);
     if (Receiver* receiver = other->receivers_[lane]) {
       receiver->on_frame(connection->end_of(other).calls_the_other, frame.bytes);
     }

@@ -30,6 +30,8 @@ class Fabric {
 
   // Sees each frame as it is sent. It may change the frame, and drops it by returning false.
   std::function<bool(std::size_t from, std::size_t to, platform::Channel, Bytes& frame)> tap;
+  // The size that a frame is taken to have, if it stands for a larger one.
+  std::function<std::size_t(platform::Channel, ByteView frame)> weigh;
 
  private:
   friend class Network;
@@ -53,7 +55,8 @@ class Network : public platform::Network {
   using Peer = platform::Peer;
   using Channel = platform::Channel;
   struct Traffic {
-    std::array<std::uint64_t, platform::channel_count> frames_sent{}, frames_received{}, bytes_sent{};
+    std::array<std::uint64_t, platform::channel_count> frames_sent{}, frames_received{};
+    std::array<std::uint64_t, platform::channel_count> bytes_sent{}, bytes_received{};
     std::size_t queued_bytes = 0, queued_bytes_peak = 0;  // sent, and not yet handled by the peer
     std::uint64_t frames_refused = 0;                     // for a full queue
   };
@@ -80,7 +83,7 @@ class Network : public platform::Network {
   using SharedConnection = std::shared_ptr<Connection>;
 
   SharedConnection connect(Peer to);
-  void transmit(const SharedConnection& connection, Channel channel, Bytes bytes);
+  void transmit(const SharedConnection& connection, Frame frame);
   void arrive(const SharedConnection& connection, Frame frame);
   void retransmit(const SharedConnection& connection, Duration backoff, Duration patience);
   void hand_over(const SharedConnection& connection, Frame frame);

@@ -1,0 +1,1 @@
+tidewright_library(simscale tw_simcluster)

@@ -1,0 +1,90 @@
+#include "sim/scale/miniature.hpp"
+
+#include <fmt/format.h>
+
+#include "exchange/frame.hpp"
+#include "job/job_file.hpp"
+#include "physics/prepare.hpp"
+#include "store/chunk.hpp"
+#include "traversal/letters.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
+
+Result<job::Submission> planned(const std::string& job_file, const std::vector<std::string>& settings,
+                                const job::ClusterShape& cluster) {
+  Result<job::Submission> submission = job::read_job_file(job_file, settings);
+  TW_TRY(submission);
+  TW_TRY(physics::prepare(*submission));
+  TW_TRY(job::complete_plan(submission->job, cluster));
+  return submission;
+}
+
+double brick_floats(const job::Job& job) { return field::Bricks(job.field, job.plan.bricks).floats_max(); }
+
+}  // namespace
+
+double Miniature::particle_weight() const { return 1.0 * full.seeding.count / small.job.seeding.count; }
+
+double Miniature::step_weight() const {
+  return particle_weight() * full.timeline.steps / small.job.timeline.steps;
+}
+
+double Miniature::field_byte_weight() const { return brick_floats(full) / brick_floats(small.job); }
+
+// Particles and records grow with the weight. The heads of frames, letters and chunks do not.
+std::size_t Miniature::weigh(platform::Channel channel, ByteView frame) const {
+  const auto beyond = [](std::size_t size, std::size_t head) { return size - std::min(size, head); };
+  std::size_t cargo = 0;
+  if (channel == platform::Channel::store) {
+    cargo = beyond(frame.size(), sizeof(store::ChunkHeader) + 64);
+  } else if (channel == platform::Channel::exchange) {
+    exchange::for_each_letter(frame, [&](const auto&, ByteView letter) {
+      cargo += beyond(letter.size(), sizeof(traversal::ParticlesHead));
+    });
+  }
+  return frame.size() + cargo * (particle_weight() - 1);
+}
+
+Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> settings,
+                         const job::ClusterShape& cluster, Shrinkage shrinkage) {
+  const Result<job::Submission> whole = planned(job_file, settings, cluster);
+  TW_TRY(whole);
+  const job::Job& full = whole->job;
+  if (full.field.flow == field::Flow::files || full.physics.builtin.empty() || full.seeding.listed) {
+    return bad_input("only a job with a synthetic field, a built-in physics and no seed file can be shrunk");
+  }
+  if (full.timeline.record_every % shrinkage.steps != 0) {
+    return bad_input(
+        fmt::format("--step-weight must divide the {} steps between records", full.timeline.record_every));
+  }
+
+  std::vector<std::uint64_t> cells, brick, halo;
+  for (int axis = 0; axis < 3 && full.field.axes[axis].cells() > 0; ++axis) {
+    const std::uint64_t whole_cells = full.field.axes[axis].cells(),
+                        brick_cells = full.plan.bricks.cells[axis];
+    brick.push_back(divide_up(brick_cells, shrinkage.cells));
+    cells.push_back(divide_up(whole_cells * brick.back(), brick_cells));
+    halo.push_back(divide_up(full.plan.bricks.halo[axis] * shrinkage.steps, shrinkage.cells));
+  }
+  const std::uint64_t shard_size = divide_up(full.plan.shard_size, shrinkage.particles);
+  const auto set = [&](std::string_view key, const auto& value) {
+    settings.push_back(fmt::format("{}={}", key, value));
+  };
+  const auto list = [](const auto& values) { return fmt::format("[{}]", fmt::join(values, ",")); };
+  set("field.cells", list(cells));
+  set("tuning.brick", list(brick));
+  set("tuning.halo", list(halo));
+  set("time.step", std::abs(full.timeline.dt) * shrinkage.steps);
+  set("tuning.leg_steps", divide_up(full.plan.leg_steps, shrinkage.steps));
+  set("tuning.shard_size", shard_size);
+  set("particles.count", divide_up(full.seeding.count * shard_size, full.plan.shard_size));
+
+  Result<job::Submission> small = planned(job_file, settings, cluster);
+  TW_TRY(small);
+  return Miniature{full, std::move(*small)};
+}
+
+}  // namespace tidewright::sim

@@ -1,0 +1,31 @@
+// A job too large to trace in one process, and a small one that stands for it. The two have the same
+// bricks, windows, shards and legs, so placement, routing, storage and control are all at full size.
+#pragma once
+
+#include "job/plan.hpp"
+#include "platform/network.hpp"
+
+namespace tidewright::sim {
+
+struct Shrinkage {
+  std::uint32_t particles = 1;  // that one stands for
+  std::uint32_t steps = 1;      // likewise
+  std::uint32_t cells = 1;      // likewise, along each axis
+};
+
+struct Miniature {
+  job::Job full;
+  job::Submission small;
+
+  // How many of the full job's each of the small one's stands for. Rounding makes them differ from the wish.
+  double particle_weight() const;
+  double step_weight() const;  // with the particles'
+  double field_byte_weight() const;
+  std::size_t weigh(platform::Channel channel, ByteView frame) const;
+};
+
+// The job must have a synthetic field and a built-in physics.
+Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> settings,
+                         const job::ClusterShape& cluster, Shrinkage shrinkage);
+
+}  // namespace tidewright::sim

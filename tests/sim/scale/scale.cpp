@@ -1,0 +1,248 @@
+#include "sim/scale/scale.hpp"
+
+#include <fmt/format.h>
+
+#include "client/results.hpp"
+#include "physics/reference.hpp"
+#include "sim/cluster/onlooker.hpp"
+#include "sim/cluster/user.hpp"
+#include "sim/scale/meter.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+using platform::seconds;
+
+constexpr Duration idle_for = 5s, pause_length = 30s, time_max = 24h;
+constexpr std::uint64_t trajectories_checked = 200;
+
+Conditions conditions_of(const ScaleOptions& options, const Miniature& job) {
+  Conditions conditions;
+  conditions.network = {.latency = scaled(1us, options.latency_us * 0.8),
+                        .jitter = scaled(1us, options.latency_us * 0.4),
+                        .bytes_per_second = options.network_gbit_s * 1e9 / 8 / options.nodes_per_machine,
+                        .frame_cpu = scaled(1us, options.frame_us),
+                        .byte_cpu_ns = options.byte_ns};
+  conditions.disk.sync_latency = scaled(1ms, options.sync_ms);
+  conditions.disk.bytes_per_second =
+      options.disk_mb_s * 1e6 / options.nodes_per_machine / job.particle_weight();
+  return conditions;
+}
+
+TaskCosts costs_of(const ScaleOptions& options, const Miniature& job) {
+  // Halos come from peers, so only a brick's own cells are charged to the files.
+  const field::Bricks bricks(job.small.job.field, job.small.job.plan.bricks);
+  double floats = 0;
+  for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick) floats += bricks.box(brick).points();
+  const double small_bytes = floats * sizeof(float) * job.small.job.field.variables.size();
+  const double file_bytes_each = job.full.field.snapshot_bytes() / small_bytes;
+  return {.step_ns = options.step_ns * job.step_weight(),
+          .particle_ns = options.particle_ns * job.particle_weight(),
+          .field_byte_ns = options.field_byte_ns * job.field_byte_weight(),
+          .task = scaled(1us, options.task_us),
+          .field_bytes_per_second = options.file_mb_s * 1e6 / options.nodes / file_bytes_each};
+}
+
+class LargeRun {
+ public:
+  LargeRun(const ScaleOptions& options, Miniature job)
+      : options_(options),
+        job_(std::move(job)),
+        world_(options.seed, conditions_of(options, job_)),
+        cluster_(world_, costs_of(options, job_)),
+        onlooker_(world_) {
+    if (options.show_logs) world_.show_logs();
+    world_.fabric.weigh = [this](platform::Channel channel, ByteView frame) {
+      return job_.weigh(channel, frame);
+    };
+    add_nodes();
+  }
+  ~LargeRun() { world_.end(); }
+
+  Result<> run() {
+    describe();
+    TW_TRY(form());
+    TW_TRY(trace());
+    return check_a_sample();
+  }
+
+ private:
+  void add_nodes() {
+    std::shared_ptr<Cores> cores;
+    double slowness = 1;
+    for (std::uint32_t node = 0; node < options_.nodes; ++node) {
+      if (node % options_.nodes_per_machine == 0) {
+        const unsigned enough = options_.nodes_per_machine * (options_.threads + 1);
+        cores = std::make_shared<Cores>(
+            Cores{options_.cores_per_machine > 0 ? options_.cores_per_machine : enough});
+        // Their mean is 1.
+        slowness =
+            (1 + world_.dice.fraction() * (options_.speed_spread - 1)) * 2 / (1 + options_.speed_spread);
+      }
+      const std::string host = fmt::format("h{}", node / options_.nodes_per_machine);
+      const auto share = [](double mib, double weight) {
+        return static_cast<std::uint64_t>(mib * MiB / weight);
+      };
+      cluster_.add({.address = fmt::format("{}:{}", host, node),
+                    .host = host,
+                    .threads = options_.threads,
+                    .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight()),
+                    .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight())},
+                   cores, slowness);
+      world_.after(world_.dice.between(0s, 500ms), [this, node] { cluster_.start(node); });
+    }
+  }
+
+  void describe() const {
+    const job::Job& full = job_.full;
+    fmt::print("{}: {} trajectories of {} steps on {} nodes; {} shards, {} legs, {} bricks of {} cells\n",
+               full.name, full.trajectories(), full.timeline.steps, options_.nodes, full.shards(),
+               full.legs(), field::Bricks(full.field, full.plan.bricks).count(),
+               fmt::join(full.plan.bricks.cells, "x"));
+    fmt::print("simulated as {} trajectories of {} steps\n", job_.small.job.trajectories(),
+               job_.small.job.timeline.steps);
+  }
+
+  std::size_t coordinator() const { return cluster_.index_of(onlooker_.lead()).value(); }
+
+  Result<> form() {
+    bool formed = false;
+    onlooker_.on_view = [&] {
+      const auto& members = onlooker_.view().members;
+      formed = std::ranges::count(members, membership::Standing::present, &membership::Member::standing) ==
+               options_.nodes;
+    };
+    const bool in_time = world_.run_until([&] { return formed; }, 10min);
+    onlooker_.on_view = [this] { ++views_; };
+    if (!in_time) return failure("the cluster did not form");
+    fmt::print("formed in {:.1f} s. Idle:\n", seconds(world_.now()));
+    world_.run_for(idle_for);
+    const Meter meter(world_, cluster_, coordinator());
+    world_.run_for(idle_for);
+    meter.print();
+    return {};
+  }
+
+  Result<> trace() {
+    Result<control::JobStatus> ended = unavailable("the job did not end");
+    User& owner = add_user([&](client::Client& client) {
+      ended = client.submit(job_.small).and_then([&](JobId id) {
+        id_ = id;
+        return client.wait(id, [](const auto&) { return true; });
+      });
+    });
+    for (std::uint32_t reader = 0; reader < options_.readers; ++reader) {
+      add_user([this](client::Client& client) { read_now_and_then(client); });
+    }
+    deal_faults();
+    views_ = 0;
+    const Meter meter(world_, cluster_, coordinator());
+    const Duration began = world_.now();
+    world_.run_until([&] { return owner.finished(); }, time_max);
+    TW_TRY(ended);
+    if (ended->state != control::JobState::done) return failure("the job failed: " + ended->reason);
+    print_outcome(*ended, seconds(world_.now() - began));
+    meter.print();
+    return {};
+  }
+
+  User& add_user(User::Script script) {
+    User& user =
+        users_.emplace_back(world_, cluster_, fmt::format("user{}", users_.size()), std::move(script));
+    user.start();
+    return user;
+  }
+
+  Result<std::vector<job::Track>> read(client::Client& client, job::TrajectoryRange range) const {
+    return client::Results::open(client, *id_).and_then([&](const client::Results& results) {
+      return collect(results.source(), range);
+    });
+  }
+
+  static Result<std::vector<job::Track>> collect(const job::TrackSource& source, job::TrajectoryRange range) {
+    std::vector<job::Track> all;
+    TW_TRY(source(range, [&](std::span<const job::Track> tracks) -> Result<> {
+      all.insert(all.end(), tracks.begin(), tracks.end());
+      return {};
+    }));
+    return all;
+  }
+
+  void read_now_and_then(client::Client& client) {
+    for (Dice dice = world_.dice.fork();;) {
+      sleep(client, dice.between(500ms, 1500ms));
+      const Trajectory trajectory = dice.below(job_.small.job.trajectories());
+      if (id_) ++(read(client, {trajectory, trajectory + 1}) ? reads_ : failed_reads_);
+    }
+  }
+
+  void deal_faults() {
+    for (std::uint32_t fault = 0; fault < options_.losses + options_.pauses; ++fault) {
+      const Duration at =
+          world_.dice.between(scaled(1s, options_.faults_from_s), scaled(1s, options_.faults_until_s));
+      const std::size_t first =
+          world_.dice.below(options_.nodes) / options_.nodes_per_machine * options_.nodes_per_machine;
+      for (std::size_t node = first;
+           node < std::min<std::size_t>(first + options_.nodes_per_machine, options_.nodes); ++node) {
+        Machine& machine = cluster_.machine(node);
+        if (fault < options_.losses) {
+          world_.after(at, [&machine] { machine.lose_power(); });
+        } else {
+          world_.after(at, [process = machine.running()] { process->loop.pause(); });
+          world_.after(at + pause_length, [process = machine.running()] { process->loop.resume(); });
+        }
+      }
+    }
+  }
+
+  void print_outcome(const control::JobStatus& status, double elapsed_s) const {
+    const double threads = 1.0 * options_.nodes * options_.threads;
+    const double cores = options_.cores_per_machine == 0
+                             ? threads
+                             : std::min(threads, 1.0 * options_.nodes / options_.nodes_per_machine *
+                                                     options_.cores_per_machine);
+    const double stepping_s = status.steps * job_.step_weight() * options_.step_ns * 1e-9 / cores;
+    const traversal::Task::Effort& effort = cluster_.effort();
+    fmt::print("done in {:.2f} s, of which the steps alone would take {:.2f} s\n", elapsed_s, stepping_s);
+    fmt::print("  {:.1f}% of steps repeated, {:.0f} hops a trajectory, {} changes of view\n",
+               100.0 * (effort.steps - status.steps) / status.steps,
+               1.0 * status.counts.hops / status.trajectories, views_);
+    fmt::print("  {:.2f} times the field's bytes loaded, halos and all\n",
+               effort.field_bytes_generated * job_.field_byte_weight() / job_.full.field_bytes());
+    if (options_.readers > 0) fmt::print("  {} reads, and {} that failed\n", reads_, failed_reads_);
+  }
+
+  Result<> check_a_sample() {
+    const job::TrajectoryRange range{0, std::min(trajectories_checked, job_.small.job.trajectories())};
+    Result<std::vector<job::Track>> tracks = unavailable("the sample could not be read");
+    User& inspector = add_user([&](client::Client& client) { tracks = read(client, range); });
+    world_.run_until([&] { return inspector.finished(); }, time_max);
+    TW_TRY(tracks);
+    const auto truth =
+        physics::reference(job_.small).and_then([&](const auto& source) { return collect(source, range); });
+    if (*tracks != truth.value()) return failure("the results are not those of the single-machine run");
+    fmt::print("the first {} trajectories match the single-machine run\n", range.size());
+    return {};
+  }
+
+  const ScaleOptions& options_;
+  const Miniature job_;
+  World world_;
+  Cluster cluster_;
+  Onlooker onlooker_;
+  std::deque<User> users_;
+  std::optional<JobId> id_;
+  std::uint64_t views_ = 0, reads_ = 0, failed_reads_ = 0;
+};
+
+}  // namespace
+
+Result<> run_at_scale(const ScaleOptions& options) {
+  const job::ClusterShape shape{options.nodes, options.nodes * options.threads,
+                                static_cast<std::uint64_t>(options.field_memory_mib * MiB)};
+  Result<Miniature> job = shrink(options.job_file, options.settings, shape, options.shrinkage);
+  TW_TRY(job);
+  return LargeRun(options, std::move(*job)).run();
+}
+
+}  // namespace tidewright::sim
