@@ -1,24 +1,19 @@
-add_subdirectory(world) add_subdirectory(cluster) add_subdirectory(trial) add_subdirectory(scale)
+add_subdirectory(world)
+add_subdirectory(cluster)
+add_subdirectory(trial)
+add_subdirectory(scale)
 
-    add_executable(tidewright - sim main.cpp sweep.cpp) target_link_libraries(
-        tidewright -
-        sim PRIVATE tw_simtrial
-            tw_simscale) add_test(NAME sim_seeds COMMAND tidewright - sim-- seeds 2000 --demand -
-                                  coverage) add_test(NAME sim_scale COMMAND tidewright -
-                                                         sim scale ${PROJECT_SOURCE_DIR} / bench / workloads /
-                                                             jet.toml-- set time.end =
-                                                         1 --nodes 256 --losses 8 --pauses 2 --faults - from -
-                                                         s 0.1 --faults - until - s 0.3 --readers 4)
+add_executable(tidewright-sim main.cpp sweep.cpp)
+target_link_libraries(tidewright-sim PRIVATE tw_simtrial tw_simscale)
+add_test(NAME sim_seeds COMMAND tidewright-sim --seeds 2000 --demand-coverage)
+add_test(NAME sim_scale COMMAND tidewright-sim scale ${PROJECT_SOURCE_DIR}/bench/workloads/jet.toml --set time.end=1
+                                --nodes 256 --losses 8 --pauses 2 --faults-from-s 0.1 --faults-until-s 0.3 --readers 4)
 
-#planted_test.cpp plants defects by wrapping these shipped functions, so change their names here with them.
-        set(stored_twice
-                _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
-            set(add_record _ZN10tidewright5store12ChunkBuilder3addEmjSt4spanIKSt4byteLm18446744073709551615EE)
-                add_executable(sim_stories stories / planted_test.cpp stories / regression_test.cpp)
-                    target_compile_definitions(
-                        sim_stories PRIVATE STORED_TWICE = "${stored_twice}" ADD_RECORD = "${add_record}")
-                        target_link_options(sim_stories PRIVATE LINKER
-                                            : --wrap = ${stored_twice} LINKER
-                                            : --wrap = ${add_record})
-                            target_link_libraries(sim_stories PRIVATE tw_simtrial GTest::gtest_main)
-                                add_test(NAME sim_stories COMMAND sim_stories)
+# planted_test.cpp plants defects by wrapping these shipped functions, so change their names here with them.
+set(stored_twice _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
+set(add_record _ZN10tidewright5store12ChunkBuilder3addEmjSt4spanIKSt4byteLm18446744073709551615EE)
+add_executable(sim_stories stories/planted_test.cpp stories/regression_test.cpp)
+target_compile_definitions(sim_stories PRIVATE STORED_TWICE="${stored_twice}" ADD_RECORD="${add_record}")
+target_link_options(sim_stories PRIVATE LINKER:--wrap=${stored_twice} LINKER:--wrap=${add_record})
+target_link_libraries(sim_stories PRIVATE tw_simtrial GTest::gtest_main)
+add_test(NAME sim_stories COMMAND sim_stories)
