@@ -22,6 +22,7 @@ LAYOUTS = {
     "marrowfield-compressed": "--compress",  # the library makes each snapshot one chunk
     "marrowfield-levels": "--compress --chunk 1 1 181 360",
     "marrowfield-times": "--compress --chunk 4 8 46 90 --snapshots-per-file 12",
+    "marrowfield-days": "--compress --snapshots-per-file 24",  # the library puts many times in a chunk
 }
 BLOCK_BYTES = 4 << 20
 

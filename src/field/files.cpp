@@ -44,6 +44,10 @@ const Stretch& Files::stretch(std::uint32_t member, std::uint32_t variable, std:
   return after[-1];
 }
 
+std::uint32_t Files::slab_snapshots_max() const {
+  return std::ranges::max(layouts, {}, &Layout::slab_snapshots).slab_snapshots;
+}
+
 void Files::save(wire::Writer& out) const {
   Bytes plain, packed;
   wire::Writer{plain}(members, layouts);

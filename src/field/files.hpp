@@ -60,6 +60,7 @@ struct Files {
   std::vector<Layout> layouts;
 
   const Stretch& stretch(std::uint32_t member, std::uint32_t variable, std::uint32_t snapshot) const;
+  std::uint32_t slab_snapshots_max() const;
 
   // Compressed, because a job may name 100,000 files, and they are much alike.
   void save(wire::Writer& out) const;

@@ -17,12 +17,12 @@ class RecentSlabs {
       by_age_.splice(by_age_.end(), by_age_, found->second);
       return found->second->second;
     }
-    const Slabs slabs(field, key);
-    const auto reach =
-        static_cast<std::uint32_t>(bytes_max / 16 / (slabs.box(key.slab).points() * sizeof(float)));
-    auto [first, last] = slabs.inflated_together();
-    first = std::max(first, key.snapshot - std::min(key.snapshot, reach));
-    last = std::min(last, key.snapshot + reach);
+    // Of the snapshots that are inflated anyway, keep as many as would half fill the cache.
+    const auto kept =
+        static_cast<std::uint32_t>(std::max<std::uint64_t>(bytes_max / 2 / field.snapshot_bytes(), 1));
+    const auto [earliest, latest] = Slabs(field, key).inflated_together();
+    const std::uint32_t first = key.snapshot - (key.snapshot - earliest) % kept;
+    const std::uint32_t last = std::min(latest, first + kept - 1);
     const auto read = netcdf::read_slabs(field, key, first, last);
     TW_TRY(read);
     for (SlabKey each = key; const SharedSlab& slab : *read) {

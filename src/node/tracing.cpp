@@ -19,7 +19,7 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
       keeper_(keeper),
       exchange_(platform),
       cache_(settings.field_memory_bytes),
-      files_(platform, exchange_, cache_.file_share_bytes()),
+      files_(platform, exchange_, settings.field_memory_bytes),
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);

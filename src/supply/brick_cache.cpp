@@ -20,16 +20,17 @@ bool BrickCache::Shelf::is_live(const Key& key) const {
   return frontier == frontiers.end() || key.order >= frontier->second;
 }
 
-void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward, bool from_files) {
+void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes) {
   const std::lock_guard lock(mutex_);
-  shelves_[job] = {brick_bytes, backward, from_files};
+  shelves_[job] = {brick_bytes, backward, file_bytes};
   fit_capacity();
 }
 
 // It changes so rarely that the cache simply starts afresh.
 void BrickCache::fit_capacity() {
-  const bool files = std::ranges::any_of(shelves_, [](const auto& shelf) { return shelf.second.from_files; });
-  const std::size_t bytes = shelves_.empty() ? 0 : memory_bytes_ - (files ? file_share_bytes() : 0);
+  std::size_t file_bytes = 0;
+  for (const auto& [job, shelf] : shelves_) file_bytes = std::max(file_bytes, shelf.file_bytes);
+  const std::size_t bytes = shelves_.empty() ? 0 : memory_bytes_ - file_bytes;
   if (capacity_bytes_.exchange(bytes) == bytes) return;
   for (auto entry = entries_.begin(); entry != entries_.end();) entry = erase(entry);
   arena_.reset();

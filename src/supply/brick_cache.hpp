@@ -35,7 +35,8 @@ class BrickCache {
  public:
   explicit BrickCache(std::size_t memory_bytes) : memory_bytes_(memory_bytes) {}
 
-  void open(JobId job, std::size_t brick_bytes, bool backward, bool from_files);
+  // While the job is open, `file_bytes` of the field memory are left to the FileSupply.
+  void open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes);
   void close(JobId job);
   // No particle nearby needs a snapshot that comes before this one in the order traced.
   void set_frontier(JobId job, std::uint32_t member, std::uint32_t snapshot);
@@ -44,8 +45,6 @@ class BrickCache {
   // The brick's slot, unfilled if it is new. Null if the job is not open.
   std::shared_ptr<Slot> claim(JobId job, field::BrickKey key);
 
-  // While a job on wind files is open, this much of the field memory is left to the FileSupply.
-  std::size_t file_share_bytes() const { return memory_bytes_ * 2 / 5; }
   std::size_t capacity_bytes() const { return capacity_bytes_; }
   // Whether a brick may be loaded before it is needed at the frontier. Part of the cache is kept
   // back, so that the frontier's own bricks need not evict those that were loaded early.
@@ -65,7 +64,8 @@ class BrickCache {
   };
   struct Shelf {
     std::size_t brick_bytes = 0;
-    bool backward = false, from_files = false;
+    bool backward = false;
+    std::size_t file_bytes = 0;
     std::map<std::uint32_t, std::int64_t> frontiers;  // by member
     std::size_t live_bricks = 0;                      // not behind the frontier
 

@@ -50,8 +50,8 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
   };
   using Fetches = std::map<Ticket, Fetch>;
 
-  Parts(platform::Platform given, exchange::Post& given_post, std::size_t memory_bytes)
-      : platform(given), post(given_post), server(given, given_post, *this, memory_bytes) {
+  Parts(platform::Platform given, exchange::Post& given_post, std::size_t field_memory_bytes)
+      : platform(given), post(given_post), server(given, given_post, *this, field_memory_bytes) {
     post.subscribe(exchange::Topic::supply, *this);
   }
 
@@ -254,8 +254,8 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
   std::map<std::pair<NodeId, JobId>, Unsent> unsent;
 };
 
-FileSupply::FileSupply(platform::Platform platform, exchange::Post& post, std::size_t memory_bytes)
-    : parts_(std::make_unique<Parts>(platform, post, memory_bytes)) {}
+FileSupply::FileSupply(platform::Platform platform, exchange::Post& post, std::size_t field_memory_bytes)
+    : parts_(std::make_unique<Parts>(platform, post, field_memory_bytes)) {}
 
 FileSupply::~FileSupply() = default;
 
@@ -285,6 +285,10 @@ void FileSupply::fetch(JobId id, field::BrickKey key, std::shared_ptr<float> val
                        std::function<void(Result<>)> done) {
   TW_CHECK(parts_->jobs.contains(id));
   parts_->begin({id, key, std::move(values), std::move(done)});
+}
+
+std::size_t FileSupply::share_bytes(const field::Description& field) const {
+  return parts_->server.share_bytes(field);
 }
 
 std::uint32_t FileSupply::lead_max(JobId id) const { return parts_->server.reach(id).lead_max; }

@@ -11,9 +11,12 @@ namespace tidewright::supply {
 
 class FileSupply {
  public:
-  // What it keeps of the files stays within `memory_bytes`, or one file chunk if that is larger.
-  FileSupply(platform::Platform platform, exchange::Post& post, std::size_t memory_bytes);
+  FileSupply(platform::Platform platform, exchange::Post& post, std::size_t field_memory_bytes);
   ~FileSupply();
+
+  // The part of the field memory that it wants for such a job; bricks have the rest. What it keeps
+  // stays within the largest share of the jobs started, or one file chunk if that is larger.
+  std::size_t share_bytes(const field::Description& field) const;
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   void start(JobId id, job::SharedJob job);

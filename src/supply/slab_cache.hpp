@@ -22,8 +22,10 @@ struct SlabName {
 
 class SlabCache {
  public:
-  explicit SlabCache(std::size_t bytes_max) : bytes_max_(bytes_max) {}
-
+  void resize(std::size_t bytes_max) {
+    bytes_max_ = bytes_max;
+    make_room(0);
+  }
   std::size_t bytes_max() const { return bytes_max_; }
   bool contains(const SlabName& name) const { return slabs_.contains(name); }
   // Null if it is not here. A slab is not evicted while the pointer is held.
@@ -48,7 +50,7 @@ class SlabCache {
   Slabs::iterator victim();
   Slabs::iterator evict(Slabs::iterator slab);
 
-  const std::size_t bytes_max_;
+  std::size_t bytes_max_ = 0;
   std::size_t bytes_ = 0;
   std::uint64_t bytes_added_ = 0;
   Slabs slabs_;

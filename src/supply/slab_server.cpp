@@ -27,21 +27,35 @@ struct SlabServer::Read {
 };
 
 SlabServer::SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker,
-                       std::size_t memory_bytes)
+                       std::size_t field_memory_bytes)
     : platform_(platform),
       post_(post),
       asker_(asker),
       alarm_(platform.clock.alarm([this] { work(); })),
-      cache_(memory_bytes) {}
+      field_memory_bytes_(field_memory_bytes) {}
+
+// Chunks of many snapshots are worth more room than bricks, which can always be cut out again.
+std::size_t SlabServer::share_bytes(const field::Description& field) const {
+  if (field.flow != field::Flow::files) return 0;
+  return field.files.slab_snapshots_max() > 5 ? field_memory_bytes_ * 3 / 4 : field_memory_bytes_ * 2 / 5;
+}
+
+void SlabServer::fit_cache() {
+  std::size_t bytes = 0;
+  for (const auto& [id, served] : jobs_) bytes = std::max(bytes, share_bytes(served.job->field()));
+  cache_.resize(bytes);
+}
 
 void SlabServer::start(JobId id, std::shared_ptr<const FileJob> job) {
   jobs_[id].job = std::move(job);
+  fit_cache();
   for (auto& [from, ask] : std::exchange(early_, {})) on_ask(from, std::move(ask));
 }
 
 void SlabServer::stop(JobId id) {
   jobs_.erase(id);
   cache_.drop(id);
+  fit_cache();
   std::erase_if(soon_, [&](const SlabName& name) { return name.job == id; });
   std::erase_if(waiting_, [&](const auto& entry) {
     if (entry.first.job == id) wants_held_ -= entry.second.wants.size();
@@ -55,9 +69,7 @@ SlabServer::Reach SlabServer::reach(JobId id) const {
       std::min(nodes_ * cache_.bytes_max() / field.members / field.snapshot_bytes(), std::size_t{1} << 24);
   // A window has two snapshots, and one more is set aside because slabs are not dealt quite evenly.
   const std::int64_t spare = held - 3;
-  const std::int64_t together =
-      std::ranges::max(field.files.layouts, {}, &field::Layout::slab_snapshots).slab_snapshots;
-  const std::int64_t kept = std::clamp<std::int64_t>(spare, 1, together);
+  const std::int64_t kept = std::clamp<std::int64_t>(spare, 1, field.files.slab_snapshots_max());
   const std::int64_t read_ahead = std::max<std::int64_t>(kept - 1, 1);
   return {static_cast<std::uint32_t>(kept),
           static_cast<std::uint32_t>(std::max<std::int64_t>(spare - read_ahead, 1))};

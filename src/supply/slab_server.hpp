@@ -31,12 +31,13 @@ class SlabServer {
     std::uint32_t lead_max;  // as in FileSupply
   };
 
-  SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker, std::size_t memory_bytes);
+  SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker, std::size_t field_memory_bytes);
 
   void set_cluster_size(std::size_t nodes) { nodes_ = nodes; }
   void start(JobId id, std::shared_ptr<const FileJob> job);
   void stop(JobId id);
   void on_ask(NodeId from, Ask ask);
+  std::size_t share_bytes(const field::Description& field) const;
   Reach reach(JobId id) const;
   std::uint64_t bytes_read(JobId id) const;
 
@@ -65,6 +66,7 @@ class SlabServer {
   };
   struct Read;
 
+  void fit_cache();
   void wake();
   void work();
   void queue_answer(JobId job, NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab);
@@ -80,6 +82,7 @@ class SlabServer {
   Asker& asker_;
   std::unique_ptr<platform::Alarm> alarm_;
   bool awake_ = false;
+  const std::size_t field_memory_bytes_;
   std::size_t nodes_ = 1;
   std::map<JobId, Served> jobs_;
   std::deque<std::pair<NodeId, Ask>> early_;  // for jobs that this node has not heard of yet

@@ -6,7 +6,7 @@ namespace tidewright::supply {
 namespace {
 
 struct FourBricks : testing::Test {
-  void open(bool backward) { cache.open(1, 1024, backward, false); }
+  void open(bool backward) { cache.open(1, 1024, backward, 0); }
   std::shared_ptr<Slot> claim(std::uint32_t snapshot) { return cache.claim(1, {0, snapshot, 0}); }
   bool holds(std::uint32_t snapshot) const { return cache.contains(1, {0, snapshot, 0}); }
 

@@ -10,6 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 constexpr JobId job_id = 7;
+constexpr double slab_share = 0.4;  // of the field memory
 
 // Nodes that have nothing but a FileSupply, and a post between them that does as the test says.
 class FileSupplyTest : public testing::Test {
@@ -48,7 +49,8 @@ class FileSupplyTest : public testing::Test {
     bricks_.emplace(job_->field, job_->plan.bricks);
     view_.members.assign(nodes, {.standing = membership::Standing::present});
     for (NodeId id = 0; id < nodes; ++id) {
-      nodes_.push_back(std::make_unique<Node>(*this, id, snapshots_each * WindFiles::snapshot_bytes));
+      nodes_.push_back(
+          std::make_unique<Node>(*this, id, snapshots_each * WindFiles::snapshot_bytes / slab_share));
       nodes_.back()->supply.start(job_id, job_);
       askers_.push_back(id);
     }
@@ -139,6 +141,14 @@ TEST_F(FileSupplyTest, ReadingStraightFromTheFilesGivesTheSameBricks) {
     ASSERT_TRUE(field::read_brick(*bricks_, key, values.data()));
     EXPECT_TRUE(WindFiles::is_right(*bricks_, key, values.data()));
   }
+}
+
+TEST_F(FileSupplyTest, ChunksOfManySnapshotsAreGivenMoreOfTheMemory) {
+  const WindFiles files(1, {8, 6, 19, 36});
+  start(files, 4, 1.7);
+  EXPECT_GT(nodes_[0]->supply.share_bytes(job_->field), 3 * WindFiles::snapshot_bytes);
+  trace();
+  EXPECT_EQ(times_read(), 1);
 }
 
 TEST_F(FileSupplyTest, WithTooLittleMemoryItReadsAgain) {
