@@ -80,7 +80,7 @@ def test_ten_times_slower(local, role):
             trial.finish(job)
 
 
-@pytest.mark.parametrize("days", [400, -400])
+@pytest.mark.parametrize("days", [400, -400], ids=["ahead", "back"])
 def test_clocks_jump(local, days):
     with local(5) as trial:
         rig, job = trial.rig, trial.start()
