@@ -56,6 +56,14 @@ class Disk:
         line = ["umount", self.folder]
         until(lambda: subprocess.run(line, capture_output=True, check=False).returncode == 0, "a disk is free")
 
+    def restart(self):
+        """On a copy of the image: any mount namespace made meanwhile keeps the old file system alive."""
+        self.unmount()
+        copy = self.image.with_suffix(".copy")
+        shell("cp", "--sparse=always", self.image, copy)
+        copy.replace(self.image)
+        self.mount()
+
     def die(self):
         """Drops what was not synced, and fails every call from now on."""
         folder = os.open(self.folder, os.O_RDONLY)
@@ -160,8 +168,7 @@ class Machines(Rig):
                 self.disks[node].die()
             kill(pids)
         for node in nodes:
-            self.disks[node].unmount()
-            self.disks[node].mount()
+            self.disks[node].restart()
 
     def block(self, pairs, verdict="drop"):
         """Replaces all rules. For each (a, b), what a sends does not reach b."""
