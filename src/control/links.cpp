@@ -3,8 +3,9 @@
 namespace tidewright::control {
 namespace {
 
-constexpr Duration in_use = 2s;      // a link that has been quiet for longer is not ours to watch
-constexpr Duration one_outage = 1s;  // two breaks further apart than this are two accidents
+constexpr Duration in_use = 2s;  // a link that has been quiet for longer is not ours to watch
+// Two breaks further apart than this are two accidents. It exceeds the network's longest wait to redial.
+constexpr Duration one_outage = 3s;
 constexpr Duration redial_delay = 20ms;
 
 }  // namespace
