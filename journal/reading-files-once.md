@@ -55,5 +55,6 @@ One process read 25 snapshots, slab by slab.
 - **A file is opened for each slab.** That costs 0.3 to 2% more bytes, and a node holds no file and no library state between reads.
 - **Processor time** was 0.5 to 0.6 s for each GB of plain values, and 3.5 to 5.5 s compressed. Inflating raw chunks with
   libdeflate should beat that, but needs a second way to read files. It was not tried.
-- **Slabs have pages of their own.** On the heap, a cache of 25.6 MiB kept 34 MiB resident. Mapped, it stays within its bound,
-  for 0.15 to 0.2 s more system time a GB.
+- **Slabs have pages of their own.** A node's peak was 171 MiB with slabs on the heap, and 167 MiB with them mapped, for
+  0.15 to 0.2 s more system time a GB. That is still over the 160 MiB allowed: 63 MiB is the stepping thread's heap. Large
+  compressed chunks add 20 to 30 MiB while they are inflated.

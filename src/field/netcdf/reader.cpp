@@ -14,7 +14,7 @@ namespace tidewright::field::netcdf {
 namespace {
 
 // Large slabs get pages of their own. On the heap, the library's small blocks settle in the holes that
-// evicted slabs leave, and the heap grows well beyond what is cached.
+// evicted slabs leave, and the heap grows beyond what is cached.
 std::shared_ptr<float> allocate(std::size_t floats) {
   const std::size_t bytes = floats * sizeof(float);
   if (bytes < 256 * KiB) return {new float[floats], std::default_delete<float[]>()};
