@@ -24,6 +24,10 @@ int main(int argc, char** argv) {
   cli::add_export(app, action);
   cli::add_plot(app, action);
 
+  if (argc == 1) {
+    std::fputs(app.help().c_str(), stderr);
+    return 2;
+  }
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

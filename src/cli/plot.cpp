@@ -116,6 +116,7 @@ Result<> plot(const Options& options) {
     TW_TRY(load_history(options).and_then(put_on_standard_input));
     return become_python({options.png, "load"});
   }
+  if (options.subject.empty()) return bad_input("say what to draw: an export, a job's id, or --load");
   const std::string count = std::to_string(options.count);
   if (fs::exists(options.subject, ignored))
     return become_python({options.png, "file", options.subject, count});
@@ -123,6 +124,7 @@ Result<> plot(const Options& options) {
     return bad_input(
         fmt::format("'{}' is neither a file nor a job; give an export or an id", options.subject));
   }
+  TW_TRY(open_client(options.cluster_file));
   return become_python({options.png, "job", options.subject, count, options.cluster_file});
 }
 
