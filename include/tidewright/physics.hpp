@@ -33,7 +33,7 @@ using std::exp, std::exp2, std::expm1, std::log, std::log10, std::log1p, std::lo
 // x, y and z in the units of the field's axes. On a sphere: degrees east, degrees north and the level.
 using Vec = std::array<double, 3>;
 
-constexpr int batch_size_max = 64;
+constexpr int batch_size_max = 32;
 template <class T>
 using Lanes = std::array<T, batch_size_max>;  // a value for each particle of a batch
 using Vecs = std::array<Lanes<double>, 3>;    // [axis][particle]

@@ -27,13 +27,12 @@ Ruler::Ruler(const Axis& axis, bool is_longitude)
   }
 }
 
-Place Ruler::locate_unevenly(double x) const {
-  x = x > low ? std::min(x, high) : low;
-  const std::int32_t cell = search(x);
-  return {cell, static_cast<float>((x - points[cell]) * per_width(cell))};
-}
-
-Place Ruler::locate_beyond(double x) const {
+Place Ruler::locate_centred(double x) const {
+  if (!even) {
+    x = x > low ? std::min(x, high) : low;
+    const std::int32_t cell = search(x);
+    return {cell, static_cast<float>((x - points[cell]) * per_width(cell))};
+  }
   double fixed = x * scale + offset;
   if (periodic && !(fixed >= fixed_min && fixed <= fixed_max)) {
     fixed = std::fmod(x - low, high - low) * scale + fixed_point_zero;

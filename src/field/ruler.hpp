@@ -33,9 +33,15 @@ struct Ruler {
   // Beyond a wall, the place is at the wall. Any coordinate will do, even NaN.
   Place locate(double x) const {
     if (turn > 0) x = centred(x);
-    if (!even) return locate_unevenly(x);
+    if (!even) return locate_centred(x);
     const Place place = place_of_fixed(x * scale + offset);
-    return place.cell >= 0 && place.cell < std::max(cells, 1) ? place : locate_beyond(x);
+    return place.cell >= 0 && place.cell < std::max(cells, 1) ? place : locate_centred(x);
+  }
+  Place locate_centred(double x) const;
+  static Place place_of_fixed(double fixed) {
+    const auto bits = std::bit_cast<std::uint64_t>(fixed);
+    return {static_cast<std::int32_t>((bits >> 32) - fixed_point_upper_word),
+            static_cast<float>(static_cast<std::int32_t>(bits >> 1 & 0x7fffffff)) * 0x1p-31f};
   }
   // By whole turns, to within half a turn of the axis's middle.
   template <class Real>
@@ -57,15 +63,6 @@ struct Ruler {
   double turn = 0, per_turn = 0, middle = 0;  // if turn is not 0, coordinates are centred() first
   double scale = 0, offset = fixed_point_zero;
   double fixed_min = fixed_point_zero, fixed_max = fixed_point_zero;  // the walls, in fixed point
-
- private:
-  static Place place_of_fixed(double fixed) {
-    const auto bits = std::bit_cast<std::uint64_t>(fixed);
-    return {static_cast<std::int32_t>((bits >> 32) - fixed_point_upper_word),
-            static_cast<float>(static_cast<std::int32_t>(bits >> 1 & 0x7fffffff)) * 0x1p-31f};
-  }
-  Place locate_unevenly(double x) const;
-  Place locate_beyond(double x) const;
 };
 
 }  // namespace tidewright::field

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 #include <optional>
+#include <utility>
 
 #include "field/sphere.hpp"
 
@@ -94,6 +95,14 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   }
 }
 
+void Sampler::expect(std::size_t particles) {
+  constexpr std::size_t floats_per_particle = 512;  // about what one reads of a snapshot, crossing a brick
+  const std::size_t floats = box_.points() * focus_.components;
+  const bool is_warm = std::exchange(last_expected_, focus_.later) == focus_.later;
+  focus_.floats_warmed = 0;
+  focus_.floats_to_warm = !is_warm && particles * floats_per_particle >= floats ? floats : 0;
+}
+
 void Sampler::let_go() {
   focused_ = {};
   for (Held& held : others_) held = {};
@@ -137,7 +146,7 @@ Sampler::Spot Sampler::spot_of(std::size_t variable, const Index& cell) const {
   return {brick, offset, strides};
 }
 
-Vec Sampler::sample_grid(std::size_t variable, const Vec& position, double time) {
+[[gnu::flatten]] Vec Sampler::sample_grid(std::size_t variable, const Vec& position, double time) {
   Corners corners;
   Index cell;
   for (int a = 0; a < 3; ++a) {
@@ -192,7 +201,9 @@ Vec Sampler::sample(std::size_t variable, const Vec& position, double time) {
 }
 
 Vec Sampler::wind(const Vec& position, double time) {
-  Vec wind = sample(the_wind, position, time);
+  Vec wind;
+  if (try_wind(position, time, wind)) return wind;
+  wind = sample(the_wind, position, time);
   for (int a = 0; a < 3; ++a) wind[a] *= focus_.to_grid_units[a];
   return wind;
 }
@@ -234,6 +245,11 @@ Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double d
 }
 
 Vec Sampler::moved(const Vec& from, const Vec& distance) const {
+  double east = distance[0], north = distance[1];
+  if (field_.radius > 0) to_degrees(east, north, from[1], focus_.degrees_per_metre);
+  if (field_.radius == 0 || is_plain(from[1])) {
+    return stored_together(from[0] + east, from[1] + north, from[2] + distance[2]);
+  }
   return integrate(euler_scheme, from, 0, 1, [&](const Vec&, double) { return distance; });
 }
 

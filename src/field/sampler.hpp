@@ -9,6 +9,15 @@
 
 namespace tidewright::field {
 
+// A compiler copies a Vec with a wide load, which stalls if x and y were stored one at a time.
+inline Vec stored_together(double x, double y, double z) {
+  using Pair = double __attribute__((vector_size(16), aligned(8)));
+  Vec vec;
+  *reinterpret_cast<Pair*>(vec.data()) = Pair{x, y};
+  vec[2] = z;
+  return vec;
+}
+
 // For one thread. Positions and times must be finite. A result that sampled a fill value has a NaN.
 class Sampler {
  public:
@@ -19,6 +28,8 @@ class Sampler {
   // Reads are fast in this brick, between these snapshots. A time at either snapshot counts as
   // between them, so a step that ends on one does not sample the next.
   void focus_on(std::uint32_t member, BrickIndex brick, std::array<std::uint32_t, 2> snapshots);
+  // Says how many particles will use the focus. For a crowd, the whole brick is brought into the cache.
+  void expect(std::size_t particles);
   void let_go();  // of every brick
 
   Vec wind(const Vec& position, double time);                             // in grid units
@@ -27,7 +38,14 @@ class Sampler {
   Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
   Vec moved(const Vec& from, const Vec& distance) const;
 
-  // The same for many lanes, as far as that is fast. These fetch nothing, and return the lanes left undone.
+  // The same, as far as the kernels can. These fetch nothing, and take any position or time.
+  bool try_wind(const Vec& position, double time, Vec& wind) {
+    return kernels_.wind_of_one(focus_, position, time, wind);
+  }
+  bool try_advect(const Scheme& scheme, Vec& position, double time, double dt) {
+    return kernels_.advect_one(focus_, scheme, position, time, dt);
+  }
+  // These return the lanes left undone.
   LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
     return kernels_.wind(focus_, count, at, times, winds);
   }
@@ -74,6 +92,7 @@ class Sampler {
   std::array<BrickValues, 2> focused_;
   std::array<Held, 4> others_;  // the least recently used makes room
   std::uint64_t uses_ = 0;
+  const float* last_expected_ = nullptr;  // only compared
 };
 
 }  // namespace tidewright::field

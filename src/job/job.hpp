@@ -56,10 +56,11 @@ struct Physics {
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;
+  std::optional<std::uint64_t> fingerprint;  // of a user's physics, as the client ran it
   double step_seconds_max = 10;  // a step that takes more processor time than this is an endless loop
 
   void serialize(auto& archive) {
-    archive(builtin, path, source, library, parameters, state_bytes, columns, step_seconds_max);
+    archive(builtin, path, source, library, parameters, state_bytes, columns, fingerprint, step_seconds_max);
   }
 };
 

@@ -18,8 +18,9 @@ inline Vec lane_of(const Vecs& lanes, int lane) { return {lanes[0][lane], lanes[
 inline void set_lane(Vecs& lanes, int lane, const Vec& v) {
   for (int a = 0; a < 3; ++a) lanes[a][lane] = v[a];
 }
-inline void copy_lanes(const Vecs& from, int count, Vecs& to) {
-  for (int a = 0; a < 3; ++a) std::memcpy(to[a].data(), from[a].data(), (count + 7) / 8 * 8 * sizeof(double));
+// All of them: a copy of fixed size is quicker than a call to memcpy.
+inline void copy_lanes(const Vecs& from, Vecs& to) {
+  for (int a = 0; a < 3; ++a) to[a] = from[a];
 }
 
 class Crowd : public detail::Crowd {

@@ -31,7 +31,7 @@ void FieldView::for_steps(const detail::Crowd& crowd, bool as_batch, const Vecs&
   lookahead_.begin(crowd.size, start, crowd.time, dt);
 }
 
-Vec FieldView::read(const Vec& position, double time, auto sample) const {
+[[gnu::noinline]] Vec FieldView::read(const Vec& position, double time, auto sample) const {
   if (!is_finite(position) || !std::isfinite(time)) {
     if (use_ != Use::records) complaint_.misuse(bad_place(position, time));
     return {nan, nan, nan};
@@ -65,9 +65,10 @@ int FieldView::batch_size() const {
   return crowd_->size;
 }
 
-Vec FieldView::wind(const Vec& position, double time) const {
-  if (Vec known; use_ == Use::single_steps && lookahead_.wind(crowd_->current, position, time, known))
-    return known;
+[[gnu::flatten]] Vec FieldView::wind(const Vec& position, double time) const {
+  Vec wind;
+  if (use_ == Use::single_steps && lookahead_.wind(crowd_->current, position, time, wind)) return wind;
+  if (sampler_.try_wind(position, time, wind)) return wind;
   return read(position, time, [&] { return sampler_.wind(position, time); });
 }
 
@@ -76,12 +77,13 @@ void FieldView::wind(const Vecs& positions, const Lanes<double>& times, Vecs& wi
   Vecs& results = &winds == &positions ? results_ : winds;
   read_undone(sampler_.try_wind(size, positions, times, results), positions, times, results,
               [&](const Vec& position, double time) { return sampler_.wind(position, time); });
-  if (&results != &winds) copy_lanes(results, size, winds);
+  if (&results != &winds) copy_lanes(results, winds);
 }
 
 void FieldView::advect(detail::Scheme named, Vec& position, double time, double dt) const {
   const field::Scheme& scheme = scheme_of(named);
   if (use_ == Use::single_steps && lookahead_.advect(crowd_->current, scheme, position, time, dt)) return;
+  if (sampler_.try_advect(scheme, position, time, dt)) return;
   position = read(position, std::isfinite(dt) ? time : dt,
                   [&] { return sampler_.advect(scheme, position, time, dt); });
 }

@@ -35,7 +35,7 @@ class Lookahead {
     if (dt != dt_ || time != (*times_)[lane] || !same(*positions_, lane, position)) return false;
     if (!scheme_) {
       scheme_ = &scheme;
-      copy_lanes(*positions_, count_, advected_.values);
+      copy_lanes(*positions_, advected_.values);
       advected_.undone = sampler_.try_advect(scheme, count_, advected_.values, *times_, dt);
     }
     return scheme_ == &scheme && advected_.get(lane, position);
@@ -59,7 +59,7 @@ class Lookahead {
 
     bool get(int lane, field::Vec& answer) const {
       if (undone >> lane & 1) return false;
-      answer = {values[0][lane], values[1][lane], values[2][lane]};
+      answer = field::stored_together(values[0][lane], values[1][lane], values[2][lane]);
       return true;
     }
   };

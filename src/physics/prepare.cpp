@@ -10,6 +10,7 @@
 #include "base/wire.hpp"
 #include "job/windows.hpp"
 #include "physics/compiler.hpp"
+#include "physics/fingerprint.hpp"
 #include "physics/local_bricks.hpp"
 #include "physics/seeding.hpp"
 
@@ -21,10 +22,11 @@ constexpr std::uint64_t tries_max = 3;  // a fault of one particle is left for t
 struct Findings {
   std::uint32_t state_bytes = 0;
   std::vector<job::Column> columns;
+  std::optional<std::uint64_t> fingerprint;
   std::vector<std::string> unread_parameters;
   std::optional<Error> error;
 
-  void serialize(auto& archive) { archive(state_bytes, columns, unread_parameters, error); }
+  void serialize(auto& archive) { archive(state_bytes, columns, fingerprint, unread_parameters, error); }
 };
 
 // Seeds and records a particle, to see what the columns are.
@@ -64,6 +66,7 @@ Result<> probe(const job::Submission& submission, Findings& findings) {
 
   findings.state_bytes = (*library)->state_bytes();
   findings.columns = runner.columns();
+  if (job.physics.builtin.empty()) findings.fingerprint = fingerprint(job, **library);
   for (const auto& [name, value] : job.physics.parameters) {
     if (!runner.parameters_asked().contains(name)) findings.unread_parameters.push_back(name);
   }
@@ -137,6 +140,7 @@ Result<> prepare(job::Submission& submission) {
   }
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
+  physics.fingerprint = findings->fingerprint;
   for (const std::string& name : findings->unread_parameters) {
     fmt::print(stderr, "tidewright: warning: the physics did not ask for physics.parameters.{}\n", name);
   }

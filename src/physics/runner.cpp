@@ -80,7 +80,6 @@ Error Runner::error_of(const Trouble& trouble, const Crowd& crowd, int lane,
 }
 
 Result<> Runner::construct() {
-  if (physics_) return {};
   const auto trouble = call(no_progress, [&] { physics_ = entry_.create(parameters_); });
   if (!trouble) return {};
   physics_ = nullptr;
@@ -170,9 +169,9 @@ Result<LaneMask> Runner::step_each_alone(Crowd& crowd, const Trouble& together) 
   const bool met_fill_value = together.reason.kind == Kind::fill_value || field_.missing() != 0;
   LaneMask missing = 0;
   for (int lane = 0; lane < crowd.size; ++lane) {
-    guard_.set_patience(together.endless ? 0.2 : 1);
+    guard_.set_patience(together.endless ? 0.2 * patience_ : patience_);
     const Result<bool> was_missing = step_alone(crowd, lane);
-    guard_.set_patience(1);
+    guard_.set_patience(patience_);
     TW_TRY(was_missing);
     missing |= LaneMask{*was_missing} << lane;
     crowd.copy_outcome(alone_, 0, lane);
@@ -196,7 +195,7 @@ Result<> Runner::check_step(Crowd& crowd, int lane, bool was_missing) {
 Result<LaneMask> Runner::step(Crowd& crowd) {
   const bool checks = !trusted_ && step_checks_.is_due(crowd.size);
   const bool may_meet_fill_values = job_.field.flow == field::Flow::files;
-  copy_lanes(crowd.position, crowd.size, before_.position);
+  copy_lanes(crowd.position, before_.position);
   if (entry_.state_size > 0 && (checks || entry_.takes_batches || may_meet_fill_values)) {
     std::memcpy(before_.state(0), crowd.state(0), crowd.size * crowd.state_size());
   }

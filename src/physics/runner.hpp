@@ -16,7 +16,7 @@ class Runner {
   Runner(const job::Job& job, const field::Bricks& bricks, const Library& library, field::InstructionSet set);
   ~Runner();
 
-  // The first thing to call. Later calls do nothing.
+  // The first thing to call, until it succeeds.
   Result<> construct();
   // Seeds the particle in lane 0, which is placed and has its release time.
   Result<> seed(Crowd& crowd);
@@ -24,6 +24,7 @@ class Runner {
   // Steps and records are for the brick and the snapshots in focus, until let_go().
   Result<> focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
                     std::array<std::uint32_t, 2> snapshots);
+  void expect(std::size_t particles) { sampler_.expect(particles); }
   void let_go() { sampler_.let_go(); }
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
   Result<field::LaneMask> step(Crowd& crowd);
@@ -34,6 +35,7 @@ class Runner {
   Error blame(const Crowd& crowd, int lane, std::string_view function, std::string_view what) const;
 
   // For a job that is being prepared.
+  void set_patience(double part) { guard_.set_patience(patience_ = part); }
   void forgive_indices() { field_.forgive_indices(); }
   const std::vector<job::Column>& columns() const { return writer_.columns(); }
   const std::set<std::string>& parameters_asked() const { return parameters_.asked(); }
@@ -79,6 +81,7 @@ class Runner {
   Bytes first_record_;
   Schedule seed_checks_, step_checks_, record_checks_;
   unsigned steps_checked_ = 0;
+  double patience_ = 1;
 };
 
 }  // namespace tidewright::physics

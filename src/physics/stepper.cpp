@@ -6,6 +6,7 @@
 #include <bit>
 
 #include "job/windows.hpp"
+#include "physics/fingerprint.hpp"
 #include "physics/seeding.hpp"
 
 namespace tidewright::physics {
@@ -59,7 +60,7 @@ class BatchStepper final : public Stepper {
 
   Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
     TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
-    TW_TRY(runner_.construct());
+    TW_TRY(start());
     for (std::uint64_t i = 0; i < range.size(); ++i) {
       const job::Seed* row = rows.empty() ? nullptr : &rows[i];
       const Result<ParticleHeader> header =
@@ -73,7 +74,7 @@ class BatchStepper final : public Stepper {
   Result<std::uint64_t> advance(const Visit& visit, field::BrickProvider& bricks, Outlet& outlet) override {
     TW_CHECK(visit.window < stage_.windows.count() && visit.brick < stage_.bricks.count() &&
              visit.member < job_.field.members && visit.particles.size() % packed_.size() == 0);
-    TW_TRY(runner_.construct());
+    TW_TRY(start());
     visit_ = visit;
     outlet_ = &outlet;
     window_end_ = stage_.windows.end(visit.window);
@@ -99,12 +100,26 @@ class BatchStepper final : public Stepper {
   };
   static constexpr Step never = ~Step{0};
 
+  Result<> start() {
+    if (started_) return {};
+    const std::optional<std::uint64_t> submitted = job_.physics.fingerprint;
+    if (submitted && fingerprint(job_, *stage_.library).value_or(*submitted) != *submitted) {
+      return failure(
+          "particle 0, step 0: the physics is not deterministic: its results differ between processes. "
+          "Use tw::Random, and nothing from the clock or the machine");
+    }
+    TW_TRY(runner_.construct());
+    started_ = true;
+    return {};
+  }
+
   Result<std::uint64_t> step_until_empty() {
     using Clock = std::chrono::steady_clock;
     const bool timed = visit_.time_limit != std::chrono::nanoseconds::max();
     const Clock::time_point began = timed ? Clock::now() : Clock::time_point();
     const unsigned rounds_between_looks = stage_.library->watchdog() ? 2 : 16;  // a user's steps may be slow
     const auto [low, high] = stage_.edges.interior(visit_.brick);
+    runner_.expect(visit_.particles.size() / packed_.size());
 
     while (crowd_.size < batch_size_max && !visit_.particles.empty()) {
       const Result<bool> boarded = board(crowd_.size);
@@ -274,6 +289,7 @@ class BatchStepper final : public Stepper {
   const job::Job& job_;
   const field::Kernels& kernels_;
   Runner runner_;
+  bool started_ = false;
   Crowd crowd_;
   alignas(64) Lanes<Step> until_{};  // the next step at which a lane needs attention, wherever it is
   Lanes<Ticket> tickets_{};

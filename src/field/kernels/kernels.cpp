@@ -10,7 +10,7 @@ namespace {
 float lerp(float a, float b, float weight) { return std::fma(weight, b - a, a); }
 
 Blend blend(const Corners& c) {
-  const auto [dx, dy, dz] = c.strides;
+  const int dx = c.strides[0], dy = c.strides[1], dz = c.strides[2];
   const auto now = [&](int at) { return lerp(c.earlier[at], c.later[at], c.later_weight); };
   const auto line = [&](int at) { return lerp(now(at), now(at + dy), c.parts[1]); };
   const auto face = [&](int at) { return dz == 0 ? line(at) : lerp(line(at), line(at + dz), c.parts[2]); };
@@ -22,6 +22,8 @@ Blend blend(const Corners& c) {
 // Without vectors there is no short cut, and every lane is left undone.
 const Kernels plain_kernels = {
     .blend = blend,
+    .wind_of_one = [](Focus&, const Vec&, double, Vec&) { return false; },
+    .advect_one = [](Focus&, const Scheme&, Vec&, double, double) { return false; },
     .wind = [](Focus&, int count, const Vecs&, const Lanes<double>&, Vecs&) { return first_lanes(count); },
     .advect = [](Focus&, const Scheme&, int count, Vecs&, const Lanes<double>&,
                  double) { return first_lanes(count); },

@@ -10,15 +10,13 @@
 
 namespace tidewright::field {
 
-constexpr int lanes_max = 64;
+constexpr int lanes_max = 32;  // the cells of 64 would not stay in a core's first-level cache
 template <class T>
 using Lanes = std::array<T, lanes_max>;
 using Vecs = std::array<Lanes<double>, 3>;
 using LaneMask = std::uint64_t;
 
-constexpr LaneMask first_lanes(int count) {
-  return count == lanes_max ? ~LaneMask{0} : (LaneMask{1} << count) - 1;
-}
+constexpr LaneMask first_lanes(int count) { return (LaneMask{1} << count) - 1; }
 
 // The cell of an uneven axis in which each lane was last seen. Most often it is still there.
 struct alignas(64) RecentCells {
@@ -56,6 +54,7 @@ struct Focus {
   Index first{}, cells{};  // of the box
   Index strides{};         // in floats; 0 along an axis with a single point
   std::array<bool, 3> at_wall{};
+  std::size_t floats_warmed = 0, floats_to_warm = 0;  // of each snapshot, by prefetching
   std::array<RecentCells, 3> recent;
   Stencils stencils;
 };
@@ -73,6 +72,9 @@ using Blend = std::array<float, 4>;  // of the four floats that begin at each co
 struct Kernels {
   // Linear in time, y, z and then x, each as fma(weight, b - a, a).
   Blend (*blend)(const Corners& corners);
+  // These say whether they could. Any position or time will do.
+  bool (*wind_of_one)(Focus& focus, const Vec& at, double time, Vec& wind);
+  bool (*advect_one)(Focus& focus, const Scheme& scheme, Vec& position, double time, double dt);
   // These return the lanes left undone.
   LaneMask (*wind)(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds);
   LaneMask (*advect)(Focus& focus, const Scheme& scheme, int count, Vecs& positions,

@@ -8,6 +8,7 @@
 // Those files are compiled for processors that a machine may lack, so all here stays local to them.
 #pragma once
 
+#include "field/kernels/single_kernels.hpp"
 #include "field/sphere.hpp"
 
 namespace tidewright::field {
@@ -113,6 +114,17 @@ void load_cells(Focus& focus, LaneMask lanes) {
   }
 }
 
+// A few lines at a time, so that they arrive while the arithmetic goes on.
+void warm_a_little(Focus& focus) {
+  constexpr int line_floats = 16, lines = 8;
+  if (focus.floats_warmed >= focus.floats_to_warm) return;
+  for (int line = 0; line < lines; ++line) {
+    _mm_prefetch(focus.earlier + focus.floats_warmed + line * line_floats, _MM_HINT_T1);
+    _mm_prefetch(focus.later + focus.floats_warmed + line * line_floats, _MM_HINT_T1);
+  }
+  focus.floats_warmed += lines * line_floats;
+}
+
 // Makes the stencils those of `at`, and of `times` + `ahead`; or of their last times, if `times` is null.
 // Returns the lanes for which it could.
 template <bool is_simple, bool has_levels>
@@ -139,6 +151,7 @@ LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times
     moved |= LaneMask{changed} << lane;
   }
   load_cells<has_levels>(focus, aimed & moved);
+  warm_a_little(focus);
   return aimed;
 }
 
@@ -253,21 +266,7 @@ LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
   return first_lanes(count) & ~inside;
 }
 
-Blend blend(const Corners& c) {
-  const auto [dx, dy, dz] = c.strides;
-  const auto now = [&](int at) {
-    return lerp(_mm_loadu_ps(c.earlier + at), _mm_loadu_ps(c.later + at), _mm_set1_ps(c.later_weight));
-  };
-  const auto line = [&](int at) { return lerp(now(at), now(at + dy), _mm_set1_ps(c.parts[1])); };
-  const auto face = [&](int at) {
-    return dz == 0 ? line(at) : lerp(line(at), line(at + dz), _mm_set1_ps(c.parts[2]));
-  };
-  Blend values;
-  write(values.data(), lerp(face(0), face(dx), _mm_set1_ps(c.parts[0])));
-  return values;
-}
-
-constexpr Kernels vector_kernels = {blend, wind, advect, outside};
+constexpr Kernels vector_kernels = {blend, wind_of_one, advect_one, wind, advect, outside};
 
 }  // namespace
 }  // namespace tidewright::field

@@ -35,11 +35,13 @@ constexpr auto misdeeds = R"(
     if (what == "spin") for (;;) {}
     if (what == "allocate") for (void* volatile memory;; std::free(memory)) memory = std::malloc(100000);
     if (what == "sleep") for (;;) sleep(1);
+    if (what == "process") x += 1e-9 * getpid();
     if (what == "nan") x = NAN;
     if (what == "vary") x += 1e-9 * ++calls;
   }
   bool is_due(std::string_view here, std::uint64_t id, double time) const {
-    return where == here && (what == "vary" || (id == 17 && (here == "seed" || std::abs(time - 0.3) < 1e-9)));
+    if (where != here || what == "process") return where == here;
+    return what == "vary" ? id > 0 : id == 17 && (here == "seed" || std::abs(time - 0.3) < 1e-9);
   }
   void seed(tw::Particle<State>& p, tw::Random&) const {
     if (is_due("seed", p.id, p.time)) misbehave(p.position[0]);
@@ -89,7 +91,8 @@ TEST(BadPhysics, InAStep) {
           mentions(error_of(misbehaving(form, "step", what)), {"particle 17, step 30", "step()", words}));
     }
     EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "nan")), {"particle 17, step 30", "NaN"}));
-    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "vary")), {"step 0", "not deterministic"}));
+    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "vary")), {"step()", "not deterministic"}));
+    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "process")), {"differ between processes"}));
     EXPECT_EQ(error_of(misbehaving(form, "nowhere", "throw")), "no error");
   }
   EXPECT_TRUE(mentions(error_of(misbehaving(in_batches, "step", "lean")), {"must not depend on each other"}));
@@ -116,9 +119,10 @@ TEST(BadPhysics, ElsewhereAndOnAnotherThread) {
 }
 
 TEST(BadPhysics, APauseIsNotAHang) {
-  Case test = synthetic("jet", {"field.members=1", "particles.count=1", "time.end=0.01"});
+  Case test = synthetic("jet", {"field.members=1", "particles.count=2", "time.end=0.01"});
   test.job().physics.step_seconds_max = 0.5;
-  test.use_physics(R"(void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {
+  test.use_physics(R"(void step(tw::Particle<>& p, const tw::Field&, double, tw::Random&) const {
+    if (p.id == 0) return;  // which is also tried at submission
     usleep(60000);  // so that the watchdog has seen this call
     std::system("kill -STOP $PPID; sleep 2; kill -CONT $PPID");
     usleep(60000);

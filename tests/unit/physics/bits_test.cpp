@@ -108,6 +108,22 @@ TEST(Bits, OfAHandWrittenRk4AreThoseOfTheBuiltIn) {
   EXPECT_TRUE(trace(test) == built_in);
 }
 
+TEST(Bits, OfAStepThatNoBatchCouldForesee) {
+  Case flat = awkward_sphere(even_axis(-180, 10, 36, 360), even_axis(-85, 10, 18));
+  flat.job().field.wind_components = 2;
+  flat.job().field.axes[2].points = {950};
+  for (Case test : {synthetic("jet"), synthetic("double-gyre"), flat,
+                    awkward_sphere(even_axis(0, 10, 36, 360), even_axis(-90, 10, 19))}) {
+    test.use_physics(
+        R"(void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random& random) const {
+      p.position[2] += 0.01 * random.normal();
+      tw::rk4(p, field, dt);
+      p.position[1] += 1e-3 * field.wind(p.position, p.time + dt)[0];
+    })");
+    expect_same_bits_however_traced(test);
+  }
+}
+
 TEST(Bits, OfAStepThatReadsAndMovesFar) {
   Case test = synthetic("vortices", {"particles.count=40"});
   test.use_physics(

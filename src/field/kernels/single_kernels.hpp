@@ -1,0 +1,117 @@
+// The kernels for a single particle. Each sample waits for the last, so what counts is the length of
+// the chain: everything stays in registers, and the rare cases are branches. Local, as vector_kernels.hpp is.
+#pragma once
+
+#include "field/kernels/registers.hpp"
+#include "field/sphere.hpp"
+
+namespace tidewright::field {
+namespace {
+
+[[gnu::always_inline]] inline __m128 blend_of(const float* earlier, const float* later, const Index& strides,
+                                              float x, float y, float z, float later_weight) {
+  const std::ptrdiff_t dx = strides[0], dy = strides[1], dz = strides[2];
+  const auto now = [&](std::ptrdiff_t at) {
+    return lerp(_mm_loadu_ps(earlier + at), _mm_loadu_ps(later + at), _mm_set1_ps(later_weight));
+  };
+  const auto line = [&](std::ptrdiff_t at) { return lerp(now(at), now(at + dy), _mm_set1_ps(y)); };
+  const auto face = [&](std::ptrdiff_t at) {
+    return dz == 0 ? line(at) : lerp(line(at), line(at + dz), _mm_set1_ps(z));
+  };
+  return lerp(face(0), face(dx), _mm_set1_ps(x));
+}
+
+[[gnu::flatten]] Blend blend(const Corners& c) {
+  Blend values;
+  write(values.data(),
+        blend_of(c.earlier, c.later, c.strides, c.parts[0], c.parts[1], c.parts[2], c.later_weight));
+  return values;
+}
+
+// Ruler::locate, with the cell counted from the start of the brick's box.
+[[gnu::always_inline]] inline bool locate_one(Focus& focus, int a, double x, std::size_t& offset,
+                                              float& part) {
+  const Ruler& ruler = focus.rulers[a];
+  if (ruler.turn > 0) x = ruler.centred(x);
+  Place place;
+  if (ruler.even) {
+    place = Ruler::place_of_fixed(x * ruler.scale + ruler.offset);
+  } else {
+    RecentCells& recent = focus.recent[a];
+    if (!(x >= ruler.low && x <= ruler.high)) return false;
+    if (!(x >= recent.low[0] && x < recent.high[0])) recent.find(ruler, 0, x);
+    place = {recent.cell[0], static_cast<float>((x - recent.low[0]) * recent.per_width[0])};
+  }
+  const auto cells = static_cast<std::uint32_t>(focus.cells[a]);
+  auto cell = static_cast<std::uint32_t>(place.cell) - focus.first[a];
+  if (cell >= cells) [[unlikely]] {
+    if (ruler.cells == 0) return x == x;
+    if (!(x - x == 0)) return false;
+    place = ruler.locate_centred(x);  // at a wall, or round a periodic axis
+    cell = static_cast<std::uint32_t>(place.cell - focus.first[a]);
+    if (ruler.periodic && cell >= cells) cell += place.cell < focus.first[a] ? ruler.cells : -ruler.cells;
+    if (cell >= cells) return false;
+  }
+  offset += std::size_t{cell} * focus.strides[a];
+  part = place.part;
+  return true;
+}
+
+// The wind in grid units, and a zero. It may hold a fill value.
+[[gnu::always_inline]] inline bool sample_one(Focus& focus, double x, double y, double z, double time,
+                                              __m256d& wind) {
+  const auto weight = static_cast<float>((time - focus.earlier_time) * focus.per_duration);
+  if (!(weight >= -time_weight_slack && weight <= 1 + time_weight_slack)) return false;
+  if (focus.degrees_per_metre > 0 && !(y >= focus.plain_latitudes[0] && y <= focus.plain_latitudes[1]))
+    return false;
+  std::size_t offset = 0;
+  float x_part = 0, y_part = 0, z_part = 0;
+  if (!locate_one(focus, 0, x, offset, x_part) || !locate_one(focus, 1, y, offset, y_part) ||
+      !locate_one(focus, 2, z, offset, z_part)) {
+    return false;
+  }
+  const __m128 values =
+      blend_of(focus.earlier + offset, focus.later + offset, focus.strides, x_part, y_part, z_part, weight);
+  wind =
+      _mm256_cvtps_pd(_mm_and_ps(values, __m128(_mm_setr_epi32(-1, -1, focus.components == 3 ? -1 : 0, 0))));
+  if (!focus.is_simple)
+    wind *= _mm256_setr_pd(focus.to_grid_units[0], focus.to_grid_units[1], focus.to_grid_units[2], 0);
+  return true;
+}
+
+[[gnu::always_inline]] inline bool put_if_finite(__m256d values, Vec& to) {
+  const __m256d zeros = values - values;
+  if (_mm256_movemask_pd(_mm256_cmp_pd(zeros, zeros, _CMP_UNORD_Q)) != 0) return false;
+  write(to.data(), _mm256_castpd256_pd128(values));
+  to[2] = values[2];
+  return true;
+}
+
+[[gnu::flatten]] bool wind_of_one(Focus& focus, const Vec& at, double time, Vec& wind) {
+  __m256d values;
+  return sample_one(focus, at[0], at[1], at[2], time, values) && put_if_finite(values, wind);
+}
+
+[[gnu::flatten]] bool advect_one(Focus& focus, const Scheme& scheme, Vec& position, double time, double dt) {
+  double x = position[0], y = position[1], z = position[2];
+  const __m256d from = _mm256_setr_pd(x, y, z, 0);
+  __m256d sum{};
+  for (int stage = 0;; ++stage) {
+    __m256d slope;
+    if (!sample_one(focus, x, y, z, time + dt * scheme.when[stage], slope)) return false;
+    if (focus.degrees_per_metre > 0) {
+      double east = 1, north = 1;
+      to_degrees(east, north, y, focus.degrees_per_metre);
+      slope *= _mm256_setr_pd(east, north, 1, 0);
+    }
+    sum = stage == 0 ? scheme.weight[0] * slope : sum + scheme.weight[stage] * slope;
+    if (stage + 1 == scheme.stages) return put_if_finite(from + dt / scheme.divisor * sum, position);
+    const __m256d probe = from + dt * scheme.when[stage + 1] * slope;
+    x = probe[0];
+    y = probe[1];
+    z = probe[2];
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::field
