@@ -17,8 +17,9 @@ class Tracer {
   // again after it was stopped, to repair it.
   virtual void start(JobId id, job::SharedJob job) = 0;
   virtual void stop(JobId id) = 0;
-  // For a started job. Ignored if this node is home to the shard already. A home that cannot get
-  // its checkpoint gives up, and the shard leaves its Activity.
+  // For a started job. Ignored if this node is home to the shard already, unless it has passed the order's
+  // first leg: then it goes back. A home that cannot get its checkpoint gives up, and the shard leaves its
+  // Activity.
   virtual void trace(ledger::TraceOrder order) = 0;
   virtual void abandon(JobId id, std::uint32_t shard) = 0;
   // A few times a second, while the coordinator can be heard.

@@ -17,7 +17,16 @@ void Ledger::trace(TraceOrder order) {
   if (number >= job_.shards() || order.first_leg >= order.end_leg || order.end_leg > job_.legs()) return;
   const bool needs_rows = order.first_leg == 0 && job_.seeding.listed;
   if (order.seeds.size() != (needs_rows ? job_.trajectories_of(number).size() : 0)) return;
-  if (shards_.try_emplace(number, Shard{std::move(order)}).second) waiting_.push_back(number);
+  const auto here = shards_.find(number);
+  if (here == shards_.end()) {
+    waiting_.push_back(number);
+  } else if (here->second.has_passed(order.first_leg)) {
+    platform_.log.info("job {:016x}: shard {} goes back to leg {}, which was lost", id_, number,
+                       order.first_leg);
+    abandon(number);
+    waiting_.push_front(number);
+  }
+  shards_.try_emplace(number, Shard{std::move(order)});
 }
 
 void Ledger::abandon(std::uint32_t shard) {
@@ -122,12 +131,14 @@ void Ledger::seal_complete_legs(std::uint32_t number) {
   while (!failure_ && shard.home->can_seal()) {
     auto sealed = shard.home->seal(began);
     if (!sealed) return note(tl::unexpected(sealed.error()));
-    keeper_.keep(sealed->key, std::move(sealed->chunk), [this, number, here = std::weak_ptr(shard.admitted)] {
-      if (here.expired()) return;
-      Home& home = *shards_.at(number).home;
-      home.note_stored();
-      home.finished() ? abandon(number) : seal_complete_legs(number);
-    });
+    keeper_.keep(sealed->key, std::move(sealed->chunk),
+                 [this, number, leg = sealed->key.leg, here = std::weak_ptr(shard.admitted)] {
+                   if (here.expired()) return;
+                   shards_.at(number).stored_legs.insert(leg);
+                   Home& home = *shards_.at(number).home;
+                   home.note_stored();
+                   home.finished() ? abandon(number) : seal_complete_legs(number);
+                 });
   }
   time_sealing_ += platform_.clock.now() - began;
 }

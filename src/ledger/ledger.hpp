@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "job/activity.hpp"
 #include "ledger/home.hpp"
@@ -21,6 +22,8 @@ class Ledger {
   // The job must outlive the ledger.
   Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self);
 
+  // If the shard is here already the order is ignored, unless it names a leg that the shard has left behind.
+  // That leg has been lost, so the shard goes back to it.
   void trace(TraceOrder order);
   void abandon(std::uint32_t shard);
   // Begins waiting shards within `memory_bytes`, or one if there is none. Call it before `next_seeding`.
@@ -50,6 +53,9 @@ class Ledger {
     std::unique_ptr<Home> home;
     // Answers that come after the shard has gone find this expired.
     std::shared_ptr<bool> admitted;
+    std::set<std::uint32_t> stored_legs;
+
+    bool has_passed(std::uint32_t leg) const { return leg < order.first_leg || stored_legs.contains(leg); }
   };
 
   std::size_t memory_bytes_of(std::uint32_t shard) const;

@@ -6,6 +6,9 @@
 
 namespace tidewright::control {
 
+// A silent node may only be paused, so what it held is not made again at once.
+constexpr Duration repair_grace = 3s;
+
 struct NodeFacts {
   // The node had obeyed the pulse sent at this time, and what we know of it is no older.
   Duration as_of{};

@@ -5,9 +5,6 @@
 
 namespace tidewright::control {
 
-// A silent node may only be paused, so what it held is not made again at once.
-constexpr Duration repair_grace = 3s;
-
 class Copies {
  public:
   Copies(JobId id, std::uint32_t shards, std::uint32_t legs) : id_(id), legs_(legs), shards_(shards) {}

@@ -160,6 +160,42 @@ bool Homes::cluster_has_grown(std::size_t present, Duration now) {
   return true;
 }
 
+// Traces the shard's first run of missing legs. Nothing if its seeds cannot be had just now.
+std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Catalog& catalog,
+                                                   const Census& census, const SeedSource& seeds) const {
+  ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = catalog.cover(index).first_missing};
+  if (order.first_leg == 0 && outline_.seeding.listed) {
+    auto rows = seeds(index);
+    if (!rows) return std::nullopt;
+    order.seeds = std::move(*rows);
+  }
+  for (Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.several_hosts)) {
+    if (stretch.end_leg == order.first_leg) order.holders = std::move(stretch.holders);
+    if (stretch.first_leg == order.first_leg) order.end_leg = stretch.end_leg;
+  }
+  return order;
+}
+
+// A hole cuts every prefix short, so it must not wait for the home to reach the end of the run. Only the home
+// knows whether it has passed the hole or is filling it, and it ignores the order in the second case.
+void Homes::recall_to_hole(std::uint32_t index, const Catalog& catalog, const Census& census,
+                           const SeedSource& seeds, OrdersByNode& orders) {
+  Shard& shard = shards_[index];
+  const Catalog::Cover& cover = catalog.cover(index);
+  if (cover.first_missing >= cover.reached) return shard.holed_at.reset();
+  if (!shard.holed_at) shard.holed_at = census.now;
+  const Duration grace = repair_grace + census.pace.slack;
+  if (census.now - *shard.holed_at < grace) return;
+  has_holes_ = true;
+  if (census.now - shard.recalled_at < grace || shard.ordered) return;
+  const auto home = std::ranges::find_if(shard.homes, [&](NodeId node) { return census.view.alive(node); });
+  if (home == shard.homes.end()) return;
+  if (auto order = order_for(index, catalog, census, seeds)) {
+    orders[*home].trace.push_back(std::move(*order));
+    shard.recalled_at = census.now;
+  }
+}
+
 std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
                              OrdersByNode& orders) {
   const std::size_t present =
@@ -168,7 +204,9 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
   const std::uint32_t legs = outline_.legs();
   std::optional<Chooser> chooser;
   std::size_t placed = 0;
+  has_holes_ = false;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    recall_to_hole(index, catalog, census, seeds, orders);
     abandon_extra_homes(index, catalog, census, orders);
     Shard& shard = shards_[index];
     const std::uint32_t first_leg = catalog.cover(index).first_missing;
@@ -178,21 +216,13 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     if (!chooser) chooser.emplace(*this, census.view);
     if (!homeless && !chooser->relieve(index, shard.homes.front())) continue;
 
-    ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = first_leg};
-    if (first_leg == 0 && outline_.seeding.listed) {
-      auto rows = seeds(index);
-      if (!rows) continue;
-      order.seeds = std::move(*rows);
-    }
-    for (Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.several_hosts)) {
-      if (stretch.end_leg == first_leg) order.holders = std::move(stretch.holders);
-      if (stretch.first_leg == first_leg) order.end_leg = stretch.end_leg;
-    }
-    shard.chosen = chooser->choose(index, order.holders, homeless ? shard.chosen : shard.homes.front());
+    std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);
+    if (!order) continue;
+    shard.chosen = chooser->choose(index, order->holders, homeless ? shard.chosen : shard.homes.front());
     shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got
     shard.chosen_at = census.now;
     shard.ordered = true;
-    orders[shard.chosen].trace.push_back(std::move(order));
+    orders[shard.chosen].trace.push_back(std::move(*order));
     ++placed;
   }
   if (placed > 0) dealt_among_ = std::min(std::max<std::size_t>(present, 1), dealt_among_.value_or(no_node));

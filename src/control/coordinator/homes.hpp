@@ -26,6 +26,8 @@ class Homes {
 
   // Whether a living node is its home, or was a moment ago, so that its copies may be on their way.
   bool is_tended(std::uint32_t shard, const Census& census) const;
+  // Whether, at the last reconciliation, some shard had lacked a leg behind later ones for a while.
+  bool has_holes() const { return has_holes_; }
 
  private:
   struct Shard {
@@ -34,7 +36,9 @@ class Homes {
     std::uint32_t chosen_leg = 0;
     bool ordered = false;  // and not yet seen at work
     Duration chosen_at{};
-    Duration left_at{};  // when a home last left it
+    Duration left_at{};                // when a home last left it
+    std::optional<Duration> holed_at;  // since when it has lacked a leg behind later ones
+    Duration recalled_at{};
   };
   class Chooser;
 
@@ -42,6 +46,10 @@ class Homes {
   bool needs_home(const Shard& shard, const Census& census, bool anyone_present) const;
   void abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
                            OrdersByNode& orders);
+  void recall_to_hole(std::uint32_t index, const Catalog& catalog, const Census& census,
+                      const SeedSource& seeds, OrdersByNode& orders);
+  std::optional<ledger::TraceOrder> order_for(std::uint32_t index, const Catalog& catalog,
+                                              const Census& census, const SeedSource& seeds) const;
 
   JobId id_;
   const job::Job& outline_;
@@ -50,6 +58,7 @@ class Homes {
   std::optional<std::size_t> dealt_among_;  // the fewest present nodes among which shards have been dealt
   std::size_t present_ = 0;
   Duration present_since_{};
+  bool has_holes_ = false;
 };
 
 }  // namespace tidewright::control

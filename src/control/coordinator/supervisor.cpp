@@ -12,6 +12,7 @@ void add(job::Counts& to, const job::Counts& more) {
   to.field_bytes_loaded += more.field_bytes_loaded;
 }
 
+constexpr const char* being_traced_again = "some results have no living copy, and are being traced again";
 constexpr const char* not_deterministic =
     "the physics is not deterministic; it may use only its particle, the field and tw::Random";
 
@@ -164,6 +165,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   }
   if (!leave.informed || !traced_) return;
   place_homes(census, seeds, orders);
+  if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
 }
 
@@ -187,8 +189,8 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   }
   reason_ = reason_to_pause(census, leave);
   if (reason_.empty()) {
-    reason_ = missing > 0 ? "some results have no living copy, and are being traced again"
-                          : "some results have only one living copy, and are being copied";
+    reason_ =
+        missing > 0 ? being_traced_again : "some results have only one living copy, and are being copied";
   }
   if (missing > 0 && !holed_at_) holed_at_ = census.now;
   if (holed_at_ && census.now - *holed_at_ > repair_grace) recomputing_ = true;
