@@ -25,6 +25,18 @@ A client knows from the job how many legs there are. So a leg that nobody has is
 
 The slow tails probably come from the other load, but that was not shown. How much the readers slow a job could not be measured under it.
 
+**A read that came back short.** The fault suite cut off a minority, let the rest finish, and read from the minority. Its nodes still said
+`paused`, so `read` gave 6 of 121 records and exited 0. These were the ways out, weighed by reasoning:
+
+| | |
+|---|---|
+| Fail whenever the coordinator cannot confirm | Safe, but nothing could be read with success while etcd is down. |
+| Trust a majority of the nodes | Wrong. Two nodes that reach etcd can finish a job; a simulator story shows it. |
+| **Chosen:** ask etcd; failing that, all nodes but one must lack some last leg | Done means two copies, so one of them would have been seen. Otherwise print, and exit 1. |
+
+Asking etcd opened a new gap, which the simulator found in 600 seeds: etcd showed `done` while the coordinator, whose write had gone unanswered,
+still confirmed `running`. It now confirms nothing of a job while such a write is in doubt.
+
 **A wrong guess.** We expected handshakes and disk reads to be the cost of a small read. More than half of the client's time is the start
 of the process. With an empty library in place of netCDF, which brings some forty others, a read took 14.5 ms instead of 20.
 Loading netCDF only when it is needed would gain that much. It has not been done.

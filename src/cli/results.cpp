@@ -19,11 +19,16 @@ using ResultsAction = Result<> (*)(const Options&, const client::Results&);
 Result<> read(const Options& options, const client::Results& results) {
   const Result<job::TrajectoryRange> range = range_in(options.ids, results.job());
   TW_TRY(range);
-  if (!results.complete()) {
+  if (!results.complete() && !results.may_be_done()) {
     fmt::print(stderr, "tidewright: job {} is {}, not done: these are prefixes\n", options.id,
                control::name_of(results.status().state));
   }
-  return exports::print_csv(results.job(), results.source(), *range, stdout);
+  TW_TRY(exports::print_csv(results.job(), results.source(), *range, stdout));
+  if (!results.may_be_done()) return {};
+  return unavailable(fmt::format(
+      "these are prefixes, but job {} may be done: neither etcd nor enough nodes can be reached to tell; "
+      "read again when they can",
+      options.id));
 }
 
 Result<> verify(const Options& options, const client::Results& results) {

@@ -1,8 +1,11 @@
 #include "client/client.hpp"
 
 #include <algorithm>
+#include <set>
 
+#include "base/wire.hpp"
 #include "client/enquirer.hpp"
+#include "control/keys.hpp"
 
 namespace tidewright::client {
 namespace {
@@ -11,9 +14,14 @@ using control::JobState;
 using control::JobStatus;
 namespace ask = control::ask;
 
-constexpr const char* no_coordinator =
-    "no coordinator can be reached, and none can be chosen while etcd has no quorum: "
-    "restart the machines or processes that run etcd";
+const char* why_orphaned(const Enquirer& enquirer) {
+  if (enquirer.registry_answered()) {
+    return "no coordinator can be reached: one is being chosen, or nodes are down or cut off; "
+           "if this lasts, restart them or mend the network";
+  }
+  return "no coordinator can be reached, and none can be chosen while etcd has no quorum: "
+         "restart the machines or processes that run etcd, or mend the network";
+}
 
 template <class T>
 Result<T> answer_in(Result<Enquirer::Outcome> outcome) {
@@ -27,16 +35,16 @@ Result<> acceptance_in(Result<Enquirer::Outcome> outcome) {
 }
 
 // What a node last heard of a job under way no longer holds, if it has no coordinator.
-void mark_orphaned(JobStatus& status) {
+void mark_orphaned(JobStatus& status, const Enquirer& enquirer) {
   if (control::has_ended(status.state)) return;
   if (status.state != JobState::repairing) status.state = JobState::paused;
-  status.reason = no_coordinator;
+  status.reason = why_orphaned(enquirer);
 }
 
-Result<JobStatus> status_in(Result<Enquirer::Outcome> outcome) {
+Result<JobStatus> status_in(Result<Enquirer::Outcome> outcome, const Enquirer& enquirer) {
   const bool orphaned = outcome && !outcome->from_coordinator;
   Result<JobStatus> status = answer_in<JobStatus>(std::move(outcome));
-  if (status && orphaned) mark_orphaned(*status);
+  if (status && orphaned) mark_orphaned(*status, enquirer);
   return status;
 }
 
@@ -78,7 +86,7 @@ Result<JobId> Client::submit(job::Submission submission) {
   return id;
 }
 
-Result<JobStatus> Client::status(JobId id) { return status_in(enquirer_->ask(ask::Status{id})); }
+Result<JobStatus> Client::status(JobId id) { return status_in(enquirer_->ask(ask::Status{id}), *enquirer_); }
 
 Result<control::ClusterStatus> Client::cluster_status() {
   auto outcome = enquirer_->ask(ask::Cluster{});
@@ -87,9 +95,9 @@ Result<control::ClusterStatus> Client::cluster_status() {
   if (!cluster) return cluster;
   cluster->nodes.resize(cluster->view.members.size());
   if (orphaned) {
-    cluster->trouble = no_coordinator;
+    cluster->trouble = why_orphaned(*enquirer_);
     cluster->view.coordinator = no_node;
-    std::ranges::for_each(cluster->jobs, mark_orphaned);
+    for (JobStatus& job : cluster->jobs) mark_orphaned(job, *enquirer_);
   }
   return cluster;
 }
@@ -103,12 +111,10 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   if (known || known.error().kind != Error::Kind::unavailable) return known;
 
   // With no coordinator's catalog to go by, each node is asked what it holds.
-  const auto cluster = cluster_status();
-  TW_TRY(cluster);
-  std::vector<std::string> addresses;
-  for (const membership::Member& member : cluster->view.members) addresses.push_back(member.address);
+  const auto addresses = node_addresses();
+  TW_TRY(addresses);
   control::Locations all;
-  for (auto& answer : enquirer_->ask_each(addresses, ask::Locate{id, first_shard, end_shard, true})) {
+  for (auto& answer : enquirer_->ask_each(*addresses, ask::Locate{id, first_shard, end_shard, true})) {
     auto* own = std::get_if<control::Locations>(&answer);
     if (own == nullptr) continue;
     all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
@@ -120,6 +126,74 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   return all;
 }
 
+Result<std::vector<std::string>> Client::node_addresses() {
+  const auto cluster = cluster_status();
+  TW_TRY(cluster);
+  std::vector<std::string> addresses;
+  for (const membership::Member& member : cluster->view.members) addresses.push_back(member.address);
+  return addresses;
+}
+
+Result<Client::Snapshot> Client::snapshot(JobId id) {
+  auto outcome = enquirer_->ask(ask::Status{id});
+  const bool confirmed = outcome && outcome->confirmed;
+  Result<JobStatus> status = status_in(std::move(outcome), *enquirer_);
+  TW_TRY(status);
+  bool in_doubt = !confirmed && !status->digest && !control::has_ended(status->state);
+  if (in_doubt && enquirer_->registry_answered()) {
+    if (const std::optional<JobStatus> recorded = recorded_status(id)) {
+      if (recorded->state == JobState::deleted) return tl::unexpected(control::no_such_job(id));
+      if (control::has_ended(recorded->state)) status = *recorded;
+      in_doubt = false;
+    }
+  }
+  Result<job::Job> job = definition(id);
+  TW_TRY(job);
+  Snapshot snapshot{std::move(*status), std::move(*job), in_doubt};
+  if (in_doubt) canvass(snapshot);
+  return snapshot;
+}
+
+std::optional<JobStatus> Client::recorded_status(JobId id) {
+  using Entries = Result<std::vector<platform::Registry::Entry>>;
+  const auto got = std::make_shared<std::optional<Entries>>();  // the answer may outlive this call
+  connection_->registry().get(control::keys::record(id),
+                              [got](Entries entries) { *got = std::move(entries); });
+  if (!connection_->run_until([&] { return got->has_value(); }, std::chrono::seconds(5))) return std::nullopt;
+  const Entries& entries = **got;
+  if (!entries || entries->empty()) return std::nullopt;
+  const auto record = wire::decode<control::JobRecord>(entries->front().value);
+  return record ? std::optional(record->status) : std::nullopt;
+}
+
+// Without etcd. A majority proves nothing, since any two nodes that reach etcd can finish a job. But a done
+// job is on two nodes, so it is not done if all nodes but one lack some shard's last leg.
+void Client::canvass(Snapshot& snapshot) {
+  const JobId id = snapshot.status.id;
+  const auto addresses = node_addresses();
+  if (!addresses) return;
+  for (const control::Answer& answer : enquirer_->ask_each(*addresses, ask::Status{id})) {
+    const auto* status = std::get_if<JobStatus>(&answer);
+    if (status == nullptr || !status->digest) continue;
+    snapshot.status = *status;
+    snapshot.may_be_done = false;
+    return;
+  }
+
+  const job::Job& job = snapshot.job;
+  std::size_t witnesses = 0;
+  std::set<std::uint32_t> finished_shards;
+  for (const auto& answer : enquirer_->ask_each(*addresses, ask::Locate{id, 0, job.shards(), true})) {
+    const auto* own = std::get_if<control::Locations>(&answer);
+    if (own == nullptr) continue;
+    ++witnesses;
+    for (const control::Locations::Copy& copy : own->copies) {
+      if (copy.end_leg == job.legs()) finished_shards.insert(copy.shard);
+    }
+  }
+  snapshot.may_be_done = witnesses + 1 < addresses->size() || finished_shards.size() == job.shards();
+}
+
 Result<control::LoadHistory> Client::load_history() {
   return answer_in<control::LoadHistory>(enquirer_->ask(ask::Load{}));
 }
@@ -129,7 +203,7 @@ Result<JobStatus> Client::wait(JobId id, const Watcher& watch) {
   for (bool wanted = true, first = true; wanted; first = false) {
     auto outcome = enquirer_->ask(ask::Status{id, !first}, [&] { return wanted = watch(latest); });
     if (!wanted) break;
-    latest = status_in(std::move(outcome));
+    latest = status_in(std::move(outcome), *enquirer_);
     if (latest ? control::has_ended(latest->state)
                : latest.error().kind != Error::Kind::unavailable || !enquirer_->has_heard()) {
       break;

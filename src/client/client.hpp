@@ -29,6 +29,14 @@ class Client {
   // treat a leg with no copy as an error or as a reason to ask again.
   Result<control::Locations> locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
 
+  // What a reader must know of a job. It takes more care than `status` not to miss that the job is done.
+  struct Snapshot {
+    control::JobStatus status;
+    job::Job job;
+    bool may_be_done = false;  // though the status denies it: those who could know are out of reach
+  };
+  Result<Snapshot> snapshot(JobId id);
+
   Result<control::LoadHistory> load_history();
 
   // Calls `watch` a few times a second, with an error while the cluster cannot be reached, until the
@@ -41,6 +49,10 @@ class Client {
   Result<> erase(JobId id);
 
  private:
+  Result<std::vector<std::string>> node_addresses();
+  std::optional<control::JobStatus> recorded_status(JobId id);
+  void canvass(Snapshot& snapshot);
+
   std::unique_ptr<Connection> connection_;
   std::unique_ptr<Enquirer> enquirer_;
 };

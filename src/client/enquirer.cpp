@@ -41,18 +41,19 @@ class Enquirer::Enquiry {
   Result<Outcome> run(const GoOn& go_on) {
     // Having had to fall back a moment ago, it does not wait as long again.
     const Duration patience = lately_orphaned() ? 2 * ask_around_after : fall_back_after;
+    if (!lately_orphaned()) owner_.registry_answered_ = false;
     while (!go_on || go_on()) {
       send_what_is_due();
       const Duration pause = std::min({coordinator_due_, others_due_, now() + 100ms}) - now();
       owner_.connection_.run_until(
           [&] { return !owner_.replies_.empty() || !owner_.broken_.empty() || owner_.looked_up_; },
           std::max<Duration>(pause, 1ms));
-      if (auto reply = read_replies()) return outcome(std::move(reply->answer), true);
+      if (auto reply = read_replies()) return outcome({std::move(reply->answer)});
 
       const Duration waited = now() - began_;
       if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
         owner_.fell_back_at_ = now();
-        if (fallback_) return outcome(std::move(fallback_->answer), fallback_from_coordinator_);
+        if (fallback_) return outcome({std::move(fallback_->answer), fallback_from_coordinator_, false});
         break;
       }
       if (waited > (heard_ || owner_.registry_answered_ ? give_up_after : unreachable_after)) break;
@@ -65,9 +66,9 @@ class Enquirer::Enquiry {
 
   bool lately_orphaned() const { return began_ - owner_.fell_back_at_ < 5s; }
 
-  static Result<Outcome> outcome(control::Answer answer, bool from_coordinator) {
-    if (const auto* error = std::get_if<Error>(&answer)) return tl::unexpected(*error);
-    return Outcome{std::move(answer), from_coordinator};
+  static Result<Outcome> outcome(Outcome got) {
+    if (const auto* error = std::get_if<Error>(&got.answer)) return tl::unexpected(*error);
+    return got;
   }
 
   void send_what_is_due() {
@@ -165,7 +166,6 @@ Enquirer::Enquirer(Connection& connection)
 Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& go_on) {
   sent_.clear();
   replies_.clear();
-  registry_answered_ = false;
   auto outcome = Enquiry(*this, std::move(question)).run(go_on);
   if (const auto* cluster = outcome ? std::get_if<control::ClusterStatus>(&outcome->answer) : nullptr) {
     learn_contacts(cluster->view);

@@ -13,6 +13,7 @@ class Enquirer final : private platform::Network::Receiver {
   struct Outcome {
     control::Answer answer;        // never an Error
     bool from_coordinator = true;  // or else from a node that had lost its coordinator
+    bool confirmed = true;         // or else it may be as old as any partition
   };
   using GoOn = std::function<bool()>;
 
@@ -25,6 +26,8 @@ class Enquirer final : private platform::Network::Receiver {
                                         const control::Question& question);
   // Whether any node has ever replied.
   bool has_heard() const { return has_heard_; }
+  // Whether etcd answered when it was last asked who coordinates, which precedes any unconfirmed outcome.
+  bool registry_answered() const { return registry_answered_; }
 
  private:
   struct Sent {

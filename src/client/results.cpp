@@ -22,11 +22,9 @@ void run_until(Connection& connection, const std::function<bool()>& done) {
 }  // namespace
 
 Result<Results> Results::open(Client& client, JobId id) {
-  Result<control::JobStatus> status = client.status(id);
-  TW_TRY(status);
-  Result<job::Job> job = client.definition(id);
-  TW_TRY(job);
-  return Results(client, std::move(*status), std::make_shared<const job::Job>(std::move(*job)));
+  Result<Client::Snapshot> snapshot = client.snapshot(id);
+  TW_TRY(snapshot);
+  return Results(client, std::move(*snapshot));
 }
 
 job::TrackSource Results::source() const {

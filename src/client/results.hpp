@@ -17,20 +17,27 @@ class Results {
   // The job had been done by then, so the source gives whole trajectories or an error, and waits for a
   // minute at any chunk that is being made again. Otherwise it gives a true prefix of each.
   bool complete() const { return status_.digest.has_value(); }
+  // It is not known to be complete, but nobody within reach could rule that out. Prefixes must then not
+  // pass for all that there is.
+  bool may_be_done() const { return may_be_done_; }
 
   // A range that reaches beyond the job is bad input.
   job::TrackSource source() const;
   Result<Verification> verify() const;
 
  private:
-  Results(Client& client, control::JobStatus status, job::SharedJob job)
-      : client_(&client), status_(std::move(status)), job_(std::move(job)) {}
+  Results(Client& client, Client::Snapshot snapshot)
+      : client_(&client),
+        status_(std::move(snapshot.status)),
+        job_(std::make_shared<const job::Job>(std::move(snapshot.job))),
+        may_be_done_(snapshot.may_be_done) {}
 
   Result<> read(job::TrajectoryRange range, const job::TrackSink& sink) const;
 
   Client* client_;
   control::JobStatus status_;
   job::SharedJob job_;
+  bool may_be_done_;
 };
 
 }  // namespace tidewright::client

@@ -24,6 +24,18 @@ struct Vigil {
   void serialize(auto& archive) { archive(period, reached, nodes, yielding); }
 };
 
+struct JobRecord {
+  // Its state is `queued` until the job ends. A deleted job's record stays, for nodes that were away.
+  JobStatus status;
+  bool uploading = true;
+  std::uint32_t seed_pieces = 0;
+  std::uint64_t place = 0;  // in the order of submission
+  job::Job outline;         // the engine, and what cuts the job into shards and legs
+
+  bool is_open() const { return !uploading && status.state == JobState::queued; }
+  void serialize(auto& archive) { archive(status, uploading, seed_pieces, place, outline); }
+};
+
 namespace keys {
 
 inline const std::string leadership = "lead/";

@@ -111,7 +111,10 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
     return true;
   }
 
-  const bool confirmed = tenure_.held_at() > ticket.came_at - fresh_for;
+  // While a write is in doubt, etcd may be telling others that the job is done.
+  const bool in_doubt =
+      std::holds_alternative<ask::Status>(question) && record->is_open() && book_.is_busy(*id);
+  const bool confirmed = !in_doubt && tenure_.held_at() > ticket.came_at - fresh_for;
   if (!confirmed && !outlook_.registry_lost && waited < fresh_for) return false;
   std::optional<Answer> answer = look_up(question, waited);
   if (answer) reply(ticket, std::move(*answer), confirmed);

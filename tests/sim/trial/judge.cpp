@@ -114,13 +114,14 @@ void Judge::on_regret_accepted(JobId id) {
 
 void Judge::on_status(JobId id, const Result<control::JobStatus>& status) {
   if (!status) return on_error(id, status.error());
-  const Job& job = jobs_.at(id);
+  Job& job = jobs_.at(id);
   findings_.marks[fmt::format("a client saw a job {}", control::name_of(status->state))] = 1;
   const bool said_done =
       status->state == JobState::done || status->state == JobState::repairing || status->digest;
   if (said_done && !job.recorded_done)
     breach(Promise::durable_when_done, id, "shown as done before it was recorded");
   if (said_done) judge_totals(*status, job);
+  job.shown_done |= said_done;
   if (status->state == JobState::failed) judge_failure(*status, job);
   if (status->state == JobState::cancelled && !regretted(id, JobState::cancelled)) {
     breach(Promise::honest_status, id, "shown as cancelled");

@@ -24,13 +24,19 @@ class Judge {
   void on_error(JobId id, const Error& error);
   // `whole` if the client took the job for complete.
   void on_tracks(JobId id, job::TrajectoryRange range, std::span<const job::Track> tracks, bool whole);
+  // Whether any client has been told so.
+  bool was_shown_done(JobId id) const { return jobs_.at(id).shown_done; }
+  // A read that began after that took the job for unfinished, and claimed to be sure.
+  void on_silent_hole(JobId id) {
+    breach(Promise::exact_trajectories, id, "after done, a read gave prefixes and succeeded");
+  }
 
   void close();
 
  private:
   struct Job {
     const SampleJob* sample = nullptr;
-    bool recorded_done = false;
+    bool recorded_done = false, shown_done = false;
     bool done_on_one_host = false, saw_one_host = false;
   };
   void judge_done(JobId id, Job& job);

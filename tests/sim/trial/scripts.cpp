@@ -13,6 +13,7 @@ constexpr Duration retry_after = 200ms;
 }  // namespace
 
 bool read_range(client::Client& client, Judge& judge, JobId id, job::TrajectoryRange range) {
+  const bool after_done = judge.was_shown_done(id);
   const Result<client::Results> results = client::Results::open(client, id);
   if (!results) {
     judge.on_error(id, results.error());
@@ -28,6 +29,7 @@ bool read_range(client::Client& client, Judge& judge, JobId id, job::TrajectoryR
   if (!read) judge.on_error(id, read.error());
   if (read && left.size() > 0)
     judge.on_error(id, {Error::Kind::failure, "a read that left trajectories out"});
+  if (read && after_done && !results->complete() && !results->may_be_done()) judge.on_silent_hole(id);
   return read && results->complete();
 }
 
@@ -89,6 +91,8 @@ void Scripts::peek(client::Client& client) {
     const Trajectory end = dice_.chance(0.5) ? trajectories : dice_.between(first + 1, trajectories);
     if (id_) read_range(client, judge_, *id_, {first, end});
   }
+  // Its side of a partition may not have heard of the end.
+  read_range(client, judge_, *id_, {0, trajectories});
 }
 
 }  // namespace tidewright::sim

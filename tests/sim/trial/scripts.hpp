@@ -13,7 +13,7 @@ class Scripts {
 
   // Submits until it has an id. Then waits for the job and reads all of it, or cancels or deletes it.
   void own(client::Client& client);
-  // Reads ranges until the owner has finished.
+  // Reads ranges until the owner has finished, and once more.
   void peek(client::Client& client);
 
  private:

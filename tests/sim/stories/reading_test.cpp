@@ -1,0 +1,147 @@
+// What a reader is told when it can reach only part of the cluster, or when results have been lost.
+#include "client/results.hpp"
+#include "sim/cluster/user.hpp"
+#include "sim/stories/story.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+using Look = std::function<void(client::Client&, JobId, const Stage&)>;
+
+// Has one more user, "visitor", who looks at the job from 2 s on. The world is mended when it has finished.
+void visit(Scenario scenario, const Look& look) {
+  // A job that comes late keeps the trial going.
+  scenario.errands.push_back({.job = sample_job(R"(
+      name = "late"
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+      time = {start = 0, end = 1, step = 0.5, record_every = 0.5}
+      particles.count = 1
+      physics.name = "rk4"
+      tuning = {brick = [4, 4, 4], shard_size = 8, leg_steps = 16})"),
+                              .submitted_at = 100s});
+  std::optional<User> visitor;
+  EXPECT_SOUND(tell(std::move(scenario), [&](const Stage& stage) {
+    visitor.emplace(stage.world, stage.cluster, "visitor", [&look, stage](client::Client& client) {
+      look(client, stage.onlooker.jobs().begin()->first, stage);
+      stage.world.fabric.mend_all();
+      stage.world.registry.cut_off.clear();
+      stage.world.registry.down = false;
+    });
+    stage.world.after(2s, [&] { visitor->start(); });
+  }));
+  EXPECT_TRUE(visitor->finished());
+}
+
+// The first three of five nodes and the visitor are on one side. The other two finish the job.
+void strand_visitor(client::Client& client, JobId id, const Stage& stage) {
+  const std::size_t visitor = stage.world.fabric.machine_at("visitor");
+  for (const std::size_t far : {3, 4}) {
+    for (const std::size_t near : {0, 1, 2}) cut_link(stage, near, far);
+    stage.world.fabric.cut(visitor, stage.cluster.machine(far).number);
+  }
+  for (const std::size_t near : {0, 1, 2})
+    stage.world.registry.cut_off.insert(stage.cluster.machine(near).number);
+  while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
+}
+
+TEST(Reading, AMajorityWithoutEtcdCannotRuleOutThatAJobIsDone) {
+  visit(plain_scenario({"a", "b", "c", "d", "e"}), [](client::Client& client, JobId id, const Stage& stage) {
+    stage.world.registry.cut_off.insert(stage.world.fabric.machine_at("visitor"));
+    strand_visitor(client, id, stage);
+    const auto results = client::Results::open(client, id);
+    ASSERT_TRUE(results);
+    EXPECT_FALSE(results->complete());
+    EXPECT_TRUE(results->may_be_done());
+  });
+}
+
+TEST(Reading, EtcdTellsAReaderWhatItsSideOfAPartitionHasNotHeard) {
+  visit(plain_scenario({"a", "b", "c", "d", "e"}), [](client::Client& client, JobId id, const Stage& stage) {
+    strand_visitor(client, id, stage);
+    const auto results = client::Results::open(client, id);
+    ASSERT_TRUE(results);
+    EXPECT_TRUE(results->complete());
+  });
+}
+
+TEST(Reading, AllNodesButOneCanShowThatAJobIsUnfinished) {
+  visit(plain_scenario({"a", "b", "c", "d"}), [](client::Client& client, JobId id, const Stage& stage) {
+    stage.world.registry.down = true;
+    stage.cluster.machine(0).kill();
+    const auto results = client::Results::open(client, id);
+    stage.cluster.start(0);
+    ASSERT_TRUE(results);
+    EXPECT_FALSE(results->complete());
+    EXPECT_FALSE(results->may_be_done());
+    EXPECT_NE(results->status().reason.find("etcd"), std::string::npos);
+  });
+}
+
+TEST(Reading, ACoordinatorThatMayHaveRecordedDoneDoesNotDenyIt) {
+  visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId id, const Stage& stage) {
+    // The write takes effect, and its answer is lost.
+    const auto is_done = [=] { return stage.onlooker.jobs().at(id).state == control::JobState::done; };
+    auto& on_commit = stage.world.registry.on_commit;
+    const auto usual = on_commit;
+    on_commit = [=](const auto& transaction) {
+      usual(transaction);
+      stage.world.registry.down = is_done();
+    };
+    while (!is_done()) sleep(client, 10ms);
+    on_commit = usual;
+    stage.world.registry.down = false;
+    const auto results = client::Results::open(client, id);
+    ASSERT_TRUE(results);
+    EXPECT_TRUE(results->complete());
+  });
+}
+
+TEST(Reading, EtcdIsNotBlamedWhileItAnswers) {
+  visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId, const Stage& stage) {
+    stage.world.fabric.cut(stage.world.fabric.machine_at("visitor"), stage.cluster.machine(0).number);
+    for (int time = 0; time < 2; ++time) {
+      const auto cluster = client.cluster_status();
+      ASSERT_TRUE(cluster);
+      EXPECT_NE(cluster->trouble.find("no coordinator"), std::string::npos);
+      EXPECT_EQ(cluster->trouble.find("etcd"), std::string::npos);
+    }
+  });
+}
+
+TEST(Reading, LegsLostBehindALivingHomeAreTracedAgainLongBeforeTheEnd) {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d"});
+  scenario.costs.step_ns *= 8;
+  scenario.costs.task_max *= 8;
+  scenario.errands.front().job = sample_job(R"(
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+      time = {start = 0, end = 8, step = 0.03125, record_every = 0.125}
+      particles.count = 96
+      physics.name = "rk4"
+      tuning = {brick = [4, 4, 4], shard_size = 8, leg_steps = 4})");
+  visit(scenario, [](client::Client& client, JobId id, const Stage& stage) {
+    while (client.status(id).value().stored_until == 0) sleep(client, 100ms);
+    const double stored_until = client.status(id).value().stored_until;
+    // Every home lives on, and verifying brings the loss to light.
+    for (std::size_t node = 0; node < 4; ++node) {
+      stage.durability.damage(node, [](Drive& drive) {
+        while (drive.tear_a_file()) {
+        }
+      });
+    }
+    std::ignore = client::Results::open(client, id).value().verify();
+    sleep(client, 1s);
+    ASSERT_LT(client.status(id).value().stored_until, stored_until);
+
+    bool said_why = false;
+    control::JobStatus status;
+    for (; status.stored_until <= stored_until; sleep(client, 100ms)) {
+      status = client.status(id).value();
+      said_why |= status.reason.find("traced again") != std::string::npos;
+    }
+    EXPECT_LT(status.share_done, 0.5);
+    EXPECT_TRUE(said_why);
+  });
+}
+
+}  // namespace
+}  // namespace tidewright::sim
