@@ -10,9 +10,12 @@ import time
 import census
 from history import summary
 
+# Where a client runs, if not on a numbered node: out of every partition's way, or at a random place.
+HUB, ANYWHERE = "hub", "anywhere"
+
 
 class Clients:
-    """`command(*arguments, anywhere=)` gives a command line; with `anywhere`, from any side of a partition."""
+    """`command(*arguments, place=)` gives a command line."""
 
     def __init__(self, command, history):
         self.history = history
@@ -22,9 +25,9 @@ class Clients:
         self._threads = []
         self._closing = threading.Event()
 
-    def _call(self, *arguments, anywhere=False):
+    def _call(self, *arguments, place=HUB):
         began = time.time()
-        line = self._command(*arguments, anywhere=anywhere)
+        line = self._command(*arguments, place=place)
         pipe = subprocess.PIPE
         with subprocess.Popen(line, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True) as process:
             self._running.add(process)
@@ -43,15 +46,15 @@ class Clients:
         job.id = out.strip() if result["exit"] == 0 else None
         return self.history.add("submit", began, job=job.id, file=job.file.name, **result)
 
-    def status(self, job, anywhere=False):
+    def status(self, job, place=HUB):
         """Empty if there is no answer."""
-        began, out, result = self._call("status", job.id, "--json", anywhere=anywhere)
+        began, out, result = self._call("status", job.id, "--json", place=place)
         status = json.loads(out) if result["exit"] == 0 else {}
         return self.history.add("status", began, job=job.id, status=status, **result)["status"]
 
-    def read(self, job, ids=None, anywhere=False):
+    def read(self, job, ids=None, place=HUB):
         options = ["--ids", f"{ids[0]}:{ids[1]}"] if ids else []
-        began, out, result = self._call("read", job.id, *options, anywhere=anywhere)
+        began, out, result = self._call("read", job.id, *options, place=place)
         return self.history.add("read", began, job=job.id, ids=ids, **summary(out), **result)
 
     def wait(self, job):
@@ -84,7 +87,7 @@ class Clients:
 
         def read(job):
             first = random.randrange(job.trajectories)
-            self.read(job, (first, min(first + random.choice((1, 8, 80)), job.trajectories)), anywhere=True)
+            self.read(job, (first, min(first + random.choice((1, 8, 80)), job.trajectories)), place=ANYWHERE)
 
         def repeat(ask):
             while not self._closing.wait(gap_s):
@@ -93,7 +96,7 @@ class Clients:
 
         for _ in range(count):
             self.in_background(repeat, read)
-            self.in_background(repeat, lambda job: self.status(job, anywhere=True))
+            self.in_background(repeat, lambda job: self.status(job, place=ANYWHERE))
 
     def close(self):
         self._closing.set()

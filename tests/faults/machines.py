@@ -16,6 +16,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from clients import ANYWHERE, HUB
 from product import BINARY, tidewright, until
 from rig import Rig, frozen, is_running, kill, shell
 
@@ -119,7 +120,7 @@ class Machines(Rig):
         return f"192.0.2.{node + 1}"
 
     def up(self):
-        hub = self._spaces["hub"] = Namespace()
+        hub = self._spaces[HUB] = Namespace()
         hub.script("ip link set lo up; ip link add hub up type bridge; ip address add 192.0.2.254/24 dev hub")
         for node in self.nodes:
             space = self._spaces[node] = Namespace()
@@ -133,8 +134,8 @@ class Machines(Rig):
         self.await_ready()
         self.await_etcd()
 
-    def entrance(self, anywhere=False):
-        return self._spaces[random.choice(["hub", *self.nodes]) if anywhere else "hub"].entrance
+    def entrance(self, place=HUB):
+        return self._spaces[random.choice([HUB, *self.nodes]) if place == ANYWHERE else place].entrance
 
     def start(self, nodes):
         for node in nodes:

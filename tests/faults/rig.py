@@ -12,6 +12,7 @@ import time
 import tomllib
 from pathlib import Path
 
+from clients import HUB
 from product import BINARY, tidewright, until
 
 
@@ -100,12 +101,12 @@ class Rig:
         shell("cc", "-O1", "-shared", "-fPIC", Path(__file__).with_name("tamper.c"), "-o", self.orders / "tamper.so")
         self.node_environment = {"LD_PRELOAD": str(self.orders / "tamper.so"), "TAMPER": str(self.orders)}
 
-    def entrance(self, anywhere=False):
+    def entrance(self, place=HUB):
         """What goes before a client's command line."""
         return []
 
-    def command(self, *arguments, anywhere=False):
-        return [str(part) for part in (*self.entrance(anywhere), BINARY, *arguments, "--cluster", self.file)]
+    def command(self, *arguments, place=HUB):
+        return [str(part) for part in (*self.entrance(place), BINARY, *arguments, "--cluster", self.file)]
 
     def call(self, *arguments):
         return subprocess.run(self.command(*arguments), capture_output=True, text=True, check=False)

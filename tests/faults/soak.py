@@ -19,7 +19,7 @@ from pathlib import Path
 import jobs
 import machines
 import nemesis
-from clients import Clients
+from clients import ANYWHERE, Clients
 from history import History
 from judge import judge
 from product import BINARY, until
@@ -58,7 +58,7 @@ class Load:
                     return
                 time.sleep(1)
             self.count_copies(job, settled=False)
-            clients.read(job, anywhere=True)
+            clients.read(job, place=ANYWHERE)
             self.done.append(job)
             if len(self.done) > DONE_JOBS_KEPT:
                 clients.watched.remove(oldest := self.done.pop(0))
@@ -136,7 +136,7 @@ def main():
     folder.mkdir(parents=True, exist_ok=bool(options.cluster))
     if options.cluster:
 
-        def command(*arguments, anywhere):
+        def command(*arguments, place):
             return [BINARY, *arguments, "--cluster", options.cluster]
 
         clients = Clients(command, History(folder))

@@ -43,8 +43,8 @@ def test_a_minority_is_cut_off(separate, role, ending):
             heal(trial, job)
         trial.finish(job)
         # The minority still believes that the job is running.
-        for _ in range(3):
-            trial.clients.read(job, (0, job.trajectories // 4), anywhere=True)
+        for node in minority:
+            trial.clients.read(job, (0, job.trajectories // 4), place=node)
 
 
 def test_most_nodes_are_cut_off_from_etcds_quorum(separate):
