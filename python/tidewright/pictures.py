@@ -10,6 +10,7 @@ import numpy as np
 import shapefile
 import xarray as xr
 from matplotlib.axes import Axes
+from matplotlib.cm import ScalarMappable
 from matplotlib.collections import LineCollection, PolyCollection
 from matplotlib.colors import Normalize
 from matplotlib.figure import Figure
@@ -61,7 +62,8 @@ def plot(dataset: xr.Dataset, count: int = 500) -> Figure:
             panels[1].invert_yaxis()
     elif 0.2 < shape < 5:
         panels[0].set_aspect(aspect)
-    figure.colorbar(lines, ax=list(panels), label=time_label, shrink=0.8, aspect=30).solids.set_alpha(1)  # type: ignore[union-attr]
+    scale = ScalarMappable(lines.norm, lines.cmap)  # without the lines' transparency
+    figure.colorbar(scale, ax=list(panels), label=time_label, shrink=0.8, aspect=30)
     unfinished = "" if dataset.attrs.get("tidewright_complete", 1) else ", unfinished"
     panels[0].set_title(f"{dataset.attrs.get('title', '')}: {len(x):,} of {total:,} trajectories{unfinished}")
     return figure

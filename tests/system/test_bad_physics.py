@@ -73,7 +73,7 @@ def test_only_the_bad_job_fails(cluster, bystander, tmp_path, misdeed):
 
 
 def test_results_that_differ_between_runs(cluster, tmp_path):
-    code = PHYSICS.replace("if (p.state.steps++ == 137 && p.id == 613) { MISDEED; }", "p.position[1] += 1e-9 * drand48();")
+    code = re.sub(r"if .* MISDEED; }", "p.position[1] += 1e-9 * drand48();", PHYSICS)
     job_id = cluster.submit(write_job(tmp_path, "jet", code=code))
     cluster("wait", job_id, expect=1)
     status = cluster.status(job_id)
