@@ -21,6 +21,7 @@ constexpr std::uint32_t repeat_ticks = 40;          // before a holder is asked 
 constexpr std::uint32_t reconnect_ticks = 4;        // the same, after its connection broke
 constexpr std::uint32_t only_copy_ticks = 10;       // of silence, before a leg is given up
 constexpr std::uint32_t several_copies_ticks = 60;  // the same, when more likely we are the slow one
+constexpr std::uint32_t answer_ticks_max = 400;
 constexpr std::uint32_t relocate_ticks = 5;
 constexpr std::uint32_t no_progress_ticks_max = 1200;
 
@@ -145,8 +146,8 @@ void Reader::advance(Batch& batch) {
   std::vector<bool> settled(batch.legs.size());
   for (std::size_t leg = 0; leg < settled.size(); ++leg) settled[leg] = batch.legs[leg].slices.has_value();
   for (const auto& [id, call] : calls_) {
-    if (call.batch != batch.number || call.ticks >= repeat_ticks) continue;
-    if (holders_.at(call.node).silent_ticks >= suspect_ticks) continue;
+    if (call.batch != batch.number || call.ticks >= patiently(repeat_ticks)) continue;
+    if (holders_.at(call.node).silent_ticks >= patiently(suspect_ticks)) continue;
     for (std::size_t leg = call.first_leg; leg < std::min<std::size_t>(call.end_leg, settled.size()); ++leg)
       settled[leg] = true;
   }
@@ -160,7 +161,7 @@ void Reader::advance(Batch& batch) {
       lost_ = true;
       continue;
     }
-    Call call{batch.number, copy->node, leg, leg};
+    Call call{batch.number, copy->node, leg, leg, ticks_};
     while (call.end_leg < std::min<std::size_t>(copy->end_leg, batch.legs.size()) && !settled[call.end_leg]) {
       settled[call.end_leg++] = true;
     }
@@ -179,7 +180,7 @@ const Reader::Copy* Reader::choose(const Batch& batch, std::uint32_t leg) const 
   const std::span<const Copy> copies = copies_of(batch.shard);
   const Copy* best = nullptr;
   const auto merit = [&](const Copy& copy) {
-    return std::pair(holders_.at(copy.node).silent_ticks < suspect_ticks, copy.end_leg);
+    return std::pair(holders_.at(copy.node).silent_ticks < patiently(suspect_ticks), copy.end_leg);
   };
   for (std::size_t i = 0; i < copies.size(); ++i) {
     // Starting anywhere spreads batches, and clients, over the holders.
@@ -189,7 +190,7 @@ const Reader::Copy* Reader::choose(const Batch& batch, std::uint32_t leg) const 
     const bool asked = std::ranges::any_of(calls_, [&](const auto& entry) {
       const Call& call = entry.second;
       return call.batch == batch.number && call.node == copy.node && covers(call, leg) &&
-             call.ticks < repeat_ticks;
+             call.ticks < patiently(repeat_ticks);
     });
     if (!asked && (best == nullptr || merit(copy) > merit(*best))) best = &copy;
   }
@@ -204,7 +205,7 @@ bool Reader::hopeless(const Batch& batch, std::uint32_t leg) const {
     least_silence = std::min(least_silence, holders_.at(copy.node).silent_ticks);
   }
   return least_silence >=
-         (copies > 1 && extent_ == Extent::prefixes ? several_copies_ticks : only_copy_ticks);
+         patiently(copies > 1 && extent_ == Extent::prefixes ? several_copies_ticks : only_copy_ticks);
 }
 
 std::span<const Reader::Copy> Reader::copies_of(std::uint32_t shard) const {
@@ -220,6 +221,8 @@ void Reader::on_message(store::Message message) {
   Holder& holder = holders_.at(call.mapped().node);
   holder.silent_ticks = 0;
   holder.resting = busy != nullptr;
+  const std::uint32_t took = std::min(ticks_ - call.mapped().made_in_tick, answer_ticks_max);
+  if (slices != nullptr) answer_ticks_ = std::max(took, answer_ticks_ * 7 / 8);
 
   Batch& batch = batches_.at(call.mapped().batch - batches_.front().number);
   if (slices != nullptr) accept(batch, call.mapped(), std::move(*slices));
@@ -256,12 +259,13 @@ void Reader::on_broken(platform::Peer peer) {
   for (auto& [id, call] : calls_) {
     Holder& holder = holders_.at(call.node);
     if (holder.peer != peer) continue;
-    holder.silent_ticks = std::max(holder.silent_ticks, suspect_ticks);
-    call.ticks = std::max(call.ticks, repeat_ticks - reconnect_ticks);
+    holder.silent_ticks = std::max(holder.silent_ticks, patiently(suspect_ticks));
+    call.ticks = std::max(call.ticks, patiently(repeat_ticks) - reconnect_ticks);
   }
 }
 
 void Reader::tick() {
+  ++ticks_;
   ++ticks_since_located_;
   ++ticks_since_progress_;
   std::set<NodeId> awaited;

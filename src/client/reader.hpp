@@ -52,7 +52,8 @@ class Reader : private StoreChannel {
     std::uint64_t batch = 0;
     NodeId node = no_node;
     std::uint32_t first_leg = 0, end_leg = 0;
-    std::uint32_t ticks = 0;
+    std::uint32_t made_in_tick = 0;
+    std::uint32_t ticks = 0;  // that count against it
   };
   struct Holder {
     platform::Peer peer = 0;
@@ -71,6 +72,8 @@ class Reader : private StoreChannel {
   const Copy* choose(const Batch& batch, std::uint32_t leg) const;
   bool hopeless(const Batch& batch, std::uint32_t leg) const;
   std::span<const Copy> copies_of(std::uint32_t shard) const;
+  // On a slow link answers queue behind each other, and asking again would only lengthen the queue.
+  std::uint32_t patiently(std::uint32_t ticks) const { return ticks + 2 * answer_ticks_; }
   void tick();
 
   const JobId id_;
@@ -91,7 +94,8 @@ class Reader : private StoreChannel {
   std::vector<job::Track> tracks_;
 
   std::unique_ptr<platform::Alarm> alarm_;
-  std::uint32_t ticks_since_located_ = 0, ticks_since_progress_ = 0;
+  std::uint32_t answer_ticks_ = 0;  // the longest that an answer has lately taken
+  std::uint32_t ticks_ = 0, ticks_since_located_ = 0, ticks_since_progress_ = 0;
   bool lost_ = false;  // some leg is not where it was said to be
 };
 

@@ -32,9 +32,13 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       const NodeId source = stretch.holders[turn % stretch.holders.size()];
       std::vector<NodeId> targets;
       while (targets.size() <= turn % 8) {
-        const NodeId next = store::next_holder(census.view, source, stretch.holders, [&](NodeId node) {
+        const auto usable = [&](NodeId node) {
           return census.nodes[node].status.disk.fault.empty() && std::ranges::count(targets, node) == 0;
-        });
+        };
+        NodeId next = store::next_holder(census.view, source, stretch.holders, usable);
+        // If it can reach no other host, a neighbour that can will be a later turn's source.
+        if (next == no_node && !targets.empty())
+          next = store::next_holder(census.view, source, stretch.holders, usable, false);
         if (next == no_node) break;
         targets.push_back(next);
       }

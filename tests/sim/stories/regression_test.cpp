@@ -1,5 +1,6 @@
 // Each of these failed once. journal/bugs-the-simulator-found.md tells how.
 #include "sim/stories/story.hpp"
+#include "store/messages.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -76,6 +77,36 @@ TEST(Regression, AClientLeavesACoordinatorThatWasReplacedUnawares) {
       stage.world.after(replaced_at, [=] { stage.world.registry.down = false; });
     }));
   }
+}
+
+TEST(Regression, TheOnlyCopyIsCutOffFromTheOnlyOtherHost) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "a", "b"}), [](const Stage& stage) {
+    stage.world.after(2s, [stage] {
+      cut_link(stage, 1, 2);
+      stage.cluster.machine(2).kill();
+      stage.durability.damage(2, [](Drive& drive) { drive.replace_with({}); });
+      stage.cluster.start(2);
+    });
+  }));
+}
+
+TEST(Regression, AReaderOnASlowLinkDoesNotDrownInItsOwnRepeats) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.errands[0].read_meanwhile = false;
+  scenario.errands[0].job.submission.job.plan.shard_size = 1;
+  std::size_t answers = 0;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    // Each shard's answer is made so heavy that it takes about half a second.
+    stage.world.fabric.weigh = [&](platform::Channel channel, ByteView frame) {
+      const auto message = channel == platform::Channel::store ? store::decode_message(frame) : std::nullopt;
+      if (!message || !std::holds_alternative<store::Slices>(*message)) return frame.size();
+      ++answers;
+      return frame.size() * 250'000;
+    };
+    stage.world.conditions.network.socket_bytes = 1024 * GiB;
+  }));
+  const std::size_t needed = 2 * 96;  // by the owner, and by the final inspection
+  EXPECT_LT(answers, needed * 3 / 2);
 }
 
 TEST(Regression, TheLargerSideOfAPartitionHasNoWorkingDisk) {
