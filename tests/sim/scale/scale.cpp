@@ -128,7 +128,10 @@ class LargeRun {
     User& owner = add_user([&](client::Client& client) {
       ended = client.submit(job_.small).and_then([&](JobId id) {
         id_ = id;
-        return client.wait(id, [](const auto&) { return true; });
+        return client.wait(id, [this](const auto& status) {
+          if (status) show_progress(*status);
+          return true;
+        });
       });
     });
     for (std::uint32_t reader = 0; reader < options_.readers; ++reader) {
@@ -144,6 +147,16 @@ class LargeRun {
     print_outcome(*ended, seconds(world_.now() - began));
     meter.print();
     return {};
+  }
+
+  void show_progress(const control::JobStatus& status) {
+    if (world_.now() < progress_due_) return;
+    progress_due_ = world_.now() + 5s;
+    fmt::print(
+        stderr, "{:.0f} s: {}, {:.0f}% stepped, {:.0f}% stored\n", status.elapsed_s,
+        control::name_of(status.state),
+        100.0 * cluster_.effort().steps / job_.small.job.trajectories() / job_.small.job.timeline.steps,
+        100 * status.share_done);
   }
 
   User& add_user(User::Script script) {
@@ -232,6 +245,7 @@ class LargeRun {
   Onlooker onlooker_;
   std::deque<User> users_;
   std::optional<JobId> id_;
+  Duration progress_due_{};
   std::uint64_t views_ = 0, reads_ = 0, failed_reads_ = 0;
 };
 

@@ -169,10 +169,18 @@ class Trial {
                                [&](JobId id) { return durability_.cover(id).drives >= copies; });
   }
 
+  // A partition that never heals may leave the coordinator with its victims, and the others outside.
+  bool is_stranded(std::size_t node) const {
+    const std::size_t lead = cluster_.index_of(onlooker_.lead()).value();
+    const std::size_t here = cluster_.machine(node).number, there = cluster_.machine(lead).number;
+    return saboteur_.is_lost(lead) &&
+           !(world_.fabric.is_open(here, there) && world_.fabric.is_open(there, here));
+  }
+
   bool deleted_jobs_are_gone() const {
     for (const JobId id : jobs_in(JobState::deleted)) {
       for (std::size_t node = 0; node < cluster_.size(); ++node) {
-        if (saboteur_.is_lost(node)) continue;
+        if (saboteur_.is_lost(node) || is_stranded(node)) continue;
         if (std::ranges::count(durability_.chunks_on(node), id, &store::ChunkKey::job) > 0) return false;
       }
     }
