@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::size_t batch_bytes = 96 * KiB;
 constexpr std::size_t credit_bytes = MiB;  // for each lane
+constexpr std::chrono::milliseconds doubted_after{500};
 
 // Moves `echoed` up to `echo`, if that lies between it and `sent`.
 bool accept(std::uint32_t& echoed, std::uint32_t echo, std::uint32_t sent) {
@@ -71,6 +72,8 @@ std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instan
         append(frame, letters);
     }
   }
+  // Every frame puts off the next probe, so on a link that is in doubt every frame must be one.
+  probe |= broken_ || unanswered_for(now) > doubted_after;
   if (frame.empty())
     stamp(Bytes(sizeof(FrameHeader)), probe ? Reply::soon : Reply::none);
   else

@@ -82,6 +82,18 @@ TEST(Exchange, LettersGoRoundACutLink) {
   EXPECT_EQ(cluster.stations[3]->bytes_from[0], 100U);
 }
 
+TEST(Exchange, ABusyLinkThatWasResetRecoversThoughLettersWaitOnIt) {
+  Cluster cluster(2);
+  for (int letter = 0; letter < 100; ++letter) {
+    cluster.send(0, 1, 1);
+    cluster.world.run_for(30ms);
+    if (letter == 50) cluster.processes[1]->network.reset_connections();
+    cluster.world.run_for(10ms);
+  }
+  cluster.world.run_for(2s);
+  EXPECT_EQ(cluster.stations[1]->bytes_from[0], 100U);
+}
+
 TEST(Exchange, CreditThatWasLostWithItsFramesComesBack) {
   Cluster cluster(2);
   cluster.world.conditions.network.loss_chance = 1;
