@@ -1,8 +1,8 @@
 #include "physics/guard.hpp"
 
 #include <fmt/format.h>
-#include <gnu/libc-version.h>
 #include <link.h>
+#include <sys/syscall.h>
 #include <ucontext.h>
 #include <unistd.h>
 
@@ -17,11 +17,12 @@ namespace {
 
 constexpr int overdue_signal = SIGVTALRM;
 constexpr std::array guarded_signals = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, overdue_signal};
-constexpr int reprieves_max = 200;
+constexpr int reprieves_max = 2000;  // of a millisecond each, for a call that never leaves a library
 
 // Signal handlers belong to the process, so these must too. They are set once.
 struct sigaction earlier_actions[NSIG];
-std::uintptr_t c_library_begin = 0, c_library_end = 0;
+std::array<std::array<std::uintptr_t, 2>, 256> library_code;  // where the system's shared libraries lie
+std::size_t libraries = 0;
 
 struct ThreadState {
   Guard* guard;  // of the call under way
@@ -50,25 +51,43 @@ class SignalStack {
   std::unique_ptr<std::byte[]> memory_;
 };
 
-void find_c_library() {
+void unblock_signals() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int signal : guarded_signals) sigaddset(&signals, signal);
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+void find_libraries() {
   dl_iterate_phdr(
       [](dl_phdr_info* object, std::size_t, void*) {
-        const auto inside = reinterpret_cast<std::uintptr_t>(&gnu_get_libc_version);
+        const std::string_view name = object->dlpi_name;
+        if (name.empty() || name.starts_with("/proc/self/fd/")) return 0;  // this program, or a physics
         for (const auto& segment : std::span(object->dlpi_phdr, object->dlpi_phnum)) {
-          const std::uintptr_t begin = object->dlpi_addr + segment.p_vaddr, end = begin + segment.p_memsz;
-          if (segment.p_type != PT_LOAD || inside < begin || inside >= end) continue;
-          c_library_begin = begin;
-          c_library_end = end;
+          if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0 || libraries == library_code.size())
+            continue;
+          const std::uintptr_t begin = object->dlpi_addr + segment.p_vaddr;
+          library_code[libraries++] = {begin, begin + segment.p_memsz};
         }
         return 0;
       },
       nullptr);
 }
 
-bool is_in_c_library(const void* context) {
-  const auto at =
-      static_cast<std::uintptr_t>(static_cast<const ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP]);
-  return at >= c_library_begin && at < c_library_end;
+// A library may hold a lock, such as malloc's, so nothing should jump out of one. If the thread is in
+// one, this makes it trap after its next instruction, and so on until it has come out.
+bool is_stepping_out_of_library(void* context) {
+  constexpr greg_t trap_flag = 0x100;
+  constexpr std::uint8_t syscall_instruction[] = {0x0f, 0x05};
+  greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
+  const auto at = static_cast<std::uintptr_t>(registers[REG_RIP]);
+  const auto holds = [&](const auto& code) { return at >= code[0] && at < code[1]; };
+  if (std::none_of(library_code.begin(), library_code.begin() + libraries, holds)) return false;
+  // A trap while signals are blocked would end the process. The watchdog will ask again.
+  const bool blocks_signals = registers[REG_RAX] == SYS_rt_sigprocmask &&
+                              std::memcmp(std::bit_cast<const void*>(at), syscall_instruction, 2) == 0;
+  registers[REG_EFL] = blocks_signals ? registers[REG_EFL] & ~trap_flag : registers[REG_EFL] | trap_flag;
+  return true;
 }
 
 std::optional<Fault> catching(void (*code)(void*), void* argument) {
@@ -103,18 +122,16 @@ Guard::~Guard() {
 void Guard::prepare_thread() {
   static std::once_flag once;
   std::call_once(once, [] {
-    find_c_library();
+    find_libraries();
     struct sigaction action {};
     action.sa_sigaction = on_signal;
-    action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_NODEFER | SA_RESTART;  // no mask to restore after the jump
+    action.sa_flags = SA_SIGINFO | SA_ONSTACK | SA_RESTART;
+    sigaddset(&action.sa_mask, overdue_signal);
     for (const int signal : guarded_signals) sigaction(signal, &action, &earlier_actions[signal]);
     pthread_atfork(nullptr, nullptr, [] { this_thread = {}; });
   });
   thread_local const SignalStack stack;
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int signal : guarded_signals) sigaddset(&signals, signal);
-  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+  unblock_signals();
   this_thread.id = gettid();
   pthread_getcpuclockid(pthread_self(), &this_thread.clock);
 }
@@ -122,10 +139,12 @@ void Guard::prepare_thread() {
 void Guard::on_signal(int signal, siginfo_t* info, void* context) {
   Guard* guard = this_thread.guard;
   const bool in_physics = guard && !guard->shielded_;
-  if (signal == overdue_signal) {
-    if (!in_physics || guard->condemned_call_ != guard->calls_) return;
-    // The C library may hold a lock, such as malloc's. The watchdog will ask again in a moment.
-    if (is_in_c_library(context) && guard->reprieves_++ < reprieves_max) return;
+  const bool condemned = in_physics && guard->condemned_call_ == guard->calls_;
+  if (signal == overdue_signal || (signal == SIGTRAP && condemned)) {
+    if (!condemned) return;
+    if (signal == overdue_signal) ++guard->reprieves_;
+    if (guard->reprieves_ < reprieves_max && is_stepping_out_of_library(context)) return;
+    signal = overdue_signal;
   } else if (!in_physics || (info->si_code <= 0 && info->si_pid != getpid())) {
     sigaction(signal, &earlier_actions[signal], nullptr);
     if (info->si_code <= 0 || signal == SIGTRAP) raise(signal);  // a fault happens again by itself
@@ -167,6 +186,7 @@ std::optional<Fault> Guard::run(const volatile int& progress, void (*code)(void*
     this_thread.guard = nullptr;
     count_call();
     reprieves_ = 0;
+    unblock_signals();  // the handler never returned, to do that itself
     return fault_of_signal();
   }
   this_thread.guard = this;

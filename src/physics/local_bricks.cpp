@@ -44,11 +44,12 @@ void LocalBricks::keep_only(std::uint32_t member, std::array<std::uint32_t, 2> s
   }
 }
 
-field::BrickShape local_shape(const field::Description& field, double dt) {
-  // Small bricks spare a few particles the making of a whole field. But files are read in large
-  // chunks, whatever part of them is wanted, so those bricks are as large as memory allows.
-  field::BrickShape shape{.cells = field.axes[2].cells() == 0 ? field::Index{64, 64, 1}
-                                                              : field::Index{16, 16, 16}};
+field::BrickShape local_shape(const field::Description& field, double dt, std::uint64_t particles) {
+  // Small bricks spare a few particles the making of a whole field, and large ones keep the batches of
+  // a crowd full. Files are read in large chunks, whatever part is wanted, so their bricks are large.
+  const std::int32_t side = particles < 30 ? 8 : particles < 500 ? 16 : particles < 2000 ? 32 : 128;
+  field::BrickShape shape{.cells = field.axes[2].cells() == 0 ? field::Index{8 * side, 4 * side, 1}
+                                                              : field::Index{side, side, side}};
   if (field.flow == field::Flow::files) {
     for (int a = 0; a < 3; ++a) shape.cells[a] = std::max(field.axes[a].cells(), 1);
     const auto bytes = [&] {

@@ -31,7 +31,7 @@ class LocalBricks final : public field::BrickProvider {
   std::vector<std::shared_ptr<float[]>> spare_;
 };
 
-// Bricks that suit a single machine.
-field::BrickShape local_shape(const field::Description& field, double dt);
+// Bricks that suit a single machine, which traces this many particles together.
+field::BrickShape local_shape(const field::Description& field, double dt, std::uint64_t particles);
 
 }  // namespace tidewright::physics

@@ -10,7 +10,7 @@ namespace tidewright::physics {
 namespace {
 
 constexpr std::size_t slice_bytes_max = 128 * MiB;  // of particles and their records
-constexpr std::size_t field_bytes_max = 256 * MiB;
+constexpr std::size_t field_bytes_max = 960 * MiB;  // two snapshots of 256^3 cells; taken only as needed
 
 // Some trajectories of one member, traced together from the first window to the last.
 class Slice final : public Outlet {
@@ -82,22 +82,22 @@ std::uint64_t slice_size(const job::Job& job) {
 }  // namespace
 
 Result<job::TrackSource> reference(job::Submission submission) {
-  job::Job& own = submission.job;
-  own.plan = {
-      .bricks = local_shape(own.field, own.timeline.dt), .shard_size = 1, .leg_steps = own.timeline.steps};
-  const auto job = std::make_shared<const job::Job>(std::move(own));
-  const auto seeds = std::make_shared<const std::vector<job::Seed>>(std::move(submission.seeds));
-  const Result<std::shared_ptr<const Program>> loaded = Program::load(job);
-  TW_TRY(loaded);
-
-  return [job, seeds, program = *loaded](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
-    TW_CHECK(range.first <= range.end && range.end <= job->trajectories());
-    const std::unique_ptr<Stepper> stepper = program->stepper();
+  const auto given = std::make_shared<const job::Submission>(std::move(submission));
+  return [given](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
+    TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());
+    const auto job = std::make_shared<job::Job>(given->job);
+    const std::uint64_t together = std::min({range.size(), job->seeding.count, slice_size(*job)});
+    job->plan = {.bricks = local_shape(job->field, job->timeline.dt, together),
+                 .shard_size = 1,
+                 .leg_steps = job->timeline.steps};
+    const Result<std::shared_ptr<const Program>> program = Program::load(job);
+    TW_TRY(program);
+    const std::unique_ptr<Stepper> stepper = (*program)->stepper();
     for (Trajectory first = range.first; first < range.end;) {
       const Trajectory member_end = (first / job->seeding.count + 1) * job->seeding.count;
-      const Trajectory end = std::min({range.end, member_end, first + slice_size(*job)});
+      const Trajectory end = std::min({range.end, member_end, first + together});
       Slice slice(*job, {first, end});
-      TW_TRY(slice.trace(*job, *seeds, *stepper));
+      TW_TRY(slice.trace(*job, given->seeds, *stepper));
       TW_TRY(sink(slice.tracks()));
       first = end;
     }

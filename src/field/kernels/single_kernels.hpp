@@ -45,8 +45,8 @@ namespace {
   const auto cells = static_cast<std::uint32_t>(focus.cells[a]);
   auto cell = static_cast<std::uint32_t>(place.cell) - focus.first[a];
   if (cell >= cells) [[unlikely]] {
-    if (ruler.cells == 0) return x == x;
-    if (!(x - x == 0)) return false;
+    if (ruler.cells == 0) return !__builtin_isnan(x);
+    if (!__builtin_isfinite(x)) return false;
     place = ruler.locate_centred(x);  // at a wall, or round a periodic axis
     cell = static_cast<std::uint32_t>(place.cell - focus.first[a]);
     if (ruler.periodic && cell >= cells) cell += place.cell < focus.first[a] ? ruler.cells : -ruler.cells;
@@ -80,7 +80,7 @@ namespace {
 }
 
 [[gnu::always_inline]] inline bool put_if_finite(__m256d values, Vec& to) {
-  const __m256d zeros = values - values;
+  const __m256d zeros = values * 0;
   if (_mm256_movemask_pd(_mm256_cmp_pd(zeros, zeros, _CMP_UNORD_Q)) != 0) return false;
   write(to.data(), _mm256_castpd256_pd128(values));
   to[2] = values[2];

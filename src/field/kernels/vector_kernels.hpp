@@ -172,7 +172,7 @@ void sample(const Focus& focus, int count, auto take) {
 }
 
 LaneMask not_finite(const Doubles (&values)[3], int lane) {
-  const Doubles sum = values[0] + values[1] + values[2], zero = sum - sum;
+  const Doubles zero = (values[0] + values[1] + values[2]) * 0;
   return LaneMask{~at_most(zero, zero) & ((1u << doubles) - 1)} << lane;
 }
 
