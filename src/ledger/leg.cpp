@@ -21,11 +21,7 @@ Leg::Leg(const job::Job& job, store::ChunkKey key)
       begin_(job.leg_begin(key.leg)),
       end_(job.leg_end(key.leg)),
       every_(job.timeline.record_every),
-      accounts_(job.trajectories_of(key.shard).size()),
-      starts_(accounts_.size() * particle_bytes_),
-      ends_(starts_.size()),
-      values_(accounts_.size() * places_ * record_bytes_),
-      filled_(accounts_.size() * places_) {}
+      accounts_(job.trajectories_of(key.shard).size()) {}
 
 std::size_t Leg::memory_bytes(const job::Job& job, std::uint32_t shard) {
   return job.trajectories_of(shard).size() *
@@ -35,6 +31,12 @@ std::size_t Leg::memory_bytes(const job::Job& job, std::uint32_t shard) {
 bool Leg::enter(std::size_t i, ByteView particle) {
   Account& account = accounts_[i];
   TW_CHECK(account.stage == Stage::before);
+  if (entered_ == 0) {  // the last open leg is seldom entered before the first is sealed
+    starts_.resize(accounts_.size() * particle_bytes_);
+    ends_.resize(starts_.size());
+    values_.resize(accounts_.size() * places_ * record_bytes_);
+    filled_.resize(accounts_.size() * places_);
+  }
   const auto header = load<ParticleHeader>(particle.data());
   std::memcpy(&starts_[i * particle_bytes_], particle.data(), particle_bytes_);
   ++entered_;
