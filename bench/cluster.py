@@ -72,6 +72,11 @@ class Cluster:
             raise SystemExit(f"WRONG ANSWER for {ids[1]} of {job}")
         self.call("verify", job.id)
 
+    def time_spent(self):
+        """Seconds of the average node, by its own account."""
+        spent = [node["seconds"] for node in json.loads(self.call("status", "--json"))["nodes"]]
+        return {kind: sum(node[kind] for node in spent) / len(spent) for kind in ("stepping", "loading", "messaging", "storing")}
+
     def usage(self):
         """What the operating system has counted for the nodes that are alive."""
         peak_kib = sockets = ticks = 0

@@ -18,11 +18,12 @@ constexpr std::size_t relayed_bytes_max = 12 * MiB;
 constexpr std::size_t waiting_bytes_max = 48 * MiB;
 
 constexpr std::uint8_t legs_max = 4;  // the last of them is direct, whether or not that link answers
+constexpr int leisure = 24;           // batch delays for which records and most echoes wait
 constexpr Duration patrol_period = 100ms;
 
 // A node with more links fills each more slowly, and must wait longer for a batch worth sending.
 Duration batch_delay_for(std::size_t nodes) {
-  return std::clamp<Duration>(std::chrono::microseconds(int(KNOB("DELAY", 60))) * nodes, 1ms,
+  return std::clamp<Duration>(std::chrono::microseconds(int(KNOB("DELAY", 150))) * nodes, 1ms,
                               std::chrono::milliseconds(int(KNOB("DELAYMAX", 15))));
 }
 
@@ -45,6 +46,22 @@ void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId sel
     if (!view_->alive(node)) reroute(*links_[node]);
 }
 
+void Exchange::set_least_batch_delay(Duration least) {
+  batch_delay_ = std::max(batch_delay_for(view_->members.size()), least);
+}
+
+Duration Exchange::delay_of(Topic topic, NodeId next) const {
+  switch (topic) {
+    case Topic::particles:
+      return routes_.is_heavy(next) ? batch_delay_ : int(KNOB("LIGHT", 2)) * batch_delay_;
+    case Topic::supply: return batch_delay_;
+    case Topic::releases: return int(KNOB("RELDELAY", 2)) * batch_delay_;
+    case Topic::arrivals: return int(KNOB("ARRIVE", 5)) * batch_delay_;
+    case Topic::records: break;
+  }
+  return leisure * batch_delay_;
+}
+
 void Exchange::subscribe(Topic topic, Reader& reader) { readers_[static_cast<std::size_t>(topic)] = &reader; }
 
 Link& Exchange::link_to(NodeId node) {
@@ -60,7 +77,7 @@ Link& Exchange::link_to(NodeId node) {
 bool Exchange::stalled(const Link& link) const {
   const Duration to_connect = link.ever_answered() ? 0ms : 5ms * std::ssize(links_);
   return link.broken() ||
-         link.unanswered_for(now_) > 200ms + 20 * batch_delay_ + 2 * answer_time_ + to_connect;
+         link.unanswered_for(now_) > 200ms + (leisure + 8) * batch_delay_ + 2 * answer_time_ + to_connect;
 }
 
 NodeId Exchange::first_leg(NodeId to, std::uint8_t legs_taken) const {
@@ -87,7 +104,7 @@ bool Exchange::crowded() const { return waiting_bytes_ >= crowded_bytes; }
 void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
   TW_CHECK(to != self_ && head.size() + body.size() <= letter_bytes_max);
   now_ = platform_.clock.now();
-  if (topic != Topic::results && view_->alive(to)) routes_.count_stream(to, body.size());
+  if (is_urgent(topic) && view_->alive(to)) routes_.count_stream(to, body.size());
   route({static_cast<std::uint32_t>(head.size() + body.size()), self_, to, topic}, head, body);
 }
 
@@ -95,7 +112,7 @@ void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
   if (!view_->alive(envelope.to) || envelope.legs >= legs_max || waiting_bytes_ >= waiting_bytes_max) return;
   const NodeId next = first_leg(envelope.to, envelope.legs);
   Link& link = link_to(next);
-  const Duration delay = envelope.topic == Topic::results ? 2 * batch_delay_ : batch_delay_;
+  const Duration delay = delay_of(envelope.topic, next);
   link.add(next == envelope.to ? Lane::last_leg : Lane::relayed, envelope, head, body, now_ + delay);
   waiting_bytes_ += sizeof envelope + envelope.size;
   if (link.has_full_batch() && !link.broken()) flush(link);
@@ -123,7 +140,10 @@ void Exchange::hurry() {
     Link& link = *links_[node];
     if (!link.has_urgent_letters()) continue;
     // Even so, a link carries a bounded number of frames a second.
-    const Instant soonest = link.last_sent() + Duration(long(batch_delay_.count() * KNOB("HURRY", 0.25)));
+    const Instant soonest =
+        link.last_sent() +
+        Duration(long(batch_delay_.count() *
+                      (routes_.is_heavy(node) ? KNOB("HURRY", 0.25) : KNOB("HURRYLIGHT", 1.0))));
     if (soonest <= now_)
       flush(link);
     else
@@ -157,8 +177,9 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
   });
 
   if (header.reply != FrameHeader::Reply::none)
-    link.wake_by(now_ + (header.reply == FrameHeader::Reply::soon ? int(KNOB("ACK", 2)) : 12) * batch_delay_);
-  if (link.waiting_bytes() > 0) link.wake_by(now_ + 2 * batch_delay_);
+    link.wake_by(now_ +
+                 (header.reply == FrameHeader::Reply::soon ? int(KNOB("ACK", 3)) : leisure) * batch_delay_);
+  if (link.waiting_bytes() > 0 && link.due() == Instant::max()) link.wake_by(now_);  // it waited for credit
   if (link.owes_much_credit() || (link.has_full_batch() && !link.broken())) flush(link);
   wake_by(link.due());
 }
@@ -206,14 +227,19 @@ void Exchange::patrol() {
     if (!view_->alive(node)) continue;
     if (stalled(link)) reroute(link);
     const bool waits = link.broken() || link.waiting_bytes() > 0 || link.unanswered_for(now_) > 0ms;
-    if (waits && now_ - link.last_sent() >= patrol_period + 14 * batch_delay_) flush(link, true);
+    if (waits && now_ - link.last_sent() >= patrol_period + (leisure + 2) * batch_delay_) flush(link, true);
   }
 }
 
 // A link that has other traffic carries the news for free. The others are told only of large changes.
 void Exchange::set_load(const Load& load) {
-  load_ = load;
   now_ = platform_.clock.now();
+  const double elapsed = platform::seconds(now_ - std::exchange(load_set_, now_));
+  const double kept = 1 / (1 + elapsed / (KNOB("TAU", 24) * platform::seconds(batch_delay_)));
+  if (load_.backlog_us != Load::full)
+    usual_backlog_us_ = kept * usual_backlog_us_ + (1 - kept) * load_.backlog_us;
+  load_ = load;
+  load_.usual_backlog_us = static_cast<std::uint32_t>(usual_backlog_us_);
   if (now_ < next_news_) return;
   next_news_ = now_ + batch_delay_;
   const std::uint64_t slack_us = KNOB("NEWS", 2) * batch_delay_ / 1us;
@@ -231,14 +257,20 @@ void Exchange::add_work(NodeId to, std::uint32_t work_us) {
   if (routes_.is_direct(to)) link_to(to).add_work(work_us);
 }
 
-std::optional<std::uint64_t> Exchange::backlog_us(NodeId of) const {
-  if (!routes_.is_direct(of)) return std::nullopt;
+std::optional<Exchange::Backlog> Exchange::backlog(NodeId of) const {
+  constexpr double no_room = std::numeric_limits<double>::infinity();
+  if (of == self_) return Backlog{0, static_cast<double>(load_.usual_backlog_us)};
+  if (!routes_.is_direct(of)) return has_credit(of) ? std::nullopt : std::optional(Backlog{no_room, no_room});
   const Link* link = links_[of].get();
-  if (link == nullptr) return 0;
-  if (stalled(*link)) return Load::full;
+  if (link == nullptr) return Backlog{};
+  if (stalled(*link) || !link->has_credit(Lane::last_leg) || link->load().backlog_us == Load::full)
+    return Backlog{no_room, no_room};
   // A node that is late with its echo is not stepping either.
-  const Duration late = link->unanswered_for(now_) - 14 * batch_delay_ - answer_time_;
-  return link->backlog_us() + std::max<std::int64_t>(late / 1us, 0);
+  const Duration late = link->unanswered_for(now_) - (leisure + 2) * batch_delay_ - answer_time_;
+  const std::uint64_t late_us = std::max<std::int64_t>(late / 1us, 0);
+  const std::uint32_t usual_us =
+      link->load().backlog_us == 0 && now_ - link->last_heard() > 1s ? 0 : link->load().usual_backlog_us;
+  return Backlog{static_cast<double>(link->backlog_us() + late_us), static_cast<double>(usual_us + late_us)};
 }
 
 std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) const {

@@ -28,10 +28,11 @@ class Exchange final : public Post, private platform::Network::Receiver {
   void hurry();
   // How long a letter waits for company.
   platform::Duration batch_delay() const { return batch_delay_; }
+  void set_least_batch_delay(platform::Duration least);
 
   // How long a letter may take by the slowest route that works.
   platform::Duration delivery_time() const {
-    return std::chrono::milliseconds(100) + 20 * batch_delay_ + 2 * answer_time_;
+    return std::chrono::milliseconds(100) + 50 * batch_delay_ + 2 * answer_time_;
   }
 
   void set_load(const Load& load);
@@ -39,7 +40,10 @@ class Exchange final : public Post, private platform::Network::Receiver {
   // Accounts for stepping that was sent to `to`, until its own reports include it.
   void add_work(NodeId to, std::uint32_t work_us);
   // Known only of nodes that are sent to directly.
-  std::optional<std::uint64_t> backlog_us(NodeId of) const;
+  struct Backlog {
+    double now_us = 0, usual_us = 0;
+  };
+  std::optional<Backlog> backlog(NodeId of) const;  // infinite if it has no room
   // The oldest window under this tag on any node that was heard from just now.
   std::optional<std::uint32_t> oldest_window_nearby(std::uint32_t tag) const;
 
@@ -47,6 +51,7 @@ class Exchange final : public Post, private platform::Network::Receiver {
   void on_frame(platform::Peer from, ByteView frame) override;
   void on_broken(platform::Peer peer) override;
 
+  platform::Duration delay_of(Topic topic, NodeId next) const;
   Link& link_to(NodeId node);
   bool stalled(const Link& link) const;
   NodeId first_leg(NodeId to, std::uint8_t legs_taken) const;
@@ -65,6 +70,8 @@ class Exchange final : public Post, private platform::Network::Receiver {
   std::vector<NodeId> linked_;
   std::array<Reader*, topic_count> readers_{};
   Load load_;
+  double usual_backlog_us_ = 0;
+  platform::Instant load_set_{};
   std::size_t waiting_bytes_ = 0;
   platform::Duration batch_delay_{};
   platform::Duration answer_time_{};  // the longest that links have lately taken

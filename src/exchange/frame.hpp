@@ -23,7 +23,8 @@ struct Load {
     std::uint32_t window = 0;
   };
 
-  std::uint32_t backlog_us = 0;  // of work that could be stepped now, for each thread
+  std::uint32_t backlog_us = 0;        // of work that could be stepped now, for each thread
+  std::uint32_t usual_backlog_us = 0;  // the same, averaged over the last few rounds
   std::array<Mark, 3> marks{};
 };
 

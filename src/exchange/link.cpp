@@ -34,7 +34,7 @@ void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body
   append(batch, head);
   append(batch, body);
   queue.bytes += size;
-  urgent_ |= envelope.topic != Topic::results;
+  urgent_ |= is_urgent(envelope.topic);
   wake_by(due);
 }
 

@@ -1,12 +1,15 @@
 #include "exchange/routes.hpp"
 
+#include <algorithm>
+
 namespace tidewright::exchange {
 namespace {
 
 // Up to here a node can afford a link to every other, and gateways only add copies.
 constexpr std::size_t all_direct_nodes_max = 48;
-// A stream goes direct from this share of the traffic, which also bounds their number.
-constexpr std::uint64_t streams_max = 24;
+// Streams that go direct, beyond the neighbours; and the share of the traffic that makes one heavy.
+constexpr std::size_t streams_max = 24;
+constexpr std::uint64_t heavy_share = 16;
 
 }  // namespace
 
@@ -36,13 +39,23 @@ std::array<NodeId, 6> Routes::first_legs(NodeId to) const {
 
 void Routes::review() {
   std::uint64_t total = 0;
-  for (const Way& way : ways_) total += way.streamed_bytes;
+  std::vector<std::pair<std::uint64_t, NodeId>> streams;
+  for (NodeId node = 0; node < ways_.size(); ++node) {
+    Way& way = ways_[node];
+    total += way.streamed_bytes;
+    // One that is direct is favoured, since a connection is dear to make.
+    if (!way.neighbour && way.streamed_bytes > 0)
+      streams.emplace_back(way.streamed_bytes * (way.direct ? 4 : 1), node);
+  }
   if (total == 0) return;
   for (Way& way : ways_) {
-    // One that is direct stays so at half the share, since a connection is dear to make.
-    way.direct = way.neighbour || way.streamed_bytes * streams_max * (way.direct ? 2 : 1) > total;
-    way.streamed_bytes -= way.streamed_bytes / 4 + (way.streamed_bytes > 0 ? 1 : 0);
+    way.direct = way.neighbour;
+    way.heavy = way.streamed_bytes * heavy_share >= total;
+    way.streamed_bytes -= (way.streamed_bytes + 15) / 16;
   }
+  std::ranges::sort(streams, std::greater());
+  streams.resize(std::min(streams.size(), streams_max));
+  for (const auto& [bytes, node] : streams) ways_[node].direct = bytes * 256 >= total;
 }
 
 }  // namespace tidewright::exchange

@@ -18,6 +18,7 @@ class Routes {
   // The nodes that this one may always send to directly: its group, and its rank in other groups.
   const std::vector<NodeId>& neighbours() const { return neighbours_; }
   bool is_direct(NodeId to) const { return ways_[to].direct; }
+  bool is_heavy(NodeId to) const { return ways_[to].heavy; }  // it takes a large share of the particles
 
   // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
   std::array<NodeId, 6> first_legs(NodeId to) const;
@@ -32,6 +33,7 @@ class Routes {
     std::uint64_t streamed_bytes = 0;
     bool neighbour = false;
     bool direct = false;
+    bool heavy = true;
   };
 
   membership::Groups groups_;

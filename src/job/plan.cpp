@@ -65,7 +65,10 @@ Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t steps = job.timeline.steps, every = job.timeline.record_every;
   const double by_time = leg_steps_per_thread * cluster.threads / static_cast<double>(job.trajectories());
   // Enough legs for prefixes to be worth reading, but not so many that going home is the main cost.
-  std::uint64_t leg = std::min<double>(by_time, divide_up(steps, 16));
+  // Going home takes a message on every link, so it is done less often where few particles share each.
+  const std::uint64_t legs_wanted =
+      cluster.nodes > 128 && job.trajectories() < 2048ULL * cluster.nodes ? 6 : 16;
+  std::uint64_t leg = std::min<double>(by_time, divide_up(steps, legs_wanted));
   leg = std::max(leg, std::min<std::uint64_t>(200, divide_up(steps, 4)));
 
   const std::uint64_t per_node =

@@ -32,6 +32,8 @@ void Node::finish(std::unique_ptr<traversal::Task> task, platform::Duration took
   parts_->tracing.finish(std::move(task), took);
 }
 
+platform::Duration Node::nap() const { return parts_->tracing.nap(); }
+
 void Node::account_for_loop(platform::Duration took) { parts_->tracing.account_for_loop(took); }
 
 }  // namespace tidewright::node

@@ -17,6 +17,7 @@ struct Settings {
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 256 * MiB;
   std::uint64_t particle_memory_bytes = 256 * MiB;  // for the shards that it is home to
+  std::uint32_t cores = 0;  // of the machine, which other nodes may share; 0 if unknown
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
 };
@@ -31,6 +32,8 @@ class Node {
   std::unique_ptr<traversal::Task> next_task();
   // Takes back a task that has run for `took`.
   void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);
+  // When there is no task: how long to let events gather before looking at them.
+  platform::Duration nap() const;
   // Time that the shell spent running the event loop, for `status`.
   void account_for_loop(platform::Duration took);
 

@@ -3,6 +3,8 @@
 #include <malloc.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 #include "node/threads.hpp"
 #include "platform/real/services.hpp"
 
@@ -29,6 +31,7 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   std::seed_seq seed{device(), device(), device(), device()};
   std::mt19937_64 random(seed);
 
+  settings.cores = std::thread::hardware_concurrency();
   settings.visit_time_max = std::chrono::milliseconds(10);
   Node node({*clock, **network, **disk, *registry, *background, random, log}, settings);
   const std::shared_ptr<void> lodging = lodger(**network);

@@ -68,6 +68,10 @@ void Threads::sleep(std::unique_lock<std::mutex>& baton) {
     return;
   }
   const platform::Duration before = processor_time();
+  if (const platform::Duration nap = node_.nap(); nap > 0ms) {
+    loop_.flush();
+    std::this_thread::sleep_for(nap);
+  }
   loop_.run_one();
   asleep_in_loop_ = false;
   ++turns_;

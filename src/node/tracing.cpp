@@ -1,6 +1,9 @@
 #include "node/tracing.hpp"
 
 #include <algorithm>
+#include <cmath>
+
+#include "base/knob.hpp"
 
 namespace tidewright::node {
 namespace {
@@ -23,13 +26,20 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);
-  exchange_.subscribe(exchange::Topic::results, results_);
+  exchange_.subscribe(exchange::Topic::releases, particles_);
+  exchange_.subscribe(exchange::Topic::arrivals, arrivals_);
+  exchange_.subscribe(exchange::Topic::records, records_);
 }
 
 void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   view_ = std::move(view);
   self_ = self;
+  double threads_here = 0;
+  for (const membership::Member& member : view_->members)
+    if (member.host == settings_.host) threads_here += member.threads;
+  threads_per_core_ = settings_.cores > 0 ? threads_here / settings_.cores : 0;
   exchange_.set_view(view_, self);
+  set_pace();
   files_.set_view(view_, self);
   for (auto& [id, run] : runs_)
     if (run.traversal) run.traversal->set_view(view_);
@@ -37,7 +47,7 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
 
 void Tracing::start(JobId id, job::SharedJob job) {
   if (runs_.contains(id)) return;
-  Run run{.frames_before = platform_.network.frames_sent()};
+  Run run{.particles = job->trajectories(), .frames_before = platform_.network.frames_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
     run.traversal = std::make_unique<traversal::Traversal>(
@@ -50,6 +60,8 @@ void Tracing::start(JobId id, job::SharedJob job) {
   }
   runs_.emplace(id, std::move(run));
 
+  set_pace();
+
   early_bytes_ = 0;
   for (const EarlyLetter& early : std::exchange(early_, {}))
     if (platform_.clock.now() - early.came < early_time_max) take(exchange::Topic::particles, early.letter);
@@ -60,7 +72,21 @@ void Tracing::stop(JobId id) {
   if (run == runs_.end()) return;
   if (run->second.traversal) storing_ += run->second.traversal->ledger().time_sealing();
   runs_.erase(run);
+  set_pace();
   announce_load();
+}
+
+// A node that shares its core with many others pays for cold caches each time it wakes. So it lets
+// its letters gather for about as long as the others need for a turn each.
+void Tracing::set_pace() {
+  double particles = 0;
+  for (const auto& [id, run] : runs_) particles += static_cast<double>(run.particles);
+  const double turn_us =
+      std::min(KNOB("TURN", 1000), 50 + 3 * particles / static_cast<double>(view_->members.size()));
+  const bool crowded = threads_per_core_ > 2 && !runs_.empty();
+  nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
+                            60ms);
+  exchange_.set_least_batch_delay(Duration(long(nap_.count() * KNOB("NAPDELAY", 1.5))));
 }
 
 traversal::Traversal* Tracing::find(JobId id) {
@@ -83,8 +109,8 @@ void Tracing::hear(const job::Pulse& pulse) {
 void Tracing::take(exchange::Topic topic, ByteView letter) {
   if (letter.size() < sizeof(JobId)) return;
   traversal::Traversal* job = find(load<JobId>(letter.data()));
-  if (topic == exchange::Topic::results) {
-    if (job != nullptr) job->take_results(letter);
+  if (topic != exchange::Topic::particles) {
+    if (job != nullptr) job->take_results(topic, letter.subspan(sizeof(JobId)));
   } else if (job == nullptr) {
     keep_early(letter);
   } else if (waiting_bytes() < settings_.particle_memory_bytes + 4 * MiB) {
@@ -135,7 +161,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   bool holding_back = false;
   for (Run* run : order) {
     run->traversal->prepare(settings_.particle_memory_bytes / order.size());
-    holding_back |= run->traversal->scheduler().is_holding_back();
+    holding_back |= run->traversal->is_holding_back();
     if (exchange_.crowded() || !(work = run->traversal->next_work())) continue;
     // A job that had nothing to do earns no right to keep the others waiting later.
     for (Run* other : order) other->served = std::max(other->served, run->served - 20ms);

@@ -26,12 +26,14 @@ class Tracing final : public control::Tracer {
   // As in Node.
   std::unique_ptr<traversal::Task> next_task();
   void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);
+  platform::Duration nap() const { return tasks_out_ == 0 ? nap_ : platform::Duration(0); }
   void account_for_loop(platform::Duration took) { in_loop_ += took; }
 
  private:
   struct Run {
     std::unique_ptr<traversal::Traversal> traversal;  // null if the physics would not load
     std::optional<Error> failure;
+    std::uint64_t particles = 0;
     std::uint64_t frames_before = 0;
     platform::Duration served{};
   };
@@ -51,6 +53,7 @@ class Tracing final : public control::Tracer {
   void keep_early(ByteView letter);
   std::size_t waiting_bytes() const;
   void announce_load();
+  void set_pace();
 
   platform::Platform platform_;
   Settings settings_;
@@ -58,7 +61,8 @@ class Tracing final : public control::Tracer {
   exchange::Exchange exchange_;
   supply::BrickCache cache_;
   supply::FileSupply files_;
-  Inbox particles_{*this, exchange::Topic::particles}, results_{*this, exchange::Topic::results};
+  Inbox particles_{*this, exchange::Topic::particles};
+  Inbox arrivals_{*this, exchange::Topic::arrivals}, records_{*this, exchange::Topic::records};
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
   std::map<JobId, Run> runs_;
@@ -66,6 +70,8 @@ class Tracing final : public control::Tracer {
   std::deque<EarlyLetter> early_;
   std::size_t early_bytes_ = 0;
   std::size_t tasks_out_ = 0;
+  double threads_per_core_ = 0;  // of all the nodes on this machine
+  platform::Duration nap_{};
   std::unique_ptr<platform::Alarm> look_again_;
   platform::Instant started_;
   platform::Duration stepping_{}, loading_{}, storing_{}, in_loop_{};

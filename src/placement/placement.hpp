@@ -1,4 +1,8 @@
 // Which node steps the particles that are bound for a brick. Any answer gives the same bits.
+//
+// They go to the brick's owner, unless it is far busier than a replica would be. Every sender lists
+// a brick's replicas in the same order, so they agree on them without a plan or a message. A replica
+// costs a load of the brick, so one is opened readily for a heavy stream and hardly ever for a trickle.
 #pragma once
 
 #include <map>
@@ -19,38 +23,54 @@ class Placement {
     field::BrickIndex brick = 0;
     std::uint32_t particles = 0;
     std::uint32_t work_us = 0;
-    bool from_home = false;
+    std::optional<field::BrickIndex> from;  // where they were stepped; nothing if their home releases them
   };
   // How things stand on this node.
   struct Here {
     std::uint64_t backlog_us = 0;
-    std::uint64_t round_us = 0;  // for an average thread to give each of its particles one visit
+    double visit_ns = 0;  // of the average particle
   };
 
-  Placement(const field::Bricks& bricks, const exchange::Exchange& exchange);
+  Placement(const field::Bricks& bricks, std::uint64_t particles, const exchange::Exchange& exchange);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   NodeId choose(const Parcel& parcel, const Here& here);
-  double particles_per_thread(std::uint64_t particles) const {
-    return static_cast<double>(particles) / threads_;
-  }
 
  private:
-  struct Block {
+  struct Blocks {
     Team team;
     std::vector<std::uint16_t> owners;  // by brick, counted from the team's first node
     std::vector<NodeId> present;        // of the team; or of the cluster, if the team has none
+    std::vector<NodeId> circle;         // those of them that this node may use as replicas
+  };
+  // What this node has lately sent to a brick.
+  struct Stream {
+    double particles = 0;
+    double cluster_particles = 0;  // a guess at what all nodes like this one have sent
+    // By place in the circle: the replicas used in this window, and in the one before.
+    std::uint64_t used = 0, used_before = 0;
   };
 
-  const Block& blocks_of(std::uint32_t member);
-  NodeId owner(std::uint32_t member, field::BrickIndex brick);
+  const Blocks& blocks_of(std::uint32_t member);
+  NodeId owner(const Blocks& blocks, std::uint32_t member, field::BrickIndex brick) const;
+  Stream& note(const Blocks& blocks, const Parcel& parcel);
+  void age_streams(std::uint32_t member);
+  using Backlog = exchange::Exchange::Backlog;
+  Backlog backlog(NodeId node, const Here& here, double unknown_us) const;
 
   const field::Bricks& bricks_;
+  std::uint64_t particles_;
   const exchange::Exchange& exchange_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
-  std::uint32_t threads_ = 1;       // of the nodes that are present
-  std::map<NodeId, Block> blocks_;  // by the team's first node
+  double particles_per_thread_ = 0;
+  std::map<NodeId, Blocks> blocks_;  // by the team's first node
+  struct Streams {
+    std::unordered_map<field::BrickIndex, Stream> by_brick;
+    double particles = 0;
+    std::uint32_t window = 0;
+  };
+  std::map<std::uint32_t, Streams> streams_;  // by member
 };
 
 }  // namespace tidewright::placement

@@ -1,4 +1,4 @@
-// The heads of the letters that carry particles and results. Whole items follow them.
+// A letter of records or arrivals begins with its JobId, and one of particles with this. Whole items follow.
 #pragma once
 
 #include "base/ids.hpp"
@@ -10,12 +10,6 @@ struct [[gnu::packed]] ParticlesHead {
   JobId job;
   std::uint32_t window, member;
   field::BrickIndex brick;
-};
-
-struct [[gnu::packed]] ResultsHead {
-  enum class Kind : std::uint8_t { records, arrivals };
-  JobId job;
-  Kind kind;
 };
 
 }  // namespace tidewright::traversal

@@ -40,12 +40,8 @@ void Scheduler::survey() {
   candidates_.clear();
   backlog_ns_ = 0;
   holding_back_ = false;
-  double weight = 1;
-  std::optional<QueueKey> before;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
-    if (before && (before->window != key.window || before->member != key.member)) weight /= KNOB("AGE", 4);
-    before = key;
     bool ready = room_ahead || key.window == frontier_[key.member] || is_resident(key, queue);
     if (kit_.from_files())
       ready = ready && key.window <= fetcher_.horizon(frontier_[key.member]) &&
@@ -54,30 +50,28 @@ void Scheduler::survey() {
     if (!ready) continue;
     const std::size_t particles = queue.particles.size() / kit_.particle_bytes;
     backlog_ns_ += static_cast<double>(particles) * visit_ns(key.brick);
-    candidates_.push_back(
-        {weight * static_cast<double>(std::min<std::size_t>(particles, KNOB("ENOUGH", 2048))), entry});
+    candidates_.push_back(entry);
   }
 }
 
 std::vector<Work::Visit> Scheduler::take_visits() {
   constexpr std::size_t visits_max = 32;
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
-  // Slow physics gains nothing from full queues, and would keep a leg's last particles waiting for minutes.
-  std::partial_sort(
-      candidates_.begin(), last, candidates_.end(), [&](const Candidate& a, const Candidate& b) {
-        return a.score != b.score && !slow_steps_ ? a.score > b.score : a.queue->first < b.queue->first;
-      });
+  std::ranges::partial_sort(candidates_, last, {}, [](Queues::Map::iterator entry) {
+    const auto& [key, queue] = *entry;
+    return std::tuple(key.window, key.member, -std::ssize(queue.particles), key.brick);
+  });
 
   std::vector<Work::Visit> visits;
   double task_ns = 0;
-  for (auto candidate = candidates_.begin(); candidate != last && task_ns < KNOB("TASK", 200e3);
+  for (auto candidate = candidates_.begin(); candidate != last && task_ns < KNOB("TASK", 500e3);
        ++candidate) {
-    const QueueKey key = candidate->queue->first;
+    const QueueKey key = (*candidate)->first;
     if (!visits.empty() && key.member != visits.front().queue.member) break;
     const auto particles_max =
         static_cast<std::size_t>(std::max(KNOB("VISIT", 2e6) / visit_ns(key.brick), 16.0));
-    Pins pins = candidate->queue->second.pins;
-    Bytes particles = queues_.take(candidate->queue, particles_max * kit_.particle_bytes);
+    Pins pins = (*candidate)->second.pins;
+    Bytes particles = queues_.take(*candidate, particles_max * kit_.particle_bytes);
     task_ns += static_cast<double>(particles.size()) / static_cast<double>(kit_.particle_bytes) *
                visit_ns(key.brick);
     if (kit_.from_files()) fetcher_.read_ahead(key, frontier_.at(key.member));
@@ -107,7 +101,6 @@ void Scheduler::finish(Work& work, platform::Duration took) {
 
   // Averages that a large visit moves more than a small one.
   const double step_ns = static_cast<double>((took - work.time_loading).count()) / static_cast<double>(steps);
-  slow_steps_ = step_ns > 20e3;
   for (const Work::Visit& visit : work.visits) {
     const double particles =
         static_cast<double>(visit.particles.size()) / static_cast<double>(kit_.particle_bytes);

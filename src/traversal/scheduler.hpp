@@ -1,8 +1,8 @@
 // Chooses which of one job's waiting particles a node steps next.
 //
-// Older windows come first, but a much longer queue may pass them, because a brick costs the same
-// to bring into the processor's cache for ten particles as for a thousand. Work ahead of the
-// frontier waits if its bricks would crowd out those that the frontier still needs.
+// The oldest window comes first, and in it the longest queue, because a brick costs the same to bring
+// into the processor's cache for ten particles as for a thousand. Work ahead of the frontier waits if
+// its bricks would crowd out those that the frontier still needs.
 #pragma once
 
 #include <set>
@@ -44,11 +44,6 @@ class Scheduler {
   }
 
  private:
-  struct Candidate {
-    double score;
-    Queues::Map::iterator queue;
-  };
-
   bool is_resident(QueueKey key, Queue& queue) const;
 
   const Kit& kit_;
@@ -58,12 +53,11 @@ class Scheduler {
   Queues queues_;
   std::map<std::uint32_t, std::uint32_t> frontier_;  // a window for each member
   std::multiset<QueueKey> being_stepped_;
-  std::vector<Candidate> candidates_;
+  std::vector<Queues::Map::iterator> candidates_;
   std::vector<float> brick_ns_;
   double mean_ns_ = 1000;
   double backlog_ns_ = 0;
   bool holding_back_ = false;
-  bool slow_steps_ = false;  // in the last task
 };
 
 }  // namespace tidewright::traversal

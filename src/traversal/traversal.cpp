@@ -25,7 +25,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       kit_(std::move(kit)),
       self_(self),
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
-      placement_(kit_->bricks, around.exchange),
+      placement_(kit_->bricks, kit_->job->trajectories(), around.exchange),
       fetcher_(*kit_, around.cache, around.files, around.platform.clock),
       scheduler_(*kit_, around.cache, around.exchange, fetcher_) {
   around_.cache.open(kit_->id, kit_->brick_bytes(), kit_->job->timeline.dt < 0,
@@ -52,22 +52,18 @@ void Traversal::take_particles(ByteView letter) {
   scheduler_.add({head.window, head.member, head.brick}, particles);
 }
 
-void Traversal::take_results(ByteView letter) {
-  if (letter.size() > sizeof(ResultsHead))
-    deliver(load<ResultsHead>(letter.data()).kind, letter.subspan(sizeof(ResultsHead)));
-}
-
-void Traversal::deliver(ResultsHead::Kind kind, ByteView items) {
-  kind == ResultsHead::Kind::records ? ledger_.take_records(items) : ledger_.take_arrivals(items);
+void Traversal::take_results(exchange::Topic topic, ByteView items) {
+  topic == exchange::Topic::records ? ledger_.take_records(items) : ledger_.take_arrivals(items);
 }
 
 void Traversal::prepare(std::size_t home_memory_bytes) {
   if (failure_) return;
   ledger_.admit(home_memory_bytes);
   scheduler_.survey();
-  const double particles_per_thread = placement_.particles_per_thread(kit_->job->trajectories());
-  round_us_ = static_cast<std::uint64_t>(particles_per_thread * scheduler_.mean_visit_ns() / 1000);
-  if (ledger_.released().empty() || around_.exchange.crowded()) return;
+  // Particles come home a few at a time, and would leave in as many tiny parcels.
+  const platform::Instant now = around_.platform.clock.now();
+  if (ledger_.released().empty() || around_.exchange.crowded() || now < next_release_) return;
+  next_release_ = now + int(KNOB("RELEASE", 3)) * around_.exchange.batch_delay();
   send_out_released();
   scheduler_.survey();
 }
@@ -87,30 +83,30 @@ void Traversal::send_out_released() {
     }
     released.resize(released.size() - taken);
     for (auto& [member, bins] : by_member)
-      for (const auto& [key, particles] : bins) dispatch(member, Departure::of(key), particles, true);
+      for (const auto& [key, particles] : bins) dispatch(member, Departure::of(key), particles, std::nullopt);
   }
 }
 
-void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles, bool from_home) {
+void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
+                         std::optional<field::BrickIndex> from) {
   const double visit_ns = scheduler_.visit_ns(to.brick);
   const auto piece_max = static_cast<std::size_t>(std::max(KNOB("PIECE", 500e3) / visit_ns, 16.0));
   in_pieces(particles, kit_->particle_bytes, piece_max, [&](ByteView piece) {
     const auto count = static_cast<std::uint32_t>(piece.size() / kit_->particle_bytes);
     const auto work_us = static_cast<std::uint32_t>(count * visit_ns / 1000 / around_.threads) + 1;
     const auto backlog_us = static_cast<std::uint64_t>(scheduler_.backlog_ns() / 1000 / around_.threads);
-    const NodeId node = to.stays_home
-                            ? self_
-                            : placement_.choose({member, to.window, to.brick, count, work_us, from_home},
-                                                {backlog_us, round_us_});
+    const NodeId node = to.stays_home ? self_
+                                      : placement_.choose({member, to.window, to.brick, count, work_us, from},
+                                                          {backlog_us, scheduler_.mean_visit_ns()});
     if (node == self_) {
       scheduler_.add({to.window, member, to.brick}, piece);
       scheduler_.add_backlog(count * visit_ns);
       return;
     }
     around_.exchange.add_work(node, work_us);
-    around_.exchange.send(node, exchange::Topic::particles,
+    around_.exchange.send(node, from ? exchange::Topic::particles : exchange::Topic::releases,
                           bytes_of(ParticlesHead{kit_->id, to.window, member, to.brick}), piece);
-    if (!from_home) counts_.hops += count;
+    if (from) counts_.hops += count;
   });
 }
 
@@ -147,19 +143,19 @@ void Traversal::finish(Work& work, platform::Duration took) {
   const std::uint32_t member = work.visits.front().queue.member;
   for (const Work::Visit& visit : work.visits) counts_.steps += visit.steps;
   sightings_[member] = {work.visits.front().queue.window, around_.platform.clock.now()};
-  for (const auto& [key, particles] : work.departures) dispatch(member, Departure::of(key), particles, false);
+  for (const auto& [key, particles] : work.departures)
+    dispatch(member, Departure::of(key), particles, work.visits.front().queue.brick);
   for (const auto& [home, records] : work.records)
-    send_home(home, ResultsHead::Kind::records, records,
+    send_home(home, exchange::Topic::records, records,
               sizeof(ledger::RecordHeader) + kit_->job->record_bytes());
   for (const auto& [home, particles] : work.arrivals)
-    send_home(home, ResultsHead::Kind::arrivals, particles, kit_->particle_bytes);
+    send_home(home, exchange::Topic::arrivals, particles, kit_->particle_bytes);
 }
 
-void Traversal::send_home(NodeId home, ResultsHead::Kind kind, ByteView items, std::size_t item_bytes) {
-  if (home == self_) return deliver(kind, items);
-  in_pieces(items, item_bytes, items.size(), [&](ByteView piece) {
-    around_.exchange.send(home, exchange::Topic::results, bytes_of(ResultsHead{kit_->id, kind}), piece);
-  });
+void Traversal::send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes) {
+  if (home == self_) return take_results(topic, items);
+  in_pieces(items, item_bytes, items.size(),
+            [&](ByteView piece) { around_.exchange.send(home, topic, bytes_of(kit_->id), piece); });
 }
 
 job::Activity Traversal::activity() const {

@@ -32,11 +32,13 @@ class Traversal {
 
   // Letters of this job. Malformed ones are dropped.
   void take_particles(ByteView letter);
-  void take_results(ByteView letter);
+  void take_results(exchange::Topic topic, ByteView items);
 
   // Sends out what the homes have released, and finds what can be stepped. Then ask for the work.
   void prepare(std::size_t home_memory_bytes);
   std::unique_ptr<Work> next_work();
+  // There may be something to do in a moment, even if nothing happens.
+  bool is_holding_back() { return scheduler_.is_holding_back() || !ledger_.released().empty(); }
   bool owns(const Work& work) const { return work.kit == kit_; }
   void finish(Work& work, platform::Duration took);
 
@@ -44,9 +46,9 @@ class Traversal {
 
  private:
   void send_out_released();
-  void dispatch(std::uint32_t member, Departure to, ByteView particles, bool from_home);
-  void send_home(NodeId home, ResultsHead::Kind kind, ByteView items, std::size_t item_bytes);
-  void deliver(ResultsHead::Kind kind, ByteView items);
+  void dispatch(std::uint32_t member, Departure to, ByteView particles,
+                std::optional<field::BrickIndex> from);
+  void send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes);
 
   Surroundings around_;
   std::shared_ptr<const Kit> kit_;
@@ -57,8 +59,8 @@ class Traversal {
   Scheduler scheduler_;
   std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
   job::Counts counts_;
+  platform::Instant next_release_{};
   std::optional<Error> failure_;
-  std::uint64_t round_us_ = 0;
 
   // Where each member was last stepped. A particle spends part of its time between nodes, so a node
   // goes on reporting it for a moment, lest its home take it for lost.

@@ -39,6 +39,8 @@ std::size_t EventLoop::poll() {
   return events;
 }
 
+void EventLoop::flush() { end_turn(*core_); }
+
 void EventLoop::run_one() {
   end_turn(*core_);
   core_->io.run_one();

@@ -20,6 +20,7 @@ class EventLoop {
   std::size_t poll();
   // Writes the frames that have been sent, sleeps until there is an event, and takes one turn.
   void run_one();
+  void flush();  // only writes the frames
   // Runs until `done`, which is asked after each turn, or for `limit` at most. Returns done().
   bool run_until(const std::function<bool()>& done, std::chrono::nanoseconds limit);
 

@@ -11,7 +11,7 @@ using namespace std::chrono_literals;
 
 struct Station : Post::Reader {
   explicit Station(sim::Process& process) : exchange(process.platform()) {
-    exchange.subscribe(Topic::results, *this);
+    exchange.subscribe(Topic::arrivals, *this);
   }
   void on_letter(NodeId from, ByteView letter) override { bytes_from[from] += letter.size(); }
 
@@ -32,7 +32,7 @@ struct Cluster {
     }
   }
   void send(NodeId from, NodeId to, std::size_t bytes) {
-    stations[from]->exchange.send(to, Topic::results, {}, Bytes(bytes));
+    stations[from]->exchange.send(to, Topic::arrivals, {}, Bytes(bytes));
   }
 
   sim::World world{1};
