@@ -46,6 +46,9 @@ class Trial {
     const Duration healed_at = world_.now();
     await([this] { return all_ended(); }, recovery_max, Promise::ends_once_healed,
           "every job to end and be read");
+    for (const User& user : users_) {
+      if (!user.finished()) world_.remark(user.machine().address + " has not finished");
+    }
     const Duration took = world_.now() - healed_at;
     findings_.mark(took < 10s   ? "jobs ended within 10 s of healing"
                    : took < 30s ? "jobs ended within 30 s of healing"
