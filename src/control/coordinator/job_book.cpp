@@ -93,8 +93,26 @@ void JobBook::read_again(JobId id) {
     Entry& entry = entries_.at(id);
     entry.busy = false;
     entry.doubtful = !stored;
-    if (stored && !stored->empty()) take(stored->front());
+    if (!stored) return;
+    if (stored->empty() || stored->front().revision == entry.revision) return shut_out_late_write(id);
+    take(stored->front());
   });
+}
+
+// The write that failed is not there, but may yet land, and nobody would look again. Rewriting the
+// record as it is makes that write's expectation false.
+void JobBook::shut_out_late_write(JobId id) {
+  Entry& entry = entries_.at(id);
+  entry.busy = true;
+  entry.record.status.id = id;
+  const std::string key = keys::record(id);
+  tenure_.commit({.expect = {{key, entry.revision}}, .put = {{key, wire::encode(entry.record)}}},
+                 [this, id](Result<Tenure::Revision> revision) {
+                   Entry& written = entries_.at(id);
+                   written.busy = false;
+                   written.doubtful = !revision;
+                   if (revision) written.revision = *revision;
+                 });
 }
 
 const JobRecord* JobBook::find(JobId id) const {

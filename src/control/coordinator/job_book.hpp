@@ -46,6 +46,7 @@ class JobBook {
   void load_records();
   void take(const platform::Registry::Entry& stored);
   void read_again(JobId id);
+  void shut_out_late_write(JobId id);
   void write(const JobRecord& record, Transaction transaction, Done done);
   void write_definition(const JobRecord& record, SharedBytes definition, std::uint32_t piece, Done done);
   SharedBytes fetch(const std::string& prefix);

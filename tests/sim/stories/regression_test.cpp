@@ -109,6 +109,21 @@ TEST(Regression, AReaderOnASlowLinkDoesNotDrownInItsOwnRepeats) {
   EXPECT_LT(answers, needed * 3 / 2);
 }
 
+TEST(Regression, ASubmissionLandsLateAndItsClientHasDied) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b"}), [](const Stage& stage) {
+    stage.world.registry.hold_back = [stage,
+                                      held = false](const auto& commit) mutable -> std::optional<Duration> {
+      const bool of_a_job = !commit.put.empty() && commit.put.back().first.starts_with(control::keys::jobs);
+      if (!of_a_job || std::exchange(held, true)) return std::nullopt;
+      stage.world.after({}, [&owner = stage.users.front()] {
+        owner.machine().kill();
+        owner.start();
+      });
+      return 1s;
+    };
+  }));
+}
+
 TEST(Regression, TheLargerSideOfAPartitionHasNoWorkingDisk) {
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
     stage.world.after(1500ms, [stage] {

@@ -36,7 +36,7 @@ class Trial {
       world_.after(scenario_.nodes[node].starts_at, [this, node] { saboteur_.start(node); });
     }
     if (stormy_) saboteur_.plan_storm(scenario_.steps());
-    if (options.meddle) options.meddle({world_, cluster_, onlooker_, durability_});
+    if (options.meddle) options.meddle({world_, cluster_, onlooker_, durability_, users_});
   }
   ~Trial() { world_.end(); }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "sim/cluster/onlooker.hpp"
+#include "sim/cluster/user.hpp"
 #include "sim/trial/durability.hpp"
 #include "sim/trial/findings.hpp"
 #include "sim/trial/scenario.hpp"
@@ -14,6 +15,7 @@ struct Stage {
   Cluster& cluster;
   const Onlooker& onlooker;
   Durability& durability;
+  std::deque<User>& users;  // each job's owner, and then its reader if it has one
 };
 
 struct TrialOptions {

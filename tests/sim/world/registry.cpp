@@ -81,6 +81,10 @@ void Registry::get(const std::string& prefix, std::function<void(Result<std::vec
 }
 
 void Registry::commit(Transaction transaction, std::function<void(Result<Revision>)> done) {
+  if (const auto delay = service_.hold_back ? service_.hold_back(transaction) : std::nullopt) {
+    scheduler_.after(*delay, [this, transaction] { std::ignore = service_.commit(transaction); });
+    return loop_.after({}, [done] { done(unavailable("the registry does not answer")); });
+  }
   call<Revision>([this, transaction = std::move(transaction)] { return service_.commit(transaction); },
                  std::move(done));
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "platform/registry.hpp"
@@ -27,7 +28,9 @@ class RegistryService {
   const Load& load() const { return load_; }
 
   bool down = false;
-  std::multiset<std::size_t> cut_off;                 // machines
+  std::multiset<std::size_t> cut_off;  // machines
+  // A commit for which this gives a delay fails at once, and takes effect after that delay.
+  std::function<std::optional<Duration>(const Transaction&)> hold_back;
   std::function<void(const Transaction&)> on_commit;  // just after it took effect
 
  private:
