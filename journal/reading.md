@@ -39,4 +39,5 @@ still confirmed `running`. It now confirms nothing of a job while such a write i
 
 **A wrong guess.** We expected handshakes and disk reads to be the cost of a small read. More than half of the client's time is the start
 of the process. With an empty library in place of netCDF, which brings some forty others, a read took 14.5 ms instead of 20.
-Loading netCDF only when it is needed would gain that much. It has not been done.
+So netCDF is now loaded by its first use. In 200 alternating reads at a load of 30, the median processor time fell from 25.2 ms to 15.7.
+Telling OpenSSL to skip its error strings and its cleanup gained only 0.5 ms more, and was left out.

@@ -15,6 +15,8 @@ foreach(folder IN LISTS folders)
   target_link_libraries(${folder}_test PRIVATE tw_${folder} tw_simworld GTest::gtest_main)
   gtest_discover_tests(${folder}_test TEST_PREFIX ${folder}. DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 120)
 endforeach()
+target_link_libraries(export_test PRIVATE ${NETCDF_LIBRARY})
+target_link_libraries(supply_test PRIVATE ${NETCDF_LIBRARY})
 
 # This test includes the yardstick, which is written for OpenMP and AVX, and is right without them.
 set_source_files_properties(unit/physics/accuracy_test.cpp PROPERTIES COMPILE_OPTIONS "-Wno-unknown-pragmas;-Wno-psabi")

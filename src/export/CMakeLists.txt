@@ -1,3 +1,3 @@
-find_package(netCDF REQUIRED)
 find_package(HDF5 REQUIRED COMPONENTS C)
-tidewright_library(export tw_job tw_platform netCDF::netcdf HDF5::HDF5 zstd)
+tidewright_library(export tw_job tw_platform zstd)
+target_include_directories(tw_export SYSTEM PRIVATE ${HDF5_INCLUDE_DIRS})

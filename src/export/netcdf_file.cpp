@@ -2,14 +2,16 @@
 
 #include <H5Epublic.h>
 #include <fmt/format.h>
-#include <netcdf.h>
 
 #include <utility>
 
 #include "export/draft.hpp"
 #include "field/netcdf/dataset.hpp"
+#include "field/netcdf/library.hpp"
 
 namespace tidewright::exports {
+
+TW_DEFER(H5Eset_auto2);
 
 NetcdfFile::~NetcdfFile() {
   const auto lock = field::netcdf::lock_library();

@@ -1,9 +1,8 @@
 #include "field/netcdf/classic.hpp"
 
-#include <netcdf.h>
-
 #include <cstring>
 #include <fstream>
+#include "field/netcdf/library.hpp"
 
 namespace tidewright::field::netcdf {
 namespace {

@@ -1,13 +1,12 @@
 #include "field/netcdf/dataset.hpp"
 
 #include <fmt/format.h>
-#include <netcdf.h>
-#include <netcdf_filter.h>
 
 #include <boost/algorithm/string/trim.hpp>
 #include <cstdlib>
 
 #include "base/bytes.hpp"
+#include "field/netcdf/library.hpp"
 
 namespace tidewright::field::netcdf {
 namespace {

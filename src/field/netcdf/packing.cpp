@@ -1,12 +1,11 @@
 #include "field/netcdf/packing.hpp"
 
-#include <netcdf.h>
-
 #include <algorithm>
 #include <cmath>
 #include <limits>
 
 #include "base/bytes.hpp"
+#include "field/netcdf/library.hpp"
 
 namespace tidewright::field::netcdf {
 namespace {

@@ -1,13 +1,13 @@
 #include "field/netcdf/reader.hpp"
 
 #include <fmt/format.h>
-#include <netcdf.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 #include <cerrno>
 
 #include "field/netcdf/dataset.hpp"
+#include "field/netcdf/library.hpp"
 #include "field/netcdf/packing.hpp"
 
 namespace tidewright::field::netcdf {

@@ -2,13 +2,13 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
-#include <netcdf.h>
 
 #include <boost/algorithm/string.hpp>
 #include <cfloat>
 #include <cmath>
 
 #include "field/netcdf/layout.hpp"
+#include "field/netcdf/library.hpp"
 #include "field/netcdf/packing.hpp"
 #include "field/netcdf/units.hpp"
 

@@ -1,1 +1,1 @@
-tidewright_library(simtrial tw_simcluster GTest::gtest)
+tidewright_library(simtrial tw_simcluster GTest::gtest ${NETCDF_LIBRARY})
