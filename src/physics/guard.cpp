@@ -17,7 +17,7 @@ namespace {
 
 constexpr int overdue_signal = SIGVTALRM;
 constexpr std::array guarded_signals = {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGTRAP, SIGABRT, overdue_signal};
-constexpr int reprieves_max = 2000;  // of a millisecond each, for a call that never leaves a library
+constexpr int reprieves_max = 4000;  // of a millisecond each, for a call that never leaves a library
 
 // Signal handlers belong to the process, so these must too. They are set once.
 struct sigaction earlier_actions[NSIG];
@@ -28,6 +28,7 @@ struct ThreadState {
   Guard* guard;  // of the call under way
   pid_t id;
   clockid_t clock;
+  int traps;  // in a row, on the way out of a library
 };
 constinit thread_local ThreadState this_thread{};
 
@@ -75,18 +76,22 @@ void find_libraries() {
 }
 
 // A library may hold a lock, such as malloc's, so nothing should jump out of one. If the thread is in
-// one, this makes it trap after its next instruction, and so on until it has come out.
+// one, this makes it trap after its next instruction, and so on until it has come out. That is slow,
+// so if the way out is long, it runs freely again until the watchdog next asks.
 bool is_stepping_out_of_library(void* context) {
   constexpr greg_t trap_flag = 0x100;
+  constexpr int traps_max = 500;
   constexpr std::uint8_t syscall_instruction[] = {0x0f, 0x05};
   greg_t* registers = static_cast<ucontext_t*>(context)->uc_mcontext.gregs;
   const auto at = static_cast<std::uintptr_t>(registers[REG_RIP]);
   const auto holds = [&](const auto& code) { return at >= code[0] && at < code[1]; };
   if (std::none_of(library_code.begin(), library_code.begin() + libraries, holds)) return false;
-  // A trap while signals are blocked would end the process. The watchdog will ask again.
+  // A trap while signals are blocked would end the process.
   const bool blocks_signals = registers[REG_RAX] == SYS_rt_sigprocmask &&
                               std::memcmp(std::bit_cast<const void*>(at), syscall_instruction, 2) == 0;
-  registers[REG_EFL] = blocks_signals ? registers[REG_EFL] & ~trap_flag : registers[REG_EFL] | trap_flag;
+  greg_t& flags = registers[REG_EFL];
+  this_thread.traps = flags & trap_flag ? this_thread.traps + 1 : 0;
+  flags = blocks_signals || this_thread.traps >= traps_max ? flags & ~trap_flag : flags | trap_flag;
   return true;
 }
 

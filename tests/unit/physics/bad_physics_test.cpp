@@ -1,4 +1,5 @@
 // Whatever a physics does, there is an error that names the particle, and this process carries on.
+#include <sanitizer/lsan_interface.h>
 #include <signal.h>
 #include <sys/wait.h>
 
@@ -78,6 +79,16 @@ Case misbehaving(const char* step, std::string where, std::string what) {
   return test;
 }
 
+// A call that is ended leaks what it had allocated, as guard.hpp says. Only one misdeed allocates.
+std::string error_from(const Case& test) {
+#ifdef __SANITIZE_ADDRESS__
+  std::optional<__lsan::ScopedDisabler> leaks_allowed;
+  if (std::get<std::string>(test.submission.job.physics.parameters.at("what")) == "allocate")
+    leaks_allowed.emplace();
+#endif
+  return error_of(test);
+}
+
 const std::pair<const char*, const char*> crashes[] = {
     {"throw", "too hot"},     {"segfault", "segmentation"}, {"overflow", "stack overflow"},
     {"divide", "by zero"},    {"abort", "aborted"},         {"exit", "exit()"},
@@ -88,20 +99,21 @@ TEST(BadPhysics, InAStep) {
   for (const char* form : {one_at_a_time, in_batches}) {
     for (const auto& [what, words] : crashes) {
       EXPECT_TRUE(
-          mentions(error_of(misbehaving(form, "step", what)), {"particle 17, step 30", "step()", words}));
+          mentions(error_from(misbehaving(form, "step", what)), {"particle 17, step 30", "step()", words}));
     }
-    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "nan")), {"particle 17, step 30", "NaN"}));
-    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "vary")), {"step()", "not deterministic"}));
-    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "process")), {"differ between processes"}));
-    EXPECT_EQ(error_of(misbehaving(form, "nowhere", "throw")), "no error");
+    EXPECT_TRUE(mentions(error_from(misbehaving(form, "step", "nan")), {"particle 17, step 30", "NaN"}));
+    EXPECT_TRUE(mentions(error_from(misbehaving(form, "step", "vary")), {"step()", "not deterministic"}));
+    EXPECT_TRUE(mentions(error_from(misbehaving(form, "step", "process")), {"differ between processes"}));
+    EXPECT_EQ(error_from(misbehaving(form, "nowhere", "throw")), "no error");
   }
-  EXPECT_TRUE(mentions(error_of(misbehaving(in_batches, "step", "lean")), {"must not depend on each other"}));
+  EXPECT_TRUE(
+      mentions(error_from(misbehaving(in_batches, "step", "lean")), {"must not depend on each other"}));
 }
 
 TEST(BadPhysics, ElsewhereAndOnAnotherThread) {
   std::jthread([] {
     const auto error = [](const char* where, const char* what) {
-      return error_of(misbehaving(one_at_a_time, where, what));
+      return error_from(misbehaving(one_at_a_time, where, what));
     };
     for (const auto& [what, words] : crashes) {
       EXPECT_TRUE(mentions(error("constructor", what), {"mine.cpp", "constructor", words}));
