@@ -2,7 +2,8 @@
 #
 #   make          builds build/bin/tidewright
 #   make demo     traces the double gyre on a local cluster, and draws it
-#   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-sanitize, test-fuzz
+#   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
+#                 test-sanitize, test-fuzz
 #   make bundle   makes build/bundle, which runs on machines with none of our packages
 #   make format   rewrites the C++ in our layout
 
@@ -14,10 +15,12 @@ FUZZ_SECONDS ?= 20
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
 # A test cluster keeps several cores busy.
 PYTEST_JOBS = $(shell expr \( $(JOBS) + 3 \) / 4)
+# A fault test mostly sleeps, but its cluster takes half a gigabyte of disk.
+FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
-.PHONY: all demo bundle test lint format test-unit test-sim test-system test-sanitize test-fuzz built venv clean
-.PHONY: packages-build packages-test
+.PHONY: all demo bundle test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
+.PHONY: built venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -34,7 +37,7 @@ demo: all
 bundle: all
 	tools/bundle build build/bundle
 
-test: test-unit test-sim test-system lint test-sanitize test-fuzz
+test: test-unit test-sim test-system test-faults lint test-sanitize test-fuzz
 
 test-unit: built
 	ctest --test-dir build -j $(JOBS) --output-on-failure
@@ -43,7 +46,10 @@ test-sim: built
 	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
 
 test-system: built venv
-	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests
+	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults
+
+test-faults: built venv
+	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
 
 test-sanitize: packages-test
 	$(call build,sanitize)
