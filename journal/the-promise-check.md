@@ -1,0 +1,64 @@
+# The promise check
+
+An independent review listed every promise in [docs/promises.md](../docs/promises.md), and checked them from outside,
+through the commands alone. It wrote `tests/faults` and none of the system.
+
+## How
+
+Clients' questions and answers go into a history. Afterwards a judge holds it against `reference`.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does a fault hit a job on any machine? | A large job; or physics that sleeps | Sleep. The test lets the job hurry once its faults are in. Sleep is no load, so the soak also runs jobs flat out. |
+| Is done really stored twice? | Trust `verify`; or count | Both. The suite parses the data folders itself, after a power cut and before any node restarts. |
+| What is kept of a read? | Every line; or a hash | A length and a hash for each trajectory. 20 million records made a history of 22 MB. |
+| How do clocks jump and syncs fail? | libfaketime and a faulty device; or a preloaded library | One small library, which needs no root. A sync that lies, from the same library, shows that the count can fail. |
+
+These choices rest on reasoning. The other options were not built.
+
+## What it found
+
+| | Found by | Outcome |
+|---|---|---|
+| A new cluster on several machines never formed. One etcd member started first, and the others waited to be filled by it. | Starting the first such test, twice in two tries | Fixed |
+| **After done, a read from the small side of a partition printed 6 of 121 records, and exited 0.** | A partition test, and one soak in three | Fixed: such a read now fails |
+| Legs lost behind a living home were not traced again until the end. `stored_until` stayed 0, and reads were empty. | Killing the first nodes after others had joined | Fixed |
+| After a reset, one link stayed dead for good, and a home's legs crawled. | The reset test: 3 of 8 repeats before the fix, 0 of 14 after | Fixed |
+| While the coordinator changes, a paused job may blame etcd, though etcd is well. | Killing three nodes of four: once in four runs | **Open.** That test can fail on it. |
+
+It also saw poor balance when a step is dear and particles are few: 44% evenness on 9 nodes, early on. And one commit
+changed the bits of results without a new version. No test would have noticed.
+
+## The last runs
+
+The machine was shared, at load averages of 30 to 100.
+
+| Where | Faults | Jobs | Reads | Promises broken |
+|---|---|---|---|---|
+| The suite, 18 tests at a time on 32 cores: 122 passed in 202 s | | | | 0 |
+| Three soaks of 6 minutes, on 6, 6 and 9 namespaces with loop disks | 390 | 87 | 3,238 | 0 |
+| 16 separate one-core machines, 7 minutes of chosen faults | 19 | 45 | 2,918 | 0 |
+| The same, 7.5 minutes of random faults | 40 | 51 | 2,946 | 0 |
+
+On the separate machines there were 24 power cuts, 8 of them of all 16 and 5 followed by empty disks; 22 partitions,
+some one-way and some with the client on the small side; 10 pauses of four machines; and packet loss, a slow disk and a
+clock jump. Three jobs ran at all times. The judge compared 42 million records. After each round one more job was traced, and
+all power was cut within seconds of done. Each of its 1,024 chunks was then on two disks.
+
+The first round came before the last three fixes, and the second before the last one. Those histories hold only the
+clients' side, so the judge did not check that each fault hit a job. Without root, on two cores, 13 chosen tests passed
+and 15 were skipped. The whole suite has not been run that way.
+
+## Where the tests were wrong
+
+- Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
+- Two tests shared a folder, and spoiled each other's history.
+- A disk that was remounted after a power cut sometimes came back still dead. Another mount namespace probably held it. The
+  rig now mounts a copy of the image.
+- The partition test read from three machines at random, and could miss the small side. It now reads from all of it.
+
+One run shared the machine with 1,000 other nodes, at a load average of 1,800. Seven tests gave up after two minutes without
+enough progress, with nothing false in their histories. They passed unchanged in later runs. In one
+soak a stopped node died of SIGHUP, in the second that the shell which had started it ended. That has not happened since.
+
+Repeat the check after any change to the protocols: `make test-faults`, and `tests/faults/soak.py` with new seeds.
