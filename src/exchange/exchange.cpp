@@ -115,7 +115,7 @@ void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
   const Duration delay = delay_of(envelope.topic, next);
   link.add(next == envelope.to ? Lane::last_leg : Lane::relayed, envelope, head, body, now_ + delay);
   waiting_bytes_ += sizeof envelope + envelope.size;
-  if (link.has_full_batch() && !link.broken()) flush(link);
+  if ((link.has_full_batch() || KNOB("UNBATCHED", 0) > 0) && !link.broken()) flush(link);
   wake_by(link.due());
 }
 

@@ -27,6 +27,7 @@ void Placement::set_view(std::shared_ptr<const membership::View> view, NodeId se
   view_ = std::move(view);
   self_ = self;
   blocks_.clear();
+  if (owners_.size() > 8) owners_.clear();
   double threads = 0;
   for (NodeId node = 0; node < view_->members.size(); ++node)
     if (view_->present(node)) threads += view_->members[node].threads;
@@ -45,7 +46,9 @@ const Placement::Blocks& Placement::blocks_of(std::uint32_t member) {
     weights.push_back(std::max<std::uint32_t>(view_->members[node].threads, 1));
     if (view_->present(node)) blocks.present.push_back(node);
   }
-  blocks.owners = cut_into_blocks(bricks_, weights);
+  auto& owners = owners_[weights];
+  if (owners.empty()) owners = cut_into_blocks(bricks_, weights);
+  blocks.owners = owners;
   if (blocks.present.empty())
     for (NodeId node = 0; node < view_->members.size(); ++node)
       if (view_->present(node)) blocks.present.push_back(node);

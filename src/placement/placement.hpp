@@ -39,9 +39,9 @@ class Placement {
  private:
   struct Blocks {
     Team team;
-    std::vector<std::uint16_t> owners;  // by brick, counted from the team's first node
-    std::vector<NodeId> present;        // of the team; or of the cluster, if the team has none
-    std::vector<NodeId> circle;         // those of them that this node may use as replicas
+    std::span<const std::uint16_t> owners;  // by brick, counted from the team's first node
+    std::vector<NodeId> present;            // of the team; or of the cluster, if the team has none
+    std::vector<NodeId> circle;             // those of them that this node may use as replicas
   };
   // What this node has lately sent to a brick.
   struct Stream {
@@ -65,6 +65,8 @@ class Placement {
   NodeId self_ = no_node;
   double particles_per_thread_ = 0;
   std::map<NodeId, Blocks> blocks_;  // by the team's first node
+  // By the team's threads. Cutting is dear, and most new views change only who is present.
+  std::map<std::vector<std::uint32_t>, std::vector<std::uint16_t>> owners_;
   struct Streams {
     std::unordered_map<field::BrickIndex, Stream> by_brick;
     double particles = 0;
