@@ -12,7 +12,7 @@ namespace tidewright::platform {
 
 Result<Address> Address::parse(std::string_view text) {
   const auto refusal = [&] {
-    return bad_input(fmt::format("'{}' is not an address; write HOST:PORT, such as node7:7400", text));
+    return bad_input(fmt::format("'{}' is not an address; write HOST:PORT, such as alder:7400", text));
   };
   const std::size_t colon = text.rfind(':');
   if (colon == std::string_view::npos) return refusal();
