@@ -58,13 +58,23 @@ struct Planted : testing::Test {
 
 TEST_F(Planted, NothingIsFoundWithoutADefect) { EXPECT_EQ(broken_by(Defect::none, true), Promise::none); }
 
+// A client that watched would be misled by `stored_until` first, and that would end the trial.
+void let_nobody_watch(const Stage& stage) {
+  stage.world.after(1100ms, [stage] { stage.users.front().machine().kill(); });
+}
+
 TEST_F(Planted, ADroppedFsync) {
   const auto lie = [](const Stage& stage) { stage.cluster.machine(1).drive.sync_lies = true; };
-  EXPECT_EQ(broken_by(Defect::none, false, lie), Promise::durable_when_done);
+  EXPECT_EQ(broken_by(Defect::none, false, lie), Promise::honest_status);
+  const auto lie_unwatched = [&](const Stage& stage) {
+    lie(stage);
+    let_nobody_watch(stage);
+  };
+  EXPECT_EQ(broken_by(Defect::none, false, lie_unwatched), Promise::durable_when_done);
 }
 
 TEST_F(Planted, DoneAtOneCopy) {
-  EXPECT_EQ(broken_by(Defect::one_copy_is_enough, false), Promise::durable_when_done);
+  EXPECT_EQ(broken_by(Defect::one_copy_is_enough, false, let_nobody_watch), Promise::durable_when_done);
 }
 
 TEST_F(Planted, BothCopiesOnOneHost) {

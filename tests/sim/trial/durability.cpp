@@ -12,6 +12,7 @@ void Durability::on_new_coordinator() {
 
 void Durability::damage(std::size_t index, const std::function<void(Drive&)>& harm) {
   take_stock();
+  any_damage_ = true;
   const auto before = chunks_on(index, Kept::once_synced);
   harm(cluster_.machine(index).drive);
   if (!cluster_.machine(index).running()) return;
@@ -33,7 +34,7 @@ void Durability::take_stock() {
     shelves.back().insert(unnoticed_[index].begin(), unnoticed_[index].end());
   }
   for (auto& [id, job] : jobs_) {
-    const Cover now = cover_of(id, shelves);
+    const Cover now = cover_of(id, shelves, job.legs);
     job.best = {std::max(job.best.drives, now.drives), std::max(job.best.hosts, now.hosts)};
   }
 }
@@ -43,19 +44,19 @@ Durability::Cover Durability::best_cover(JobId id) {
   return jobs_.at(id).best;
 }
 
-Durability::Cover Durability::cover(JobId id) const {
+Durability::Cover Durability::cover(JobId id, std::uint32_t legs) const {
   Shelves shelves(cluster_.size());
   for (std::size_t index = 0; index < cluster_.size(); ++index) {
     shelves[index] = chunks_on(index);
   }
-  return cover_of(id, shelves);
+  return cover_of(id, shelves, legs);
 }
 
-Durability::Cover Durability::cover_of(JobId id, const Shelves& shelves) const {
+Durability::Cover Durability::cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const {
   const Job& job = jobs_.at(id);
   Cover least{shelves.size(), shelves.size()};
   for (std::uint32_t shard = 0; shard < job.shards; ++shard) {
-    for (std::uint32_t leg = 0; leg < job.legs; ++leg) {
+    for (std::uint32_t leg = 0; leg < std::min(job.legs, legs); ++leg) {
       std::size_t drives = 0;
       std::set<std::string_view> hosts;
       for (std::size_t index = 0; index < shelves.size(); ++index) {

@@ -32,8 +32,9 @@ class Durability {
 
   // By the rule above.
   Cover best_cover(JobId id);
-  // At this instant, and with no excuses.
-  Cover cover(JobId id) const;
+  // Of the first `legs`, at this instant and with no excuses.
+  Cover cover(JobId id, std::uint32_t legs = ~0U) const;
+  bool any_damage() const { return any_damage_; }
   enum class Kept { durably, once_synced };
   std::set<store::ChunkKey> chunks_on(std::size_t index, Kept kept = Kept::durably) const;
 
@@ -45,10 +46,11 @@ class Durability {
   using Shelves = std::vector<std::set<store::ChunkKey>>;  // by node
 
   void take_stock();
-  Cover cover_of(JobId id, const Shelves& shelves) const;
+  Cover cover_of(JobId id, const Shelves& shelves, std::uint32_t legs) const;
 
   const Cluster& cluster_;
   std::map<JobId, Job> jobs_;
+  bool any_damage_ = false;
   Shelves unnoticed_;  // destroyed under the running process
 };
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "store/holders.hpp"
 
 namespace tidewright::sim {
@@ -34,6 +36,7 @@ void Judge::on_record(const control::JobRecord& record) {
     for (const Scenario::Errand& errand : scenario_.errands) {
       if (errand.job.submission.job.name == status.name) jobs_[id].sample = &errand.job;
     }
+    jobs_.at(id).outline = record.outline;
     durability_.track(id, record.outline);
     on_view();
   }
@@ -115,6 +118,7 @@ void Judge::on_regret_accepted(JobId id) {
 void Judge::on_status(JobId id, const Result<control::JobStatus>& status) {
   if (!status) return on_error(id, status.error());
   Job& job = jobs_.at(id);
+  judge_stored_until(*status, job);
   findings_.marks[fmt::format("a client saw a job {}", control::name_of(status->state))] = 1;
   const bool said_done =
       status->state == JobState::done || status->state == JobState::repairing || status->digest;
@@ -131,6 +135,19 @@ void Judge::on_status(JobId id, const Result<control::JobStatus>& status) {
   }
   if (status->finished > status->trajectories || status->steps > job.sample->steps) {
     breach(Promise::honest_status, id, "shown as further on than it can be");
+  }
+}
+
+// Once a drive has been damaged, or the job deleted, what was true when it was said may not be now.
+void Judge::judge_stored_until(const control::JobStatus& status, Job& job) {
+  if (durability_.any_damage() || regretted(status.id, JobState::deleted)) return;
+  const job::Timeline& timeline = job.outline.timeline;
+  const Step steps = std::lround((status.stored_until - timeline.start) / timeline.dt);
+  const std::uint32_t legs = steps == 0 ? 0 : job.outline.leg_of(steps - 1) + 1;
+  if (legs <= job.legs_said_stored) return;
+  job.legs_said_stored = legs;
+  if (durability_.cover(status.id, legs).drives < 2) {
+    breach(Promise::honest_status, status.id, "`stored_until` is beyond what is durable twice");
   }
 }
 

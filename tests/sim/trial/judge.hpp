@@ -36,10 +36,13 @@ class Judge {
  private:
   struct Job {
     const SampleJob* sample = nullptr;
+    job::Job outline;
+    std::uint32_t legs_said_stored = 0;
     bool recorded_done = false, shown_done = false;
     bool done_on_one_host = false, saw_one_host = false;
   };
   void judge_done(JobId id, Job& job);
+  void judge_stored_until(const control::JobStatus& status, Job& job);
   void judge_failure(const control::JobStatus& status, const Job& job);
   void judge_totals(const control::JobStatus& status, const Job& job);
   bool regretted(JobId id, control::JobState wish) const;
