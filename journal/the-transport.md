@@ -23,7 +23,7 @@ Measured in one thread that ran both ends over loopback, three times, on a machi
 | A 1 MiB frame | 1.0-1.3 ms |
 | A new connection | 0.46-0.75 ms, and 15 KiB of heap at each end |
 
-The two sets of figures come from different programs on different days, so compare them roughly. In bulk we are at
+The two sets of figures come from different programs and runs, so compare them roughly. In bulk we are at
 about 1 GB for each CPU-second of both sides, with copying in user space about a tenth of the profile. We did not try kernel TLS.
 
 **Dead links.** This rests on reasoning. A timeout of our own cannot tell a cut link from a peer that shares its core

@@ -39,10 +39,11 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
                      const Pace& pace) {
   Node& node = nodes_.at(id);
   node.relay = relay;
-  node.lateness = lateness;
+  const auto plausible = [](Duration late) { return std::clamp<Duration>(late, 0s, 1h); };
+  node.lateness = {.usual = plausible(lateness.usual), .worst = plausible(lateness.worst)};
   node.witnesses.clear();
   // A node that speaks but does not hear is no use either.
-  node.heard_at = std::min(now, std::max(node.heard_at, round + pace.silence()));
+  node.heard_at = std::min(now, std::max(node.heard_at, std::min(round, now) + pace.silence()));
   if (node.heard_at == now && !node.back_since) node.back_since = now;
 }
 
