@@ -13,6 +13,7 @@ SANITIZED_SEEDS ?= 40
 FUZZ_SECONDS ?= 20
 
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
+CTEST = ctest -j $(JOBS) --timeout 600 --output-on-failure
 # A test cluster keeps several cores busy.
 PYTEST_JOBS = $(shell expr \( $(JOBS) + 3 \) / 4)
 # A fault test mostly sleeps, but its cluster takes half a gigabyte of disk.
@@ -40,7 +41,7 @@ bundle: all
 test: test-unit test-sim test-system test-faults lint test-sanitize test-fuzz
 
 test-unit: built
-	ctest --test-dir build -j $(JOBS) --output-on-failure
+	$(CTEST) --test-dir build -E sim_seeds
 
 test-sim: built
 	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
@@ -51,9 +52,10 @@ test-system: built venv
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
 
+# Bad physics is stopped by a jump, which may leave the sanitizer's own malloc locked.
 test-sanitize: packages-test
 	$(call build,sanitize)
-	ctest --test-dir build-sanitize -j $(JOBS) --output-on-failure
+	$(CTEST) --test-dir build-sanitize -E 'sim_seeds|sim_scale|BadPhysics'
 	build-sanitize/bin/tidewright-sim --seeds $(SANITIZED_SEEDS) -j $(JOBS)
 
 test-fuzz: packages-test

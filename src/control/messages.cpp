@@ -1,5 +1,6 @@
 #include "control/messages.hpp"
 
+#include "base/seal.hpp"
 #include "base/wire.hpp"
 
 namespace tidewright::control {
@@ -8,10 +9,12 @@ Bytes encode(const Message& message) { return wire::encode(message); }
 
 std::optional<Message> decode(ByteView frame) { return wire::decode<Message>(frame); }
 
-Bytes encode_definition(const job::Job& job) { return wire::encode(job); }
+// Nodes take a definition on trust: it is native code, and shapes that they do not check again.
+Bytes encode_definition(const job::Job& job) { return sealed(wire::encode(job)); }
 
 job::SharedJob decode_definition(ByteView bytes) {
-  auto job = wire::decode<job::Job>(bytes);
+  const auto intact = unsealed(bytes);
+  auto job = intact ? wire::decode<job::Job>(*intact) : std::nullopt;
   return job ? std::make_shared<const job::Job>(std::move(*job)) : nullptr;
 }
 

@@ -168,6 +168,28 @@ TEST_F(Etcd, AMemberThatCannotStartOnItsDiskIsRefilled) {
   EXPECT_EQ(get("late").size(), 1u);
 }
 
+TEST_F(Etcd, AFlippedBitInOneDatabaseIsNeverRead) {
+  const std::string value = "a value that is easy to find";
+  commit({.put = {{"key", bytes(value)}}});
+  const fs::path database = data(0) / "member/snap/db";
+  ASSERT_TRUE(run_until(loop, [&] { return read_text(database)->find(value) != std::string::npos; }));
+  // The running member has the file mapped.
+  const std::string content = read_text(database).value();
+  std::fstream file(database, std::ios::in | std::ios::out | std::ios::binary);
+  for (auto at = content.find(value); at != std::string::npos; at = content.find(value, at + 1)) {
+    file.seekp(std::streamoff(at)).put('A').flush();
+  }
+
+  ClusterFile only_the_damaged = cluster;
+  only_the_damaged.etcd.resize(1);
+  registry = make_registry(loop, only_the_damaged);
+  EXPECT_FALSE(await<std::vector<Registry::Entry>>(&Registry::get, "key"));
+  for (int fresh_start = 0; fresh_start < 20; ++fresh_start) {
+    registry = make_registry(loop, cluster);
+    EXPECT_EQ(get("key").at(0).value, bytes(value));
+  }
+}
+
 TEST_F(Etcd, ALogIsReadAcrossSegments) {
   kill({2});
   for (int i = 0; i < 70; ++i) commit({.put = {{"big", Bytes(MiB - 9)}}});

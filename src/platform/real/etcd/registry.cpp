@@ -1,8 +1,9 @@
-// The Registry, kept in etcd.
+// The Registry, kept in etcd. Its database has no checksums, so each value carries one of ours.
 #include <openssl/evp.h>
 
 #include <random>
 
+#include "base/seal.hpp"
 #include "platform/real/etcd/gateway.hpp"
 #include "platform/real/services.hpp"
 
@@ -179,8 +180,9 @@ class EtcdRegistry final : public Registry {
     for (const std::string& prefix : transaction.erase_prefixes) {
       success.push_back({{"request_delete_range", range_of(prefix)}});
     }
-    for (const auto& [key, value] : transaction.put) {
-      success.push_back({{"request_put", {{"key", to_base64(key)}, {"value", to_base64(value)}}}});
+    for (auto& [key, value] : transaction.put) {
+      success.push_back(
+          {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(sealed(std::move(value)))}}}});
     }
     call("/v3/kv/txn", {{"compare", std::move(compare)}, {"success", std::move(success)}},
          Call::Effect::changes, [done = std::move(done)](Result<Json> reply) {
@@ -210,7 +212,12 @@ class EtcdRegistry final : public Registry {
       for (Json& pair : (*reply)["kvs"]) {
         auto key = pair.is_object() ? from_base64<std::string>(pair["key"]) : std::nullopt;
         auto value = key ? from_base64<Bytes>(pair["value"]) : std::nullopt;
-        if (!key || !value) return read->done(failure("etcd sent an entry that cannot be read"));
+        const auto intact = value ? unsealed(*value) : std::nullopt;
+        if (!key || !intact) {
+          members_->favourite = (members_->favourite + 1) % members_->addresses.size();
+          return read->done(unavailable("a member of etcd holds a damaged entry"));
+        }
+        value->resize(intact->size());
         read->entries.push_back(
             {std::move(*key), std::move(*value), Revision(EtcdGateway::number(pair, "mod_revision"))});
       }
