@@ -173,7 +173,11 @@ TEST_F(Etcd, AFlippedBitInOneDatabaseIsNeverRead) {
   commit({.put = {{"key", bytes(value)}}});
   const fs::path database = data(0) / "member/snap/db";
   ASSERT_TRUE(run_until(loop, [&] { return read_text(database)->find(value) != std::string::npos; }));
-  // The running member has the file mapped.
+  // Once a later write is in the file too, the first is there for good.
+  put("a later write");
+  ASSERT_TRUE(
+      run_until(loop, [&] { return read_text(database)->find("a later write") != std::string::npos; }));
+  kill({0});
   const std::string content = read_text(database).value();
   std::fstream file(database, std::ios::in | std::ios::out | std::ios::binary);
   for (auto at = content.find(value); at != std::string::npos; at = content.find(value, at + 1)) {
@@ -183,7 +187,11 @@ TEST_F(Etcd, AFlippedBitInOneDatabaseIsNeverRead) {
   ClusterFile only_the_damaged = cluster;
   only_the_damaged.etcd.resize(1);
   registry = make_registry(loop, only_the_damaged);
-  EXPECT_FALSE(await<std::vector<Registry::Entry>>(&Registry::get, "key"));
+  ASSERT_TRUE(members[0].start_on_own_disk());
+  up();
+  const auto read = await<std::vector<Registry::Entry>>(&Registry::get, "key");
+  ASSERT_FALSE(read);
+  EXPECT_NE(read.error().message.find("damaged"), std::string::npos);
   for (int fresh_start = 0; fresh_start < 20; ++fresh_start) {
     registry = make_registry(loop, cluster);
     EXPECT_EQ(get("key").at(0).value, bytes(value));
