@@ -73,9 +73,9 @@ NodeId Placement::owner(const Blocks& blocks, std::uint32_t member, field::Brick
 
 void Placement::age_streams(std::uint32_t member) {
   Streams& streams = streams_[member];
-  streams.particles /= 2;
+  streams.work_us /= 2;
   for (auto& [brick, stream] : streams.by_brick)
-    stream = {stream.particles / 2, stream.cluster_particles / 2, 0, stream.used};
+    stream = {stream.particles / 2, stream.work_us / 2, stream.cluster_work_us / 2, 0, stream.used};
   std::erase_if(streams.by_brick, [](const auto& entry) { return entry.second.particles < 0.25; });
 }
 
@@ -94,8 +94,9 @@ Placement::Stream& Placement::note(const Blocks& blocks, const Parcel& parcel) {
     nodes_alike = static_cast<double>(blocks.present.size()) /
                   static_cast<double>(std::max<std::size_t>(blocks.circle.size(), 1));
   stream.particles += parcel.particles;
-  stream.cluster_particles += parcel.particles * nodes_alike;
-  streams.particles += parcel.particles;
+  stream.work_us += parcel.work_us;
+  stream.cluster_work_us += parcel.work_us * nodes_alike;
+  streams.work_us += parcel.work_us;
   return stream;
 }
 
@@ -105,18 +106,21 @@ Placement::Backlog Placement::backlog(NodeId node, const Here& here, double unkn
   return known;
 }
 
+// A difference of less than a batch delay is not worth a replica, whatever a round takes.
+double Placement::round_us(double visit_ns) const {
+  return std::max(particles_per_thread_ * visit_ns / 1000,
+                  KNOB("ROUNDMIN", 0.5) * 1e6 * platform::seconds(exchange_.batch_delay()));
+}
+
 NodeId Placement::choose(const Parcel& parcel, const Here& here) {
   const Blocks& blocks = blocks_of(parcel.member);
   const NodeId first_choice = owner(blocks, parcel.member, parcel.brick);
   Stream& stream = note(blocks, parcel);
 
-  // A round is the time in which an average thread gives each of its particles one visit.
-  // A difference of less than a batch delay is not worth a replica, whatever a round takes.
-  const double true_round_us = particles_per_thread_ * here.visit_ns / 1000;
-  const double round_us =
-      std::max(true_round_us, KNOB("ROUNDMIN", 0.5) * 1e6 * platform::seconds(exchange_.batch_delay()));
-  const double all = std::max(streams_[parcel.member].particles, particles_per_thread_);
-  const double crowd = stream.particles < KNOB("FEW", 6) ? 0 : stream.cluster_particles / all;
+  const double true_round_us = particles_per_thread_ * here.visit_ns / 1000,
+               round_us = this->round_us(here.visit_ns);
+  const double all = std::max(streams_[parcel.member].work_us, true_round_us);
+  const double crowd = stream.particles < KNOB("FEW", 6) ? 0 : stream.cluster_work_us / all;
   const double far_us = crowd * true_round_us > KNOB("CROWD", 1) * round_us ? no_room : 0;
 
   const Backlog owners = backlog(first_choice, here, far_us);
@@ -125,7 +129,7 @@ NodeId Placement::choose(const Parcel& parcel, const Here& here) {
     return KNOB("NOW", 0.25) * of.now_us + (1 - KNOB("NOW", 0.25)) * of.usual_us;
   };
 
-  const double trickle = std::max(1.0, KNOB("SHARE", 0.06) * all / stream.particles);
+  const double trickle = std::max(1.0, KNOB("SHARE", 0.06) * all / stream.work_us);
   double opening_us = round_us * KNOB("OPEN", 2) * trickle;
   const double owner_now_us = std::min(owners.now_us, 1e12),
                owner_lasting_us = std::min(lasting_us(owners), 1e12);

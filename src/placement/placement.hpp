@@ -22,19 +22,21 @@ class Placement {
     std::uint32_t window = 0;
     field::BrickIndex brick = 0;
     std::uint32_t particles = 0;
-    std::uint32_t work_us = 0;
+    double work_us = 0;
     std::optional<field::BrickIndex> from;  // where they were stepped; nothing if their home releases them
   };
   // How things stand on this node.
   struct Here {
     std::uint64_t backlog_us = 0;
-    double visit_ns = 0;  // of the average particle
+    double visit_ns = 0;  // of a typical particle
   };
 
   Placement(const field::Bricks& bricks, std::uint64_t particles, const exchange::Exchange& exchange);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   NodeId choose(const Parcel& parcel, const Here& here);
+  // The time in which a thread gives each of its particles one visit: the scale of any backlog.
+  double round_us(double visit_ns) const;
 
  private:
   struct Blocks {
@@ -46,7 +48,8 @@ class Placement {
   // What this node has lately sent to a brick.
   struct Stream {
     double particles = 0;
-    double cluster_particles = 0;  // a guess at what all nodes like this one have sent
+    double work_us = 0;
+    double cluster_work_us = 0;  // a guess at what all nodes like this one have sent
     // By place in the circle: the replicas used in this window, and in the one before.
     std::uint64_t used = 0, used_before = 0;
   };
@@ -69,7 +72,7 @@ class Placement {
   std::map<std::vector<std::uint32_t>, std::vector<std::uint16_t>> owners_;
   struct Streams {
     std::unordered_map<field::BrickIndex, Stream> by_brick;
-    double particles = 0;
+    double work_us = 0;
     std::uint32_t window = 0;
   };
   std::map<std::uint32_t, Streams> streams_;  // by member

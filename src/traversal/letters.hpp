@@ -10,6 +10,7 @@ struct [[gnu::packed]] ParticlesHead {
   JobId job;
   std::uint32_t window, member;
   field::BrickIndex brick;
+  float visit_ns;  // what the sender found one particle's visit there to take; 0 if it has made none
 };
 
 }  // namespace tidewright::traversal

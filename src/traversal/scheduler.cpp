@@ -1,6 +1,7 @@
 #include "traversal/scheduler.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/knob.hpp"
 
@@ -82,6 +83,17 @@ std::vector<Work::Visit> Scheduler::take_visits() {
   return visits;
 }
 
+Work::Visit Scheduler::take_excess() {
+  const auto longest = std::ranges::max(candidates_, {}, [&](Queues::Map::iterator entry) {
+    return static_cast<double>(entry->second.particles.size()) * visit_ns(entry->first.brick);
+  });
+  candidates_.clear();
+  const QueueKey key = longest->first;
+  const std::size_t particles = longest->second.particles.size() / kit_.particle_bytes / 2;
+  backlog_ns_ -= static_cast<double>(particles) * visit_ns(key.brick);
+  return {key, queues_.take(longest, particles * kit_.particle_bytes)};
+}
+
 void Scheduler::finish(Work& work, platform::Duration took) {
   std::uint64_t steps = 0;
   for (const Work::Visit& visit : work.visits) {
@@ -107,7 +119,8 @@ void Scheduler::finish(Work& work, platform::Duration took) {
     const double ns = std::max(step_ns * static_cast<double>(visit.steps) / particles, 20.0);
     const double known = visit_ns(visit.queue.brick);
     brick_ns_[visit.queue.brick] = static_cast<float>(known + (ns - known) * particles / (particles + 128));
-    mean_ns_ += (ns - mean_ns_) * particles / (particles + 16384);
+    particles_timed_ = std::min(particles_timed_ + particles, particles + 16384);
+    typical_ns_ *= std::pow(ns / typical_ns_, particles / particles_timed_);
   }
 }
 

@@ -23,14 +23,21 @@ class Scheduler {
   void survey();
   // A task's worth of visits, or none. They count as held here until `finish`.
   std::vector<Work::Visit> take_visits();
+  // Half of the queue that would take longest, to be placed anew. Survey again afterwards.
+  Work::Visit take_excess();
   // Learns what the visits cost, or puts them back if they are to be made again.
   void finish(Work& work, platform::Duration took);
 
   // What one particle's visit to the brick takes; or to the average brick, if this node has not been there.
   double visit_ns(field::BrickIndex brick) const {
-    return brick_ns_[brick] > 0 ? brick_ns_[brick] : mean_ns_;
+    return brick_ns_[brick] > 0 ? brick_ns_[brick] : typical_ns_;
   }
-  double mean_visit_ns() const { return mean_ns_; }
+  float measured_visit_ns(field::BrickIndex brick) const { return brick_ns_[brick]; }
+  void hear_visit_ns(field::BrickIndex brick, float ns) {
+    if (ns > 2 * visit_ns(brick) && ns < 1e12F) brick_ns_[brick] = ns;
+  }
+  // A geometric mean, which a few costly particles hardly move.
+  double typical_visit_ns() const { return typical_ns_; }
   double backlog_ns() const { return backlog_ns_; }  // also counts what was added since
   void add_backlog(double ns) { backlog_ns_ += ns; }
   // Some particles wait for the frontier or for the files, which may move without an event here.
@@ -55,7 +62,7 @@ class Scheduler {
   std::multiset<QueueKey> being_stepped_;
   std::vector<Queues::Map::iterator> candidates_;
   std::vector<float> brick_ns_;
-  double mean_ns_ = 1000;
+  double typical_ns_ = 1000, particles_timed_ = 0;
   double backlog_ns_ = 0;
   bool holding_back_ = false;
 };

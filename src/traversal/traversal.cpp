@@ -49,6 +49,7 @@ void Traversal::take_particles(ByteView letter) {
   if (head.window >= kit_->windows.count() || head.member >= kit_->job->field.members ||
       head.brick >= kit_->bricks.count() || particles.size() % kit_->particle_bytes != 0)
     return;
+  scheduler_.hear_visit_ns(head.brick, head.visit_ns);
   scheduler_.add({head.window, head.member, head.brick}, particles);
 }
 
@@ -59,12 +60,22 @@ void Traversal::take_results(exchange::Topic topic, ByteView items) {
 void Traversal::prepare(std::size_t home_memory_bytes) {
   if (failure_) return;
   ledger_.admit(home_memory_bytes);
-  scheduler_.survey();
-  // Particles come home a few at a time, and would leave in as many tiny parcels.
   const platform::Instant now = around_.platform.clock.now();
-  if (ledger_.released().empty() || around_.exchange.crowded() || now < next_release_) return;
-  next_release_ = now + int(KNOB("RELEASE", 3)) * around_.exchange.batch_delay();
-  send_out_released();
+  // Particles come home a few at a time, and would leave in as many tiny parcels.
+  if (!ledger_.released().empty() && now >= next_release_) {
+    next_release_ = now + int(KNOB("RELEASE", 3)) * around_.exchange.batch_delay();
+    send_out_released();
+  }
+  scheduler_.survey();
+
+  // Senders cannot know what a brick will cost, or may have known too late.
+  const double rounds =
+      scheduler_.backlog_ns() / 1000 / around_.threads / placement_.round_us(scheduler_.typical_visit_ns());
+  if (rounds < KNOB("SHED", 3) || now < next_shedding_ || around_.exchange.crowded()) return;
+  next_shedding_ = now + around_.exchange.batch_delay();
+  const Work::Visit excess = scheduler_.take_excess();
+  dispatch(excess.queue.member, {excess.queue.window, excess.queue.brick, false}, excess.particles,
+           excess.queue.brick);
   scheduler_.survey();
 }
 
@@ -90,22 +101,24 @@ void Traversal::send_out_released() {
 void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
                          std::optional<field::BrickIndex> from) {
   const double visit_ns = scheduler_.visit_ns(to.brick);
-  const auto piece_max = static_cast<std::size_t>(std::max(KNOB("PIECE", 500e3) / visit_ns, 16.0));
+  const auto piece_max = static_cast<std::size_t>(std::max(KNOB("PIECE", 500e3) / visit_ns, 4.0));
   in_pieces(particles, kit_->particle_bytes, piece_max, [&](ByteView piece) {
     const auto count = static_cast<std::uint32_t>(piece.size() / kit_->particle_bytes);
-    const auto work_us = static_cast<std::uint32_t>(count * visit_ns / 1000 / around_.threads) + 1;
+    const auto work_us = count * visit_ns / 1000;
     const auto backlog_us = static_cast<std::uint64_t>(scheduler_.backlog_ns() / 1000 / around_.threads);
     const NodeId node = to.stays_home ? self_
                                       : placement_.choose({member, to.window, to.brick, count, work_us, from},
-                                                          {backlog_us, scheduler_.mean_visit_ns()});
+                                                          {backlog_us, scheduler_.typical_visit_ns()});
     if (node == self_) {
       scheduler_.add({to.window, member, to.brick}, piece);
       scheduler_.add_backlog(count * visit_ns);
       return;
     }
-    around_.exchange.add_work(node, work_us);
+    around_.exchange.add_work(node, static_cast<std::uint32_t>(std::min(work_us / around_.threads + 1, 1e8)));
     around_.exchange.send(node, from ? exchange::Topic::particles : exchange::Topic::releases,
-                          bytes_of(ParticlesHead{kit_->id, to.window, member, to.brick}), piece);
+                          bytes_of(ParticlesHead{kit_->id, to.window, member, to.brick,
+                                                 scheduler_.measured_visit_ns(to.brick)}),
+                          piece);
     if (from) counts_.hops += count;
   });
 }

@@ -59,7 +59,7 @@ class Traversal {
   Scheduler scheduler_;
   std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
   job::Counts counts_;
-  platform::Instant next_release_{};
+  platform::Instant next_release_{}, next_shedding_{};
   std::optional<Error> failure_;
 
   // Where each member was last stepped. A particle spends part of its time between nodes, so a node
