@@ -28,7 +28,7 @@ class Node {
   Node(platform::Platform platform, Settings settings);
   ~Node();
 
-  // Work for an idle stepping thread, or null. At most `threads` tasks are out at once.
+  // Work for an idle stepping thread, or null. The caller bounds how many are out at once.
   std::unique_ptr<traversal::Task> next_task();
   // Takes back a task that has run for `took`.
   void finish(std::unique_ptr<traversal::Task> task, platform::Duration took);

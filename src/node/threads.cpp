@@ -19,6 +19,7 @@ platform::Duration processor_time() {
 }  // namespace
 
 void Threads::run(std::size_t count) {
+  count_ = count;
   std::vector<std::jthread> threads;
   for (std::size_t i = 0; i < count; ++i) threads.emplace_back([this] { step(); });
   stand_by();
@@ -26,30 +27,51 @@ void Threads::run(std::size_t count) {
 
 void Threads::step() {
   std::unique_lock baton(baton_, std::defer_lock);
-  take_baton(baton);
-  platform::Instant since = clock_.now();
   while (!loop_.stopped()) {
-    std::unique_ptr<traversal::Task> task = node_.next_task();
-    const platform::Instant began = clock_.now();
-    node_.account_for_loop(began - since);
+    TaskPointer task = baton.try_lock() ? nullptr : take_ready();
     if (!task) {
-      sleep(baton);
-      since = clock_.now();
-      continue;
+      if (!baton) take_baton(baton);
+      while (!(task = serve()) && !loop_.stopped()) sleep(baton);
+      if (!busy_.exchange(true)) busy_.notify_one();
+      idle_.notify_one();
+      baton.unlock();
     }
-    if (!busy_.exchange(true)) busy_.notify_one();
-    idle_.notify_one();
-    baton.unlock();
+    if (!task) break;
+    const platform::Instant began = clock_.now();
     task->run();
-    since = clock_.now();
-    take_baton(baton);
-    node_.finish(std::move(task), since - began);
-    loop_.poll();
-    ++turns_;
+    const platform::Duration took = clock_.now() - began;
+    const std::lock_guard lock(shelves_);
+    finished_.emplace_back(std::move(task), took);
   }
   idle_.notify_all();
   busy_ = true;
   busy_.notify_one();
+}
+
+Threads::TaskPointer Threads::take_ready() {
+  const std::lock_guard lock(shelves_);
+  if (ready_.empty()) return nullptr;
+  TaskPointer task = std::move(ready_.front());
+  ready_.pop_front();
+  return task;
+}
+
+Threads::TaskPointer Threads::serve() {
+  const platform::Instant began = clock_.now();
+  std::unique_lock lock(shelves_);
+  auto finished = std::exchange(finished_, {});
+  std::size_t wanted = count_ - ready_.size();
+  lock.unlock();
+
+  for (auto& [task, took] : finished) node_.finish(std::move(task), took);
+  if (!finished.empty()) loop_.poll();
+  for (TaskPointer task; wanted > 0 && (task = node_.next_task()); --wanted) {
+    const std::lock_guard shelving(shelves_);
+    ready_.push_back(std::move(task));
+  }
+  ++turns_;
+  node_.account_for_loop(clock_.now() - began);
+  return take_ready();
 }
 
 void Threads::take_baton(std::unique_lock<std::mutex>& baton) {
@@ -62,6 +84,10 @@ void Threads::take_baton(std::unique_lock<std::mutex>& baton) {
 // One idle thread sleeps in the loop, baton in hand, and gives it up to any that has finished a task.
 void Threads::sleep(std::unique_lock<std::mutex>& baton) {
   asleep_in_loop_ = true;
+  if (const std::lock_guard lock(shelves_); !finished_.empty()) {
+    asleep_in_loop_ = false;
+    return;
+  }
   if (wanting_baton_ > 0) {
     asleep_in_loop_ = false;
     idle_.wait(baton);

@@ -5,6 +5,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <mutex>
 
 #include "node/node.hpp"
@@ -22,7 +23,12 @@ class Threads {
   void run(std::size_t count);
 
  private:
+  using TaskPointer = std::unique_ptr<traversal::Task>;
+
   void step();
+  TaskPointer take_ready();
+  // With the baton: takes back finished tasks, runs the loop, and makes a task ready for each thread.
+  TaskPointer serve();
   void take_baton(std::unique_lock<std::mutex>& baton);
   void sleep(std::unique_lock<std::mutex>& baton);
   void stand_by();
@@ -30,6 +36,12 @@ class Threads {
   platform::EventLoop& loop_;
   const platform::Clock& clock_;
   Node& node_;
+
+  // A thread that finds the baton taken leaves its task here and takes another, rather than wait.
+  std::size_t count_ = 0;
+  std::mutex shelves_;
+  std::deque<TaskPointer> ready_;
+  std::vector<std::pair<TaskPointer, platform::Duration>> finished_;
 
   std::mutex baton_;  // the right to run the loop and to call the node
   std::condition_variable idle_;

@@ -151,7 +151,7 @@ void Tracing::announce_load() {
 }
 
 std::unique_ptr<traversal::Task> Tracing::next_task() {
-  if (runs_.empty() || tasks_out_ >= settings_.threads) return nullptr;
+  if (runs_.empty()) return nullptr;
   std::vector<Run*> order;
   for (auto& [id, run] : runs_)
     if (run.traversal) order.push_back(&run);

@@ -55,7 +55,7 @@ void Scheduler::survey() {
   }
 }
 
-std::vector<Work::Visit> Scheduler::take_visits() {
+std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
   constexpr std::size_t visits_max = 32;
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
   std::ranges::partial_sort(candidates_, last, {}, [](Queues::Map::iterator entry) {
@@ -65,8 +65,7 @@ std::vector<Work::Visit> Scheduler::take_visits() {
 
   std::vector<Work::Visit> visits;
   double task_ns = 0;
-  for (auto candidate = candidates_.begin(); candidate != last && task_ns < KNOB("TASK", 500e3);
-       ++candidate) {
+  for (auto candidate = candidates_.begin(); candidate != last && task_ns < task_ns_min; ++candidate) {
     const QueueKey key = (*candidate)->first;
     if (!visits.empty() && key.member != visits.front().queue.member) break;
     const auto particles_max =

@@ -125,8 +125,10 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
 
 std::unique_ptr<Work> Traversal::next_work() {
   if (failure_ || ledger_.failure()) return nullptr;
+  // Threads take turns at the event loop, so the more there are, the longer each should stay away.
+  const double task_ns_min = 500e3 * std::min<int>(around_.threads, 4);
   auto seeding = ledger_.next_seeding();
-  auto visits = seeding ? std::vector<Work::Visit>() : scheduler_.take_visits();
+  auto visits = seeding ? std::vector<Work::Visit>() : scheduler_.take_visits(task_ns_min);
   if (!seeding && visits.empty()) return nullptr;
 
   auto work = std::make_unique<Work>(kit_, around_.cache, around_.platform.clock);
