@@ -1,0 +1,50 @@
+"""Any build of one version may resume or repair another's job, so the bits of results belong to the version.
+
+If a change must alter these digests, and the version below has been released, raise the version with them.
+"""
+
+import pytest
+import wind_files
+from harness import WORKLOADS, Reference, tidewright, write_job
+
+VERSION = "0.1.0"
+DIGESTS = {
+    "gyre": "80fbf82978b84ab052f33cf60f629023",
+    "jet": "38a3738abc45f192f806e9a9112251a5",
+    "plume": "48e88a745ee1b2b94006cf393bc8a346",
+    "vortices": "e7aed91f99e76eb3d0359cbd0feeb8f7",
+    "sphere": "398521604fde24ccecae9dbe298c485c",
+}
+
+DECAY = """
+#include <cmath>
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Decay {
+  struct State { double mass; };
+  explicit Decay(const tw::Parameters&) {}
+  void seed(tw::Particle<State>& p, tw::Random& random) const { p.state.mass = 1 + random.uniform(); }
+  void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
+    tw::rk4(p, field, dt);
+    p.position[0] += 0.01 * random.normal();
+    p.state.mass *= std::exp(-dt * 1e-5 * (1 + std::sin(p.position[1])));
+  }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out.position(p);
+    out("mass", p.state.mass);
+  }
+};
+TIDEWRIGHT_PHYSICS(Decay)
+"""
+
+
+def write_sphere_job(folder):
+    winds = wind_files.globe_winds(region=((-180, 180), (-89, 89), (300, 900)))
+    wind_files.write(folder / "a.nc", winds)
+    return wind_files.write_job(folder, winds, physics=DECAY)
+
+
+@pytest.mark.parametrize("name", [*WORKLOADS, "sphere"])
+def test_one_version_gives_one_answer(tmp_path, name):
+    job = write_sphere_job(tmp_path) if name == "sphere" else write_job(tmp_path, name)
+    assert (tidewright("--version").stdout.strip(), Reference(job).digest) == (VERSION, DIGESTS[name])
