@@ -21,7 +21,8 @@ std::uint32_t count_copies(const std::vector<NodeId>& holders, const membership:
 Catalog::Catalog(std::uint32_t shards, std::uint32_t legs)
     : legs_(legs),
       shards_(shards, Shard{.cover = {.first_single = legs, .first_double = legs}}),
-      shortfall_{shards, shards, shards} {}
+      shortfall_{shards, shards, shards},
+      totals_{.by_reached = {{0, {shards, 0}}}, .shards_by_legs_stored = {{0, shards}}} {}
 
 void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::Holding> holdings) {
   if (shard >= shards_.size()) return;
@@ -63,6 +64,15 @@ void Catalog::touch(std::uint32_t shard) {
 }
 
 void Catalog::count(const Cover& cover, int sign) {
+  totals_.legs_traced += sign * std::int64_t{cover.legs_traced};
+  totals_.steps += sign * cover.tally.steps;
+  Totals::Reach& reach = totals_.by_reached[cover.reached];
+  reach = {reach.shards + sign, reach.finished + sign * cover.tally.finished};
+  if (reach.shards == 0) totals_.by_reached.erase(cover.reached);
+  const std::uint32_t legs_stored = std::min(cover.first_missing, cover.first_single);
+  if ((totals_.shards_by_legs_stored[legs_stored] += sign) == 0)
+    totals_.shards_by_legs_stored.erase(legs_stored);
+
   if (cover.first_missing < legs_) shortfall_[0] += sign;
   if (std::min(cover.first_missing, cover.first_single) < legs_) shortfall_[1] += sign;
   if (std::min({cover.first_missing, cover.first_single, cover.first_double}) < legs_) shortfall_[2] += sign;

@@ -29,6 +29,16 @@ class Catalog {
   // How many shards have a leg with no copy, with fewer than two, and with fewer than three.
   using Shortfall = std::array<std::uint32_t, 3>;
 
+  // Sums of all the shards' covers, so that a client's question costs no walk over them.
+  struct Totals {
+    struct Reach {
+      std::uint64_t shards = 0, finished = 0;
+    };
+    std::uint64_t legs_traced = 0, steps = 0;
+    std::map<std::uint32_t, Reach> by_reached;
+    std::map<std::uint32_t, std::uint32_t> shards_by_legs_stored;  // twice, from the first leg on
+  };
+
   Catalog(std::uint32_t shards, std::uint32_t legs);
 
   // All that `node` now holds of `shard`.
@@ -36,11 +46,12 @@ class Catalog {
   void forget(NodeId node);
   void on_standing_change(NodeId node);
   void on_hosts_change();
-  // Brings cover() and shortfall() up to date.
+  // Brings cover(), shortfall() and totals() up to date.
   void refresh(const membership::View& view, bool several_hosts);
 
   const Cover& cover(std::uint32_t shard) const { return shards_[shard].cover; }
   const Shortfall& shortfall() const { return shortfall_; }
+  const Totals& totals() const { return totals_; }
   // Together they make up the whole run.
   std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view, bool several_hosts) const;
   std::uint32_t reach_of(NodeId node, std::uint32_t shard) const;
@@ -70,6 +81,7 @@ class Catalog {
   std::map<NodeId, std::set<std::uint32_t>> shards_of_;
   std::vector<std::uint32_t> stale_;
   Shortfall shortfall_;
+  Totals totals_;
   std::optional<std::pair<std::uint32_t, std::uint32_t>> conflict_;
 };
 

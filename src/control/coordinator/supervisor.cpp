@@ -202,20 +202,17 @@ JobStatus Supervisor::progress() const {
   JobStatus status = recorded_;
   const std::uint32_t shards = outline_.shards(), legs = outline_.legs();
   const auto step_at = [&](std::uint32_t leg) { return leg == 0 ? 0 : outline_.leg_end(leg - 1); };
-  std::uint32_t stored_legs = legs;
-  std::uint64_t legs_traced = 0, steps_left_at_most = 0;
-  status.steps = status.finished = 0;
-  for (std::uint32_t shard = 0; shard < shards; ++shard) {
-    const Catalog::Cover& cover = catalog_.cover(shard);
-    stored_legs = std::min({stored_legs, cover.first_missing, cover.first_single});
-    legs_traced += cover.legs_traced;
-    status.steps += cover.tally.steps;
-    status.finished += cover.tally.finished;
-    steps_left_at_most += (outline_.trajectories_of(shard).size() - cover.tally.finished) *
-                          (outline_.timeline.steps - step_at(cover.reached));
+  const Catalog::Totals& totals = catalog_.totals();
+  std::uint64_t steps_left_at_most = 0;
+  status.steps = totals.steps;
+  status.finished = 0;
+  for (const auto& [reached, reach] : totals.by_reached) {
+    status.finished += reach.finished;
+    const std::uint64_t trajectories = std::min(reach.shards * outline_.plan.shard_size, status.trajectories);
+    steps_left_at_most += (trajectories - reach.finished) * (outline_.timeline.steps - step_at(reached));
   }
-  status.stored_until = outline_.timeline.time_at(step_at(stored_legs));
-  status.share_done = static_cast<double>(legs_traced) / shards / legs;
+  status.stored_until = outline_.timeline.time_at(step_at(totals.shards_by_legs_stored.begin()->first));
+  status.share_done = static_cast<double>(totals.legs_traced) / shards / legs;
   status.elapsed_s = platform::seconds(clock_.now() - submitted_at_);
 
   status.counts = retired_;
