@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+
 #include "exchange/frame.hpp"
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
@@ -67,7 +69,8 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
                         brick_cells = full.plan.bricks.cells[axis];
     brick.push_back(divide_up(brick_cells, shrinkage.cells));
     cells.push_back(divide_up(whole_cells * brick.back(), brick_cells));
-    halo.push_back(divide_up(full.plan.bricks.halo[axis] * shrinkage.steps, shrinkage.cells));
+    const double reach = full.field.speed_max[axis] * std::abs(full.timeline.dt) * shrinkage.steps;
+    halo.push_back(std::max(1.0, std::ceil(reach * brick.back() / brick_cells)));
   }
   const std::uint64_t shard_size = divide_up(full.plan.shard_size, shrinkage.particles);
   const auto set = [&](std::string_view key, const auto& value) {
