@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.hpp"
 #include "base/result.hpp"
 
 namespace tidewright::exchange {
@@ -18,14 +17,17 @@ constexpr std::size_t relayed_bytes_max = 12 * MiB;
 constexpr std::size_t waiting_bytes_max = 48 * MiB;
 
 constexpr std::uint8_t legs_max = 4;  // the last of them is direct, whether or not that link answers
-constexpr int leisure = 24;           // batch delays for which records and most echoes wait
 constexpr Duration patrol_period = 100ms;
 
+// In batch delays.
+constexpr int leisure = 24;       // records wait this long, and so do most echoes
+constexpr int prompt_echo = 3;    // for particles, whose sender wants to know our backlog
+constexpr int news_gap = 4;       // between frames that carry only a load
+constexpr int mark_life = 6;      // a node's oldest window holds others back for this long
+constexpr int usual_memory = 24;  // the usual backlog is averaged over this
+
 // A node with more links fills each more slowly, and must wait longer for a batch worth sending.
-Duration batch_delay_for(std::size_t nodes) {
-  return std::clamp<Duration>(std::chrono::microseconds(int(KNOB("DELAY", 150))) * nodes, 1ms,
-                              std::chrono::milliseconds(int(KNOB("DELAYMAX", 15))));
-}
+Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us * nodes, 1ms, 15ms); }
 
 }  // namespace
 
@@ -52,11 +54,10 @@ void Exchange::set_least_batch_delay(Duration least) {
 
 Duration Exchange::delay_of(Topic topic, NodeId next) const {
   switch (topic) {
-    case Topic::particles:
-      return routes_.is_heavy(next) ? batch_delay_ : int(KNOB("LIGHT", 2)) * batch_delay_;
+    case Topic::particles: return routes_.is_heavy(next) ? batch_delay_ : 2 * batch_delay_;
     case Topic::supply: return batch_delay_;
-    case Topic::releases: return int(KNOB("RELDELAY", 2)) * batch_delay_;
-    case Topic::arrivals: return int(KNOB("ARRIVE", 5)) * batch_delay_;
+    case Topic::releases: return 2 * batch_delay_;
+    case Topic::arrivals: return 5 * batch_delay_;
     case Topic::records: break;
   }
   return leisure * batch_delay_;
@@ -115,7 +116,7 @@ void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
   const Duration delay = delay_of(envelope.topic, next);
   link.add(next == envelope.to ? Lane::last_leg : Lane::relayed, envelope, head, body, now_ + delay);
   waiting_bytes_ += sizeof envelope + envelope.size;
-  if ((link.has_full_batch() || KNOB("UNBATCHED", 0) > 0) && !link.broken()) flush(link);
+  if (link.has_full_batch() && !link.broken()) flush(link);
   wake_by(link.due());
 }
 
@@ -140,10 +141,7 @@ void Exchange::hurry() {
     Link& link = *links_[node];
     if (!link.has_urgent_letters()) continue;
     // Even so, a link carries a bounded number of frames a second.
-    const Instant soonest =
-        link.last_sent() +
-        Duration(long(batch_delay_.count() *
-                      (routes_.is_heavy(node) ? KNOB("HURRY", 0.25) : KNOB("HURRYLIGHT", 1.0))));
+    const Instant soonest = link.last_sent() + batch_delay_ / (routes_.is_heavy(node) ? 4 : 1);
     if (soonest <= now_)
       flush(link);
     else
@@ -177,8 +175,7 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
   });
 
   if (header.reply != FrameHeader::Reply::none)
-    link.wake_by(now_ +
-                 (header.reply == FrameHeader::Reply::soon ? int(KNOB("ACK", 3)) : leisure) * batch_delay_);
+    link.wake_by(now_ + (header.reply == FrameHeader::Reply::soon ? prompt_echo : leisure) * batch_delay_);
   if (link.waiting_bytes() > 0 && link.due() == Instant::max()) link.wake_by(now_);  // it waited for credit
   if (link.owes_much_credit() || (link.has_full_batch() && !link.broken())) flush(link);
   wake_by(link.due());
@@ -235,20 +232,20 @@ void Exchange::patrol() {
 void Exchange::set_load(const Load& load) {
   now_ = platform_.clock.now();
   const double elapsed = platform::seconds(now_ - std::exchange(load_set_, now_));
-  const double kept = 1 / (1 + elapsed / (KNOB("TAU", 24) * platform::seconds(batch_delay_)));
+  const double kept = 1 / (1 + elapsed / (usual_memory * platform::seconds(batch_delay_)));
   if (load_.backlog_us != Load::full)
     usual_backlog_us_ = kept * usual_backlog_us_ + (1 - kept) * load_.backlog_us;
   load_ = load;
   load_.usual_backlog_us = static_cast<std::uint32_t>(usual_backlog_us_);
   if (now_ < next_news_) return;
   next_news_ = now_ + batch_delay_;
-  const std::uint64_t slack_us = KNOB("NEWS", 2) * batch_delay_ / 1us;
+  const std::uint64_t slack_us = 2 * batch_delay_ / 1us;
   for (const NodeId node : linked_) {
     Link& link = *links_[node];
     const std::uint64_t told = link.backlog_told_us(), is = load.backlog_us;
     if (!view_->alive(node) || std::max(told, is) <= 2 * std::min(told, is) + slack_us) continue;
     if (!routes_.is_direct(node) && now_ - link.last_heard() > 1s) continue;
-    link.wake_by(std::max(now_, link.last_sent() + int(KNOB("NEWSGAP", 4)) * batch_delay_));
+    link.wake_by(std::max(now_, link.last_sent() + news_gap * batch_delay_));
     wake_by(link.due());
   }
 }
@@ -273,8 +270,18 @@ std::optional<Exchange::Backlog> Exchange::backlog(NodeId of) const {
   return Backlog{static_cast<double>(link->backlog_us() + late_us), static_cast<double>(usual_us + late_us)};
 }
 
+double Exchange::mean_field_loads() const {
+  double percent = load_.field_loads_percent, nodes = 1;
+  for (const NodeId node : linked_) {
+    if (now_ - links_[node]->last_heard() > 1s) continue;
+    percent += links_[node]->load().field_loads_percent;
+    ++nodes;
+  }
+  return percent / nodes / 100;
+}
+
 std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) const {
-  const Instant fresh = platform_.clock.now() - int(KNOB("FRESH", 8)) * batch_delay_;
+  const Instant fresh = platform_.clock.now() - mark_life * batch_delay_;
   std::optional<std::uint32_t> oldest;
   for (const NodeId node : linked_) {
     const Link& link = *links_[node];

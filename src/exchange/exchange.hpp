@@ -44,6 +44,7 @@ class Exchange final : public Post, private platform::Network::Receiver {
     double now_us = 0, usual_us = 0;
   };
   std::optional<Backlog> backlog(NodeId of) const;  // infinite if it has no room
+  double mean_field_loads() const;                  // of this node and those that it hears from
   // The oldest window under this tag on any node that was heard from just now.
   std::optional<std::uint32_t> oldest_window_nearby(std::uint32_t tag) const;
 

@@ -23,8 +23,9 @@ struct Load {
     std::uint32_t window = 0;
   };
 
-  std::uint32_t backlog_us = 0;        // of work that could be stepped now, for each thread
-  std::uint32_t usual_backlog_us = 0;  // the same, averaged over the last few rounds
+  std::uint32_t backlog_us = 0;           // of work that could be stepped now, for each thread
+  std::uint32_t usual_backlog_us = 0;     // the same, averaged over the last few rounds
+  std::uint32_t field_loads_percent = 0;  // what it has generated, over its share of the field so far
   std::array<Mark, 3> marks{};
 };
 

@@ -2,13 +2,9 @@
 
 #include <algorithm>
 
-#include "base/knob.hpp"
-
 namespace tidewright::exchange {
 namespace {
 
-// Up to here a node can afford a link to every other, and gateways only add copies.
-constexpr std::size_t all_direct_nodes_max = 48;
 // Streams that go direct, beyond the neighbours; and the share of the traffic that makes one heavy.
 constexpr std::size_t streams_max = 24;
 constexpr std::uint64_t heavy_share = 16;
@@ -17,7 +13,7 @@ constexpr std::uint64_t heavy_share = 16;
 
 Routes::Routes(std::size_t nodes, NodeId self) : groups_(nodes), self_(self), ways_(nodes) {
   for (NodeId node = 0; node < nodes; ++node) {
-    const bool neighbour = nodes <= KNOB("DIRECT", all_direct_nodes_max) ||
+    const bool neighbour = nodes <= all_direct_nodes_max ||
                            groups_.group_of(node) == groups_.group_of(self) ||
                            groups_.rank_of(node) == groups_.rank_of(self);
     if (!neighbour || node == self) continue;
@@ -56,7 +52,7 @@ void Routes::review() {
     way.streamed_bytes -= (way.streamed_bytes + 15) / 16;
   }
   std::ranges::sort(streams, std::greater());
-  streams.resize(std::min(streams.size(), std::size_t(KNOB("STREAMS", streams_max))));
+  streams.resize(std::min(streams.size(), streams_max));
   for (const auto& [bytes, node] : streams) ways_[node].direct = bytes * 256 >= total;
 }
 

@@ -10,6 +10,9 @@
 
 namespace tidewright::exchange {
 
+// Up to here a node can afford a link to every other, and gateways only add copies.
+constexpr std::size_t all_direct_nodes_max = 48;
+
 class Routes {
  public:
   Routes() = default;
@@ -23,8 +26,8 @@ class Routes {
   // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
   std::array<NodeId, 6> first_legs(NodeId to) const;
 
-  // Streams of particles that are a large share of this node's traffic go direct, since a gateway
-  // has nothing to add to them. `review` picks them, from the traffic since it was last called.
+  // This node's largest streams of particles go direct, since a gateway has nothing to add to them.
+  // `review` picks them, from the traffic since it was last called.
   void count_stream(NodeId to, std::size_t bytes) { ways_[to].streamed_bytes += bytes; }
   void review();
 

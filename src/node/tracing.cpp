@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.hpp"
-
 namespace tidewright::node {
 namespace {
 
@@ -13,6 +11,7 @@ using platform::Duration;
 
 constexpr std::size_t early_bytes_max = 16 * MiB;
 constexpr Duration early_time_max = 3s;
+constexpr double turn_us_max = 1000;
 
 }  // namespace
 
@@ -82,11 +81,11 @@ void Tracing::set_pace() {
   double particles = 0;
   for (const auto& [id, run] : runs_) particles += static_cast<double>(run.particles);
   const double turn_us =
-      std::min(KNOB("TURN", 1000), 50 + 3 * particles / static_cast<double>(view_->members.size()));
+      std::min(turn_us_max, 50 + 3 * particles / static_cast<double>(view_->members.size()));
   const bool crowded = threads_per_core_ > 2 && !runs_.empty();
   nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
                             60ms);
-  exchange_.set_least_batch_delay(Duration(long(nap_.count() * KNOB("NAPDELAY", 1.5))));
+  exchange_.set_least_batch_delay(nap_ * 3 / 2);
 }
 
 traversal::Traversal* Tracing::find(JobId id) {
@@ -141,6 +140,7 @@ void Tracing::announce_load() {
     if (!run.traversal) continue;
     const traversal::Scheduler& scheduler = run.traversal->scheduler();
     backlog_ns += scheduler.backlog_ns();
+    load.field_loads_percent = std::max(load.field_loads_percent, run.traversal->field_loads_percent());
     for (const auto& [member, window] : scheduler.oldest_windows())
       if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window};
   }

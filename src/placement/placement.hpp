@@ -3,14 +3,13 @@
 // They go to the brick's owner, unless it is far busier than a replica would be. Every sender lists
 // a brick's replicas in the same order, so they agree on them without a plan or a message. A replica
 // costs a load of the brick, so one is opened readily for a heavy stream and hardly ever for a trickle.
+// With no credit anywhere, the particles stay here. journal/replicas-by-backlog.md has the numbers.
 #pragma once
 
-#include <map>
 #include <unordered_map>
 
 #include "exchange/exchange.hpp"
-#include "field/brick.hpp"
-#include "placement/teams.hpp"
+#include "placement/owners.hpp"
 
 namespace tidewright::placement {
 
@@ -27,7 +26,7 @@ class Placement {
   };
   // How things stand on this node.
   struct Here {
-    std::uint64_t backlog_us = 0;
+    double backlog_us = 0;
     double visit_ns = 0;  // of a typical particle
   };
 
@@ -37,14 +36,12 @@ class Placement {
   NodeId choose(const Parcel& parcel, const Here& here);
   // The time in which a thread gives each of its particles one visit: the scale of any backlog.
   double round_us(double visit_ns) const;
+  // This node's part of the cluster's threads.
+  double share() const { return share_; }
 
  private:
-  struct Blocks {
-    Team team;
-    std::span<const std::uint16_t> owners;  // by brick, counted from the team's first node
-    std::vector<NodeId> present;            // of the team; or of the cluster, if the team has none
-    std::vector<NodeId> circle;             // those of them that this node may use as replicas
-  };
+  using Backlog = exchange::Exchange::Backlog;
+
   // What this node has lately sent to a brick.
   struct Stream {
     double particles = 0;
@@ -53,28 +50,22 @@ class Placement {
     // By place in the circle: the replicas used in this window, and in the one before.
     std::uint64_t used = 0, used_before = 0;
   };
-
-  const Blocks& blocks_of(std::uint32_t member);
-  NodeId owner(const Blocks& blocks, std::uint32_t member, field::BrickIndex brick) const;
-  Stream& note(const Blocks& blocks, const Parcel& parcel);
-  void age_streams(std::uint32_t member);
-  using Backlog = exchange::Exchange::Backlog;
-  Backlog backlog(NodeId node, const Here& here, double unknown_us) const;
-
-  const field::Bricks& bricks_;
-  std::uint64_t particles_;
-  const exchange::Exchange& exchange_;
-  std::shared_ptr<const membership::View> view_;
-  NodeId self_ = no_node;
-  double particles_per_thread_ = 0;
-  std::map<NodeId, Blocks> blocks_;  // by the team's first node
-  // By the team's threads. Cutting is dear, and most new views change only who is present.
-  std::map<std::vector<std::uint32_t>, std::vector<std::uint16_t>> owners_;
   struct Streams {
     std::unordered_map<field::BrickIndex, Stream> by_brick;
     double work_us = 0;
     std::uint32_t window = 0;
   };
+
+  void begin_window(Streams& streams, std::uint32_t window, const Owners::Servers& servers);
+  double nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const;
+  Backlog backlog(NodeId node, const Here& here, double unknown_us) const;
+
+  Owners owners_;
+  std::uint64_t particles_;
+  const exchange::Exchange& exchange_;
+  NodeId self_ = no_node;
+  double particles_per_thread_ = 0, share_ = 1;
+  double thrift_ = 1;                         // multiplies the price of a load
   std::map<std::uint32_t, Streams> streams_;  // by member
 };
 

@@ -4,8 +4,6 @@
 #include <limits>
 #include <utility>
 
-#include "base/knob.hpp"
-
 namespace tidewright::supply {
 namespace {
 
@@ -110,7 +108,7 @@ bool BrickCache::has_room_ahead() const {
   const std::lock_guard lock(mutex_);
   std::size_t live_bytes = 0;
   for (const auto& [job, shelf] : shelves_) live_bytes += shelf.live_bricks * shelf.brick_bytes;
-  return live_bytes < capacity_bytes_ * KNOB("AHEAD", 0.8);
+  return live_bytes < capacity_bytes_ * 9 / 10;
 }
 
 }  // namespace tidewright::supply

@@ -1,10 +1,10 @@
 #include "traversal/fetcher.hpp"
 
-#include "base/knob.hpp"
-
 namespace tidewright::traversal {
 
 using namespace std::chrono_literals;
+
+constexpr std::uint32_t windows_ahead = 2;
 
 Fetcher::Fetcher(const Kit& kit, supply::BrickCache& cache, supply::FileSupply& files,
                  const platform::Clock& clock)
@@ -32,8 +32,7 @@ bool Fetcher::prepare(QueueKey key, Pins& pins, std::ptrdiff_t& pins_left) {
 }
 
 void Fetcher::read_ahead(QueueKey key, std::uint32_t frontier) {
-  const std::uint32_t end =
-      std::min<std::uint32_t>(key.window + 1 + KNOB("READAHEAD", 2), kit_.windows.count());
+  const std::uint32_t end = std::min<std::uint32_t>(key.window + 1 + windows_ahead, kit_.windows.count());
   for (std::uint32_t window = key.window + 1; window < end && window <= horizon(frontier); ++window) {
     const field::BrickKey brick{key.member, kit_.windows.snapshots(window)[1], key.brick};
     if (cache_.contains(kit_.id, brick)) continue;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/knob.hpp"
-
 namespace tidewright::traversal {
 
 Scheduler::Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange,
@@ -57,6 +55,7 @@ void Scheduler::survey() {
 
 std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
   constexpr std::size_t visits_max = 32;
+  constexpr double visit_ns_max = 2e6;  // so that messages do not wait long
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
   std::ranges::partial_sort(candidates_, last, {}, [](Queues::Map::iterator entry) {
     const auto& [key, queue] = *entry;
@@ -68,8 +67,7 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
   for (auto candidate = candidates_.begin(); candidate != last && task_ns < task_ns_min; ++candidate) {
     const QueueKey key = (*candidate)->first;
     if (!visits.empty() && key.member != visits.front().queue.member) break;
-    const auto particles_max =
-        static_cast<std::size_t>(std::max(KNOB("VISIT", 2e6) / visit_ns(key.brick), 16.0));
+    const auto particles_max = static_cast<std::size_t>(std::max(visit_ns_max / visit_ns(key.brick), 16.0));
     Pins pins = (*candidate)->second.pins;
     Bytes particles = queues_.take(*candidate, particles_max * kit_.particle_bytes);
     task_ns += static_cast<double>(particles.size()) / static_cast<double>(kit_.particle_bytes) *

@@ -1,7 +1,5 @@
 #include "traversal/traversal.hpp"
 
-#include "base/knob.hpp"
-
 namespace tidewright::traversal {
 namespace {
 
@@ -9,6 +7,9 @@ using job::ParticleHeader;
 
 constexpr std::size_t letter_body_bytes = 64 * KiB;  // or one item, if that is larger
 constexpr int sighting_batch_delays = 12;
+constexpr int release_batch_delays = 3;
+constexpr double shedding_rounds = 5;  // of backlog
+constexpr double parcel_ns = 500e3;    // of work, so that a crowd is placed a part at a time
 
 // Calls visit(piece) with whole items, at most `items_max` and about a letter's worth at a time.
 void in_pieces(ByteView items, std::size_t item_bytes, std::size_t items_max, auto&& visit) {
@@ -63,7 +64,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   const platform::Instant now = around_.platform.clock.now();
   // Particles come home a few at a time, and would leave in as many tiny parcels.
   if (!ledger_.released().empty() && now >= next_release_) {
-    next_release_ = now + int(KNOB("RELEASE", 3)) * around_.exchange.batch_delay();
+    next_release_ = now + release_batch_delays * around_.exchange.batch_delay();
     send_out_released();
   }
   scheduler_.survey();
@@ -71,7 +72,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   // Senders cannot know what a brick will cost, or may have known too late.
   const double rounds =
       scheduler_.backlog_ns() / 1000 / around_.threads / placement_.round_us(scheduler_.typical_visit_ns());
-  if (rounds < KNOB("SHED", 3) || now < next_shedding_ || around_.exchange.crowded()) return;
+  if (rounds < shedding_rounds || now < next_shedding_ || around_.exchange.crowded()) return;
   next_shedding_ = now + around_.exchange.batch_delay();
   const Work::Visit excess = scheduler_.take_excess();
   dispatch(excess.queue.member, {excess.queue.window, excess.queue.brick, false}, excess.particles,
@@ -101,11 +102,11 @@ void Traversal::send_out_released() {
 void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
                          std::optional<field::BrickIndex> from) {
   const double visit_ns = scheduler_.visit_ns(to.brick);
-  const auto piece_max = static_cast<std::size_t>(std::max(KNOB("PIECE", 500e3) / visit_ns, 4.0));
+  const auto piece_max = static_cast<std::size_t>(std::max(parcel_ns / visit_ns, 4.0));
   in_pieces(particles, kit_->particle_bytes, piece_max, [&](ByteView piece) {
     const auto count = static_cast<std::uint32_t>(piece.size() / kit_->particle_bytes);
     const auto work_us = count * visit_ns / 1000;
-    const auto backlog_us = static_cast<std::uint64_t>(scheduler_.backlog_ns() / 1000 / around_.threads);
+    const double backlog_us = scheduler_.backlog_ns() / 1000 / around_.threads;
     const NodeId node = to.stays_home ? self_
                                       : placement_.choose({member, to.window, to.brick, count, work_us, from},
                                                           {backlog_us, scheduler_.typical_visit_ns()});
@@ -157,6 +158,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
 
   const std::uint32_t member = work.visits.front().queue.member;
   for (const Work::Visit& visit : work.visits) counts_.steps += visit.steps;
+  furthest_window_ = std::max(furthest_window_, work.visits.back().queue.window);
   sightings_[member] = {work.visits.front().queue.window, around_.platform.clock.now()};
   for (const auto& [key, particles] : work.departures)
     dispatch(member, Departure::of(key), particles, work.visits.front().queue.brick);
@@ -171,6 +173,14 @@ void Traversal::send_home(NodeId home, exchange::Topic topic, ByteView items, st
   if (home == self_) return take_results(topic, items);
   in_pieces(items, item_bytes, items.size(),
             [&](ByteView piece) { around_.exchange.send(home, topic, bytes_of(kit_->id), piece); });
+}
+
+std::uint32_t Traversal::field_loads_percent() const {
+  const field::Description& field = kit_->job->field;
+  const double share_bytes = placement_.share() * static_cast<double>(field.snapshot_bytes()) *
+                             field.members * (furthest_window_ + 2);
+  return static_cast<std::uint32_t>(
+      std::min(100 * static_cast<double>(counts_.field_bytes_loaded) / share_bytes, 1e4));
 }
 
 job::Activity Traversal::activity() const {

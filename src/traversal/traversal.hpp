@@ -43,6 +43,7 @@ class Traversal {
   void finish(Work& work, platform::Duration took);
 
   job::Activity activity() const;
+  std::uint32_t field_loads_percent() const;  // as in exchange::Load
 
  private:
   void send_out_released();
@@ -59,6 +60,7 @@ class Traversal {
   Scheduler scheduler_;
   std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
   job::Counts counts_;
+  std::uint32_t furthest_window_ = 0;
   platform::Instant next_release_{}, next_shedding_{};
   std::optional<Error> failure_;
 

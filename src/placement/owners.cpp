@@ -1,0 +1,56 @@
+#include "placement/owners.hpp"
+
+#include "exchange/routes.hpp"
+#include "placement/blocks.hpp"
+
+namespace tidewright::placement {
+
+void Owners::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  view_ = std::move(view);
+  self_ = self;
+  servers_.clear();
+  if (blocks_.size() > 8) blocks_.clear();
+}
+
+const Owners::Servers& Owners::servers_of(std::uint32_t member) {
+  const Team team = team_of(member, bricks_.field().members, view_->members.size());
+  const auto [found, fresh] = servers_.try_emplace(team.first);
+  Servers& servers = found->second;
+  if (!fresh) return servers;
+
+  servers.team = team;
+  std::vector<std::uint32_t> weights;
+  for (NodeId node = team.first; team.includes(node); ++node) {
+    weights.push_back(std::max<std::uint32_t>(view_->members[node].threads, 1));
+    if (view_->present(node)) servers.present.push_back(node);
+  }
+  std::vector<std::uint16_t>& blocks = blocks_[weights];
+  if (blocks.empty()) blocks = cut_into_blocks(bricks_, weights);
+  servers.blocks = blocks;
+
+  if (4 * servers.present.size() <= 3 * std::size_t{team.size}) {
+    servers.present.clear();
+    for (NodeId node = 0; node < view_->members.size(); ++node)
+      if (view_->present(node)) servers.present.push_back(node);
+  }
+
+  // Among many nodes a crowd stays within the group that it is in, and homes spread it over all groups.
+  servers.circle = servers.present;
+  if (servers.present.size() > exchange::all_direct_nodes_max) {
+    const membership::Groups groups(view_->members.size());
+    const NodeId near = team.includes(self_) ? self_ : servers.present[self_ % servers.present.size()];
+    std::erase_if(servers.circle,
+                  [&](NodeId node) { return groups.group_of(node) != groups.group_of(near); });
+    servers.circle.resize(std::min(servers.circle.size(), circle_max));
+  }
+  return servers;
+}
+
+// The bricks of a node that is not present are dealt round the others.
+NodeId Owners::owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const {
+  const NodeId first_choice = servers.team.first + servers.blocks[brick];
+  if (view_->present(first_choice)) return first_choice;
+  return servers.present.empty() ? self_ : servers.present[scatter(member, brick) % servers.present.size()];
+}
+
+}  // namespace tidewright::placement

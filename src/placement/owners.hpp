@@ -1,0 +1,46 @@
+// Who owns each brick of one job, and who else may serve it, in one view of the cluster.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "field/brick.hpp"
+#include "placement/teams.hpp"
+
+namespace tidewright::placement {
+
+class Owners {
+ public:
+  static constexpr std::size_t circle_max = 64;
+
+  // The nodes that serve one member.
+  struct Servers {
+    Team team;
+    std::span<const std::uint16_t> blocks;  // by brick, counted from the team's first node
+    std::vector<NodeId> present;            // of the team; or of the cluster, if the team is depleted
+    std::vector<NodeId> circle;             // those of them that this node may use as replicas
+  };
+
+  explicit Owners(const field::Bricks& bricks) : bricks_(bricks) {}
+
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  const Servers& servers_of(std::uint32_t member);  // until the next view
+  NodeId owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const;
+
+ private:
+  const field::Bricks& bricks_;
+  std::shared_ptr<const membership::View> view_;
+  NodeId self_ = no_node;
+  std::map<NodeId, Servers> servers_;  // by the team's first node
+  // By the team's threads. Cutting is dear, and most new views change only who is present.
+  std::map<std::vector<std::uint32_t>, std::vector<std::uint16_t>> blocks_;
+};
+
+// The same on every node.
+inline std::uint64_t scatter(std::uint32_t member, field::BrickIndex brick) {
+  std::uint64_t bits = (std::uint64_t{member} << 32 | brick) * 0x9e3779b97f4a7c15;
+  bits = (bits ^ bits >> 30) * 0xbf58476d1ce4e5b9;
+  return bits ^ bits >> 31;
+}
+
+}  // namespace tidewright::placement
