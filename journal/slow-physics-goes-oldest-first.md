@@ -1,5 +1,7 @@
 # With slow physics, the oldest particles go first
 
+*Since then every node works strictly oldest window first, and the special case below is gone: see [replicas-by-backlog.md](replicas-by-backlog.md).*
+
 The end-to-end tests need a job that stores its first leg and then crawls. Its physics sleeps for 100 µs a step after
 a given time. We expected that leg within a second. It came after about a minute, on three nodes.
 

@@ -1,0 +1,38 @@
+# The journal
+
+One file for each key decision: the problem, the options and their numbers, what failed, and our wrong guesses.
+
+**The design**
+- [The job and the target](the-job-and-the-target.md)
+- [Count results, not messages](count-results-not-messages.md)
+
+**Speed**
+- [Hot bricks are replicated by backlog, with no plan](replicas-by-backlog.md)
+- [Stepping threads run the event loop](no-thread-for-the-loop.md)
+- [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
+- [One-particle physics is answered from a batch](one-particle-steps.md)
+- [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)
+- [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
+- [Reading each wind file once](reading-files-once.md)
+- [Chunks leave out what repeats, and are not compressed](chunk-format.md)
+- [Clients read straight from the holders](reading.md)
+
+**Faults**
+- [Deciding who is alive](who-is-alive.md)
+- [When a job is done](when-a-job-is-done.md)
+- [How little to ask of etcd](the-coordinator-and-etcd.md)
+- [No member of etcd is trusted to have kept its disk](starting-etcd-safely.md)
+- [Second copies go half way round the ring, and slow is not the same as silent](second-copies.md)
+- [A chunk counts after a restart only if a mark says that it was synced](sync-marks.md)
+- [Bad physics is caught inside the node](guarding-physics.md)
+- [How far to trust wind files](trusting-wind-files.md)
+
+**How we know**
+- [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
+- [Bugs that the simulator found](bugs-the-simulator-found.md)
+- [The promise check](the-promise-check.md)
+
+**What users see**
+- [Near a pole, only the step changes coordinates](the-poles.md)
+- [Exports: one padded layout, two formats, and nodes as writers](exports.md)
+- [Python and plots go through the program](python-and-plots.md)
