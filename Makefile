@@ -64,6 +64,7 @@ test-fuzz: packages-test
 
 lint: packages-test
 	@clang-format-14 --dry-run -Werror $(SOURCES)
+	@tools/layers
 	cmake --preset release --log-level=WARNING >/dev/null
 	@tools/tidy $(JOBS)
 

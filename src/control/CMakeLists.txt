@@ -1,1 +1,1 @@
-tidewright_library(control tw_store tw_placement)
+tidewright_library(control tw_ledger tw_placement)

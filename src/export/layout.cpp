@@ -108,7 +108,7 @@ ByteView Variable::fill_value() const {
 
 Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(trajectories) {
   const job::Timeline& timeline = job.timeline;
-  obs = 1 + (std::uint64_t{timeline.steps} + timeline.record_every - 1) / timeline.record_every;
+  obs = 1 + divide_up(timeline.steps, timeline.record_every);
   const std::uint64_t rows_that_fit = block_bytes / (obs * (sizeof(double) + job.record_bytes()));
   block_rows = std::max<std::uint64_t>(1, std::min(rows_that_fit, range.size()));
 

@@ -2,6 +2,7 @@
 // A row is one trajectory's records, from the left, and is padded with fill values.
 #pragma once
 
+#include "base/arithmetic.hpp"
 #include "job/digest.hpp"
 #include "job/job.hpp"
 
@@ -30,7 +31,7 @@ struct Layout {
 
   Layout(const job::Job& job, job::TrajectoryRange range);
 
-  std::uint64_t blocks() const { return (range.size() + block_rows - 1) / block_rows; }
+  std::uint64_t blocks() const { return divide_up(range.size(), block_rows); }
   // The trajectories of the blocks [first, end).
   job::TrajectoryRange range_of(std::uint64_t first, std::uint64_t end) const;
 

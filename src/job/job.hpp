@@ -6,6 +6,7 @@
 #include <optional>
 #include <variant>
 
+#include "base/arithmetic.hpp"
 #include "base/bytes.hpp"
 #include "field/brick.hpp"
 #include "job/particle.hpp"
@@ -102,7 +103,7 @@ struct Job {
   std::uint64_t field_bytes() const;
 
   // A shard is a range of one member's trajectories.
-  std::uint32_t shards_per_member() const { return (seeding.count + plan.shard_size - 1) / plan.shard_size; }
+  std::uint32_t shards_per_member() const { return divide_up(seeding.count, plan.shard_size); }
   std::uint32_t shards() const { return shards_per_member() * field.members; }
   std::uint32_t member_of_shard(std::uint32_t shard) const { return shard / shards_per_member(); }
   std::uint32_t shard_of(Trajectory trajectory) const {
@@ -116,7 +117,7 @@ struct Job {
 
   // Leg n takes the steps that begin in [leg_begin(n), leg_end(n)), and makes the records at their
   // ends and at the releases among them. A release at the very end of the run is in the last leg.
-  std::uint32_t legs() const { return (std::uint64_t{timeline.steps} + plan.leg_steps - 1) / plan.leg_steps; }
+  std::uint32_t legs() const { return divide_up(timeline.steps, plan.leg_steps); }
   std::uint32_t leg_of(Step step) const { return std::min(step / plan.leg_steps, legs() - 1); }
   Step leg_begin(std::uint32_t leg) const { return leg * plan.leg_steps; }
   Step leg_end(std::uint32_t leg) const {

@@ -1,1 +1,1 @@
-tidewright_library(ledger tw_store tw_exchange)
+tidewright_library(ledger tw_store)

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "base/arithmetic.hpp"
 #include "base/ids.hpp"
 
 namespace tidewright::membership {
@@ -18,7 +19,7 @@ class Groups {
 
   std::size_t nodes() const { return nodes_; }
   std::size_t size() const { return size_; }  // of every group but perhaps the last
-  std::size_t count() const { return (nodes_ + size_ - 1) / size_; }
+  std::size_t count() const { return divide_up(nodes_, size_); }
   std::size_t size_of(std::size_t group) const { return std::min(size_, nodes_ - group * size_); }
 
   std::size_t group_of(NodeId node) const { return node / size_; }

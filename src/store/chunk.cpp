@@ -5,6 +5,7 @@
 #define XXH_INLINE_ALL
 #include <xxhash.h>
 
+#include "base/arithmetic.hpp"
 #include "job/plan.hpp"
 
 namespace tidewright::store {
@@ -129,7 +130,7 @@ std::optional<std::vector<Row>> all_rows(ByteView chunk) {
 }
 
 std::uint64_t slices_for(std::uint64_t trajectories, const SliceFormat& format) {
-  return (trajectories + format.trajectories - 1) / format.trajectories;
+  return divide_up(trajectories, format.trajectories);
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/arithmetic.hpp"
 #include "placement/teams.hpp"
 
 namespace tidewright::control {
@@ -22,7 +23,7 @@ class Homes::Chooser {
     Queue& queue = queue_of(shard);
     auto pick = queue.begin();
     if (std::get<NodeId>(*pick) == avoid && queue.size() > 1) ++pick;
-    const std::size_t share = (homes_.outline_.shards_per_member() + queue.size() - 1) / queue.size();
+    const std::size_t share = divide_up(homes_.outline_.shards_per_member(), queue.size());
     for (const NodeId holder : holders) {
       const auto entry = queue.find(place_of(holder));
       if (holder == avoid || entry == queue.end()) continue;

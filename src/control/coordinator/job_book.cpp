@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/arithmetic.hpp"
 #include "base/wire.hpp"
 
 namespace tidewright::control {
@@ -28,7 +29,7 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
     return bad_input(
         fmt::format("the job has over {} shards: raise tuning.shard_size, or split it", shards_max));
   }
-  if (job.seeding.listed && seed_pieces != (job.seeding.count + seeds_per_piece - 1) / seeds_per_piece) {
+  if (job.seeding.listed && seed_pieces != divide_up(job.seeding.count, seeds_per_piece)) {
     return failure("the job's seeds did not all arrive: submit it again");
   }
   return {};

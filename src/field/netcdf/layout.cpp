@@ -4,6 +4,8 @@
 #include <functional>
 #include <numeric>
 
+#include "base/arithmetic.hpp"
+
 namespace tidewright::field::netcdf {
 namespace {
 
@@ -11,8 +13,6 @@ namespace {
 constexpr std::size_t slab_values_wanted = 2400 * KiB / sizeof(float);
 // A variable without levels is the same at all of them.
 constexpr std::int32_t every_level = 1 << 30;
-
-std::size_t divide_up(std::size_t a, std::size_t b) { return (a + b - 1) / b; }
 
 // The size of equal pieces of `whole`, if none may be larger than `most`.
 std::size_t even_share(std::size_t whole, std::size_t most) {

@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "base/arithmetic.hpp"
 #include "exchange/frame.hpp"
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
@@ -12,8 +13,6 @@
 
 namespace tidewright::sim {
 namespace {
-
-std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
 
 Result<job::Submission> planned(const std::string& job_file, const std::vector<std::string>& settings,
                                 const job::ClusterShape& cluster) {

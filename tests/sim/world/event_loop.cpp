@@ -36,7 +36,6 @@ void EventLoop::turn() {
 void EventLoop::occupy_thread(Duration cpu, std::function<void(Duration)> done) {
   TW_CHECK(has_free_thread());
   const Duration took = stretched(cpu), late = ahead();
-  task_cpu_ += cpu;
   callback_cpu_ += std::exchange(spent_, {});
   ++threads_busy_;
   ++cores_->wanted;

@@ -46,7 +46,6 @@ class EventLoop {
   bool paused() const { return paused_; }
   bool stopped() const { return stopped_; }
   Duration callback_cpu() const { return callback_cpu_; }
-  Duration task_cpu() const { return task_cpu_; }
 
  private:
   bool can_turn() const { return !stopped_ && !paused_ && !turning_ && has_free_thread(); }
@@ -60,7 +59,7 @@ class EventLoop {
   std::deque<Action> ready_;
   Action look_for_work_;
   std::function<void(const Action&)> caller_;
-  Duration spent_{}, callback_cpu_{}, task_cpu_{};
+  Duration spent_{}, callback_cpu_{};
   double slowdown_ = 1;
   bool turning_ = false, paused_ = false, stopped_ = false;
 };
