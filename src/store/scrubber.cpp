@@ -14,29 +14,40 @@ constexpr std::int64_t read_cost_bytes_min = 32 * KiB;
 
 Scrubber::Scrubber(platform::Clock& clock, Shelf& shelf)
     : shelf_(shelf), alarm_(clock.alarm([this] { wake(); })) {
-  alarm_->set(interval);
+  shelf_.on_suspicion([this] { hurry(); });
+  rest();
 }
 
+// Damage comes in runs. And until a dead disk's chunks are found out, a job may be called done on their
+// account.
+void Scrubber::hurry() {
+  credit_bytes_ = bytes_each_interval;
+  hurried_ = true;
+  if (alarm_->is_set()) rest();
+}
+
+void Scrubber::rest() { alarm_->set(std::exchange(hurried_, false) ? 0s : interval); }
+
 void Scrubber::wake() {
-  if (shelf_.catalog().entries().empty()) return alarm_->set(interval);
+  if (shelf_.catalog().entries().empty()) return rest();
   credit_bytes_ = std::min(credit_bytes_ + bytes_each_interval, bytes_each_interval);
-  shelf_.audit([this](const auto&) { read_next(); });
+  shelf_.audit([this](const auto&) {
+    const auto& entries = shelf_.catalog().entries();
+    if (entries.lower_bound(next_) == entries.end()) next_ = {};
+    read_next();
+  });
 }
 
 void Scrubber::read_next() {
   const auto& entries = shelf_.catalog().entries();
   const auto entry = entries.lower_bound(next_);
   if (entry == entries.end()) next_ = {};
-  if (entry == entries.end() || credit_bytes_ <= 0) return alarm_->set(interval);
+  if (entry == entries.end() || credit_bytes_ <= 0) return rest();
 
   const ChunkKey key = entry->first;
   next_ = {key.job, key.shard, key.leg + 1};
   credit_bytes_ -= std::max<std::int64_t>(entry->second.bytes(), read_cost_bytes_min);
-  shelf_.reread(key, [this](const std::optional<Bytes>& chunk) {
-    // Damage comes in runs, and a dead disk must not take days to be found out.
-    if (!chunk) credit_bytes_ = bytes_each_interval;
-    read_next();
-  });
+  shelf_.reread(key, [this](const auto&) { read_next(); });
 }
 
 }  // namespace tidewright::store

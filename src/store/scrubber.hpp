@@ -10,13 +10,16 @@ class Scrubber {
   Scrubber(platform::Clock& clock, Shelf& shelf);
 
  private:
+  void hurry();
   void wake();
   void read_next();
+  void rest();
 
   Shelf& shelf_;
   std::unique_ptr<platform::Alarm> alarm_;
   ChunkKey next_;
   std::int64_t credit_bytes_ = 0;
+  bool hurried_ = false;
 };
 
 }  // namespace tidewright::store

@@ -19,9 +19,13 @@ constexpr auto erased_jobs_refused_for = 10s;
 
 Shelf::Shelf(platform::Platform platform, std::function<void()> changed)
     : platform_(platform),
-      changed_(changed),
+      changed_(std::move(changed)),
       later_(platform.clock),
-      log_(platform, changed),
+      log_(platform,
+           [this] {
+             if (log_.failing()) suspect_();
+             changed_();
+           }),
       retry_(platform.clock.alarm([this] {
         unmarked_ = std::exchange(unwritten_, {});
         recover_next();
@@ -228,6 +232,7 @@ void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
                     "store: lost shard {}, leg {}, at {} in {}: {}", key.shard, key.leg, place.offset,
                     place.file, why);
   catalog_.remove(key);
+  suspect_();
   changed_();
 }
 

@@ -22,6 +22,9 @@ class Shelf {
   // A disk that the store has filled still has some room, though not for the chunk that it last refused.
   std::string fault() const { return log_.fault(refused_bytes_); }
 
+  // `suspect` is called when a read or a write has failed, and so other chunks may be lost too.
+  void on_suspicion(std::function<void()> suspect) { suspect_ = std::move(suspect); }
+
   // What a `put` of this chunk would meet with.
   Verdict ask(const Ticket& ticket);
   // For a checked chunk. The verdict is never `wanted`.
@@ -51,7 +54,7 @@ class Shelf {
   void drop(ChunkKey key, const Place& place, std::string_view why);
 
   platform::Platform platform_;
-  std::function<void()> changed_;
+  std::function<void()> changed_, suspect_ = [] {};
   Later later_;
   Log log_;
   Catalog catalog_;

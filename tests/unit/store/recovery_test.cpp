@@ -140,6 +140,18 @@ TEST(Scrub, HurriesThroughARuinedDisk) {
   EXPECT_EQ(legs_on(cluster, 1), Legs{});
 }
 
+TEST(Scrub, GoesRightRoundAtOnceWhenAWriteFails) {
+  Cluster cluster(2);
+  cluster.job = sample::make_job(800, 400, 200);
+  cluster.keep_shard(0, 0);
+  cluster.world.run_for(5s);  // so that it is part of the way round
+  cluster.tamper(1, [](Bytes& bytes) { std::ranges::fill(bytes, std::byte{0}); });
+  cluster.drive(1).sync_failure_chance = 1;
+  cluster.begin_keep(0, {sample::id, 1, 0});
+  cluster.world.run_for(500ms);
+  EXPECT_EQ(legs_on(cluster, 1), Legs{});
+}
+
 TEST(Copy, GivesANodeOnlyWhatItLacks) {
   for (const bool spare : {false, true}) {
     Cluster cluster(4);
