@@ -24,10 +24,11 @@ These choices rest on reasoning. The other options were not built.
 | **After done, a read from the small side of a partition printed 6 of 121 records, and exited 0.** | A partition test, and one soak in three | Fixed: such a read now fails |
 | Legs lost behind a living home were not traced again until the end. `stored_until` stayed 0, and reads were empty. | Killing the first nodes after others had joined | Fixed |
 | After a reset, one link stayed dead for good, and a home's legs crawled. | The reset test: 3 of 8 repeats before the fix, 0 of 14 after | Fixed |
-| While the coordinator changes, a paused job may blame etcd, though etcd is well. | Killing three nodes of four: once in four runs | **Open.** That test can fail on it. |
+| While the coordinator changes, a paused job may blame etcd, though etcd is well. | Killing three nodes of four: once in four runs | Fixed: etcd is blamed only if it did not answer |
+| **A job was called done while 28 of its chunks had one copy on a disk that had died 9 seconds before.** The node knew that it could not write, but its scrub woke only every 5 seconds, and stopped at the end of its list. | The dying-disk test, in a later run of the suite; it had passed before | Fixed: a failed read or write starts the scrub at once |
 
 It also saw poor balance when a step is dear and particles are few: 44% evenness on 9 nodes, early on. And one commit
-changed the bits of results without a new version. No test would have noticed.
+changed the bits of results without a new version. No test would have noticed; now `test_pinned_bits.py` would.
 
 ## The last runs
 

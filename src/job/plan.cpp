@@ -4,6 +4,8 @@
 
 #include <cmath>
 
+#include "base/arithmetic.hpp"
+
 namespace tidewright::job {
 namespace {
 
@@ -17,8 +19,6 @@ constexpr std::uint64_t bricks_per_node = 8;
 constexpr double leg_steps_per_thread = 16e6;
 constexpr std::uint64_t leg_bytes_per_node = 6 * MiB;
 constexpr std::uint64_t chunk_bytes_wanted = 2 * MiB;
-
-std::uint64_t divide_up(std::uint64_t a, std::uint64_t b) { return (a + b - 1) / b; }
 
 field::BrickShape with_halo(const Job& job, field::Index cells) {
   field::BrickShape shape{cells, job.plan.bricks.halo};

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import pytest
 from harness import BINARY, PATIENCE_S, ROOT, tidewright
 
-WALKTHROUGHS = ["docs/tutorial.md", "docs/python.md"]
+WALKTHROUGHS = ["README.md", "docs/tutorial.md", "docs/python.md"]
 DOCUMENTS = [
     str(path.relative_to(ROOT))
     for pattern in ("*.md", "docs/*.md", "examples/*/*.md", "deploy/*.md")
