@@ -30,3 +30,15 @@ with backoff stands behind that. After three tries the home steps the particle i
 **A trap.** A result at the step where two legs meet can belong to either: a particle may stop at the end of one, or meet a fill value at the
 start of the next. The first version decided from the home's own state. A stale result from an earlier home could then have been put in
 the wrong leg. Particles now carry the parity of their leg, and `home_test.cpp` keeps the case.
+
+**What going home costs.** We did not build particles that carry on. A leg as long as the whole run bounds what they could gain, since it never
+goes home and makes no checkpoint. The jet to time 8, on 32 shared cores, two runs each:
+
+| Steps in a leg | Seconds | Processor seconds |
+|---|---|---|
+| 400 | 11.4, 9.2 | 179, 185 |
+| 1,200 (the default at full length) | 11.4, 9.0 | 165, 163 |
+| 6,400: never home | 9.8, 9.3 | 158, 150 |
+
+So at most 6% of the processor time, and less than the noise in seconds. Rolling a member back was not built either: resending after a kill or a
+pause in the jet repeated 0.2% and 0.5% of the steps, where a rollback must repeat at least one whole leg, 5%.
