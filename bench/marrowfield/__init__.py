@@ -49,7 +49,7 @@ def timed_in_parallel(work, items):
 class Marrowfield:
     def __init__(self, name):
         self.folder = Path(os.environ.get("TIDEWRIGHT_WINDS", "/var/tmp/tidewright-winds")) / name
-        python = os.environ.get("PYTHON", ROOT / "build/venv/bin/python")
+        python = os.environ.get("PYTHON", "/usr/bin/python3")  # `make` gives it netCDF4
         subprocess.run(
             [python, EXAMPLE / "winds.py", self.folder, *f"{SIZE} {LAYOUTS[name]}".split()], check=True
         )
