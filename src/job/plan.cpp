@@ -81,9 +81,10 @@ Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
 // A few shards for each node, so that those of a lost node go to several others.
 std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t shards = cluster.nodes * (cluster.nodes <= 128 ? 4 : 1);
-  const std::uint64_t even =
-      divide_up(job.seeding.count, std::max<std::uint64_t>(shards / job.field.members, 1));
+  std::uint64_t even = divide_up(job.seeding.count, std::max<std::uint64_t>(shards / job.field.members, 1));
   const std::uint64_t fits = chunk_bytes_wanted / leg_bytes(job, job.plan.leg_steps);
+  // With so few, one shard more would double a home's work, so each gets the same number.
+  if (cluster.nodes > 128 && fits > 0) even = divide_up(even, divide_up(even, fits));
   return std::max<std::uint64_t>(std::min(std::max<std::uint64_t>(even, 64), fits), 1);
 }
 

@@ -12,9 +12,19 @@ void Owners::set_view(std::shared_ptr<const membership::View> view, NodeId self)
   if (blocks_.size() > 8) blocks_.clear();
 }
 
-const Owners::Servers& Owners::servers_of(std::uint32_t member) {
-  const Team team = team_of(member, bricks_.field().members, view_->members.size());
-  const auto [found, fresh] = servers_.try_emplace(team.first);
+const Owners::Servers& Owners::group_of(std::uint32_t member) {
+  const Team team = team_of(member);
+  if (!team.includes(self_)) return servers_in(team);
+  const membership::Groups groups(view_->members.size());
+  const std::size_t group = groups.group_of(self_);
+  const NodeId first = std::max(team.first, groups.node(group, 0));
+  const std::size_t end =
+      std::min<std::size_t>(team.first + team.size, groups.node(group, 0) + groups.size_of(group));
+  return servers_in({first, static_cast<NodeId>(end - first)});
+}
+
+const Owners::Servers& Owners::servers_in(Team team) {
+  const auto [found, fresh] = servers_.try_emplace({team.first, team.size});
   Servers& servers = found->second;
   if (!fresh) return servers;
 

@@ -24,14 +24,22 @@ class Owners {
   explicit Owners(const field::Bricks& bricks) : bricks_(bricks) {}
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
-  const Servers& servers_of(std::uint32_t member);  // until the next view
+  // These last until the next view.
+  const Servers& servers_of(std::uint32_t member) { return servers_in(team_of(member)); }
+  // The part of the team that is in this node's group, as if it were all of it.
+  const Servers& group_of(std::uint32_t member);
   NodeId owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const;
 
  private:
+  Team team_of(std::uint32_t member) const {
+    return placement::team_of(member, bricks_.field().members, view_->members.size());
+  }
+  const Servers& servers_in(Team team);
+
   const field::Bricks& bricks_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
-  std::map<NodeId, Servers> servers_;  // by the team's first node
+  std::map<std::pair<NodeId, NodeId>, Servers> servers_;  // by the team's first node and size
   // By the team's threads. Cutting is dear, and most new views change only who is present.
   std::map<std::vector<std::uint32_t>, std::vector<std::uint16_t>> blocks_;
 };

@@ -25,12 +25,15 @@ constexpr double crowd_particles_min = 6;
 constexpr double loads_wanted = 1.9;
 constexpr double thrift_max = 8;
 
+// Up to here, keeping crowds in groups gains little and loads three times as much.
+constexpr NodeId small_team_max = 64;
+
 double lasting_us(exchange::Exchange::Backlog backlog) { return (backlog.now_us + 3 * backlog.usual_us) / 4; }
 
 }  // namespace
 
 Placement::Placement(const field::Bricks& bricks, std::uint64_t particles, const exchange::Exchange& exchange)
-    : owners_(bricks), particles_(particles), exchange_(exchange) {}
+    : bricks_(bricks), owners_(bricks), particles_(particles), exchange_(exchange) {}
 
 void Placement::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   double threads = 0;
@@ -40,6 +43,13 @@ void Placement::set_view(std::shared_ptr<const membership::View> view, NodeId se
   share_ = std::max<int>(view->members[self].threads, 1) / threads;
   self_ = self;
   owners_.set_view(std::move(view), self);
+}
+
+Crowds* Placement::crowds_of(std::uint32_t member) {
+  const Team team = owners_.servers_of(member).team;
+  const std::uint64_t per_home = particles_ / bricks_.field().members / team.size;
+  if (team.size <= small_team_max || !team.includes(self_) || per_home < bricks_.count()) return nullptr;
+  return &crowds_.try_emplace(member, bricks_.count(), static_cast<double>(per_home)).first->second;
 }
 
 // A difference of much less than a batch delay is not worth a replica, whatever a round takes.
@@ -76,9 +86,10 @@ Placement::Backlog Placement::backlog(NodeId node, const Here& here, double unkn
 }
 
 NodeId Placement::choose(const Parcel& parcel, const Here& here) {
-  const Owners::Servers& servers = owners_.servers_of(parcel.member);
+  const Owners::Servers& servers =
+      parcel.stays_in_group ? owners_.group_of(parcel.member) : owners_.servers_of(parcel.member);
   Streams& streams = streams_[parcel.member];
-  if (parcel.window > streams.window) begin_window(streams, parcel.window, servers);
+  if (parcel.window > streams.window) begin_window(streams, parcel.window, owners_.servers_of(parcel.member));
   Stream& stream = streams.by_brick[parcel.brick];
   stream.particles += parcel.particles;
   stream.work_us += parcel.work_us;

@@ -9,6 +9,7 @@
 #include <unordered_map>
 
 #include "exchange/exchange.hpp"
+#include "placement/crowds.hpp"
 #include "placement/owners.hpp"
 
 namespace tidewright::placement {
@@ -23,6 +24,7 @@ class Placement {
     std::uint32_t particles = 0;
     double work_us = 0;
     std::optional<field::BrickIndex> from;  // where they were stepped; nothing if their home releases them
+    bool stays_in_group = false;            // which then has an owner of its own for every brick
   };
   // How things stand on this node.
   struct Here {
@@ -34,6 +36,8 @@ class Placement {
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   NodeId choose(const Parcel& parcel, const Here& here);
+  // Null unless this node is in the member's team, which is large, and has enough particles to judge by.
+  Crowds* crowds_of(std::uint32_t member);
   // The time in which a thread gives each of its particles one visit: the scale of any backlog.
   double round_us(double visit_ns) const;
   // This node's part of the cluster's threads.
@@ -60,6 +64,7 @@ class Placement {
   double nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const;
   Backlog backlog(NodeId node, const Here& here, double unknown_us) const;
 
+  const field::Bricks& bricks_;
   Owners owners_;
   std::uint64_t particles_;
   const exchange::Exchange& exchange_;
@@ -67,6 +72,7 @@ class Placement {
   double particles_per_thread_ = 0, share_ = 1;
   double thrift_ = 1;                         // multiplies the price of a load
   std::map<std::uint32_t, Streams> streams_;  // by member
+  std::map<std::uint32_t, Crowds> crowds_;    // by member
 };
 
 }  // namespace tidewright::placement

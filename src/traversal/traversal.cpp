@@ -75,9 +75,36 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   if (rounds < shedding_rounds || now < next_shedding_ || around_.exchange.crowded()) return;
   next_shedding_ = now + around_.exchange.batch_delay();
   const Work::Visit excess = scheduler_.take_excess();
-  dispatch(excess.queue.member, {excess.queue.window, excess.queue.brick, false}, excess.particles,
-           excess.queue.brick);
+  const auto [window, member, brick] = excess.queue;
+  Bins bins;
+  for (std::size_t at = 0; at < excess.particles.size(); at += kit_->particle_bytes) {
+    const ByteView particle = ByteView(excess.particles).subspan(at, kit_->particle_bytes);
+    append(bins[Departure::of(window, brick, particle).key()], particle);
+  }
+  for (const auto& [key, particles] : bins) dispatch(member, Departure::of(key), particles, brick);
   scheduler_.survey();
+}
+
+// Those that set out from a crowd stay in this group for their leg. Every group has its share of homes,
+// so the crowd is spread evenly, and cannot gather where its bricks' owners are.
+void Traversal::mark_crowds(std::span<std::byte> particles) {
+  const Kit& kit = *kit_;
+  const auto member =
+      static_cast<std::uint32_t>(load<ParticleHeader>(particles.data()).trajectory / kit.job->seeding.count);
+  placement::Crowds* crowds = placement_.crowds_of(member);
+  if (crowds == nullptr) return;
+  const auto for_each = [&](auto&& visit) {
+    for (std::size_t at = 0; at < particles.size(); at += kit.particle_bytes) {
+      const auto header = load<ParticleHeader>(&particles[at]);
+      if (header.trajectory / kit.job->seeding.count == member)
+        visit(kit.bricks.containing(header.position), particles[at + offsetof(ParticleHeader, flags)]);
+    }
+  };
+  for_each([&](field::BrickIndex brick, std::byte) { crowds->count(brick); });
+  crowds->review();
+  for_each([&](field::BrickIndex brick, std::byte& flags) {
+    if (crowds->is_crowded(brick)) flags |= std::byte{ParticleHeader::stays_in_group};
+  });
 }
 
 void Traversal::send_out_released() {
@@ -85,17 +112,19 @@ void Traversal::send_out_released() {
   Bytes& released = ledger_.released();
   while (!released.empty() && !around_.exchange.crowded()) {
     const std::size_t taken = std::min(released.size(), (MiB / kit.particle_bytes) * kit.particle_bytes);
+    const std::span<std::byte> particles = std::span(released).last(taken);
+    mark_crowds(particles);
     std::map<std::uint32_t, Bins> by_member;
-    for (std::size_t at = released.size() - taken; at < released.size(); at += kit.particle_bytes) {
-      const auto header = load<ParticleHeader>(&released[at]);
-      const Departure to{kit.windows.containing(header.step), kit.bricks.containing(header.position),
-                         (header.flags & ParticleHeader::stays_home) != 0};
-      append(by_member[header.trajectory / kit.job->seeding.count][to.key()],
-             {&released[at], kit.particle_bytes});
+    for (std::size_t at = 0; at < taken; at += kit.particle_bytes) {
+      const ByteView particle = particles.subspan(at, kit.particle_bytes);
+      const auto header = load<ParticleHeader>(particle.data());
+      const auto to = Departure::of(kit.windows.containing(header.step),
+                                    kit.bricks.containing(header.position), particle);
+      append(by_member[header.trajectory / kit.job->seeding.count][to.key()], particle);
     }
     released.resize(released.size() - taken);
     for (auto& [member, bins] : by_member)
-      for (const auto& [key, particles] : bins) dispatch(member, Departure::of(key), particles, std::nullopt);
+      for (const auto& [key, bin] : bins) dispatch(member, Departure::of(key), bin, std::nullopt);
   }
 }
 
@@ -107,9 +136,11 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
     const auto count = static_cast<std::uint32_t>(piece.size() / kit_->particle_bytes);
     const auto work_us = count * visit_ns / 1000;
     const double backlog_us = scheduler_.backlog_ns() / 1000 / around_.threads;
-    const NodeId node = to.stays_home ? self_
-                                      : placement_.choose({member, to.window, to.brick, count, work_us, from},
-                                                          {backlog_us, scheduler_.typical_visit_ns()});
+    const NodeId node =
+        to.stays_home
+            ? self_
+            : placement_.choose({member, to.window, to.brick, count, work_us, from, to.stays_in_group},
+                                {backlog_us, scheduler_.typical_visit_ns()});
     if (node == self_) {
       scheduler_.add({to.window, member, to.brick}, piece);
       scheduler_.add_backlog(count * visit_ns);

@@ -46,6 +46,7 @@ class Traversal {
   std::uint32_t field_loads_percent() const;  // as in exchange::Load
 
  private:
+  void mark_crowds(std::span<std::byte> particles);
   void send_out_released();
   void dispatch(std::uint32_t member, Departure to, ByteView particles,
                 std::optional<field::BrickIndex> from);

@@ -34,8 +34,7 @@ void Work::record(const ParticleHeader& particle, ByteView values) {
 }
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
-  const auto flags = load<std::uint8_t>(&particle[offsetof(ParticleHeader, flags)]);
-  append(departures[Departure{window, brick, (flags & ParticleHeader::stays_home) != 0}.key()], particle);
+  append(departures[Departure::of(window, brick, particle).key()], particle);
 }
 
 void Work::arrive(ByteView particle) {
