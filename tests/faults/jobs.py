@@ -1,5 +1,6 @@
 """Jobs that last by the clock, so that a fault hits them on any machine."""
 
+import random
 import tomllib
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -78,3 +79,34 @@ def flat_out(folder, name, flow, count):
     """A public workload with the built-in physics and the cluster's own plan. It keeps every core busy."""
     time = {"end": 30.0, "step": 0.0025, "record_every": 2.0}
     return Job(write_job(folder, flow, name=name, time=time, particles={"count": count}), count)
+
+
+def crowded(folder, name, count):
+    """Two members, in each of which one moving brick holds nearly all the work."""
+    file = write_job(
+        folder,
+        "vortices",
+        name=name,
+        code=(PHYSICS / "crowd.cpp").read_text(),
+        field={"members": 2},
+        time={"end": 6.0, "step": 0.005, "record_every": 0.25},
+        particles={"count": count},
+        tuning={"brick": [16, 16, 16]},
+    )
+    return Job(file, 2 * count)
+
+
+def listed(folder, name, count):
+    """Seeds from a file, released at their own times and traced backward through tiny bricks."""
+    dice = random.Random(name)
+    rows = [f"{dice.random()},{dice.random()},{dice.random()},{dice.uniform(5, 10)}\n" for _ in range(count)]
+    (folder / f"{name}.csv").write_text("x,y,z,time\n" + "".join(rows))
+    file = write_job(
+        folder,
+        "vortices",
+        name=name,
+        time={"start": 10.0, "end": 0.0, "step": 0.0025, "record_every": 0.5},
+        particles={"count": None, "file": f"{name}.csv"},
+        tuning={"brick": [8, 8, 8]},
+    )
+    return Job(file, count)

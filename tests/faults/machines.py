@@ -106,12 +106,13 @@ def lacking():
 class Machines(Rig):
     """Made by `init` and `node`. Three of the nodes also run etcd."""
 
-    def __init__(self, folder, nodes, with_disks=False):
+    def __init__(self, folder, nodes, with_disks=False, threads_max=1):
         super().__init__(folder, nodes)
         self.addresses = {node: f"{self.ip(node)}:{PORT}" for node in self.nodes}
         self.etcd_nodes = [member * nodes // 3 for member in range(3)]
         self.disks = {}
         self._with_disks = with_disks
+        self._threads_max = threads_max
         self._processes = {}
         self._spaces = {}
 
@@ -139,7 +140,8 @@ class Machines(Rig):
 
     def start(self, nodes):
         for node in nodes:
-            line = [*self._spaces[node].entrance, BINARY, "node", "--cluster", self.file, "--threads", "1"]
+            line = [*self._spaces[node].entrance, BINARY, "node", "--cluster", self.file]
+            line += ["--threads", str(1 + node % self._threads_max)]
             line += ["--data", self.data(node), "--listen", self.addresses[node]]
             with open(self.data(node).with_name("log"), "a") as log:
                 environment = os.environ | self.node_environment

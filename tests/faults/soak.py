@@ -31,7 +31,7 @@ JOBS_AT_ONCE, READERS, DONE_JOBS_KEPT = 3, 3, 4
 class Load:
     """Submits one job after another, reads each when it is done, and deletes the oldest."""
 
-    def __init__(self, clients, nodes, data_folders):
+    def __init__(self, clients, nodes, data_folders, uneven):
         self.clients = clients
         self.data_folders = data_folders
         self.over = threading.Event()
@@ -44,6 +44,8 @@ class Load:
             jobs.synthetic(folder, "ensemble", nodes, flow="vortices", members=3, **pace),
             jobs.on_files(folder, "files", nodes, **pace),
         ]
+        if uneven:
+            self.kinds += [jobs.crowded(folder, "crowd", 400 * nodes), jobs.listed(folder, "listed", 1000 * nodes)]
 
     def run(self, seed):
         clients, dice = self.clients, random.Random(seed)
@@ -101,16 +103,19 @@ def record(clients, load, harmers, minutes, seed):
         load.check_what_is_kept()
 
 
-def soak(folder, scratch, nodes, minutes, seed):
+def soak(folder, scratch, nodes, minutes, seed, uneven=False):
     """The history and the logs go to `folder`, and the cluster to `scratch`."""
     separate = not machines.lacking()
-    rig = machines.Machines(scratch, nodes, with_disks=True) if separate else LocalRig(scratch, nodes)
+    if separate:
+        rig = machines.Machines(scratch, nodes, with_disks=True, threads_max=3 if uneven else 1)
+    else:
+        rig = LocalRig(scratch, nodes)
     try:
         rig.up()
         clients = Clients(rig.command, History(folder))
         kinds = [nemesis.OfProcesses, nemesis.OfNetwork][: 1 + separate]
         harmers = [kind(rig, clients, f"{seed}/{kind.__name__}") for kind in kinds]
-        record(clients, Load(clients, nodes, rig.all_data()), harmers, minutes, seed)
+        record(clients, Load(clients, nodes, rig.all_data(), uneven), harmers, minutes, seed)
         assert not (separate and rig.stopped_by_themselves()), rig.stopped_by_themselves()
     except AssertionError:
         print(rig.call("status").stdout, judge(folder))
@@ -130,6 +135,7 @@ def main():
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=9)
+    parser.add_argument("--uneven", action="store_true", help="add skewed jobs; as root, nodes have 1 to 3 threads")
     parser.add_argument("--cluster", help="an existing cluster's file; its nodes must see the folder's .nc file")
     options = parser.parse_args()
     folder = options.folder.resolve()
@@ -140,10 +146,10 @@ def main():
             return [BINARY, *arguments, "--cluster", options.cluster]
 
         clients = Clients(command, History(folder))
-        record(clients, Load(clients, options.nodes, []), [], options.minutes, options.seed)
+        record(clients, Load(clients, options.nodes, [], options.uneven), [], options.minutes, options.seed)
     else:
         with tempfile.TemporaryDirectory() as scratch:
-            soak(folder, Path(scratch), options.nodes, options.minutes, options.seed)
+            soak(folder, Path(scratch), options.nodes, options.minutes, options.seed, options.uneven)
     verdict = judge(folder)
     print(verdict)
     return not passes(verdict)
