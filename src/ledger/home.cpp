@@ -64,6 +64,11 @@ Home::OpenLeg* Home::leg_of_result(Step step, std::uint8_t flags) {
   return find(odd == (leg % 2 == 1) ? leg : leg - 1);
 }
 
+void Home::expect_record(const RecordHeader& header) {
+  if (const OpenLeg* open = leg_of_result(header.step, header.flags))
+    open->leg.expect_record(header.trajectory - range_.first, header.step);
+}
+
 Result<> Home::take_record(const RecordHeader& header, ByteView values, Instant now) {
   OpenLeg* open = leg_of_result(header.step, header.flags);
   if (open == nullptr) return {};

@@ -102,7 +102,14 @@ void Ledger::note(const Result<>& result) {
 void Ledger::take_records(ByteView records) {
   const platform::Instant now = platform_.clock.now();
   const std::size_t values_bytes = job_.record_bytes(), size = sizeof(RecordHeader) + values_bytes;
-  for (; records.size() >= size; records = records.subspan(size)) {
+  // Each record lands somewhere cold, so the misses are begun some records ahead, where they overlap.
+  constexpr std::size_t records_ahead = 16;
+  std::size_t expected = 0;
+  for (; records.size() >= size; records = records.subspan(size), --expected) {
+    for (; expected < records_ahead && (expected + 1) * size <= records.size(); ++expected) {
+      const auto coming = load<RecordHeader>(&records[expected * size]);
+      if (Home* home = home_of(coming.trajectory)) home->expect_record(coming);
+    }
     const auto header = load<RecordHeader>(records.data());
     Home* home = home_of(header.trajectory);
     if (home == nullptr) continue;

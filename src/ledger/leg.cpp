@@ -60,11 +60,18 @@ std::size_t Leg::place_of(const Account& account, Step step) const {
   return step % every_ == 0 ? step / every_ - begin_ / every_ : places_ - 1;
 }
 
+void Leg::expect_record(std::size_t i, Step step) const {
+  const std::size_t place = step / every_ - begin_ / every_;
+  __builtin_prefetch(&accounts_[i], 1);
+  if (entered_ > 0 && place < places_)
+    __builtin_prefetch(values_.data() + index_of(i, place) * record_bytes_, 1);
+}
+
 Leg::Verdict Leg::take_record(std::size_t i, Step step, ByteView values) {
   Account& account = accounts_[i];
   if (account.stage == Stage::before) return Verdict::repeated;  // from a home that was here before
   if (step < std::max(account.first_step, begin_) || step > end_) return Verdict::differs;
-  const std::size_t place = place_of(account, step), at = i * places_ + place;
+  const std::size_t place = place_of(account, step), at = index_of(i, place);
   std::byte* kept = values_.data() + at * record_bytes_;
   if (filled_[at]) {
     const bool same_step = place + 1 < places_ || account.odd_step == step;
@@ -117,13 +124,13 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) const {
 
     bool fits = account.records == account.records_due;
     for (std::size_t place = 0; place < places_; ++place) {
-      if (!filled_[i * places_ + place]) continue;
+      if (!filled_[index_of(i, place)]) continue;
       const bool odd = place + 1 == places_;
       const Step step = place == 0 ? account.first_step
                         : odd      ? account.odd_step
                                    : (begin_ / every_ + place) * every_;
       fits &= odd || (place == 0 && !account.unrecorded) ? step == end.step : step <= end.step;
-      const ByteView values = ByteView(values_).subspan((i * places_ + place) * record_bytes_, record_bytes_);
+      const ByteView values = ByteView(values_).subspan(index_of(i, place) * record_bytes_, record_bytes_);
       if (fits) chunk.add(end.trajectory, step, values);
       tally.digest.add(end.trajectory, job_.timeline.time_at(step), values);
     }

@@ -29,6 +29,7 @@ class Leg {
     return ByteView(ends_).subspan(i * particle_bytes_, particle_bytes_);
   }
 
+  void expect_record(std::size_t i, Step step) const;  // only warms the processor's cache
   // The first copy of a result wins. A second one must have the same bytes.
   enum class Verdict { fresh, repeated, differs };
   Verdict take_record(std::size_t i, Step step, ByteView values);
@@ -53,6 +54,8 @@ class Leg {
   // A particle's records have places: one for where it entered, one for each multiple of
   // record_every, and a last one for an ending between multiples.
   std::size_t place_of(const Account& account, Step step) const;
+  // Records of one time come in together, so they lie together.
+  std::size_t index_of(std::size_t i, std::size_t place) const { return place * accounts_.size() + i; }
   void settle(Account& account);
 
   const job::Job& job_;
