@@ -5,6 +5,7 @@ One file for each key decision: the problem, the options and their numbers, what
 **The design**
 - [The job and the target](the-job-and-the-target.md)
 - [Count results, not messages](count-results-not-messages.md)
+- [The target job takes about 22 minutes, if nodes are given the memory](the-target.md)
 
 **Speed**
 - [Hot bricks are replicated by backlog, with no plan](replicas-by-backlog.md)
@@ -17,6 +18,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Reading each wind file once](reading-files-once.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
 - [Clients read straight from the holders](reading.md)
+- [The simulator did not predict 1,000 real nodes within 25%](the-simulator-against-real-machines.md)
 
 **Faults**
 - [Deciding who is alive](who-is-alive.md)

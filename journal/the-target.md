@@ -20,7 +20,7 @@ All 4,096 nodes could be run for only one leg: that took 26 minutes and 16 GB. M
 | One member, `--particle-memory 4GiB` | 102 | 6 hours | 11.9 s | 11.8 s |
 | The same | 102 | a day | 42.4 s | 42.2 s |
 | The same, with a machine lost | 102 | a day | 43.3 s | 42.2 s |
-| **The same, with the default 256 MiB** | 102 | a day | **288 s** | 42.2 s |
+| **The same, with 256 MiB, then the default** | 102 | a day | **288 s** | 42.2 s |
 | All 40 members, 4 GiB, a machine lost, 100 readers | 4,096 | 6 hours | 16.6 s | 11.8 s |
 
 | Simulated, at 4,096 nodes | Mean node | Busiest node |
@@ -46,7 +46,7 @@ The index of its 17,000 chunks is about 15 MB for each stored job. So 4 GiB for 
 ## What breaks first
 
 1. **The default memory.** With 256 MiB, homes release their shards in three waves, and each wave reads the whole field. The day took 6.8 times as long, so the job would take
-   2.4 hours. Nothing warns of it. Jobs that run together share that memory, so eight at once need 6 GiB; it is better to submit them one after another.
+   2.4 hours. So the default is now 256 MiB *a thread*, which is 2 GiB on these machines, and a node logs a warning when shards wait. By the arithmetic above that is one wave; we did not simulate it again. Jobs that run together share that memory, so eight at once need 6 GiB; it is better to submit them one after another.
 2. **The coordinator's one event loop.** Its callbacks, timed on our shared machine, took 0.80 of a core at 4,096 nodes, and the longest took 189 ms. For one member they took 0.03.
    It follows the number of shards. Each client's question walked all 293,800 of them. It no longer does, but we did not repeat the run, so the gain is not measured.
    Each beat still walks them. A job several times larger needs a larger `tuning.shard_size`, or a catalog that is split among groups.

@@ -156,7 +156,11 @@ void add_node(CLI::App& app, Action& action) {
   node.add_flag(
       "--trust-etcd-disk", options->trust_etcd_disk,
       "Start its etcd member without waiting for the others. Only if its data is surely not an old copy");
-  node.callback([&action, options] { action = [options] { return run_node(*options); }; });
+  node.callback([&action, &node, options] {
+    if (node.count("--particle-memory") == 0)
+      options->settings.particle_memory_bytes *= options->settings.threads;
+    action = [options] { return run_node(*options); };
+  });
 }
 
 }  // namespace

@@ -45,7 +45,14 @@ std::size_t Ledger::memory_bytes_of(std::uint32_t shard) const {
 void Ledger::admit(std::size_t memory_bytes) {
   while (!waiting_.empty()) {
     const std::uint32_t number = waiting_.front();
-    if (memory_bytes_ > 0 && memory_bytes_ + memory_bytes_of(number) > memory_bytes) return;
+    if (memory_bytes_ > 0 && memory_bytes_ + memory_bytes_of(number) > memory_bytes) {
+      if (!std::exchange(in_waves_, true))
+        platform_.log.warn(
+            "job {:016x}: {} shards must wait for room, and will load the field again; raise "
+            "--particle-memory",
+            id_, waiting_.size());
+      return;
+    }
     waiting_.pop_front();
     memory_bytes_ += memory_bytes_of(number);
     Shard& shard = shards_.at(number);

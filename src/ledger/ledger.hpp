@@ -72,6 +72,7 @@ class Ledger {
   std::map<std::uint32_t, Shard> shards_;
   std::deque<std::uint32_t> waiting_, unseeded_;
   std::size_t memory_bytes_ = 0;
+  bool in_waves_ = false;
   Bytes released_;
   std::optional<Error> failure_;
   std::uint64_t audit_steps_ = 0;
