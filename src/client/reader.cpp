@@ -122,7 +122,9 @@ Result<std::span<const job::Track>> Reader::take() {
 }
 
 void Reader::open_batches() {
-  while (next_ < range_.end && batches_.size() < batches_max_ && job_.shard_of(next_) < located_.end) {
+  // The window opens as batches are taken, so that patience learns of a slow link before much is asked twice.
+  const std::size_t window = std::min<std::size_t>(batches_max_, 2 + batches_opened_ - batches_.size());
+  while (next_ < range_.end && batches_.size() < window && job_.shard_of(next_) < located_.end) {
     Batch batch{.number = batches_opened_++, .shard = job_.shard_of(next_)};
     const job::TrajectoryRange shard = job_.trajectories_of(batch.shard);
     const auto slice_of = [&](Trajectory trajectory) {
