@@ -25,9 +25,7 @@ void Onlooker::read_commit(const RegistryService::Transaction& transaction) {
       on_lead();
     } else if (key.starts_with(control::keys::jobs)) {
       const control::JobRecord record = wire::decode<control::JobRecord>(value).value();
-      const auto known = jobs_.find(record.status.id);
-      const bool unchanged =
-          known != jobs_.end() && wire::encode(known->second) == wire::encode(record.status);
+      const bool unchanged = std::exchange(records_[key], value) == value;
       if (record.uploading || unchanged) continue;
       on_record(record);
       jobs_[record.status.id] = record.status;

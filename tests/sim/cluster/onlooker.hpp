@@ -30,6 +30,7 @@ class Onlooker {
   std::string lead_;
   control::Bulletin bulletin_;
   std::map<JobId, control::JobStatus> jobs_;
+  std::map<std::string, Bytes> records_;  // as last written
 };
 
 }  // namespace tidewright::sim
