@@ -135,7 +135,7 @@ Result<std::vector<std::string>> Client::node_addresses() {
 }
 
 Result<Client::Snapshot> Client::snapshot(JobId id) {
-  auto outcome = enquirer_->ask(ask::Status{id});
+  auto outcome = enquirer_->ask(ask::Status{.job = id, .exact = true});
   const bool confirmed = outcome && outcome->confirmed;
   Result<JobStatus> status = status_in(std::move(outcome), *enquirer_);
   TW_TRY(status);

@@ -39,8 +39,9 @@ struct Submit {
 struct Status {
   JobId job = 0;
   bool linger = false;  // answer when the job ends, or else in a quarter of a second
+  bool exact = false;   // confirm that it is unfinished only if no successor can have finished it
 
-  void serialize(auto& archive) { archive(job, linger); }
+  void serialize(auto& archive) { archive(job, linger, exact); }
 };
 // Answer: ClusterStatus.
 struct Cluster {

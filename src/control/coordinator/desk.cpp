@@ -9,7 +9,7 @@ constexpr std::size_t waiting_max = 4096;  // beyond that a request is dropped, 
 constexpr Duration linger_max = 200ms;
 constexpr Duration erasure_max = 3s;
 constexpr Duration wait_max = 5s;
-// No successor is both chosen and informed much sooner than this after our last write.
+// A successor is seldom both chosen and informed sooner than this after our last write.
 constexpr Duration fresh_for = 1s;
 
 std::optional<JobId> job_in(const Question& question) {
@@ -112,8 +112,12 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
   }
 
   // While a write is in doubt, etcd may be telling others that the job is done.
-  const bool in_doubt =
-      std::holds_alternative<ask::Status>(question) && record->is_open() && book_.is_busy(*id);
+  const auto* status = std::get_if<ask::Status>(&question);
+  const bool open = status != nullptr && record->is_open();
+  // "Seldom" will not do for a reader, who would take prefixes for all that there is.
+  const bool unchecked = open && status->exact && tenure_.checked_at() < ticket.came_at;
+  if (unchecked) tenure_.check([this] { poll(); });
+  const bool in_doubt = unchecked || (open && book_.is_busy(*id));
   const bool confirmed = !in_doubt && tenure_.held_at() > ticket.came_at - fresh_for;
   if (!confirmed && !outlook_.registry_lost && waited < fresh_for) return false;
   std::optional<Answer> answer = look_up(question, waited);

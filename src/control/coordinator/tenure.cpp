@@ -1,5 +1,8 @@
 #include "control/coordinator/tenure.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/wire.hpp"
 
 namespace tidewright::control {
@@ -34,6 +37,22 @@ void Tenure::commit(platform::Registry::Transaction transaction, std::function<v
     done(std::move(revision));
   };
   platform_.registry.commit(std::move(transaction), std::move(answered));
+}
+
+void Tenure::check(std::function<void()> done) {
+  if (deposed_ || std::exchange(checking_, true)) return;
+  get(keys::lead,
+      [this, began = platform_.clock.now(), done = std::move(done)](const Result<Entries>& entries) {
+        checking_ = false;
+        if (!entries) return;
+        const auto lead = std::ranges::find(*entries, keys::lead, &platform::Registry::Entry::key);
+        if (lead != entries->end() && lead->revision == static_cast<Revision>(epoch_)) {
+          checked_at_ = began;
+        } else {
+          deposed_ = true;
+        }
+        done();
+      });
 }
 
 void Tenure::keep_vigil(const Vigil& vigil) {

@@ -21,11 +21,16 @@ class Tenure {
   // Rewrites the vigil if it is due.
   void keep_vigil(const Vigil& vigil);
 
+  // Reads who leads, unless it is doing so already, and then calls `done` if that was answered.
+  void check(std::function<void()> done);
+
   bool deposed() const { return deposed_; }
   // How long the registry has gone without taking a write.
   Duration unanswered_for() { return watch_.now() - answered_at_; }
   // It was still the coordinator at this moment, or later.
   platform::Instant held_at() const { return held_at_; }
+  // The same, by a write or by a check.
+  platform::Instant checked_at() const { return std::max(held_at_, checked_at_); }
 
  private:
   platform::Platform platform_;
@@ -33,9 +38,9 @@ class Tenure {
   Epoch epoch_;
   std::shared_ptr<Tenure*> self_ = std::make_shared<Tenure*>(this);
 
-  bool deposed_ = false, writing_vigil_ = false;
+  bool deposed_ = false, writing_vigil_ = false, checking_ = false;
   Duration answered_at_;
-  platform::Instant held_at_, vigil_due_;
+  platform::Instant held_at_, checked_at_ = held_at_, vigil_due_;
 };
 
 }  // namespace tidewright::control

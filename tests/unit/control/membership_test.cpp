@@ -1,4 +1,5 @@
 // Failure detection and election, on virtual time.
+#include "control/keys.hpp"
 #include "control/route.hpp"
 #include "unit/control/cluster.hpp"
 
@@ -164,6 +165,26 @@ TEST(Election, ASilentCoordinatorIsReplacedAndMisleadsNobodyWhenItWakes) {
   EXPECT_FALSE(cluster.ask(old, ask::Status{1})->confirmed);
   cluster.world.fabric.mend_all();
   EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
+}
+
+// Found by seed 1085222627: a successor finished the job 25 ms after it took over.
+TEST(Election, ACoordinatorThatHasJustBeenReplacedDoesNotTellAReaderThatAJobIsUnfinished) {
+  Cluster cluster(4);
+  ASSERT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
+  cluster.submit(1, 16, 800);
+  cluster.world.run_for(500ms);
+  const NodeId old = cluster.view().coordinator;
+  const ask::Status exactly{.job = 1, .exact = true};
+  EXPECT_TRUE(cluster.ask(old, exactly)->confirmed);
+
+  platform::Registry& registry = cluster.nodes[old].process().registry;
+  bool replaced = false;
+  registry.get(keys::lead, [&](const auto& entries) {
+    registry.commit({.put = {{keys::lead, entries->front().value}}}, [&](auto) { replaced = true; });
+  });
+  ASSERT_TRUE(cluster.world.run_until([&] { return replaced; }, 1s));
+  const auto reply = cluster.ask(old, exactly);
+  EXPECT_FALSE(reply && reply->confirmed);
 }
 
 TEST(Election, ACoordinatorGivesWayIfItIsSlowOrCannotReachTheRegistry) {
