@@ -1,0 +1,25 @@
+#!/usr/bin/python3
+"""Draws docs/pictures/scaling.png from the measured runs in scaling.csv."""
+
+import csv
+from pathlib import Path
+
+from matplotlib.figure import Figure
+
+HERE = Path(__file__).resolve().parent
+
+runs = list(csv.DictReader((HERE / "scaling.csv").read_text().splitlines()))
+figure = Figure(figsize=(6, 3.4), layout="constrained")
+axes = figure.subplots()
+for workload, marker in (("jet", "o"), ("vortices", "s")):
+    own = [run for run in runs if run["workload"] == workload]
+    ratios = [float(run["seconds"]) / float(run["ideal_s"]) for run in own]
+    axes.plot([int(run["nodes"]) for run in own], ratios, marker, label=workload)
+axes.axhline(2.5, color="grey", linestyle="--", label="target at 1,000 nodes")
+axes.set(xscale="log", xlabel="nodes, 8 on each machine", ylabel="time over the ideal", ylim=(1, None))
+sizes = sorted({int(run["nodes"]) for run in runs})
+axes.set_xticks(sizes, map(str, sizes))
+axes.minorticks_off()
+axes.set_title("Measured on cloud machines; each point is one run")
+axes.legend()
+figure.savefig(HERE.parent / "docs/pictures/scaling.png", dpi=100)
