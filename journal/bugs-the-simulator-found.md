@@ -24,6 +24,17 @@ None of these lost data or gave a wrong answer. All but the first were waits tha
 **A wrong guess.** We took the client's bug for fixed once it followed epochs, since its three seeds passed. The story for it would not fail
 without the fix. Finding out why showed the second half, which the seeds had hidden by luck.
 
+## Found by the independent review's fresh seeds
+
+**A silent hole** (seed 1085222627 at a817450). A coordinator that had been cut off trusted its lease for a second. Its successor finished the job 25 ms
+after taking over, so a reader was told "paused" after "done", and took prefixes for a success. We had reasoned that no successor could be that quick.
+A reader's question is now answered only after a read of who leads (ca469c1).
+
+**Still open: slow reads on slow links** (seeds 1085307782 and 1085312643). With 24 KiB of State and links of 2 MB/s, a reader of a done job has not finished
+180 s after healing. Nothing false is read. In the first seed, 48% of what readers received was asked for twice. Opening the reader's window gradually left 39%, and was kept.
+Closing it again when answers are slow left 34%, and not counting silence while other answers flow left 45%; neither made the seed pass. The second seed
+wastes only a tenth, so its links may simply be too slow for the limit. The limit is unchanged.
+
 ## Where the check was wrong
 
 Four times the fault was the simulator's. Each change is as narrow as we could make it.
