@@ -9,7 +9,6 @@ One file for each key decision: the problem, the options and their numbers, what
 
 **Speed**
 - [Hot bricks are replicated by backlog, with no plan](replicas-by-backlog.md)
-- [A crowd stays in its homes' groups for a leg](crowds-stay-in-groups.md)
 - [What the two tiers buy](two-tiers.md)
 - [Stepping threads run the event loop](no-thread-for-the-loop.md)
 - [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
@@ -19,6 +18,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Reading each wind file once](reading-files-once.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
 - [Clients read straight from the holders](reading.md)
+- [A crowd stays in its homes' groups for a leg](crowds-stay-in-groups.md)
 - [The simulator did not predict 1,000 real nodes within 25%](the-simulator-against-real-machines.md)
 
 **Faults**
