@@ -12,6 +12,7 @@ SEEDS ?= 2000
 SANITIZED_SEEDS ?= 40
 FUZZ_SECONDS ?= 20
 
+THOUSAND = tests/system/test_thousand_nodes.py
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
 CTEST = ctest -j $(JOBS) --timeout 600 --output-on-failure
 # A test cluster keeps several cores busy.
@@ -47,7 +48,8 @@ test-sim: built
 	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
 
 test-system: built venv
-	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults
+	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore $(THOUSAND)
+	build/venv/bin/python -m pytest $(THOUSAND)
 
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
