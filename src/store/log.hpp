@@ -47,6 +47,8 @@ class Log {
   void erase(JobId job);
   // Someone else has cut the file short or removed it, so it takes no more chunks.
   void note_shrunk(const std::string& name, std::uint64_t size);
+  // The file takes no more chunks.
+  void leave(const std::string& name);
 
  private:
   struct Write {
@@ -62,7 +64,6 @@ class Log {
   void append_group();
   void finish_group();
   std::string file_for(JobId job);
-  void leave(const std::string& name);
   void fail(const Error& error);
   void start_step(std::function<void()> then);
   platform::Disk::Done<> part_of_step(const std::string& name);

@@ -231,6 +231,8 @@ void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
   platform_.log.log(news ? spdlog::level::warn : spdlog::level::debug,
                     "store: lost shard {}, leg {}, at {} in {}: {}", key.shard, key.leg, place.offset,
                     place.file, why);
+  // If the file was cut short, whatever is appended lands elsewhere than we think.
+  log_.leave(place.file);
   catalog_.remove(key);
   suspect_();
   changed_();

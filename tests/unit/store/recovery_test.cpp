@@ -152,6 +152,18 @@ TEST(Scrub, GoesRightRoundAtOnceWhenAWriteFails) {
   EXPECT_EQ(legs_on(cluster, 1), Legs{});
 }
 
+// Found by seed 3607879065: every chunk made again was appended to the cut file, and lost again.
+TEST(Scrub, AFileWithALostChunkTakesNoMore) {
+  Cluster cluster(2);
+  cluster.keep_shard(0, 0);
+  const std::size_t files = cluster.drive(1).files().size();
+  cluster.damage(1, {sample::id, 0, 1});
+  cluster[1].fetch_checkpoint({sample::id, 0, 1}, {}, [](const auto&) {});
+  cluster.world.run_for(1s);
+  cluster.keep_shard(0, 1);
+  EXPECT_EQ(cluster.drive(1).files().size(), files + 1);
+}
+
 TEST(Copy, GivesANodeOnlyWhatItLacks) {
   for (const bool spare : {false, true}) {
     Cluster cluster(4);
