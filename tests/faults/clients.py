@@ -20,6 +20,7 @@ class Clients:
     def __init__(self, command, history):
         self.history = history
         self.watched = []  # the jobs that the readers ask about
+        self.disks_in_place = threading.Lock()  # a disk that is being remounted would be counted as empty
         self._command = command
         self._running = set()
         self._threads = []
@@ -73,7 +74,8 @@ class Clients:
     def count_copies(self, job, folders, settled):
         """`settled` says that all damage so far must have been made good."""
         began = time.time()
-        rows = census.count_copies(census.chunks_on(data, job.id) for data in folders)
+        with self.disks_in_place:
+            rows = census.count_copies(census.chunks_on(data, job.id) for data in folders)
         return self.history.add("census", began, job=job.id, rows=rows, settled=settled)
 
     def in_background(self, task, *arguments):

@@ -94,7 +94,7 @@ class OfProcesses(Nemesis):
 
     def cut_power(self, nodes=None):
         nodes = nodes or self.some()
-        with self.fault(f"cut the power of {nodes}"):
+        with self.clients.disks_in_place, self.fault(f"cut the power of {nodes}"):
             self.rig.cut_power(nodes)
         self.hold()
         self.restart(nodes)
