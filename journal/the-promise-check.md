@@ -30,7 +30,7 @@ These choices rest on reasoning. The other options were not built.
 It also saw poor balance when a step is dear and particles are few: 44% evenness on 9 nodes, early on. And one commit
 changed the bits of results without a new version. No test would have noticed; now `test_pinned_bits.py` would.
 
-## The last runs
+## The first review's last runs
 
 The machine was shared, at load averages of 30 to 100.
 
@@ -49,6 +49,39 @@ all power was cut within seconds of done. Each of its 1,024 chunks was then on t
 The first round came before the last three fixes, and the second before the last one. Those histories hold only the
 clients' side, so the judge did not check that each fault hit a job. Without root, on two cores, 13 chosen tests passed
 and 15 were skipped. The whole suite has not been run that way.
+
+## The second review
+
+Another reviewer, who wrote none of the system, repeated the check. The soak gained `--uneven`: an ensemble that crowds into one
+moving brick where steps are dear, a backward job from a seed file, and nodes of 1 to 3 threads. Real processes shared the machine,
+at load averages of 40 to 450. The two long soaks had 9 namespaces each, and for 13 minutes shared the same 8 cores.
+
+| Commit | What ran | Result |
+|---|---|---|
+| a817450 | Soak, 30 minutes, seed 271292: 584 faults, of which 20 missed; 118 jobs, 4,520 reads, 30.9 million records | **Failed**: 3 counts of copies, which we put down to the rig (below). Every read and digest was right. |
+| a817450 | 200,000 seeds from 1085214387 | **3 failed**: a silent hole, and 2 slow reads |
+| ca469c1 | Soak, 17 minutes, seed 205108: 257 faults, 33 jobs, 1,616 reads, 9.8 million records | Passed |
+| ca469c1 | 1,000,000 seeds from 3607126145, and 50,000 from 3608126145 | **12 failed**: 7 slow reads, 2 torn files, 1 stuck client, 2 with cut links |
+| ba3363f | 200,000 seeds from 7378506804 | **2 failed**: a slow read, and one with cut links |
+| ba3363f | The fault suite | 122 of 122 passed, in 255 s |
+
+No 30-minute soak has run on ba3363f. All but the first 200,000 and the 50,000 seeds ran on 16 machines of 8 cores, for 12.4 core-hours.
+
+| Found | Seeds | Outcome |
+|---|---|---|
+| **After done, a read gave prefixes and succeeded.** A coordinator that had just been replaced still trusted its lease. | 1085222627 | Fixed in ca469c1, and not seen in 1,250,000 seeds since |
+| A file that was cut short under a living node was still appended to, so every repair was lost again. The real disk's sync notices a changed size, and the simulated one does not. | 3607879065, 3607703624 | Fixed in ba3363f |
+| With 24 KiB of State, a reader of a done job has not finished 180 s after healing. In the two seeds that we traced, links were 2 MB/s and it was still advancing. The other eight only look the same. | 1085307782, 1085312643, 7378663572 | **Open** |
+| A client whose submission was under way when all power was cut never reaches the coordinator again, though other clients do. | 3608098268 | **Open**; cause unknown |
+| With two links cut for good, a job on wind files stays `running`, gives no reason, and does not end. | 3607281483 | **Open**; cause unknown |
+| With links cut for good, a deleted job is not erased everywhere. | 3607805839, 7378508883 | **Open**; cause unknown |
+
+These seeds of the open faults all fail on ba3363f. None of them showed a false answer.
+
+**The three counts.** Of the soak's 122 counts of copies, three overlapped a power cut, and those were the three that failed. The rig was killing
+and remounting the disks, and the count took them for empty. After each restart all nine nodes reported, and the jobs stayed done. That is the
+system's own word, so those three jobs have no independent count. A count now waits until the disks are back;
+someone else checked that change, and one soak of 90 seconds has passed with it.
 
 ## Where the tests were wrong
 
