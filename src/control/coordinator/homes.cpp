@@ -6,6 +6,12 @@
 #include "placement/teams.hpp"
 
 namespace tidewright::control {
+namespace {
+
+// Of one job. Later shards wait here for a home, so that pulses and reports stay far smaller than a frame.
+constexpr std::uint32_t shards_per_node_max = 1024;
+
+}  // namespace
 
 // Deals shards to the least loaded nodes of their member's team.
 class Homes::Chooser {
@@ -34,6 +40,10 @@ class Homes::Chooser {
     ++shards_[node];
     queue.insert(place_of(node));
     return node;
+  }
+
+  bool has_room_for(std::uint32_t shard) {
+    return shards_[std::get<NodeId>(*queue_of(shard).begin())] < shards_per_node_max;
   }
 
   // If another node would be clearly less loaded with the shard than `home` is, takes it off `home`.
@@ -215,6 +225,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     const bool homeless = needs_home(shard, census, present > 0);
     if (!homeless && !(spread && shard.homes.size() == 1 && !shard.ordered && first_leg + 2 < legs)) continue;
     if (!chooser) chooser.emplace(*this, census.view);
+    if (!chooser->has_room_for(index)) continue;
     if (!homeless && !chooser->relieve(index, shard.homes.front())) continue;
 
     std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);

@@ -52,6 +52,16 @@ TEST(Jobs, ADeadHomesShardsResumeFromTheirLastChunksOnSeveralNodes) {
   EXPECT_GE(cluster.least_copies(1, 32, 8), 2);
 }
 
+// Ordered all at once, a million shards made a pulse larger than a frame, and each coordinator aborted in
+// turn.
+TEST(Jobs, ShardsBeyondWhatNodesMayHaveInHandWaitForAHome) {
+  Cluster cluster(3);
+  cluster.submit(1, 4000, 1);
+  cluster.world.run_for(200ms);
+  for (const auto& node : cluster.nodes) EXPECT_EQ(node.tracer->orders.size(), 1024U);
+  EXPECT_TRUE(cluster.await(1, JobState::done, 20s));
+}
+
 TEST(Jobs, AHomeThatWakesGivesUpItsShards) {
   Cluster cluster(8);
   cluster.submit(1, 16, 40);
