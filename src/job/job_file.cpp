@@ -19,6 +19,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t text_bytes_max = 1 * MiB;
 constexpr std::int64_t members_max = 65'536;
+constexpr std::int64_t cells_in_all_max = std::int64_t{1} << 36;  // so that 32 bits count even small bricks
 constexpr double snapshots_max = 50'000;  // of a synthetic field; the job carries each one's time
 
 Result<std::string> read_text(const fs::path& path) {
@@ -68,6 +69,8 @@ void read_synthetic(const Section& field, const Section& time, field::Flow flow,
   field::Index cells{};
   std::ranges::copy(field.wholes("cells", flow == field::Flow::double_gyre ? 2 : 3, 1, 16'384),
                     cells.begin());
+  if (std::int64_t{1} * cells[0] * cells[1] * cells[2] > cells_in_all_max)
+    field.refuse("cells", "makes more cells than [4096, 4096, 4096] does; use fewer");
   job.field = field::describe_flow(flow, cells);
   if (field.has("members")) job.field.members = field.whole("members", 1, members_max);
   const double interval = field.positive("interval", "0.25");

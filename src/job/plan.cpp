@@ -88,6 +88,23 @@ std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
   return std::max<std::uint64_t>(std::min(std::max<std::uint64_t>(even, 64), fits), 1);
 }
 
+// Every node keeps a few bytes for each brick, and the kernels count within one in 32 bits.
+Result<> check_bricks(const Job& job) {
+  constexpr std::uint64_t bricks_max = 1 << 25, brick_bytes_max = 256 * MiB;
+  std::uint64_t count = 1;
+  for (int axis = 0; axis < 3; ++axis)
+    count *= divide_up(std::max(job.field.axes[axis].cells(), 1), job.plan.bricks.cells[axis]);
+  if (count > bricks_max)
+    return bad_input(
+        fmt::format("tuning.brick: the field would have over {} bricks; give larger ones, or the nodes more "
+                    "--field-memory",
+                    bricks_max));
+  if (field::Bricks(job.field, job.plan.bricks).floats_max() * sizeof(float) > brick_bytes_max)
+    return bad_input(fmt::format("tuning.brick and tuning.halo make bricks of over {} MiB; lower either",
+                                 brick_bytes_max / MiB));
+  return {};
+}
+
 }  // namespace
 
 Result<> complete_plan(Job& job, const ClusterShape& cluster) {
@@ -104,9 +121,11 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
     return bad_input(
         fmt::format("tuning.shard_size and tuning.leg_steps make chunks of over {} MiB; lower either",
                     chunk_bytes_max / MiB));
-  if (divide_up(job.seeding.count, plan.shard_size) * job.field.members > (1U << 22))
-    return bad_input("particles.count: the job would have over 4 million shards; split it into several");
-  return {};
+  if (divide_up(job.seeding.count, plan.shard_size) * job.field.members > shards_max)
+    return bad_input(fmt::format(
+        "particles.count: the job would have over {} shards; raise tuning.shard_size, or split it",
+        shards_max));
+  return check_bricks(job);
 }
 
 }  // namespace tidewright::job

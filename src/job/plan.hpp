@@ -15,8 +15,10 @@ struct ClusterShape {
 
 // No chunk is larger than this, so each fits in a frame.
 constexpr std::size_t chunk_bytes_max = 12 * MiB;
+constexpr std::uint64_t shards_max = 2'000'000;
 
 // Fills in whatever job.plan leaves at 0. The physics' columns and state must be known.
+// A plan that would overwhelm a node is bad input.
 Result<> complete_plan(Job& job, const ClusterShape& cluster);
 
 }  // namespace tidewright::job

@@ -12,7 +12,6 @@ constexpr std::size_t piece_bytes = 512 * KiB;
 constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
-constexpr std::uint64_t shards_max = 2'000'000;
 constexpr Duration upload_given_up_after = 10min;
 
 Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
@@ -25,9 +24,8 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
       job.plan.shard_size == 0 || job.plan.leg_steps == 0) {
     return failure("the job is incomplete: it has no particles, no steps or no plan");
   }
-  if (job.seeding.count / job.plan.shard_size >= shards_max / job.field.members) {
-    return bad_input(
-        fmt::format("the job has over {} shards: raise tuning.shard_size, or split it", shards_max));
+  if (divide_up(job.seeding.count, job.plan.shard_size) > job::shards_max / job.field.members) {
+    return failure("the job has too many shards");
   }
   if (job.seeding.listed && seed_pieces != divide_up(job.seeding.count, seeds_per_piece)) {
     return failure("the job's seeds did not all arrive: submit it again");

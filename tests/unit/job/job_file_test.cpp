@@ -4,6 +4,7 @@
 
 #include <fstream>
 
+#include "job/plan.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
 
@@ -72,6 +73,7 @@ TEST(JobFile, EachMistakeNamesTheFileAndTheKey) {
                                     "field.source='wind'",
                                     "field.cells=[4,4]",
                                     "field.cells=[4,0,4]",
+                                    "field.cells=[16384,16384,16384]",
                                     "field.interval=0",
                                     "field.interval=1e-9",
                                     "field.members=0",
@@ -122,6 +124,20 @@ TEST(JobFile, ReadsSeedsFromCsv) {
   expect_refusal(read("x,y,z\n0,0,0\n0,nan,0\n", "2"), {"line 3", "finite"});
   expect_refusal(read("x,y,z\n0,1.5,0\n", "1"), {"line 2", "outside the grid"});
   expect_refusal(read("x,y,z,time\n0,0,0,-1\n", "1"), {"line 2", "outside the run"});
+}
+
+// A job is durable before any node sees it, so one that crashed the nodes would do so after every restart.
+TEST(Plan, ThatWouldOverwhelmANodeIsRefused) {
+  const auto refusal = [](const std::string& setting) {
+    Job job = job_of({"field.cells=[4096,4096,4096]", "particles.count=3e6", setting});
+    const Result<> planned = complete_plan(job, {});
+    return planned || planned.error().kind != Error::Kind::bad_input ? "" : planned.error().message;
+  };
+  EXPECT_EQ(refusal("tuning.shard_size=2"), "");
+  EXPECT_TRUE(refusal("tuning.shard_size=1").starts_with("particles.count"));
+  EXPECT_TRUE(refusal("tuning.brick=[1,1,1]").starts_with("tuning.brick"));
+  EXPECT_TRUE(refusal("tuning.brick=[4096,4096,4096]").starts_with("tuning.brick"));
+  EXPECT_TRUE(refusal("tuning.halo=[4096,4096,4096]").starts_with("tuning.brick"));
 }
 
 TEST(Times, AreDatesAndDurationsInTheFilesCalendar) {
