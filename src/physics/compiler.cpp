@@ -58,7 +58,7 @@ template <class T> constexpr T tidewright_hidden(T x) {
 
 std::vector<std::string> options() {
   std::vector<std::string> words = split(
-      "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
+      "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -MMD -w -fmax-errors=3 -fdiagnostics-color=never "
       // The same bits everywhere.
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
       // A mistake must show itself to the guard, and not be optimised into something else.
@@ -139,7 +139,20 @@ std::string summary_of(const std::string& log, const std::string& scratch) {
   return summary.empty() ? fmt::format("\n{:.1000}", log) : summary;
 }
 
-Result<std::string> run_compiler(const fs::path& compiler, const std::string& source, const fs::path& path) {
+struct Compiled {
+  std::string library;
+  bool stands_alone;  // it included no header but ours and the system's
+};
+
+// `rule` is the compiler's list of what it read, in the form of a makefile.
+bool read_only_from(const fs::path& folder, const std::string& rule) {
+  const auto is_ours = [&](const std::string& word) {
+    return word.empty() || word.starts_with(folder.string());
+  };
+  return !rule.empty() && std::ranges::all_of(split(rule, " \\\n"), is_ours);
+}
+
+Result<Compiled> run_compiler(const fs::path& compiler, const std::string& source, const fs::path& path) {
   const ScratchFolder scratch;
   const fs::path& folder = scratch.path();
   const std::string named = (std::ostringstream() << prelude << "#line 1 " << path << '\n'
@@ -153,21 +166,20 @@ Result<std::string> run_compiler(const fs::path& compiler, const std::string& so
 
   std::vector<std::string> command = options();
   command.insert(command.begin(), compiler);
-  command.insert(command.end(),
-                 {"-I", folder, "-iquote", fs::absolute(path).parent_path(), folder / "physics.cpp",
-                  folder / "runtime.o", folder / "maths.o", "-Wl,--version-script", folder / "exports",
-                  "-lstdc++", "-lgcc_s", "-lgcc", "-lc", "-o", folder / "physics.so"});
-  if (succeeds(command, folder / "log")) return read_file(folder / "physics.so");
+  command.insert(command.end(), {"-I", folder, "-iquote", fs::absolute(path).parent_path(),
+                                 folder / "physics.cpp", folder / "runtime.o", folder / "maths.o",
+                                 "-Wl,--version-script", folder / "exports", "-lstdc++", "-lgcc_s", "-lgcc",
+                                 "-lc", "-MF", folder / "rule", "-o", folder / "physics.so"});
+  if (succeeds(command, folder / "log"))
+    return Compiled{read_file(folder / "physics.so"), read_only_from(folder, read_file(folder / "rule"))};
   return bad_input(fmt::format("{} does not compile; correct this:{}", path.string(),
                                summary_of(read_file(folder / "log"), folder)));
 }
 
-// Nothing, if the file includes others of its own: they may have changed.
 std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string& source) {
   const char *cache = std::getenv("XDG_CACHE_HOME"), *home = std::getenv("HOME");
   const bool has_cache = cache && cache[0] == '/';
-  if ((!has_cache && !home) || boost::erase_all_copy(source, " ").find("#include\"") != source.npos)
-    return std::nullopt;
+  if (!has_cache && !home) return std::nullopt;
   std::error_code ignored;
   std::string all = fmt::format("{} {} {}{}{}", fs::canonical(compiler, ignored).string(),
                                 fs::last_write_time(compiler, ignored).time_since_epoch().count(),
@@ -192,10 +204,11 @@ Result<Bytes> compile(const std::string& source, const std::string& path) {
   const std::optional<fs::path> entry = cache_entry(*compiler, source);
   std::optional<std::string> library = entry ? recall(*entry) : std::nullopt;
   if (!library) {
-    const Result<std::string> compiled = run_compiler(*compiler, source, path);
+    const Result<Compiled> compiled = run_compiler(*compiler, source, path);
     TW_TRY(compiled);
-    library = *compiled;
-    if (entry) write_file(*entry, hash_of(*library) + *library);
+    library = compiled->library;
+    // A header of the user's own may have changed by the next time.
+    if (entry && compiled->stands_alone) write_file(*entry, hash_of(*library) + *library);
   }
   const ByteView bytes = std::as_bytes(std::span(*library));
   return Bytes(bytes.begin(), bytes.end());

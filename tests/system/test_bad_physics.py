@@ -84,3 +84,22 @@ def test_good_physics_runs_after_bad(cluster, tmp_path):
     cluster("wait", cluster.submit(write_bad_job(tmp_path, MISDEEDS["segfault"])), expect=1)
     file = write_bad_job(tmp_path, "p.stop()")
     assert cluster.wait(cluster.submit(file))["digest"] == Reference(file).digest
+
+
+@pytest.mark.parametrize("include", ['#include "rate.hpp"', '#include\t"rate.hpp"', "#include <{}/rate.hpp>"])
+def test_a_changed_header_is_compiled_again(tmp_path, include):
+    code = f"""
+        #include <tidewright/physics.hpp>
+        {include.format(tmp_path)}
+        struct Rated {{
+          void step(tidewright::Batch<>& batch, const tidewright::Field& field, double dt) const {{
+            tidewright::rk4(batch, field, rate * dt);
+          }}
+        }};
+        TIDEWRIGHT_PHYSICS(Rated)"""
+    file = write_job(tmp_path, code=code)
+    digests = set()
+    for rate in (1, 2):
+        (tmp_path / "rate.hpp").write_text(f"constexpr double rate = {rate};")
+        digests.add(Reference(file, "--ids", "0:1").digest)
+    assert len(digests) == 2
