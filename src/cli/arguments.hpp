@@ -21,12 +21,14 @@ void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::
 Result<job::Submission> prepare_job(const std::string& job_file, const std::vector<std::string>& settings);
 
 void add_memory_option(CLI::App& command, const char* name, auto& bytes, const char* description) {
-  const auto enough = [](const std::string& text) {
-    return std::stoull(text) >= 64 * KiB ? "" : "that is too little; give a unit, as in 64MiB";
+  const auto sensible = [](const std::string& text) {
+    const std::uint64_t size = std::stoull(text);
+    if (size > 65536 * GiB) return "that is more than any machine has; give a size such as 64MiB";
+    return size >= 64 * KiB ? "" : "that is too little; give a unit, as in 64MiB";
   };
   command.add_option(name, bytes, description)
       ->transform(CLI::AsSizeValue(true).description(""))
-      ->check(enough)
+      ->check(sensible)
       ->type_name("SIZE");
 }
 

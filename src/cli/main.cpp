@@ -1,7 +1,24 @@
 #include <csignal>
 #include <cstdio>
+#include <filesystem>
 
 #include "cli/commands.hpp"
+
+namespace {
+
+// The standard library reports a lack of memory, and some troubles with paths, by throwing.
+tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
+  try {
+    return action();
+  } catch (const std::bad_alloc&) {
+    return tidewright::failure("out of memory");
+  } catch (const std::filesystem::filesystem_error& error) {
+    return tidewright::bad_input("cannot use the path '" + error.path1().string() +
+                                 "': " + error.code().message());
+  }
+}
+
+}  // namespace
 
 int main(int argc, char** argv) {
   using namespace tidewright;
@@ -33,7 +50,7 @@ int main(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
-  const Result<> result = action();
+  const Result<> result = carry_out(action);
   if (result) return 0;
   std::fprintf(stderr, "tidewright: %s\n", result.error().message.c_str());
   return result.error().kind == Error::Kind::bad_input ? 2 : 1;

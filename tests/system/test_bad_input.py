@@ -78,6 +78,13 @@ def test_no_cluster(tmp_path, monkeypatch):
     assert "--nodes" in tidewright("up", "--dir", tmp_path / "one", "--nodes", 1, expect=2).stderr
 
 
+def test_a_folder_or_a_size_that_cannot_be(tmp_path):
+    assert "path ''" in complaint(tidewright("up", "--dir", "", "--nodes", 2, expect=2))
+    assert "too long" in complaint(tidewright("init", "--cluster", "x" * 300, "--etcd", "a:1", expect=2))
+    refused = tidewright("up", "--dir", tmp_path, "--nodes", 2, "--field-memory=-5", expect=2)
+    assert "--field-memory" in refused.stderr
+
+
 def test_a_cluster_that_cannot_be_reached(start_cluster, tmp_path):
     cluster = start_cluster(2)
     cluster.down()
