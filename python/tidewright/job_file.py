@@ -2,6 +2,7 @@
 
 import contextlib
 import copy
+import re
 import tempfile
 import tomllib
 from collections.abc import Iterator, Mapping
@@ -77,14 +78,16 @@ def _plain(value: Any) -> Any:
 
 
 def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
-    def anchored(value: Any) -> Any:
+    def anchored(value: Any, base: str) -> Any:
         if isinstance(value, list):
-            return [anchored(inner) for inner in value]
-        return str(folder / value) if isinstance(value, str) else value
+            return [anchored(inner, base) for inner in value]
+        return str(Path(base, value)) if isinstance(value, str) else value
 
     for section, key in _PATH_KEYS:
         if isinstance(keys := table.get(section), dict) and key in keys:
-            keys[key] = anchored(keys[key])
+            # `files` holds patterns, in which the folder's own name must match only itself.
+            base = re.sub(r"[][*?{}\\]", r"\\\g<0>", str(folder)) if key == "files" else str(folder)
+            keys[key] = anchored(keys[key], base)
 
 
 def _write_seeds(path: Path, seeds: npt.ArrayLike, release: npt.ArrayLike | None) -> Path:

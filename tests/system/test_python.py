@@ -157,6 +157,11 @@ def test_seeds_with_dates_in_another_calendar(tmp_path):
     assert dataset.time[1, -1].isnull()
 
 
+def test_a_job_in_a_folder_whose_name_looks_like_a_pattern(tmp_path):
+    (folder := tmp_path / "run[1]").mkdir()
+    assert tw.reference(write_sphere_job(folder), {"particles.count": 2}).sizes["trajectory"] == 4
+
+
 def test_it_is_typed(tmp_path):
     mypy = [sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "tidewright"]
     assert subprocess.run(mypy, cwd=ROOT / "python", check=False).returncode == 0
