@@ -11,6 +11,7 @@ class Task {
   struct Effort {
     std::uint64_t steps = 0;
     std::uint64_t particles = 0;
+    std::uint64_t visits = 0;
     std::uint64_t field_bytes_generated = 0;
   };
 

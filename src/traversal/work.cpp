@@ -7,7 +7,7 @@ namespace tidewright::traversal {
 using job::ParticleHeader;
 
 Task::Effort Work::run() {
-  Effort effort;
+  Effort effort{.visits = visits.size()};
   if (seeding) {
     const job::TrajectoryRange range = kit->job->trajectories_of(seeding->shard);
     if (const Result<> done = stepper->seed(range, seeding->rows, seeded); !done) error = done.error();

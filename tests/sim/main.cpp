@@ -20,22 +20,26 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   positive("--particle-weight", options.shrinkage.particles, "Particles that one simulated stands for");
   positive("--step-weight", options.shrinkage.steps, "Steps that one simulated stands for");
   positive("--cell-weight", options.shrinkage.cells, "Cells that one simulated stands for, along each axis");
+  command.add_option("--rest-us", options.rest_us, "An idle node looks for tasks no more often than this");
 
   command.add_option("--nodes", options.nodes)->check(CLI::Range(2, 16384));
   positive("--threads", options.threads, "Of each node");
   positive("--nodes-per-machine", options.nodes_per_machine, "They share its cores, network and disk");
-  positive("--cores-per-machine", options.cores_per_machine, "By default there are enough");
-  positive("--speed-spread", options.speed_spread, "The slowest machine's time over the fastest's");
+  positive("--cores-per-machine", options.cores_per_machine, "By default, one for each thread");
+  command.add_option("--machines", options.machines_file, "Their speeds, as in tests/sim/scale/machines.txt");
   positive("--field-memory-mib", options.field_memory_mib, "Of each node");
   positive("--particle-memory-mib", options.particle_memory_mib, "Of each node");
 
   command.add_option("--step-ns", options.step_ns, "For one step of one particle");
   command.add_option("--particle-ns", options.particle_ns, "For each visit of a particle to a brick");
+  command.add_option("--visit-us", options.visit_us, "For each visit, however many particles make it");
   command.add_option("--task-us", options.task_us, "For choosing and starting each task");
   command.add_option("--field-byte-ns", options.field_byte_ns, "For each byte of a brick that is loaded");
-  command.add_option("--file-mb-s", options.file_mb_s, "The field comes at this rate, shared by all nodes");
+  command.add_option("--file-mb-s", options.file_mb_s, "Put the field in files, which give this much in all");
+  command.add_option("--inflate-byte-ns", options.inflate_byte_ns, "For each byte read from them");
   command.add_option("--frame-us", options.frame_us, "For sending and receiving one frame");
   command.add_option("--byte-ns", options.byte_ns, "For sending and receiving each of its bytes");
+  command.add_option("--tunnel-us", options.tunnel_us, "For each frame that enters or leaves a machine");
   command.add_option("--latency-us", options.latency_us, "One way");
   positive("--network-gbit-s", options.network_gbit_s, "Of each machine");
   positive("--disk-mb-s", options.disk_mb_s, "Of each machine");

@@ -16,9 +16,13 @@ class Cluster::Shell {
 
  private:
   void take_tasks() {
+    if (resting_) {
+      called_while_resting_ = true;
+      return;
+    }
     while (loop_.has_free_thread()) {
       std::unique_ptr<traversal::Task> next = node_.next_task();
-      if (!next) return;
+      if (!next) return rest();
       const Duration cost = charge(next->run());
       const auto task = out_.insert(out_.end(), std::move(next));
       loop_.occupy_thread(cost, [this, task](Duration took) {
@@ -28,44 +32,43 @@ class Cluster::Shell {
     }
   }
 
+  void rest() {
+    if (cluster_.costs_.rest == Duration{}) return;
+    resting_ = true;
+    cluster_.world_.after(cluster_.costs_.rest, [this, &loop = loop_] {
+      if (loop.stopped()) return;
+      resting_ = false;
+      if (std::exchange(called_while_resting_, false)) loop.deliver([] {});
+    });
+  }
+
   Duration charge(const traversal::Task::Effort& effort) {
     cluster_.effort_.steps += effort.steps;
+    cluster_.effort_.visits += effort.visits;
     cluster_.effort_.particles += effort.particles;
     cluster_.effort_.field_bytes_generated += effort.field_bytes_generated;
     if (effort.steps > 0) cluster_.last_to_step_ = index_;
     const TaskCosts& costs = cluster_.costs_;
     const double ns = effort.steps * costs.step_ns + effort.particles * costs.particle_ns +
-                      effort.field_bytes_generated * costs.field_byte_ns;
-    return std::min(costs.task + scaled(1ns, ns), costs.task_max) +
-           wait_for_field(effort.field_bytes_generated);
-  }
-
-  Duration wait_for_field(std::uint64_t bytes) {
-    const double rate = cluster_.costs_.field_bytes_per_second;
-    if (rate == 0 || bytes == 0) return {};
-    const Duration now = cluster_.world_.now();
-    field_comes_at_ = std::max(field_comes_at_, now) + scaled(1s, bytes / rate);
-    return field_comes_at_ - now;
+                      effort.visits * costs.visit_ns + effort.field_bytes_generated * costs.field_byte_ns;
+    return std::min(costs.task + scaled(1ns, ns), costs.task_max);
   }
 
   Cluster& cluster_;
   const std::size_t index_;
   EventLoop& loop_;
-  Duration field_comes_at_{};
+  bool resting_ = false, called_while_resting_ = false;
   node::Node node_;
   std::list<std::unique_ptr<traversal::Task>> out_;
 };
 
-void Cluster::add(node::Settings settings, std::shared_ptr<Cores> cores, double slowness) {
+void Cluster::add(node::Settings settings, std::shared_ptr<Cores> cores) {
   Machine& machine = world_.add_machine(settings.address, std::move(cores));
-  places_.push_back({&machine, std::move(settings), slowness});
+  places_.push_back({&machine, std::move(settings)});
 }
 
 void Cluster::start(std::size_t index) {
-  // A wait for files does not hold up the event loop.
-  Process& process =
-      machine(index).start(settings(index).threads + (costs_.field_bytes_per_second > 0 ? 1 : 0));
-  process.loop.slow_down(places_[index].slowness);
+  Process& process = machine(index).start(settings(index).threads);
   process.host<Shell>(*this, index, process);
 }
 

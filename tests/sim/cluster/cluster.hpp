@@ -10,11 +10,13 @@ namespace tidewright::sim {
 struct TaskCosts {
   double step_ns = 50;
   double particle_ns = 100;  // for each one in a task: queueing, sorting and posting it
+  double visit_ns = 0;       // for each brick in a task, which comes cold to the cache
   double field_byte_ns = 1;
   Duration task = 2us;
   Duration task_max = 1h;
-  // If not 0, the field is not computed but waited for: it comes to each node at this rate, as from files.
-  double field_bytes_per_second = 0;
+  // A node that finds no task does not look again for this long. The real one does, so this only saves our
+  // time.
+  Duration rest{};
 };
 
 class Cluster {
@@ -22,7 +24,7 @@ class Cluster {
   Cluster(World& world, TaskCosts costs) : world_(world), costs_(costs) {}
 
   // Nodes are known here by the order of adding, which need not be that of their ids.
-  void add(node::Settings settings, std::shared_ptr<Cores> cores = nullptr, double slowness = 1);
+  void add(node::Settings settings, std::shared_ptr<Cores> cores = nullptr);
   void start(std::size_t index);
 
   std::size_t size() const { return places_.size(); }
@@ -39,7 +41,6 @@ class Cluster {
   struct Place {
     Machine* machine;
     node::Settings settings;
-    double slowness;
   };
 
   World& world_;

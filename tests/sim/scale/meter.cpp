@@ -40,7 +40,9 @@ Meter::~Meter() {
 }
 
 Meter::Reading Meter::read(std::size_t node) const {
-  return {processes_[node]->network.traffic(), processes_[node]->loop.callback_cpu()};
+  const EventLoop& loop = processes_[node]->loop;
+  return {processes_[node]->network.traffic(), loop.callback_time(), loop.task_time(),
+          loop.cores().tunnel_cpu()};
 }
 
 void Meter::time_callbacks(std::size_t node, HostTime& time) {
@@ -83,9 +85,12 @@ void Meter::print_nodes(double elapsed_s) const {
     const auto sum = [](const auto& bytes) { return std::accumulate(bytes.begin(), bytes.end(), 0.0); };
     return (sum(now.traffic.bytes_sent) - sum(then.traffic.bytes_sent)) / elapsed_s / 1e6;
   });
-  row("cores spent on frames", [&](auto, const Reading& now, const Reading& then) {
-    return seconds(now.callback_cpu - then.callback_cpu) / elapsed_s;
-  });
+  const auto time_row = [&](std::string_view what, Duration Reading::*time) {
+    row(what, [&](auto, const Reading& now, const Reading& then) { return seconds(now.*time - then.*time); });
+  };
+  time_row("seconds stepping and loading", &Reading::task_time);
+  time_row("seconds messaging", &Reading::callback_time);
+  time_row("seconds in its machine's tunnel", &Reading::tunnel_cpu);
   row("connections used",
       [&](std::size_t node, auto&&...) { return processes_[node]->network.connections_used_since(began_); });
   row("peak MiB sent and not yet handled",

@@ -9,6 +9,7 @@
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
 #include "store/chunk.hpp"
+#include "supply/file_letters.hpp"
 #include "traversal/letters.hpp"
 
 namespace tidewright::sim {
@@ -25,6 +26,14 @@ Result<job::Submission> planned(const std::string& job_file, const std::vector<s
 
 double brick_floats(const job::Job& job) { return field::Bricks(job.field, job.plan.bricks).floats_max(); }
 
+// What follows a supply letter's head.
+std::size_t wind_bytes(ByteView letter) {
+  supply::FileLetter head;
+  wire::Reader reader(letter);
+  reader(head);
+  return reader.left();
+}
+
 }  // namespace
 
 double Miniature::particle_weight() const { return 1.0 * full.seeding.count / small.job.seeding.count; }
@@ -33,20 +42,23 @@ double Miniature::step_weight() const {
   return particle_weight() * full.timeline.steps / small.job.timeline.steps;
 }
 
-double Miniature::field_byte_weight() const { return brick_floats(full) / brick_floats(small.job); }
-
-// Particles and records grow with the weight. The heads of frames, letters and chunks do not.
+// Particles, records and wind grow with their weights. The heads of frames, letters and chunks do not.
 std::size_t Miniature::weigh(platform::Channel channel, ByteView frame) const {
   const auto beyond = [](std::size_t size, std::size_t head) { return size - std::min(size, head); };
-  std::size_t cargo = 0;
+  std::size_t cargo = 0, wind = 0;
   if (channel == platform::Channel::store) {
     cargo = beyond(frame.size(), sizeof(store::ChunkHeader) + 64);
   } else if (channel == platform::Channel::exchange) {
-    exchange::for_each_letter(frame, [&](const auto&, ByteView letter) {
-      cargo += beyond(letter.size(), sizeof(traversal::ParticlesHead));
+    exchange::for_each_letter(frame, [&](const exchange::Envelope& envelope, ByteView letter) {
+      switch (envelope.topic) {
+        case exchange::Topic::supply: wind += wind_bytes(letter); break;
+        case exchange::Topic::arrivals:
+        case exchange::Topic::records: cargo += beyond(letter.size(), sizeof(JobId)); break;
+        default: cargo += beyond(letter.size(), sizeof(traversal::ParticlesHead));
+      }
     });
   }
-  return frame.size() + cargo * (particle_weight() - 1);
+  return frame.size() + cargo * (particle_weight() - 1) + wind * (field_byte_weight - 1);
 }
 
 Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> settings,
@@ -86,7 +98,8 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
 
   Result<job::Submission> small = planned(job_file, settings, cluster);
   TW_TRY(small);
-  return Miniature{full, std::move(*small)};
+  const double field_byte_weight = brick_floats(full) / brick_floats(small->job);
+  return Miniature{full, std::move(*small), field_byte_weight};
 }
 
 }  // namespace tidewright::sim

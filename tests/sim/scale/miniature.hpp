@@ -16,11 +16,11 @@ struct Shrinkage {
 struct Miniature {
   job::Job full;
   job::Submission small;
+  double field_byte_weight = 1;  // a brick's bytes in the one, over those in the other
 
   // How many of the full job's each of the small one's stands for. Rounding makes them differ from the wish.
   double particle_weight() const;
   double step_weight() const;  // with the particles'
-  double field_byte_weight() const;
   std::size_t weigh(platform::Channel channel, ByteView frame) const;
 };
 

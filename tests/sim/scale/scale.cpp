@@ -2,10 +2,14 @@
 
 #include <fmt/format.h>
 
+#include <fstream>
+#include <sstream>
+
 #include "client/results.hpp"
 #include "physics/reference.hpp"
 #include "sim/cluster/onlooker.hpp"
 #include "sim/cluster/user.hpp"
+#include "sim/scale/archive.hpp"
 #include "sim/scale/meter.hpp"
 
 namespace tidewright::sim {
@@ -14,6 +18,7 @@ namespace {
 using platform::seconds;
 
 constexpr Duration idle_for = 5s, pause_length = 30s, time_max = 24h;
+constexpr double standard_yardstick_ns = 50;
 constexpr std::uint64_t trajectories_checked = 200;
 
 Conditions conditions_of(const ScaleOptions& options, const Miniature& job) {
@@ -22,7 +27,8 @@ Conditions conditions_of(const ScaleOptions& options, const Miniature& job) {
                         .jitter = scaled(1us, options.latency_us * 0.4),
                         .bytes_per_second = options.network_gbit_s * 1e9 / 8 / options.nodes_per_machine,
                         .frame_cpu = scaled(1us, options.frame_us),
-                        .byte_cpu_ns = options.byte_ns};
+                        .byte_cpu_ns = options.byte_ns,
+                        .tunnel_cpu = scaled(1us, options.tunnel_us)};
   conditions.disk.sync_latency = scaled(1ms, options.sync_ms);
   conditions.disk.bytes_per_second =
       options.disk_mb_s * 1e6 / options.nodes_per_machine / job.particle_weight();
@@ -30,22 +36,34 @@ Conditions conditions_of(const ScaleOptions& options, const Miniature& job) {
 }
 
 TaskCosts costs_of(const ScaleOptions& options, const Miniature& job) {
-  // Halos come from peers, so only a brick's own cells are charged to the files.
-  const field::Bricks bricks(job.small.job.field, job.small.job.plan.bricks);
-  double floats = 0;
-  for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick) floats += bricks.box(brick).points();
-  const double small_bytes = floats * sizeof(float) * job.small.job.field.variables.size();
-  const double file_bytes_each = job.full.field.snapshot_bytes() / small_bytes;
   return {.step_ns = options.step_ns * job.step_weight(),
           .particle_ns = options.particle_ns * job.particle_weight(),
-          .field_byte_ns = options.field_byte_ns * job.field_byte_weight(),
+          .visit_ns = 1e3 * options.visit_us,
+          .field_byte_ns = options.field_byte_ns * job.field_byte_weight,
           .task = scaled(1us, options.task_us),
-          .field_bytes_per_second = options.file_mb_s * 1e6 / options.nodes / file_bytes_each};
+          .rest = scaled(1us, options.rest_us)};
+}
+
+// A line for each machine: the yardstick's ns a step on one core, and with all of them busy.
+Result<std::vector<Cores::Slowness>> read_machines(const std::string& path) {
+  if (path.empty()) return std::vector<Cores::Slowness>(1);
+  std::vector<Cores::Slowness> machines;
+  std::ifstream file(path);
+  for (std::string line; std::getline(file, line);) {
+    if (line.starts_with('#')) continue;
+    double alone_ns = 0, together_ns = 0;
+    std::istringstream(line) >> alone_ns >> together_ns;
+    if (!(alone_ns > 0 && together_ns > 0))
+      return bad_input(fmt::format("{}: \"{}\" is not two times", path, line));
+    machines.push_back({alone_ns / standard_yardstick_ns, together_ns / standard_yardstick_ns});
+  }
+  if (machines.empty()) return bad_input(path + " lists no machines");
+  return machines;
 }
 
 class LargeRun {
  public:
-  LargeRun(const ScaleOptions& options, Miniature job)
+  LargeRun(const ScaleOptions& options, Miniature job, const std::vector<Cores::Slowness>& machines)
       : options_(options),
         job_(std::move(job)),
         world_(options.seed, conditions_of(options, job_)),
@@ -55,7 +73,9 @@ class LargeRun {
     world_.fabric.weigh = [this](platform::Channel channel, ByteView frame) {
       return job_.weigh(channel, frame);
     };
-    add_nodes();
+    if (options.file_mb_s > 0)
+      archive_.emplace(world_, job_, ArchiveSpeed{options.file_mb_s * 1e6, options.inflate_byte_ns});
+    add_nodes(machines);
   }
   ~LargeRun() { world_.end(); }
 
@@ -67,18 +87,17 @@ class LargeRun {
   }
 
  private:
-  void add_nodes() {
+  unsigned cores_per_machine() const {
+    return options_.cores_per_machine > 0 ? options_.cores_per_machine
+                                          : options_.nodes_per_machine * options_.threads;
+  }
+
+  void add_nodes(const std::vector<Cores::Slowness>& machines) {
     std::shared_ptr<Cores> cores;
-    double slowness = 1;
     for (std::uint32_t node = 0; node < options_.nodes; ++node) {
-      if (node % options_.nodes_per_machine == 0) {
-        const unsigned enough = options_.nodes_per_machine * (options_.threads + 1);
-        cores = std::make_shared<Cores>(
-            Cores{options_.cores_per_machine > 0 ? options_.cores_per_machine : enough});
-        // Their mean is 1.
-        slowness =
-            (1 + world_.dice.fraction() * (options_.speed_spread - 1)) * 2 / (1 + options_.speed_spread);
-      }
+      if (node % options_.nodes_per_machine == 0)
+        cores = std::make_shared<Cores>(cores_per_machine(),
+                                        machines[node / options_.nodes_per_machine % machines.size()]);
       const std::string host = fmt::format("h{}", node / options_.nodes_per_machine);
       const auto share = [](double mib, double weight) {
         return static_cast<std::uint64_t>(mib * MiB / weight);
@@ -86,9 +105,9 @@ class LargeRun {
       cluster_.add({.address = fmt::format("{}:{}", host, node),
                     .host = host,
                     .threads = options_.threads,
-                    .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight()),
+                    .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight),
                     .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight())},
-                   cores, slowness);
+                   cores);
       world_.after(world_.dice.between(0s, 500ms), [this, node] { cluster_.start(node); });
     }
   }
@@ -125,8 +144,10 @@ class LargeRun {
 
   Result<> trace() {
     Result<control::JobStatus> ended = unavailable("the job did not end");
+    job::Submission submission = job_.small;
+    if (archive_) submission.job.field = archive_->describe();
     User& owner = add_user([&](client::Client& client) {
-      ended = client.submit(job_.small).and_then([&](JobId id) {
+      ended = client.submit(submission).and_then([&](JobId id) {
         id_ = id;
         return client.wait(id, [this](const auto& status) {
           if (status) show_progress(*status);
@@ -151,9 +172,9 @@ class LargeRun {
 
   void show_progress(const control::JobStatus& status) {
     if (world_.now() < progress_due_) return;
-    progress_due_ = world_.now() + 5s;
+    progress_due_ = world_.now() + 1s;
     fmt::print(
-        stderr, "{:.0f} s: {}, {:.0f}% stepped, {:.0f}% stored\n", status.elapsed_s,
+        stderr, "{:.2f} s: {}, {:.2f}% stepped, {:.0f}% stored\n", status.elapsed_s,
         control::name_of(status.state),
         100.0 * cluster_.effort().steps / job_.small.job.trajectories() / job_.small.job.timeline.steps,
         100 * status.share_done);
@@ -209,19 +230,25 @@ class LargeRun {
   }
 
   void print_outcome(const control::JobStatus& status, double elapsed_s) const {
-    const double threads = 1.0 * options_.nodes * options_.threads;
-    const double cores = options_.cores_per_machine == 0
-                             ? threads
-                             : std::min(threads, 1.0 * options_.nodes / options_.nodes_per_machine *
-                                                     options_.cores_per_machine);
+    const double cores =
+        std::min(1.0 * options_.threads, 1.0 * cores_per_machine() / options_.nodes_per_machine) *
+        options_.nodes;
     const double stepping_s = status.steps * job_.step_weight() * options_.step_ns * 1e-9 / cores;
     const traversal::Task::Effort& effort = cluster_.effort();
     fmt::print("done in {:.2f} s, of which the steps alone would take {:.2f} s\n", elapsed_s, stepping_s);
     fmt::print("  {:.1f}% of steps repeated, {:.0f} hops a trajectory, {} changes of view\n",
                100.0 * (effort.steps - status.steps) / status.steps,
                1.0 * status.counts.hops / status.trajectories, views_);
-    fmt::print("  {:.2f} times the field's bytes loaded, halos and all\n",
-               effort.field_bytes_generated * job_.field_byte_weight() / job_.full.field_bytes());
+    fmt::print("  {:.1f} million messages, {:.0f} particles a visit\n", status.counts.messages / 1e6,
+               effort.particles * job_.particle_weight() / effort.visits);
+    if (archive_) {
+      fmt::print("  the files were read {:.2f} times, and once would take {:.2f} s\n",
+                 archive_->bytes_read() / job_.full.field_bytes(),
+                 job_.full.field_bytes() / options_.file_mb_s / 1e6);
+    } else {
+      fmt::print("  {:.2f} times the field's bytes loaded, halos and all\n",
+                 effort.field_bytes_generated * job_.field_byte_weight / job_.full.field_bytes());
+    }
     if (options_.readers > 0) fmt::print("  {} reads, and {} that failed\n", reads_, failed_reads_);
   }
 
@@ -243,6 +270,7 @@ class LargeRun {
   World world_;
   Cluster cluster_;
   Onlooker onlooker_;
+  std::optional<Archive> archive_;
   std::deque<User> users_;
   std::optional<JobId> id_;
   Duration progress_due_{};
@@ -256,7 +284,9 @@ Result<> run_at_scale(const ScaleOptions& options) {
                                 static_cast<std::uint64_t>(options.field_memory_mib * MiB)};
   Result<Miniature> job = shrink(options.job_file, options.settings, shape, options.shrinkage);
   TW_TRY(job);
-  return LargeRun(options, std::move(*job)).run();
+  const auto machines = read_machines(options.machines_file);
+  TW_TRY(machines);
+  return LargeRun(options, std::move(*job), *machines).run();
 }
 
 }  // namespace tidewright::sim

@@ -12,17 +12,21 @@ struct ScaleOptions {
   std::string job_file;
   std::vector<std::string> settings;
   Shrinkage shrinkage{.particles = 32, .steps = 4, .cells = 4};
+  double rest_us = 0;
 
   std::uint32_t nodes = 16;
   std::uint16_t threads = 1;
   std::uint32_t nodes_per_machine = 1;
   std::uint32_t cores_per_machine = 0;  // 0: one for each thread
-  double speed_spread = 1;              // the slowest machine's time over the fastest's
+  std::string machines_file;            // their speeds; if there is none, all are the standard machine
   double field_memory_mib = 64, particle_memory_mib = 256;
 
-  double step_ns = 50, particle_ns = 100, task_us = 5, field_byte_ns = 1;
-  double file_mb_s = 0;  // if not 0: all nodes together wait for the field at this rate
-  double frame_us = 200, byte_ns = 2, latency_us = 700, network_gbit_s = 10;
+  // On the standard machine, where the yardstick takes 50 ns a step.
+  double step_ns = 33, particle_ns = 40, visit_us = 10, task_us = 5, field_byte_ns = 0.4;
+  double frame_us = 54, byte_ns = 2.8, tunnel_us = 0;
+  double latency_us = 700, network_gbit_s = 10;
+  double file_mb_s = 0;  // if not 0, the field is in files, which give all nodes together this much
+  double inflate_byte_ns = 5;
   double disk_mb_s = 500, sync_ms = 2;
 
   std::uint32_t losses = 0, pauses = 0;  // of machines, for good and for 30 s

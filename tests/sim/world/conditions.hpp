@@ -18,6 +18,7 @@ struct NetworkConditions {
   double reorder_chance = 0;  // of a frame being held back while others pass it
   Duration frame_cpu{};       // half is charged to each end
   double byte_cpu_ns = 0;     // likewise
+  Duration tunnel_cpu{};      // if not 0, frames between machines also pass the tunnel of each
 };
 
 struct DiskConditions {

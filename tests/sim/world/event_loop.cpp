@@ -36,14 +36,16 @@ void EventLoop::turn() {
 void EventLoop::occupy_thread(Duration cpu, std::function<void(Duration)> done) {
   TW_CHECK(has_free_thread());
   const Duration took = stretched(cpu), late = ahead();
-  callback_cpu_ += std::exchange(spent_, {});
+  spent_ = {};
+  callback_time_ += late;
+  task_time_ += took;
   ++threads_busy_;
-  ++cores_->wanted;
+  cores_->take();
   scheduler_.after(
       late + took,
       [this, took, done = std::move(done)]() mutable {
         --threads_busy_;
-        --cores_->wanted;
+        cores_->give_back(1);
         deliver([took, done = std::move(done)] { done(took); });
       },
       this);
@@ -56,13 +58,13 @@ void EventLoop::resume() {
 
 void EventLoop::stop() {
   stopped_ = true;
-  cores_->wanted -= std::exchange(threads_busy_, 0);
+  cores_->give_back(std::exchange(threads_busy_, 0));
   scheduler_.cancel_all_of(this);
   ready_.clear();
 }
 
 Duration EventLoop::stretched(Duration cpu) const {
-  return scaled(cpu, slowdown_ * std::max(1.0, (cores_->wanted + 1.0) / cores_->count));
+  return scaled(cpu, slowdown_ * cores_->slowness(scheduler_.now()));
 }
 
 }  // namespace tidewright::sim

@@ -4,15 +4,10 @@
 
 #include <deque>
 
+#include "sim/world/cores.hpp"
 #include "sim/world/scheduler.hpp"
 
 namespace tidewright::sim {
-
-// Cores, which several processes may share. When they are too few, work takes longer in proportion.
-struct Cores {
-  unsigned count = 1;
-  unsigned wanted = 0;  // threads that are running now
-};
 
 class EventLoop {
  public:
@@ -45,7 +40,10 @@ class EventLoop {
 
   bool paused() const { return paused_; }
   bool stopped() const { return stopped_; }
-  Duration callback_cpu() const { return callback_cpu_; }
+  Cores& cores() const { return *cores_; }
+  // What its threads have spent so far.
+  Duration callback_time() const { return callback_time_; }
+  Duration task_time() const { return task_time_; }
 
  private:
   bool can_turn() const { return !stopped_ && !paused_ && !turning_ && has_free_thread(); }
@@ -59,7 +57,7 @@ class EventLoop {
   std::deque<Action> ready_;
   Action look_for_work_;
   std::function<void(const Action&)> caller_;
-  Duration spent_{}, callback_cpu_{};
+  Duration spent_{}, callback_time_{}, task_time_{};
   double slowdown_ = 1;
   bool turning_ = false, paused_ = false, stopped_ = false;
 };

@@ -12,6 +12,7 @@ namespace {
 
 constexpr platform::Peer first_client_peer = platform::Peer{1} << 32;
 constexpr Duration refusal_memory = 100ms;
+constexpr Duration loopback_latency = 30us;
 constexpr Duration first_retransmission = 200ms;
 
 }  // namespace
@@ -128,13 +129,24 @@ void Network::transmit(const SharedConnection& connection, Frame frame) {
       other->inlet_free_at_ = std::max(other->inlet_free_at_, now) + on_wire;
       arrival = std::max(arrival, other->inlet_free_at_);
     }
-    arrival += conditions.latency + fabric_.dice_.between(Duration{}, conditions.jitter);
+    arrival += time_on_the_way(other);
   }
   arrival = mine.last_arrival[lane] = std::max(arrival, mine.last_arrival[lane]);
   if (fabric_.dice_.chance(conditions.reorder_chance)) arrival += fabric_.dice_.any_scale(1ms, 2s);
   fabric_.scheduler_.after(arrival - now, [this, connection, frame = std::move(frame)]() mutable {
     arrive(connection, std::move(frame));
   });
+}
+
+Duration Network::time_on_the_way(const Network* other) {
+  const NetworkConditions& conditions = fabric_.conditions_;
+  const Duration latency = conditions.latency + fabric_.dice_.between(Duration{}, conditions.jitter);
+  if (other == nullptr || conditions.tunnel_cpu == Duration{}) return latency;
+  Cores &here = loop_.cores(), &there = other->loop_.cores();
+  if (&here == &there) return loopback_latency;
+  const Duration now = fabric_.scheduler_.now();
+  return here.pass_tunnel(now, conditions.tunnel_cpu) + latency +
+         there.pass_tunnel(now, conditions.tunnel_cpu);
 }
 
 void Network::arrive(const SharedConnection& connection, Frame frame) {

@@ -55,9 +55,10 @@ void Process::kill() {
 
 void Process::run(std::function<void()> work, std::function<void()> done) {
   background_free_at_ = std::max(background_free_at_, world_.now()) + world_.conditions.background_latency;
-  loop.after(background_free_at_ - world_.now(), [work = std::move(work), done = std::move(done)] {
+  loop.after(background_free_at_ - world_.now(), [this, work = std::move(work), done = std::move(done)] {
     work();
-    done();
+    const Duration wait = std::exchange(world_.background_wait, {});
+    wait > Duration{} ? loop.after(wait, done) : done();
   });
 }
 
@@ -96,7 +97,7 @@ void World::end() {
 }
 
 Machine& World::add_machine(std::string address, std::shared_ptr<Cores> cores) {
-  if (!cores) cores = std::make_shared<Cores>(Cores{.count = 1024});
+  if (!cores) cores = std::make_shared<Cores>(1024);
   return *machines_.emplace_back(std::make_unique<Machine>(*this, std::move(address), std::move(cores)));
 }
 

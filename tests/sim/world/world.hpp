@@ -100,6 +100,7 @@ class World {
   Scheduler scheduler;
   Fabric fabric;
   RegistryService registry;
+  Duration background_wait{};  // background work may set it, to be done that much later
 
  private:
   friend class Process;

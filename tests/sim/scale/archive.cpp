@@ -1,0 +1,84 @@
+#include "sim/scale/archive.hpp"
+
+#include "base/arithmetic.hpp"
+#include "field/source.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+constexpr Duration seek_time = 5ms;
+
+Archive* open_archive = nullptr;
+
+field::BrickShape one_brick(const field::Description& field) {
+  field::BrickShape shape;
+  for (int axis = 0; axis < 3; ++axis) shape.cells[axis] = std::max(field.axes[axis].cells(), 1);
+  return shape;
+}
+
+std::int32_t points(const field::Description& field, int axis) { return field.axes[axis].points.size(); }
+
+}  // namespace
+
+Archive::Archive(World& world, const Miniature& job, ArchiveSpeed speed)
+    : world_(world), job_(job), speed_(speed), whole_(job.small.job.field, one_brick(job.small.job.field)) {
+  TW_CHECK(std::exchange(open_archive, this) == nullptr);
+}
+
+Archive::~Archive() { open_archive = nullptr; }
+
+field::Description Archive::describe() const {
+  field::Description files = whole_.field();
+  files.flow = field::Flow::files;
+  const std::int32_t strips = divide_up(points(job_.full.field, 2), points(files, 2));
+  const std::int32_t rows = divide_up(points(files, 1), strips);
+  files.files.layouts = {{.slab = {points(files, 0), rows, 1}}};
+  const field::Files::Member member{{{"archive"}},
+                                    std::vector(files.variables.size(), std::vector<field::Stretch>(1))};
+  files.files.members.assign(files.members, member);
+  return files;
+}
+
+std::shared_ptr<float> Archive::snapshot(std::uint32_t member, std::uint32_t index) {
+  std::weak_ptr<float>& known = snapshots_[{member, index}];
+  if (std::shared_ptr<float> values = known.lock()) return values;
+  const std::shared_ptr<float> values(new float[whole_.floats_max()], std::default_delete<float[]>());
+  field::generate_brick(whole_, {member, index, 0}, values.get());
+  known = values;
+  return values;
+}
+
+field::SharedSlab Archive::read(const field::Description& files, field::SlabKey key) {
+  const field::Box grid = whole_.box(0);
+  const std::ptrdiff_t components = files.wind_components;
+  field::Slab slab{
+      .box = field::Slabs(files, key).box(key.slab),
+      .values = snapshot(key.member, key.snapshot),
+      .origin = key.variable,
+      .strides = {components, components * grid.size[0], components * grid.size[0] * grid.size[1]}};
+  for (int axis = 0; axis < 3; ++axis)
+    slab.origin += (slab.box.first[axis] - grid.first[axis]) * slab.strides[axis];
+
+  const double bytes =
+      1.0 * slab.box.points() * sizeof(float) * job_.full.field.snapshot_bytes() / files.snapshot_bytes();
+  slab.bytes = bytes / job_.field_byte_weight;  // as the field memory is shrunk
+  bytes_read_ += bytes;
+  free_at_ = std::max(free_at_, world_.now()) + scaled(1s, bytes / speed_.bytes_per_second);
+  world_.background_wait = free_at_ - world_.now() + seek_time + scaled(1ns, bytes * speed_.inflate_byte_ns);
+  return std::make_shared<field::Slab>(std::move(slab));
+}
+
+using SlabsRead = Result<std::vector<field::SharedSlab>>;
+
+SlabsRead shipped_read_slabs(const field::Description&, field::SlabKey, std::uint32_t,
+                             std::uint32_t) asm("__real_" READ_SLABS);
+SlabsRead read_slabs(const field::Description&, field::SlabKey, std::uint32_t,
+                     std::uint32_t) asm("__wrap_" READ_SLABS);
+
+SlabsRead read_slabs(const field::Description& files, field::SlabKey key, std::uint32_t first,
+                     std::uint32_t last) {
+  if (open_archive == nullptr) return shipped_read_slabs(files, key, first, last);
+  return std::vector{open_archive->read(files, key)};  // no snapshots are compressed together
+}
+
+}  // namespace tidewright::sim

@@ -1,0 +1,42 @@
+// A shared filesystem of wind files that do not exist. Their values are a synthetic flow's, and reading
+// them takes virtual time. The linker sends field::netcdf::read_slabs here, so all else is as shipped.
+#pragma once
+
+#include <map>
+
+#include "field/slab.hpp"
+#include "sim/scale/miniature.hpp"
+#include "sim/world/world.hpp"
+
+namespace tidewright::sim {
+
+struct ArchiveSpeed {
+  double bytes_per_second = 0;  // for all readers together, first come first served
+  double inflate_byte_ns = 0;   // for each reader, after that
+};
+
+// There may be one at a time.
+class Archive {
+ public:
+  Archive(World& world, const Miniature& job, ArchiveSpeed speed);
+  Archive(const Archive&) = delete;
+  ~Archive();
+
+  // The small job's field as files, with as many slabs as the full one would have at one for each level.
+  field::Description describe() const;
+  field::SharedSlab read(const field::Description& files, field::SlabKey key);
+  double bytes_read() const { return bytes_read_; }  // at full size
+
+ private:
+  std::shared_ptr<float> snapshot(std::uint32_t member, std::uint32_t index);
+
+  World& world_;
+  const Miniature& job_;
+  const ArchiveSpeed speed_;
+  const field::Bricks whole_;  // the grid as one brick
+  std::map<std::pair<std::uint32_t, std::uint32_t>, std::weak_ptr<float>> snapshots_;
+  Duration free_at_{};
+  double bytes_read_ = 0;
+};
+
+}  // namespace tidewright::sim

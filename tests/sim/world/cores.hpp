@@ -1,0 +1,36 @@
+// A machine's processor, which several processes may share.
+#pragma once
+
+#include "sim/world/dice.hpp"
+
+namespace tidewright::sim {
+
+class Cores {
+ public:
+  // What multiplies the time of any work: on one core while the others rest, and with all of them busy.
+  struct Slowness {
+    double alone = 1, together = 1;
+  };
+
+  explicit Cores(unsigned count, Slowness slowness = {1, 1}) : count_(count), slowness_(slowness) {}
+
+  void take() { ++wanted_; }
+  void give_back(unsigned threads) { wanted_ -= threads; }
+  // What multiplies the time of one more thread's work. Where cores are too few, it grows in proportion.
+  double slowness(Duration now) const;
+
+  // A virtual network's tunnel takes frames one at a time, on these same cores. Returns this one's delay.
+  Duration pass_tunnel(Duration now, Duration cpu);
+  Duration tunnel_cpu() const { return tunnel_cpu_; }
+
+ private:
+  double tunnel_load(Duration now) const;
+
+  const unsigned count_;
+  const Slowness slowness_;
+  unsigned wanted_ = 0;
+  Duration tunnel_free_at_{}, tunnel_used_at_{}, tunnel_cpu_{};
+  double tunnel_load_ = 0;  // in cores, lately
+};
+
+}  // namespace tidewright::sim
