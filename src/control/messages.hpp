@@ -69,8 +69,9 @@ struct Directive {
 struct Traced {
   JobStatus status;
   job::Frontier frontier;
+  std::uint64_t spare_steps = 0;  // as in job::Pulse
 
-  void serialize(auto& archive) { archive(status, frontier); }
+  void serialize(auto& archive) { archive(status, frontier, spare_steps); }
 };
 
 // The part of a pulse that is the same for every node.

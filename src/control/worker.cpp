@@ -27,7 +27,8 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
     if (order.to < nodes) store_.copy(order);
   }
   for (const Traced& traced : pulse.beat.traced) {
-    if (started_.contains(traced.status.id)) tracer_.hear({traced.status.id, traced.frontier});
+    if (started_.contains(traced.status.id))
+      tracer_.hear({traced.status.id, traced.frontier, traced.spare_steps});
   }
 }
 

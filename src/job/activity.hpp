@@ -24,6 +24,7 @@ struct Counts {
 struct TimeSpent {
   double stepping = 0, loading = 0, messaging = 0, storing = 0, idle = 0;
 
+  double busy() const { return stepping + loading + messaging + storing; }
   void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle); }
 };
 
@@ -42,13 +43,12 @@ struct Activity {
   void serialize(auto& archive) { archive(job, counts, frontier, shards, trouble); }
 };
 
-// The least of the latest frontiers of all living nodes. It misses particles between nodes, so it
-// is a hint, never a proof.
 struct Pulse {
   JobId job = 0;
+  // The least of the latest frontiers of all living nodes. It misses particles between nodes, so it
+  // is a hint, never a proof.
   Frontier frontier;
-
-  void serialize(auto& archive) { archive(job, frontier); }
+  std::uint64_t spare_steps = 0;  // that idle threads could have taken since the last pulse
 };
 
 }  // namespace tidewright::job

@@ -140,12 +140,40 @@ std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant no
 
     const std::uint8_t flags = ++open.attempts > attempts_before_staying ? ParticleHeader::stays_home : 0;
     open.last_news = now;
+    open.doubtful.clear();
     for (std::size_t i = 0; i < range_.size(); ++i)
       if (open.leg.is_owed(i)) {
         release(open.leg.at_start(i), flags);
         ++count;
       }
   }
+  return count;
+}
+
+void Home::doubt() {
+  for (OpenLeg& open : legs_) {
+    open.doubtful.clear();
+    for (std::uint32_t i = 0; i < range_.size(); ++i)
+      if (open.leg.is_owed(i)) open.doubtful.push_back(i);
+  }
+}
+
+// All open legs go at once. Left to `chase`, each would wait for the stragglers of the one before.
+std::size_t Home::spend(double spare_steps, Instant now) {
+  std::size_t count = 0;
+  for (OpenLeg& open : legs_) {
+    std::erase_if(open.doubtful, [&](std::uint32_t i) { return !open.leg.is_owed(i); });
+    count += open.doubtful.size();
+  }
+  spare_steps_ = count == 0 ? 0 : spare_steps_ + spare_steps;
+  if (spare_steps_ < static_cast<double>(count) * job_.plan.leg_steps) return 0;
+
+  spare_steps_ = 0;
+  for (OpenLeg& open : legs_)
+    for (const std::uint32_t i : std::exchange(open.doubtful, {})) {
+      release(open.leg.at_start(i), 0);
+      open.last_news = now;
+    }
   return count;
 }
 

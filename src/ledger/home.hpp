@@ -49,6 +49,12 @@ class Home {
   // Returns the number of particles released.
   std::size_t chase(std::optional<Step> frontier, platform::Duration quiet, platform::Instant now);
 
+  // A node has failed, so any leg that is owed now may be lost.
+  void doubt();
+  // Adds to what the home may spend, and starts all doubtful legs again once that would pay for them.
+  // The wait is short if few are left or the cluster is idle. Returns the number of particles released.
+  std::size_t spend(double spare_steps, platform::Instant now);
+
   // Releases a second copy of one particle, to be stepped here, so that physics which depends on
   // the process it runs in is caught.
   void audit();
@@ -59,6 +65,7 @@ class Home {
     platform::Instant last_news;
     std::optional<platform::Instant> deserted_since;
     std::uint32_t attempts = 0;
+    std::vector<std::uint32_t> doubtful;  // particles; some may have settled since
   };
 
   OpenLeg* find(std::uint32_t leg);
@@ -78,6 +85,7 @@ class Home {
   std::size_t unstored_ = 0;
   platform::Instant last_sealed_;
   platform::Duration leg_took_{};
+  double spare_steps_ = 0;  // saved while some leg is doubtful
 };
 
 }  // namespace tidewright::ledger

@@ -1,5 +1,8 @@
 #include "ledger/ledger.hpp"
 
+#include "membership/groups.hpp"
+#include "placement/teams.hpp"
+
 namespace tidewright::ledger {
 namespace {
 
@@ -160,16 +163,33 @@ void Ledger::seal_complete_legs(std::uint32_t number) {
 void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
   // What was released before has not even left yet, and this bounds it.
   if (failure_ || !released_.empty()) return;
-  std::size_t resent = 0;
+  const platform::Instant now = platform_.clock.now();
+  const double spare_steps_each = static_cast<double>(pulse.spare_steps) / job_.shards();
+  std::size_t resent = 0, doubted = 0;
   for (auto& [number, shard] : shards_) {
     if (!shard.home) continue;
     const auto oldest = pulse.frontier.find(job_.member_of_shard(number));
     const auto frontier = oldest == pulse.frontier.end() ? std::nullopt : std::optional(oldest->second);
-    resent += shard.home->chase(frontier, quiet, platform_.clock.now());
+    resent += shard.home->chase(frontier, quiet, now);
+    doubted += shard.home->spend(spare_steps_each, now);
   }
   if (resent > 0)
     platform_.log.info("job {:016x}: {} legs are late and no node has them, so they start again", id_,
                        resent);
+  if (doubted > 0)
+    platform_.log.info("job {:016x}: {} legs may have been lost with a node, so they start again", id_,
+                       doubted);
+}
+
+// A node also relays for the teams that share its group.
+void Ledger::note_failure(NodeId node, std::size_t nodes) {
+  const membership::Groups groups(nodes);
+  for (auto& [number, shard] : shards_) {
+    const placement::Team team = placement::team_of(job_.member_of_shard(number), job_.field.members, nodes);
+    const bool near = groups.group_of(node) >= groups.group_of(team.first) &&
+                      groups.group_of(node) <= groups.group_of(team.first + team.size - 1);
+    if (shard.home && near) shard.home->doubt();
+  }
 }
 
 std::vector<std::uint32_t> Ledger::shards() const {

@@ -37,6 +37,8 @@ class Ledger {
   void take_arrivals(ByteView particles);
   // `quiet` is how long a result may take to come home.
   void hear(const job::Pulse& pulse, platform::Duration quiet);
+  // `node`, of `nodes`, has failed. Particles and results of the members that it served may be lost.
+  void note_failure(NodeId node, std::size_t nodes);
 
   // Particles that are to be stepped, for the caller to take away.
   Bytes& released() { return released_; }

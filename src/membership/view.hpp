@@ -44,6 +44,11 @@ struct View {
   bool present(NodeId node) const {
     return node < members.size() && members[node].standing == Standing::present;
   }
+  // The process that was alive as `node` in an earlier view is absent or replaced in this one.
+  bool has_lost(NodeId node, const View& earlier) const {
+    return earlier.alive(node) &&
+           (!alive(node) || members[node].incarnation != earlier.members[node].incarnation);
+  }
   void serialize(auto& archive) { archive(version, coordinator, members); }
 };
 

@@ -31,7 +31,7 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
 }
 
 void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
-  view_ = std::move(view);
+  const auto before = std::exchange(view_, std::move(view));
   self_ = self;
   double threads_here = 0;
   for (const membership::Member& member : view_->members)
@@ -40,8 +40,13 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
   exchange_.set_view(view_, self);
   set_pace();
   files_.set_view(view_, self);
-  for (auto& [id, run] : runs_)
-    if (run.traversal) run.traversal->set_view(view_);
+  for (auto& [id, run] : runs_) {
+    if (!run.traversal) continue;
+    run.traversal->set_view(view_);
+    for (NodeId node = 0; node < before->members.size(); ++node)
+      if (node != self && view_->has_lost(node, *before))
+        run.traversal->ledger().note_failure(node, view_->members.size());
+  }
 }
 
 void Tracing::start(JobId id, job::SharedJob job) {
@@ -102,7 +107,10 @@ void Tracing::abandon(JobId id, std::uint32_t shard) {
 }
 
 void Tracing::hear(const job::Pulse& pulse) {
-  if (traversal::Traversal* job = find(pulse.job)) job->ledger().hear(pulse, exchange_.delivery_time());
+  // A thread that waits for a core counts itself idle, but has no time to spare.
+  job::Pulse local = pulse;
+  local.spare_steps /= static_cast<std::uint64_t>(std::max(threads_per_core_, 1.0));
+  if (traversal::Traversal* job = find(pulse.job)) job->ledger().hear(local, exchange_.delivery_time());
 }
 
 void Tracing::take(exchange::Topic topic, ByteView letter) {

@@ -15,9 +15,7 @@ constexpr Duration first_report_within = 2s;  // on top of the usual limit: it h
 constexpr Duration checking_max = 1min;       // a disk that takes longer does not hold up repairs
 constexpr std::size_t load_samples_max = 400;
 
-double total(const job::TimeSpent& time) {
-  return time.stepping + time.loading + time.messaging + time.storing + time.idle;
-}
+double total(const job::TimeSpent& time) { return time.busy() + time.idle; }
 
 }  // namespace
 

@@ -39,19 +39,22 @@ void Supervisor::set_record(const JobRecord& record) {
 }
 
 void Supervisor::report(NodeId node, const job::Activity* activity, const Error* store_trouble,
-                        const Census& census) {
+                        const job::TimeSpent& time_spent, const Census& census) {
   if (activity == nullptr) {
     if (has_started(node)) homes_.report(node, {}, census);
     return retire(node);
   }
   if (has_started(node) && activity->counts.steps < nodes_[node].counts.steps) retire(node);
+  if (const auto known = nodes_.find(node); known != nodes_.end() && census.view.present(node))
+    spare_time_.add(activity->counts.steps - known->second.counts.steps, known->second.time_spent,
+                    time_spent);
   std::optional<Error> trouble = activity->trouble;
   // Chunks that a node cannot store hold nobody up once its shards have other homes.
   if (store_trouble != nullptr && store_trouble->kind == Error::Kind::unavailable && activity->shards.empty())
     store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
-  nodes_[node] = {activity->counts, activity->frontier, std::move(trouble)};
+  nodes_[node] = {activity->counts, time_spent, activity->frontier, std::move(trouble)};
   homes_.report(node, activity->shards, census);
 }
 

@@ -4,6 +4,7 @@
 
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/job_book.hpp"
+#include "control/coordinator/spare_time.hpp"
 
 namespace tidewright::control {
 
@@ -25,7 +26,8 @@ class Supervisor {
   Catalog& catalog() { return catalog_; }
   const Catalog& catalog() const { return catalog_; }
   // `activity` is null if the node has not started the job.
-  void report(NodeId node, const job::Activity* activity, const Error* store_trouble, const Census& census);
+  void report(NodeId node, const job::Activity* activity, const Error* store_trouble,
+              const job::TimeSpent& time_spent, const Census& census);
   void forget(NodeId node);
 
   // Refreshes the catalog. Returns whether a pulse should follow at once, to confirm the job's end.
@@ -47,10 +49,12 @@ class Supervisor {
   const std::string& reason() const { return reason_; }
   JobStatus status() const;
   job::Frontier frontier(const membership::View& view) const;
+  std::uint64_t take_spare_steps() { return spare_time_.take_steps(); }
 
  private:
   struct Node {
     job::Counts counts;
+    job::TimeSpent time_spent;
     job::Frontier frontier;
     std::optional<Error> trouble;
   };
@@ -75,6 +79,7 @@ class Supervisor {
   Catalog catalog_;
   Homes homes_;
   Copies copies_;
+  SpareTime spare_time_;
   std::map<NodeId, Node> nodes_;  // that have started the job
   job::Counts retired_;           // of incarnations that are gone
 

@@ -97,6 +97,27 @@ TEST_F(OneShard, ALateLegIsStartedAgainOnlyOnceNoNodeHasWorkForIt) {
   EXPECT_EQ(take_released().at(0).trajectory, 1U);
 }
 
+TEST_F(OneShard, DoubtfulLegsStartAgainTogetherOnceSpareTimeWouldPayForThem) {
+  trace_first_leg(out[0]);
+  take_released();
+  EXPECT_EQ(home.spend(1000, now), 0U);  // and nothing is saved while nothing is in doubt
+  home.doubt();
+  EXPECT_EQ(home.spend(19, now), 0U);
+  EXPECT_EQ(home.spend(1, now), 2U);
+  const std::vector<ParticleHeader> resent = take_released();
+  EXPECT_EQ(resent.at(0).step, 0U);
+  EXPECT_EQ(resent.at(1).step, 10U);
+  EXPECT_EQ(home.spend(1000, now), 0U);
+}
+
+TEST_F(OneShard, AParticleThatComesHomeIsNoLongerInDoubtAndNorIsItsNextLeg) {
+  home.doubt();
+  trace_first_leg(out[0]);
+  take_released();
+  EXPECT_EQ(home.spend(10, now), 1U);
+  EXPECT_EQ(take_released().at(0).trajectory, 1U);
+}
+
 TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHome) {
   for (int attempt = 0; attempt < 6; ++attempt) home.chase(std::nullopt, 200ms, now += 10s);
   const std::vector<ParticleHeader> resent = take_released();
