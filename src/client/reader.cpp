@@ -46,7 +46,7 @@ Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, con
   TW_CHECK(range.first <= range.end && range.end <= job.trajectories());
   const std::size_t records = job.timeline.steps / job.timeline.record_every + 2;
   const std::size_t slice_bytes =
-      format_.trajectories * (records * job.record_bytes() + job.legs() * job.particle_bytes());
+      format_.trajectories * (records * job.record_bytes() + job.legs() * sizeof(job::ParticleHeader));
   batch_slices_ = std::max<std::size_t>(1, batch_bytes_wanted / slice_bytes);
   batches_max_ = std::clamp<std::size_t>(window_bytes_max / (batch_slices_ * slice_bytes), 1, 16);
   alarm_->set(tick_interval);

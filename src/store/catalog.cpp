@@ -4,7 +4,7 @@ namespace tidewright::store {
 
 Entry Entry::of(ByteView chunk, Place place) {
   const auto header = load<ChunkHeader>(chunk.data());
-  return {std::move(place), header.fingerprint, header.tally, store::slice_offsets(chunk)};
+  return {std::move(place), header.fingerprint, header.tally, header.bytes, store::slice_offsets(chunk)};
 }
 
 const Entry* Catalog::find(ChunkKey key) const {
@@ -26,11 +26,11 @@ std::vector<Holding> Catalog::holdings() const {
 
 void Catalog::add(ChunkKey key, Entry entry) {
   const auto [place, added] = entries_.try_emplace(key, std::move(entry));
-  if (added) bytes_ += place->second.bytes();
+  if (added) bytes_ += place->second.bytes;
 }
 
 void Catalog::remove(ChunkKey key) {
-  if (const auto removed = entries_.extract(key)) bytes_ -= removed.mapped().bytes();
+  if (const auto removed = entries_.extract(key)) bytes_ -= removed.mapped().bytes;
 }
 
 void Catalog::remove(JobId job) {

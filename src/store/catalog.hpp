@@ -18,11 +18,11 @@ struct Entry {
   Place place;
   std::uint64_t fingerprint = 0;
   Tally tally;
+  std::uint32_t bytes = 0;
   std::vector<std::uint32_t> slice_offsets;
 
   // For a checked chunk.
   static Entry of(ByteView chunk, Place place);
-  std::uint32_t bytes() const { return slice_offsets.back(); }
 };
 
 class Catalog {

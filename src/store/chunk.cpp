@@ -32,7 +32,7 @@ struct [[gnu::packed]] Shape {
 // One trajectory's part of a slice.
 struct Row {
   Shape shape;
-  ByteView steps, values, position, state;
+  ByteView steps, values, position;
 };
 
 bool same(ByteView one, ByteView other) {
@@ -57,11 +57,14 @@ std::size_t front_bytes(const ChunkHeader& header) {
   return sizeof header + std::size_t{header.slices} * sizeof(std::uint32_t);
 }
 
+// For a chunk whose header is intact.
+ByteView states_in(const ChunkHeader& header, ByteView chunk) { return chunk.last(header.states_bytes()); }
+
 std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<const std::uint32_t> offsets) {
   std::uint64_t sum = hash(std::as_bytes(offsets), hash(bytes_of(header.tally), 0));
   for (std::uint32_t i = 0; i < header.slices; ++i)
     sum = hash(chunk.subspan(offsets[i], checksum_bytes), sum);
-  return sum;
+  return header.states_bytes() == 0 ? sum : hash(states_in(header, chunk), sum);
 }
 
 void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_bytes) {
@@ -78,7 +81,6 @@ void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_
   }
   append(to, row.values);
   if (!(tag & position_recorded)) append(to, row.position);
-  append(to, row.state);
 }
 
 // False unless the slice is exactly `count` rows.
@@ -108,7 +110,6 @@ bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, aut
     } else if (!take(row.position, position_bytes)) {
       return false;
     }
-    if (!take(row.state, format.state_bytes)) return false;
     visit(i, row);
   }
   return rest.empty();
@@ -137,7 +138,7 @@ std::uint64_t slices_for(std::uint64_t trajectories, const SliceFormat& format) 
 
 SliceFormat SliceFormat::of(const job::Job& job) {
   const std::size_t records = std::min(job.plan.leg_steps, job.timeline.steps) / job.timeline.record_every;
-  const std::size_t row_bytes = records * job.record_bytes() + position_bytes + job.physics.state_bytes;
+  const std::size_t row_bytes = records * job.record_bytes() + position_bytes;
   return {
       .trajectories = static_cast<std::uint32_t>(std::max<std::size_t>(1, slice_bytes_wanted / row_bytes)),
       .record_bytes = static_cast<std::uint32_t>(job.record_bytes()),
@@ -193,8 +194,7 @@ SharedBytes ChunkBuilder::seal(const Checkpoint& checkpoint) && {
           .shape = {head.step, counts_[index], head.ending, head.flags},
           .steps = std::as_bytes(std::span(steps_).subspan(record, count)),
           .values = ByteView(values_).subspan(record * format.record_bytes, count * format.record_bytes),
-          .position = particle.subspan(offsetof(job::ParticleHeader, position), position_bytes),
-          .state = particle.subspan(sizeof head)};
+          .position = particle.subspan(offsetof(job::ParticleHeader, position), position_bytes)};
       write_row(chunk, row, i == 0 ? nullptr : &before, format.record_bytes);
       before = row;
       record += count;
@@ -203,6 +203,8 @@ SharedBytes ChunkBuilder::seal(const Checkpoint& checkpoint) && {
     std::memcpy(chunk.data() + begin, &checksum, sizeof checksum);
     offsets.push_back(static_cast<std::uint32_t>(chunk.size()));
   }
+  for (std::size_t at = 0; format.state_bytes > 0 && at < checkpoint.particles.size(); at += particle_bytes)
+    append(chunk, ByteView(checkpoint.particles).subspan(at, particle_bytes).last(format.state_bytes));
   TW_CHECK(chunk.size() <= job::chunk_bytes_max);
 
   header_.tally = checkpoint.tally;
@@ -220,7 +222,8 @@ std::optional<ChunkHeader> read_header(ByteView bytes) {
   if (header.magic != ChunkHeader::signature || header.checksum != header_checksum(header))
     return std::nullopt;
   if (header.format.trajectories == 0 || header.slices != slices_for(header.trajectories, header.format) ||
-      header.bytes < front_bytes(header) || header.bytes > job::chunk_bytes_max) {
+      header.bytes > job::chunk_bytes_max || header.bytes < front_bytes(header) ||
+      header.bytes - front_bytes(header) < header.states_bytes()) {
     return std::nullopt;
   }
   return header;
@@ -230,7 +233,8 @@ std::optional<ChunkHeader> check_chunk(ByteView chunk) {
   const std::optional<ChunkHeader> header = read_header(chunk);
   if (!header || header->bytes != chunk.size()) return std::nullopt;
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
-  if (!std::ranges::is_sorted(offsets) || offsets.back() != chunk.size()) return std::nullopt;
+  if (!std::ranges::is_sorted(offsets) || offsets.back() != chunk.size() - header->states_bytes())
+    return std::nullopt;
   for (std::uint32_t i = 0; i < header->slices; ++i) {
     if (!check_slice(header->key, i, chunk.subspan(offsets[i], offsets[i + 1] - offsets[i])))
       return std::nullopt;
@@ -273,14 +277,17 @@ Result<Checkpoint> read_checkpoint(ByteView chunk) {
   Checkpoint checkpoint{.tally = header->tally};
   checkpoint.particles.reserve(rows->size() * (sizeof(job::ParticleHeader) + header->format.state_bytes));
   Trajectory trajectory = header->first;
+  const ByteView states = states_in(*header, chunk);
+  const std::size_t state_bytes = header->format.state_bytes;
   for (const Row& row : *rows) {
+    const ByteView state = states.subspan((trajectory - header->first) * state_bytes, state_bytes);
     const job::ParticleHeader head = {.position = load<field::Vec>(row.position.data()),
                                       .trajectory = trajectory++,
                                       .step = row.shape.step,
                                       .ending = row.shape.ending,
                                       .flags = row.shape.flags};
     append(checkpoint.particles, bytes_of(head));
-    append(checkpoint.particles, row.state);
+    append(checkpoint.particles, state);
   }
   return checkpoint;
 }
@@ -288,10 +295,14 @@ Result<Checkpoint> read_checkpoint(ByteView chunk) {
 std::string describe_difference(ByteView one, ByteView other) {
   const auto header = load<ChunkHeader>(one.data());
   const auto ours = all_rows(one), theirs = all_rows(other);
+  const auto state_in = [](ByteView chunk, std::size_t i) {
+    const auto its = load<ChunkHeader>(chunk.data());
+    return states_in(its, chunk).subspan(i * its.format.state_bytes, its.format.state_bytes);
+  };
   for (std::size_t i = 0; ours && theirs && i < std::min(ours->size(), theirs->size()); ++i) {
     const Row &a = (*ours)[i], &b = (*theirs)[i];
     if (a.shape == b.shape && same(a.steps, b.steps) && same(a.values, b.values) &&
-        same(a.position, b.position) && same(a.state, b.state)) {
+        same(a.position, b.position) && same(state_in(one, i), state_in(other, i))) {
       continue;
     }
     const auto parted = std::ranges::mismatch(a.values, b.values).in1;

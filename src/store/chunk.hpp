@@ -45,13 +45,14 @@ struct SliceFormat {
   static SliceFormat of(const job::Job& job);
 };
 
-// A chunk begins with this, as it lies in memory. Then come the slices' ends, and the slices.
+// A chunk begins with this, as it lies in memory. Then come the slices' ends, the slices, and the particles'
+// States. Those lie apart because a reader has no use for them, and they may far outweigh the records.
 struct ChunkHeader {
   static constexpr std::uint64_t signature = 0x316b6e7568437754;  // "TwChunk1"
 
   std::uint64_t magic = signature;
   std::uint64_t checksum = 0;     // of the rest of the header
-  std::uint64_t fingerprint = 0;  // of the tally, the slices' ends and their checksums: it names the content
+  std::uint64_t fingerprint = 0;  // of the tally and all that follows the header: it names the content
   ChunkKey key;
   Tally tally;
   Trajectory first = 0;
@@ -59,6 +60,8 @@ struct ChunkHeader {
   std::uint32_t bytes = 0;  // of the whole chunk
   std::uint32_t slices = 0;
   SliceFormat format;
+
+  std::uint64_t states_bytes() const { return std::uint64_t{trajectories} * format.state_bytes; }
 };
 static_assert(std::has_unique_object_representations_v<ChunkHeader>);
 

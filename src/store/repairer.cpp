@@ -59,9 +59,9 @@ bool Repairer::send_next(std::deque<CopyOrder>& orders) {
     }
     const auto& [key, entry] = *held;
     order.first_leg = key.leg + 1;
-    if (!flights_.try_emplace({order.to, key}, Flight{entry.bytes(), order.spare}).second) continue;
-    flying_bytes_ += entry.bytes();
-    courier_.deliver({.to = order.to, .key = key, .fingerprint = entry.fingerprint, .bytes = entry.bytes()},
+    if (!flights_.try_emplace({order.to, key}, Flight{entry.bytes, order.spare}).second) continue;
+    flying_bytes_ += entry.bytes;
+    courier_.deliver({.to = order.to, .key = key, .fingerprint = entry.fingerprint, .bytes = entry.bytes},
                      nullptr);
     return true;
   }

@@ -19,7 +19,7 @@ void Server::serve(platform::Peer from, const Fetch& request) {
   const Entry* entry = shelf_.catalog().find(request.key);
   if (entry == nullptr) return void(send(network_, from, Fetched{request.key}));
   if (swamped(from)) return;  // it will ask again
-  const std::size_t bytes = entry->bytes();
+  const std::size_t bytes = entry->bytes;
   reading_bytes_ += bytes;
   shelf_.read(request.key, [this, from, bytes, key = request.key](std::optional<Bytes> chunk) {
     reading_bytes_ -= bytes;
@@ -79,7 +79,7 @@ void Server::verify_next(platform::Peer to, ChunkKey from, std::size_t read_byte
     return void(send(network_, to, std::move(report)));
   }
   const ChunkKey key = held->first;
-  read_bytes += std::max<std::size_t>(held->second.bytes(), 8 * read_cost_bytes_min);
+  read_bytes += std::max<std::size_t>(held->second.bytes, 8 * read_cost_bytes_min);
   shelf_.reread(
       key, [this, to, key, read_bytes, report = std::move(report)](std::optional<Bytes> chunk) mutable {
         if (chunk) {

@@ -75,7 +75,7 @@ void Shelf::rewrite(ChunkKey key, const Entry& entry) {
       recover_next();
     });
   };
-  platform_.disk.read(entry.place.file, entry.place.offset, entry.bytes(), check);
+  platform_.disk.read(entry.place.file, entry.place.offset, entry.bytes, check);
 }
 
 Verdict Shelf::ask(const Ticket& ticket) {
@@ -149,7 +149,7 @@ void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
   if (entry == nullptr) return later_([done = std::move(done)] { done(std::nullopt); });
   const Place place = entry->place;
   platform_.disk.read(
-      place.file, place.offset, entry->bytes(),
+      place.file, place.offset, entry->bytes,
       [this, key, place, fingerprint = entry->fingerprint, done = std::move(done)](Result<Bytes> chunk) {
         const std::optional<ChunkHeader> header = chunk ? check_chunk(*chunk) : std::nullopt;
         if (header && header->key == key && header->fingerprint == fingerprint)
@@ -161,7 +161,7 @@ void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
 
 void Shelf::reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
   if (const Entry* entry = catalog_.find(key)) {
-    platform_.disk.uncache(entry->place.file, entry->place.offset, entry->bytes());
+    platform_.disk.uncache(entry->place.file, entry->place.offset, entry->bytes);
   }
   read(key, std::move(done));
 }
@@ -206,7 +206,7 @@ void Shelf::audit(std::function<void(std::map<JobId, std::uint32_t>)> done) {
     std::vector<ChunkKey> lost;
     for (const auto& [key, entry] : catalog_.entries()) {
       const auto file = shrunk.find(entry.place.file);
-      if (file != shrunk.end() && entry.place.offset + entry.bytes() > file->second) lost.push_back(key);
+      if (file != shrunk.end() && entry.place.offset + entry.bytes > file->second) lost.push_back(key);
     }
     std::map<JobId, std::uint32_t> counts;
     for (const ChunkKey key : lost) {

@@ -15,13 +15,17 @@ Bytes chunk_around(ByteView rows, const SliceFormat& format) {
   ChunkHeader header{.trajectories = format.trajectories, .slices = 1, .format = format};
   const std::uint64_t slice_checksum = hash(bytes_of(header.key), hash(rows, 0));
   const std::uint32_t begin = sizeof header + sizeof(std::uint32_t);
-  header.bytes = begin + sizeof slice_checksum + rows.size();
-  const std::array offsets{begin, header.bytes};
+  const std::uint32_t end = begin + sizeof slice_checksum + rows.size();
+  const Bytes states(header.states_bytes());
+  header.bytes = end + states.size();
+  const std::array offsets{begin, end};
   header.fingerprint =
       hash(bytes_of(slice_checksum), hash(bytes_of(offsets), hash(bytes_of(header.tally), 0)));
+  if (!states.empty()) header.fingerprint = hash(states, header.fingerprint);
   header.checksum = hash(bytes_of(header).subspan(offsetof(ChunkHeader, fingerprint)), 0);
   Bytes chunk;
-  for (const ByteView part : {bytes_of(header), bytes_of(header.bytes), bytes_of(slice_checksum), rows})
+  for (const ByteView part :
+       {bytes_of(header), bytes_of(end), bytes_of(slice_checksum), rows, ByteView(states)})
     append(chunk, part);
   return chunk;
 }
@@ -37,7 +41,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
   const Bytes chunk = chunk_around(bytes.subspan(3), format);
   TW_CHECK(check_chunk(chunk).has_value());
   std::vector<job::Track> tracks(format.trajectories);
-  const bool readable = read_slice({}, 0, ByteView(chunk).subspan(slice_offsets(chunk)[0]), format, tracks);
+  const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
+  const bool readable =
+      read_slice({}, 0, ByteView(chunk).first(offsets[1]).subspan(offsets[0]), format, tracks);
   TW_CHECK(readable == read_checkpoint(chunk).has_value());
   return 0;
 }

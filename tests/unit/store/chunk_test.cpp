@@ -91,6 +91,25 @@ TEST(Chunk, AnyFlippedBitOrMissingByteIsFound) {
   }
 }
 
+TEST(Chunk, StatesLieOutsideTheSlicesAndAreCheckedToo) {
+  job::Job job = sample::make_job(10, 10);
+  job.physics.state_bytes = 200;
+  Checkpoint checkpoint;
+  for (Trajectory trajectory = 0; trajectory < 10; ++trajectory) {
+    append(checkpoint.particles, bytes_of(job::ParticleHeader{.trajectory = trajectory, .step = 60}));
+    append(checkpoint.particles, Bytes(200));
+  }
+  const Bytes chunk = *ChunkBuilder(job, key).seal(checkpoint);
+  ASSERT_EQ(chunk.size() - slice_offsets(chunk).back(), 10 * 200);
+  for (std::size_t at = slice_offsets(chunk).back(); at < chunk.size(); ++at) {
+    Bytes damaged = chunk;
+    damaged[at] ^= std::byte(1 << at % 8);
+    ASSERT_FALSE(check_chunk(damaged)) << at;
+  }
+  checkpoint.particles[4 * job.particle_bytes() - 1] = std::byte{1};
+  EXPECT_EQ(describe_difference(chunk, *ChunkBuilder(job, key).seal(checkpoint)), "trajectory 3 by step 60");
+}
+
 TEST(Chunk, ASliceIsGoodOnlyInItsOwnPlace) {
   const SharedBytes chunk = sample::chunk(sample::make_job(), key);
   const std::vector<std::uint32_t> offsets = slice_offsets(*chunk);
