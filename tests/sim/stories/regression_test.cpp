@@ -5,6 +5,11 @@
 namespace tidewright::sim {
 namespace {
 
+bool is_slices(platform::Channel channel, ByteView frame) {
+  const auto message = channel == platform::Channel::store ? store::decode_message(frame) : std::nullopt;
+  return message && std::holds_alternative<store::Slices>(*message);
+}
+
 TEST(Regression, AJobOfSeveralLegsEndsWithNoFaultAtAll) {
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), {}));
 }
@@ -134,6 +139,26 @@ TEST(Regression, TheLargerSideOfAPartitionHasNoWorkingDisk) {
       }
     });
   }));
+}
+
+TEST(Regression, AReaderIsNotSentTheStates) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.errands[0].read_meanwhile = false;
+  scenario.errands[0].job = heavy_sample_job(R"(
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+      time = {start = 0, end = 1, step = 0.125, record_every = 0.125}
+      particles.count = 12
+      physics.name = "rk4"
+      tuning = {brick = [4, 4, 4], shard_size = 4, leg_steps = 2})");
+  std::size_t bytes = 0;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    stage.world.fabric.weigh = [&](platform::Channel channel, ByteView frame) {
+      if (is_slices(channel, frame)) bytes += frame.size();
+      return frame.size();
+    };
+  }));
+  EXPECT_GT(bytes, 0);
+  EXPECT_LT(bytes, scenario.errands[0].job.submission.job.physics.state_bytes);
 }
 
 }  // namespace

@@ -196,6 +196,12 @@ SampleJob draw_job(Dice dice, const std::string& name) {
 
 SampleJob sample_job(std::string_view text) { return trace_alone(must(job::parse_job(text))); }
 
+SampleJob heavy_sample_job(std::string_view text) {
+  job::Submission submission = must(job::parse_job(text));
+  submission.job.physics = heavy_wanderer();
+  return trace_alone(std::move(submission));
+}
+
 void prepare_job_inputs() {
   light_wanderer();
   heavy_wanderer();
