@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration repeat_after = 1s;
 constexpr Duration other_target_after = 5s;  // the link to the first may be cut
+constexpr std::size_t targets_max = 8;
 
 }  // namespace
 
@@ -29,9 +30,11 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
                                                (other_target_after + census.pace.slack));
     for (const Catalog::Stretch& stretch : catalog.stretches(index, census.view, census.several_hosts)) {
       if (stretch.copies != 1) continue;
+      // Every holder tries a target before the next is taken, so that in time every pair has had a turn.
       const NodeId source = stretch.holders[turn % stretch.holders.size()];
+      const std::size_t choice = turn / stretch.holders.size() % targets_max;
       std::vector<NodeId> targets;
-      while (targets.size() <= turn % 8) {
+      while (targets.size() <= choice) {
         const auto usable = [&](NodeId node) {
           return census.nodes[node].status.disk.fault.empty() && std::ranges::count(targets, node) == 0;
         };
@@ -43,7 +46,7 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
         targets.push_back(next);
       }
       if (targets.empty()) continue;
-      const NodeId target = targets[turn % 8 % targets.size()];
+      const NodeId target = targets[choice % targets.size()];
       orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target});
     }
   }

@@ -161,5 +161,15 @@ TEST(Regression, AReaderIsNotSentTheStates) {
   EXPECT_LT(bytes, scenario.errands[0].job.submission.job.physics.state_bytes);
 }
 
+TEST(Regression, EachOfTwoHoldersIsCutOffFromOneOfTwoTargets) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "a", "a", "b"}), [](const Stage& stage) {
+    // What node 1 stores is then on nodes 1 and 2, and only node 2 can pass it to the other host.
+    stage.world.after(1500ms, [stage] {
+      cut_link(stage, 1, 3);
+      cut_link(stage, 2, 0);
+    });
+  }));
+}
+
 }  // namespace
 }  // namespace tidewright::sim
