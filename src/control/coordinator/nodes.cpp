@@ -13,6 +13,7 @@ using membership::Standing;
 
 constexpr Duration first_report_within = 2s;  // on top of the usual limit: it has connections to make
 constexpr Duration checking_max = 1min;       // a disk that takes longer does not hold up repairs
+constexpr Duration asks_again_within = 30s;   // a node that has asked to join and hears nothing
 constexpr std::size_t load_samples_max = 400;
 
 double total(const job::TimeSpent& time) { return time.busy() + time.idle; }
@@ -64,7 +65,10 @@ void Nodes::extend(const std::vector<std::string>& addresses) {
 }
 
 void Nodes::join(NodeId node, membership::Member member) {
-  if (view().members[node].incarnation == member.incarnation) return;
+  if (view().members[node].incarnation == member.incarnation) {
+    lines_[node].asked_again_at = watch_.now();
+    return;
+  }
   platform_.log.debug("node {} ({}) joins, with disk {:016x}", node, member.address, member.disk);
   member.standing = Standing::present;
   post(node, std::move(member));
@@ -138,6 +142,11 @@ NodeId Nodes::relay_for(NodeId node, NodeId gatherer, Duration now) const {
   const Line& line = lines_[node];
   const bool fresh = now - line.reported_at < pace_.silence();
   if (fresh && (view().alive(line.relay) || line.relay == node)) return line.relay;
+  // A node that has never had a pulse has no view, and cannot look for another way by itself.
+  if (!view().alive(node) && now - line.asked_again_at < asks_again_within) {
+    const auto other = static_cast<NodeId>(platform_.random() % lines_.size());
+    return view().alive(other) ? other : node;
+  }
   return gatherer == no_node || node == self_ ? node : gatherer;
 }
 

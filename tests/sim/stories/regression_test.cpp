@@ -171,5 +171,17 @@ TEST(Regression, EachOfTwoHoldersIsCutOffFromOneOfTwoTargets) {
   }));
 }
 
+TEST(Regression, ANodeStartsWhileCutOffFromItsGatherer) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
+    // Only nodes 2 and 4 can store, so the job needs node 2, which only node 4 can reach.
+    for (const std::size_t node : {0, 1, 3}) stage.cluster.machine(node).drive.capacity_bytes = 0;
+    stage.world.after(1500ms, [stage] {
+      stage.cluster.machine(2).kill();
+      for (const std::size_t node : {0, 1, 3}) cut_link(stage, 2, node);
+    });
+    stage.world.after(4s, [stage] { stage.cluster.start(2); });
+  }));
+}
+
 }  // namespace
 }  // namespace tidewright::sim
