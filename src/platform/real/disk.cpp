@@ -65,6 +65,7 @@ class Writer {
 
   Result<> remove(const std::string& name) {
     files_.erase(name);
+    closed_sizes_.erase(name);
     if (::unlink((folder_ / name).c_str()) != 0 && errno != ENOENT) {
       return system_failure("remove", folder_ / name);
     }
@@ -81,16 +82,24 @@ class Writer {
   OpenFile* open(const std::string& name, int flags) {
     if (const auto found = files_.find(name); found != files_.end()) return &found->second;
     // A file that is not yet synced stays open, or the kernel might forget that writing it failed.
-    if (files_.size() >= open_files_max)
-      std::erase_if(files_, [](auto& entry) { return entry.second.synced; });
+    if (files_.size() >= open_files_max) close_synced_files();
     Descriptor fd(::open((folder_ / name).c_str(), O_WRONLY | O_APPEND | O_CLOEXEC | flags, 0600));
     if (!fd) return nullptr;
-    const std::uint64_t size = ::lseek(fd.get(), 0, SEEK_END);
+    const auto closed = closed_sizes_.extract(name);
+    const std::uint64_t size = closed ? closed.mapped() : ::lseek(fd.get(), 0, SEEK_END);
     return &(files_[name] = {.fd = std::move(fd), .size = size});
+  }
+
+  void close_synced_files() {
+    std::erase_if(files_, [this](const auto& entry) {
+      if (entry.second.synced) closed_sizes_[entry.first] = entry.second.size;
+      return entry.second.synced;
+    });
   }
 
   fs::path folder_;
   std::map<std::string, OpenFile> files_;
+  std::map<std::string, std::uint64_t> closed_sizes_;
 };
 
 Result<Bytes> read_range(const fs::path& path, std::uint64_t offset, std::size_t size) {

@@ -96,12 +96,20 @@ TEST_F(Planted, ADoubledRecord) {
 TEST_F(Planted, AFalsePrefix) { EXPECT_EQ(broken_by(Defect::flipped_value, true), Promise::true_prefixes); }
 
 // To the checker this is a restart on an old disk. The node goes on from its memory of what it held,
-// as one would that trusted an index.
+// as one would that trusted an index. The files keep their sizes, or the next sync would give it away.
 TEST_F(Planted, AStaleDiskTakenOnTrust) {
   const auto swap_disk = [](const Stage& stage) {
     stage.world.after(1500ms, [stage] {
       stage.world.after(1s, [stage, old = stage.cluster.machine(1).drive.files()] {
-        stage.durability.damage(1, [&](Drive& drive) { drive.replace_with(old); });
+        stage.durability.damage(1, [&](Drive& drive) {
+          Drive::Files stale = old;
+          for (const auto& [name, file] : drive.files()) {
+            stale[name].bytes.resize(file.bytes.size());
+            stale[name].synced_bytes = file.bytes.size();
+            stale[name].name_synced = true;
+          }
+          drive.replace_with(std::move(stale));
+        });
         stage.durability.on_death(1);
       });
     });

@@ -65,13 +65,35 @@ void Disk::finish_first() {
     case Change::Kind::append:
       queued_bytes_ -= change.bytes->size();
       scheduler_.note(change.bytes->size());
-      result = drive_.append(change.name, *change.bytes);
+      result = append_now(change.name, *change.bytes);
       break;
-    case Change::Kind::sync: result = drive_.sync(change.name); break;
-    case Change::Kind::remove: drive_.remove(change.name); break;
+    case Change::Kind::sync: result = sync_now(change.name); break;
+    case Change::Kind::remove:
+      drive_.remove(change.name);
+      sizes_.erase(change.name);
+      break;
   }
   if (!changes_.empty()) begin_next();
   loop_.deliver([result, done = std::move(change.done)] { done(result); });
+}
+
+std::uint64_t Disk::size_of(const std::string& name) const {
+  const auto found = drive_.files().find(name);
+  return found == drive_.files().end() ? 0 : found->second.bytes.size();
+}
+
+Result<> Disk::append_now(const std::string& name, ByteView bytes) {
+  std::uint64_t& size = sizes_.try_emplace(name, size_of(name)).first->second;
+  Result<> result = drive_.append(name, bytes);
+  size = result ? size + bytes.size() : size_of(name);
+  return result;
+}
+
+Result<> Disk::sync_now(const std::string& name) {
+  TW_TRY(drive_.sync(name));
+  if (sizes_.try_emplace(name, size_of(name)).first->second == size_of(name)) return {};
+  sizes_.erase(name);
+  return failure(name + " was removed or changed by another program");
 }
 
 void Disk::stop() {

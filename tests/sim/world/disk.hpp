@@ -36,6 +36,9 @@ class Disk : public platform::Disk {
   void ask(Change change);
   void begin_next();
   void finish_first();
+  Result<> append_now(const std::string& name, ByteView bytes);
+  Result<> sync_now(const std::string& name);
+  std::uint64_t size_of(const std::string& name) const;
   Duration time_for(Duration latency, std::size_t bytes);
 
   Scheduler& scheduler_;
@@ -44,6 +47,7 @@ class Disk : public platform::Disk {
   const DiskConditions& conditions_;
   Dice dice_;
   std::deque<Change> changes_;
+  std::map<std::string, std::uint64_t> sizes_;  // as this process has made them
   std::size_t queued_bytes_ = 0;
   double slowdown_ = 1;
 };

@@ -40,6 +40,15 @@ TEST_F(RealDisk, DoesNotCallAFileDurableThatWasRemovedBehindItsBack) {
   EXPECT_FALSE(await(&Disk::sync, "log"));
 }
 
+TEST_F(RealDisk, ASyncFailsOnceIfTheFileWasCutShortHoweverLongAgoItWasUsed) {
+  ASSERT_TRUE(append("log", "tide") && await(&Disk::sync, "log"));
+  for (int other = 0; other < 40; ++other) ASSERT_TRUE(append(std::to_string(other), "x"));
+  std::filesystem::resize_file(folder / "log", 2);
+  ASSERT_TRUE(append("log", "wright"));
+  EXPECT_FALSE(await(&Disk::sync, "log"));
+  EXPECT_TRUE(await(&Disk::sync, "log"));
+}
+
 TEST_F(RealDisk, AFolderHasOneUser) {
   EXPECT_FALSE(make_disk(loop, folder));
   disk.reset();

@@ -159,6 +159,15 @@ TEST_F(TwoProcesses, AFailedSyncLosesBytesThatCanStillBeRead) {
   EXPECT_EQ(left.at(10), std::byte{1});
 }
 
+TEST_F(TwoProcesses, ASyncFailsOnceIfTheFileWasCutShort) {
+  write("log", 10);
+  EXPECT_TRUE(sync("log"));
+  ASSERT_TRUE(machine_a.drive.tear_a_file());
+  write("log", 10);
+  EXPECT_FALSE(sync("log"));
+  EXPECT_TRUE(sync("log"));
+}
+
 TEST(Drive, PowerLossKeepsWhatWasSyncedAndHarmsTheRestInEveryWay) {
   std::set<std::string> seen;
   for (std::uint64_t seed = 0; seed < 100; ++seed) {
