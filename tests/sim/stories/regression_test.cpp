@@ -183,5 +183,22 @@ TEST(Regression, ANodeStartsWhileCutOffFromItsGatherer) {
   }));
 }
 
+TEST(Regression, PowerFailsWhileASubmissionFillsTheClientsQueue) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.conditions.network.socket_bytes = 0;
+  scenario.conditions.network.queue_bytes_max = 16 * KiB;
+  scenario.errands[0].job.submission.job.text.resize(32 * KiB, ' ');
+  EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
+    drop_frames(stage, [stage, struck = false](auto, std::size_t to, auto, ByteView frame) mutable {
+      Machine& coordinator = stage.cluster.machine(0);
+      if (to != coordinator.number || frame.size() < 32 * KiB || std::exchange(struck, true)) return false;
+      coordinator.running()->loop.pause();
+      stage.world.after(10ms, [&] { coordinator.lose_power(); });
+      stage.world.after(20ms, [stage] { stage.cluster.start(0); });
+      return false;
+    });
+  }));
+}
+
 }  // namespace
 }  // namespace tidewright::sim

@@ -228,9 +228,16 @@ void Network::reset_connections(double chance) {
 
 void Network::stop() {
   if (listens_) fabric_.sockets_[machine_].listener = nullptr;
-  if (!fabric_.sockets_[machine_].powered) return;
   for (const auto& [peer, connection] : connections_) {
-    if (!fabric_.is_open(machine_, connection->other_than(this).machine)) continue;
+    const Connection::End& theirs = connection->other_than(this);
+    if (!fabric_.sockets_[machine_].powered || !fabric_.is_open(machine_, theirs.machine)) {
+      // A kernel that has bytes waiting for a closed window probes it, and so learns of the death.
+      if (theirs.network && theirs.network->queued_bytes(theirs.calls_the_other) > 0) {
+        fabric_.scheduler_.after({},
+                                 [other = theirs.network, dead = connection] { other->arrive(dead, {}); });
+      }
+      continue;
+    }
     // What it had already written may yet arrive, ahead of the reset.
     const Duration delay = fabric_.dice_.between(Duration{}, 4 * fabric_.conditions_.latency);
     fabric_.scheduler_.after(delay, [this, dead = connection] { reset(dead); });

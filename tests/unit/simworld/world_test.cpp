@@ -98,6 +98,20 @@ TEST_F(TwoProcesses, APausedPeerFillsTheQueueAndThenDrainsIt) {
   EXPECT_EQ(a.network.queued_bytes(a.network.peer("b:1")), 0u);
 }
 
+TEST_F(TwoProcesses, AFullQueueToAMachineThatLosesPowerEndsInAReset) {
+  world.conditions.network.queue_bytes_max = MiB;
+  b.loop.pause();
+  while (send(64 * KiB)) {
+  }
+  world.run_for(1s);
+  machine_b.lose_power();
+  world.run_for(500ms);
+  EXPECT_EQ(at_a.breaks, 0);
+  world.run_for(30s);
+  EXPECT_EQ(at_a.breaks, 1);
+  EXPECT_TRUE(send(1));
+}
+
 TEST_F(TwoProcesses, AClientsNewConnectionHasANewNumber) {
   Process& client = world.add_machine("client").start_client();
   for (int connection = 0; connection < 2; ++connection) {
