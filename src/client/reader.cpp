@@ -21,6 +21,7 @@ constexpr std::uint32_t repeat_ticks = 40;          // before a holder is asked 
 constexpr std::uint32_t reconnect_ticks = 4;        // the same, after its connection broke
 constexpr std::uint32_t only_copy_ticks = 10;       // of silence, before a leg is given up
 constexpr std::uint32_t several_copies_ticks = 60;  // the same, when more likely we are the slow one
+constexpr std::uint32_t arriving_patience = 16;     // times longer, for a holder whose bytes are arriving
 constexpr std::uint32_t answer_ticks_max = 400;
 constexpr std::uint32_t relocate_ticks = 5;
 constexpr std::uint32_t no_progress_ticks_max = 1200;
@@ -271,11 +272,15 @@ void Reader::tick() {
   ++ticks_since_located_;
   ++ticks_since_progress_;
   std::set<NodeId> awaited;
-  for (auto& [id, call] : calls_) {
-    ++call.ticks;
-    awaited.insert(call.node);
+  for (const auto& [id, call] : calls_) awaited.insert(call.node);
+  for (const NodeId node : awaited) {
+    Holder& holder = holders_.at(node);
+    holder.silent_ticks = network_.heard_from(holder.peer) ? 0 : holder.silent_ticks + 1;
   }
-  for (const NodeId node : awaited) ++holders_.at(node).silent_ticks;
+  // While a holder's bytes arrive, asking again would only lengthen the queue. But a trickle is given up.
+  for (auto& [id, call] : calls_) {
+    if (holders_.at(call.node).silent_ticks > 0 || ticks_ % arriving_patience == 0) ++call.ticks;
+  }
   for (auto& [node, holder] : holders_) holder.resting = false;
   for (Batch& batch : batches_) advance(batch);
   alarm_->set(tick_interval);

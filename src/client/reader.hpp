@@ -72,7 +72,7 @@ class Reader : private StoreChannel {
   const Copy* choose(const Batch& batch, std::uint32_t leg) const;
   bool hopeless(const Batch& batch, std::uint32_t leg) const;
   std::span<const Copy> copies_of(std::uint32_t shard) const;
-  // On a slow link answers queue behind each other, and asking again would only lengthen the queue.
+  // Where holders or their disks are slow, asking again would only lengthen their queues.
   std::uint32_t patiently(std::uint32_t ticks) const { return ticks + 2 * answer_ticks_; }
   void tick();
 

@@ -40,6 +40,8 @@ class Network {
   // A node may send to itself.
   virtual bool send(Peer to, Channel channel, Bytes frame) = 0;
   virtual std::size_t queued_bytes(Peer to) const = 0;
+  // Whether any bytes have come from it since the last call, be they only part of a frame.
+  virtual bool heard_from(Peer from) = 0;
   // Frames written to sockets since the process began.
   virtual std::uint64_t frames_sent() const = 0;
 };

@@ -200,5 +200,21 @@ TEST(Regression, PowerFailsWhileASubmissionFillsTheClientsQueue) {
   }));
 }
 
+TEST(Regression, AReaderAsksForNothingTwiceWhileBytesArrive) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.errands[0].read_meanwhile = false;
+  scenario.conditions.network.socket_bytes = 1024 * GiB;
+  std::size_t answers = 0;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    // Most answers come at once, so that the reader learns to be impatient. Every sixth takes 4 s.
+    stage.world.fabric.weigh = [&](platform::Channel channel, ByteView frame) {
+      const bool heavy = is_slices(channel, frame) && ++answers % 6 == 0;
+      return heavy ? static_cast<std::size_t>(4 * scenario.conditions.network.bytes_per_second)
+                   : frame.size();
+    };
+  }));
+  EXPECT_EQ(answers, 2 * 12);  // each shard for the owner, and for the final inspection
+}
+
 }  // namespace
 }  // namespace tidewright::sim

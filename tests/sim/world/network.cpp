@@ -44,6 +44,7 @@ struct Network::Connection {
     std::size_t unhandled_bytes = 0;  // of what this end sent
     std::array<Duration, platform::channel_count> last_arrival{};
     std::vector<Frame> stalled;
+    bool heard = false;  // by the other end, since it last asked
   };
   std::array<End, 2> ends;
   bool open = true;
@@ -190,6 +191,7 @@ void Network::hand_over(const SharedConnection& connection, Frame frame) {
     const NetworkConditions& conditions = fabric_.conditions_;
     const auto lane = static_cast<std::size_t>(frame.channel);
     connection->end_of(this).unhandled_bytes -= frame.size;
+    connection->end_of(this).heard = true;
     traffic_.queued_bytes -= frame.size;
     ++other->traffic_.frames_received[lane];
     other->traffic_.bytes_received[lane] += frame.size;
@@ -249,6 +251,17 @@ std::size_t Network::queued_bytes(Peer to) const {
   if (found == connections_.end()) return 0;
   const std::size_t unhandled = found->second->end_of(this).unhandled_bytes;
   return unhandled - std::min(unhandled, fabric_.conditions_.socket_bytes);
+}
+
+// Frames take turns on a wire here, but TCP shares it, so all that are on their way are arriving.
+bool Network::heard_from(Peer from) {
+  const auto found = connections_.find(from);
+  if (found == connections_.end()) return false;
+  Connection::End& theirs = found->second->other_than(this);
+  const bool arriving = fabric_.scheduler_.now() < std::ranges::max(theirs.last_arrival) &&
+                        theirs.stalled.empty() && fabric_.is_open(theirs.machine, machine_) &&
+                        fabric_.sockets_[theirs.machine].powered;
+  return std::exchange(theirs.heard, false) || arriving;
 }
 
 std::uint64_t Network::frames_sent() const {

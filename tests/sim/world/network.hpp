@@ -68,6 +68,7 @@ class Network : public platform::Network {
   Peer peer(std::string_view address) override { return fabric_.machine_at(address) + 1; }
   bool send(Peer to, Channel channel, Bytes frame) override;
   std::size_t queued_bytes(Peer to) const override;
+  bool heard_from(Peer from) override;
   std::uint64_t frames_sent() const override;
 
   // Breaks each connection with this chance, and loses what is in it.

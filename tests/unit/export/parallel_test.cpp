@@ -20,6 +20,7 @@ struct Wires final : platform::Clock {
       return true;
     }
     std::size_t queued_bytes(Peer) const override { return 0; }
+    bool heard_from(Peer) override { return false; }
     std::uint64_t frames_sent() const override { return 0; }
 
     Wires& wires;

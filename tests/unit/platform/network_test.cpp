@@ -101,6 +101,17 @@ TEST_F(RealNetwork, AFullChannelRefusesFramesButControlGoesFirst) {
   EXPECT_EQ(b.frames[0], bytes("urgent"));
 }
 
+TEST_F(RealNetwork, PartOfAFrameIsHeard) {
+  a.send(b, bytes("first"));
+  ASSERT_TRUE(b.receives(1));
+  b.network->heard_from(b.peer(a));
+  EXPECT_FALSE(b.network->heard_from(b.peer(a)));
+  a.send(b, Bytes(frame_bytes_max), Channel::store);
+  bool heard = false;
+  ASSERT_TRUE(run_until(loop, [&] { return heard |= b.network->heard_from(b.peer(a)); }));
+  EXPECT_EQ(b.frames.size(), 1u);
+}
+
 TEST_F(RealNetwork, ANodeMaySendToItself) {
   a.send(a, bytes("note"));
   EXPECT_TRUE(a.frames.empty());

@@ -107,7 +107,10 @@ bool Connection::digest(ByteView received) {
     if (!transmit() || !size) return false;
     if (stage_ == Stage::stranger && tls_->peer_showed_key()) stage_ = Stage::greeting;
     if (tls_->established() && !said_hello_) owner_.wants_flush(*this);
-    if (stage_ >= Stage::open) quiet_ticks = 0;
+    if (stage_ >= Stage::open) {
+      quiet_ticks = 0;
+      heard = true;
+    }
     const auto deliver = [this](FrameKind kind, ByteView body) { return on_frame(kind, body); };
     if (!reader_.feed(ByteView(plain).first(*size), deliver)) return false;
     if (*size < plain.size()) return true;

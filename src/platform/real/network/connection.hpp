@@ -70,6 +70,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   // Kept for the owner.
   Peer peer = 0;
   unsigned quiet_ticks = 0;  // set to 0 by traffic, once the connection is open
+  bool heard = false;        // set by whatever comes in, likewise
 
  private:
   void connect(const Tcp::endpoint& to, const boost::asio::ip::address& source);

@@ -93,6 +93,14 @@ class TcpNetwork final : public Network, Connection::Owner {
     return bytes;
   }
 
+  bool heard_from(Peer from) override {
+    const auto found = links_.find(from);
+    if (found == links_.end()) return false;
+    bool heard = false;
+    for (Connection* connection : found->second.connections) heard |= std::exchange(connection->heard, false);
+    return heard;
+  }
+
   std::uint64_t frames_sent() const override { return commons_.frames_sent; }
 
  private:
