@@ -171,15 +171,17 @@ TEST(Regression, EachOfTwoHoldersIsCutOffFromOneOfTwoTargets) {
   }));
 }
 
-TEST(Regression, ANodeStartsWhileCutOffFromItsGatherer) {
-  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e"}), [](const Stage& stage) {
-    // Only nodes 2 and 4 can store, so the job needs node 2, which only node 4 can reach.
-    for (const std::size_t node : {0, 1, 3}) stage.cluster.machine(node).drive.capacity_bytes = 0;
-    stage.world.after(1500ms, [stage] {
+TEST(Regression, ANodeThatStartsWhileCutOffFromItsGathererErasesADeletedJob) {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d", "e"});
+  scenario.errands[0].aim = Scenario::Errand::Aim::erase;
+  scenario.errands[0].regret_after = 2s;
+  EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
+    stage.world.after(2s, [stage] {
+      ASSERT_FALSE(stage.durability.chunks_on(2).empty());
       stage.cluster.machine(2).kill();
       for (const std::size_t node : {0, 1, 3}) cut_link(stage, 2, node);
     });
-    stage.world.after(4s, [stage] { stage.cluster.start(2); });
+    stage.world.after(5s, [stage] { stage.cluster.start(2); });
   }));
 }
 
@@ -193,7 +195,7 @@ TEST(Regression, PowerFailsWhileASubmissionFillsTheClientsQueue) {
       Machine& coordinator = stage.cluster.machine(0);
       if (to != coordinator.number || frame.size() < 32 * KiB || std::exchange(struck, true)) return false;
       coordinator.running()->loop.pause();
-      stage.world.after(10ms, [&] { coordinator.lose_power(); });
+      stage.world.after(10ms, [stage] { stage.cluster.machine(0).lose_power(); });
       stage.world.after(20ms, [stage] { stage.cluster.start(0); });
       return false;
     });
