@@ -22,16 +22,15 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       range_(job.trajectories_of(first.shard)),
       tally_(checkpoint.tally),
       released_(released),
-      last_sealed_(now) {
-  const std::size_t size = job.particle_bytes();
-  TW_CHECK(checkpoint.particles.size() == range_.size() * size && first.leg < end_leg);
-  while (legs_.size() < open_legs_max && next_.leg < end_leg_) open_leg(now);
-  for (std::size_t i = 0; i < range_.size(); ++i)
-    move_on(i, ByteView(checkpoint.particles).subspan(i * size, size), first.leg, now);
+      last_closed_(now) {
+  TW_CHECK(checkpoint.particles.size() == range_.size() * job.particle_bytes() && first.leg < end_leg);
+  open_leg(std::make_shared<const Bytes>(std::move(checkpoint.particles)), now);
+  while (legs_.size() < open_legs_max && next_.leg < end_leg_) open_leg(legs_.back().leg.ends(), now);
+  for (std::size_t i = 0; i < range_.size(); ++i) move_on(i, first.leg, now);
 }
 
-void Home::open_leg(Instant now) {
-  legs_.push_back({Leg(job_, next_), now});
+void Home::open_leg(SharedBytes starts, Instant now) {
+  legs_.push_back({Leg(job_, next_, std::move(starts)), now});
   ++next_.leg;
 }
 
@@ -41,32 +40,30 @@ Home::OpenLeg* Home::find(std::uint32_t leg) {
 }
 
 // Enters the particle into `leg`, and into later ones while it has nothing to do in them.
-void Home::move_on(std::size_t i, ByteView particle, std::uint32_t leg, Instant now) {
+void Home::move_on(std::size_t i, std::uint32_t leg, Instant now) {
   for (; OpenLeg* open = find(leg); ++leg)
-    if (open->leg.enter(i, particle)) {
+    if (open->leg.enter(i)) {
       open->last_news = now;
-      return release(particle, 0);
+      return release(open->leg.at_start(i), 0);
     }
 }
 
 void Home::release(ByteView particle, std::uint8_t flags) {
-  auto header = load<ParticleHeader>(particle.data());
+  append(released_, particle);
+  std::byte* sent = &released_[released_.size() - particle.size()];
+  auto header = load<ParticleHeader>(sent);
   header.home = self_;
   header.flags |= flags | (job_.leg_of(header.step) % 2 == 1 ? ParticleHeader::odd_leg : 0);
-  append(released_, bytes_of(header));
-  append(released_, particle.subspan(sizeof header));
+  std::memcpy(sent, &header, sizeof header);
 }
 
 // A result is made at the end of a step, except where a particle is released or cannot step at all.
+// So the step where two legs meet may belong to either.
 Home::OpenLeg* Home::leg_of_result(Step step, std::uint8_t flags) {
-  const std::uint32_t leg = job_.leg_of(step);
   const bool odd = (flags & ParticleHeader::odd_leg) != 0;
-  return find(odd == (leg % 2 == 1) ? leg : leg - 1);
-}
-
-void Home::expect_record(const RecordHeader& header) {
-  if (const OpenLeg* open = leg_of_result(header.step, header.flags))
-    open->leg.expect_record(header.trajectory - range_.first, header.step);
+  for (OpenLeg& open : legs_)
+    if (open.leg.spans(step) && odd == (open.leg.number() % 2 == 1)) return &open;
+  return nullptr;
 }
 
 Result<> Home::take_record(const RecordHeader& header, ByteView values, Instant now) {
@@ -91,34 +88,26 @@ Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
   if (verdict == Leg::Verdict::differs)
     return tl::unexpected(differing_results(job_, header.trajectory, header.step));
   open->last_news = now;
-  if (verdict == Leg::Verdict::fresh) move_on(i, particle, open->leg.number() + 1, now);
+  if (verdict == Leg::Verdict::fresh) move_on(i, open->leg.number() + 1, now);
   return {};
 }
 
-bool Home::can_seal() const {
-  return !legs_.empty() && legs_.front().leg.complete() && unstored_ < unstored_legs_max;
+bool Home::can_close() const {
+  return !legs_.empty() && legs_.front().leg.complete() && tally_ && unstored_ < unstored_legs_max;
 }
 
-Result<Home::Sealed> Home::seal(Instant now) {
-  const std::uint32_t number = legs_.front().leg.number();
-  auto chunk = legs_.front().leg.seal(tally_);
-  TW_TRY(chunk);
+Home::Closed Home::close(Instant now) {
   if (next_.leg < end_leg_) {
     const Leg& last = legs_.back().leg;
-    open_leg(now);
+    open_leg(last.ends(), now);
     for (std::size_t i = 0; i < range_.size(); ++i)
-      if (last.has_arrived(i)) move_on(i, last.at_end(i), last.number() + 1, now);
+      if (last.has_arrived(i)) move_on(i, last.number() + 1, now);
   }
+  Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};
   legs_.pop_front();
   ++unstored_;
-  leg_took_ = now - std::exchange(last_sealed_, now);
-  return Sealed{{next_.job, next_.shard, number}, std::move(*chunk)};
-}
-
-std::size_t Home::away() const {
-  std::size_t count = 0;
-  for (const OpenLeg& open : legs_) count += open.leg.away();
-  return count;
+  leg_took_ = now - std::exchange(last_closed_, now);
+  return closed;
 }
 
 // Under skew a queued leg looks just like a lost one. What tells them apart is that no node has
@@ -132,7 +121,7 @@ std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant no
       open.deserted_since.reset();
     else if (!open.deserted_since)
       open.deserted_since = now;
-    if (open.leg.away() == 0) continue;
+    if (!open.leg.is_owed_anything()) continue;
 
     const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
     const bool lost = deserted && now - std::max(*open.deserted_since, open.last_news) >= quiet * backoff;

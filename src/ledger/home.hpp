@@ -1,5 +1,5 @@
 // The home of one shard. It lets each particle out for one leg at a time, takes in the results,
-// and seals each leg that is complete. A particle that is back starts its next leg at once, so
+// and closes each leg that is complete. A particle that is back starts its next leg at once, so
 // nobody waits for the slowest until it is several legs behind.
 #pragma once
 
@@ -20,12 +20,13 @@ struct [[gnu::packed]] RecordHeader {
 class Home {
  public:
   static constexpr std::size_t open_legs_max = 3;
-  // Sealed and not yet stored. Beyond this the shard waits for the disks.
+  // Closed and not yet stored. Beyond this the shard waits for the disks.
   static constexpr std::size_t unstored_legs_max = 4;
 
-  struct Sealed {
-    store::ChunkKey key;
-    SharedBytes chunk;
+  // A complete leg, taken from its home so that any thread can seal it.
+  struct Closed {
+    Leg leg;
+    store::Tally tally;  // at its start, and once it is sealed at its end
   };
 
   // Traces legs [first.leg, end_leg). Particles to be stepped are appended to `released`, which
@@ -33,16 +34,16 @@ class Home {
   Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
        store::Checkpoint checkpoint, Bytes& released, platform::Instant now);
 
-  void expect_record(const RecordHeader& header);  // only warms the processor's cache
   // Both fail if the result differs from an earlier copy.
   Result<> take_record(const RecordHeader& header, ByteView values, platform::Instant now);
   Result<> take_arrival(std::span<std::byte> particle, platform::Instant now);  // clears its journey's marks
 
-  bool can_seal() const;
-  Result<Sealed> seal(platform::Instant now);
+  // A leg is closed, then sealed, then stored. The next can be closed once it is sealed.
+  bool can_close() const;
+  Closed close(platform::Instant now);
+  void note_sealed(const store::Tally& tally) { tally_ = tally; }
   void note_stored() { --unstored_; }
   bool finished() const { return legs_.empty() && unstored_ == 0; }
-  std::size_t away() const;
 
   // Starts again whatever is owed for legs that seem lost. `frontier` is the oldest step at which
   // any node says it has work for this member. `quiet` is how long a result may take to come home.
@@ -70,8 +71,8 @@ class Home {
 
   OpenLeg* find(std::uint32_t leg);
   OpenLeg* leg_of_result(Step step, std::uint8_t flags);
-  void open_leg(platform::Instant now);
-  void move_on(std::size_t i, ByteView particle, std::uint32_t leg, platform::Instant now);
+  void open_leg(SharedBytes starts, platform::Instant now);
+  void move_on(std::size_t i, std::uint32_t leg, platform::Instant now);
   void release(ByteView particle, std::uint8_t flags);
 
   const job::Job& job_;
@@ -79,11 +80,11 @@ class Home {
   std::uint32_t end_leg_;
   NodeId self_;
   job::TrajectoryRange range_;
-  store::Tally tally_;
+  std::optional<store::Tally> tally_;  // away with a leg that is being sealed
   Bytes& released_;
   std::deque<OpenLeg> legs_;
   std::size_t unstored_ = 0;
-  platform::Instant last_sealed_;
+  platform::Instant last_closed_;
   platform::Duration leg_took_{};
   double spare_steps_ = 0;  // saved while some leg is doubtful
 };

@@ -37,6 +37,8 @@ void Ledger::abandon(std::uint32_t shard) {
   if (found == shards_.end()) return;
   if (found->second.admitted) memory_bytes_ -= memory_bytes_of(shard);
   shards_.erase(found);
+  recent_homes_.fill({});
+  closable_.erase(shard);
   std::erase(waiting_, shard);
   std::erase(unseeded_, shard);
 }
@@ -96,13 +98,19 @@ void Ledger::begin(Shard& shard, store::Checkpoint checkpoint) {
                                       self_, std::move(checkpoint), released_, platform_.clock.now());
   if (job_.physics.builtin.empty() && order.first_leg == 0 && order.shard < audited_shards)
     shard.home->audit();
-  seal_complete_legs(order.shard);
+  closable_.insert(order.shard);
 }
 
 Home* Ledger::home_of(Trajectory trajectory) {
   if (failure_ || trajectory >= job_.trajectories()) return nullptr;
-  const auto found = shards_.find(job_.shard_of(trajectory));
-  return found == shards_.end() ? nullptr : found->second.home.get();
+  const std::uint32_t shard = job_.shard_of(trajectory);
+  RecentHome& recent = recent_homes_[shard * 0x9e3779b9U >> 24];
+  if (recent.home == nullptr || recent.shard != shard) {
+    const auto found = shards_.find(shard);
+    if (found == shards_.end()) return nullptr;
+    recent = {shard, found->second.home.get()};
+  }
+  return recent.home;
 }
 
 void Ledger::note(const Result<>& result) {
@@ -112,19 +120,12 @@ void Ledger::note(const Result<>& result) {
 void Ledger::take_records(ByteView records) {
   const platform::Instant now = platform_.clock.now();
   const std::size_t values_bytes = job_.record_bytes(), size = sizeof(RecordHeader) + values_bytes;
-  // Each record lands somewhere cold, so the misses are begun some records ahead, where they overlap.
-  constexpr std::size_t records_ahead = 16;
-  std::size_t expected = 0;
-  for (; records.size() >= size; records = records.subspan(size), --expected) {
-    for (; expected < records_ahead && (expected + 1) * size <= records.size(); ++expected) {
-      const auto coming = load<RecordHeader>(&records[expected * size]);
-      if (Home* home = home_of(coming.trajectory)) home->expect_record(coming);
-    }
+  for (; records.size() >= size; records = records.subspan(size)) {
     const auto header = load<RecordHeader>(records.data());
     Home* home = home_of(header.trajectory);
     if (home == nullptr) continue;
     note(home->take_record(header, records.subspan(sizeof header, values_bytes), now));
-    if (home->can_seal()) seal_complete_legs(job_.shard_of(header.trajectory));
+    if (home->can_close()) closable_.insert(job_.shard_of(header.trajectory));
   }
 }
 
@@ -138,26 +139,34 @@ void Ledger::take_arrivals(ByteView particles) {
     if (home == nullptr) continue;
     std::memcpy(particle.data(), particles.data(), particle.size());
     note(home->take_arrival(particle, now));
-    if (home->can_seal()) seal_complete_legs(job_.shard_of(header.trajectory));
+    if (home->can_close()) closable_.insert(job_.shard_of(header.trajectory));
   }
 }
 
-void Ledger::seal_complete_legs(std::uint32_t number) {
-  Shard& shard = shards_.at(number);
-  const platform::Instant began = platform_.clock.now();
-  while (!failure_ && shard.home->can_seal()) {
-    auto sealed = shard.home->seal(began);
-    if (!sealed) return note(tl::unexpected(sealed.error()));
-    keeper_.keep(sealed->key, std::move(sealed->chunk),
-                 [this, number, leg = sealed->key.leg, here = std::weak_ptr(shard.admitted)] {
-                   if (here.expired()) return;
-                   shards_.at(number).stored_legs.insert(leg);
-                   Home& home = *shards_.at(number).home;
-                   home.note_stored();
-                   home.finished() ? abandon(number) : seal_complete_legs(number);
-                 });
+std::optional<Ledger::Sealing> Ledger::next_sealing() {
+  while (!closable_.empty()) {
+    const std::uint32_t number = closable_.extract(closable_.begin()).value();
+    const Shard& shard = shards_.at(number);
+    if (shard.home->can_close())
+      return Sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
   }
-  time_sealing_ += platform_.clock.now() - began;
+  return std::nullopt;
+}
+
+void Ledger::take_sealed(Sealing sealing) {
+  if (!sealing.chunk) return note(tl::unexpected(sealing.chunk.error()));
+  if (failure_ || sealing.admitted.expired()) return;
+  const std::uint32_t number = sealing.shard, leg = sealing.closed.leg.number();
+  shards_.at(number).home->note_sealed(sealing.closed.tally);
+  closable_.insert(number);
+  keeper_.keep({id_, number, leg}, std::move(*sealing.chunk), [this, number, leg, here = sealing.admitted] {
+    if (here.expired()) return;
+    Shard& shard = shards_.at(number);
+    shard.stored_legs.insert(leg);
+    shard.home->note_stored();
+    closable_.insert(number);
+    if (shard.home->finished()) abandon(number);
+  });
 }
 
 void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
@@ -196,12 +205,6 @@ std::vector<std::uint32_t> Ledger::shards() const {
   std::vector<std::uint32_t> numbers;
   for (const auto& [number, shard] : shards_) numbers.push_back(number);
   return numbers;
-}
-
-std::size_t Ledger::away() const {
-  std::size_t count = 0;
-  for (const auto& [number, shard] : shards_) count += shard.home ? shard.home->away() : 0;
-  return count;
 }
 
 }  // namespace tidewright::ledger

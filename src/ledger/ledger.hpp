@@ -19,6 +19,15 @@ class Ledger {
     std::vector<job::Seed> rows;
   };
 
+  struct Sealing {
+    std::uint32_t shard = 0;
+    std::weak_ptr<bool> admitted;
+    Home::Closed closed;
+    Result<SharedBytes> chunk;
+
+    void run() { chunk = closed.leg.seal(closed.tally); }  // on any thread
+  };
+
   // The job must outlive the ledger.
   Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self);
 
@@ -31,6 +40,9 @@ class Ledger {
   // A shard whose particles the physics must seed, and the answer.
   std::optional<Seeding> next_seeding();
   void take_seeded(std::uint32_t shard, Bytes particles);
+  // A complete leg. Run it, and give it back.
+  std::optional<Sealing> next_sealing();
+  void take_sealed(Sealing sealing);
 
   // Any number of whole records, or of particles. Those of shards that are not at home are ignored.
   void take_records(ByteView records);
@@ -44,10 +56,8 @@ class Ledger {
   Bytes& released() { return released_; }
 
   std::vector<std::uint32_t> shards() const;
-  std::size_t away() const;
   const std::optional<Error>& failure() const { return failure_; }
   std::uint64_t audit_steps() const { return audit_steps_; }
-  platform::Duration time_sealing() const { return time_sealing_; }
 
  private:
   struct Shard {
@@ -63,7 +73,6 @@ class Ledger {
   std::size_t memory_bytes_of(std::uint32_t shard) const;
   void begin(Shard& shard, store::Checkpoint checkpoint);
   Home* home_of(Trajectory trajectory);
-  void seal_complete_legs(std::uint32_t shard);
   void note(const Result<>& result);
 
   platform::Platform platform_;
@@ -72,13 +81,19 @@ class Ledger {
   const job::Job& job_;
   NodeId self_;
   std::map<std::uint32_t, Shard> shards_;
+  // Spares most results a search of `shards_`.
+  struct RecentHome {
+    std::uint32_t shard = 0;
+    Home* home = nullptr;
+  };
+  std::array<RecentHome, 256> recent_homes_{};
   std::deque<std::uint32_t> waiting_, unseeded_;
+  std::set<std::uint32_t> closable_;  // shards that may have a complete leg
   std::size_t memory_bytes_ = 0;
   bool in_waves_ = false;
   Bytes released_;
   std::optional<Error> failure_;
   std::uint64_t audit_steps_ = 0;
-  platform::Duration time_sealing_{};
 };
 
 }  // namespace tidewright::ledger

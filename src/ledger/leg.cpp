@@ -12,7 +12,7 @@ std::size_t places_for(const job::Job& job) { return job.plan.leg_steps / job.ti
 
 }  // namespace
 
-Leg::Leg(const job::Job& job, store::ChunkKey key)
+Leg::Leg(const job::Job& job, store::ChunkKey key, SharedBytes starts)
     : job_(job),
       key_(key),
       particle_bytes_(job.particle_bytes()),
@@ -21,68 +21,70 @@ Leg::Leg(const job::Job& job, store::ChunkKey key)
       begin_(job.leg_begin(key.leg)),
       end_(job.leg_end(key.leg)),
       every_(job.timeline.record_every),
-      accounts_(job.trajectories_of(key.shard).size()) {}
+      first_multiple_(begin_ / every_),
+      accounts_(job.trajectories_of(key.shard).size()),
+      starts_(std::move(starts)),
+      values_(places_),
+      filled_(accounts_.size() * places_) {}
 
 std::size_t Leg::memory_bytes(const job::Job& job, std::uint32_t shard) {
   return job.trajectories_of(shard).size() *
-         (sizeof(Account) + 2 * job.particle_bytes() + places_for(job) * job.record_bytes());
+         (sizeof(Account) + job.particle_bytes() + places_for(job) * job.record_bytes());
 }
 
-bool Leg::enter(std::size_t i, ByteView particle) {
+bool Leg::enter(std::size_t i) {
   Account& account = accounts_[i];
   TW_CHECK(account.stage == Stage::before);
-  if (entered_ == 0) {  // the last open leg is seldom entered before the first is sealed
-    starts_.resize(accounts_.size() * particle_bytes_);
-    ends_.resize(starts_.size());
-    values_.resize(accounts_.size() * places_ * record_bytes_);
-    filled_.resize(accounts_.size() * places_);
-  }
-  const auto header = load<ParticleHeader>(particle.data());
-  std::memcpy(&starts_[i * particle_bytes_], particle.data(), particle_bytes_);
+  const auto header = load<ParticleHeader>(at_start(i).data());
   ++entered_;
+  account.stage = Stage::away;
   account.first_step = header.step;
   account.unrecorded = (header.flags & ParticleHeader::unrecorded) != 0;
   const bool over = header.ending != Ending::not_yet && !account.unrecorded;
-  if (!over && job_.leg_of(header.step) == key_.leg) {
-    account.stage = Stage::away;
-    return true;
-  }
-  std::memcpy(&ends_[i * particle_bytes_], particle.data(), particle_bytes_);
-  account.stage = Stage::arrived;
-  settle(account);
+  if (!over && job_.leg_of(header.step) == key_.leg) return true;
+  arrive(i, at_start(i));
   return false;
 }
 
-bool Leg::is_owed(std::size_t i) const { return has_entered(i) && !accounts_[i].settled; }
-
-std::size_t Leg::place_of(const Account& account, Step step) const {
-  if (step == account.first_step) return 0;
-  return step % every_ == 0 ? step / every_ - begin_ / every_ : places_ - 1;
+bool Leg::is_owed(std::size_t i) const {
+  if (!has_arrived(i)) return has_entered(i);
+  std::uint32_t records = 0;
+  for (std::size_t place = 0; place < places_; ++place) records += is_filled(i, place) ? 1 : 0;
+  return records < accounts_[i].records_due;
 }
 
-void Leg::expect_record(std::size_t i, Step step) const {
-  const std::size_t place = step / every_ - begin_ / every_;
-  __builtin_prefetch(&accounts_[i], 1);
-  if (entered_ > 0 && place < places_)
-    __builtin_prefetch(values_.data() + index_of(i, place) * record_bytes_, 1);
+Step Leg::step_at(const Account& account, std::size_t place) const {
+  if (place + 1 == places_) return account.odd_step;
+  return place == 0 && account.first_step % every_ != 0 ? account.first_step
+                                                        : (first_multiple_ + place) * every_;
 }
 
+// The usual record does not look at its account, which would be a second miss in the processor's cache.
+// So one that the particle's path does not call for is found only when the leg is sealed.
 Leg::Verdict Leg::take_record(std::size_t i, Step step, ByteView values) {
+  if (!spans(step)) return Verdict::differs;
+  if (step % every_ == 0 && step > begin_) return fill(i, step / every_ - first_multiple_, values);
+
   Account& account = accounts_[i];
   if (account.stage == Stage::before) return Verdict::repeated;  // from a home that was here before
-  if (step < std::max(account.first_step, begin_) || step > end_) return Verdict::differs;
-  const std::size_t place = place_of(account, step), at = index_of(i, place);
-  std::byte* kept = values_.data() + at * record_bytes_;
-  if (filled_[at]) {
-    const bool same_step = place + 1 < places_ || account.odd_step == step;
-    return same_step && std::equal(values.begin(), values.end(), kept) ? Verdict::repeated : Verdict::differs;
-  }
-  if (account.settled) return Verdict::differs;
-  std::ranges::copy(values, kept);
-  filled_[at] = true;
-  if (place + 1 == places_) account.odd_step = step;
-  ++account.records;
-  settle(account);
+  if (step <= account.first_step) return step == account.first_step ? fill(i, 0, values) : Verdict::differs;
+  if (is_filled(i, places_ - 1) && account.odd_step != step) return Verdict::differs;
+  account.odd_step = step;
+  return fill(i, places_ - 1, values);
+}
+
+Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
+  if (values_[place].empty()) values_[place].resize(accounts_.size() * record_bytes_);
+  std::byte* kept = &values_[place][i * record_bytes_];
+  // A store that misses waits for those before it. A prefetch does not.
+  __builtin_prefetch(kept, 1);
+  __builtin_prefetch(kept + record_bytes_ - 1, 1);
+  auto filled = filled_[place * accounts_.size() + i];
+  if (filled)
+    return std::memcmp(kept, values.data(), record_bytes_) == 0 ? Verdict::repeated : Verdict::differs;
+  std::memcpy(kept, values.data(), record_bytes_);
+  filled = true;
+  ++records_;
   return Verdict::fresh;
 }
 
@@ -96,20 +98,19 @@ Leg::Verdict Leg::take_arrival(std::size_t i, ByteView particle) {
   const bool ended = header.ending != Ending::not_yet;
   if (header.step < account.first_step || header.step > end_ || (!ended && header.step != end_))
     return Verdict::differs;
-  std::memcpy(&ends_[i * particle_bytes_], particle.data(), particle_bytes_);
-  account.stage = Stage::arrived;
+  arrive(i, particle);
   const bool ends_where_released = account.unrecorded && header.step == account.first_step;
   const bool odd_ending = ended && header.step % every_ != 0 && !ends_where_released;
   account.records_due = header.step / every_ - account.first_step / every_ + (account.unrecorded ? 1 : 0) +
                         (odd_ending ? 1 : 0);
-  settle(account);
+  records_due_ += account.records_due;
   return Verdict::fresh;
 }
 
-void Leg::settle(Account& account) {
-  if (account.stage != Stage::arrived || account.records < account.records_due) return;
-  account.settled = true;
-  ++settled_;
+void Leg::arrive(std::size_t i, ByteView particle) {
+  if (arrived_++ == 0) ends_->resize(starts_->size());
+  std::memcpy(&(*ends_)[i * particle_bytes_], particle.data(), particle_bytes_);
+  accounts_[i].stage = Stage::arrived;
 }
 
 Result<SharedBytes> Leg::seal(store::Tally& tally) const {
@@ -122,21 +123,20 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) const {
     tally.steps += end.step - account.first_step;
     if (end.ending != Ending::not_yet && (end.flags & ParticleHeader::unrecorded) == 0) ++tally.finished;
 
-    bool fits = account.records == account.records_due;
+    std::uint32_t records = 0;  // if it has too few then another has too many, since the leg is complete
     for (std::size_t place = 0; place < places_; ++place) {
-      if (!filled_[index_of(i, place)]) continue;
-      const bool odd = place + 1 == places_;
-      const Step step = place == 0 ? account.first_step
-                        : odd      ? account.odd_step
-                                   : (begin_ / every_ + place) * every_;
-      fits &= odd || (place == 0 && !account.unrecorded) ? step == end.step : step <= end.step;
-      const ByteView values = ByteView(values_).subspan(index_of(i, place) * record_bytes_, record_bytes_);
-      if (fits) chunk.add(end.trajectory, step, values);
+      if (!is_filled(i, place)) continue;
+      const Step step = step_at(account, place);
+      const bool only_as_ending = place + 1 == places_ || (step == account.first_step && !account.unrecorded);
+      if (step < account.first_step || step > end.step || (only_as_ending && step != end.step) ||
+          ++records > account.records_due)
+        return tl::unexpected(differing_results(job_, end.trajectory, end.step));
+      const ByteView values = ByteView(values_[place]).subspan(i * record_bytes_, record_bytes_);
+      chunk.add(end.trajectory, step, values);
       tally.digest.add(end.trajectory, job_.timeline.time_at(step), values);
     }
-    if (!fits) return tl::unexpected(differing_results(job_, end.trajectory, end.step));
   }
-  return std::move(chunk).seal({tally, ends_});
+  return std::move(chunk).seal({tally, *ends_});
 }
 
 Error differing_results(const job::Job& job, Trajectory trajectory, Step step) {

@@ -10,33 +10,35 @@ Error differing_results(const job::Job& job, Trajectory trajectory, Step step);
 
 class Leg {
  public:
-  Leg(const job::Job& job, store::ChunkKey key);
+  // `starts` has each particle of the shard by the time that it enters: they are the last leg's `ends`.
+  Leg(const job::Job& job, store::ChunkKey key, SharedBytes starts);
 
   std::uint32_t number() const { return key_.leg; }
+  bool spans(Step step) const { return step >= begin_ && step <= end_; }
   static std::size_t memory_bytes(const job::Job& job, std::uint32_t shard);
 
   // Particle `i` of the shard enters the leg. False if it has no step or record to make in it, and
   // so has already arrived.
-  bool enter(std::size_t i, ByteView particle);
+  bool enter(std::size_t i);
   bool has_entered(std::size_t i) const { return accounts_[i].stage != Stage::before; }
   bool has_arrived(std::size_t i) const { return accounts_[i].stage == Stage::arrived; }
   // It has entered, and some result of it has not come.
   bool is_owed(std::size_t i) const;
   ByteView at_start(std::size_t i) const {
-    return ByteView(starts_).subspan(i * particle_bytes_, particle_bytes_);
+    return ByteView(*starts_).subspan(i * particle_bytes_, particle_bytes_);
   }
   ByteView at_end(std::size_t i) const {
-    return ByteView(ends_).subspan(i * particle_bytes_, particle_bytes_);
+    return ByteView(*ends_).subspan(i * particle_bytes_, particle_bytes_);
   }
+  SharedBytes ends() const { return ends_; }
 
-  void expect_record(std::size_t i, Step step) const;  // only warms the processor's cache
   // The first copy of a result wins. A second one must have the same bytes.
   enum class Verdict { fresh, repeated, differs };
   Verdict take_record(std::size_t i, Step step, ByteView values);
   Verdict take_arrival(std::size_t i, ByteView particle);
 
-  bool complete() const { return settled_ == accounts_.size(); }
-  std::size_t away() const { return entered_ - settled_; }
+  bool is_owed_anything() const { return arrived_ < entered_ || records_ < records_due_; }
+  bool complete() const { return entered_ == accounts_.size() && !is_owed_anything(); }
   // Only when complete. Brings `tally` from the start of the leg to its end. Fails if the records
   // do not fit the arrivals, which only physics that differs between runs can cause.
   Result<SharedBytes> seal(store::Tally& tally) const;
@@ -44,28 +46,33 @@ class Leg {
  private:
   enum class Stage : std::uint8_t { before, away, arrived };
   struct Account {
-    std::uint32_t records = 0, records_due = 0;
+    std::uint32_t records_due = 0;
     Step first_step = 0;
     Step odd_step = 0;  // of the record in the last place
     Stage stage = Stage::before;
-    bool unrecorded = false, settled = false;
+    bool unrecorded = false;
   };
 
-  // A particle's records have places: one for where it entered, one for each multiple of
-  // record_every, and a last one for an ending between multiples.
-  std::size_t place_of(const Account& account, Step step) const;
-  // Records of one time come in together, so they lie together.
-  std::size_t index_of(std::size_t i, std::size_t place) const { return place * accounts_.size() + i; }
-  void settle(Account& account);
+  // A particle's records have places: one for each multiple of record_every, counted from the last that is
+  // not after the leg begins, and a last one for an ending between multiples. The first place also
+  // takes the record where it entered, if that is between multiples.
+  Step step_at(const Account& account, std::size_t place) const;
+  bool is_filled(std::size_t i, std::size_t place) const { return filled_[place * accounts_.size() + i]; }
+  Verdict fill(std::size_t i, std::size_t place, ByteView values);
+  void arrive(std::size_t i, ByteView particle);
 
   const job::Job& job_;
   store::ChunkKey key_;
   std::size_t particle_bytes_, record_bytes_, places_;
-  Step begin_, end_, every_;
+  Step begin_, end_, every_, first_multiple_;
   std::vector<Account> accounts_;
-  Bytes starts_, ends_, values_;
+  SharedBytes starts_;
+  std::shared_ptr<Bytes> ends_ = std::make_shared<Bytes>();
+  // By place, since records of one time come in together. Like `ends_`, each is empty until it is needed.
+  std::vector<Bytes> values_;
   std::vector<bool> filled_;
-  std::size_t entered_ = 0, settled_ = 0;
+  std::size_t entered_ = 0, arrived_ = 0;
+  std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
 };
 
 }  // namespace tidewright::ledger

@@ -74,7 +74,6 @@ void Tracing::start(JobId id, job::SharedJob job) {
 void Tracing::stop(JobId id) {
   const auto run = runs_.find(id);
   if (run == runs_.end()) return;
-  if (run->second.traversal) storing_ += run->second.traversal->ledger().time_sealing();
   runs_.erase(run);
   set_pace();
   announce_load();
@@ -189,7 +188,7 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   auto& work = dynamic_cast<traversal::Work&>(*task);
   --tasks_out_;
   loading_ += work.time_loading;
-  stepping_ += took - work.time_loading;
+  (work.sealing ? storing_ : stepping_) += took - work.time_loading;
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
     runs_.at(work.kit->id).served += took;
     job->finish(work, took);
@@ -208,13 +207,9 @@ std::vector<job::Activity> Tracing::activities() const {
 
 job::TimeSpent Tracing::time_spent() const {
   using platform::seconds;
-  Duration storing = storing_;
-  for (const auto& [id, run] : runs_)
-    if (run.traversal) storing += run.traversal->ledger().time_sealing();
-  const Duration messaging = std::max(in_loop_ - storing, Duration(0));
   const Duration all = (platform_.clock.now() - started_) * settings_.threads;
-  return {seconds(stepping_), seconds(loading_), seconds(messaging), seconds(storing),
-          std::max(seconds(all - stepping_ - loading_ - messaging - storing), 0.0)};
+  return {seconds(stepping_), seconds(loading_), seconds(in_loop_), seconds(storing_),
+          std::max(seconds(all - stepping_ - loading_ - in_loop_ - storing_), 0.0)};
 }
 
 }  // namespace tidewright::node

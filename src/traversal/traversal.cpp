@@ -159,11 +159,13 @@ std::unique_ptr<Work> Traversal::next_work() {
   if (failure_ || ledger_.failure()) return nullptr;
   // Threads take turns at the event loop, so the more there are, the longer each should stay away.
   const double task_ns_min = 500e3 * std::min<int>(around_.threads, 4);
-  auto seeding = ledger_.next_seeding();
-  auto visits = seeding ? std::vector<Work::Visit>() : scheduler_.take_visits(task_ns_min);
-  if (!seeding && visits.empty()) return nullptr;
+  auto sealing = ledger_.next_sealing();
+  auto seeding = sealing ? std::nullopt : ledger_.next_seeding();
+  auto visits = sealing || seeding ? std::vector<Work::Visit>() : scheduler_.take_visits(task_ns_min);
+  if (!sealing && !seeding && visits.empty()) return nullptr;
 
   auto work = std::make_unique<Work>(kit_, around_.cache, around_.platform.clock);
+  if (sealing) work->sealing.emplace(std::move(*sealing));
   work->seeding = std::move(seeding);
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
@@ -185,6 +187,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
       failure_ = work.error;
     return;
   }
+  if (work.sealing) return ledger_.take_sealed(std::move(*work.sealing));
   if (work.seeding) return ledger_.take_seeded(work.seeding->shard, std::move(work.seeded));
 
   const std::uint32_t member = work.visits.front().queue.member;

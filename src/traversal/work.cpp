@@ -8,6 +8,7 @@ using job::ParticleHeader;
 
 Task::Effort Work::run() {
   Effort effort{.visits = visits.size()};
+  if (sealing) sealing->run();
   if (seeding) {
     const job::TrajectoryRange range = kit->job->trajectories_of(seeding->shard);
     if (const Result<> done = stepper->seed(range, seeding->rows, seeded); !done) error = done.error();

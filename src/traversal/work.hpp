@@ -1,4 +1,4 @@
-// The task that stepping threads run: it seeds a shard, or makes some visits.
+// The task that stepping threads run: it seeds a shard, seals a leg, or makes some visits.
 #pragma once
 
 #include "ledger/ledger.hpp"
@@ -49,6 +49,7 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
   std::shared_ptr<const Kit> kit;
   std::unique_ptr<physics::Stepper> stepper;
   std::optional<ledger::Ledger::Seeding> seeding;
+  std::optional<ledger::Ledger::Sealing> sealing;
   std::vector<Visit> visits;
   platform::Duration visit_time_max{};
 

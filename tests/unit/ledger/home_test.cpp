@@ -47,6 +47,13 @@ struct OneShard : testing::Test {
     for (const Step step : {0, 4, 8}) ASSERT_TRUE(record(particle, step));
     ASSERT_TRUE(arrive(particle, 10));
   }
+  Result<store::Tally> seal() {
+    Home::Closed closed = home.close(now);
+    return closed.leg.seal(closed.tally).map([&](const SharedBytes& chunk) {
+      home.note_sealed(closed.tally);
+      return store::check_chunk(*chunk).value().tally;
+    });
+  }
 
   job::Job job = make_job();
   Bytes released;
@@ -59,10 +66,35 @@ TEST_F(OneShard, ALegIsSealedOnlyWhenEveryRecordIsInWhateverTheOrder) {
   trace_first_leg(out[0]);
   ASSERT_TRUE(arrive(out[1], 10));
   for (const Step step : {8, 0, 0}) ASSERT_TRUE(record(out[1], step));
-  EXPECT_FALSE(home.can_seal());
+  EXPECT_FALSE(home.can_close());
   ASSERT_TRUE(record(out[1], 4));
-  ASSERT_TRUE(home.can_seal());
-  EXPECT_EQ(store::check_chunk(*home.seal(now).value().chunk).value().tally.steps, 20U);
+  ASSERT_TRUE(home.can_close());
+  EXPECT_EQ(seal().value().steps, 20U);
+}
+
+TEST_F(OneShard, ARecordTooManyDoesNotMakeUpForOneThatIsMissing) {
+  for (const Step step : {0, 4}) ASSERT_TRUE(record(out[0], step));
+  ASSERT_TRUE(arrive(out[0], 10));
+  for (const Step step : {0, 4, 8}) ASSERT_TRUE(record(out[1], step));
+  ASSERT_TRUE(arrive(out[1], 4, Ending::stopped));
+  ASSERT_TRUE(home.can_close());
+  const Result<store::Tally> sealed = seal();
+  ASSERT_FALSE(sealed);
+  EXPECT_NE(sealed.error().message.find("particle 1"), std::string::npos);
+}
+
+TEST_F(OneShard, TheNextLegWaitsForTheTallyOfOneThatIsBeingSealed) {
+  for (const ParticleHeader& particle : out) trace_first_leg(particle);
+  for (const ParticleHeader& particle : take_released()) {
+    for (const Step step : {12, 16, 20}) ASSERT_TRUE(record(particle, step));
+    ASSERT_TRUE(arrive(particle, 20));
+  }
+  Home::Closed first = home.close(now);
+  EXPECT_FALSE(home.can_close());
+  ASSERT_TRUE(first.leg.seal(first.tally));
+  home.note_sealed(first.tally);
+  ASSERT_TRUE(home.can_close());
+  EXPECT_EQ(seal().value().steps, 40U);
 }
 
 TEST_F(OneShard, ASecondCopyOfAParticleGoesNoFurther) {
@@ -85,7 +117,7 @@ TEST_F(OneShard, AnEndingAtTheStartOfALegIsNotTakenForOneAtTheEndOfTheLast) {
   ASSERT_TRUE(record(from_an_earlier_home, 10));
   ASSERT_TRUE(arrive(from_an_earlier_home, 10, Ending::missing_data));
   for (const ParticleHeader& particle : out) trace_first_leg(particle);
-  EXPECT_EQ(store::check_chunk(*home.seal(now).value().chunk).value().tally.finished, 0U);
+  EXPECT_EQ(seal().value().finished, 0U);
 }
 
 TEST_F(OneShard, ALateLegIsStartedAgainOnlyOnceNoNodeHasWorkForIt) {
