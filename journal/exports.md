@@ -45,10 +45,10 @@ and cannot have many writers. NetCDF is left plain, since zlib is the only codec
 ## Nodes as writers
 
 Each holder could write out the chunks that it has. But a stored chunk is one leg of one shard, and a Zarr chunk would then
-depend on the plan, which no result may. Instead a node acts as an ordinary client for a range of blocks, on a thread
+depend on the plan, which no result may. Instead a node acts as an ordinary client for a range of bands, on a thread
 beside its event loop. Records cross the network once more, and the protocols know nothing of exports.
 
-A block is the same bytes whoever writes it, and each file is renamed into place. So the client detects no failures. It
+A band is the same bytes whoever writes it, and each file is renamed into place. So the client detects no failures. It
 deals out parts, and gives overdue ones to idle nodes as well. For that reason a parallel export of a running job is
 refused: two writers could leave `x` and `y` with prefixes of different lengths.
 

@@ -14,7 +14,7 @@ using platform::Duration;
 using platform::Instant;
 
 constexpr std::size_t writers_max = 256;  // enough to fill a shared file system, and few enough to poll
-constexpr std::uint64_t parts_per_writer = 4, part_blocks_max = 64;
+constexpr std::uint64_t parts_per_writer = 4, part_bands_max = 64;
 constexpr int failures_max = 3;
 constexpr Duration poll_interval = 50ms, silence_max = 60s, overdue_min = 3s;
 
@@ -28,9 +28,9 @@ class Dealer final : private platform::Network::Receiver {
       writers_.push_back({address, scribes.network.peer(address), scribes.clock.now()});
     }
     const std::uint64_t size = std::clamp<std::uint64_t>(
-        layout.blocks() / std::max<std::uint64_t>(1, writers * parts_per_writer), 1, part_blocks_max);
-    for (std::uint64_t first = 0; first < layout.blocks(); first += size) {
-      undealt_.push_back({first, std::min(first + size, layout.blocks())});
+        layout.bands() / std::max<std::uint64_t>(1, writers * parts_per_writer), 1, part_bands_max);
+    for (std::uint64_t first = 0; first < layout.bands(); first += size) {
+      undealt_.push_back({first, std::min(first + size, layout.bands())});
     }
     scribes.network.listen(platform::Channel::exports, *this);
   }
@@ -63,7 +63,7 @@ class Dealer final : private platform::Network::Receiver {
     platform::Peer peer = 0;
     Instant heard;
     int failures = 0;
-    std::optional<BlockRange> part;
+    std::optional<BandRange> part;
     std::uint64_t ticket = 0;
     Instant dealt;
   };
@@ -91,7 +91,7 @@ class Dealer final : private platform::Network::Receiver {
   void ask(const Writer& writer) {
     if (scribes_.network.queued_bytes(writer.peer) > 0) return;
     message_.ticket = writer.ticket;
-    message_.blocks = *writer.part;
+    message_.bands = *writer.part;
     scribes_.network.send(writer.peer, platform::Channel::exports, wire::encode(message_));
   }
 
@@ -102,7 +102,7 @@ class Dealer final : private platform::Network::Receiver {
     writer->heard = scribes_.clock.now();
     if (std::holds_alternative<Outcome::NotYet>(outcome->result)) return;
 
-    const BlockRange part = *std::exchange(writer->part, std::nullopt);
+    const BandRange part = *std::exchange(writer->part, std::nullopt);
     const bool wanted = last_dealt_.erase(part) > 0 || std::erase(undealt_, part) > 0;
     if (const auto* error = std::get_if<Error>(&outcome->result)) {
       ++writer->failures;
@@ -120,8 +120,8 @@ class Dealer final : private platform::Network::Receiver {
   const Scribes& scribes_;
   Part message_;
   std::vector<Writer> writers_;
-  std::deque<BlockRange> undealt_;
-  std::map<BlockRange, Instant> last_dealt_;  // the parts that are out
+  std::deque<BandRange> undealt_;
+  std::map<BandRange, Instant> last_dealt_;  // the parts that are out
   Duration quickest_ = 0s;
   job::Digest digest_;
   std::string last_complaint_ = "no node answers, so none can write the export";
@@ -130,8 +130,8 @@ class Dealer final : private platform::Network::Receiver {
 
 }  // namespace
 
-Result<job::Digest> deal_blocks(const Scribes& scribes, const Layout& layout,
-                                const std::filesystem::path& store) {
+Result<job::Digest> deal_bands(const Scribes& scribes, const Layout& layout,
+                               const std::filesystem::path& store) {
   return Dealer(scribes, layout, store).run();
 }
 

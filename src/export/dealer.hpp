@@ -1,6 +1,6 @@
-// The client's share of a parallel export: it deals ranges of blocks to the nodes' scribes.
+// The client's share of a parallel export: it deals ranges of bands to the nodes' scribes.
 //
-// A block is the same bytes whoever writes it. So a node that has died, paused or hung needs no
+// A band is the same bytes whoever writes it. So a node that has died, paused or hung needs no
 // detecting: once every part has been dealt, idle nodes are given those that are overdue.
 #pragma once
 
@@ -9,9 +9,9 @@
 
 namespace tidewright::exports {
 
-// Has the nodes write the blocks of a store that has been created, and returns the digest of them all.
+// Has the nodes write the bands of a store that has been created, and returns the digest of them all.
 // Fails once every node has failed three times or has been silent for a minute.
-Result<job::Digest> deal_blocks(const Scribes& scribes, const Layout& layout,
-                                const std::filesystem::path& store);
+Result<job::Digest> deal_bands(const Scribes& scribes, const Layout& layout,
+                               const std::filesystem::path& store);
 
 }  // namespace tidewright::exports

@@ -21,7 +21,7 @@ Result<Format> check(const job::Job& job, const Request& request) {
   return format_of_destination(request.out);
 }
 
-// `fill` writes every block, and returns their digest.
+// `fill` writes every band, and returns their digest.
 template <class Writer>
 Result<job::Digest> write_as(const job::Job& job, const Request& request, const auto& fill) {
   const auto draft = Draft::begin(request.out);
@@ -51,8 +51,8 @@ Result<job::Digest> write(const job::Job& job, const job::TrackSource& source, c
   const Result<Format> format = check(job, request);
   TW_TRY(format);
   const auto fill = [&](auto& writer, const Layout& layout, const fs::path&) {
-    return for_each_block(job, layout, source, {0, layout.blocks()}, request.partial,
-                          [&](const Block& block) { return writer.write(block); });
+    return for_each_band(job, layout, source, {0, layout.bands()}, request.partial,
+                         [&](const Band& band) { return writer.write(band); });
   };
   return *format == Format::netcdf ? write_as<NetcdfFile>(job, request, fill)
                                    : write_as<ZarrStore>(job, request, fill);
@@ -62,11 +62,11 @@ Result<job::Digest> write_in_parallel(const job::Job& job, const Scribes& scribe
   const Result<Format> format = check(job, request);
   TW_TRY(format);
   if (*format != Format::zarr) return bad_input("--parallel writes only Zarr; end the name with .zarr");
-  // Two nodes that wrote one block at different moments could mix prefixes of different lengths.
+  // Two nodes that wrote one band at different moments could mix prefixes of different lengths.
   if (request.partial)
     return bad_input("--parallel needs a job that is done; wait for it, or export without");
   return write_as<ZarrStore>(job, request, [&](ZarrStore&, const Layout& layout, const fs::path& store) {
-    return deal_blocks(scribes, layout, store);
+    return deal_bands(scribes, layout, store);
   });
 }
 

@@ -10,7 +10,7 @@ namespace tidewright::exports {
 namespace {
 
 // Of all variables together. It bounds the memory of an export, and gives chunks of a few MiB.
-constexpr std::uint64_t block_bytes = 16 * MiB;
+constexpr std::uint64_t band_bytes = 16 * MiB;
 
 Type type_of(job::Column::Type type) {
   switch (type) {
@@ -109,8 +109,8 @@ ByteView Variable::fill_value() const {
 Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(trajectories) {
   const job::Timeline& timeline = job.timeline;
   obs = 1 + divide_up(timeline.steps, timeline.record_every);
-  const std::uint64_t rows_that_fit = block_bytes / (obs * (sizeof(double) + job.record_bytes()));
-  block_rows = std::max<std::uint64_t>(1, std::min(rows_that_fit, range.size()));
+  const std::uint64_t rows_that_fit = band_bytes / (obs * (sizeof(double) + job.record_bytes()));
+  band_rows = std::max<std::uint64_t>(1, std::min(rows_that_fit, range.size()));
 
   variables = {
       {"trajectory", Type::i64, false, {{"cf_role", "trajectory_id"}, {"long_name", "trajectory number"}}},
@@ -144,7 +144,7 @@ Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(t
 }
 
 job::TrajectoryRange Layout::range_of(std::uint64_t first, std::uint64_t end) const {
-  return {range.first + first * block_rows, std::min(range.first + end * block_rows, range.end)};
+  return {range.first + first * band_rows, std::min(range.first + end * band_rows, range.end)};
 }
 
 Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job::Digest& digest,

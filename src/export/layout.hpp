@@ -31,13 +31,13 @@ struct Layout {
 
   Layout(const job::Job& job, job::TrajectoryRange range);
 
-  std::uint64_t blocks() const { return divide_up(range.size(), block_rows); }
-  // The trajectories of the blocks [first, end).
+  std::uint64_t bands() const { return divide_up(range.size(), band_rows); }
+  // The trajectories of the bands [first, end).
   job::TrajectoryRange range_of(std::uint64_t first, std::uint64_t end) const;
 
   job::TrajectoryRange range;
-  std::uint64_t obs = 0;         // the most records that a trajectory can have
-  std::uint64_t block_rows = 0;  // trajectories written at once, and in one Zarr chunk
+  std::uint64_t obs = 0;        // the most records that a trajectory can have
+  std::uint64_t band_rows = 0;  // trajectories written at once, and in one Zarr chunk
   std::vector<Variable> variables;
 };
 

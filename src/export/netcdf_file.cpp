@@ -21,7 +21,7 @@ NetcdfFile::~NetcdfFile() {
 Result<> NetcdfFile::create() {
   const auto lock = field::netcdf::lock_library();
   TW_TRY(checked(nc_create(path_.c_str(), NC_NETCDF4 | NC_NOCLOBBER, &file_)));
-  TW_TRY(checked(nc_set_fill(file_, NC_NOFILL, nullptr)));  // blocks bring their own padding
+  TW_TRY(checked(nc_set_fill(file_, NC_NOFILL, nullptr)));  // bands bring their own padding
   int dimensions[2];
   TW_TRY(checked(nc_def_dim(file_, "trajectory", layout_.range.size(), &dimensions[0])));
   TW_TRY(checked(nc_def_dim(file_, "obs", layout_.obs, &dimensions[1])));
@@ -30,12 +30,12 @@ Result<> NetcdfFile::create() {
   return checked(nc_enddef(file_));
 }
 
-Result<> NetcdfFile::write(const Block& block) {
+Result<> NetcdfFile::write(const Band& band) {
   const auto lock = field::netcdf::lock_library();
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // netCDF silences HDF5 only on the thread that began it
-  const std::size_t start[] = {block.index * layout_.block_rows, 0}, count[] = {block.rows, layout_.obs};
-  for (std::size_t v = 0; v < block.arrays.size(); ++v) {  // variables are numbered as they are defined
-    TW_TRY(checked(nc_put_vara(file_, static_cast<int>(v), start, count, block.arrays[v].data())));
+  const std::size_t start[] = {band.index * layout_.band_rows, 0}, count[] = {band.rows, layout_.obs};
+  for (std::size_t v = 0; v < band.arrays.size(); ++v) {  // variables are numbered as they are defined
+    TW_TRY(checked(nc_put_vara(file_, static_cast<int>(v), start, count, band.arrays[v].data())));
   }
   return {};
 }

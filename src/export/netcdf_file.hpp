@@ -3,7 +3,7 @@
 
 #include <filesystem>
 
-#include "export/blocks.hpp"
+#include "export/bands.hpp"
 
 namespace tidewright::exports {
 
@@ -15,7 +15,7 @@ class NetcdfFile {
   NetcdfFile& operator=(const NetcdfFile&) = delete;
 
   Result<> create();
-  Result<> write(const Block& block);
+  Result<> write(const Band& band);
   // Closes and syncs it.
   Result<> finish(const Attributes& global);
 

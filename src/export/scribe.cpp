@@ -18,15 +18,15 @@ Result<job::Digest> write_part(const Scribe::Opener& open, const Part& part, con
   TW_TRY(readable);
   const Layout layout(readable->job, part.range);
   if (part.range.first >= part.range.end || part.range.end > readable->job.trajectories() ||
-      part.blocks.first >= part.blocks.end || part.blocks.end > layout.blocks()) {
+      part.bands.first >= part.bands.end || part.bands.end > layout.bands()) {
     return failure("it was asked for trajectories that the job does not have");
   }
   const ZarrStore store(part.store, layout);
-  return for_each_block(readable->job, layout, readable->source, part.blocks, false,
-                        [&](const Block& block) -> Result<> {
-                          if (stop.stop_requested()) return unavailable("it is stopping");
-                          return store.write(block);
-                        });
+  return for_each_band(readable->job, layout, readable->source, part.bands, false,
+                       [&](const Band& band) -> Result<> {
+                         if (stop.stop_requested()) return unavailable("it is stopping");
+                         return store.write(band);
+                       });
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 #include <future>
 #include <thread>
 
-#include "export/blocks.hpp"
+#include "export/bands.hpp"
 #include "platform/network.hpp"
 
 namespace tidewright::exports {
@@ -17,10 +17,10 @@ struct Part {
   std::uint64_t ticket = 0;
   JobId job = 0;
   job::TrajectoryRange range;  // of the whole export
-  BlockRange blocks;
+  BandRange bands;
   std::string store;  // a ZarrStore that has been created
 
-  void serialize(auto& archive) { archive(ticket, job, range, blocks, store); }
+  void serialize(auto& archive) { archive(ticket, job, range, bands, store); }
 };
 
 struct Outcome {
@@ -42,7 +42,7 @@ class Scribe final : private platform::Network::Receiver {
   // Called on the scribe's thread, for each part.
   using Opener = std::function<Result<Readable>(JobId)>;
 
-  // Writes one part at a time. Destruction abandons it, at its next block.
+  // Writes one part at a time. Destruction abandons it, at its next band.
   Scribe(platform::Network& network, Opener open);
 
  private:

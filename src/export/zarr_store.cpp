@@ -58,7 +58,7 @@ Json array_metadata(const Variable& variable, const Layout& layout) {
   };
   return {{"zarr_format", 2},
           {"shape", shape(layout.range.size())},
-          {"chunks", shape(layout.block_rows)},
+          {"chunks", shape(layout.band_rows)},
           {"dtype", by_type[static_cast<std::size_t>(variable.type)]},
           {"order", "C"},
           {"fill_value", fill_value(variable)},
@@ -83,12 +83,12 @@ Result<> ZarrStore::create() const {
   return {};
 }
 
-Result<> ZarrStore::write(const Block& block) const {
-  for (std::size_t v = 0; v < block.arrays.size(); ++v) {
+Result<> ZarrStore::write(const Band& band) const {
+  for (std::size_t v = 0; v < band.arrays.size(); ++v) {
     const Variable& variable = layout_.variables[v];
-    const Bytes& array = block.arrays[v];
-    const std::size_t used = array.size() / layout_.block_rows * block.rows;
-    TW_TRY(write_whole(chunk_path(variable, block.index),
+    const Bytes& array = band.arrays[v];
+    const std::size_t used = array.size() / layout_.band_rows * band.rows;
+    TW_TRY(write_whole(chunk_path(variable, band.index),
                        compressed(shuffled(array, used, variable.value_bytes())), folder_.parent_path()));
   }
   return {};
@@ -97,9 +97,9 @@ Result<> ZarrStore::write(const Block& block) const {
 Result<> ZarrStore::finish(const Attributes& global) const {
   Json files;
   for (const Variable& variable : layout_.variables) {
-    for (std::uint64_t block = 0; block < layout_.blocks(); ++block) {
-      if (std::error_code ignored; !fs::exists(chunk_path(variable, block), ignored)) {
-        return failure(fmt::format("{} was written but is not there", chunk_path(variable, block).string()));
+    for (std::uint64_t band = 0; band < layout_.bands(); ++band) {
+      if (std::error_code ignored; !fs::exists(chunk_path(variable, band), ignored)) {
+        return failure(fmt::format("{} was written but is not there", chunk_path(variable, band).string()));
       }
     }
     Json attributes = to_json(variable.attributes);
@@ -117,8 +117,8 @@ Result<> ZarrStore::finish(const Attributes& global) const {
   return sync(folder_);
 }
 
-fs::path ZarrStore::chunk_path(const Variable& variable, std::uint64_t block) const {
-  return folder_ / variable.name / fmt::format("{}{}", block, variable.per_record ? ".0" : "");
+fs::path ZarrStore::chunk_path(const Variable& variable, std::uint64_t band) const {
+  return folder_ / variable.name / fmt::format("{}{}", band, variable.per_record ? ".0" : "");
 }
 
 }  // namespace tidewright::exports

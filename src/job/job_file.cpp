@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "field/flows.hpp"
-#include "field/netcdf/catalog.hpp"
+#include "field/netcdf/describe.hpp"
 #include "job/seeds.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
@@ -109,7 +109,7 @@ void read_netcdf(const Section& field, const Section& time, const fs::path& fold
   const Section units = field.section("units");
   for (const std::string& name : units.keys()) request.units[name] = units.text(name, "\"m/s\"");
 
-  Result<field::Description> described = field::netcdf::catalog(request);
+  Result<field::Description> described = field::netcdf::describe_files(request);
   if (!described) throw Mistake{described.error().message};
   job.field = std::move(*described);
   for (const field::Axis& axis : job.field.axes) {

@@ -9,13 +9,13 @@
 namespace tidewright::physics {
 namespace {
 
-constexpr std::size_t slice_bytes_max = 128 * MiB;  // of particles and their records
-constexpr std::size_t field_bytes_max = 960 * MiB;  // two snapshots of 256^3 cells; taken only as needed
+constexpr std::size_t cohort_bytes_max = 128 * MiB;  // of particles and their records
+constexpr std::size_t field_bytes_max = 960 * MiB;   // two snapshots of 256^3 cells; taken only as needed
 
 // Some trajectories of one member, traced together from the first window to the last.
-class Slice final : public Outlet {
+class Cohort final : public Outlet {
  public:
-  Slice(const job::Job& job, job::TrajectoryRange range) : range_(range), tracks_(range.size()) {
+  Cohort(const job::Job& job, job::TrajectoryRange range) : range_(range), tracks_(range.size()) {
     for (std::size_t i = 0; i < tracks_.size(); ++i) tracks_[i].trajectory = range.first + i;
     member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
   }
@@ -72,11 +72,11 @@ class Slice final : public Outlet {
   std::map<std::pair<std::uint32_t, field::BrickIndex>, Bytes> waiting_;  // by window and brick
 };
 
-std::uint64_t slice_size(const job::Job& job) {
+std::uint64_t cohort_size(const job::Job& job) {
   const std::uint64_t records = job.timeline.steps / job.timeline.record_every + 2;
   const std::uint64_t bytes =
       records * (job.record_bytes() + sizeof(Step)) + 2 * job.particle_bytes() + sizeof(job::Track);
-  return std::max<std::uint64_t>(slice_bytes_max / bytes, 1);
+  return std::max<std::uint64_t>(cohort_bytes_max / bytes, 1);
 }
 
 }  // namespace
@@ -86,7 +86,7 @@ Result<job::TrackSource> reference(job::Submission submission) {
   return [given](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
     TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());
     const auto job = std::make_shared<job::Job>(given->job);
-    const std::uint64_t together = std::min({range.size(), job->seeding.count, slice_size(*job)});
+    const std::uint64_t together = std::min({range.size(), job->seeding.count, cohort_size(*job)});
     job->plan = {.bricks = local_shape(job->field, job->timeline.dt, together),
                  .shard_size = 1,
                  .leg_steps = job->timeline.steps};
@@ -96,9 +96,9 @@ Result<job::TrackSource> reference(job::Submission submission) {
     for (Trajectory first = range.first; first < range.end;) {
       const Trajectory member_end = (first / job->seeding.count + 1) * job->seeding.count;
       const Trajectory end = std::min({range.end, member_end, first + together});
-      Slice slice(*job, {first, end});
-      TW_TRY(slice.trace(*job, given->seeds, *stepper));
-      TW_TRY(sink(slice.tracks()));
+      Cohort cohort(*job, {first, end});
+      TW_TRY(cohort.trace(*job, given->seeds, *stepper));
+      TW_TRY(sink(cohort.tracks()));
       first = end;
     }
     return {};

@@ -95,7 +95,7 @@ void Courier::on_answer(const Answer& answer) {
     }
     return listener_(ticket, answer.verdict);
   }
-  if (!ours || ticket.round != found->second.ticket.round) return;
+  if (!ours || ticket.attempt != found->second.ticket.attempt) return;
   if (kind == Kind::refused) shun(ticket.to, answer.verdict.detail);
   if (kind == Kind::wanted) put(found->second);
 }
@@ -139,7 +139,7 @@ void Courier::ask(const Ticket& ticket) {
 }
 
 void Courier::put(Delivery& delivery) {
-  ++delivery.ticket.round;
+  ++delivery.ticket.attempt;
   const Ticket ticket = delivery.ticket;
   if (!delivery.chunk) {
     return shelf_.read(ticket.key, [this, ticket](std::optional<Bytes> chunk) {

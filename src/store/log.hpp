@@ -8,7 +8,7 @@
 #include <set>
 
 #include "platform/platform.hpp"
-#include "store/catalog.hpp"
+#include "store/inventory.hpp"
 
 namespace tidewright::store {
 

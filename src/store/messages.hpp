@@ -15,9 +15,9 @@ struct Ticket {
   ChunkKey key;
   std::uint64_t fingerprint = 0;
   std::uint32_t bytes = 0;
-  std::uint32_t round = 0;  // how often it has been sent, so that old answers can be told from new
+  std::uint32_t attempt = 0;  // how often it has been sent, so that old answers can be told from new
 
-  void serialize(auto& archive) { archive(to, key, fingerprint, bytes, round); }
+  void serialize(auto& archive) { archive(to, key, fingerprint, bytes, attempt); }
 };
 
 // "Sync this chunk."

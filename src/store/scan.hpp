@@ -3,7 +3,7 @@
 #pragma once
 
 #include "platform/platform.hpp"
-#include "store/catalog.hpp"
+#include "store/inventory.hpp"
 
 namespace tidewright::store {
 

@@ -29,17 +29,17 @@ void Scrubber::hurry() {
 void Scrubber::rest() { alarm_->set(std::exchange(hurried_, false) ? 0s : interval); }
 
 void Scrubber::wake() {
-  if (shelf_.catalog().entries().empty()) return rest();
+  if (shelf_.inventory().entries().empty()) return rest();
   credit_bytes_ = std::min(credit_bytes_ + bytes_each_interval, bytes_each_interval);
   shelf_.audit([this](const auto&) {
-    const auto& entries = shelf_.catalog().entries();
+    const auto& entries = shelf_.inventory().entries();
     if (entries.lower_bound(next_) == entries.end()) next_ = {};
     read_next();
   });
 }
 
 void Scrubber::read_next() {
-  const auto& entries = shelf_.catalog().entries();
+  const auto& entries = shelf_.inventory().entries();
   const auto entry = entries.lower_bound(next_);
   if (entry == entries.end()) next_ = {};
   if (entry == entries.end() || credit_bytes_ <= 0) return rest();

@@ -16,7 +16,7 @@ bool Server::swamped(platform::Peer peer) const {
 }
 
 void Server::serve(platform::Peer from, const Fetch& request) {
-  const Entry* entry = shelf_.catalog().find(request.key);
+  const Entry* entry = shelf_.inventory().find(request.key);
   if (entry == nullptr) return void(send(network_, from, Fetched{request.key}));
   if (swamped(from)) return;  // it will ask again
   const std::size_t bytes = entry->bytes;
@@ -35,7 +35,7 @@ void Server::serve(platform::Peer from, const ReadSlices& request) {
   };
   const auto reading = std::make_shared<Reading>(Reading{{request.id, request.end_leg}});
 
-  const auto& entries = shelf_.catalog().entries();
+  const auto& entries = shelf_.inventory().entries();
   const ChunkKey end = {request.job, request.shard, request.end_leg};
   for (auto held = entries.lower_bound({request.job, request.shard, request.first_leg});
        held != entries.end() && held->first < end; ++held) {
@@ -71,8 +71,8 @@ void Server::serve(platform::Peer from, const Verify& request) {
 }
 
 void Server::verify_next(platform::Peer to, ChunkKey from, std::size_t read_bytes, Verified report) {
-  const auto held = shelf_.catalog().entries().lower_bound(from);
-  const bool more = held != shelf_.catalog().entries().end() && held->first.job == from.job;
+  const auto held = shelf_.inventory().entries().lower_bound(from);
+  const bool more = held != shelf_.inventory().entries().end() && held->first.job == from.job;
   if (!more || read_bytes >= verified_bytes_each_reply) {
     if (more) report.next = held->first;
     verifying_ = false;

@@ -43,7 +43,8 @@ void Shelf::recover_next() {
   while (!unmarked_.empty()) {
     auto [key, entry] = std::move(unmarked_.back());
     unmarked_.pop_back();
-    if (catalog_.find(key) == nullptr && log_.files().contains(entry.place.file)) return rewrite(key, entry);
+    if (inventory_.find(key) == nullptr && log_.files().contains(entry.place.file))
+      return rewrite(key, entry);
   }
   while (!unscanned_.empty()) {
     const std::string name = std::move(unscanned_.back());
@@ -54,7 +55,7 @@ void Shelf::recover_next() {
       if (findings.damaged_bytes > 0) {
         platform_.log.warn("store: {} has {} torn or damaged bytes", name, findings.damaged_bytes);
       }
-      for (auto& [key, entry] : findings.synced) catalog_.add(key, std::move(entry));
+      for (auto& [key, entry] : findings.synced) inventory_.add(key, std::move(entry));
       unmarked_ = std::move(findings.unmarked);
       changed_();
       recover_next();
@@ -62,7 +63,7 @@ void Shelf::recover_next() {
   }
   if (!unwritten_.empty()) retry_->set(rewrite_interval);
   if (std::exchange(checked_, true)) return;
-  platform_.log.info("store: checked the disk, and holds {} chunks", catalog_.entries().size());
+  platform_.log.info("store: checked the disk, and holds {} chunks", inventory_.entries().size());
   changed_();
 }
 
@@ -80,7 +81,7 @@ void Shelf::rewrite(ChunkKey key, const Entry& entry) {
 
 Verdict Shelf::ask(const Ticket& ticket) {
   // A chunk that differs is wanted, so that `put` can say where it does.
-  if (const Entry* held = catalog_.find(ticket.key)) {
+  if (const Entry* held = inventory_.find(ticket.key)) {
     return {held->fingerprint == ticket.fingerprint ? Kind::stored : Kind::wanted};
   }
   const auto erased = erased_.find(ticket.key.job);
@@ -106,7 +107,7 @@ void Shelf::put(SharedBytes chunk, std::function<void(Verdict)> done) {
   const Verdict verdict = ask({.key = header.key, .fingerprint = header.fingerprint, .bytes = header.bytes});
   if (verdict.kind != Kind::wanted) return later_([done = std::move(done), verdict] { done(verdict); });
 
-  if (catalog_.find(header.key) != nullptr) {
+  if (inventory_.find(header.key) != nullptr) {
     return read(header.key, [chunk, done = std::move(done)](std::optional<Bytes> held) {
       done(held && *held != *chunk ? Verdict{Kind::differs, describe_difference(*held, *chunk)}
                                    : Verdict{Kind::wait});
@@ -124,9 +125,9 @@ void Shelf::write(ChunkKey key, const SharedBytes& chunk) {
     } else {
       Entry entry = Entry::of(*chunk, std::move(*place));
       const std::uint64_t fingerprint = entry.fingerprint;
-      catalog_.add(key, std::move(entry));
+      inventory_.add(key, std::move(entry));
       // Recovery may have found another meanwhile. The sender will ask again, and hear of it.
-      if (catalog_.find(key)->fingerprint != fingerprint) verdict = {Kind::wait};
+      if (inventory_.find(key)->fingerprint != fingerprint) verdict = {Kind::wait};
       changed_();
     }
     later_([waiters = std::move(arriving_.extract(key).mapped().waiters), verdict] {
@@ -140,12 +141,12 @@ void Shelf::erase(JobId job) {
   std::erase_if(erased_, [now](const auto& erased) { return erased.second <= now; });
   erased_[job] = now + erased_jobs_refused_for;
   refused_bytes_ = 0;
-  catalog_.remove(job);
+  inventory_.remove(job);
   log_.erase(job);
 }
 
 void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
-  const Entry* entry = catalog_.find(key);
+  const Entry* entry = inventory_.find(key);
   if (entry == nullptr) return later_([done = std::move(done)] { done(std::nullopt); });
   const Place place = entry->place;
   platform_.disk.read(
@@ -160,7 +161,7 @@ void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
 }
 
 void Shelf::reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
-  if (const Entry* entry = catalog_.find(key)) {
+  if (const Entry* entry = inventory_.find(key)) {
     platform_.disk.uncache(entry->place.file, entry->place.offset, entry->bytes);
   }
   read(key, std::move(done));
@@ -168,7 +169,7 @@ void Shelf::reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done)
 
 void Shelf::read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                         std::function<void(std::optional<Slices::Leg>)> done) {
-  const Entry* entry = catalog_.find(key);
+  const Entry* entry = inventory_.find(key);
   TW_CHECK(entry != nullptr && first < end && end < entry->slice_offsets.size());
   const std::vector<std::uint32_t>& offsets = entry->slice_offsets;
   Slices::Leg leg{.leg = key.leg};
@@ -204,13 +205,13 @@ void Shelf::audit(std::function<void(std::map<JobId, std::uint32_t>)> done) {
     if (shrunk.empty()) return done({});
 
     std::vector<ChunkKey> lost;
-    for (const auto& [key, entry] : catalog_.entries()) {
+    for (const auto& [key, entry] : inventory_.entries()) {
       const auto file = shrunk.find(entry.place.file);
       if (file != shrunk.end() && entry.place.offset + entry.bytes > file->second) lost.push_back(key);
     }
     std::map<JobId, std::uint32_t> counts;
     for (const ChunkKey key : lost) {
-      catalog_.remove(key);
+      inventory_.remove(key);
       ++counts[key.job];
     }
     for (const auto& [name, size] : shrunk) log_.note_shrunk(name, size);
@@ -224,7 +225,7 @@ void Shelf::audit(std::function<void(std::map<JobId, std::uint32_t>)> done) {
 }
 
 void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
-  const Entry* entry = catalog_.find(key);
+  const Entry* entry = inventory_.find(key);
   if (entry == nullptr || entry->place != place) return;
   // One bad file may have thousands of chunks.
   const bool news = std::exchange(last_bad_file_, place.file) != place.file;
@@ -233,7 +234,7 @@ void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
                     place.file, why);
   // If the file was cut short, whatever is appended lands elsewhere than we think.
   log_.leave(place.file);
-  catalog_.remove(key);
+  inventory_.remove(key);
   suspect_();
   changed_();
 }

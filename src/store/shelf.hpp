@@ -1,4 +1,4 @@
-// The chunks on this node's disk. One is in the catalog only once it is synced, or has been checked
+// The chunks on this node's disk. One is in the inventory only once it is synced, or has been checked
 // since the process began; and it leaves as soon as any read finds it damaged.
 #pragma once
 
@@ -17,7 +17,7 @@ class Shelf {
   Shelf(platform::Platform platform, std::function<void()> changed);
 
   const Log& log() const { return log_; }
-  const Catalog& catalog() const { return catalog_; }
+  const Inventory& inventory() const { return inventory_; }
   bool checked() const { return checked_; }
   // A disk that the store has filled still has some room, though not for the chunk that it last refused.
   std::string fault() const { return log_.fault(refused_bytes_); }
@@ -35,7 +35,7 @@ class Shelf {
   void read(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
   // The same, from the device and not from a cache.
   void reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
-  // Checked slices of a chunk that is in the catalog and has them, or nothing.
+  // Checked slices of a chunk that is in the inventory and has them, or nothing.
   void read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                    std::function<void(std::optional<Slices::Leg>)> done);
   // Drops the chunks of files that have been removed or cut short, which an open file may hide from a
@@ -57,7 +57,7 @@ class Shelf {
   std::function<void()> changed_, suspect_ = [] {};
   Later later_;
   Log log_;
-  Catalog catalog_;
+  Inventory inventory_;
   std::map<ChunkKey, Arrival> arriving_;
   std::map<JobId, platform::Instant> erased_;
   std::string last_bad_file_;

@@ -1,6 +1,6 @@
 #include "store/store.hpp"
 
-#include "store/fetcher.hpp"
+#include "store/checkpoint_finder.hpp"
 #include "store/repairer.hpp"
 #include "store/replicator.hpp"
 #include "store/scrubber.hpp"
@@ -17,8 +17,8 @@ struct Store::Parts final : platform::Network::Receiver {
         courier(given, shelf,
                 [this](const Ticket& ticket, const Verdict& verdict) { on_verdict(ticket, verdict); }),
         replicator(given.clock, courier, [this] { changed(); }),
-        repairer(given.clock, shelf.catalog(), courier),
-        fetcher(given, shelf),
+        repairer(given.clock, shelf.inventory(), courier),
+        finder(given, shelf),
         server(given.network, shelf) {
     given.network.listen(platform::Channel::store, *this);
   }
@@ -40,7 +40,7 @@ struct Store::Parts final : platform::Network::Receiver {
   void handle(platform::Peer from, const Ask& ask) { answer(from, ask.ticket, shelf.ask(ask.ticket)); }
   void handle(platform::Peer, const Answer& body) { courier.on_answer(body); }
   void handle(platform::Peer from, const Fetch& request) { server.serve(from, request); }
-  void handle(platform::Peer, const Fetched& fetched) { fetcher.on_fetched(fetched); }
+  void handle(platform::Peer, const Fetched& fetched) { finder.on_fetched(fetched); }
   void handle(platform::Peer from, const ReadSlices& request) { server.serve(from, request); }
   void handle(platform::Peer from, const Verify& request) { server.serve(from, request); }
   void handle(platform::Peer, const auto& /*meant_for_a_client*/) {}
@@ -83,7 +83,7 @@ struct Store::Parts final : platform::Network::Receiver {
   Courier courier;
   Replicator replicator;
   Repairer repairer;
-  Fetcher fetcher;
+  CheckpointFinder finder;
   Server server;
 };
 
@@ -126,12 +126,12 @@ void Store::fetch_checkpoint(ChunkKey key, std::vector<NodeId> holders,
     if (node == parts_->self || node >= view.members.size()) continue;
     peers.push_back(parts_->platform.network.peer(view.members[node].address));
   }
-  parts_->fetcher.fetch(key, std::move(peers), std::move(done));
+  parts_->finder.fetch(key, std::move(peers), std::move(done));
 }
 
 void Store::stop(JobId job) {
   parts_->replicator.stop(job);
-  parts_->fetcher.stop(job);
+  parts_->finder.stop(job);
 }
 
 void Store::erase(JobId job) {
@@ -148,12 +148,12 @@ std::vector<JobId> Store::jobs() const {
   return {jobs.begin(), jobs.end()};
 }
 
-std::vector<Holding> Store::holdings() const { return parts_->shelf.catalog().holdings(); }
+std::vector<Holding> Store::holdings() const { return parts_->shelf.inventory().holdings(); }
 
 DiskHealth Store::health() const {
   const Shelf& shelf = parts_->shelf;
   return {.free_bytes = parts_->platform.disk.free_bytes(),
-          .held_bytes = shelf.catalog().bytes(),
+          .held_bytes = shelf.inventory().bytes(),
           .checked = shelf.checked(),
           .fault = shelf.fault()};
 }

@@ -75,13 +75,13 @@ void Roster::admit(const Tenure::Entries& joins) {
     self_.reset();
     on_join_(std::move(joined));
     erase_joins(std::move(keys));
-  } else if (crowd_has_gathered(newcomers.size())) {
+  } else if (newcomers_have_gathered(newcomers.size())) {
     extend(std::move(newcomers));
   }
 }
 
 // Nodes that start together are numbered together, so that consecutive ids share a machine.
-bool Roster::crowd_has_gathered(std::size_t newcomers) {
+bool Roster::newcomers_have_gathered(std::size_t newcomers) {
   const Duration now = watch_.now();
   if (newcomers_ == 0) first_came_at_ = now;
   if (newcomers != newcomers_) last_came_at_ = now;

@@ -23,7 +23,7 @@ class Roster {
   void load();
   void poll();
   void admit(const Tenure::Entries& joins);
-  bool crowd_has_gathered(std::size_t newcomers);
+  bool newcomers_have_gathered(std::size_t newcomers);
   void extend(std::vector<std::string> newcomers);
   void erase_joins(std::vector<std::string> keys);
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
-#include <numbers>
 
+#include "field/maths.hpp"
 #include "field/netcdf/reader.hpp"
 
 namespace tidewright::field::netcdf {
@@ -11,8 +11,7 @@ namespace {
 
 constexpr std::uint32_t slabs_sampled_max = 4;  // for each component
 // Cells narrow to nothing at a pole, and a halo wide enough for them would be wasted everywhere else.
-constexpr double polar_latitude = 70;
-constexpr double degree = std::numbers::pi / 180;
+constexpr double latitude_max = 70;
 
 double cell_width(const Axis& axis, std::size_t point) {
   const std::size_t cell = std::min(point, axis.points.size() - 2);
@@ -28,11 +27,11 @@ double speed_max_in(const Slab& slab, const Description& field, int axis) {
   for (point[2] = slab.box.first[2]; point[2] < end(2); ++point[2])
     for (point[1] = slab.box.first[1]; point[1] < end(1); ++point[1]) {
       double to_axis_units = std::abs(field.variables[axis].to_grid_units);
-      if (on_sphere) to_axis_units /= field.radius * degree;
+      if (on_sphere) to_axis_units /= field.radius * maths::degree;
       if (on_sphere && axis == 0) {
         const double latitude = std::abs(field.axes[1].points[point[1]]);
-        if (latitude > polar_latitude && field.axes[0].period > 0) continue;
-        to_axis_units /= std::cos(std::min(latitude, polar_latitude) * degree);
+        if (latitude > latitude_max && field.axes[0].period > 0) continue;
+        to_axis_units /= std::cos(std::min(latitude, latitude_max) * maths::degree);
       }
       point[0] = slab.box.first[0];
       slab.cut({point, {slab.box.size[0], 1, 1}}, reinterpret_cast<std::byte*>(row.data()));

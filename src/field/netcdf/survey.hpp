@@ -1,8 +1,8 @@
 // What one file says about one variable: its coordinates, its times, its units and its layout.
 #pragma once
 
-#include "field/netcdf/catalog.hpp"
 #include "field/netcdf/dataset.hpp"
+#include "field/netcdf/describe.hpp"
 
 namespace tidewright::field::netcdf {
 

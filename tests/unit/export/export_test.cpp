@@ -22,8 +22,8 @@ T value_in(const fs::path& path, const char* name, std::size_t row, std::size_t 
   return value;
 }
 
-TEST_F(Export, PutsRecordsInTheirRowsAcrossBlocks) {
-  ASSERT_GE(Layout(job, range).blocks(), 3u);
+TEST_F(Export, PutsRecordsInTheirRowsAcrossBands) {
+  ASSERT_GE(Layout(job, range).bands(), 3u);
   ASSERT_TRUE(to("a.nc"));
   const fs::path path = folder / "a.nc";
   for (const Trajectory n : {3, 424, 449, 454, 899}) {

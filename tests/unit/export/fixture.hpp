@@ -1,4 +1,4 @@
-// A small job of several blocks, and a folder to export it into.
+// A small job of several bands, and a folder to export it into.
 #pragma once
 
 #include <gtest/gtest.h>

@@ -7,7 +7,7 @@
 #include <filesystem>
 #include <numeric>
 
-#include "field/netcdf/catalog.hpp"
+#include "field/netcdf/describe.hpp"
 #include "job/job.hpp"
 
 namespace tidewright::supply {
@@ -36,7 +36,8 @@ class WindFiles {
     job::Job job;
     const field::Date start, end{.seconds = snapshots - 1};
     job.field =
-        field::netcdf::catalog({folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, 1, start, end}).value();
+        field::netcdf::describe_files({folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, 1, start, end})
+            .value();
     job.timeline = {backward ? end.seconds : 0, backward ? -1.0 : 1.0, snapshots - 1};
     job.plan.bricks = {{8, 8, 3}, {2, 1, 1}};
     return std::make_shared<job::Job>(std::move(job));

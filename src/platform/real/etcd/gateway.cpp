@@ -93,9 +93,9 @@ struct EtcdGateway::Pool : std::enable_shared_from_this<Pool> {
 };
 
 // One request and its answer. It lives as long as one of its operations is pending.
-class EtcdGateway::Exchange : public std::enable_shared_from_this<Exchange> {
+class EtcdGateway::RoundTrip : public std::enable_shared_from_this<RoundTrip> {
  public:
-  Exchange(Pool& pool, std::string member, Request request, std::function<void(Reply)> done)
+  RoundTrip(Pool& pool, std::string member, Request request, std::function<void(Reply)> done)
       : pool_(pool.weak_from_this()),
         member_(std::move(member)),
         request_(std::move(request)),
@@ -194,7 +194,7 @@ EtcdGateway::EtcdGateway(EventLoop& loop, Credentials credentials)
 EtcdGateway::~EtcdGateway() = default;
 
 void EtcdGateway::call(const std::string& member, Request request, std::function<void(Reply)> done) {
-  std::make_shared<Exchange>(*pool_, member, std::move(request), std::move(done))->start(*pool_);
+  std::make_shared<RoundTrip>(*pool_, member, std::move(request), std::move(done))->start(*pool_);
 }
 
 std::uint64_t EtcdGateway::number(const Json& object, const char* key) {

@@ -49,7 +49,7 @@ class EtcdGateway {
 
  private:
   struct Pool;
-  class Exchange;
+  class RoundTrip;
   std::shared_ptr<Pool> pool_;
 };
 

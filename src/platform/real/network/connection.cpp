@@ -64,7 +64,7 @@ void Connection::connect(const Tcp::endpoint& to, const boost::asio::ip::address
     if (stage_ == Stage::closed) return;
     if (failed) return close();
     tls_.emplace(commons_.tls, TlsSession::Side::dialler, commons_.sealed);
-    digest({}) ? await_input() : close();
+    take_in({}) ? await_input() : close();
   });
 }
 
@@ -92,14 +92,14 @@ void Connection::receive() {
     if (got <= 0) return close();
     if (!trusted) handshake_bytes_ += got;
     if (!tls_) tls_.emplace(commons_.tls, TlsSession::Side::acceptor, commons_.sealed);
-    if (!digest(ByteView(buffer).first(got))) return close();
+    if (!take_in(ByteView(buffer).first(got))) return close();
     if (heard_goodbye_) return;
     if (std::size_t(got) < room) break;
   }
   await_input();
 }
 
-bool Connection::digest(ByteView received) {
+bool Connection::take_in(ByteView received) {
   Commons::Buffer& plain = *commons_.opened;
   tls_->supply(received);
   while (true) {

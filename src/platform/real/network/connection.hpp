@@ -76,7 +76,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void connect(const Tcp::endpoint& to, const boost::asio::ip::address& source);
   void await_input();
   void receive();
-  bool digest(ByteView received);
+  bool take_in(ByteView received);
   bool on_frame(FrameKind kind, ByteView body);
 
   bool seal_batch(Outbox* outbox);

@@ -1,4 +1,4 @@
-#include "store/fetcher.hpp"
+#include "store/checkpoint_finder.hpp"
 
 #include <fmt/format.h>
 
@@ -15,10 +15,10 @@ auto not_found(ChunkKey key) {
 
 }  // namespace
 
-Fetcher::Fetcher(platform::Platform platform, Shelf& shelf)
+CheckpointFinder::CheckpointFinder(platform::Platform platform, Shelf& shelf)
     : network_(platform.network), shelf_(shelf), alarm_(platform.clock.alarm([this] { tick(); })) {}
 
-void Fetcher::fetch(ChunkKey key, std::vector<platform::Peer> holders, Done done) {
+void CheckpointFinder::fetch(ChunkKey key, std::vector<platform::Peer> holders, Done done) {
   Search& search = searches_[key];
   search.holders = std::move(holders);
   search.waiters.push_back(std::move(done));
@@ -29,11 +29,11 @@ void Fetcher::fetch(ChunkKey key, std::vector<platform::Peer> holders, Done done
   if (!alarm_->is_set()) alarm_->set(tick_interval);
 }
 
-void Fetcher::stop(JobId job) {
+void CheckpointFinder::stop(JobId job) {
   std::erase_if(searches_, [job](const auto& search) { return search.first.job == job; });
 }
 
-void Fetcher::on_fetched(const Fetched& fetched) {
+void CheckpointFinder::on_fetched(const Fetched& fetched) {
   const auto found = searches_.find(fetched.key);
   if (found == searches_.end()) return;
   const std::optional<ChunkHeader> header = read_header(fetched.chunk);
@@ -48,20 +48,20 @@ void Fetcher::on_fetched(const Fetched& fetched) {
   if (search.asked < search.holders.size()) ask_next(fetched.key, search);
 }
 
-void Fetcher::ask_next(ChunkKey key, Search& search) {
+void CheckpointFinder::ask_next(ChunkKey key, Search& search) {
   while (search.asked < search.holders.size() * questions_each_holder_max) {
     if (send(network_, search.holders[search.asked++ % search.holders.size()], Fetch{key})) return;
     ++search.denials;
   }
 }
 
-void Fetcher::finish(ChunkKey key, const Result<Checkpoint>& result) {
+void CheckpointFinder::finish(ChunkKey key, const Result<Checkpoint>& result) {
   const auto search = searches_.extract(key);
   if (!search) return;
   for (const Done& waiter : search.mapped().waiters) waiter(result);
 }
 
-void Fetcher::tick() {
+void CheckpointFinder::tick() {
   std::vector<ChunkKey> expired;
   for (auto& [key, search] : searches_) {
     if (++search.ticks > ticks_max) {

@@ -25,7 +25,7 @@ struct Entry {
   static Entry of(ByteView chunk, Place place);
 };
 
-class Catalog {
+class Inventory {
  public:
   const std::map<ChunkKey, Entry>& entries() const { return entries_; }
   const Entry* find(ChunkKey key) const;

@@ -1,4 +1,4 @@
-#include "field/netcdf/catalog.hpp"
+#include "field/netcdf/describe.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -37,9 +37,9 @@ struct Record {
   std::uint32_t file, layout, index;
 };
 
-class Cataloguer {
+class Describer {
  public:
-  explicit Cataloguer(const Request& request) : request_(request), names_(request.wind) {
+  explicit Describer(const Request& request) : request_(request), names_(request.wind) {
     names_.insert(names_.end(), request.scalars.begin(), request.scalars.end());
     field_.members = static_cast<std::uint32_t>(request.patterns.size());
     field_.wind_components = static_cast<std::uint32_t>(request.wind.size());
@@ -247,11 +247,9 @@ class Cataloguer {
 
 }  // namespace
 
-Result<Description> catalog(const Request& request) {
-  if (request.patterns.empty()) return bad_input("[field] files is empty; give a pattern for each member");
-  if (request.wind.size() != 2 && request.wind.size() != 3)
-    return bad_input("[field] wind must name two or three variables, such as [\"u\", \"v\", \"w\"]");
-  return Cataloguer(request).run();
+Result<Description> describe_files(const Request& request) {
+  TW_CHECK(!request.patterns.empty() && (request.wind.size() == 2 || request.wind.size() == 3));
+  return Describer(request).run();
 }
 
 }  // namespace tidewright::field::netcdf

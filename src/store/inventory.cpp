@@ -1,4 +1,4 @@
-#include "store/catalog.hpp"
+#include "store/inventory.hpp"
 
 namespace tidewright::store {
 
@@ -7,12 +7,12 @@ Entry Entry::of(ByteView chunk, Place place) {
   return {std::move(place), header.fingerprint, header.tally, header.bytes, store::slice_offsets(chunk)};
 }
 
-const Entry* Catalog::find(ChunkKey key) const {
+const Entry* Inventory::find(ChunkKey key) const {
   const auto found = entries_.find(key);
   return found == entries_.end() ? nullptr : &found->second;
 }
 
-std::vector<Holding> Catalog::holdings() const {
+std::vector<Holding> Inventory::holdings() const {
   std::vector<Holding> all;
   for (const auto& [key, entry] : entries_) {
     if (all.empty() || ChunkKey{all.back().job, all.back().shard, all.back().end_leg} != key) {
@@ -24,16 +24,16 @@ std::vector<Holding> Catalog::holdings() const {
   return all;
 }
 
-void Catalog::add(ChunkKey key, Entry entry) {
+void Inventory::add(ChunkKey key, Entry entry) {
   const auto [place, added] = entries_.try_emplace(key, std::move(entry));
   if (added) bytes_ += place->second.bytes;
 }
 
-void Catalog::remove(ChunkKey key) {
+void Inventory::remove(ChunkKey key) {
   if (const auto removed = entries_.extract(key)) bytes_ -= removed.mapped().bytes;
 }
 
-void Catalog::remove(JobId job) {
+void Inventory::remove(JobId job) {
   auto entry = entries_.lower_bound({job});
   while (entry != entries_.end() && entry->first.job == job) remove((entry++)->first);
 }

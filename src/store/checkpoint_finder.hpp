@@ -5,11 +5,11 @@
 
 namespace tidewright::store {
 
-class Fetcher {
+class CheckpointFinder {
  public:
   using Done = std::function<void(Result<Checkpoint>)>;
 
-  Fetcher(platform::Platform platform, Shelf& shelf);
+  CheckpointFinder(platform::Platform platform, Shelf& shelf);
 
   void fetch(ChunkKey key, std::vector<platform::Peer> holders, Done done);
   void stop(JobId job);

@@ -1,4 +1,4 @@
-#include "export/blocks.hpp"
+#include "export/bands.hpp"
 
 #include <fmt/format.h>
 
@@ -24,17 +24,17 @@ void gather(const std::byte* from, std::size_t stride, std::size_t records, cons
 
 class Filler {
  public:
-  Filler(const job::Job& job, const Layout& layout, BlockRange blocks, bool partial, const BlockSink& sink)
+  Filler(const job::Job& job, const Layout& layout, BandRange bands, bool partial, const BandSink& sink)
       : job_(job),
         layout_(layout),
         partial_(partial),
         sink_(sink),
-        missing_(layout.range_of(blocks.first, blocks.end)) {
+        missing_(layout.range_of(bands.first, bands.end)) {
     for (const Variable& variable : layout.variables) {
-      const std::uint64_t values = layout.block_rows * (variable.per_record ? layout.obs : 1);
+      const std::uint64_t values = layout.band_rows * (variable.per_record ? layout.obs : 1);
       filling_.arrays.emplace_back(values * variable.value_bytes());
     }
-    filling_.index = blocks.first;
+    filling_.index = bands.first;
     full_ = filling_;
   }
 
@@ -42,7 +42,7 @@ class Filler {
     TW_TRY(check(track));
     add_row(track);
     ++missing_.first;
-    if (filling_.rows < layout_.block_rows && missing_.size() > 0) return {};
+    if (filling_.rows < layout_.band_rows && missing_.size() > 0) return {};
 
     TW_TRY(wait_for_sink());
     std::swap(filling_, full_);
@@ -102,23 +102,23 @@ class Filler {
   const job::Job& job_;
   const Layout& layout_;
   const bool partial_;
-  const BlockSink& sink_;
+  const BandSink& sink_;
   job::TrajectoryRange missing_;
   job::Digest digest_;
-  Block filling_, full_;
-  std::future<Result<>> writing_;  // of full_; last, so that it is waited for before the blocks go
+  Band filling_, full_;
+  std::future<Result<>> writing_;  // of full_; last, so that it is waited for before the bands go
 };
 
 }  // namespace
 
-Result<job::Digest> for_each_block(const job::Job& job, const Layout& layout, const job::TrackSource& source,
-                                   BlockRange blocks, bool partial, const BlockSink& sink) {
-  Filler filler(job, layout, blocks, partial, sink);
+Result<job::Digest> for_each_band(const job::Job& job, const Layout& layout, const job::TrackSource& source,
+                                  BandRange bands, bool partial, const BandSink& sink) {
+  Filler filler(job, layout, bands, partial, sink);
   const job::TrackSink fill = [&](std::span<const job::Track> tracks) -> Result<> {
     for (const job::Track& track : tracks) TW_TRY(filler.add(track));
     return {};
   };
-  TW_TRY(source(layout.range_of(blocks.first, blocks.end), fill));
+  TW_TRY(source(layout.range_of(bands.first, bands.end), fill));
   return filler.finish();
 }
 
