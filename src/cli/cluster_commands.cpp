@@ -98,7 +98,7 @@ void add_up(CLI::App& app, Action& action) {
   up.add_option("--dir", options->folder, "The cluster's folder")->required()->type_name("DIR");
   up.add_option("--nodes", options->nodes, "How many: at least 2. More than before adds nodes");
   add_resource_options(up, *options, "Stepping threads in each node (default: its share of the cores)");
-  up.callback([&action, options] { action = [options] { return deploy::up(options->folder, *options); }; });
+  when_chosen(up, action, [options] { return deploy::up(options->folder, *options); });
 }
 
 void add_down(CLI::App& app, Action& action) {
@@ -106,7 +106,7 @@ void add_down(CLI::App& app, Action& action) {
   CLI::App& down = *app.add_subcommand("down", "Stop a cluster that `up` started, and keep its data");
   down.footer("Example: tidewright down --dir /tmp/tw");
   down.add_option("--dir", *folder, "The cluster's folder")->required()->type_name("DIR");
-  down.callback([&action, folder] { action = [folder] { return deploy::down(*folder); }; });
+  when_chosen(down, action, [folder] { return deploy::down(*folder); });
 }
 
 Result<> write_cluster_file(const std::string& path, const std::vector<std::string>& etcd_nodes) {
@@ -134,9 +134,7 @@ void add_init(CLI::App& app, Action& action) {
       ->required()
       ->delimiter(',')
       ->type_name("HOST:PORT");
-  init.callback([&action, options] {
-    action = [options] { return write_cluster_file(options->path, options->etcd_nodes); };
-  });
+  when_chosen(init, action, [options] { return write_cluster_file(options->path, options->etcd_nodes); });
 }
 
 void add_node(CLI::App& app, Action& action) {
@@ -156,10 +154,10 @@ void add_node(CLI::App& app, Action& action) {
   node.add_flag(
       "--trust-etcd-disk", options->trust_etcd_disk,
       "Start its etcd member without waiting for the others. Only if its data is surely not an old copy");
-  node.callback([&action, &node, options] {
+  when_chosen(node, action, [&node, options] {
     if (node.count("--particle-memory") == 0)
       options->settings.particle_memory_bytes *= options->settings.threads;
-    action = [options] { return run_node(*options); };
+    return run_node(*options);
   });
 }
 

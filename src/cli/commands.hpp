@@ -10,6 +10,11 @@ namespace tidewright::cli {
 
 using Action = std::function<Result<>()>;
 
+// `act` runs after the whole command line has been parsed.
+inline void when_chosen(CLI::App& command, Action& action, Action act) {
+  command.callback([&action, act = std::move(act)] { action = act; });
+}
+
 void add_cluster_commands(CLI::App& app, Action& action);
 
 void add_read(CLI::App& app, Action& action);

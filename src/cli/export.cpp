@@ -67,7 +67,7 @@ void add_export(CLI::App& app, Action& action) {
       "Examples:\n"
       "  tidewright export $ID -o first.nc --ids 0:1000\n"
       "  tidewright export $ID -o /scratch/co2.zarr --parallel");
-  command.callback([&action, options] { action = [options] { return export_job(*options); }; });
+  when_chosen(command, action, [options] { return export_job(*options); });
 }
 
 }  // namespace tidewright::cli

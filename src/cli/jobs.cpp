@@ -34,14 +34,12 @@ std::pair<CLI::App&, Options&> add_job_command(CLI::App& app, Action& action, co
   CLI::App& command = *app.add_subcommand(name, summary);
   command.add_option("ID", options->id, "The job")->required();
   add_cluster_option(command, options->cluster_file);
-  command.callback([&action, options, act] {
-    action = [options, act]() -> Result<> {
-      const Result<JobId> id = job_id_in(options->id);
-      TW_TRY(id);
-      const auto client = open_client(options->cluster_file);
-      TW_TRY(client);
-      return act(**client, *id, *options);
-    };
+  when_chosen(command, action, [options, act]() -> Result<> {
+    const Result<JobId> id = job_id_in(options->id);
+    TW_TRY(id);
+    const auto client = open_client(options->cluster_file);
+    TW_TRY(client);
+    return act(**client, *id, *options);
   });
   return {command, *options};
 }
@@ -68,7 +66,7 @@ void add_submit(CLI::App& app, Action& action) {
       "Examples:\n"
       "  ID=$(tidewright submit gyre.toml --cluster lab/cluster.toml)\n"
       "  ID=$(tidewright submit co2.toml --set particles.count=1000 --set 'time.step=\"1min\"')");
-  command.callback([&action, options] { action = [options] { return submit(*options); }; });
+  when_chosen(command, action, [options] { return submit(*options); });
 }
 
 void add_wait(CLI::App& app, Action& action) {

@@ -8,6 +8,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/c_strings.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 
@@ -23,13 +24,6 @@ struct Options {
   bool load = false;
 };
 
-std::vector<char*> argv_of(Words& words) {
-  std::vector<char*> argv;
-  for (std::string& word : words) argv.push_back(word.data());
-  argv.push_back(nullptr);
-  return argv;
-}
-
 // Importing them would take seconds; finding them does not.
 bool has_our_packages(const std::string& python) {
   Words words = {python, "-c",
@@ -37,7 +31,7 @@ bool has_our_packages(const std::string& python) {
                  "u.find_spec, 'matplotlib netCDF4 shapefile tomli_w tqdm xarray zarr'.split())))"};
   pid_t child = 0;
   int status = 0;
-  return ::posix_spawnp(&child, python.c_str(), nullptr, nullptr, argv_of(words).data(), environ) == 0 &&
+  return ::posix_spawnp(&child, python.c_str(), nullptr, nullptr, c_strings(words).data(), environ) == 0 &&
          ::waitpid(child, &status, 0) == child && status == 0;
 }
 
@@ -63,7 +57,7 @@ Result<> become_python(const Words& arguments) {
   // -P: a folder or script named tidewright in the user's own folder must not be imported instead.
   Words words = {*python, "-P", "-m", "tidewright.plot_command"};
   words.insert(words.end(), arguments.begin(), arguments.end());
-  ::execvp(python->c_str(), argv_of(words).data());
+  ::execvp(python->c_str(), c_strings(words).data());
   return failure(fmt::format("cannot run {}: {}", *python, std::strerror(errno)));
 }
 
@@ -145,7 +139,7 @@ void add_plot(CLI::App& app, Action& action) {
       "Examples:\n"
       "  tidewright plot gyre.nc -o gyre.png\n"
       "  tidewright plot $ID --load -o load.png");
-  command.callback([&action, options] { action = [options] { return plot(*options); }; });
+  when_chosen(command, action, [options] { return plot(*options); });
 }
 
 }  // namespace tidewright::cli

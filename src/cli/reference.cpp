@@ -58,7 +58,7 @@ void add_reference(CLI::App& app, Action& action) {
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
   command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");
-  command.callback([&action, options] { action = [options] { return reference(*options); }; });
+  when_chosen(command, action, [options] { return reference(*options); });
 }
 
 }  // namespace tidewright::cli

@@ -68,8 +68,7 @@ std::shared_ptr<Options> declare(CLI::App& command, Action& action, ResultsActio
   const auto options = std::make_shared<Options>();
   command.add_option("ID", options->id, "The job")->required();
   add_cluster_option(command, options->cluster_file);
-  command.callback(
-      [&action, options, act] { action = [options, act] { return with_results(*options, act); }; });
+  when_chosen(command, action, [options, act] { return with_results(*options, act); });
   return options;
 }
 

@@ -137,7 +137,7 @@ void add_run(CLI::App& app, Action& action) {
       "removed.\n\n"
       "Example:\n"
       "  tidewright run gyre.toml --nodes 4 --set particles.count=10000 -o gyre.nc");
-  command.callback([&action, options] { action = [options] { return run(*options); }; });
+  when_chosen(command, action, [options] { return run(*options); });
 }
 
 }  // namespace tidewright::cli

@@ -38,9 +38,8 @@ void add_status(CLI::App& app, Action& action) {
       "  tidewright status\n"
       "  tidewright status $ID --json | jq .stored_until\n"
       "  tidewright status --prometheus > /var/lib/node_exporter/tidewright.prom");
-  command.callback([&action, options] {
-    action = [options] { return report(*options).map([](const std::string& text) { std::cout << text; }); };
-  });
+  when_chosen(command, action,
+              [options] { return report(*options).map([](const std::string& text) { std::cout << text; }); });
 }
 
 }  // namespace tidewright::cli

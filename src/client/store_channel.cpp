@@ -1,14 +1,6 @@
 #include "client/store_channel.hpp"
 
 namespace tidewright::client {
-namespace {
-
-struct Deaf final : platform::Network::Receiver {
-  void on_frame(platform::Peer, ByteView) override {}
-  void on_broken(platform::Peer) override {}
-};
-
-}  // namespace
 
 // Requests take far longer than a nanosecond each.
 StoreChannel::StoreChannel(platform::Clock& clock, platform::Network& network)
@@ -16,10 +8,7 @@ StoreChannel::StoreChannel(platform::Clock& clock, platform::Network& network)
   network_.listen(platform::Channel::store, *this);
 }
 
-StoreChannel::~StoreChannel() {
-  static Deaf deaf;
-  network_.listen(platform::Channel::store, deaf);
-}
+StoreChannel::~StoreChannel() { network_.stop_listening(platform::Channel::store); }
 
 void StoreChannel::on_frame(platform::Peer, ByteView frame) {
   if (std::optional<store::Message> message = store::decode_message(frame)) on_message(std::move(*message));

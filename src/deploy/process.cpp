@@ -13,6 +13,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/c_strings.hpp"
 #include "platform/real/files.hpp"
 
 namespace tidewright::deploy {
@@ -33,14 +34,6 @@ std::string_view field_in(std::string_view status, std::string_view name) {
   if (at == std::string_view::npos) return {};
   status.remove_prefix(at + name.size() + 3);
   return status.substr(0, status.find('\n'));
-}
-
-std::vector<char*> c_strings(const std::vector<std::string>& strings) {
-  std::vector<char*> pointers;
-  pointers.reserve(strings.size() + 1);
-  for (const std::string& each : strings) pointers.push_back(const_cast<char*>(each.c_str()));
-  pointers.push_back(nullptr);
-  return pointers;
 }
 
 // Runs between fork and exec, so it may only make system calls.

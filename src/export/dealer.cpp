@@ -35,13 +35,7 @@ class Dealer final : private platform::Network::Receiver {
     scribes.network.listen(platform::Channel::exports, *this);
   }
 
-  ~Dealer() override {
-    static struct : Receiver {
-      void on_frame(platform::Peer, ByteView) override {}
-      void on_broken(platform::Peer) override {}
-    } nobody;
-    scribes_.network.listen(platform::Channel::exports, nobody);
-  }
+  ~Dealer() override { scribes_.network.stop_listening(platform::Channel::exports); }
 
   Result<job::Digest> run() {
     while (!undealt_.empty() || !last_dealt_.empty()) {

@@ -14,12 +14,10 @@ namespace tidewright::exports {
 namespace {
 
 namespace fs = std::filesystem;
+using platform::Descriptor;
+using platform::system_failure;
 
 constexpr std::string_view draft_mark = ".incomplete-";
-
-auto cannot(std::string_view verb, const fs::path& path) {
-  return failure(fmt::format("cannot {} {}: {}", verb, path.string(), std::strerror(errno)));
-}
 
 // Not mkstemp and mkdtemp, whose permissions would keep a shared folder's other users out.
 std::string unique_suffix() {
@@ -44,15 +42,13 @@ void remove_abandoned_drafts(const fs::path& out) {
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(out.parent_path(), ignored)) {
     if (!entry.path().filename().string().starts_with(prefix)) continue;
-    const int lock = ::open((entry.path() / "lock").c_str(), O_RDWR | O_CLOEXEC);
-    if (lock < 0) continue;
-    if (::flock(lock, LOCK_EX | LOCK_NB) == 0) {
+    const Descriptor lock(::open((entry.path() / "lock").c_str(), O_RDWR | O_CLOEXEC));
+    if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
       // Locks do not reach across every shared file system. If its writer lives after all, it must
       // find its content gone, and not publish half of it.
       fs::rename(entry.path() / "content", entry.path() / "abandoned", ignored);
       fs::remove_all(entry.path(), ignored);
     }
-    ::close(lock);
   }
 }
 
@@ -86,7 +82,7 @@ Result<std::unique_ptr<Draft>> Draft::begin(const fs::path& out) {
   const fs::path path = plain(out);
   remove_abandoned_drafts(path);
   const fs::path folder = path.string().append(draft_mark).append(unique_suffix());
-  if (::mkdir(folder.c_str(), 0777) != 0) return cannot("make", folder);
+  if (::mkdir(folder.c_str(), 0777) != 0) return system_failure("make", folder);
   return std::unique_ptr<Draft>(new Draft(path, folder));
 }
 
@@ -94,11 +90,11 @@ Draft::Draft(fs::path out, fs::path folder)
     : out_(std::move(out)),
       folder_(std::move(folder)),
       lock_(::open((folder_ / "lock").c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666)) {
-  ::flock(lock_, LOCK_EX);  // where there are no locks, no draft is taken for abandoned
+  ::flock(lock_.get(), LOCK_EX);  // where there are no locks, no draft is taken for abandoned
 }
 
 Draft::~Draft() {
-  ::close(lock_);
+  lock_ = Descriptor();
   // Renamed first, so that a node that is still writing into it cannot keep it from being emptied.
   const fs::path doomed = folder_.string() + "-done";
   std::error_code error;
@@ -112,10 +108,10 @@ Result<> Draft::publish() {
   const fs::path earlier = folder_ / "earlier";
   std::error_code ignored;
   if (fs::is_directory(out_, ignored) && ::rename(out_.c_str(), earlier.c_str()) != 0) {
-    return cannot("replace", out_);
+    return system_failure("replace", out_);
   }
   if (::rename(content().c_str(), out_.c_str()) != 0) {
-    const auto error = cannot("write", out_);
+    const auto error = system_failure("write", out_);
     fs::rename(earlier, out_, ignored);
     return error;
   }
@@ -123,12 +119,11 @@ Result<> Draft::publish() {
 }
 
 Result<> sync(const fs::path& path) {
-  const int file = ::open(path.c_str(), O_RDONLY | O_CLOEXEC);
-  if (file < 0) return cannot("open", path);
-  Result<> result;
-  if (::fsync(file) != 0 && errno != EINVAL) result = cannot("sync", path);  // EINVAL: it has no such thing
-  ::close(file);
-  return result;
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return system_failure("open", path);
+  // EINVAL: the file system has no such thing.
+  if (::fsync(file.get()) != 0 && errno != EINVAL) return system_failure("sync", path);
+  return {};
 }
 
 Result<> write_whole(const fs::path& path, ByteView bytes, const fs::path& scratch) {
@@ -136,9 +131,9 @@ Result<> write_whole(const fs::path& path, ByteView bytes, const fs::path& scrat
   std::ofstream file(temporary, std::ios::binary);
   file.write(reinterpret_cast<const char*>(bytes.data()), static_cast<std::streamsize>(bytes.size()));
   file.close();
-  if (!file) return cannot("write", path);
+  if (!file) return system_failure("write", path);
   TW_TRY(sync(temporary));
-  if (::rename(temporary.c_str(), path.c_str()) != 0) return cannot("write", path);
+  if (::rename(temporary.c_str(), path.c_str()) != 0) return system_failure("write", path);
   return {};
 }
 

@@ -5,6 +5,7 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
+#include "platform/real/files.hpp"
 
 namespace tidewright::exports {
 
@@ -30,7 +31,7 @@ class Draft {
   Draft(std::filesystem::path out, std::filesystem::path folder);
 
   std::filesystem::path out_, folder_;
-  int lock_;  // tells a living draft from an abandoned one
+  platform::Descriptor lock_;  // tells a living draft from an abandoned one
 };
 
 // Of a file or a folder.

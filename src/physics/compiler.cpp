@@ -14,6 +14,7 @@
 #include <set>
 #include <sstream>
 
+#include "base/c_strings.hpp"
 #include "physics/kit.hpp"
 
 namespace tidewright::physics {
@@ -94,10 +95,8 @@ class ScratchFolder {
   fs::path path_;
 };
 
-bool succeeds(std::vector<std::string> command, const fs::path& log) {
-  std::vector<char*> words;
-  for (std::string& word : command) words.push_back(word.data());
-  words.push_back(nullptr);
+bool succeeds(const std::vector<std::string>& command, const fs::path& log) {
+  const std::vector<char*> words = c_strings(command);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT, 0600);

@@ -34,6 +34,14 @@ class Network {
 
   virtual ~Network() = default;
   virtual void listen(Channel channel, Receiver& receiver) = 0;
+  // For a receiver that is destroyed before the network is.
+  void stop_listening(Channel channel) {
+    static struct : Receiver {
+      void on_frame(Peer, ByteView) override {}
+      void on_broken(Peer) override {}
+    } nobody;
+    listen(channel, nobody);
+  }
   // Frames from the node that listens on "host:port" carry this same number.
   virtual Peer peer(std::string_view address) = 0;
   // False if the frame was dropped at once: the peer's queue is full, or it refused a moment ago.

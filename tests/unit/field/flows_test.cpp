@@ -4,6 +4,7 @@
 
 #include "../bench/yardstick/flows.hpp"
 #include "field/source.hpp"
+#include "unit/field/grid_points.hpp"
 
 namespace tidewright::field {
 namespace {
@@ -19,12 +20,7 @@ void expect_formula(Flow flow, yardstick::Vec (*formula)(yardstick::Vec, double,
     generate_brick(bricks, key, values.data());
     const Box box = bricks.box(key.brick);
     for (std::size_t point = 0; point < box.points(); ++point) {
-      Vec position;
-      std::size_t rest = point;
-      for (int a = 0; a < 3; rest /= box.size[a++]) {
-        const std::vector<double>& points = field.axes[a].points;
-        position[a] = points[(box.first[a] + points.size() + rest % box.size[a]) % points.size()];
-      }
+      const Vec position = test::position_of(field, box, point);
       const Vec exact = formula(position, field.times[key.snapshot], yardstick::phase_of(key.member));
       for (std::uint32_t c = 0; c < field.wind_components; ++c) {
         ASSERT_NEAR(values[point * field.wind_components + c], exact[c], 6.1e-8 * std::abs(exact[c]) + 1e-14);

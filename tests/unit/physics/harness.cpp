@@ -6,6 +6,7 @@
 #include "job/job_file.hpp"
 #include "job/windows.hpp"
 #include "physics/prepare.hpp"
+#include "unit/field/grid_points.hpp"
 
 namespace tidewright::physics::test {
 namespace {
@@ -28,12 +29,7 @@ class Provider final : public field::BrickProvider {
     const field::Description& field = bricks_.field();
     const field::Box box = bricks_.box(key.brick);
     for (std::size_t point = 0; point < box.points(); ++point) {
-      Vec position;
-      std::size_t rest = point;
-      for (int a = 0; a < 3; rest /= box.size[a++]) {
-        const std::vector<double>& points = field.axes[a].points;
-        position[a] = points[(box.first[a] + points.size() + rest % box.size[a]) % points.size()];
-      }
+      const Vec position = field::test::position_of(field, box, point);
       const auto given = formula_(position, field.times[key.snapshot]);
       for (std::size_t v = 0; v < field.variables.size(); ++v) {
         const std::size_t at =
