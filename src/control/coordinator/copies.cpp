@@ -52,6 +52,13 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
   }
 }
 
+bool Copies::is_overdue(const Census& census) const {
+  return std::ranges::any_of(shards_, [&](const Shard& shard) {
+    return shard.first_ordered_at &&
+           census.now - *shard.first_ordered_at > other_target_after + census.pace.slack;
+  });
+}
+
 void Copies::add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders) {
   if (census.now - spares_at_ < repeat_after) return;
   spares_at_ = census.now;

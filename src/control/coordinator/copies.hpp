@@ -12,6 +12,8 @@ class Copies {
   // With `hurry`, nothing else keeps the job from being done, and there is no grace.
   void mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry,
             OrdersByNode& orders);
+  // Whether some copy has not come about at the first try.
+  bool is_overdue(const Census& census) const;
   // Asks each node for one shard at a time.
   void add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders);
 

@@ -13,6 +13,8 @@ void add(job::Counts& to, const job::Counts& more) {
 }
 
 constexpr const char* being_traced_again = "some results have no living copy, and are being traced again";
+constexpr const char* hard_to_copy =
+    "some results have only one copy, and a second is slow in coming: look for cut links or slow disks";
 constexpr const char* not_deterministic =
     "the physics is not deterministic; it may use only its particle, the field and tw::Random";
 
@@ -170,6 +172,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   place_homes(census, seeds, orders);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
+  if (reason_.empty() && copies_.is_overdue(census)) reason_ = hard_to_copy;
 }
 
 void Supervisor::reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds,

@@ -108,6 +108,21 @@ TEST(Reading, EtcdIsNotBlamedWhileItAnswers) {
   });
 }
 
+TEST(Reading, AJobThatWaitsForASecondCopySaysSo) {
+  visit(plain_scenario({"a", "a", "a", "b"}), [](client::Client& client, JobId id, const Stage& stage) {
+    // For a minute the only other host answers the coordinator, but gets no chunk.
+    const Duration until = stage.world.now() + 1min;
+    drop_frames(stage, [=](std::size_t from, std::size_t to, platform::Channel channel, auto) {
+      return channel == platform::Channel::store && from != to && to == stage.cluster.machine(3).number &&
+             stage.world.now() < until;
+    });
+    sleep(client, 50s);
+    const control::JobStatus status = client.status(id).value();
+    EXPECT_EQ(status.state, control::JobState::running);
+    EXPECT_NE(status.reason.find("only one copy"), std::string::npos) << status.reason;
+  });
+}
+
 TEST(Reading, LegsLostBehindALivingHomeAreTracedAgainLongBeforeTheEnd) {
   Scenario scenario = plain_scenario({"a", "b", "c", "d"});
   scenario.costs.step_ns *= 8;
