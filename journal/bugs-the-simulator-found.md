@@ -30,17 +30,41 @@ without the fix. Finding out why showed the second half, which the seeds had hid
 after taking over, so a reader was told "paused" after "done", and took prefixes for a success. We had reasoned that no successor could be that quick.
 A reader's question is now answered only after a read of who leads (ca469c1).
 
-**Still open: slow reads on slow links** (seeds 1085307782 and 1085312643). With 24 KiB of State and links of 2 MB/s, a reader of a done job has not finished
-180 s after healing. Nothing false is read. In the first seed, 48% of what readers received was asked for twice. Opening the reader's window gradually left 39%, and was kept.
-Closing it again when answers are slow left 34%, and not counting silence while other answers flow left 45%; neither made the seed pass. The second seed
-wastes only a tenth, so its links may simply be too slow for the limit. The limit is unchanged.
+Seven more seeds were waits that did not end. They had four causes, and our first guess was wrong for three.
+Each is a story, which we saw fail with its fix taken out.
+
+| What happened | We guessed | Why | The fix |
+|---|---|---|---|
+| With two links cut for good, a job stayed `running` and gave no reason (3607281483 at 4b30377). | The supply of wind files, since the job used them. | Every leg was traced. Some lay on two disks of one host. The holder and the target both changed with each turn, in step, so only two of the four pairs were ever tried. Those were the two cut links. | Every holder tries a target before the next is taken. The job's `reason` now tells of a copy that is overdue. |
+| A node never erased a deleted job (3607805839, 7378508883). | Nothing. | It had started while cut off from its gatherer. Detours are made by the node, from its view, and it had never had one. The coordinator let it in again and again, and always called it through the gatherer. So it never did any work either. | A node that asks to join again is known to live, and is called through one node after another. Nodes that are merely dead are not, which would cost sockets. |
+| A client never reached the coordinator after a power cut (3608098268). | A stale connection in the client. | The simulator was wrong: see below. | |
+| A reader on a 2 MB/s link had not finished after 180 s (1085307782, 1085312643, 7378663572). | Its patience. | It was sent every leg's State, and used none. | States lie outside the slices. |
+
+**The slow reads.** In the first seed 48% of what readers received had been asked for twice, and we spent three remedies on that.
+Nobody asked what the other half was. The job has 296 particles, 15 legs and 24,584 bytes of State: 109 MB, or 55 s, for each read of some 150 kB of records.
+
+| Remedy | Asked for twice | Seeds that pass |
+|---|---|---|
+| Open the window gradually (kept) | 39% | |
+| Close it again when answers are slow | 34% | not the first |
+| Count no silence while other answers flow | 45% | not the first |
+| A holder is not silent while its bytes arrive (kept) | not counted | 0 of 3 |
+| Keep States out of the slices (kept) | not counted | 3 of 3, within 56 s of healing |
+
+The fourth remedy does not rescue the seeds, but large records would meet the same repeats. Timing whole answers cannot tell a slow link from a
+dead holder, and the socket can. In a story where every sixth answer takes 4 s, the reader drew 53 answers before, and now the 24 that it needs.
 
 ## Where the check was wrong
 
-Four times the fault was the simulator's. Each change is as narrow as we could make it.
+Six times the fault was the simulator's. Each change is as narrow as we could make it.
 
 - A bit flipped in a chunk that was written but not yet synced was held against the node. It now counts as damage that nobody has noticed.
 - So does damage to the good copy of a chunk, while a failed sync leaves a second copy in the cache.
 - A partition that never heals sometimes cut users off from the side that finished the job. No protocol could tell them. Users now reach both sides of such a partition.
   They are still cut off by partitions that heal.
 - A deleted job was demanded gone from nodes that were cut off from the coordinator for good. Those nodes are now excused.
+- A submission lay unread at a coordinator that lost power. The client's queue stayed full, so it sent nothing more, and nothing reset the connection.
+  A real kernel probes a closed window: with our socket options, a full socket to a machine that had vanished failed after 4.5 s. A simulated one with a queue now probes too.
+- The real disk's sync fails if a file's size has changed behind its back, and the simulated one did not. The rule is now in `platform/disk.hpp`.
+  Stating it showed that the real disk forgot sizes once 32 files were open, which is mended. The planted stale disk was then noticed by the node,
+  and so was no defect any more. Its files now keep their sizes.

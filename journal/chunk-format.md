@@ -22,4 +22,8 @@ Smoother records shrink much more (`docs/research/dependencies.md`); a tag bit i
 **Slices** are about 8 KiB and are cut by trajectory number, not by size. So they fall in the same places in every leg, and a
 client can ask for them knowing only the job. The size rests on reasoning: two pages, for 12 bytes of checksum and index.
 
+**States** lie after the slices. At first each lay in its row, and every reader was sent all of them:
+[109 MB for 150 kB of records](bugs-the-simulator-found.md#found-by-the-independent-reviews-fresh-seeds), in one seed. A holder could have stripped them, but then
+the checksums would not cover the whole way. A chunk with no State has the same bytes as before.
+
 **What it does not do.** A particle that has ended still has its position and state in every later chunk.

@@ -71,12 +71,12 @@ No 30-minute soak has run on ba3363f. All but the first 200,000 and the 50,000 s
 |---|---|---|
 | **After done, a read gave prefixes and succeeded.** A coordinator that had just been replaced still trusted its lease. | 1085222627 | Fixed in ca469c1, and not seen in 1,250,000 seeds since |
 | A file that was cut short under a living node was still appended to, so every repair was lost again. The real disk's sync notices a changed size, and the simulated one does not. | 3607879065, 3607703624 | Fixed in ba3363f |
-| With 24 KiB of State, a reader of a done job has not finished 180 s after healing. In the two seeds that we traced, links were 2 MB/s and it was still advancing. The other eight only look the same. | 1085307782, 1085312643, 7378663572 | **Open** |
-| A client whose submission was under way when all power was cut never reaches the coordinator again, though other clients do. | 3608098268 | **Open**; cause unknown |
-| With two links cut for good, a job on wind files stays `running`, gives no reason, and does not end. | 3607281483 | **Open**; cause unknown |
-| With links cut for good, a deleted job is not erased everywhere. | 3607805839, 7378508883 | **Open**; cause unknown |
+| With 24 KiB of State, a reader of a done job has not finished 180 s after healing. In the two seeds that we traced, links were 2 MB/s and it was still advancing. The other eight only look the same. | 1085307782, 1085312643, 7378663572 | Fixed in 205f822 |
+| A client whose submission was under way when all power was cut never reaches the coordinator again, though other clients do. | 3608098268 | The simulator's fault; mended in 34cf3a8 |
+| With two links cut for good, a job on wind files stays `running`, gives no reason, and does not end. | 3607281483 | Fixed in 28fb46b |
+| With links cut for good, a deleted job is not erased everywhere. | 3607805839, 7378508883 | Fixed in 4182793 |
 
-These seeds of the open faults all fail on ba3363f. None of them showed a false answer.
+The seeds of the last four rows all fail on ba3363f. None of them showed a false answer. [Their causes](bugs-the-simulator-found.md) were found later.
 
 **The three counts.** Of the soak's 122 counts of copies, three overlapped a power cut, and those were the three that failed. The rig was killing
 and remounting the disks, and the count took them for empty. After each restart all nine nodes reported, and the jobs stayed done. That is the
