@@ -9,6 +9,7 @@
 
 #include "field/netcdf/classic.hpp"
 #include "field/netcdf/grid.hpp"
+#include "field/netcdf/helpers.hpp"
 #include "field/netcdf/speed.hpp"
 #include "field/netcdf/units.hpp"
 
@@ -31,6 +32,41 @@ std::vector<std::string> expand(const std::filesystem::path& folder, const std::
   return {paths.begin(), paths.end()};
 }
 
+// What one file holds, as far as it could be read.
+struct Contents {
+  File file;
+  std::vector<std::optional<Survey>> variables;
+  std::optional<Error> error;
+
+  void serialize(auto& archive) { archive(file, variables, error); }
+};
+
+Result<> look_into(const std::string& path, const std::vector<std::string>& names, const Request& request,
+                   Contents& contents) {
+  const Result<File> file = File::pin(path);
+  if (!file) return bad_input(file.error().message + "; restore it, or narrow the pattern in [field] files");
+  const Result<Dataset> dataset = Dataset::open(path);
+  if (!dataset)
+    return bad_input(
+        dataset.error().message +
+        "; if it is truncated or damaged, fetch it again, or else narrow the pattern in [field] files");
+  if (const std::uint64_t whole = whole_bytes_min(*dataset, path); file->bytes < whole)
+    return bad_input(
+        fmt::format("{} is truncated: it has {} bytes, and its variables need {}; fetch it again", path,
+                    file->bytes, whole));
+
+  contents.file = *file;
+  for (const std::string& name : names) {
+    std::optional<Survey>& variable = contents.variables.emplace_back();
+    const std::optional<Array> array = dataset->find(name);
+    if (!array) continue;
+    Result<Survey> found = survey(*dataset, *array, path, request);
+    TW_TRY(found);
+    variable = std::move(*found);
+  }
+  return {};
+}
+
 // One snapshot of one variable.
 struct Record {
   double time;
@@ -47,7 +83,7 @@ class Describer {
   }
 
   Result<Description> run() {
-    for (const std::string& pattern : request_.patterns) TW_TRY(add_member(pattern));
+    TW_TRY(add_members());
     TW_TRY(describe_variables());
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
@@ -60,14 +96,33 @@ class Describer {
  private:
   std::string date_of(double time) const { return to_string(date_at(time, first_->calendar)); }
 
-  Result<> add_member(const std::string& pattern) {
-    const std::vector<std::string> paths = expand(request_.folder, pattern);
+  Result<> add_members() {
+    std::vector<std::string> paths;
+    std::vector<std::size_t> firsts{0};  // of each member's paths
+    for (const std::string& pattern : request_.patterns) {
+      std::ranges::move(expand(request_.folder, pattern), std::back_inserter(paths));
+      firsts.push_back(paths.size());
+    }
+    Helpers lookers(paths.size(), [&](std::size_t file) {
+      Contents contents;
+      if (const Result<> looked = look_into(paths[file], names_, request_, contents); !looked)
+        contents.error = looked.error();
+      return wire::encode(contents);
+    });
+    for (std::size_t m = 0; m < request_.patterns.size(); ++m)
+      TW_TRY(add_member(request_.patterns[m], std::span(paths).subspan(firsts[m], firsts[m + 1] - firsts[m]),
+                        lookers));
+    return {};
+  }
+
+  Result<> add_member(const std::string& pattern, std::span<const std::string> paths, Helpers& lookers) {
     if (paths.empty())
       return bad_input(fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
                                    (request_.folder / pattern).string(), field_.files.members.size()));
     field_.files.members.emplace_back();
     std::vector<std::vector<Record>> records(names_.size());
-    for (const std::string& path : paths) TW_TRY(add_file(path, records));
+    for (std::size_t file = 0; file < paths.size(); ++file)
+      TW_TRY(add_file(wire::decode<Contents>(lookers.next()).value(), records));
     for (std::size_t v = 0; v < names_.size(); ++v)
       if (records[v].empty()) return refuse_missing(names_[v], pattern, paths.front());
     for (std::size_t v = 0; v < names_.size(); ++v) {
@@ -78,32 +133,18 @@ class Describer {
     return {};
   }
 
-  Result<> add_file(const std::string& path, std::vector<std::vector<Record>>& records) {
-    const Result<File> file = File::pin(path);
-    if (!file)
-      return bad_input(file.error().message + "; restore it, or narrow the pattern in [field] files");
-    const Result<Dataset> dataset = Dataset::open(path);
-    if (!dataset)
-      return bad_input(
-          dataset.error().message +
-          "; if it is truncated or damaged, fetch it again, or else narrow the pattern in [field] files");
-    if (const std::uint64_t whole = whole_bytes_min(*dataset, path); file->bytes < whole)
-      return bad_input(
-          fmt::format("{} is truncated: it has {} bytes, and its variables need {}; fetch it again", path,
-                      file->bytes, whole));
-
+  Result<> add_file(const Contents& contents, std::vector<std::vector<Record>>& records) {
     std::vector<File>& files = field_.files.members.back().files;
-    files.push_back(*file);
-    for (std::size_t v = 0; v < names_.size(); ++v) {
-      const std::optional<Array> array = dataset->find(names_[v]);
-      if (!array) continue;
-      const Result<Survey> found = survey(*dataset, *array, path, request_);
-      TW_TRY(found);
+    files.push_back(contents.file);
+    for (std::size_t v = 0; v < contents.variables.size(); ++v) {
+      const std::optional<Survey>& found = contents.variables[v];
+      if (!found) continue;
       const Result<std::uint32_t> layout = admit(v, *found);
       TW_TRY(layout);
       for (std::uint32_t i = 0; i < found->times.size(); ++i)
         records[v].push_back({found->times[i], static_cast<std::uint32_t>(files.size() - 1), *layout, i});
     }
+    if (contents.error) return tl::unexpected(*contents.error);
     return {};
   }
 

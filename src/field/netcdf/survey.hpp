@@ -11,6 +11,8 @@ struct Coordinate {
   std::string units;           // may be empty for a single level
   std::vector<double> points;  // in the file's order
   std::string positive;        // "up", "down" or empty
+
+  void serialize(auto& archive) { archive(name, units, points, positive); }
 };
 
 struct Survey {
@@ -23,6 +25,7 @@ struct Survey {
   Layout layout;
 
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const;
+  void serialize(auto& archive) { archive(path, name, units, positive, axes, calendar, times, layout); }
 };
 
 // Refuses, by name, the kinds of grid that we cannot trace on.
