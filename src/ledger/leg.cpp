@@ -2,11 +2,15 @@
 
 #include <fmt/format.h>
 
+#include <utility>
+
 namespace tidewright::ledger {
 namespace {
 
 using job::Ending;
 using job::ParticleHeader;
+
+constexpr std::size_t heap_bytes_max = 16 * KiB;
 
 std::size_t places_for(const job::Job& job) { return job.plan.leg_steps / job.timeline.record_every + 3; }
 
@@ -24,7 +28,6 @@ Leg::Leg(const job::Job& job, store::ChunkKey key, SharedBytes starts)
       first_multiple_(begin_ / every_),
       accounts_(job.trajectories_of(key.shard).size()),
       starts_(std::move(starts)),
-      values_(places_),
       filled_(accounts_.size() * places_) {}
 
 std::size_t Leg::memory_bytes(const job::Job& job, std::uint32_t shard) {
@@ -74,18 +77,35 @@ Leg::Verdict Leg::take_record(std::size_t i, Step step, ByteView values) {
 }
 
 Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
-  if (values_[place].empty()) values_[place].resize(accounts_.size() * record_bytes_);
-  std::byte* kept = &values_[place][i * record_bytes_];
-  // A store that misses waits for those before it. A prefetch does not.
-  __builtin_prefetch(kept, 1);
-  __builtin_prefetch(kept + record_bytes_ - 1, 1);
-  auto filled = filled_[place * accounts_.size() + i];
-  if (filled)
-    return std::memcmp(kept, values.data(), record_bytes_) == 0 ? Verdict::repeated : Verdict::differs;
-  std::memcpy(kept, values.data(), record_bytes_);
-  filled = true;
+  const std::uint32_t index = index_of(i, place);
+  if (filled_[index]) {
+    sort_heaps();
+    const bool same = std::memcmp(&values_[index * record_bytes_], values.data(), record_bytes_) == 0;
+    return same ? Verdict::repeated : Verdict::differs;
+  }
+  const std::size_t size = sizeof index + record_bytes_;
+  if (heap_room_ == 0) {
+    heap_room_ = std::clamp<std::size_t>(heap_bytes_max / size, 1, accounts_.size()) * size;
+    heaps_.emplace_back(heap_room_);
+  }
+  std::byte* kept = heaps_.back().data() + heaps_.back().size() - heap_room_;
+  std::memcpy(kept, &index, sizeof index);
+  std::memcpy(kept + sizeof index, values.data(), record_bytes_);
+  heap_room_ -= size;
+  filled_[index] = true;
   ++records_;
   return Verdict::fresh;
+}
+
+void Leg::sort_heaps() {
+  values_.resize(filled_.size() * record_bytes_);
+  if (heaps_.empty()) return;
+  heaps_.back().resize(heaps_.back().size() - std::exchange(heap_room_, 0));
+  constexpr std::size_t index_bytes = sizeof(std::uint32_t);
+  for (const Bytes& heap : std::exchange(heaps_, {}))
+    for (std::size_t at = 0; at < heap.size(); at += index_bytes + record_bytes_)
+      std::memcpy(&values_[load<std::uint32_t>(&heap[at]) * record_bytes_], &heap[at + index_bytes],
+                  record_bytes_);
 }
 
 Leg::Verdict Leg::take_arrival(std::size_t i, ByteView particle) {
@@ -113,8 +133,9 @@ void Leg::arrive(std::size_t i, ByteView particle) {
   accounts_[i].stage = Stage::arrived;
 }
 
-Result<SharedBytes> Leg::seal(store::Tally& tally) const {
+Result<SharedBytes> Leg::seal(store::Tally& tally) {
   TW_CHECK(complete());
+  sort_heaps();
   store::ChunkBuilder chunk(job_, key_);
   tally.finished = 0;
   for (std::size_t i = 0; i < accounts_.size(); ++i) {
@@ -131,7 +152,7 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) const {
       if (step < account.first_step || step > end.step || (only_as_ending && step != end.step) ||
           ++records > account.records_due)
         return tl::unexpected(differing_results(job_, end.trajectory, end.step));
-      const ByteView values = ByteView(values_[place]).subspan(i * record_bytes_, record_bytes_);
+      const ByteView values = ByteView(values_).subspan(index_of(i, place) * record_bytes_, record_bytes_);
       chunk.add(end.trajectory, step, values);
       tally.digest.add(end.trajectory, job_.timeline.time_at(step), values);
     }

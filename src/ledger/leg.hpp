@@ -41,7 +41,7 @@ class Leg {
   bool complete() const { return entered_ == accounts_.size() && !is_owed_anything(); }
   // Only when complete. Brings `tally` from the start of the leg to its end. Fails if the records
   // do not fit the arrivals, which only physics that differs between runs can cause.
-  Result<SharedBytes> seal(store::Tally& tally) const;
+  Result<SharedBytes> seal(store::Tally& tally);
 
  private:
   enum class Stage : std::uint8_t { before, away, arrived };
@@ -57,8 +57,10 @@ class Leg {
   // not after the leg begins, and a last one for an ending between multiples. The first place also
   // takes the record where it entered, if that is between multiples.
   Step step_at(const Account& account, std::size_t place) const;
-  bool is_filled(std::size_t i, std::size_t place) const { return filled_[place * accounts_.size() + i]; }
+  std::uint32_t index_of(std::size_t i, std::size_t place) const { return place * accounts_.size() + i; }
+  bool is_filled(std::size_t i, std::size_t place) const { return filled_[index_of(i, place)]; }
   Verdict fill(std::size_t i, std::size_t place, ByteView values);
+  void sort_heaps();
   void arrive(std::size_t i, ByteView particle);
 
   const job::Job& job_;
@@ -67,9 +69,12 @@ class Leg {
   Step begin_, end_, every_, first_multiple_;
   std::vector<Account> accounts_;
   SharedBytes starts_;
-  std::shared_ptr<Bytes> ends_ = std::make_shared<Bytes>();
-  // By place, since records of one time come in together. Like `ends_`, each is empty until it is needed.
-  std::vector<Bytes> values_;
+  std::shared_ptr<Bytes> ends_ = std::make_shared<Bytes>();  // empty until one arrives
+  // Putting each record in its place as it comes would miss the processor's caches every time. So records
+  // are heaped up, and sorted only to seal the leg or to compare a second copy.
+  std::vector<Bytes> heaps_;   // each record follows its index_of
+  std::size_t heap_room_ = 0;  // bytes, at the end of the last
+  Bytes values_;
   std::vector<bool> filled_;
   std::size_t entered_ = 0, arrived_ = 0;
   std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
