@@ -23,7 +23,7 @@ class RecentSlabs {
     const auto [earliest, latest] = Slabs(field, key).inflated_together();
     const std::uint32_t first = key.snapshot - (key.snapshot - earliest) % kept;
     const std::uint32_t last = std::min(latest, first + kept - 1);
-    const auto read = netcdf::read_slabs(field, key, first, last);
+    const auto read = netcdf::read_slabs(field, {{key, first, last}}, pages_);
     TW_TRY(read);
     for (SlabKey each = key; const SharedSlab& slab : *read) {
       each.snapshot = first + static_cast<std::uint32_t>(&slab - read->data());
@@ -62,6 +62,7 @@ class RecentSlabs {
   };
 
   std::mutex mutex_;
+  netcdf::Pages pages_;
   std::list<Entry> by_age_;
   std::map<Bytes, std::list<Entry>::iterator, ByBytes> by_name_;
   std::size_t bytes_ = 0;
@@ -79,6 +80,7 @@ Result<> read_brick(const Bricks& bricks, BrickKey key, float* values) {
     (*slab)->cut(part.box, cut.data());
     paste(bricks, key.brick, part, cut.data(), values);
   }
+  interleave_wind(bricks, key.brick, values);
   return {};
 }
 

@@ -1,6 +1,7 @@
 #include "field/slab.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidewright::field {
 namespace {
@@ -25,6 +26,13 @@ std::vector<Span> spans_of(const Axis& axis, std::int32_t first, std::int32_t si
         {in_file / slab_size, point, std::min({to_slab_end, n - point, size - place, size_max}), place});
   }
   return spans;
+}
+
+template <std::size_t components>
+void interleave(const float* __restrict from, std::size_t points, float* __restrict to) {
+  for (std::size_t point = 0; point < points; ++point)
+#pragma GCC unroll 3
+    for (std::size_t c = 0; c < components; ++c) to[point * components + c] = from[c * points + point];
 }
 
 }  // namespace
@@ -110,17 +118,18 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
 
 void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values) {
   const Box whole = bricks.box(brick);
-  const std::size_t variable = part.slab.variable, components = bricks.field().wind_components;
-  const std::size_t stride = variable < components ? components : 1;
-  values += variable < components ? variable : variable * whole.points();
-  const auto [nx, ny, nz] = part.box.size;
+  values += part.slab.variable * whole.points();
+  auto [nx, ny, nz] = part.box.size;
+  if (nx == whole.size[0]) nx *= std::exchange(ny, 1);  // its rows follow each other in the brick too
   for (std::size_t z = part.place[2]; z < std::size_t(part.place[2] + nz); ++z)
-    for (std::size_t y = part.place[1]; y < std::size_t(part.place[1] + ny); ++y) {
-      float* row = values + ((z * whole.size[1] + y) * whole.size[0] + part.place[0]) * stride;
-#pragma GCC unroll 4
-      for (std::int32_t x = 0; x < nx; ++x) row[x * stride] = load<float>(from + x * sizeof(float));
-      from += nx * sizeof(float);
-    }
+    for (std::size_t y = part.place[1]; y < std::size_t(part.place[1] + ny); ++y, from += nx * sizeof(float))
+      std::memcpy(values + (z * whole.size[1] + y) * whole.size[0] + part.place[0], from, nx * sizeof(float));
+}
+
+void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
+  const std::size_t points = bricks.box(brick).points(), components = bricks.field().wind_components;
+  const std::vector<float> apart(values, values + components * points);
+  (components == 2 ? interleave<2> : interleave<3>)(apart.data(), points, values);
 }
 
 }  // namespace tidewright::field

@@ -65,7 +65,9 @@ struct Part {
 constexpr std::size_t part_bytes_max = 256 * KiB;
 
 std::vector<Part> parts_of(const Bricks& bricks, BrickKey key);
-// Puts what Slab::cut wrote for a part where it belongs among the brick's values.
+// Puts what Slab::cut wrote for a part among the brick's values, where each variable is still apart.
 void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values);
+// Once all parts are pasted, brings each point's wind together, as Bricks says.
+void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
 
 }  // namespace tidewright::field

@@ -16,6 +16,8 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   // fault for every 4 KiB of the next.
   mallopt(M_MMAP_THRESHOLD, 16 * MiB);
   mallopt(M_TRIM_THRESHOLD, 16 * MiB);
+  // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
+  mallopt(M_ARENA_MAX, 1);
 
   spdlog::logger& log = *spdlog::default_logger_raw();
   platform::EventLoop loop;

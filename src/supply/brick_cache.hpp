@@ -19,8 +19,9 @@ namespace tidewright::supply {
 struct Slot {
   std::shared_ptr<float> values;
   std::atomic<bool> filled = false;
-  // Generating is quick, so other threads wait for it. Reading files is not, so they do without.
-  std::once_flag generated;
+  // Generating a brick, or interleaving one that was fetched, is quick, so other threads wait for it.
+  // Reading files is not, so they do without.
+  std::once_flag finished;
   std::atomic<bool> being_filled = false;
 
   // True if the caller is now the one to fill it, and must clear being_filled afterwards.

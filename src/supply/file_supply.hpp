@@ -23,6 +23,7 @@ class FileSupply {
   void stop(JobId id);  // its unfinished fetches are never answered
 
   // Fills `values`, which has room for Bricks::floats_max(), whatever happens to other nodes.
+  // field::interleave_wind is left to the caller, who can do it off the event loop.
   // The errors are read_brick's. Callers bound what is outstanding.
   void fetch(JobId id, field::BrickKey key, std::shared_ptr<float> values,
              std::function<void(Result<>)> done);

@@ -12,6 +12,7 @@ constexpr std::size_t wants_held_max = 1 << 16;
 constexpr std::size_t early_asks_max = 32;
 constexpr std::size_t soon_max = 256;
 
+constexpr std::size_t read_bytes_max = 32 * MiB;  // of several slabs together
 constexpr std::size_t delivery_bytes_max = field::part_bytes_max;
 constexpr platform::Duration credit_poll = 2ms;
 constexpr platform::Duration answer_age_max = 1s;  // it pins a slab while it waits for credit
@@ -20,9 +21,10 @@ constexpr platform::Duration read_stuck_after = 15s;
 }  // namespace
 
 struct SlabServer::Read {
-  SlabName name;
+  JobId id;
   job::SharedJob job;
-  std::uint32_t first, last;
+  std::vector<field::netcdf::SlabRun> runs;
+  std::size_t bytes = 0;
   Result<std::vector<field::SharedSlab>> slabs;
 };
 
@@ -56,6 +58,7 @@ void SlabServer::stop(JobId id) {
   jobs_.erase(id);
   cache_.drop(id);
   fit_cache();
+  pages_ = std::make_shared<field::netcdf::Pages>();  // frees the spare ones
   std::erase_if(soon_, [&](const SlabName& name) { return name.job == id; });
   std::erase_if(waiting_, [&](const auto& entry) {
     if (entry.first.job == id) wants_held_ -= entry.second.wants.size();
@@ -185,7 +188,7 @@ void SlabServer::read_next() {
   }
 }
 
-bool SlabServer::begin_read(const SlabName& name, bool ahead) {
+bool SlabServer::add_run(Read& read, const SlabName& name, bool ahead) {
   const Served& served = jobs_.at(name.job);
   const field::Slabs slabs(served.job->field(), name.key);
 
@@ -201,14 +204,36 @@ bool SlabServer::begin_read(const SlabName& name, bool ahead) {
     end.snapshot = *next;
   }
 
-  const std::size_t bytes = kept * slabs.box(name.key.slab).points() * sizeof(float);
+  const std::size_t bytes = read.bytes + kept * slabs.box(name.key.slab).points() * sizeof(float);
+  if (!read.runs.empty() && bytes > std::min(cache_.bytes_max() / 4, read_bytes_max)) return false;
   if (!(ahead ? cache_.make_spare_room(bytes, name) : cache_.make_room(bytes))) return false;
-  reading_since_ = platform_.clock.now();
   const auto [first, last] = std::minmax(name.key.snapshot, end.snapshot);
-  const auto read = std::make_shared<Read>(name, served.job->job(), first, last);
+  read.runs.push_back({name.key, first, last});
+  read.bytes = bytes;
+  return true;
+}
+
+bool SlabServer::begin_read(const SlabName& name, bool ahead) {
+  const auto read = std::make_shared<Read>(name.job, jobs_.at(name.job).job->job());
+  if (!add_run(*read, name, ahead)) return false;
+
+  // Opening a file takes as long as reading a slab, so others of the same file and snapshot come too.
+  const auto file_of = [&](const SlabName& slab) { return &field::Slabs(read->job->field, slab.key).file(); };
+  const auto goes_with = [&](const SlabName& other) {
+    return other != name && other.same_member(name) && other.progress == name.progress &&
+           file_of(other) == file_of(name);
+  };
+  for (auto other = waiting_.upper_bound(name); other != waiting_.end() && goes_with(other->first); ++other)
+    if (!add_run(*read, other->first, false)) break;
+  for (const SlabName& other : soon_)
+    if (goes_with(other) && !cache_.contains(other) && !waiting_.contains(other) &&
+        !add_run(*read, other, true))
+      break;
+
+  reading_since_ = platform_.clock.now();
   platform_.background.run(
-      [read] {
-        read->slabs = field::netcdf::read_slabs(read->job->field, read->name.key, read->first, read->last);
+      [read, pages = pages_] {
+        read->slabs = field::netcdf::read_slabs(read->job->field, read->runs, *pages);
       },
       [read, alive = std::weak_ptr(alive_)] {
         if (const auto server = alive.lock()) (*server)->finish_read(*read);
@@ -220,24 +245,25 @@ bool SlabServer::begin_read(const SlabName& name, bool ahead) {
 void SlabServer::finish_read(const Read& read) {
   reading_since_.reset();
   wake();
-  const auto found = jobs_.find(read.name.job);
+  const auto found = jobs_.find(read.id);
   if (found == jobs_.end()) return;
-  field::SlabKey key = read.name.key;
-  for (key.snapshot = read.first; key.snapshot <= read.last; ++key.snapshot) {
-    const SlabName name = found->second.name(read.name.job, key);
-    const auto waiting = waiting_.extract(name);
-    if (waiting) wants_held_ -= waiting.mapped().wants.size();
-    if (!read.slabs) {
-      if (waiting) refuse(waiting.mapped(), read.slabs.error());
-      continue;
+  std::size_t next = 0;
+  for (auto [key, first, last] : read.runs)
+    for (key.snapshot = first; key.snapshot <= last; ++key.snapshot) {
+      const SlabName name = found->second.name(read.id, key);
+      const auto waiting = waiting_.extract(name);
+      if (waiting) wants_held_ -= waiting.mapped().wants.size();
+      if (!read.slabs) {
+        if (waiting) refuse(waiting.mapped(), read.slabs.error());
+        continue;
+      }
+      const field::SharedSlab& slab = (*read.slabs)[next++];
+      found->second.bytes_read += slab->bytes;
+      cache_.add(name, slab);
+      if (!waiting) continue;
+      for (const auto& [who, box] : waiting.mapped().wants)
+        queue_answer(read.id, who.first, who.second, box, slab);
     }
-    const field::SharedSlab& slab = (*read.slabs)[key.snapshot - read.first];
-    found->second.bytes_read += slab->bytes;
-    cache_.add(name, slab);
-    if (!waiting) continue;
-    for (const auto& [who, box] : waiting.mapped().wants)
-      queue_answer(name.job, who.first, who.second, box, slab);
-  }
 }
 
 void SlabServer::refuse(const Waiting& waiting, const Error& error) {

@@ -1,4 +1,4 @@
-// The reader's half of the supply of files: reads the slabs that it is asked for, one at a time and
+// The reader's half of the supply of files: reads the slabs that it is asked for, a file at a time and
 // away from the event loop, keeps them, and cuts out boxes. It serves whoever asks, whatever its view.
 #pragma once
 
@@ -6,6 +6,7 @@
 #include <set>
 
 #include "exchange/post.hpp"
+#include "field/netcdf/pages.hpp"
 #include "platform/platform.hpp"
 #include "supply/file_job.hpp"
 #include "supply/file_letters.hpp"
@@ -73,6 +74,7 @@ class SlabServer {
   void send_answers(JobId job, NodeId to, Outbox& outbox);
   void tell(NodeId to, const FileLetter& letter, ByteView body = {});
   void read_next();
+  bool add_run(Read& read, const SlabName& name, bool ahead);
   bool begin_read(const SlabName& name, bool ahead);
   void finish_read(const Read& read);
   void refuse(const Waiting& waiting, const Error& error);
@@ -86,6 +88,7 @@ class SlabServer {
   std::size_t nodes_ = 1;
   std::map<JobId, Served> jobs_;
   std::deque<std::pair<NodeId, Ask>> early_;  // for jobs that this node has not heard of yet
+  std::shared_ptr<field::netcdf::Pages> pages_ = std::make_shared<field::netcdf::Pages>();
   SlabCache cache_;
   std::map<SlabName, Waiting> waiting_;
   std::uint64_t arrivals_ = 0;

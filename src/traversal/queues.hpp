@@ -3,8 +3,8 @@
 
 #include <map>
 
-#include "base/bytes.hpp"
 #include "supply/brick_cache.hpp"
+#include "traversal/pile.hpp"
 
 namespace tidewright::traversal {
 
@@ -21,7 +21,7 @@ struct QueueKey {
 using Pins = std::map<field::BrickKey, std::shared_ptr<supply::Slot>>;
 
 struct Queue {
-  Bytes particles;
+  Pile particles;
   Pins pins;              // for wind files, whose bricks must be fetched before the visit
   bool resident = false;  // its bricks were seen in the cache
 };
@@ -32,23 +32,16 @@ class Queues {
 
   Queue& add(QueueKey key, ByteView particles) {
     Queue& queue = queues_[key];
-    append(queue.particles, particles);
     bytes_ += particles.size();
+    queue.particles.add(particles);
     return queue;
   }
 
-  // Takes the last `bytes` of a queue, or all of it if it has no more. An empty queue is removed.
-  Bytes take(Map::iterator queue, std::size_t bytes) {
-    Bytes& particles = queue->second.particles;
-    Bytes taken;
-    if (bytes >= particles.size()) {
-      taken = std::move(particles);
-      queues_.erase(queue);
-    } else {
-      taken.assign(particles.end() - static_cast<std::ptrdiff_t>(bytes), particles.end());
-      particles.resize(particles.size() - bytes);
-    }
-    bytes_ -= taken.size();
+  // As Pile::take. An empty queue is removed.
+  Pile take(Map::iterator queue, std::size_t bytes) {
+    Pile taken = queue->second.particles.take(bytes);
+    if (queue->second.particles.bytes() == 0) queues_.erase(queue);
+    bytes_ -= taken.bytes();
     return taken;
   }
 

@@ -47,7 +47,7 @@ void Scheduler::survey() {
               fetcher_.prepare(key, queue.pins, pins_left) && !fetcher_.resting();
     holding_back_ |= !ready;
     if (!ready) continue;
-    const std::size_t particles = queue.particles.size() / kit_.particle_bytes;
+    const std::size_t particles = queue.particles.bytes() / kit_.particle_bytes;
     backlog_ns_ += static_cast<double>(particles) * visit_ns(key.brick);
     candidates_.push_back(entry);
   }
@@ -59,7 +59,8 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
   std::ranges::partial_sort(candidates_, last, {}, [](Queues::Map::iterator entry) {
     const auto& [key, queue] = *entry;
-    return std::tuple(key.window, key.member, -std::ssize(queue.particles), key.brick);
+    return std::tuple(key.window, key.member, -static_cast<std::ptrdiff_t>(queue.particles.bytes()),
+                      key.brick);
   });
 
   std::vector<Work::Visit> visits;
@@ -69,8 +70,8 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
     if (!visits.empty() && key.member != visits.front().queue.member) break;
     const auto particles_max = static_cast<std::size_t>(std::max(visit_ns_max / visit_ns(key.brick), 16.0));
     Pins pins = (*candidate)->second.pins;
-    Bytes particles = queues_.take(*candidate, particles_max * kit_.particle_bytes);
-    task_ns += static_cast<double>(particles.size()) / static_cast<double>(kit_.particle_bytes) *
+    Pile particles = queues_.take(*candidate, particles_max * kit_.particle_bytes);
+    task_ns += static_cast<double>(particles.bytes()) / static_cast<double>(kit_.particle_bytes) *
                visit_ns(key.brick);
     if (kit_.from_files()) fetcher_.read_ahead(key, frontier_.at(key.member));
     being_stepped_.insert(key);
@@ -82,13 +83,15 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
 
 Work::Visit Scheduler::take_excess() {
   const auto longest = std::ranges::max(candidates_, {}, [&](Queues::Map::iterator entry) {
-    return static_cast<double>(entry->second.particles.size()) * visit_ns(entry->first.brick);
+    return static_cast<double>(entry->second.particles.bytes()) * visit_ns(entry->first.brick);
   });
   candidates_.clear();
   const QueueKey key = longest->first;
-  const std::size_t particles = longest->second.particles.size() / kit_.particle_bytes / 2;
+  const std::size_t half = longest->second.particles.bytes() / kit_.particle_bytes / 2;
+  Pile excess = queues_.take(longest, half * kit_.particle_bytes);
+  const std::size_t particles = excess.bytes() / kit_.particle_bytes;
   backlog_ns_ -= static_cast<double>(particles) * visit_ns(key.brick);
-  return {key, queues_.take(longest, particles * kit_.particle_bytes)};
+  return {key, std::move(excess)};
 }
 
 void Scheduler::finish(Work& work, platform::Duration took) {
@@ -100,7 +103,7 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   if (work.error) {
     for (std::size_t index = 0; index < work.visits.size(); ++index) {
       Work::Visit& visit = work.visits[index];
-      Queue& queue = queues_.add(visit.queue, visit.particles);
+      Queue& queue = queues_.add(visit.queue, visit.particles.joined(work.bench->joined));
       queue.pins.merge(visit.pins);
       if (work.miss && work.miss->visit == index) queue.pins[work.miss->brick];
     }
@@ -112,7 +115,7 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   const double step_ns = static_cast<double>((took - work.time_loading).count()) / static_cast<double>(steps);
   for (const Work::Visit& visit : work.visits) {
     const double particles =
-        static_cast<double>(visit.particles.size()) / static_cast<double>(kit_.particle_bytes);
+        static_cast<double>(visit.particles.bytes()) / static_cast<double>(kit_.particle_bytes);
     const double ns = std::max(step_ns * static_cast<double>(visit.steps) / particles, 20.0);
     const double known = visit_ns(visit.queue.brick);
     brick_ns_[visit.queue.brick] = static_cast<float>(known + (ns - known) * particles / (particles + 128));

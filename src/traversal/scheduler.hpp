@@ -23,7 +23,7 @@ class Scheduler {
   void survey();
   // A task's worth of visits, or none. They count as held here until `finish`.
   std::vector<Work::Visit> take_visits(double task_ns_min);
-  // Half of the queue that would take longest, to be placed anew. Survey again afterwards.
+  // Up to half of the queue that would take longest, to be placed anew. Survey again afterwards.
   Work::Visit take_excess();
   // Learns what the visits cost, or puts them back if they are to be made again.
   void finish(Work& work, platform::Duration took);

@@ -77,11 +77,11 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   const Work::Visit excess = scheduler_.take_excess();
   const auto [window, member, brick] = excess.queue;
   Bins bins;
-  for (std::size_t at = 0; at < excess.particles.size(); at += kit_->particle_bytes) {
-    const ByteView particle = ByteView(excess.particles).subspan(at, kit_->particle_bytes);
-    append(bins[Departure::of(window, brick, particle).key()], particle);
-  }
-  for (const auto& [key, particles] : bins) dispatch(member, Departure::of(key), particles, brick);
+  Bytes room;
+  for (ByteView rest = excess.particles.joined(room); !rest.empty();
+       rest = rest.subspan(kit_->particle_bytes))
+    bins.add(Departure::of(window, brick, rest).key(), rest.first(kit_->particle_bytes));
+  for (const Bins::Bin& bin : bins) dispatch(member, Departure::of(bin.key), bin.contents(), brick);
   scheduler_.survey();
 }
 
@@ -120,11 +120,12 @@ void Traversal::send_out_released() {
       const auto header = load<ParticleHeader>(particle.data());
       const auto to = Departure::of(kit.windows.containing(header.step),
                                     kit.bricks.containing(header.position), particle);
-      append(by_member[header.trajectory / kit.job->seeding.count][to.key()], particle);
+      by_member[header.trajectory / kit.job->seeding.count].add(to.key(), particle);
     }
     released.resize(released.size() - taken);
     for (auto& [member, bins] : by_member)
-      for (const auto& [key, bin] : bins) dispatch(member, Departure::of(key), bin, std::nullopt);
+      for (const Bins::Bin& bin : bins)
+        dispatch(member, Departure::of(bin.key), bin.contents(), std::nullopt);
   }
 }
 
@@ -169,15 +170,15 @@ std::unique_ptr<Work> Traversal::next_work() {
   work->seeding = std::move(seeding);
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
-  if (idle_steppers_.empty()) idle_steppers_.push_back(kit_->program->stepper());
-  work->stepper = std::move(idle_steppers_.back());
-  idle_steppers_.pop_back();
+  if (idle_benches_.empty()) idle_benches_.push_back(std::make_unique<Workbench>(kit_->program->stepper()));
+  work->bench = std::move(idle_benches_.back());
+  idle_benches_.pop_back();
   return work;
 }
 
 void Traversal::finish(Work& work, platform::Duration took) {
-  idle_steppers_.push_back(std::move(work.stepper));
   scheduler_.finish(work, took);
+  const Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
   counts_.field_bytes_loaded += work.field_bytes_loaded;
   if (work.miss) return;
   if (work.error) {
@@ -194,13 +195,13 @@ void Traversal::finish(Work& work, platform::Duration took) {
   for (const Work::Visit& visit : work.visits) counts_.steps += visit.steps;
   furthest_window_ = std::max(furthest_window_, work.visits.back().queue.window);
   sightings_[member] = {work.visits.front().queue.window, around_.platform.clock.now()};
-  for (const auto& [key, particles] : work.departures)
-    dispatch(member, Departure::of(key), particles, work.visits.front().queue.brick);
-  for (const auto& [home, records] : work.records)
-    send_home(home, exchange::Topic::records, records,
+  for (const Bins::Bin& bin : bench.departures)
+    dispatch(member, Departure::of(bin.key), bin.contents(), work.visits.front().queue.brick);
+  for (const Bins::Bin& bin : bench.records)
+    send_home(bin.key, exchange::Topic::records, bin.contents(),
               sizeof(ledger::RecordHeader) + kit_->job->record_bytes());
-  for (const auto& [home, particles] : work.arrivals)
-    send_home(home, exchange::Topic::arrivals, particles, kit_->particle_bytes);
+  for (const Bins::Bin& bin : bench.arrivals)
+    send_home(bin.key, exchange::Topic::arrivals, bin.contents(), kit_->particle_bytes);
 }
 
 void Traversal::send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes) {

@@ -59,7 +59,7 @@ class Traversal {
   placement::Placement placement_;
   Fetcher fetcher_;
   Scheduler scheduler_;
-  std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
+  std::vector<std::unique_ptr<Workbench>> idle_benches_;
   job::Counts counts_;
   std::uint32_t furthest_window_ = 0;
   platform::Instant next_release_{}, next_shedding_{};

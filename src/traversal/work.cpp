@@ -1,5 +1,6 @@
 #include "traversal/work.hpp"
 
+#include "field/slab.hpp"
 #include "field/source.hpp"
 
 namespace tidewright::traversal {
@@ -11,35 +12,36 @@ Task::Effort Work::run() {
   if (sealing) sealing->run();
   if (seeding) {
     const job::TrajectoryRange range = kit->job->trajectories_of(seeding->shard);
-    if (const Result<> done = stepper->seed(range, seeding->rows, seeded); !done) error = done.error();
+    if (const Result<> done = bench->stepper->seed(range, seeding->rows, seeded); !done) error = done.error();
     effort.particles = range.size();
   }
+  if (!visits.empty())
+    for (Bins* bins : {&bench->departures, &bench->records, &bench->arrivals}) bins->clear();
   for (current_ = 0; current_ < visits.size() && !error; ++current_) {
     Visit& visit = visits[current_];
     const auto [window, member, brick] = visit.queue;
-    const auto steps =
-        stepper->advance({member, window, brick, visit.particles, visit_time_max}, *this, *this);
+    const auto steps = bench->stepper->advance(
+        {member, window, brick, visit.particles.joined(bench->joined), visit_time_max}, *this, *this);
     if (!steps) error = steps.error();
     visit.steps = steps.value_or(0);
     effort.steps += visit.steps;
-    effort.particles += visit.particles.size() / kit->particle_bytes;
+    effort.particles += visit.particles.bytes() / kit->particle_bytes;
   }
   effort.field_bytes_generated = field_bytes_loaded;
   return effort;
 }
 
 void Work::record(const ParticleHeader& particle, ByteView values) {
-  Bytes& bin = records[particle.home];
-  append(bin, bytes_of(ledger::RecordHeader{particle.trajectory, particle.step, particle.flags}));
-  append(bin, values);
+  bench->records.add(particle.home, ledger::RecordHeader{particle.trajectory, particle.step, particle.flags},
+                     values);
 }
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
-  append(departures[Departure::of(window, brick, particle).key()], particle);
+  bench->departures.add(Departure::of(window, brick, particle).key(), particle);
 }
 
 void Work::arrive(ByteView particle) {
-  append(arrivals[load<NodeId>(&particle[offsetof(ParticleHeader, home)])], particle);
+  bench->arrivals.add(load<NodeId>(&particle[offsetof(ParticleHeader, home)]), particle);
 }
 
 Result<field::BrickValues> Work::get(field::BrickKey key) {
@@ -61,11 +63,15 @@ Result<field::BrickValues> Work::get(field::BrickKey key) {
       return field::BrickValues(own, own->data());
     }
     const Result<> read = fill(key, slot->values.get());
+    if (read) std::call_once(slot->finished, [] {});
     slot->filled = read.has_value();
     slot->being_filled = false;
     TW_TRY(read);
+  } else if (kit->from_files()) {
+    std::call_once(slot->finished,
+                   [&] { field::interleave_wind(kit->bricks, key.brick, slot->values.get()); });
   } else if (!slot->filled) {
-    std::call_once(slot->generated, [&] { slot->filled = fill(key, slot->values.get()).has_value(); });
+    std::call_once(slot->finished, [&] { slot->filled = fill(key, slot->values.get()).has_value(); });
   }
   return field::BrickValues(slot, slot->values.get());
 }

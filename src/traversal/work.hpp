@@ -31,11 +31,19 @@ struct Departure {
   }
 };
 
+// What a task works with. It is handed from task to task, so that stepping seldom takes the heap's lock.
+struct Workbench {
+  std::unique_ptr<physics::Stepper> stepper;
+  Bytes joined;
+  Bins departures;         // by Departure::key
+  Bins records, arrivals;  // by home
+};
+
 class Work final : public Task, private physics::Outlet, private field::BrickProvider {
  public:
   struct Visit {
     QueueKey queue;
-    Bytes particles;
+    Pile particles;
     Pins pins;
     std::uint64_t steps = 0;
   };
@@ -47,7 +55,7 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
 
   // What to do. The visits are all of one member.
   std::shared_ptr<const Kit> kit;
-  std::unique_ptr<physics::Stepper> stepper;
+  std::unique_ptr<Workbench> bench;
   std::optional<ledger::Ledger::Seeding> seeding;
   std::optional<ledger::Ledger::Sealing> sealing;
   std::vector<Visit> visits;
@@ -55,8 +63,6 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
 
   // What came of it. After an error or a miss the bins mean nothing, and the visits are to be made again.
   Bytes seeded;
-  Bins departures;         // by Departure::key
-  Bins records, arrivals;  // by home
   std::optional<Error> error;
   // A visit read a brick of a wind file that was not here.
   struct Miss {

@@ -10,6 +10,7 @@
 namespace tidewright::field::netcdf {
 namespace {
 
+constexpr std::size_t block = 512;  // values
 constexpr double infinity = std::numeric_limits<double>::infinity();
 
 // What was never written reads as this. Bytes have none, since all 256 values may be in use.
@@ -27,6 +28,15 @@ std::vector<double> default_fill(int type) {
 
 int unsigned_kind(int type) {
   return type == NC_BYTE ? NC_UBYTE : type == NC_SHORT ? NC_USHORT : type == NC_INT ? NC_UINT : type;
+}
+
+// Whether all these floats lie in [least, most], and none is `fill`.
+[[gnu::target_clones("avx2", "default")]] bool all_valid(const float* values, float least, float most,
+                                                         float fill) {
+  int valid = -1;
+  for (std::size_t i = 0; i < block; ++i)
+    valid &= -static_cast<int>((values[i] >= least) & (values[i] <= most) & (values[i] != fill));
+  return valid != 0;
 }
 
 }  // namespace
@@ -67,15 +77,18 @@ Packing::Packing(const Array& array, double factor)
 template <class Raw>
 void Packing::unpack_as(const std::byte* raw, std::size_t count, float* to) const {
   using Wide = std::conditional_t<sizeof(Raw) <= 2 || std::is_same_v<Raw, float>, float, double>;
-  constexpr std::size_t block = 512;
   constexpr float nan = std::numeric_limits<float>::quiet_NaN(), largest = std::numeric_limits<float>::max();
   const Wide least = std::max<Wide>(valid_min_, -largest), most = std::min<Wide>(valid_max_, largest);
   const double scale = scale_, offset = offset_;
+  // The usual case: plain floats, read to where they belong.
+  const bool unchanged = std::is_same_v<Raw, float> && raw == reinterpret_cast<std::byte*>(to) &&
+                         scale == 1 && offset == 0 && missing_.size() == 1;
   Raw packed[block] = {};
   Wide values[block];
   float unpacked[block];
   for (std::size_t first = 0; first < count; first += block) {
     const std::size_t size = std::min(block, count - first);
+    if (unchanged && size == block && all_valid(to + first, least, most, missing_.front())) continue;
     std::memcpy(packed, raw + first * sizeof(Raw), size * sizeof(Raw));
     for (std::size_t i = 0; i < block; ++i) values[i] = static_cast<Wide>(packed[i]);
     for (Wide& value : values) value = (value >= least) & (value <= most) ? value : nan;

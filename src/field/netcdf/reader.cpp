@@ -1,7 +1,6 @@
 #include "field/netcdf/reader.hpp"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 
 #include <algorithm>
 #include <cerrno>
@@ -13,17 +12,6 @@
 namespace tidewright::field::netcdf {
 namespace {
 
-// Large slabs get pages of their own. On the heap, the library's small blocks settle in the holes that
-// evicted slabs leave, and the heap grows beyond what is cached.
-std::shared_ptr<float> allocate(std::size_t floats) {
-  const std::size_t bytes = floats * sizeof(float);
-  if (bytes < 256 * KiB) return {new float[floats], std::default_delete<float[]>()};
-  void* pages =
-      ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-  if (pages == MAP_FAILED) throw std::bad_alloc();
-  return {static_cast<float*>(pages), [bytes](float* values) { ::munmap(values, bytes); }};
-}
-
 // HDF5 reports a failing disk and a chunk that will not inflate alike. Only the first sets errno.
 tl::unexpected<Error> unreadable(const File& file, const Array& array, int status) {
   const bool may_pass = status > 0 || errno != 0;
@@ -33,8 +21,8 @@ tl::unexpected<Error> unreadable(const File& file, const Array& array, int statu
   return may_pass ? unavailable(what) : failure(what + "; the file is damaged, so fetch it again");
 }
 
-Result<SharedSlab> read_one(const Description& field, SlabKey key, const Array& array,
-                            const Packing& packing) {
+Result<SharedSlab> read_one(const Description& field, SlabKey key, const Array& array, const Packing& packing,
+                            Pages& pages) {
   const Slabs slabs(field, key);
   const auto& dimension = slabs.layout().dimension;
   const Box in_file = slabs.box_in_file(key.slab);
@@ -56,7 +44,7 @@ Result<SharedSlab> read_one(const Description& field, SlabKey key, const Array& 
       slab->strides[a] = field.axes[a].reversed ? -stride : stride;
       if (field.axes[a].reversed) slab->origin += stride * (in_file.size[a] - 1);
     }
-  slab->values = allocate(values);
+  slab->values = pages.allocate(values);
   slab->bytes = values * sizeof(float);
 
   // Floats are unpacked where they are read.
@@ -71,37 +59,45 @@ Result<SharedSlab> read_one(const Description& field, SlabKey key, const Array& 
   return slab;
 }
 
-Result<std::vector<SharedSlab>> read_all(const Description& field, SlabKey key, std::uint32_t first,
-                                         std::uint32_t last) {
+Result<> read_run(const Description& field, SlabRun run, const Dataset& dataset, Pages& pages,
+                  std::vector<SharedSlab>& read) {
+  auto [key, first, last] = run;
   const Slabs slabs(field, key);
-  const Result<Dataset> dataset = Dataset::open(slabs.file().path);
-  TW_TRY(dataset);
-  const std::optional<Array> array = dataset->find(field.variables[key.variable].name);
+  const std::optional<Array> array = dataset.find(field.variables[key.variable].name);
   if (!array || std::ranges::max(slabs.layout().dimension) >= std::ssize(array->dimensions))
     return failure(slabs.file().path + " has changed since the job was submitted; submit it again");
   const Packing packing(*array, slabs.layout().to_common_units);
 
   // With no cache, HDF5 reads just the bytes asked for from a plain chunk, straight into the slab.
-  // Chunks of several snapshots stay in it until the file is closed, to be inflated only once.
+  // Chunks of several snapshots stay in it for the whole run, to be inflated only once.
   constexpr std::size_t slots = 10'007;
   nc_set_var_chunk_cache(array->file, array->id, first == last ? 0 : 4 * GiB, slots, 0);
 
-  std::vector<SharedSlab> read;
   for (key.snapshot = first; key.snapshot <= last; ++key.snapshot) {
-    Result<SharedSlab> slab = read_one(field, key, *array, packing);
+    Result<SharedSlab> slab = read_one(field, key, *array, packing, pages);
     TW_TRY(slab);
     read.push_back(std::move(*slab));
   }
+  if (first != last) nc_set_var_chunk_cache(array->file, array->id, 0, slots, 0);
+  return {};
+}
+
+Result<std::vector<SharedSlab>> read_all(const Description& field, const File& file,
+                                         const std::vector<SlabRun>& runs, Pages& pages) {
+  const Result<Dataset> dataset = Dataset::open(file.path);
+  TW_TRY(dataset);
+  std::vector<SharedSlab> read;
+  for (const SlabRun run : runs) TW_TRY(read_run(field, run, *dataset, pages, read));
   return read;
 }
 
 }  // namespace
 
-Result<std::vector<SharedSlab>> read_slabs(const Description& field, SlabKey key, std::uint32_t first,
-                                           std::uint32_t last) {
-  const File& file = Slabs(field, key).file();
+Result<std::vector<SharedSlab>> read_slabs(const Description& field, const std::vector<SlabRun>& runs,
+                                           Pages& pages) {
+  const File& file = Slabs(field, runs.front().key).file();
   TW_TRY(file.check());
-  auto read = read_all(field, key, first, last);
+  auto read = read_all(field, file, runs, pages);
   TW_TRY(file.check());  // it may have changed while we read
   return read;
 }

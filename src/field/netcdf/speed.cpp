@@ -48,6 +48,7 @@ double speed_max_in(const Slab& slab, const Description& field, int axis) {
 
 Result<Vec> estimate_speed_max(const Description& field, std::uint32_t snapshot) {
   Vec fastest{};
+  Pages pages;
   for (std::uint32_t axis = 0; axis < field.wind_components; ++axis) {
     if (field.axes[axis].points.size() < 2) continue;
     SlabKey key{0, snapshot, axis};
@@ -55,7 +56,7 @@ Result<Vec> estimate_speed_max(const Description& field, std::uint32_t snapshot)
                         sampled = std::min<std::uint64_t>(slabs, slabs_sampled_max);
     for (std::uint64_t i = 0; i < sampled; ++i) {
       key.slab = static_cast<std::uint32_t>((2 * i + 1) * slabs / (2 * sampled));
-      const auto read = read_slabs(field, key, snapshot, snapshot);
+      const auto read = read_slabs(field, {{key, snapshot, snapshot}}, pages);
       TW_TRY(read);
       fastest[axis] = std::max(fastest[axis], speed_max_in(*read->front(), field, static_cast<int>(axis)));
     }

@@ -48,7 +48,7 @@ std::shared_ptr<float> Archive::snapshot(std::uint32_t member, std::uint32_t ind
   return values;
 }
 
-field::SharedSlab Archive::read(const field::Description& files, field::SlabKey key) {
+field::SharedSlab Archive::slab(const field::Description& files, field::SlabKey key) {
   const field::Box grid = whole_.box(0);
   const std::ptrdiff_t components = files.wind_components;
   field::Slab slab{
@@ -63,22 +63,31 @@ field::SharedSlab Archive::read(const field::Description& files, field::SlabKey 
       1.0 * slab.box.points() * sizeof(float) * job_.full.field.snapshot_bytes() / files.snapshot_bytes();
   slab.bytes = bytes / job_.field_byte_weight;  // as the field memory is shrunk
   bytes_read_ += bytes;
-  free_at_ = std::max(free_at_, world_.now()) + scaled(1s, bytes / speed_.bytes_per_second);
-  world_.background_wait = free_at_ - world_.now() + seek_time + scaled(1ns, bytes * speed_.inflate_byte_ns);
   return std::make_shared<field::Slab>(std::move(slab));
 }
 
+std::vector<field::SharedSlab> Archive::read(const field::Description& files,
+                                             const std::vector<field::netcdf::SlabRun>& runs) {
+  const double before = bytes_read_;
+  std::vector<field::SharedSlab> slabs;
+  for (const auto& run : runs) slabs.push_back(slab(files, run.key));  // no snapshots are compressed together
+  const double bytes = bytes_read_ - before;
+  free_at_ = std::max(free_at_, world_.now()) + scaled(1s, bytes / speed_.bytes_per_second);
+  world_.background_wait =
+      free_at_ - world_.now() + std::ssize(runs) * seek_time + scaled(1ns, bytes * speed_.inflate_byte_ns);
+  return slabs;
+}
+
 using SlabsRead = Result<std::vector<field::SharedSlab>>;
+using Runs = std::vector<field::netcdf::SlabRun>;
+using field::netcdf::Pages;
 
-SlabsRead shipped_read_slabs(const field::Description&, field::SlabKey, std::uint32_t,
-                             std::uint32_t) asm("__real_" READ_SLABS);
-SlabsRead read_slabs(const field::Description&, field::SlabKey, std::uint32_t,
-                     std::uint32_t) asm("__wrap_" READ_SLABS);
+SlabsRead shipped_read_slabs(const field::Description&, const Runs&, Pages&) asm("__real_" READ_SLABS);
+SlabsRead read_slabs(const field::Description&, const Runs&, Pages&) asm("__wrap_" READ_SLABS);
 
-SlabsRead read_slabs(const field::Description& files, field::SlabKey key, std::uint32_t first,
-                     std::uint32_t last) {
-  if (open_archive == nullptr) return shipped_read_slabs(files, key, first, last);
-  return std::vector{open_archive->read(files, key)};  // no snapshots are compressed together
+SlabsRead read_slabs(const field::Description& files, const Runs& runs, Pages& pages) {
+  if (open_archive == nullptr) return shipped_read_slabs(files, runs, pages);
+  return open_archive->read(files, runs);
 }
 
 }  // namespace tidewright::sim

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "field/slab.hpp"
+#include "field/netcdf/reader.hpp"
 #include "sim/scale/miniature.hpp"
 #include "sim/world/world.hpp"
 
@@ -24,10 +24,12 @@ class Archive {
 
   // The small job's field as files, with as many slabs as the full one would have at one for each level.
   field::Description describe() const;
-  field::SharedSlab read(const field::Description& files, field::SlabKey key);
+  std::vector<field::SharedSlab> read(const field::Description& files,
+                                      const std::vector<field::netcdf::SlabRun>& runs);
   double bytes_read() const { return bytes_read_; }  // at full size
 
  private:
+  field::SharedSlab slab(const field::Description& files, field::SlabKey key);
   std::shared_ptr<float> snapshot(std::uint32_t member, std::uint32_t index);
 
   World& world_;

@@ -68,6 +68,7 @@ class FileSupplyTest : public testing::Test {
     nodes_[node]->supply.fetch(job_id, key, values, [this, key, values](Result<> result) {
       --outstanding_;
       if (!result) return errors_.push_back(result.error());
+      field::interleave_wind(*bricks_, key.brick, values.get());
       EXPECT_TRUE(WindFiles::is_right(*bricks_, key, values.get())) << key.snapshot << ' ' << key.brick;
     });
   }

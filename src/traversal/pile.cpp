@@ -1,0 +1,44 @@
+#include "traversal/pile.hpp"
+
+#include <utility>
+
+namespace tidewright::traversal {
+namespace {
+
+// Growing a buffer copies it.
+constexpr std::size_t grown_bytes_max = 8 * KiB;
+
+}  // namespace
+
+void Pile::add(ByteView particles) {
+  if (buffers_.empty() || buffers_.back().size() + particles.size() > grown_bytes_max)
+    buffers_.emplace_back();
+  append(buffers_.back(), particles);
+  bytes_ += particles.size();
+}
+
+Pile Pile::take(std::size_t bytes) {
+  if (bytes >= bytes_) return std::exchange(*this, {});
+  Pile taken;
+  for (; taken.bytes_ + buffers_.back().size() <= bytes; buffers_.pop_back()) {
+    taken.bytes_ += buffers_.back().size();
+    taken.buffers_.push_back(std::move(buffers_.back()));
+  }
+  if (2 * taken.bytes_ < bytes) {
+    Bytes& last = buffers_.back();
+    const std::size_t more = bytes - taken.bytes_;
+    taken.add(ByteView(last).last(more));
+    last.resize(last.size() - more);
+  }
+  bytes_ -= taken.bytes_;
+  return taken;
+}
+
+ByteView Pile::joined(Bytes& room) const {
+  if (buffers_.size() == 1) return buffers_.front();
+  room.clear();
+  for (const Bytes& buffer : buffers_) append(room, buffer);
+  return room;
+}
+
+}  // namespace tidewright::traversal

@@ -1,0 +1,24 @@
+// Particles in a few buffers, so that a long queue grows and shrinks without being copied.
+#pragma once
+
+#include "base/bytes.hpp"
+
+namespace tidewright::traversal {
+
+class Pile {
+ public:
+  void add(ByteView particles);
+  // Takes the last that were added: at most `bytes`, and at least half that if there are so many.
+  // `bytes` is of whole particles.
+  Pile take(std::size_t bytes);
+  // All of them together. If they do not lie so, they are copied to `room`.
+  ByteView joined(Bytes& room) const;
+
+  std::size_t bytes() const { return bytes_; }
+
+ private:
+  std::vector<Bytes> buffers_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tidewright::traversal
