@@ -28,7 +28,9 @@ class Exchange final : public Post, private platform::Network::Receiver {
   void hurry();
   // How long a letter waits for company.
   platform::Duration batch_delay() const { return batch_delay_; }
-  void set_least_batch_delay(platform::Duration least);
+  // Particles hop among `crew_size` nodes from `crew_first`. If they are few, letters go to them directly and
+  // soon.
+  void set_pace(NodeId crew_first, std::size_t crew_size, platform::Duration batch_delay_min);
 
   // How long a letter may take by the slowest route that works.
   platform::Duration delivery_time() const {

@@ -20,8 +20,16 @@ class Routes {
 
   // The nodes that this one may always send to directly: its group, and its rank in other groups.
   const std::vector<NodeId>& neighbours() const { return neighbours_; }
-  bool is_direct(NodeId to) const { return ways_[to].direct; }
+  bool is_direct(NodeId to) const {
+    return ways_[to].direct || (to >= crew_first_ && to < crew_end_ && to != self_);
+  }
   bool is_heavy(NodeId to) const { return ways_[to].heavy; }  // it takes a large share of the particles
+
+  // These nodes are sent to directly as well, until the next call.
+  void set_crew(NodeId first, std::size_t size) {
+    crew_first_ = first;
+    crew_end_ = first + size;
+  }
 
   // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
   std::array<NodeId, 6> first_legs(NodeId to) const;
@@ -41,6 +49,7 @@ class Routes {
 
   membership::Groups groups_;
   NodeId self_ = no_node;
+  std::size_t crew_first_ = 0, crew_end_ = 0;
   std::vector<Way> ways_;
   std::vector<NodeId> neighbours_;
 };

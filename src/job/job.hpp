@@ -71,8 +71,9 @@ struct Plan {
   field::BrickShape bricks;
   std::uint32_t shard_size = 0;  // trajectories; a member's last shard may have fewer
   Step leg_steps = 0;
+  std::uint32_t crew_size = 0;  // the fewest nodes that share one copy of a member's field
 
-  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps); }
+  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size); }
 };
 
 struct TrajectoryRange {

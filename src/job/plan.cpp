@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
+#include "job/windows.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -14,6 +15,12 @@ constexpr std::uint64_t brick_cells_max = 32 * 32 * 32;
 // Below this, halos and hops cost more than finer balance gains.
 constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
 constexpr std::uint64_t bricks_per_node = 8;
+
+// Fewer nodes than this gain little by fewer peers, and cannot make up for a slow one among them.
+constexpr std::uint32_t crew_size_min = 24;
+constexpr double snapshots_held = 8;  // two windows, with their halos and replicas
+constexpr double loading_share_max = 0.05;
+constexpr double step_ns = 50, generate_byte_ns = 0.3, fetch_byte_ns = 2;
 
 // A leg is about half a second of a thread's work: what a failure makes us repeat.
 constexpr double leg_steps_per_thread = 16e6;
@@ -30,7 +37,30 @@ field::BrickShape with_halo(const Job& job, field::Index cells) {
   return shape;
 }
 
-// Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
+// A crew is as small as the field allows: it must hold the field, and load it in a small part of its time.
+std::uint32_t choose_crew_size(const Job& job, const ClusterShape& cluster) {
+  const std::uint64_t team = divide_up(cluster.nodes, job.field.members);
+  if (team <= crew_size_min * 2) return crew_size_min * 2;
+  const auto snapshot_bytes = static_cast<double>(job.field.snapshot_bytes());
+  const double to_hold = snapshots_held * snapshot_bytes / static_cast<double>(cluster.field_memory_bytes);
+  const double loading_ns = snapshot_bytes * static_cast<double>(Windows(job).count() + 1) *
+                            (job.field.flow == field::Flow::files ? fetch_byte_ns : generate_byte_ns);
+  const double stepping_ns = step_ns * static_cast<double>(job.seeding.count) * job.timeline.steps;
+  const double copies_max = std::max(loading_share_max * stepping_ns / loading_ns, 1.0);
+  return static_cast<std::uint32_t>(
+      std::clamp<double>(std::max(to_hold, static_cast<double>(team) / copies_max), crew_size_min, 1e6));
+}
+
+// The side that the wind takes longest to cross. Thin bricks are mostly halo, so no wind counts as very slow.
+// Of equal sides the last, so that rows along x stay long.
+int slowest_side(const field::Index& cells, const field::Vec& speed_max) {
+  const double least = std::max(std::ranges::max(speed_max) / 4, 1e-300);
+  return std::ranges::max({2, 1, 0}, {}, [&](int axis) {
+    return cells[axis] > 1 ? cells[axis] * (least / std::max(speed_max[axis], least)) : 0;
+  });
+}
+
+// Halves sides until bricks fit the cache, the field memory and the number of nodes.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   field::Index cells = job.plan.bricks.cells;
   const bool given = cells[0] > 0;
@@ -39,6 +69,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
     cells[axis] = cells[axis] > 0 ? std::min(cells[axis], whole) : whole;
   }
   const std::uint64_t team = divide_up(cluster.nodes, job.field.members);
+  const std::uint64_t crew = team / std::max<std::uint64_t>(team / job.plan.crew_size, 1);
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
@@ -46,11 +77,10 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
     if (volume <= brick_cells_max) {
       const field::Bricks bricks(job.field, with_halo(job, cells));
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
-      if (fits && (bricks.count() >= bricks_per_node * team || volume <= brick_cells_min)) break;
+      if (fits && (bricks.count() >= bricks_per_node * crew || volume <= brick_cells_min)) break;
     }
-    // Of equal sides the last, so that rows along x stay long.
-    std::int32_t& longest = *std::max_element(cells.rbegin(), cells.rend());
-    longest = (longest + 1) / 2;
+    std::int32_t& side = cells[slowest_side(cells, job.field.speed_max)];
+    side = (side + 1) / 2;
   }
   return with_halo(job, cells);
 }
@@ -109,6 +139,7 @@ Result<> check_bricks(const Job& job) {
 
 Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   Plan& plan = job.plan;
+  if (plan.crew_size == 0) plan.crew_size = choose_crew_size(job, cluster);
   plan.bricks = choose_bricks(job, cluster);
   if (plan.leg_steps == 0) plan.leg_steps = choose_leg_steps(job, cluster);
   plan.leg_steps = std::min(plan.leg_steps, std::max<Step>(job.timeline.steps, 1));

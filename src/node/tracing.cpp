@@ -38,7 +38,6 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
     if (member.host == settings_.host) threads_here += member.threads;
   threads_per_core_ = settings_.cores > 0 ? threads_here / settings_.cores : 0;
   exchange_.set_view(view_, self);
-  set_pace();
   files_.set_view(view_, self);
   for (auto& [id, run] : runs_) {
     if (!run.traversal) continue;
@@ -47,6 +46,7 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
       if (node != self && view_->has_lost(node, *before))
         run.traversal->ledger().note_failure(node, view_->members.size());
   }
+  set_pace();
 }
 
 void Tracing::start(JobId id, job::SharedJob job) {
@@ -89,7 +89,10 @@ void Tracing::set_pace() {
   const bool crowded = threads_per_core_ > 2 && !runs_.empty();
   nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
                             60ms);
-  exchange_.set_least_batch_delay(nap_ * 3 / 2);
+  placement::Team widest{self_, 0};
+  for (const auto& [id, run] : runs_)
+    if (run.traversal && run.traversal->crew().size > widest.size) widest = run.traversal->crew();
+  exchange_.set_pace(widest.first, widest.size, nap_ * 3 / 2);
 }
 
 traversal::Traversal* Tracing::find(JobId id) {

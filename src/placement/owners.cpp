@@ -12,8 +12,13 @@ void Owners::set_view(std::shared_ptr<const membership::View> view, NodeId self)
   if (blocks_.size() > 8) blocks_.clear();
 }
 
-const Owners::Servers& Owners::group_of(std::uint32_t member) {
+Team Owners::crew_of(std::uint32_t member) const {
   const Team team = team_of(member);
+  return crew_in(team, crews(member), placement::crew_of(team, crews(member), self_));
+}
+
+const Owners::Servers& Owners::group_of(std::uint32_t member) {
+  const Team team = crew_of(member);
   if (!team.includes(self_)) return servers_in(team);
   const membership::Groups groups(view_->members.size());
   const std::size_t group = groups.group_of(self_);

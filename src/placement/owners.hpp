@@ -21,22 +21,25 @@ class Owners {
     std::vector<NodeId> circle;             // those of them that this node may use as replicas
   };
 
-  explicit Owners(const field::Bricks& bricks) : bricks_(bricks) {}
+  Owners(const field::Bricks& bricks, std::uint32_t crew_size) : bricks_(bricks), crew_size_(crew_size) {}
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   // These last until the next view.
-  const Servers& servers_of(std::uint32_t member) { return servers_in(team_of(member)); }
+  const Servers& servers_of(std::uint32_t member) { return servers_in(crew_of(member)); }
   // The part of the team that is in this node's group, as if it were all of it.
   const Servers& group_of(std::uint32_t member);
+  std::uint32_t crews(std::uint32_t member) const { return crews_in(team_of(member), crew_size_); }
   NodeId owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const;
 
  private:
   Team team_of(std::uint32_t member) const {
     return placement::team_of(member, bricks_.field().members, view_->members.size());
   }
+  Team crew_of(std::uint32_t member) const;
   const Servers& servers_in(Team team);
 
   const field::Bricks& bricks_;
+  std::uint32_t crew_size_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
   std::map<std::pair<NodeId, NodeId>, Servers> servers_;  // by the team's first node and size

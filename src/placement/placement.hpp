@@ -32,7 +32,8 @@ class Placement {
     double visit_ns = 0;  // of a typical particle
   };
 
-  Placement(const field::Bricks& bricks, std::uint64_t particles, const exchange::Exchange& exchange);
+  Placement(const field::Bricks& bricks, std::uint64_t particles, std::uint32_t crew_size,
+            const exchange::Exchange& exchange);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   NodeId choose(const Parcel& parcel, const Here& here);
@@ -40,7 +41,9 @@ class Placement {
   Crowds* crowds_of(std::uint32_t member);
   // The time in which a thread gives each of its particles one visit: the scale of any backlog.
   double round_us(double visit_ns) const;
-  // This node's part of the cluster's threads.
+  // The nodes among which this node's own particles hop.
+  Team crew() const { return crew_; }
+  // This node's part of the field, if each crew loaded it once.
   double share() const { return share_; }
 
  private:
@@ -69,6 +72,7 @@ class Placement {
   std::uint64_t particles_;
   const exchange::Exchange& exchange_;
   NodeId self_ = no_node;
+  Team crew_;
   double particles_per_thread_ = 0, share_ = 1;
   double thrift_ = 1;                         // multiplies the price of a load
   std::map<std::uint32_t, Streams> streams_;  // by member

@@ -28,6 +28,7 @@ class Traversal {
 
   void set_view(std::shared_ptr<const membership::View> view);
   ledger::Ledger& ledger() { return ledger_; }
+  placement::Team crew() const { return placement_.crew(); }
   const Scheduler& scheduler() const { return scheduler_; }
 
   // Letters of this job. Malformed ones are dropped.
