@@ -48,10 +48,10 @@ void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId sel
     if (!view_->alive(node)) reroute(*links_[node]);
 }
 
-void Exchange::set_pace(NodeId crew_first, std::size_t crew_size, Duration batch_delay_min) {
-  routes_.set_crew(crew_first, crew_size <= all_direct_nodes_max ? crew_size : 0);
+void Exchange::set_pace(membership::Nodes crew, Duration batch_delay_min) {
+  routes_.set_crew(crew.size <= all_direct_nodes_max ? crew : membership::Nodes{});
   batch_delay_ =
-      std::max(batch_delay_for(crew_size > 0 ? crew_size : view_->members.size()), batch_delay_min);
+      std::max(batch_delay_for(crew.size > 0 ? crew.size : view_->members.size()), batch_delay_min);
 }
 
 Duration Exchange::delay_of(Topic topic, NodeId next) const {

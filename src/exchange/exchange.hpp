@@ -28,9 +28,8 @@ class Exchange final : public Post, private platform::Network::Receiver {
   void hurry();
   // How long a letter waits for company.
   platform::Duration batch_delay() const { return batch_delay_; }
-  // Particles hop among `crew_size` nodes from `crew_first`. If they are few, letters go to them directly and
-  // soon.
-  void set_pace(NodeId crew_first, std::size_t crew_size, platform::Duration batch_delay_min);
+  // The nodes among which particles hop, if any. If they are few, letters go to them directly and soon.
+  void set_pace(membership::Nodes crew, platform::Duration batch_delay_min);
 
   // How long a letter may take by the slowest route that works.
   platform::Duration delivery_time() const {

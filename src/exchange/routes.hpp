@@ -7,11 +7,12 @@
 #include <vector>
 
 #include "membership/groups.hpp"
+#include "membership/nodes.hpp"
 
 namespace tidewright::exchange {
 
 // Up to here a node can afford a link to every other, and gateways only add copies.
-constexpr std::size_t all_direct_nodes_max = 48;
+constexpr std::size_t all_direct_nodes_max = 64;
 
 class Routes {
  public:
@@ -20,16 +21,11 @@ class Routes {
 
   // The nodes that this one may always send to directly: its group, and its rank in other groups.
   const std::vector<NodeId>& neighbours() const { return neighbours_; }
-  bool is_direct(NodeId to) const {
-    return ways_[to].direct || (to >= crew_first_ && to < crew_end_ && to != self_);
-  }
+  bool is_direct(NodeId to) const { return ways_[to].direct || (crew_.includes(to) && to != self_); }
   bool is_heavy(NodeId to) const { return ways_[to].heavy; }  // it takes a large share of the particles
 
   // These nodes are sent to directly as well, until the next call.
-  void set_crew(NodeId first, std::size_t size) {
-    crew_first_ = first;
-    crew_end_ = first + size;
-  }
+  void set_crew(membership::Nodes crew) { crew_ = crew; }
 
   // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
   std::array<NodeId, 6> first_legs(NodeId to) const;
@@ -49,7 +45,7 @@ class Routes {
 
   membership::Groups groups_;
   NodeId self_ = no_node;
-  std::size_t crew_first_ = 0, crew_end_ = 0;
+  membership::Nodes crew_;
   std::vector<Way> ways_;
   std::vector<NodeId> neighbours_;
 };

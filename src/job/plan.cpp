@@ -18,8 +18,8 @@ constexpr std::uint64_t bricks_per_node = 8;
 
 // Fewer nodes than this gain little by fewer peers, and cannot make up for a slow one among them.
 constexpr std::uint32_t crew_size_min = 24;
-constexpr double snapshots_held = 8;  // two windows, with their halos and replicas
-constexpr double loading_share_max = 0.05;
+constexpr double snapshots_held = 8;        // two windows, with their halos and replicas
+constexpr double loading_share_max = 0.02;  // for each copy; halos and replicas then triple it
 constexpr double step_ns = 50, generate_byte_ns = 0.3, fetch_byte_ns = 2;
 
 // A leg is about half a second of a thread's work: what a failure makes us repeat.

@@ -89,10 +89,10 @@ void Tracing::set_pace() {
   const bool crowded = threads_per_core_ > 2 && !runs_.empty();
   nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
                             60ms);
-  placement::Team widest{self_, 0};
+  placement::Team widest;
   for (const auto& [id, run] : runs_)
     if (run.traversal && run.traversal->crew().size > widest.size) widest = run.traversal->crew();
-  exchange_.set_pace(widest.first, widest.size, nap_ * 3 / 2);
+  exchange_.set_pace(widest, nap_ * 3 / 2);
 }
 
 traversal::Traversal* Tracing::find(JobId id) {

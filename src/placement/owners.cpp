@@ -12,14 +12,9 @@ void Owners::set_view(std::shared_ptr<const membership::View> view, NodeId self)
   if (blocks_.size() > 8) blocks_.clear();
 }
 
-Team Owners::crew_of(std::uint32_t member) const {
-  const Team team = team_of(member);
-  return crew_in(team, crews(member), placement::crew_of(team, crews(member), self_));
-}
-
 const Owners::Servers& Owners::group_of(std::uint32_t member) {
   const Team team = crew_of(member);
-  if (!team.includes(self_)) return servers_in(team);
+  if (!team.includes(self_) || team.stride > 1) return servers_in(team);
   const membership::Groups groups(view_->members.size());
   const std::size_t group = groups.group_of(self_);
   const NodeId first = std::max(team.first, groups.node(group, 0));
@@ -29,13 +24,14 @@ const Owners::Servers& Owners::group_of(std::uint32_t member) {
 }
 
 const Owners::Servers& Owners::servers_in(Team team) {
-  const auto [found, fresh] = servers_.try_emplace({team.first, team.size});
+  const auto [found, fresh] = servers_.try_emplace(team);
   Servers& servers = found->second;
   if (!fresh) return servers;
 
   servers.team = team;
   std::vector<std::uint32_t> weights;
-  for (NodeId node = team.first; team.includes(node); ++node) {
+  for (std::size_t place = 0; place < team.size; ++place) {
+    const NodeId node = team[place];
     weights.push_back(std::max<std::uint32_t>(view_->members[node].threads, 1));
     if (view_->present(node)) servers.present.push_back(node);
   }
@@ -63,7 +59,7 @@ const Owners::Servers& Owners::servers_in(Team team) {
 
 // The bricks of a node that is not present are dealt round the others.
 NodeId Owners::owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const {
-  const NodeId first_choice = servers.team.first + servers.blocks[brick];
+  const NodeId first_choice = servers.team[servers.blocks[brick]];
   if (view_->present(first_choice)) return first_choice;
   return servers.present.empty() ? self_ : servers.present[scatter(member, brick) % servers.present.size()];
 }

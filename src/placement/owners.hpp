@@ -5,6 +5,7 @@
 #include <span>
 
 #include "field/brick.hpp"
+#include "membership/view.hpp"
 #include "placement/teams.hpp"
 
 namespace tidewright::placement {
@@ -13,7 +14,7 @@ class Owners {
  public:
   static constexpr std::size_t circle_max = 64;
 
-  // The nodes that serve one member.
+  // The nodes that serve one member: its whole team, or a crew or a group within it.
   struct Servers {
     Team team;
     std::span<const std::uint16_t> blocks;  // by brick, counted from the team's first node
@@ -35,14 +36,16 @@ class Owners {
   Team team_of(std::uint32_t member) const {
     return placement::team_of(member, bricks_.field().members, view_->members.size());
   }
-  Team crew_of(std::uint32_t member) const;
+  Team crew_of(std::uint32_t member) const {
+    return placement::crew_of(self_, team_of(member), crews(member));
+  }
   const Servers& servers_in(Team team);
 
   const field::Bricks& bricks_;
   std::uint32_t crew_size_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
-  std::map<std::pair<NodeId, NodeId>, Servers> servers_;  // by the team's first node and size
+  std::map<Team, Servers> servers_;
   // By the team's threads. Cutting is dear, and most new views change only who is present.
   std::map<std::vector<std::uint32_t>, std::vector<std::uint16_t>> blocks_;
 };

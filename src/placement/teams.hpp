@@ -1,20 +1,16 @@
 // Each member of an ensemble has nodes of its own, so that members do not wait for each other.
+// A large team works as several crews, each with its own copy of the field, so that a particle hops
+// among few nodes. It stays in the crew that its home sends it to. journal/crews.md has the numbers.
 #pragma once
 
 #include <algorithm>
-#include <vector>
 
-#include "membership/view.hpp"
+#include "membership/nodes.hpp"
 
 namespace tidewright::placement {
 
-// Consecutive nodes, living or not: a failure moves only the work of the node that failed.
-struct Team {
-  NodeId first = 0;
-  NodeId size = 1;
-
-  bool includes(NodeId node) const { return node >= first && node - first < size; }
-};
+// Living or not: a failure moves only the work of the node that failed.
+using Team = membership::Nodes;
 
 // With more members than nodes, members share nodes.
 inline Team team_of(std::uint32_t member, std::uint32_t members, std::size_t nodes) {
@@ -27,20 +23,11 @@ inline std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::s
   return static_cast<std::uint32_t>(((node + std::size_t{1}) * members - 1) / nodes);
 }
 
-// A large team works as several crews, each with its own copy of the field, so that a particle hops among
-// few nodes and seldom. It stays in the crew that its home sends it to. journal/crews.md has the numbers.
 inline std::uint32_t crews_in(Team team, std::uint32_t crew_size) {
   return std::max<std::uint32_t>(team.size / std::max<std::uint32_t>(crew_size, 1), 1);
 }
 
-inline Team crew_in(Team team, std::uint32_t crews, std::uint32_t index) {
-  const Team part = team_of(index, crews, team.size);
-  return {static_cast<NodeId>(team.first + part.first), part.size};
-}
-
 // The crew that `node` is in; or any, if it is not of the team.
-inline std::uint32_t crew_of(Team team, std::uint32_t crews, NodeId node) {
-  return team.includes(node) ? member_served_by(node - team.first, crews, team.size) : node % crews;
-}
+Team crew_of(NodeId node, Team team, std::uint32_t crews);
 
 }  // namespace tidewright::placement
