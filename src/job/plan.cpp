@@ -17,7 +17,7 @@ constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
 constexpr std::uint64_t bricks_per_node = 8;
 
 // Fewer nodes than this gain little by fewer peers, and cannot make up for a slow one among them.
-constexpr std::uint32_t crew_size_min = 24;
+constexpr std::uint32_t crew_size_min = 25;
 constexpr double snapshots_held = 8;        // two windows, with their halos and replicas
 constexpr double loading_share_max = 0.02;  // for each copy; halos and replicas then triple it
 constexpr double step_ns = 50, generate_byte_ns = 0.3, fetch_byte_ns = 2;
@@ -40,7 +40,6 @@ field::BrickShape with_halo(const Job& job, field::Index cells) {
 // A crew is as small as the field allows: it must hold the field, and load it in a small part of its time.
 std::uint32_t choose_crew_size(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t team = divide_up(cluster.nodes, job.field.members);
-  if (team <= crew_size_min * 2) return crew_size_min * 2;
   const auto snapshot_bytes = static_cast<double>(job.field.snapshot_bytes());
   const double to_hold = snapshots_held * snapshot_bytes / static_cast<double>(cluster.field_memory_bytes);
   const double loading_ns = snapshot_bytes * static_cast<double>(Windows(job).count() + 1) *

@@ -45,6 +45,17 @@ def test_with_any_shards_and_legs(cluster, jobs, shard_size, leg_steps):
     check_all_at_once(cluster, {name: jobs[name] for name in ("jet", "drifters")}, *options)
 
 
+def test_in_crews_which_each_load_the_field(start_cluster, jobs):
+    cluster = start_cluster(7, 1)
+    file, reference = jobs["vortices"]
+    whole, split = (
+        check(cluster, cluster.submit(file, "--set", f"tuning.crew_size={size}", "--set", "tuning.brick=[8, 8, 8]"), reference)
+        for size in (7, 1)
+    )
+    assert whole["hops"] > 2 * split["hops"]
+    check_all_at_once(cluster, jobs, "--set", "tuning.crew_size=2")
+
+
 def test_when_bricks_are_evicted(start_cluster, jobs):
     cluster = start_cluster(2, threads=2, field_memory="1MiB")
     statuses = check_all_at_once(cluster, jobs)

@@ -126,6 +126,18 @@ TEST(JobFile, ReadsSeedsFromCsv) {
   expect_refusal(read("x,y,z,time\n0,0,0,-1\n", "1"), {"line 2", "outside the run"});
 }
 
+TEST(Plan, MakesCrewsOnlyWhereTheFieldIsCheapToLoadAgainAndFits) {
+  const auto crews = [](const std::string& particles, std::uint32_t nodes, std::uint64_t memory_bytes) {
+    Job job = job_of({"field.cells=[256,256,256]", "particles.count=" + particles});
+    EXPECT_TRUE(complete_plan(job, {nodes, nodes, memory_bytes}));
+    return std::max(nodes / job.plan.crew_size, 1U);
+  };
+  EXPECT_EQ(crews("12288000", 1000, 64 * MiB), 40);
+  EXPECT_EQ(crews("12288000", 1000, 8 * MiB), 5);
+  EXPECT_EQ(crews("393216", 1000, 64 * MiB), 1);
+  EXPECT_EQ(crews("12288000", 48, 4096 * MiB), 1);
+}
+
 // A job is durable before any node sees it, so one that crashed the nodes would do so after every restart.
 TEST(Plan, ThatWouldOverwhelmANodeIsRefused) {
   const auto refusal = [](const std::string& setting) {

@@ -1,0 +1,38 @@
+#include "placement/teams.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+namespace tidewright::placement {
+namespace {
+
+TEST(Crews, ShareOutTheTeamEvenlyAndEveryMemberAgrees) {
+  for (const NodeId size : {1, 7, 64, 130, 1000})
+    for (const std::uint32_t crew_size : {1, 3, 25, 65, 300}) {
+      const Team team{11, size};
+      const std::uint32_t crews = crews_in(team, crew_size);
+      std::set<Team> seen;
+      for (NodeId node = team.first; team.includes(node); ++node) {
+        const Team crew = crew_of(node, team, crews);
+        ASSERT_TRUE(crew.includes(node));
+        ASSERT_NEAR(crew.size, 1.0 * size / crews, 0.999);
+        if (!seen.insert(crew).second) continue;
+        for (std::size_t place = 0; place < crew.size; ++place)
+          ASSERT_TRUE(team.includes(crew[place]) && crew_of(crew[place], team, crews) == crew);
+      }
+      EXPECT_EQ(seen.size(), crews);
+      EXPECT_TRUE(seen.contains(crew_of(3, team, crews))) << "a node of another team must use one of them";
+    }
+}
+
+TEST(Crews, ThatAreSmallHaveNoTwoNeighbours) { EXPECT_EQ(crew_of(9, {0, 1000}, 40), (Team{9, 25, 40})); }
+
+TEST(Teams, IncludeTheNodeThatServesThem) {
+  for (const std::uint32_t members : {1, 3, 10, 40})
+    for (NodeId node = 0; node < 10; ++node)
+      EXPECT_TRUE(team_of(member_served_by(node, members, 10), members, 10).includes(node));
+}
+
+}  // namespace
+}  // namespace tidewright::placement
