@@ -12,6 +12,8 @@ constexpr std::size_t piece_bytes = 512 * KiB;
 constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
+// Of all jobs together: 1.9 GB. A full etcd would take no write, not even the one that deletes a job.
+constexpr std::size_t seed_pieces_max = 4096;
 constexpr Duration upload_given_up_after = 10min;
 
 Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
@@ -146,6 +148,14 @@ void JobBook::upload(const ask::UploadSeeds& piece, Done done) {
   if (piece.piece > record.seed_pieces || piece.seeds.size() > seeds_per_piece) {
     return done(failure("the job's seeds did not all arrive: submit it again"));
   }
+  std::size_t pieces = 0;
+  for (const auto& [id, each] : entries_) pieces += each.record.seed_pieces;
+  if (pieces >= seed_pieces_max) {
+    return done(
+        failure(fmt::format("the seed files of all jobs may have {} rows together: delete a job, or "
+                            "place the particles in the physics' seed()",
+                            seed_pieces_max * seeds_per_piece)));
+  }
   record.status.id = piece.job;
   ++record.seed_pieces;
   write(record, {.put = {{keys::seeds(piece.job, piece.piece), wire::encode(piece.seeds)}}}, std::move(done));
@@ -154,6 +164,9 @@ void JobBook::upload(const ask::UploadSeeds& piece, Done done) {
 void JobBook::submit(JobId id, const job::Job& job, Done done) {
   const auto entry = entries_.find(id);
   JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
+  if (record.status.state == JobState::deleted) {
+    return done(failure("the job was dropped or deleted while it was being submitted: submit it again"));
+  }
   if (!record.uploading) return done({});
   if (Result<> fit = check(job, record.seed_pieces); !fit) return done(fit);
   const auto unfinished =

@@ -133,7 +133,9 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats) {
                     "--strict-reconfig-check=false",
                     // These bound its disk, its memory and its log. Any stranger can cause a warning.
                     "--auto-compaction-retention=1m", "--snapshot-count=2000", "--max-wals=2",
-                    "--max-snapshots=2", "--logger=zap", "--log-level=error"},
+                    "--max-snapshots=2", "--logger=zap", "--log-level=error",
+                    // Room for the seeds of deleted jobs, which linger until the next compaction.
+                    fmt::format("--quota-backend-bytes={}", 8 * GiB)},
       .environment = {"GOMAXPROCS=4"},
       .ends_with_caller = ends_with_caller_};
   std::ranges::copy(security_flags(certificate, key), std::back_inserter(command.arguments));

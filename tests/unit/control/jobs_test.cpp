@@ -62,6 +62,30 @@ TEST(Jobs, ShardsBeyondWhatNodesMayHaveInHandWaitForAHome) {
   EXPECT_TRUE(cluster.await(1, JobState::done, 20s));
 }
 
+TEST(Jobs, AClientThatSleptThroughItsUploadIsNotToldThatItsJobWasTaken) {
+  Cluster cluster(2);
+  job::Job job = Cluster::make_job(1, 1);
+  job.seeding.listed = true;
+  ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, 0, std::vector<job::Seed>(4)})));
+  cluster.world.run_for(11min);
+  EXPECT_FALSE(accepted(cluster.ask(ask::Submit{1, job})));
+}
+
+// A full etcd takes no write, not even the one that would delete a job.
+TEST(Jobs, SeedsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
+  Cluster cluster(2);
+  const auto upload = [&](JobId id, std::uint32_t piece) {
+    return accepted(cluster.ask(ask::UploadSeeds{id, piece, std::vector<job::Seed>(4)}));
+  };
+  job::Job job = Cluster::make_job(1, 1);
+  job.seeding.listed = true;
+  ASSERT_TRUE(upload(1, 0) && accepted(cluster.ask(ask::Submit{1, job})));
+  for (std::uint32_t piece = 0; piece < 4095; ++piece) ASSERT_TRUE(upload(2, piece));
+  EXPECT_FALSE(upload(2, 4095));
+  ASSERT_TRUE(accepted(cluster.ask(ask::Delete{1})));
+  EXPECT_TRUE(upload(2, 4095));
+}
+
 TEST(Jobs, AHomeThatWakesGivesUpItsShards) {
   Cluster cluster(8);
   cluster.submit(1, 16, 40);
