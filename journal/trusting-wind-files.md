@@ -11,7 +11,7 @@ have room to spare. The library does not say where the data begins. So we work o
 reports, and read its last field, which is the last variable's offset. The test removes one byte, in each of the three formats.
 
 **UDUNITS parses units, but we name them.** Its own list is XML that every machine would need in a known place, and the bundle
-must run without our packages. Ten units and six prefixes cover lengths, times and pressures. It would also convert a unit to its
+must run without our packages. Ten units and seven prefixes cover lengths, times and pressures. It would also convert a unit to its
 reciprocal, so we ask it for a ratio. It knows only one calendar, so dates are ours.
 
 **The list of files is compressed with zstd** instead of being given a clever form. The target's 28,800 files, with made-up

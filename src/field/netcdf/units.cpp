@@ -19,8 +19,8 @@ class System {
   System() {
     ut_set_error_message_handler(ut_ignore);
     const std::tuple<const char*, const char*, double> prefixes[] = {
-        {"kilo", "k", 1e3},   {"hecto", "h", 1e2},  {"deci", "d", 1e-1},
-        {"centi", "c", 1e-2}, {"milli", "m", 1e-3}, {"micro", "u", 1e-6}};
+        {"kilo", "k", 1e3},   {"hecto", "h", 1e2},  {"deci", "d", 1e-1}, {"centi", "c", 1e-2},
+        {"milli", "m", 1e-3}, {"micro", "u", 1e-6}, {"nano", "n", 1e-9}};
     for (const auto& [name, symbol, factor] : prefixes) {
       ut_add_name_prefix(system_.get(), name, factor);
       ut_add_symbol_prefix(system_.get(), symbol, factor);
@@ -38,7 +38,8 @@ class System {
   }
 
   Unit parse(const std::string& text) const {
-    if (text == "ms-1" || text == "ms^-1") return parse("m/s");  // nobody means "per millisecond"
+    if (text == "ms-1" || text == "ms^-1" || text == "ms**-1")
+      return parse("m/s");  // nobody means "per millisecond"
     Unit unit = own(ut_parse(system_.get(), text.c_str(), UT_ASCII));
     return unit ? std::move(unit)
                 : own(ut_parse(system_.get(), boost::to_lower_copy(text).c_str(), UT_ASCII));
