@@ -84,7 +84,7 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   focus_.later = focused_[1].get();
   focus_.earlier_time = field_.times[snapshots_[0]];
   focus_.per_duration = per_duration(focus_.earlier_time, field_.times[snapshots_[1]]);
-  focus_.stencils.offsets = {};
+  focus_.stencils.later_weights.fill(std::numeric_limits<float>::quiet_NaN());
   focus_.first = box_.first;
   focus_.strides = strides_of(box_, focus_.components);
   for (int a = 0; a < 3; ++a) {
@@ -92,15 +92,21 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
     focus_.cells[a] = box_.size[a] - 1;
     focus_.at_wall[a] =
         !ruler.periodic && (box_.first[a] == 0 || box_.first[a] + focus_.cells[a] == ruler.cells);
+    Span& span = focus_.spans[a];
+    span.origin.fill(box_.first[a] + (ruler.even ? fixed_point_upper_word : 0));
+    span.last.fill(focus_.cells[a] - 1);
+    span.stride.fill(focus_.strides[a]);
+    span.period.fill(ruler.cells);
   }
 }
 
 void Sampler::expect(std::size_t particles) {
   constexpr std::size_t floats_per_particle = 512;  // about what one reads of a snapshot, crossing a brick
-  const std::size_t floats = box_.points() * focus_.components;
-  const bool is_warm = std::exchange(last_expected_, focus_.later) == focus_.later;
-  focus_.floats_warmed = 0;
-  focus_.floats_to_warm = !is_warm && particles * floats_per_particle >= floats ? floats : 0;
+  Warming& warming = focus_.warming;
+  warming.is_cold = std::exchange(last_expected_, focus_.later) != focus_.later;
+  warming.floats = box_.points() * focus_.components;
+  warming.floats_done = 0;
+  warming.is_whole = particles * floats_per_particle >= warming.floats;
 }
 
 void Sampler::let_go() {

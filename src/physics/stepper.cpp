@@ -7,6 +7,7 @@
 
 #include "job/windows.hpp"
 #include "physics/fingerprint.hpp"
+#include "physics/line_up.hpp"
 #include "physics/seeding.hpp"
 
 namespace tidewright::physics {
@@ -56,7 +57,8 @@ class BatchStepper final : public Stepper {
         kernels_(field::kernels_for(stage.set)),
         runner_(job_, stage.bricks, *stage.library, stage.set),
         crowd_(stage.library->entry().state_size, batch_size_max),
-        packed_(job_.particle_bytes()) {}
+        packed_(job_.particle_bytes()),
+        waiting_(job_.particle_bytes()) {}
 
   Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
     TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
@@ -119,9 +121,10 @@ class BatchStepper final : public Stepper {
     const Clock::time_point began = timed ? Clock::now() : Clock::time_point();
     const unsigned rounds_between_looks = stage_.library->watchdog() ? 2 : 16;  // a user's steps may be slow
     const auto [low, high] = stage_.edges.interior(visit_.brick);
-    runner_.expect(visit_.particles.size() / packed_.size());
+    waiting_.begin(visit_.particles, {low, high});
+    runner_.expect(waiting_.size());
 
-    while (crowd_.size < batch_size_max && !visit_.particles.empty()) {
+    while (crowd_.size < batch_size_max && !waiting_.empty()) {
       const Result<bool> boarded = board(crowd_.size);
       TW_TRY(boarded);
       crowd_.size += *boarded ? 1 : 0;
@@ -148,8 +151,7 @@ class BatchStepper final : public Stepper {
 
   // Takes the next of the visit's particles. Says whether it has a step to take in this lane.
   Result<bool> board(int lane) {
-    const ByteView particle = visit_.particles.first(packed_.size());
-    visit_.particles = visit_.particles.subspan(packed_.size());
+    const ByteView particle = waiting_.take();
     const auto header = load<ParticleHeader>(particle.data());
     const job::Timeline& timeline = job_.timeline;
     const std::uint64_t id = header.trajectory - crowd_.first_trajectory;
@@ -234,7 +236,7 @@ class BatchStepper final : public Stepper {
   }
 
   Result<> refill(int lane) {
-    while (!visit_.particles.empty()) {
+    while (!waiting_.empty()) {
       const Result<bool> boarded = board(lane);
       TW_TRY(boarded);
       if (*boarded) return {};
@@ -253,9 +255,7 @@ class BatchStepper final : public Stepper {
       outlet_->depart(visit_.window, visit_.brick, pack(header_of(lane, Ending::not_yet), lane));
     }
     crowd_.size = 0;
-    for (ByteView& rest = visit_.particles; !rest.empty(); rest = rest.subspan(packed_.size())) {
-      outlet_->depart(visit_.window, visit_.brick, rest.first(packed_.size()));
-    }
+    while (!waiting_.empty()) outlet_->depart(visit_.window, visit_.brick, waiting_.take());
   }
 
   Result<> record(int lane, Ending ending) {
@@ -295,7 +295,8 @@ class BatchStepper final : public Stepper {
   Lanes<Ticket> tickets_{};
   Bytes packed_;
 
-  Visit visit_;  // its particles are those not yet taken
+  Visit visit_;
+  LineUp waiting_;
   Outlet* outlet_ = nullptr;
   Step window_end_ = 0;
 };

@@ -29,12 +29,27 @@ struct alignas(64) RecentCells {
 // Each lane's last sample. RK4's second and third stages are at one time and nearly one place, and so
 // are its last and the next step's first. So half of all samples find their cell's corners here.
 struct alignas(64) Stencils {
-  Lanes<std::uint32_t> offsets{};  // of the cell's first corner in the brick, plus 1; 0 for none
-  Lanes<float> later_weights{};
-  std::array<Lanes<float>, 3> parts{};
+  Lanes<std::uint32_t> offsets{};       // of the cell's first corner in the brick
+  Lanes<float> later_weights{};         // NaN, if the lane holds no cell
+  std::array<Lanes<float>, 3> parts{};  // x is NaN, if the sample is not one for the kernels
   // At that time: the cell's rows along x at its lower y, and what they gain by its upper y. A lane has
   // two rows of 8 floats (its lower z and its upper), or on a single level one row of 4.
   std::array<float, 16 * lanes_max> rows{}, rises{};
+};
+
+// The brick's box along one axis, with each number in every lane of a register.
+struct alignas(64) Span {
+  using Copies = std::array<std::uint32_t, 16>;
+  Copies origin;  // what the ruler gives for its first cell
+  Copies last;    // its last cell, counted from there
+  Copies stride, period;
+};
+
+// How a brick is brought into the processor's cache: along each lane's path, and for a crowd also whole.
+struct Warming {
+  bool is_cold = false, is_whole = false;
+  std::uint32_t floats = 0, floats_done = 0;  // of each snapshot's wind
+  Lanes<std::uint32_t> offsets_soon{};
 };
 
 // A time weight this far beyond 0 or 1 is rounding, and stays with the window's own snapshots.
@@ -54,7 +69,8 @@ struct Focus {
   Index first{}, cells{};  // of the box
   Index strides{};         // in floats; 0 along an axis with a single point
   std::array<bool, 3> at_wall{};
-  std::size_t floats_warmed = 0, floats_to_warm = 0;  // of each snapshot, by prefetching
+  Warming warming;
+  std::array<Span, 3> spans;
   std::array<RecentCells, 3> recent;
   Stencils stencils;
 };

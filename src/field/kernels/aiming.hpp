@@ -1,0 +1,118 @@
+// From a batch's positions to cells and weights. A part of vector_kernels.hpp.
+#pragma once
+
+#include "field/kernels/registers.hpp"
+
+namespace tidewright::field {
+namespace {
+
+constexpr int doubles = sizeof(Doubles) / sizeof(double), width = 2 * doubles;
+constexpr unsigned all_lanes = (1u << width) - 1;
+
+// Where `width` lanes are in the brick. Any offset is safe to read.
+struct Places {
+  Words offset{};
+  Words astray{};  // not 0 for a lane that is not where its offset says
+};
+
+// The cell, and the part of it, of `width` lanes along an axis that is not evenly spaced.
+void locate_unevenly(const Ruler& ruler, RecentCells& recent, int lane, unsigned live, Doubles (&x)[2],
+                     Words& cell, Floats& part) {
+  unsigned moved = 0;  // never a NaN, whose part will be one too
+  for (int h = 0; h < 2; ++h) {
+    const int i = lane + h * doubles;
+    x[h] = clamped(x[h], ruler.low, ruler.high);
+    moved |= (less(x[h], read<Doubles>(&recent.low[i])) | at_most(read<Doubles>(&recent.high[i]), x[h]))
+             << h * doubles;
+  }
+  if (moved &= live; moved != 0) [[unlikely]] {
+    double values[width];
+    write(values, x[0]);
+    write(values + doubles, x[1]);
+    for (; moved != 0; moved &= moved - 1)
+      recent.find(ruler, lane + __builtin_ctz(moved), values[__builtin_ctz(moved)]);
+  }
+  const auto part_of = [&](int h) {
+    const int i = lane + h * doubles;
+    return (x[h] - read<Doubles>(&recent.low[i])) * read<Doubles>(&recent.per_width[i]);
+  };
+  cell = read<Words>(&recent.cell[lane]);
+  part = narrowed(part_of(0), part_of(1));
+}
+
+// Ruler::locate for `width` lanes along one axis. Adds to their places, and returns their parts.
+template <bool is_simple, int a>
+Floats locate(Focus& focus, const Vecs& at, int lane, unsigned live, Places& places) {
+  const Ruler& ruler = focus.rulers[a];
+  const Span& span = focus.spans[a];
+  Doubles x[2] = {read<Doubles>(&at[a][lane]), read<Doubles>(&at[a][lane + doubles])};
+  if (!is_simple && a == 1 && focus.degrees_per_metre > 0) {
+    const Doubles south = all_of(focus.plain_latitudes[0]), north = all_of(focus.plain_latitudes[1]);
+    const auto beyond = [&](Doubles latitude) { return less(latitude, south) | less(north, latitude); };
+    if (const unsigned polar = beyond(x[0]) | beyond(x[1]) << doubles; polar != 0) [[unlikely]]
+      places.astray |= where(polar);
+  }
+  if (!is_simple && ruler.turn > 0) {
+    for (Doubles& half : x) half = ruler.centred(half);
+  }
+  Words cell;
+  Floats part;
+  if (is_simple || ruler.even) {
+    for (Doubles& half : x) half = half * ruler.scale + ruler.offset;
+    if (focus.at_wall[a]) {
+      for (Doubles& half : x) half = clamped(half, ruler.fixed_min, ruler.fixed_max);
+    }
+    const auto [upper, lower] = words_of(x[0], x[1]);
+    cell = upper;
+    part = __builtin_convertvector(Ints(lower >> 1), Floats) * 0x1p-31f;
+  } else {
+    locate_unevenly(ruler, focus.recent[a], lane, live, x, cell, part);
+  }
+  cell -= read<Words>(span.origin.data());
+  if (!is_simple && ruler.turn > 0 && ruler.periodic) {  // a cell before the box is a very large number
+    const Words period = read<Words>(span.period.data());
+    cell = least(cell, least(cell + period, cell - period));
+  }
+  const Words inside = least(cell, read<Words>(span.last.data()));
+  places.astray |= cell ^ inside;
+  places.offset += inside * read<Words>(span.stride.data());
+  return part;
+}
+
+// Aims the stencils at `at`, and at `times` + `ahead`; or at their last times, if `times` is null.
+// Returns the lanes whose cells must be loaded.
+template <bool is_simple, bool has_levels>
+LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times, double ahead) {
+  Stencils& stencils = focus.stencils;
+  const LaneMask all_live = first_lanes(count);
+  LaneMask moved = 0;
+  for (int lane = 0; lane < count; lane += width) {
+    const unsigned live = all_live >> lane & all_lanes;
+    Places places;
+    const Floats x = locate<is_simple, 0>(focus, at, lane, live, places);
+    write(&stencils.parts[1][lane], locate<is_simple, 1>(focus, at, lane, live, places));
+    if constexpr (has_levels) {
+      write(&stencils.parts[2][lane], locate<is_simple, 2>(focus, at, lane, live, places));
+    } else {
+      const auto numbers = [&](int i) { return at_most(read<Doubles>(&at[2][i]), read<Doubles>(&at[2][i])); };
+      places.astray |= where(~(numbers(lane) | numbers(lane + doubles) << doubles));
+    }
+    Words change = places.offset ^ read<Words>(&stencils.offsets[lane]);
+    write(&stencils.offsets[lane], places.offset);
+    if (times) {
+      const auto weight_of = [&](int i) {
+        return (read<Doubles>(&(*times)[i]) + ahead - focus.earlier_time) * focus.per_duration;
+      };
+      const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
+      places.astray |= Words(~((weight >= -time_weight_slack) & (weight <= 1 + time_weight_slack)));
+      change |= Words(weight) ^ read<Words>(&stencils.later_weights[lane]);
+      write(&stencils.later_weights[lane], live == all_lanes ? Words(weight) : Words(weight) | where(~live));
+    }
+    write(&stencils.parts[0][lane], Words(x) | Words(places.astray != 0));
+    moved |= LaneMask{differing(change, Words{})} << lane;
+  }
+  return moved & all_live;
+}
+
+}  // namespace
+}  // namespace tidewright::field

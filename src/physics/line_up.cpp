@@ -1,0 +1,41 @@
+#include "physics/line_up.hpp"
+
+#include <numeric>
+
+#include "job/particle.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+constexpr std::size_t sorted_min = 96;  // fewer hardly share a line
+constexpr field::Index bins_along = {2, 8, 8};
+constexpr int bins = bins_along[0] * bins_along[1] * bins_along[2];
+
+}  // namespace
+
+void LineUp::begin(ByteView particles, const field::Edges::Interior& brick) {
+  const std::size_t count = particles.size() / particle_bytes_;
+  particles_ = particles;
+  taken_ = 0;
+  order_.resize(count);
+  if (count < sorted_min) return std::iota(order_.begin(), order_.end(), 0);
+
+  field::Vec scale;
+  for (int a = 0; a < 3; ++a) scale[a] = bins_along[a] / (brick.high[a] - brick.low[a]);
+  std::array<std::uint32_t, bins> next{};  // a counting sort
+  bins_.resize(count);
+  for (std::size_t i = 0; i < count; ++i) {
+    const auto header = load<job::ParticleHeader>(&particles[i * particle_bytes_]);
+    int bin = 0;
+    for (int a = 2; a >= 0; --a) {
+      const double along = std::max(0.0, (header.position[a] - brick.low[a]) * scale[a]);
+      bin = bin * bins_along[a] + static_cast<int>(std::min<double>(along, bins_along[a] - 1));
+    }
+    bins_[i] = bin;
+    ++next[bin];
+  }
+  std::exclusive_scan(next.begin(), next.end(), next.begin(), 0U);
+  for (std::size_t i = 0; i < count; ++i) order_[next[bins_[i]]++] = i;
+}
+
+}  // namespace tidewright::physics
