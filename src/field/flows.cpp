@@ -4,7 +4,6 @@
 #include <cstring>
 
 #include "field/maths.hpp"
-#include "field/source.hpp"
 
 namespace tidewright::field {
 namespace {

@@ -4,12 +4,12 @@
 #include <cmath>
 
 #include "base/bytes.hpp"
-#include "field/source.hpp"
 
 namespace tidewright::physics {
 
 LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes)
     : bricks_(bricks),
+      source_(bricks, memory_bytes / 4),
       bricks_max_(std::max<std::size_t>(memory_bytes / sizeof(float) / bricks.floats_max(), 4)) {}
 
 void LocalBricks::drop(std::list<Entry>::iterator entry) {
@@ -24,11 +24,7 @@ Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
   } else {
     if (by_use_.size() == bricks_max_) drop(std::prev(by_use_.end()));
     if (spare_.empty()) spare_.push_back(std::make_shared<float[]>(bricks_.floats_max()));
-    if (bricks_.field().flow == field::Flow::files) {
-      TW_TRY(field::read_brick(bricks_, key, spare_.back().get()));
-    } else {
-      field::generate_brick(bricks_, key, spare_.back().get());
-    }
+    TW_TRY(source_.fill(key, spare_.back().get()));
     by_use_.push_front({key, std::move(spare_.back())});
     spare_.pop_back();
     by_key_[key] = by_use_.begin();

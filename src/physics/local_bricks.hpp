@@ -4,13 +4,14 @@
 #include <list>
 #include <map>
 
-#include "field/brick.hpp"
+#include "field/source.hpp"
 
 namespace tidewright::physics {
 
 class LocalBricks final : public field::BrickProvider {
  public:
   // It keeps about `memory_bytes` of them, and drops the one that was used longest ago.
+  // Wind files take a quarter as much again.
   LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes);
 
   Result<field::BrickValues> get(field::BrickKey key) override;
@@ -25,6 +26,7 @@ class LocalBricks final : public field::BrickProvider {
   void drop(std::list<Entry>::iterator entry);
 
   const field::Bricks& bricks_;
+  field::Source source_;
   std::size_t bricks_max_;
   std::list<Entry> by_use_;  // the latest first
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;

@@ -1,7 +1,6 @@
 #include "traversal/work.hpp"
 
 #include "field/slab.hpp"
-#include "field/source.hpp"
 
 namespace tidewright::traversal {
 
@@ -78,10 +77,7 @@ Result<field::BrickValues> Work::get(field::BrickKey key) {
 
 Result<> Work::fill(field::BrickKey key, float* values) {
   const platform::Instant began = clock_.now();
-  if (kit->from_files())
-    TW_TRY(field::read_brick(kit->bricks, key, values));
-  else
-    field::generate_brick(kit->bricks, key, values);
+  TW_TRY(kit->source.fill(key, values));
   time_loading += clock_.now() - began;
   field_bytes_loaded +=
       kit->bricks.box(key.brick).points() * kit->job->field.variables.size() * sizeof(float);

@@ -1,7 +1,7 @@
 #include "sim/scale/archive.hpp"
 
 #include "base/arithmetic.hpp"
-#include "field/source.hpp"
+#include "field/flows.hpp"
 
 namespace tidewright::sim {
 namespace {

@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "../bench/yardstick/flows.hpp"
-#include "field/source.hpp"
 #include "unit/field/grid_points.hpp"
 
 namespace tidewright::field {

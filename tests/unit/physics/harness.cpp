@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "field/source.hpp"
+#include "field/flows.hpp"
 #include "job/job_file.hpp"
 #include "job/windows.hpp"
 #include "physics/prepare.hpp"

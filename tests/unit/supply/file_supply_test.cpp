@@ -138,9 +138,12 @@ TEST_F(FileSupplyTest, ReadingStraightFromTheFilesGivesTheSameBricks) {
   const WindFiles files(1, {3, 4, 7, 10});
   start(files, 1, 1);
   std::vector<float> values(bricks_->floats_max());
-  for (field::BrickKey key{0, 7, 0}; key.brick < bricks_->count(); ++key.brick) {
-    ASSERT_TRUE(field::read_brick(*bricks_, key, values.data()));
-    EXPECT_TRUE(WindFiles::is_right(*bricks_, key, values.data()));
+  for (const std::size_t room_bytes : {std::size_t{0}, MiB}) {
+    field::Source source(*bricks_, room_bytes);
+    for (field::BrickKey key{0, 7, 0}; key.brick < bricks_->count(); ++key.brick) {
+      ASSERT_TRUE(source.fill(key, values.data()));
+      EXPECT_TRUE(WindFiles::is_right(*bricks_, key, values.data()));
+    }
   }
 }
 
