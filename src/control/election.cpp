@@ -10,6 +10,7 @@ using platform::Registry;
 // Each look may cost etcd a handshake, and a slow etcd is one reason to look. If nodes did not take turns,
 // they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
 constexpr Duration turn = 250ms;
+constexpr Duration left_out_after = 30s;  // longer than a large cluster takes to form
 
 Election::Election(platform::Platform platform, Watch& watch, membership::Member self,
                    std::function<void(const Lead&, Epoch)> on_lead)
@@ -101,10 +102,14 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
   if (vigil_seen_ == 0 && place_) look_at_ = std::min(look_at_, now + stale_after(vigil) + 1ms);
   if (std::exchange(vigil_seen_, latest) != latest) vigil_since_ = now;
 
+  // One that has never joined looks ever more seldom, and would miss every turn that a minority leaves it.
+  if (!place_ && discontented_since_ && now - *discontented_since_ > left_out_after && vigil.is_minority())
+    look_at_ = std::min(look_at_, now + turn * std::max(vigil.nodes, 4U));
+
   if (lead_revision != 0) on_lead_(lead, static_cast<Epoch>(lead_revision));
   if (!discontented_since_ || lead.incarnation == self_.incarnation) return;
   if (const char* reason = reason_to_replace(lead, vigil)) {
-    take_lead(lead_revision, vigil.yielding || vigil.reached * 2 <= vigil.nodes ? 0 : vigil_revision, reason);
+    take_lead(lead_revision, vigil.yielding || vigil.is_minority() ? 0 : vigil_revision, reason);
   }
 }
 
@@ -118,7 +123,7 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
   // The smaller tries again now and then, since it may have grown. Whoever led longest ago goes first,
   // or two lone nodes could pass the lead between them for ever.
   const Duration term = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
-  if (vigil.reached * 2 <= vigil.nodes && now - lead_since_ > term + pace_.slack) {
+  if (vigil.is_minority() && now - lead_since_ > term + pace_.slack) {
     return "it cannot reach most nodes";
   }
   return nullptr;

@@ -21,6 +21,7 @@ struct Vigil {
   std::uint32_t nodes = 0;
   bool yielding = false;
 
+  bool is_minority() const { return reached * 2 <= nodes; }
   void serialize(auto& archive) { archive(period, reached, nodes, yielding); }
 };
 
