@@ -54,6 +54,16 @@ Nobody asked what the other half was. The job has 296 particles, 15 legs and 24,
 The fourth remedy does not rescue the seeds, but large records would meet the same repeats. Timing whole answers cannot tell a slow link from a
 dead holder, and the socket can. In a story where every sixth answer takes 4 s, the reader drew 53 answers before, and now the 24 that it needs.
 
+## Found by making lasting faults commoner
+
+Those failures were all behind links cut for good, which few seeds have. So for a while we ran a copy of the simulator in which every seed may have
+lasting faults, and one chosen kind is drawn more often. It is two lines in `Saboteur::plan_storm`, and was not kept. In 63,000 seeds it found two more waits, where 90,000 ordinary seeds had found none.
+
+| What happened | Why | The fix |
+|---|---|---|
+| A job stayed `repairing`. The only copy of a leg was on a node that was cut off from both disks that had room. | The node was heard through a relay, so its copy counted, and nothing was traced again. But chunks do not travel through relays. | When no copy has been made for 45 s, the shards that wait for one are traced from their seeds. The coordinator could have forgotten the copy, which is less code; but readers can still reach it, and it may be all there is. |
+| Four mute nodes passed the lead among them, and the two healthy ones never got it. | Those two had never joined, so they looked at etcd only every 4 to 20 s. They saw each new lead late, and so their 18 s of waiting ended last. | After 30 s under a coordinator with a minority, such a node looks as often as the last in the succession would. |
+
 ## Where the check was wrong
 
 Six times the fault was the simulator's. Each change is as narrow as we could make it.

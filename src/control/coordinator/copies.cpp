@@ -10,6 +10,7 @@ namespace {
 constexpr Duration repeat_after = 1s;
 constexpr Duration other_target_after = 5s;  // the link to the first may be cut
 constexpr std::size_t targets_max = 8;
+constexpr Duration stuck_after = other_target_after * (targets_max + 1);
 
 }  // namespace
 
@@ -18,7 +19,10 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     Shard& shard = shards_[index];
     const std::uint32_t leg = catalog.cover(index).first_single;
-    if (leg != shard.leg) shard = {.leg = leg, .since = census.now};
+    if (leg != shard.leg) {
+      shard = {.leg = leg, .since = census.now};
+      moved_at_ = census.now;
+    }
     if (leg == legs_ || census.now - shard.ordered_at < repeat_after) continue;
     const bool at_once = hurry && !homes.is_tended(index, census);
     if (census.now - shard.since < (at_once ? census.pace.patience() : repair_grace + census.pace.slack))
@@ -57,6 +61,16 @@ bool Copies::is_overdue(const Census& census) const {
     return shard.first_ordered_at &&
            census.now - *shard.first_ordered_at > other_target_after + census.pace.slack;
   });
+}
+
+std::vector<std::uint32_t> Copies::take_stuck(const Census& census) {
+  std::vector<std::uint32_t> stuck;
+  if (census.now - moved_at_ < stuck_after + targets_max * census.pace.slack) return stuck;
+  moved_at_ = census.now;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index].first_ordered_at) stuck.push_back(index);
+  }
+  return stuck;
 }
 
 void Copies::add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders) {

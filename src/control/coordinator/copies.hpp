@@ -14,6 +14,8 @@ class Copies {
             OrdersByNode& orders);
   // Whether some copy has not come about at the first try.
   bool is_overdue(const Census& census) const;
+  // The shards that still await a copy when none has been made for a long time. Then that time starts again.
+  std::vector<std::uint32_t> take_stuck(const Census& census);
   // Asks each node for one shard at a time.
   void add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders);
 
@@ -28,6 +30,7 @@ class Copies {
   JobId id_;
   std::uint32_t legs_;
   std::vector<Shard> shards_;
+  Duration moved_at_{};  // when some shard's first leg with one copy last changed
   Duration spares_at_{};
 };
 

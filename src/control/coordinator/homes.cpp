@@ -171,10 +171,14 @@ bool Homes::cluster_has_grown(std::size_t present, Duration now) {
   return true;
 }
 
+std::uint32_t Homes::first_to_trace(std::uint32_t index, const Catalog& catalog) const {
+  return shards_[index].afresh ? 0 : catalog.cover(index).first_missing;
+}
+
 // Traces the shard's first run of missing legs. Nothing if its seeds cannot be had just now.
 std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Catalog& catalog,
                                                    const Census& census, const SeedSource& seeds) const {
-  ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = catalog.cover(index).first_missing};
+  ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = first_to_trace(index, catalog)};
   if (order.first_leg == 0 && outline_.seeding.listed) {
     auto rows = seeds(index);
     if (!rows) return std::nullopt;
@@ -184,6 +188,7 @@ std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Ca
     if (stretch.end_leg == order.first_leg) order.holders = std::move(stretch.holders);
     if (stretch.first_leg == order.first_leg) order.end_leg = stretch.end_leg;
   }
+  if (shards_[index].afresh) order.end_leg = outline_.legs();
   return order;
 }
 
@@ -220,7 +225,8 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     recall_to_hole(index, catalog, census, seeds, orders);
     abandon_extra_homes(index, catalog, census, orders);
     Shard& shard = shards_[index];
-    const std::uint32_t first_leg = catalog.cover(index).first_missing;
+    if (catalog.cover(index).first_single == legs) shard.afresh = false;
+    const std::uint32_t first_leg = first_to_trace(index, catalog);
     if (first_leg == legs) continue;
     const bool homeless = needs_home(shard, census, present > 0);
     if (!homeless && !(spread && shard.homes.size() == 1 && !shard.ordered && first_leg + 2 < legs)) continue;
@@ -234,6 +240,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got
     shard.chosen_at = census.now;
     shard.ordered = true;
+    shard.afresh = false;
     orders[shard.chosen].trace.push_back(std::move(*order));
     ++placed;
   }

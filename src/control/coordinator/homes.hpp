@@ -19,6 +19,8 @@ class Homes {
   // The shards that a node says it is home to.
   void report(NodeId node, const std::vector<std::uint32_t>& shards, const Census& census);
   void forget(NodeId node);
+  // Its next home traces it from the seeds: some leg lies only where no other disk can get it.
+  void start_afresh(std::uint32_t shard) { shards_[shard].afresh = true; }
 
   // The orders must leave in the next pulse. Returns the number of shards given a home.
   std::size_t reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
@@ -39,6 +41,7 @@ class Homes {
     Duration left_at{};                // when a home last left it
     std::optional<Duration> holed_at;  // since when it has lacked a leg behind later ones
     Duration recalled_at{};
+    bool afresh = false;
   };
   class Chooser;
 
@@ -48,6 +51,7 @@ class Homes {
                            OrdersByNode& orders);
   void recall_to_hole(std::uint32_t index, const Catalog& catalog, const Census& census,
                       const SeedSource& seeds, OrdersByNode& orders);
+  std::uint32_t first_to_trace(std::uint32_t index, const Catalog& catalog) const;
   std::optional<ledger::TraceOrder> order_for(std::uint32_t index, const Catalog& catalog,
                                               const Census& census, const SeedSource& seeds) const;
 

@@ -160,6 +160,16 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   }
 }
 
+// A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
+bool Supervisor::retrace_stuck_shards(const Census& census, const Leave& leave) {
+  const std::vector<std::uint32_t> stuck = copies_.take_stuck(census);
+  if (stuck.empty() || !leave.trouble.empty()) return false;
+  log_.info("job {}: no copy of {} shards can be made, so they are traced again", job_id_text(recorded_.id),
+            stuck.size());
+  for (const std::uint32_t shard : stuck) homes_.start_afresh(shard);
+  return true;
+}
+
 void Supervisor::reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds,
                                 OrdersByNode& orders) {
   reason_ = reason_to_pause(census, leave);
@@ -172,6 +182,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   place_homes(census, seeds, orders);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
+  retrace_stuck_shards(census, leave);
   if (reason_.empty() && copies_.is_overdue(census)) reason_ = hard_to_copy;
 }
 
@@ -202,6 +213,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   if (holed_at_ && census.now - *holed_at_ > repair_grace) recomputing_ = true;
   place_homes(census, seeds, orders);
   copies_.mend(catalog_, homes_, census, false, orders);
+  recomputing_ |= retrace_stuck_shards(census, leave);
 }
 
 JobStatus Supervisor::progress() const {

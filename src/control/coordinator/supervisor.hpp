@@ -63,6 +63,7 @@ class Supervisor {
                       OrdersByNode& orders);
   void reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds,
                       OrdersByNode& orders);
+  bool retrace_stuck_shards(const Census& census, const Leave& leave);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
   std::optional<std::string> reason_to_fail() const;

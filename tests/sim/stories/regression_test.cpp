@@ -218,5 +218,39 @@ TEST(Regression, AReaderAsksForNothingTwiceWhileBytesArrive) {
   EXPECT_EQ(answers, 2 * 12);  // each shard for the owner, and for the final inspection
 }
 
+TEST(Regression, TheOnlyCopyIsCutOffFromEveryDiskWithRoom) {
+  for (const Duration struck_at : {2500ms, 6000ms}) {  // during the job, and after it
+    Scenario scenario = plain_scenario({"a", "b", "c", "d"});
+    scenario.errands.push_back({.job = scenario.errands[0].job, .submitted_at = 7s});
+    EXPECT_SOUND(tell(scenario, [=](const Stage& stage) {
+      // Node 0 coordinates and reaches all. Only nodes 2 and 3 have room, and only node 1 has any chunks.
+      stage.cluster.machine(0).drive.capacity_bytes = 0;
+      stage.world.after(struck_at, [stage] {
+        stage.cluster.machine(1).drive.capacity_bytes = 0;
+        for (const std::size_t node : {2, 3}) {
+          cut_link(stage, 1, node);
+          stage.cluster.machine(node).kill();
+          stage.durability.damage(node, [](Drive& drive) { drive.replace_with({}); });
+          stage.cluster.start(node);
+        }
+      });
+    }));
+  }
+}
+
+TEST(Regression, NodesThatHaveNeverJoinedGetATurnToLead) {
+  for (const Duration found_at : {70s, 77s, 84s}) {
+    EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e", "f"}), [=](const Stage& stage) {
+      // Nodes 4 and 5 hear nobody but each other. They find etcd late, when their tries have grown rare.
+      for (std::size_t node = 0; node < 4; ++node) {
+        for (const std::size_t late : {4, 5}) cut_link(stage, node, late);
+        stage.world.after(1500ms, [=] { deafen(stage, node); });
+      }
+      stage.world.registry.cut_off = {stage.cluster.machine(4).number, stage.cluster.machine(5).number};
+      stage.world.after(found_at, [=] { stage.world.registry.cut_off.clear(); });
+    }));
+  }
+}
+
 }  // namespace
 }  // namespace tidewright::sim
