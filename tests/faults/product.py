@@ -6,6 +6,6 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 
 from harness import BINARY, PATIENCE_S, ROOT, tidewright, tracks, until, write_job
-from winds import write_winds
+from sphere_job import write_winds
 
 __all__ = ["BINARY", "PATIENCE_S", "ROOT", "tidewright", "tracks", "until", "write_job", "write_winds"]

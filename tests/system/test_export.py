@@ -12,7 +12,7 @@ import trajan  # noqa: F401 - it adds .traj to datasets
 import xarray as xr
 from compliance_checker.suite import CheckSuite
 from harness import BINARY, GatedJob, Reference, tidewright, until, write_drifters, write_job
-from winds import write_sphere_job
+from sphere_job import write_sphere_job
 
 FORMATS = ["nc", "zarr"]
 

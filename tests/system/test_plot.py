@@ -4,7 +4,7 @@ import matplotlib.image
 import numpy as np
 import pytest
 from harness import GatedJob, tidewright, until, write_job
-from winds import write_sphere_job
+from sphere_job import write_sphere_job
 
 
 def share_of(png, colour):

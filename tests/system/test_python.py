@@ -11,7 +11,7 @@ import pytest
 import tidewright as tw
 import xarray as xr
 from harness import BINARY, ROOT, GatedJob, write_job
-from winds import write_sphere_job
+from sphere_job import write_sphere_job
 
 
 @pytest.fixture(scope="module")
