@@ -40,6 +40,9 @@ def job_file(
         inner = table
         for section in sections:
             inner = inner.setdefault(section, {})
+        if key == "physics.name":  # as with --set, it replaces the job's own physics
+            inner.pop("source", None)
+            inner.pop("parameters", None)
         inner[last] = _plain(value)
     _anchor_paths(table, Path.cwd() if isinstance(job, Mapping) else Path(job).absolute().parent)
 

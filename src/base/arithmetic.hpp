@@ -1,3 +1,4 @@
+// Arithmetic on whole numbers that the standard library lacks.
 #pragma once
 
 #include <cstdint>

@@ -48,6 +48,16 @@ void overrule(toml::table& old, const toml::table& changes) {
   }
 }
 
+// A file overrules a name, so naming a built-in physics must also take the file away.
+void apply(const toml::table& setting, toml::table& job) {
+  toml::table* physics = job.get_as<toml::table>("physics");
+  if (physics && setting["physics"]["name"]) {
+    physics->erase("source");
+    physics->erase("parameters");
+  }
+  overrule(job, setting);
+}
+
 toml::table parse_setting(const std::string& setting) {
   try {
     if (toml::table change = toml::parse(setting); !change.empty()) return change;
@@ -216,7 +226,7 @@ Result<Submission> parse_job(std::string_view text, const fs::path& file,
                              const std::vector<std::string>& settings) {
   try {
     toml::table table = toml::parse(text);
-    for (const std::string& setting : settings) overrule(table, parse_setting(setting));
+    for (const std::string& setting : settings) apply(parse_setting(setting), table);
     Submission submission = submission_in(table, file);
     submission.job.text =
         settings.empty() ? std::string(text) : (std::ostringstream() << table << '\n').str();

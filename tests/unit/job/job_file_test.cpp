@@ -55,6 +55,12 @@ TEST(JobFile, IsReadAndOverruled) {
   EXPECT_EQ(parse_job(job.text).value().job.trajectories(), 30'000u);
 }
 
+TEST(JobFile, ASettingThatNamesABuiltInPhysicsReplacesTheUsersOwn) {
+  EXPECT_EQ(
+      job_of({"physics.source=own.cpp", "physics.parameters.a=1", "physics.name=euler"}).physics.builtin,
+      "euler");
+}
+
 TEST(JobFile, EachMistakeNamesTheFileAndTheKey) {
   for (const std::string setting : {"colour=1",
                                     "time.stepp=1",
