@@ -48,6 +48,9 @@ void BrickCache::set_frontier(JobId job, std::uint32_t member, std::uint32_t sna
   const std::int64_t is = shelf.order_of(snapshot);
   const std::int64_t was = std::exchange(shelf.frontiers.try_emplace(member, earliest).first->second, is);
   if (is == was) return;
+  std::int64_t& furthest = shelf.furthest.try_emplace(member, is).first->second;
+  furthest = std::max(furthest, is);
+  shelf.kept_behind = std::max(shelf.kept_behind, furthest - is);
   const std::size_t between = std::distance(entries_.lower_bound({job, member, std::min(was, is), 0}),
                                             entries_.lower_bound({job, member, std::max(was, is), 0}));
   shelf.live_bricks = is > was ? shelf.live_bricks - between : shelf.live_bricks + between;
@@ -70,6 +73,10 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   }
 
   if (!arena_) arena_ = std::make_shared<Arena>(capacity_bytes_);
+  if (const auto furthest = shelf.furthest.find(brick.member); furthest != shelf.furthest.end()) {
+    const auto stale = first_unused(job, brick.member, furthest->second - shelf.kept_behind);
+    if (stale != entries_.end()) erase(stale);
+  }
   auto slot = std::make_shared<Slot>();
   while (!(slot->values = arena_->allocate(shelf.brick_bytes))) {
     const auto evicted = victim();
@@ -85,13 +92,18 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   return slot;
 }
 
+BrickCache::Entries::iterator BrickCache::first_unused(JobId job, std::uint32_t member,
+                                                       std::int64_t end_order) {
+  const auto end = entries_.lower_bound({job, member, end_order, 0});
+  for (auto entry = entries_.lower_bound({job, member, earliest, 0}); entry != end; ++entry)
+    if (!in_use(entry->second.slot)) return entry;
+  return entries_.end();
+}
+
 BrickCache::Entries::iterator BrickCache::victim() {
   for (const auto& [job, shelf] : shelves_)
-    for (const auto& [member, frontier] : shelf.frontiers) {
-      const auto end = entries_.lower_bound({job, member, frontier, 0});
-      for (auto entry = entries_.lower_bound({job, member, earliest, 0}); entry != end; ++entry)
-        if (!in_use(entry->second.slot)) return entry;
-    }
+    for (const auto& [member, frontier] : shelf.frontiers)
+      if (const auto entry = first_unused(job, member, frontier); entry != entries_.end()) return entry;
   for (const Key& key : uses_)
     if (const auto entry = entries_.find(key); !in_use(entry->second.slot)) return entry;
   return entries_.end();

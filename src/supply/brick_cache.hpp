@@ -1,6 +1,7 @@
 // The bricks that a node holds, for all its jobs, within its field memory. Safe on any thread.
 //
 // Bricks behind the frontier are evicted first, oldest first, and then the least recently used.
+// Those far behind go even if there is room: fresh memory is slow to get, and they are seldom wanted again.
 // One that is in use is never evicted: if all are, the cache exceeds its size until they are let go.
 #pragma once
 
@@ -68,6 +69,8 @@ class BrickCache {
     bool backward = false;
     std::size_t file_bytes = 0;
     std::map<std::uint32_t, std::int64_t> frontiers;  // by member
+    std::map<std::uint32_t, std::int64_t> furthest;   // that each frontier has been
+    std::int64_t kept_behind = 1;                     // snapshots: as far as tracing has been seen to go back
     std::size_t live_bricks = 0;                      // not behind the frontier
 
     std::int64_t order_of(std::uint32_t snapshot) const {
@@ -78,6 +81,7 @@ class BrickCache {
   using Entries = std::map<Key, Entry>;
 
   void fit_capacity();
+  Entries::iterator first_unused(JobId job, std::uint32_t member, std::int64_t end_order);
   Entries::iterator victim();
   Entries::iterator erase(Entries::iterator entry);
 

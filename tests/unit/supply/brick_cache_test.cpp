@@ -24,6 +24,21 @@ TEST_F(FourBricks, WhatIsBehindTheFrontierGoesBeforeWhatIsLeastUsed) {
   EXPECT_TRUE(holds(6) && holds(7));
 }
 
+TEST_F(FourBricks, RoomFarBehindTheFrontierIsUsedAgainUntilTracingIsSeenToGoBack) {
+  open(false);
+  const auto trace = [&] {
+    for (const std::uint32_t snapshot : {0, 1, 2, 3}) {
+      cache.set_frontier(1, 0, snapshot);
+      claim(snapshot);
+    }
+  };
+  trace();
+  EXPECT_FALSE(holds(0) || holds(1));
+  EXPECT_TRUE(holds(2));
+  trace();
+  EXPECT_TRUE(holds(0) && holds(1) && holds(2) && holds(3));
+}
+
 TEST_F(FourBricks, BricksInUseKeepTheirRoomEvenIfTheCacheMustOverflow) {
   open(false);
   std::vector<std::shared_ptr<Slot>> held;
