@@ -14,26 +14,27 @@ std::ptrdiff_t Fetcher::pins_max() const {
   return std::clamp<std::ptrdiff_t>(cache_.capacity_bytes() / 2 / kit_.brick_bytes(), 1, 256);
 }
 
-bool Fetcher::prepare(QueueKey key, Pins& pins, std::ptrdiff_t& pins_left) {
+bool Fetcher::prepare(QueueKey key, Queue& queue, std::ptrdiff_t& pins_left) {
+  Pins& pins = queue.pins;
   if (pins.empty()) {
     if (pins_left <= 0) return false;
     for (const std::uint32_t snapshot : kit_.windows.snapshots(key.window))
       pins[{key.member, snapshot, key.brick}];
   }
-  bool ready = true;
+  pins_left -= std::ssize(pins);
+  if (std::exchange(queue.fetched, true)) return true;
   for (auto& [brick, slot] : pins) {
     if (!slot) slot = cache_.claim(kit_.id, brick);
     if (slot->filled) continue;
     fetch(brick, slot);
-    ready = false;
+    queue.fetched = false;
   }
-  pins_left -= std::ssize(pins);
-  return ready;
+  return queue.fetched;
 }
 
 void Fetcher::read_ahead(QueueKey key, std::uint32_t frontier) {
   const std::uint32_t end = std::min<std::uint32_t>(key.window + 1 + windows_ahead, kit_.windows.count());
-  for (std::uint32_t window = key.window + 1; window < end && window <= horizon(frontier); ++window) {
+  for (std::uint32_t window = key.window + 1; window < end && window <= frontier + lead_max(); ++window) {
     const field::BrickKey brick{key.member, kit_.windows.snapshots(window)[1], key.brick};
     if (cache_.contains(kit_.id, brick)) continue;
     if (trouble() || outstanding_ >= pins_max() || !cache_.has_room_ahead()) return;

@@ -15,13 +15,14 @@ class Fetcher {
 
   // Whether a queue's bricks are here. If not they are pinned and asked for, as far as `pins_left`
   // allows, which is lowered by what the queue holds.
-  bool prepare(QueueKey key, Pins& pins, std::ptrdiff_t& pins_left);
+  bool prepare(QueueKey key, Queue& queue, std::ptrdiff_t& pins_left);
   // How many bricks all the queues together may pin.
   std::ptrdiff_t pins_max() const;
   // Particles are in this brick now, so some will probably be in it in the next windows.
   void read_ahead(QueueKey key, std::uint32_t frontier);
-  // The last window to fetch for. Beyond it, readers would evict slabs that the frontier still needs.
-  std::uint32_t horizon(std::uint32_t frontier) const { return frontier + files_.lead_max(kit_.id); }
+  // How far ahead of the frontier to fetch. Beyond it, readers would evict slabs that the frontier still
+  // needs.
+  std::uint32_t lead_max() const { return files_.lead_max(kit_.id); }
 
   // A `failure` stays. A file that is `unavailable` is tried again, and forgotten once that works.
   std::optional<Error> trouble() const;

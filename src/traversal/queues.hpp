@@ -23,6 +23,7 @@ using Pins = std::map<field::BrickKey, std::shared_ptr<supply::Slot>>;
 struct Queue {
   Pile particles;
   Pins pins;              // for wind files, whose bricks must be fetched before the visit
+  bool fetched = false;   // all of the pins
   bool resident = false;  // its bricks were seen in the cache
 };
 

@@ -35,6 +35,8 @@ void Scheduler::survey() {
   }
   const bool room_ahead = cache_.has_room_ahead();
   std::ptrdiff_t pins_left = fetcher_.pins_max();
+  const std::uint32_t lead_max = kit_.from_files() ? fetcher_.lead_max() : 0;
+  const bool resting = fetcher_.resting();
 
   candidates_.clear();
   backlog_ns_ = 0;
@@ -43,8 +45,8 @@ void Scheduler::survey() {
     auto& [key, queue] = *entry;
     bool ready = room_ahead || key.window == frontier_[key.member] || is_resident(key, queue);
     if (kit_.from_files())
-      ready = ready && key.window <= fetcher_.horizon(frontier_[key.member]) &&
-              fetcher_.prepare(key, queue.pins, pins_left) && !fetcher_.resting();
+      ready = ready && key.window <= frontier_[key.member] + lead_max &&
+              fetcher_.prepare(key, queue, pins_left) && !resting;
     holding_back_ |= !ready;
     if (!ready) continue;
     const std::size_t particles = queue.particles.bytes() / kit_.particle_bytes;
@@ -105,6 +107,7 @@ void Scheduler::finish(Work& work, platform::Duration took) {
       Work::Visit& visit = work.visits[index];
       Queue& queue = queues_.add(visit.queue, visit.particles.joined(work.bench->joined));
       queue.pins.merge(visit.pins);
+      queue.fetched = false;
       if (work.miss && work.miss->visit == index) queue.pins[work.miss->brick];
     }
     return;
