@@ -8,6 +8,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
+const int mode = getenv("TIDEWRIGHT_BATON") ? atoi(getenv("TIDEWRIGHT_BATON")) : 1;
 constexpr platform::Duration stand_by_period = 25ms;
 
 platform::Duration processor_time() {
@@ -20,103 +21,103 @@ platform::Duration processor_time() {
 
 void Threads::run(std::size_t count) {
   count_ = count;
+  baton_taken_ = mode == 2;
   std::vector<std::jthread> threads;
   for (std::size_t i = 0; i < count; ++i) threads.emplace_back([this] { step(); });
   stand_by();
 }
 
 void Threads::step() {
-  std::unique_lock baton(baton_, std::defer_lock);
-  while (!loop_.stopped()) {
-    TaskPointer task = baton.try_lock() ? nullptr : take_ready();
-    if (!task) {
-      if (!baton) take_baton(baton);
-      while (!(task = serve()) && !loop_.stopped()) sleep(baton);
-      if (!busy_.exchange(true)) busy_.notify_one();
-      idle_.notify_one();
-      baton.unlock();
-    }
-    if (!task) break;
+  Lock lock(mutex_);
+  while (TaskPointer task = await_task(lock)) {
+    lock.unlock();
     const platform::Instant began = clock_.now();
     task->run();
     const platform::Duration took = clock_.now() - began;
-    const std::lock_guard lock(shelves_);
+    lock.lock();
     finished_.emplace_back(std::move(task), took);
+    if (asleep_in_loop_) loop_.wake();
   }
   idle_.notify_all();
-  busy_ = true;
-  busy_.notify_one();
 }
 
-Threads::TaskPointer Threads::take_ready() {
-  const std::lock_guard lock(shelves_);
-  if (ready_.empty()) return nullptr;
-  TaskPointer task = std::move(ready_.front());
-  ready_.pop_front();
-  return task;
+Threads::TaskPointer Threads::await_task(Lock& lock) {
+  while (!loop_.stopped()) {
+    if (!baton_taken_) {
+      baton_taken_ = true;
+      // It keeps the baton while there is more to do, since the loop's data is now in this core's cache.
+      for (serve(lock); (ready_.empty() || (mode == 1 && !finished_.empty())) && !loop_.stopped();
+           serve(lock))
+        if (finished_.empty()) sleep(lock);
+      baton_taken_ = false;
+      idle_.notify_one();
+    }
+    if (!ready_.empty()) {
+      TaskPointer task = std::move(ready_.front());
+      ready_.pop_front();
+      return task;
+    }
+    if (!loop_.stopped()) idle_.wait(lock);
+  }
+  return nullptr;
 }
 
-Threads::TaskPointer Threads::serve() {
+void Threads::serve(Lock& lock) {
   const platform::Instant began = clock_.now();
-  std::unique_lock lock(shelves_);
   auto finished = std::exchange(finished_, {});
-  std::size_t wanted = count_ - ready_.size();
   lock.unlock();
-
   for (auto& [task, took] : finished) node_.finish(std::move(task), took);
   if (!finished.empty()) loop_.poll();
-  for (TaskPointer task; wanted > 0 && (task = node_.next_task()); --wanted) {
-    const std::lock_guard shelving(shelves_);
+  lock.lock();
+  for (std::size_t wanted = count_ - ready_.size(); wanted > 0; --wanted) {
+    lock.unlock();
+    TaskPointer task = node_.next_task();
+    lock.lock();
+    if (!task) break;
     ready_.push_back(std::move(task));
+    idle_.notify_one();
   }
   ++turns_;
   node_.account_for_loop(clock_.now() - began);
-  return take_ready();
 }
 
-void Threads::take_baton(std::unique_lock<std::mutex>& baton) {
-  ++wanting_baton_;
-  if (asleep_in_loop_) loop_.wake();
-  baton.lock();
-  --wanting_baton_;
-}
-
-// One idle thread sleeps in the loop, baton in hand, and gives it up to any that has finished a task.
-void Threads::sleep(std::unique_lock<std::mutex>& baton) {
+// One idle thread sleeps in the loop, baton in hand, and is woken by any that finishes a task.
+void Threads::sleep(Lock& lock) {
   asleep_in_loop_ = true;
-  if (const std::lock_guard lock(shelves_); !finished_.empty()) {
-    asleep_in_loop_ = false;
-    return;
-  }
-  if (wanting_baton_ > 0) {
-    asleep_in_loop_ = false;
-    idle_.wait(baton);
-    return;
-  }
+  lock.unlock();
   const platform::Duration before = processor_time();
   if (const platform::Duration nap = node_.nap(); nap > 0ms) {
     loop_.flush();
     std::this_thread::sleep_for(nap);
   }
   loop_.run_one();
-  asleep_in_loop_ = false;
-  ++turns_;
   node_.account_for_loop(processor_time() - before);
+  lock.lock();
+  asleep_in_loop_ = false;
+  awake_.notify_one();
 }
 
 void Threads::stand_by() {
-  while (!loop_.stopped()) {
-    busy_.wait(false);
-    const std::uint64_t turns = turns_;
-    std::this_thread::sleep_for(stand_by_period);
-    if (turns != turns_) continue;
-    if (const std::unique_lock baton(baton_, std::try_to_lock); baton) {
-      loop_.poll();
-      idle_.notify_one();
-    } else if (busy_.exchange(false); !asleep_in_loop_ || loop_.stopped()) {
-      busy_ = true;
-    }
+  Lock lock(mutex_);
+  while (mode == 2 && !loop_.stopped()) {
+    serve(lock);
+    if (finished_.empty()) sleep(lock);
   }
+  while (!loop_.stopped()) {
+    awake_.wait(lock, [&] { return !asleep_in_loop_; });
+    const std::uint64_t turns = turns_;
+    lock.unlock();
+    std::this_thread::sleep_for(stand_by_period);
+    lock.lock();
+    if (turns != turns_ || baton_taken_) continue;
+    baton_taken_ = true;
+    lock.unlock();
+    loop_.poll();
+    lock.lock();
+    baton_taken_ = false;
+    idle_.notify_one();
+  }
+  idle_.notify_all();
 }
 
 }  // namespace tidewright::node

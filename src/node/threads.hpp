@@ -3,7 +3,6 @@
 // The kernel's socket buffers carry them meanwhile.
 #pragma once
 
-#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -25,30 +24,30 @@ class Threads {
  private:
   using TaskPointer = std::unique_ptr<traversal::Task>;
 
+  using Lock = std::unique_lock<std::mutex>;
+
   void step();
-  TaskPointer take_ready();
+  // These are called with `lock` held, and let go of it while they work or wait.
+  TaskPointer await_task(Lock& lock);
   // With the baton: takes back finished tasks, runs the loop, and makes a task ready for each thread.
-  TaskPointer serve();
-  void take_baton(std::unique_lock<std::mutex>& baton);
-  void sleep(std::unique_lock<std::mutex>& baton);
+  void serve(Lock& lock);
+  void sleep(Lock& lock);
   void stand_by();
 
   platform::EventLoop& loop_;
   const platform::Clock& clock_;
   Node& node_;
 
-  // A thread that finds the baton taken leaves its task here and takes another, rather than wait.
   std::size_t count_ = 0;
-  std::mutex shelves_;
+  std::mutex mutex_;  // for all that follows
+  // A thread that finds the baton taken leaves its task here and takes another, rather than wait.
   std::deque<TaskPointer> ready_;
   std::vector<std::pair<TaskPointer, platform::Duration>> finished_;
-
-  std::mutex baton_;  // the right to run the loop and to call the node
-  std::condition_variable idle_;
-  std::atomic<int> wanting_baton_ = 0;
-  std::atomic<bool> asleep_in_loop_ = false;
-  std::atomic<std::uint64_t> turns_ = 0;
-  std::atomic<bool> busy_ = false;  // cleared by the stand-by thread, which then waits for it
+  bool baton_taken_ = false;  // it is the right to run the loop and to call the node
+  bool asleep_in_loop_ = false;
+  std::uint64_t turns_ = 0;
+  std::condition_variable idle_;  // a task is ready, or the baton is free
+  std::condition_variable awake_;
 };
 
 }  // namespace tidewright::node
