@@ -8,7 +8,9 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-KINDS = ("kill", "pause", "slow", "readers")
+from cluster import ROOT, Job
+
+KINDS = ("kill", "pause", "slow", "readers", "small-job")
 READERS = 100
 
 
@@ -57,14 +59,35 @@ def read(cluster, job, over):
     return took
 
 
+def trace_small_job(cluster):
+    """10,000 particles for 1,600 steps, on a field of their own. Returns the seconds."""
+    settings = ["particles.count=10000", "time.end=2", "field.cells=[64, 64, 64]"]
+    small = Job(ROOT / "bench/workloads/vortices.toml", settings)
+    seconds = cluster.trace(small)
+    cluster.check(small, 10000)
+    return seconds
+
+
+def overtake(cluster, job, over):
+    """Submits the small job once the large one has stored something."""
+    while not job.id or cluster.status(job)["share_done"] == 0:
+        if over.wait(0.25):
+            raise SystemExit("the small job missed the large one")
+    return {"small_behind_s": trace_small_job(cluster), "large_done_by_then": cluster.status(job)["share_done"]}
+
+
 @contextlib.contextmanager
 def during(kind, share, cluster, job):
     """Yields a dict, which holds any figures of its own afterwards."""
     report, over = {}, threading.Event()
     pids = [cluster.pid(node) for node in random.sample(range(cluster.nodes), max(round(share * cluster.nodes), 1))]
+    if kind == "small-job":
+        report["small_alone_s"] = trace_small_job(cluster)
     with ThreadPoolExecutor(READERS) as pool:
         if kind == "readers":
             tasks = [pool.submit(read, cluster, job, over) for _ in range(READERS)]
+        elif kind == "small-job":
+            tasks = [pool.submit(overtake, cluster, job, over)]
         else:
             harm = {"kill": kill, "pause": pause, "slow": slow}.get(kind)
             tasks = [pool.submit(harm, pids, cluster, job, over)] if harm else []
@@ -72,6 +95,8 @@ def during(kind, share, cluster, job):
             yield report
         finally:
             over.set()
-    took = sorted(seconds for task in tasks for seconds in task.result() or [])
-    if took:
+    results = [task.result() for task in tasks]
+    if kind == "small-job":
+        report |= results[0]
+    elif kind == "readers" and (took := sorted(seconds for each in results for seconds in each)):
         report |= {"reads": len(took), "read_p99_ms": 1000 * took[len(took) * 99 // 100]}
