@@ -26,7 +26,7 @@ void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body
   Queue& queue = lanes_[static_cast<std::size_t>(lane)];
   const std::size_t size = sizeof envelope + envelope.size;
   if (queue.batches.empty() || queue.batches.back().size() >= batch_bytes) {
-    queue.batches.emplace_back().reserve(sizeof(FrameHeader) + size + KiB / 2);
+    queue.batches.emplace_back().reserve(sizeof(FrameHeader) + std::max(size, queue.usual_bytes) + KiB / 2);
     queue.batches.back().resize(sizeof(FrameHeader));
   }
   Bytes& batch = queue.batches.back();
@@ -64,6 +64,7 @@ std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instan
       if (!frame.empty() && frame.size() + letters.size() > batch_bytes)
         stamp(std::exchange(frame, {}), reply);
       queue.bytes -= letters.size();
+      queue.usual_bytes = std::min(std::max(letters.size(), queue.usual_bytes / 4 * 3), batch_bytes);
       sent_.bytes[lane] += letters.size();
       sent_.work_us += std::exchange(work_waiting_us_, 0);
       if (frame.empty())

@@ -54,6 +54,7 @@ class Link {
   struct Queue {
     std::deque<Bytes> batches;  // each begins with room for a header
     std::size_t bytes = 0;
+    std::size_t usual_bytes = 0;  // of a large batch, lately: room for that spares the next one growing
   };
 
   std::uint32_t in_flight(std::size_t lane) const { return sent_.bytes[lane] - echoed_.bytes[lane]; }

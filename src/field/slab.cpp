@@ -86,6 +86,9 @@ void Slab::cut(const Box& part, std::byte* to) const {
     for (std::int32_t y = 0; y < part.size[1]; ++y, to += row_bytes) {
       const float* row = corner + z * strides[2] + y * strides[1];
       if (strides[0] == 1) {
+        // Rows are short and far apart, so the processor does not see the next ones coming.
+        if (z + 1 < part.size[2])
+          for (std::int32_t x = 0; x < part.size[0] + 15; x += 16) __builtin_prefetch(row + strides[2] + x);
         std::memcpy(to, row, row_bytes);
         continue;
       }

@@ -76,6 +76,10 @@ Result<> Home::take_record(const RecordHeader& header, ByteView values, Instant 
   return {};
 }
 
+void Home::expect_arrival(Trajectory trajectory) const {
+  for (const OpenLeg& open : legs_) open.leg.expect(trajectory - range_.first);
+}
+
 Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
   auto header = load<ParticleHeader>(particle.data());
   OpenLeg* open = leg_of_result(header.step, header.flags);

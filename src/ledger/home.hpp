@@ -34,6 +34,7 @@ class Home {
   Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
        store::Checkpoint checkpoint, Bytes& released, platform::Instant now);
 
+  void expect_arrival(Trajectory trajectory) const;  // only warms the processor's cache
   // Both fail if the result differs from an earlier copy.
   Result<> take_record(const RecordHeader& header, ByteView values, platform::Instant now);
   Result<> take_arrival(std::span<std::byte> particle, platform::Instant now);  // clears its journey's marks

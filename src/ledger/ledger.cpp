@@ -132,7 +132,14 @@ void Ledger::take_records(ByteView records) {
 void Ledger::take_arrivals(ByteView particles) {
   const platform::Instant now = platform_.clock.now();
   Bytes particle(job_.particle_bytes());
-  for (; particles.size() >= particle.size(); particles = particles.subspan(particle.size())) {
+  // Each lands somewhere cold, so the misses are begun some particles ahead, where they overlap.
+  constexpr std::size_t particles_ahead = 8;
+  for (std::size_t expected = 0; particles.size() >= particle.size();
+       particles = particles.subspan(particle.size()), --expected) {
+    for (; expected < particles_ahead && (expected + 1) * particle.size() <= particles.size(); ++expected) {
+      const Trajectory coming = load<ParticleHeader>(&particles[expected * particle.size()]).trajectory;
+      if (const Home* home = home_of(coming)) home->expect_arrival(coming);
+    }
     const auto header = load<ParticleHeader>(particles.data());
     if ((header.flags & ParticleHeader::audit) != 0) audit_steps_ += header.step;
     Home* home = home_of(header.trajectory);

@@ -108,6 +108,13 @@ void Leg::sort_heaps() {
                   record_bytes_);
 }
 
+void Leg::expect(std::size_t i) const {
+  __builtin_prefetch(&accounts_[i]);
+  if (ends_->empty() || arrived_ == accounts_.size()) return;
+  __builtin_prefetch(at_end(i).data());
+  __builtin_prefetch(&at_end(i).back());
+}
+
 Leg::Verdict Leg::take_arrival(std::size_t i, ByteView particle) {
   Account& account = accounts_[i];
   if (account.stage == Stage::before) return Verdict::repeated;

@@ -32,6 +32,7 @@ class Leg {
   }
   SharedBytes ends() const { return ends_; }
 
+  void expect(std::size_t i) const;  // only warms the processor's cache, for entering or arriving
   // The first copy of a result wins. A second one must have the same bytes.
   enum class Verdict { fresh, repeated, differs };
   Verdict take_record(std::size_t i, Step step, ByteView values);
