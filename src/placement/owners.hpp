@@ -29,15 +29,14 @@ class Owners {
   const Servers& servers_of(std::uint32_t member) { return servers_in(crew_of(member)); }
   // The part of the team that is in this node's group, as if it were all of it.
   const Servers& group_of(std::uint32_t member);
-  std::uint32_t crews(std::uint32_t member) const { return crews_in(team_of(member), crew_size_); }
-  NodeId owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const;
-
- private:
   Team team_of(std::uint32_t member) const {
     return placement::team_of(member, bricks_.field().members, view_->members.size());
   }
+  NodeId owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const;
+
+ private:
   Team crew_of(std::uint32_t member) const {
-    return placement::crew_of(self_, team_of(member), crews(member));
+    return placement::crew_of(self_, team_of(member), crews_in(team_of(member), crew_size_));
   }
   const Servers& servers_in(Team team);
 

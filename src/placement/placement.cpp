@@ -24,6 +24,8 @@ constexpr double crowd_particles_min = 6;
 // Once nodes have loaded their share of the field this many times over, loads grow dearer.
 constexpr double loads_wanted = 1.9;
 constexpr double thrift_max = 8;
+// A larger team needs more replicas than that allows, and would starve if they were priced out.
+constexpr NodeId thrifty_team_max = 48;
 
 // Up to here, keeping crowds in groups gains little and loads three times as much.
 constexpr NodeId small_team_max = 64;
@@ -43,14 +45,13 @@ void Placement::set_view(std::shared_ptr<const membership::View> view, NodeId se
   particles_per_thread_ = static_cast<double>(particles_) / threads;
   self_ = self;
   owners_.set_view(view, self);
-  const std::uint32_t member = member_served_by(self, bricks_.field().members, view->members.size());
-  crew_ = owners_.servers_of(member).team;
-  share_ = std::max<int>(view->members[self].threads, 1) / threads * owners_.crews(member);
+  crew_ = owners_.servers_of(member_served_by(self, bricks_.field().members, view->members.size())).team;
+  share_ = std::max<int>(view->members[self].threads, 1) / threads;
 }
 
 Crowds* Placement::crowds_of(std::uint32_t member) {
   const Team team = owners_.servers_of(member).team;
-  const std::uint64_t per_home = particles_ / bricks_.field().members / team.size / owners_.crews(member);
+  const std::uint64_t per_home = particles_ / bricks_.field().members / owners_.team_of(member).size;
   if (team.size <= small_team_max || !team.includes(self_) || per_home < bricks_.count()) return nullptr;
   return &crowds_.try_emplace(member, bricks_.count(), static_cast<double>(per_home)).first->second;
 }
@@ -61,17 +62,17 @@ double Placement::round_us(double visit_ns) const {
                   platform::seconds(exchange_.batch_delay()) * 1e6 / 2);
 }
 
-void Placement::begin_window(Streams& streams, std::uint32_t window, const Owners::Servers& servers) {
+void Placement::begin_window(Streams& streams, std::uint32_t window, std::uint32_t member) {
   streams.window = window;
   streams.work_us /= 2;
   for (auto& [brick, stream] : streams.by_brick)
     stream = {stream.particles / 2, stream.work_us / 2, stream.cluster_work_us / 2, 0, stream.used};
   std::erase_if(streams.by_brick, [](const auto& entry) { return entry.second.particles < 0.25; });
 
-  // Where each group needs replicas of its own, there is no thrift to be had.
-  const bool one_circle = servers.circle.size() == servers.present.size();
-  thrift_ =
-      one_circle ? std::clamp(1 + 12 * (exchange_.mean_field_loads() - loads_wanted), 1.0, thrift_max) : 1;
+  const Team team = owners_.team_of(member);
+  thrift_ = team.size <= thrifty_team_max
+                ? std::clamp(1 + 12 * (exchange_.mean_field_loads() - loads_wanted), 1.0, thrift_max)
+                : 1;
 }
 
 // A home sees one node's share of a crowd, and a replica one circle's.
@@ -92,7 +93,7 @@ NodeId Placement::choose(const Parcel& parcel, const Here& here) {
   const Owners::Servers& servers =
       parcel.stays_in_group ? owners_.group_of(parcel.member) : owners_.servers_of(parcel.member);
   Streams& streams = streams_[parcel.member];
-  if (parcel.window > streams.window) begin_window(streams, parcel.window, owners_.servers_of(parcel.member));
+  if (parcel.window > streams.window) begin_window(streams, parcel.window, parcel.member);
   Stream& stream = streams.by_brick[parcel.brick];
   stream.particles += parcel.particles;
   stream.work_us += parcel.work_us;

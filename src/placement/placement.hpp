@@ -43,7 +43,7 @@ class Placement {
   double round_us(double visit_ns) const;
   // The nodes among which this node's own particles hop.
   Team crew() const { return crew_; }
-  // This node's part of the field, if each crew loaded it once.
+  // This node's part of the cluster's threads.
   double share() const { return share_; }
 
  private:
@@ -63,7 +63,7 @@ class Placement {
     std::uint32_t window = 0;
   };
 
-  void begin_window(Streams& streams, std::uint32_t window, const Owners::Servers& servers);
+  void begin_window(Streams& streams, std::uint32_t window, std::uint32_t member);
   double nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const;
   Backlog backlog(NodeId node, const Here& here, double unknown_us) const;
 
