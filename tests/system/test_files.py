@@ -157,6 +157,13 @@ def test_calendars_across_the_end_of_february(tmp_path, calendar):
     check(tmp_path, winds, 45, 53)
 
 
+def test_times_in_nanoseconds(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["time"].units = f"nano{file['time'].units}"
+        file["time"][:] = 1e9 * file["time"][:]
+    check(tmp_path, winds)
+
+
 def test_backward_through_chunks_of_several_times(tmp_path):
     write(tmp_path / "a.nc", winds := flat_winds(), chunksizes=(2, 5, 4, 5), zlib=True)
     check(tmp_path, winds, 8, 0)

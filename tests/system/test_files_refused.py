@@ -131,6 +131,27 @@ def test_hybrid_levels(tmp_path):
     refused(write_job(tmp_path, winds), "a.nc", '"u"', "hybrid", "interpolate")
 
 
+def test_an_axis_with_no_values(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file.createDimension("row", None)
+        file.createVariable("row", "f8", ("row",)).setncatts({"units": "m", "axis": "Y"})
+        file.createVariable("empty", "f4", ("time", "row", "x")).units = "m/s"
+    refused(write_job(tmp_path, winds, wind=["empty", "v"]), "a.nc", '"row" has no values')
+
+
+@pytest.mark.parametrize(("value", "word"), [(-(2**63), "missing"), (1 - 2**31, "missing"), (1e18, "years")])
+def test_a_time_that_is_no_time(tmp_path, value, word):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["time"][0] = value
+    refused(write_job(tmp_path, winds), "a.nc", '"time"', word)
+
+
+def test_a_scale_factor_that_is_text(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["u"].scale_factor = "0.01"
+    refused(write_job(tmp_path, winds), "a.nc", '"u"', "scale_factor")
+
+
 def test_a_staggered_grid(tmp_path):
     write(tmp_path / "vw.nc", winds := flat_winds(), variables="vw")
     with edit(write(tmp_path / "u.nc", winds, variables="u")) as file:

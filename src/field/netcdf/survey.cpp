@@ -15,6 +15,8 @@
 namespace tidewright::field::netcdf {
 namespace {
 
+constexpr double seconds_max = 1e14;  // either side of 1970
+
 enum Role { x, y, z, time, unknown };
 
 bool is_any_of(const std::string& text, std::initializer_list<const char*> words) {
@@ -45,6 +47,9 @@ class Surveyor {
   Result<Survey> run() {
     if (!Packing::is_numeric(array_))
       return survey_.refuse("it does not hold numbers; name another variable");
+    for (const char* attribute : {"scale_factor", "add_offset"})
+      if (!array_.text(attribute).empty())
+        return survey_.refuse(fmt::format("its {} is text; make it a number, as `ncatted` can", attribute));
     TW_TRY(refuse_staggering());
     TW_TRY(find_roles());
     TW_TRY(refuse_curvilinear());
@@ -200,9 +205,9 @@ class Surveyor {
 
   Result<std::vector<double>> values_of(const Array& coordinate) const {
     const auto values = coordinate.values();
-    constexpr double fill_min = 1e30;
-    if (values && std::ranges::all_of(*values, [](double value) { return std::abs(value) < fill_min; }))
-      return *values;
+    // What was never written reads as one of the library's fill values.
+    const auto is_written = [](double value) { return std::abs(value) < 9e18 && value != NC_FILL_INT; };
+    if (values && std::ranges::all_of(*values, is_written)) return *values;
     return survey_.refuse(
         fmt::format("its coordinate \"{}\" has missing values; write the file again", coordinate.name));
   }
@@ -215,6 +220,8 @@ class Surveyor {
     const Array& coordinate = *coordinates_[role];
     const auto points = values_of(coordinate);
     TW_TRY(points);
+    if (points->empty())
+      return survey_.refuse(fmt::format("\"{}\" has no values; supply a larger grid", coordinate.name));
     Coordinate& axis = survey_.axes[role];
     axis = {coordinate.name, units_of(coordinate), *points,
             boost::to_lower_copy(coordinate.text("positive"))};
@@ -253,6 +260,10 @@ class Surveyor {
     for (const double value : *values) {
       // An hour is no exact number of days. Undo the rounding, so that files and jobs agree on times.
       const double seconds = *epoch + value * *unit_s, whole = std::round(seconds);
+      if (!(std::abs(seconds) < seconds_max))
+        return survey_.refuse(
+            fmt::format("{} {} is millions of years away; correct the units of \"{}\" under [field.units]",
+                        value, units, coordinate.name));
       const double slack =
           std::abs(value * *unit_s) * (coordinate.type == NC_FLOAT ? FLT_EPSILON : 4 * DBL_EPSILON);
       survey_.times.push_back(std::abs(seconds - whole) <= std::max(slack, 1e-4) ? whole : seconds);
