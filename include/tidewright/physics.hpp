@@ -54,13 +54,21 @@ class Parameters {
   ~Parameters() = default;
 };
 
+namespace detail {
+// The first words of a Random, kept for a step that is begun again.
+struct FirstWords {
+  bool made;
+  std::uint64_t seed, who, when, words[4];
+};
+}  // namespace detail
+
 // In step(), the numbers depend on the job's seed, the trajectory and the step alone.
 // In seed(), on the job's seed and the particle's id, so that members start alike.
 class Random {
  public:
   Random() = default;
-  Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when)
-      : seed_(seed), who_(who), when_(when), drawn_(0) {}
+  Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when, detail::FirstWords* kept = nullptr)
+      : seed_(seed), who_(who), when_(when), drawn_(0), kept_(kept) {}
 
   double uniform() { return static_cast<double>(bits() >> 11) * 0x1p-53; }  // in [0, 1)
   double normal();                                                          // mean 0, deviation 1
@@ -73,6 +81,7 @@ class Random {
   void refill();
 
   std::uint64_t seed_, who_, when_, drawn_, words_[4];
+  detail::FirstWords* kept_;
 };
 
 struct NoState {};
@@ -90,7 +99,33 @@ struct Particle {
 };
 
 namespace detail {
-enum class Scheme { euler, midpoint, rk4 };
+// What may be asked at a position and a time: the wind, or where a scheme takes a particle from there.
+enum class Question { wind, euler, midpoint, rk4 };
+
+// One question, worked out for a whole batch on behalf of a one-particle step().
+struct alignas(64) Answers {
+  Vecs position;
+  Lanes<double> time;
+  Vecs values;
+  double dt;
+  std::array<std::uint32_t, 4> known;  // a bit for each lane, by Question
+
+  bool has(int lane, Question question, const Vec& at, double when, double step) const {
+    const auto differs = [](double a, double b) {
+      return __builtin_bit_cast(std::uint64_t, a) != __builtin_bit_cast(std::uint64_t, b);
+    };
+    return (known[static_cast<int>(question)] >> lane & 1) != 0 && !differs(position[0][lane], at[0]) &&
+           !differs(position[1][lane], at[1]) && !differs(position[2][lane], at[2]) &&
+           !differs(time[lane], when) && (question == Question::wind || !differs(dt, step));
+  }
+  Vec of(int lane) const { return {values[0][lane], values[1][lane], values[2][lane]}; }
+};
+
+// How far a particle has come through the Answers, which lie in the order that they are expected.
+struct Cue {
+  const Answers *first, *next;
+  int lane;
+};
 
 // A batch as the engine holds it.
 struct alignas(64) Crowd {
@@ -104,9 +139,14 @@ struct alignas(64) Crowd {
   std::uint64_t seed, first_trajectory;
   std::uint32_t member;
   int size;
-  volatile int current;  // the particle that a one-particle step() has; read if that crashes
+  std::uint32_t waiting;  // a bit for each particle that a one-particle step() has still to take
+  volatile int current;   // the particle that a one-particle step() has; read if that crashes
 
-  Random random(int i) const { return {seed, first_trajectory + id[i], step[i]}; }
+  Lanes<FirstWords> first_words;
+
+  Random random(int i, FirstWords* kept = nullptr) const {
+    return {seed, first_trajectory + id[i], step[i], kept};
+  }
 };
 }  // namespace detail
 
@@ -156,7 +196,9 @@ class Batch {
 class Field {
  public:
   // In axis units a second. On a sphere the first two are in m/s, east and north.
-  virtual Vec wind(const Vec& position, double time) const = 0;
+  [[gnu::always_inline]] Vec wind(const Vec& position, double time) const {
+    return ask(detail::Question::wind, position, time, 0);
+  }
   // For every particle of the batch at once, which is several times faster.
   virtual void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;
   virtual double scalar(std::string_view name, const Vec& position, double time) const = 0;
@@ -173,23 +215,36 @@ class Field {
   virtual double snapshot_time(std::int64_t snapshot) const = 0;
   virtual double radius() const = 0;  // in metres; 0 unless the grid is on a sphere
 
-  // What rk4() and its like call.
-  virtual void advect(detail::Scheme, Vec& position, double time, double dt) const = 0;
-  virtual void advect(detail::Scheme, Vecs& positions, const Lanes<double>& times, double dt) const = 0;
+  // The rest is for rk4() and its like, and for the engine.
+  [[gnu::always_inline]] void advect(detail::Question scheme, Vec& position, double time, double dt) const {
+    position = ask(scheme, position, time, dt);
+  }
+  virtual void advect(detail::Question, Vecs& positions, const Lanes<double>& times, double dt) const = 0;
+  mutable detail::Cue cue{};
 
  protected:
   ~Field() = default;
+  // Not a Vec, so that the caller's can stay in registers.
+  virtual Vec work_out(detail::Question, double x, double y, double z, double time, double dt) const = 0;
+
+ private:
+  [[gnu::always_inline]] Vec ask(detail::Question question, const Vec& at, double time, double dt) const {
+    if (cue.next->has(cue.lane, question, at, time, dt)) [[likely]]
+      return cue.next++->of(cue.lane);
+    const Vec answer = work_out(question, at[0], at[1], at[2], time, dt);
+    return {answer[0], answer[1], answer[2]};
+  }
 };
 
 // Each moves a Particle or a Batch with the wind for dt, and leaves its time alone.
 void rk4(auto& particles, const Field& field, double dt) {
-  field.advect(detail::Scheme::rk4, particles.position, particles.time, dt);
+  field.advect(detail::Question::rk4, particles.position, particles.time, dt);
 }
 void midpoint(auto& particles, const Field& field, double dt) {
-  field.advect(detail::Scheme::midpoint, particles.position, particles.time, dt);
+  field.advect(detail::Question::midpoint, particles.position, particles.time, dt);
 }
 void euler(auto& particles, const Field& field, double dt) {
-  field.advect(detail::Scheme::euler, particles.position, particles.time, dt);
+  field.advect(detail::Question::euler, particles.position, particles.time, dt);
 }
 
 // Every record must have the same columns, in the same order.

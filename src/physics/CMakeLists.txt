@@ -21,7 +21,7 @@ fixed_maths_object(${here}/maths.o "" ${inexact} ${inexact_float} ${exact} ${exa
 set_source_files_properties(runtime/runtime.cpp PROPERTIES HEADER_FILE_ONLY ON)
 add_custom_command(
   OUTPUT ${here}/runtime.o
-  COMMAND g++ -std=c++20 -O2 -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
+  COMMAND g++ -std=c++20 -O2 -fno-tree-slp-vectorize -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
           -I${include} -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/runtime.cpp -o ${here}/runtime.o
   DEPENDS runtime/runtime.cpp ${headers}
   VERBATIM)

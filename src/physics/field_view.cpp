@@ -12,11 +12,6 @@ namespace {
 
 constexpr double nan = std::numeric_limits<double>::quiet_NaN();
 
-const field::Scheme& scheme_of(detail::Scheme scheme) {
-  if (scheme == detail::Scheme::rk4) return field::rk4_scheme;
-  return scheme == detail::Scheme::midpoint ? field::midpoint_scheme : field::euler_scheme;
-}
-
 std::string bad_place(const Vec& position, double time) {
   return fmt::format("read the field at a NaN or infinite position or time: ({}) at {}",
                      fmt::join(position, ", "), time);
@@ -24,11 +19,20 @@ std::string bad_place(const Vec& position, double time) {
 
 }  // namespace
 
-void FieldView::for_steps(const detail::Crowd& crowd, bool as_batch, const Vecs& start, double dt) {
-  use_ = as_batch ? Use::batch_steps : Use::single_steps;
+void FieldView::for_batch_steps(const detail::Crowd& crowd) {
+  use_ = Use::batch_steps;
   crowd_ = &crowd;
   missing_ = 0;
-  lookahead_.begin(crowd.size, start, crowd.time, dt);
+}
+
+void FieldView::for_single_steps(detail::Crowd& crowd, double dt, int restarts) {
+  use_ = Use::single_steps;
+  lookahead_.begin(crowd, dt, restarts);
+}
+
+void FieldView::for_records() {
+  use_ = Use::records;
+  lookahead_.forget();
 }
 
 [[gnu::noinline]] Vec FieldView::read(const Vec& position, double time, auto sample) const {
@@ -65,11 +69,27 @@ int FieldView::batch_size() const {
   return crowd_->size;
 }
 
-[[gnu::flatten]] Vec FieldView::wind(const Vec& position, double time) const {
-  Vec wind;
-  if (use_ == Use::single_steps && lookahead_.wind(crowd_->current, position, time, wind)) return wind;
-  if (sampler_.try_wind(position, time, wind)) return wind;
-  return read(position, time, [&] { return sampler_.wind(position, time); });
+Vec FieldView::work_out(detail::Question question, double x, double y, double z, double time,
+                        double dt) const {
+  lookahead_.collect(question, {x, y, z}, time, dt);
+  return answer(question, x, y, z, time, dt);
+}
+
+[[gnu::noinline]] Vec FieldView::answer(detail::Question question, double x, double y, double z, double time,
+                                        double dt) const {
+  const Vec position = field::stored_together(x, y, z);
+  lookahead_.consider(question, position, time, dt);
+  if (cue.next->has(cue.lane, question, position, time, dt)) return cue.next++->of(cue.lane);
+
+  Vec value = position;
+  if (question == detail::Question::wind) {
+    if (sampler_.try_wind(position, time, value)) return value;
+    return read(position, time, [&] { return sampler_.wind(position, time); });
+  }
+  const field::Scheme& scheme = scheme_of(question);
+  if (sampler_.try_advect(scheme, value, time, dt)) return value;
+  return read(position, std::isfinite(dt) ? time : dt,
+              [&] { return sampler_.advect(scheme, position, time, dt); });
 }
 
 void FieldView::wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const {
@@ -80,15 +100,7 @@ void FieldView::wind(const Vecs& positions, const Lanes<double>& times, Vecs& wi
   if (&results != &winds) copy_lanes(results, winds);
 }
 
-void FieldView::advect(detail::Scheme named, Vec& position, double time, double dt) const {
-  const field::Scheme& scheme = scheme_of(named);
-  if (use_ == Use::single_steps && lookahead_.advect(crowd_->current, scheme, position, time, dt)) return;
-  if (sampler_.try_advect(scheme, position, time, dt)) return;
-  position = read(position, std::isfinite(dt) ? time : dt,
-                  [&] { return sampler_.advect(scheme, position, time, dt); });
-}
-
-void FieldView::advect(detail::Scheme named, Vecs& positions, const Lanes<double>& times, double dt) const {
+void FieldView::advect(detail::Question named, Vecs& positions, const Lanes<double>& times, double dt) const {
   const field::Scheme& scheme = scheme_of(named);
   const int size = batch_size();
   if (!std::isfinite(dt)) complaint_.misuse("asked for a step whose length is NaN or infinite");

@@ -11,17 +11,18 @@ namespace tidewright::physics {
 class FieldView final : public Field {
  public:
   FieldView(const field::Description& field, field::Sampler& sampler, Complaint& complaint)
-      : field_(field), sampler_(sampler), complaint_(complaint), lookahead_(sampler) {}
+      : field_(field), sampler_(sampler), complaint_(complaint), lookahead_(sampler, cue) {}
 
-  // What the coming calls are for. `start` is a copy of the crowd's positions.
-  void for_steps(const detail::Crowd& crowd, bool as_batch, const Vecs& start, double dt);
-  void for_records() { use_ = Use::records; }
+  // What the coming calls are for.
+  void for_batch_steps(const detail::Crowd& crowd);
+  void for_single_steps(detail::Crowd& crowd, double dt, int restarts);
+  void for_records();
+  Lookahead& lookahead() { return lookahead_; }
   // Lanes for which a whole-batch read met a fill value. Any other read raises a complaint instead.
   field::LaneMask missing() const { return missing_; }
   // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
   void forgive_indices() { forgives_indices_ = true; }
 
-  Vec wind(const Vec& position, double time) const override;
   void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const override;
   double scalar(std::string_view name, const Vec& position, double time) const override;
   Vec moved(const Vec& position, const Vec& distance) const override;
@@ -32,12 +33,14 @@ class FieldView final : public Field {
   int snapshots() const override { return static_cast<int>(field_.times.size()); }
   double snapshot_time(std::int64_t snapshot) const override;
   double radius() const override { return field_.radius; }
-  void advect(detail::Scheme scheme, Vec& position, double time, double dt) const override;
-  void advect(detail::Scheme scheme, Vecs& positions, const Lanes<double>& times, double dt) const override;
+  void advect(detail::Question scheme, Vecs& positions, const Lanes<double>& times, double dt) const override;
 
  private:
   enum class Use { records, single_steps, batch_steps };
 
+  Vec work_out(detail::Question question, double x, double y, double z, double time,
+               double dt) const override;
+  Vec answer(detail::Question question, double x, double y, double z, double time, double dt) const;
   Vec read(const Vec& position, double time, auto sample) const;
   void read_undone(field::LaneMask undone, const Vecs& positions, const Lanes<double>& times, Vecs& results,
                    auto sample) const;

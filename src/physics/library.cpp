@@ -1,13 +1,78 @@
 #include "physics/library.hpp"
 
 #include <dlfcn.h>
+#include <elf.h>
 #include <fmt/format.h>
+#include <link.h>
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <bit>
 #include <cstring>
 
 namespace tidewright::physics {
+namespace {
+
+// What the kit's own code needs, with <iostream>'s start and end; and what a compiler calls of its own
+// accord.
+constexpr std::string_view harmless[] = {"pthread_self",
+                                         "pthread_sigqueue",
+                                         "snprintf",
+                                         "_ZNSt8ios_base4InitC1Ev",
+                                         "_ZNSt8ios_base4InitD1Ev",
+                                         "memcmp",
+                                         "memcpy",
+                                         "memmove",
+                                         "memset",
+                                         "strlen",
+                                         "abort",
+                                         "__stack_chk_fail"};
+
+// The file of a library that has been loaded, and so is well formed.
+class Elf {
+ public:
+  explicit Elf(ByteView file) : file_(file), header_(load<Elf64_Ehdr>(file.data())) {}
+
+  bool imports_only_the_harmless() const {
+    const std::optional<Elf64_Shdr> symbols = section(".dynsym");
+    if (!symbols) return false;
+    for (std::size_t at = sizeof(Elf64_Sym); at < symbols->sh_size; at += sizeof(Elf64_Sym)) {
+      const auto symbol = load<Elf64_Sym>(&file_[symbols->sh_offset + at]);
+      const bool needed = symbol.st_shndx == SHN_UNDEF && ELF64_ST_BIND(symbol.st_info) != STB_WEAK;
+      if (needed && std::ranges::count(harmless, name(symbols->sh_link, symbol.st_name)) == 0) return false;
+    }
+    return true;
+  }
+
+  std::optional<ByteView> globals(void* handle) const {
+    const std::optional<Elf64_Shdr> first = section(".data"), last = section(".bss");
+    link_map* loaded = nullptr;
+    if (!first || !last || dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&loaded)) != 0)
+      return std::nullopt;
+    return ByteView(std::bit_cast<const std::byte*>(loaded->l_addr + first->sh_addr),
+                    last->sh_addr + last->sh_size - first->sh_addr);
+  }
+
+ private:
+  Elf64_Shdr section(std::size_t index) const {
+    return load<Elf64_Shdr>(&file_[header_.e_shoff + index * sizeof(Elf64_Shdr)]);
+  }
+  std::optional<Elf64_Shdr> section(std::string_view wanted) const {
+    for (std::size_t index = 0; index < header_.e_shnum; ++index) {
+      if (name(header_.e_shstrndx, section(index).sh_name) == wanted) return section(index);
+    }
+    return std::nullopt;
+  }
+  std::string_view name(std::size_t table, std::size_t offset) const {
+    return reinterpret_cast<const char*>(&file_[section(table).sh_offset + offset]);
+  }
+
+  ByteView file_;
+  Elf64_Ehdr header_;
+};
+
+}  // namespace
 
 std::string Library::path() const { return fmt::format("/proc/self/fd/{}", file_); }
 
@@ -30,6 +95,8 @@ Result<std::unique_ptr<Library>> Library::open(const job::Physics& physics) {
       reinterpret_cast<const detail::Entry* (*)()>(dlsym(library->handle_, "tidewright_physics"));
   if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
   library->entry_ = entry();
+  if (const Elf elf(physics.library); elf.imports_only_the_harmless())
+    library->globals_ = elf.globals(library->handle_);
   library->watchdog_ = std::make_unique<Watchdog>(physics.step_seconds_max);
   return library;
 }

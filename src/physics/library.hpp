@@ -15,6 +15,9 @@ class Library {
 
   const detail::Entry& entry() const { return *entry_; }
   Watchdog* watchdog() const { return watchdog_.get(); }  // none for a built-in physics
+  // Its global variables, if it calls nothing that allocates, locks, throws or prints. Then these and
+  // the physics itself are all that a jump out of its code could leave in disorder.
+  std::optional<ByteView> globals_if_self_contained() const { return globals_; }
   std::uint32_t state_bytes() const { return (entry_->state_size + 7) / 8 * 8; }
 
  private:
@@ -22,6 +25,7 @@ class Library {
   std::string path() const;
 
   const detail::Entry* entry_ = nullptr;
+  std::optional<ByteView> globals_;
   int file_ = -1;
   void* handle_ = nullptr;
   std::unique_ptr<Watchdog> watchdog_;

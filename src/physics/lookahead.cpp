@@ -1,18 +1,106 @@
 #include "physics/lookahead.hpp"
 
-namespace tidewright::physics {
+#include <bit>
+#include <utility>
 
-void Lookahead::sample_next_stage() {
-  const int stage = stages_known_++;
-  const double ahead = dt_ * field::rk4_scheme.when[stage];
-  for (int i = 0; i < count_; ++i) stage_times_[i] = (*times_)[i] + ahead;
-  Answers& winds = winds_[stage];
-  winds.undone = sampler_.try_wind(count_, probes(stage), stage_times_, winds.values);
-  if (stage + 1 == stages) return;
-  const double reach = dt_ * field::rk4_scheme.when[stage + 1];
+namespace tidewright::physics {
+namespace {
+
+using detail::Answers;
+using detail::Question;
+
+[[gnu::target_clones("avx512f", "avx2", "default")]] void look_ahead(const Answers& __restrict from,
+                                                                     const Vecs& __restrict winds, double by,
+                                                                     Answers& __restrict stage) {
   for (int a = 0; a < 3; ++a) {
-    for (int i = 0; i < count_; ++i) probes_[stage][a][i] = (*positions_)[a][i] + reach * winds.values[a][i];
+    for (int i = 0; i < batch_size_max; ++i) stage.position[a][i] = from.position[a][i] + by * winds[a][i];
   }
+  for (int i = 0; i < batch_size_max; ++i) stage.time[i] = from.time[i] + by;
+}
+
+}  // namespace
+
+const field::Scheme& scheme_of(Question question) {
+  if (question == Question::rk4) return field::rk4_scheme;
+  return question == Question::midpoint ? field::midpoint_scheme : field::euler_scheme;
+}
+
+void Lookahead::forget() {
+  for (; answered_ > 0; --answered_) answers_[answered_ - 1].known = {};
+  cue_ = {answers_.data(), answers_.data(), 0};
+  crowd_ = nullptr;
+  cut_short_ = 0;
+}
+
+void Lookahead::begin(detail::Crowd& crowd, double dt, int restarts) {
+  forget();
+  crowd_ = &crowd;
+  crowd.waiting = field::first_lanes(crowd.size);
+  dt_ = dt;
+  restarts_left_ = restarts;
+}
+
+void Lookahead::consider(Question question, const Vec& position, double time, double dt) {
+  Answers& next = answers_[answered_];
+  if (!crowd_ || cue_.next != &next || answered_ == questions_max || cut_short_ != 0) return;
+  next.dt = dt;
+  if (guess(position, time)) return work_out(question);
+  // For a few, a batch is not worth beginning again.
+  if (restarts_left_ == 0 || std::popcount(crowd_->waiting) < 3) return;
+  collecting_ = question;
+  try_to_cut_short(position, time);
+}
+
+void Lookahead::try_to_cut_short(const Vec& position, double time) {
+  for (const auto& [now, then] : watched_) {  // such as a cache that is half brought up to date
+    if (std::memcmp(now.data(), then.data(), now.size()) != 0) return;
+  }
+  set_lane(answers_[answered_].position, cue_.lane, position);
+  answers_[answered_].time[cue_.lane] = time;
+  cut_short_ |= 1U << cue_.lane;
+  __builtin_longjmp(landing_, 1);  // the C library's costs 3 ns more
+}
+
+// If this particle asks where one of the guesses says, takes it that the others will too.
+bool Lookahead::guess(const Vec& position, double time) {
+  const int lane = cue_.lane;
+  Answers& next = answers_[answered_];
+  if (time == crowd_->time[lane] && position == lane_of(crowd_->position, lane)) {
+    copy_lanes(crowd_->position, next.position);
+    next.time = crowd_->time;
+    origin_ = answered_;
+    return true;
+  }
+  if (answered_ == 0) return false;
+  const Answers& origin = answers_[origin_];
+  const Vecs& winds = answers_[answered_ - 1].values;
+  for (const double by : {dt_ / 2, dt_}) {
+    const auto fits = [&](int a) { return position[a] == origin.position[a][lane] + by * winds[a][lane]; };
+    if (time != origin.time[lane] + by || !fits(0) || !fits(1) || !fits(2)) continue;
+    look_ahead(origin, winds, by, next);
+    return true;
+  }
+  return false;
+}
+
+void Lookahead::work_out(Question question) {
+  Answers& next = answers_[answered_++];
+  const int count = crowd_->size;
+  if (question != Question::wind) copy_lanes(next.position, next.values);
+  const field::LaneMask undone =
+      question == Question::wind
+          ? sampler_.try_wind(count, next.position, next.time, next.values)
+          : sampler_.try_advect(scheme_of(question), count, next.values, next.time, next.dt);
+  next.known[static_cast<int>(question)] = field::first_lanes(count) & ~undone;
+}
+
+bool Lookahead::recall_those_cut_short() {
+  if (cut_short_ == 0) return false;
+  origin_ = answered_;
+  work_out(collecting_);
+  crowd_->waiting = std::exchange(cut_short_, 0);
+  --restarts_left_;
+  return true;
 }
 
 }  // namespace tidewright::physics

@@ -1,92 +1,70 @@
 // Gives a one-particle step() most of the speed of a batch.
 //
-// Alone, a particle waits on each load in turn. But most physics ask for the same things: tw::rk4 from
-// where the step began, or the wind at the textbook stages. When one particle of a batch does, the
-// answer is worked out for them all. An answer is used only for exactly the arguments that it was
-// worked out for, and has the Sampler's own bits, so a wrong guess costs time and nothing else.
+// Alone, a particle waits on each load in turn. So when one particle of a batch asks something of the
+// field, the answer is worked out for them all. That needs the others' arguments, found in two ways:
+//
+// - Guessed. Most physics ask from where the step began, or at the textbook stages after that.
+// - Collected. The step is cut short at its question, and so is each other particle's. Then they all begin
+// again.
+//
+// An answer is used only for exactly the arguments that it was worked out for, and has the Sampler's
+// own bits. So a wrong guess costs time and nothing else.
 #pragma once
 
-#include <bit>
-
+#include "base/bytes.hpp"
 #include "field/sampler.hpp"
 #include "physics/crowd.hpp"
 
 namespace tidewright::physics {
 
+const field::Scheme& scheme_of(detail::Question question);
+
 class Lookahead {
  public:
-  using Numbers = field::Lanes<double>;
+  Lookahead(field::Sampler& sampler, detail::Cue& cue) : sampler_(sampler), cue_(cue) { forget(); }
 
-  explicit Lookahead(field::Sampler& sampler) : sampler_(sampler) {}
-
-  // The lanes as the step begins. They must stay so until it ends.
-  void begin(int count, const field::Vecs& positions, const Numbers& times, double dt) {
-    count_ = count;
-    positions_ = &positions;
-    times_ = &times;
-    dt_ = dt;
-    scheme_ = nullptr;
-    stages_known_ = 0;
-    lane_ = -1;
+  // Memory that the physics can write. While it differs from what it is now, no step is cut short.
+  void watch(ByteView memory) { watched_.emplace_back(memory, Bytes(memory.begin(), memory.end())); }
+  // Each particle may be cut short `restarts` times, by a jump that runs no destructor.
+  void begin(detail::Crowd& crowd, double dt, int restarts);
+  void forget();
+  // Calls `step`, which takes the crowd's waiting particles, until none waits or it is interrupted.
+  void take_steps(auto step) {
+    __builtin_setjmp(landing_);
+    do step();
+    while (!*crowd_->interrupted && recall_those_cut_short());
   }
-
-  // These say whether they had the answer.
-  bool advect(int lane, const field::Scheme& scheme, field::Vec& position, double time, double dt) {
-    if (dt != dt_ || time != (*times_)[lane] || !same(*positions_, lane, position)) return false;
-    if (!scheme_) {
-      scheme_ = &scheme;
-      copy_lanes(*positions_, advected_.values);
-      advected_.undone = sampler_.try_advect(scheme, count_, advected_.values, *times_, dt);
-    }
-    return scheme_ == &scheme && advected_.get(lane, position);
+  // These are for a question that the cue has no answer to. Either may cut the step short.
+  void collect(detail::Question question, const Vec& position, double time, double dt) {
+    const detail::Answers& next = answers_[answered_];
+    if (cut_short_ != 0 && cue_.next == &next && question == collecting_ && dt == next.dt)
+      try_to_cut_short(position, time);
   }
-
-  bool wind(int lane, const field::Vec& position, double time, field::Vec& wind) {
-    if (lane != lane_) stage_ = 0;
-    lane_ = lane;
-    if (stage_ == stages || time != (*times_)[lane] + dt_ * field::rk4_scheme.when[stage_]) return false;
-    if (!same(probes(stage_), lane, position)) return false;
-    if (stage_ == stages_known_) sample_next_stage();
-    return winds_[stage_++].get(lane, wind);
-  }
+  // If the question is a new one, this may give the cue its answer.
+  void consider(detail::Question question, const Vec& position, double time, double dt);
 
  private:
-  static constexpr int stages = field::rk4_scheme.stages;  // Euler and midpoint begin as RK4 does
+  static constexpr int questions_max = 8;
 
-  struct alignas(64) Answers {
-    field::Vecs values{};
-    field::LaneMask undone = 0;
-
-    bool get(int lane, field::Vec& answer) const {
-      if (undone >> lane & 1) return false;
-      answer = field::stored_together(values[0][lane], values[1][lane], values[2][lane]);
-      return true;
-    }
-  };
-
-  static bool same(const field::Vecs& lanes, int lane, const field::Vec& position) {
-    const auto differs = [&](int a) {
-      return std::bit_cast<std::uint64_t>(lanes[a][lane]) ^ std::bit_cast<std::uint64_t>(position[a]);
-    };
-    return (differs(0) | differs(1) | differs(2)) == 0;
-  }
-  const field::Vecs& probes(int stage) const { return stage == 0 ? *positions_ : probes_[stage - 1]; }
-  void sample_next_stage();
+  void try_to_cut_short(const Vec& position, double time);
+  bool guess(const Vec& position, double time);
+  void work_out(detail::Question question);
+  bool recall_those_cut_short();
 
   field::Sampler& sampler_;
-  int count_ = 0;
-  const field::Vecs* positions_ = nullptr;
-  const Numbers* times_ = nullptr;
+  detail::Cue& cue_;
+  detail::Crowd* crowd_ = nullptr;
   double dt_ = 0;
+  int restarts_left_ = 0;
 
-  const field::Scheme* scheme_ = nullptr;  // of advected_, once that is known
-  Answers advected_;
+  std::array<detail::Answers, questions_max + 1> answers_{};  // those from `answered_` on know nothing
+  int answered_ = 0;
+  int origin_ = 0;  // the last whose arguments were not a stage, and from which stages look ahead
 
-  int stages_known_ = 0;
-  int lane_ = -1, stage_ = 0;  // what is expected next
-  std::array<Answers, stages> winds_;
-  alignas(64) std::array<field::Vecs, stages - 1> probes_{};
-  alignas(64) Numbers stage_times_{};
+  std::uint32_t cut_short_ = 0;  // a bit for each lane whose arguments have been collected
+  detail::Question collecting_{};
+  std::vector<std::pair<ByteView, Bytes>> watched_;
+  void* landing_[5]{};
 };
 
 }  // namespace tidewright::physics

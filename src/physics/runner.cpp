@@ -37,6 +37,7 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const Library& 
       entry_(library.entry()),
       step_(set == field::InstructionSet::plain ? entry_.step : entry_.step_with_avx2),
       trusted_(library.watchdog() == nullptr),
+      globals_(library.globals_if_self_contained()),
       guard_(library.watchdog()),
       parameters_(job.physics, complaint_),
       writer_(job, complaint_),
@@ -80,10 +81,19 @@ Error Runner::error_of(const Trouble& trouble, const Crowd& crowd, int lane,
 }
 
 Result<> Runner::construct() {
-  const auto trouble = call(no_progress, [&] { physics_ = entry_.create(parameters_); });
-  if (!trouble) return {};
-  physics_ = nullptr;
-  return failure("the physics' constructor " + trouble->reason.error.message);
+  memory_.resize(entry_.size + entry_.alignment);
+  void* place = memory_.data();
+  std::size_t room = memory_.size();
+  std::align(entry_.alignment, entry_.size, place, room);
+  if (const auto trouble = call(no_progress, [&] { entry_.create(place, parameters_); }))
+    return failure("the physics' constructor " + trouble->reason.error.message);
+  physics_ = place;
+  if (!entry_.takes_batches && globals_) {
+    restarts_.emplace();
+    field_.lookahead().watch(*globals_);
+    field_.lookahead().watch({static_cast<const std::byte*>(physics_), entry_.size});
+  }
+  return {};
 }
 
 Result<> Runner::focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
@@ -134,21 +144,26 @@ Result<ByteView> Runner::record(const Crowd& crowd, int lane) {
 }
 
 // After trouble, crowd.current says whose it was, if that is known.
-std::optional<Runner::Trouble> Runner::try_step(Crowd& crowd, const Vecs& start, LaneMask& missing) {
+std::optional<Runner::Trouble> Runner::try_step(Crowd& crowd, int restarts, LaneMask& missing) {
   const double dt = job_.timeline.dt;
-  field_.for_steps(crowd, entry_.takes_batches, start, dt);
+  const auto step = [&] { step_(physics_, crowd, field_, dt); };
   crowd.interrupted = &complaint_.raised();
   crowd.current = entry_.takes_batches && crowd.size > 1 ? whole_batch : 0;
-  while (auto trouble = call(crowd.current, [&] { step_(physics_, crowd, field_, dt); })) {
-    const int lane = crowd.current;
-    if (lane == whole_batch || trouble->reason.kind == Kind::no_brick) return trouble;
+  if (entry_.takes_batches) {
+    field_.for_batch_steps(crowd);
+    std::optional<Trouble> trouble = call(crowd.current, step);
+    missing = field_.missing();
+    if (!trouble || crowd.size > 1 || trouble->reason.kind == Kind::no_brick) return trouble;
     // What a physics does with the zeros that stand for a fill value is not its fault.
-    if (trouble->reason.kind != Kind::fill_value && field_.missing() == 0) return trouble;
-    missing |= LaneMask{1} << lane;
-    if (lane + 1 == crowd.size) break;
-    crowd.current = lane + 1;
+    if (trouble->reason.kind != Kind::fill_value && missing == 0) return trouble;
+    missing = 1;
+    return std::nullopt;
   }
-  missing |= field_.missing();
+  field_.for_single_steps(crowd, dt, restarts);
+  while (auto trouble = call(crowd.current, [&] { field_.lookahead().take_steps(step); })) {
+    if (trouble->reason.kind != Kind::fill_value) return trouble;
+    missing |= LaneMask{1} << crowd.current;
+  }
   return std::nullopt;
 }
 
@@ -156,9 +171,8 @@ std::optional<Runner::Trouble> Runner::try_step(Crowd& crowd, const Vecs& start,
 Result<bool> Runner::step_alone(const Crowd& crowd, int lane) {
   alone_.copy_identity(crowd, lane, 0);
   alone_.copy_outcome(before_, lane, 0);
-  set_lane(alone_start_, 0, lane_of(alone_.position, 0));
   LaneMask missing = 0;
-  if (const auto trouble = try_step(alone_, alone_start_, missing)) {
+  if (const auto trouble = try_step(alone_, 0, missing)) {
     return tl::unexpected(error_of(*trouble, crowd, lane, "step"));
   }
   return missing != 0;
@@ -194,14 +208,15 @@ Result<> Runner::check_step(Crowd& crowd, int lane, bool was_missing) {
 
 Result<LaneMask> Runner::step(Crowd& crowd) {
   const bool checks = !trusted_ && step_checks_.is_due(crowd.size);
-  const bool may_meet_fill_values = job_.field.flow == field::Flow::files;
-  copy_lanes(crowd.position, before_.position);
-  if (entry_.state_size > 0 && (checks || entry_.takes_batches || may_meet_fill_values)) {
-    std::memcpy(before_.state(0), crowd.state(0), crowd.size * crowd.state_size());
+  if (checks || entry_.takes_batches) {  // a one-particle step() works on a copy
+    copy_lanes(crowd.position, before_.position);
+    if (entry_.state_size > 0) std::memcpy(before_.state(0), crowd.state(0), crowd.size * crowd.state_size());
   }
 
   LaneMask missing = 0;
-  if (const auto trouble = try_step(crowd, before_.position, missing)) {
+  const auto trouble = try_step(crowd, restarts_ ? restarts_->begin(crowd.size) : 0, missing);
+  if (restarts_) restarts_->end();
+  if (trouble) {
     if (crowd.current != whole_batch || trouble->reason.kind == Kind::no_brick) {
       return tl::unexpected(error_of(*trouble, crowd, crowd.current, "step"));
     }
@@ -213,7 +228,7 @@ Result<LaneMask> Runner::step(Crowd& crowd) {
     const auto lane = static_cast<int>(steps_checked_++ * 37 % crowd.size);
     TW_TRY(check_step(crowd, lane, missing >> lane & 1));
   }
-  for (LaneMask rest = missing; rest != 0; rest &= rest - 1) {
+  for (LaneMask rest = entry_.takes_batches ? missing : 0; rest != 0; rest &= rest - 1) {
     crowd.copy_outcome(before_, std::countr_zero(rest), std::countr_zero(rest));
   }
   return missing;

@@ -7,6 +7,7 @@
 #include "physics/library.hpp"
 #include "physics/parameters.hpp"
 #include "physics/record_writer.hpp"
+#include "physics/restarts.hpp"
 
 namespace tidewright::physics {
 
@@ -56,7 +57,7 @@ class Runner {
 
   std::optional<Trouble> call(const volatile int& progress, auto code);
   Error error_of(const Trouble& trouble, const Crowd& crowd, int lane, std::string_view function) const;
-  std::optional<Trouble> try_step(Crowd& crowd, const Vecs& start, field::LaneMask& missing);
+  std::optional<Trouble> try_step(Crowd& crowd, int restarts, field::LaneMask& missing);
   Result<bool> step_alone(const Crowd& crowd, int lane);
   Result<field::LaneMask> step_each_alone(Crowd& crowd, const Trouble& together);
   Result<> check_step(Crowd& crowd, int lane, bool was_missing);
@@ -66,6 +67,7 @@ class Runner {
   const detail::Entry& entry_;
   const detail::Entry::Step step_;
   const bool trusted_;
+  const std::optional<ByteView> globals_;
   Guard guard_;
   Complaint complaint_;
   JobParameters parameters_;
@@ -73,11 +75,12 @@ class Runner {
   field::BrickProvider* provider_ = nullptr;
   field::Sampler sampler_;
   FieldView field_;
+  std::optional<Restarts> restarts_;  // if its steps can be cut short
+  Bytes memory_;                      // of the physics
   void* physics_ = nullptr;
 
   Crowd before_;  // the outcomes as the step began
   Crowd alone_;   // one particle, for a call that is repeated
-  alignas(64) Vecs alone_start_{};
   Bytes first_record_;
   Schedule seed_checks_, step_checks_, record_checks_;
   unsigned steps_checked_ = 0;

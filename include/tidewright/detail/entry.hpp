@@ -8,10 +8,11 @@ struct Entry {
 
   std::uint32_t state_size;  // sizeof(State), or 0 if it is empty
   bool takes_batches;
-  void* (*create)(const Parameters&);
+  std::size_t size, alignment;  // of the physics
+  void (*create)(void* physics, const Parameters&);
   void (*destroy)(void* physics);
   void (*seed)(const void* physics, Crowd&, int lane);
-  Step step, step_with_avx2;  // in the one-particle form: from crowd.current to the last particle
+  Step step, step_with_avx2;  // in the one-particle form: for those that are waiting
   void (*record)(const void* physics, const Crowd&, int lane, const Field&, Recorder&);
   void (*clear_padding)(void* state);
 };
@@ -67,16 +68,14 @@ struct Adapter {
     new (static_cast<State*>(crowd.states) + i) State(one.state);
   }
 
-  static void* create(const Parameters& parameters) {
+  static void create(void* physics, const Parameters& parameters) {
     if constexpr (requires { new P(parameters); }) {
-      return new P(parameters);
+      ::new (physics) P(parameters);
     } else if constexpr (std::is_default_constructible_v<P>) {
-      return new P();
-    } else {
-      return nullptr;
+      ::new (physics) P();
     }
   }
-  static void destroy(void* physics) { delete static_cast<P*>(physics); }
+  static void destroy(void* physics) { static_cast<P*>(physics)->~P(); }
 
   static void seed(const void* physics, Crowd& crowd, int i) {
     if constexpr (std::is_default_constructible_v<State>) new (static_cast<State*>(crowd.states) + i) State();
@@ -94,11 +93,15 @@ struct Adapter {
       Batch<State> batch(crowd);
       static_cast<const P*>(physics)->step(batch, field, dt);
     } else if constexpr (steps_one) {
-      for (int i = crowd.current; i < crowd.size; ++i) {
+      for (std::uint32_t waiting = crowd.waiting; waiting != 0;) {
+        const int i = __builtin_ctz(waiting);
+        crowd.waiting = waiting &= waiting - 1;
         crowd.current = i;
-        asm volatile("" ::: "memory");  // nothing of this particle's step may come before that store
+        asm volatile("" ::: "memory");  // nothing of this particle's step may come before those stores
+        field.cue.next = field.cue.first;
+        field.cue.lane = i;
         One one = take(crowd, i);
-        Random random = crowd.random(i);
+        Random random = crowd.random(i, &crowd.first_words[i]);
         static_cast<const P*>(physics)->step(one, field, dt, random);
         if (*crowd.interrupted) return;
         put_back(one, crowd, i);
@@ -109,12 +112,6 @@ struct Adapter {
   [[gnu::target("avx2"), gnu::flatten]] static void step_with_avx2(const void* physics, Crowd& crowd,
                                                                    const Field& field, double dt) {
     step(physics, crowd, field, dt);
-  }
-  static constexpr Entry::Step widest_step() {
-    if constexpr (steps_batch)
-      return step_with_avx2;
-    else
-      return step;
   }
 
   static void record(const void* physics, const Crowd& crowd, int i, const Field& field, Recorder& out) {
@@ -154,11 +151,13 @@ constexpr Entry entry_of() {
       "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const`");
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
           A::steps_batch,
+          sizeof(P),
+          alignof(P),
           A::create,
           A::destroy,
           A::seed,
           A::step,
-          A::widest_step(),
+          A::step_with_avx2,
           A::record,
           A::clear_padding};
 }

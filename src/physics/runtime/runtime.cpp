@@ -10,8 +10,14 @@
 namespace tidewright {
 
 void Random::refill() {
+  detail::FirstWords* const kept = drawn_ == 0 ? kept_ : nullptr;
+  if (kept && kept->when == when_ && kept->who == who_ && kept->seed == seed_ && kept->made) {
+    for (int i = 0; i < 4; ++i) words_[i] = kept->words[i];
+    return;
+  }
   const auto block = r123::Philox4x64()({{who_, when_, drawn_ / 4, 0}}, {{seed_, 0}});
   for (int i = 0; i < 4; ++i) words_[i] = block[i];
+  if (kept) *kept = {true, seed_, who_, when_, {block[0], block[1], block[2], block[3]}};
 }
 
 double Random::normal() {

@@ -1,4 +1,6 @@
 // No result depends on bricks, halos, legs, batches, time limits or the processor.
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "physics/prepare.hpp"
@@ -122,6 +124,54 @@ TEST(Bits, OfAStepThatNoBatchCouldForesee) {
     })");
     expect_same_bits_however_traced(test);
   }
+}
+
+TEST(Bits, OfAStepWhoseQuestionsDifferFromParticleToParticle) {
+  for (Case test :
+       {synthetic("vortices"), awkward_sphere(even_axis(0, 10, 36, 360), even_axis(-90, 10, 19))}) {
+    test.use_physics(R"(
+      struct State { double sum; };
+      void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
+        for (int turn = 0; turn < 1 + p.id % 11; ++turn) {
+          p.state.sum += random.uniform();
+          p.position[0] += 1e-3 * random.normal();
+          if (random.uniform() < 0.3) tw::midpoint(p, field, p.id % 2 ? dt / 9 : dt / 7);
+          else p.state.sum += field.wind(p.position, p.time + dt / 3)[1];
+        }
+      }
+      void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+        out.position(p);
+        out("sum", p.state.sum);
+      })");
+    expect_same_bits_however_traced(test);
+  }
+}
+
+TEST(AStep, IsCutShortOnlyIfThatLeavesNothingBehind) {
+  const auto steps_cut_short = [](std::string_view before, std::string_view after) {
+    volatile int unfinished = 0;
+    Case test = synthetic("vortices", {"tuning.brick=[99,99,99]"});
+    test.use_physics(fmt::format(R"(
+      mutable int member = 0;
+      static inline int global = 0;
+      void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {{
+        volatile int& unfinished = *reinterpret_cast<int*>({});
+        unfinished = unfinished + 1;
+        {};
+        p.position[0] += 1e-3;
+        tw::rk4(p, field, dt);
+        {};
+        unfinished = unfinished - 1;
+      }})",
+                                 std::bit_cast<std::uintptr_t>(&unfinished), before, after));
+    trace(test);
+    return int{unfinished};
+  };
+  EXPECT_GT(steps_cut_short("", ""), 0);
+  EXPECT_EQ(steps_cut_short("++member", "--member"), 0);
+  EXPECT_EQ(steps_cut_short("++global", "--global"), 0);
+  EXPECT_EQ(steps_cut_short("void* volatile held = std::malloc(8)", "std::free(held)"), 0);
+  EXPECT_EQ(steps_cut_short("char* volatile held = new char", "delete held"), 0);
 }
 
 TEST(Bits, OfAStepThatReadsAndMovesFar) {
