@@ -47,6 +47,7 @@ class Routes {
   NodeId self_ = no_node;
   membership::Nodes crew_;
   std::vector<Way> ways_;
+  std::array<std::size_t, 2> radices_{};  // 0 for two legs
   std::vector<NodeId> neighbours_;
 };
 
