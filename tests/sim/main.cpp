@@ -50,6 +50,7 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   command.add_option("--faults-from-s", options.faults_from_s, "After submission");
   command.add_option("--faults-until-s", options.faults_until_s, "After submission");
   command.add_option("--readers", options.readers, "Clients that each read a trajectory about once a second");
+  command.add_option("--report-s", options.report_s, "Print the costs so far this often");
   command.add_option("--seed", options.seed);
   command.add_flag("--log", options.show_logs, "Print every node's log");
 }

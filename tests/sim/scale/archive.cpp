@@ -7,6 +7,7 @@ namespace tidewright::sim {
 namespace {
 
 constexpr Duration seek_time = 5ms;
+constexpr std::int32_t rows_min = 12;  // or a brick would have several parts in each level
 
 Archive* open_archive = nullptr;
 
@@ -31,7 +32,7 @@ field::Description Archive::describe() const {
   field::Description files = whole_.field();
   files.flow = field::Flow::files;
   const std::int32_t strips = divide_up(points(job_.full.field, 2), points(files, 2));
-  const std::int32_t rows = divide_up(points(files, 1), strips);
+  const std::int32_t rows = std::max<std::int32_t>(divide_up(points(files, 1), strips), rows_min);
   files.files.layouts = {{.slab = {points(files, 0), rows, 1}}};
   const field::Files::Member member{{{"archive"}},
                                     std::vector(files.variables.size(), std::vector<field::Stretch>(1))};

@@ -22,7 +22,7 @@ class Archive {
   Archive(const Archive&) = delete;
   ~Archive();
 
-  // The small job's field as files, with as many slabs as the full one would have at one for each level.
+  // The small job's field as files, with its levels cut into strips, since it has so few of them.
   field::Description describe() const;
   std::vector<field::SharedSlab> read(const field::Description& files,
                                       const std::vector<field::netcdf::SlabRun>& runs);

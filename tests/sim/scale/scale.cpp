@@ -162,7 +162,13 @@ class LargeRun {
     views_ = 0;
     const Meter meter(world_, cluster_, coordinator());
     const Duration began = world_.now();
-    world_.run_until([&] { return owner.finished(); }, time_max);
+    const Duration period = options_.report_s > 0 ? scaled(1s, options_.report_s) : time_max;
+    while (!world_.run_until([&] { return owner.finished(); }, period) && world_.now() < time_max) {
+      fmt::print("after {:.0f} s, {:.2f}% stepped:\n", seconds(world_.now() - began), percent_stepped());
+      print_loads();
+      meter.print();
+      std::fflush(stdout);
+    }
     TW_TRY(ended);
     if (ended->state != control::JobState::done) return failure("the job failed: " + ended->reason);
     print_outcome(*ended, seconds(world_.now() - began));
@@ -170,14 +176,15 @@ class LargeRun {
     return {};
   }
 
+  double percent_stepped() const {
+    return 100.0 * cluster_.effort().steps / job_.small.job.trajectories() / job_.small.job.timeline.steps;
+  }
+
   void show_progress(const control::JobStatus& status) {
     if (world_.now() < progress_due_) return;
     progress_due_ = world_.now() + 1s;
-    fmt::print(
-        stderr, "{:.2f} s: {}, {:.2f}% stepped, {:.0f}% stored\n", status.elapsed_s,
-        control::name_of(status.state),
-        100.0 * cluster_.effort().steps / job_.small.job.trajectories() / job_.small.job.timeline.steps,
-        100 * status.share_done);
+    fmt::print(stderr, "{:.2f} s: {}, {:.2f}% stepped, {:.0f}% stored\n", status.elapsed_s,
+               control::name_of(status.state), percent_stepped(), 100 * status.share_done);
   }
 
   User& add_user(User::Script script) {
@@ -216,6 +223,8 @@ class LargeRun {
           world_.dice.between(scaled(1s, options_.faults_from_s), scaled(1s, options_.faults_until_s));
       const std::size_t first =
           world_.dice.below(options_.nodes) / options_.nodes_per_machine * options_.nodes_per_machine;
+      fmt::print("node {}'s machine will {} after {:.1f} s\n", first,
+                 fault < options_.losses ? "be lost" : "pause", seconds(at));
       for (std::size_t node = first;
            node < std::min<std::size_t>(first + options_.nodes_per_machine, options_.nodes); ++node) {
         Machine& machine = cluster_.machine(node);
@@ -241,13 +250,17 @@ class LargeRun {
                1.0 * status.counts.hops / status.trajectories, views_);
     fmt::print("  {:.1f} million messages, {:.0f} particles a visit\n", status.counts.messages / 1e6,
                effort.particles * job_.particle_weight() / effort.visits);
+    print_loads();
+  }
+
+  void print_loads() const {
     if (archive_) {
       fmt::print("  the files were read {:.2f} times, and once would take {:.2f} s\n",
                  archive_->bytes_read() / job_.full.field_bytes(),
                  job_.full.field_bytes() / options_.file_mb_s / 1e6);
     } else {
       fmt::print("  {:.2f} times the field's bytes loaded, halos and all\n",
-                 effort.field_bytes_generated * job_.field_byte_weight / job_.full.field_bytes());
+                 cluster_.effort().field_bytes_generated * job_.field_byte_weight / job_.full.field_bytes());
     }
     if (options_.readers > 0) fmt::print("  {} reads, and {} that failed\n", reads_, failed_reads_);
   }

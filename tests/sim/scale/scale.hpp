@@ -34,6 +34,7 @@ struct ScaleOptions {
   std::uint32_t readers = 0;  // each reads one trajectory, and rests a second
 
   std::uint64_t seed = 0;
+  double report_s = 0;  // if not 0, the costs so far are printed this often
   bool show_logs = false;
 };
 
