@@ -20,6 +20,7 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   positive("--particle-weight", options.shrinkage.particles, "Particles that one simulated stands for");
   positive("--step-weight", options.shrinkage.steps, "Steps that one simulated stands for");
   positive("--cell-weight", options.shrinkage.cells, "Cells that one simulated stands for, along each axis");
+  command.add_option("--legs", options.shrinkage.legs, "Trace only this many, planned as part of the whole");
   command.add_option("--rest-us", options.rest_us, "An idle node looks for tasks no more often than this");
 
   command.add_option("--nodes", options.nodes)->check(CLI::Range(2, 16384));

@@ -16,11 +16,18 @@ namespace tidewright::sim {
 namespace {
 
 Result<job::Submission> planned(const std::string& job_file, const std::vector<std::string>& settings,
-                                const job::ClusterShape& cluster) {
+                                const job::ClusterShape& cluster, bool in_files) {
   Result<job::Submission> submission = job::read_job_file(job_file, settings);
   TW_TRY(submission);
   TW_TRY(physics::prepare(*submission));
+  field::Flow& flow = submission->job.field.flow;
+  if (flow == field::Flow::files || submission->job.physics.builtin.empty() ||
+      submission->job.seeding.listed) {
+    return bad_input("only a job with a synthetic field, a built-in physics and no seed file can be shrunk");
+  }
+  const field::Flow formula = std::exchange(flow, in_files ? field::Flow::files : flow);
   TW_TRY(job::complete_plan(submission->job, cluster));
+  flow = formula;
   return submission;
 }
 
@@ -62,13 +69,22 @@ std::size_t Miniature::weigh(platform::Channel channel, ByteView frame) const {
 }
 
 Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> settings,
-                         const job::ClusterShape& cluster, Shrinkage shrinkage) {
-  const Result<job::Submission> whole = planned(job_file, settings, cluster);
+                         const job::ClusterShape& cluster, Shrinkage shrinkage, bool in_files) {
+  const auto set = [&](std::string_view key, const auto& value) {
+    settings.push_back(fmt::format("{}={}", key, value));
+  };
+  const auto list = [](const auto& values) { return fmt::format("[{}]", fmt::join(values, ",")); };
+
+  Result<job::Submission> whole = planned(job_file, settings, cluster, in_files);
   TW_TRY(whole);
-  const job::Job& full = whole->job;
-  if (full.field.flow == field::Flow::files || full.physics.builtin.empty() || full.seeding.listed) {
-    return bad_input("only a job with a synthetic field, a built-in physics and no seed file can be shrunk");
+  const job::Plan plan = whole->job.plan;
+  if (shrinkage.legs > 0 && shrinkage.legs < whole->job.legs()) {
+    set("time.end", whole->job.timeline.time_at(shrinkage.legs * plan.leg_steps));
+    whole = planned(job_file, settings, cluster, in_files);
+    TW_TRY(whole);
+    whole->job.plan = plan;
   }
+  const job::Job& full = whole->job;
   if (full.timeline.record_every % shrinkage.steps != 0) {
     return bad_input(
         fmt::format("--step-weight must divide the {} steps between records", full.timeline.record_every));
@@ -84,10 +100,6 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
     halo.push_back(std::max(1.0, std::ceil(reach * brick.back() / brick_cells)));
   }
   const std::uint64_t shard_size = divide_up(full.plan.shard_size, shrinkage.particles);
-  const auto set = [&](std::string_view key, const auto& value) {
-    settings.push_back(fmt::format("{}={}", key, value));
-  };
-  const auto list = [](const auto& values) { return fmt::format("[{}]", fmt::join(values, ",")); };
   set("field.cells", list(cells));
   set("tuning.brick", list(brick));
   set("tuning.halo", list(halo));
@@ -97,7 +109,7 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
   set("tuning.crew_size", full.plan.crew_size);
   set("particles.count", divide_up(full.seeding.count * shard_size, full.plan.shard_size));
 
-  Result<job::Submission> small = planned(job_file, settings, cluster);
+  Result<job::Submission> small = planned(job_file, settings, cluster, in_files);
   TW_TRY(small);
   const double field_byte_weight = brick_floats(full) / brick_floats(small->job);
   return Miniature{full, std::move(*small), field_byte_weight};

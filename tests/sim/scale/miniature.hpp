@@ -11,6 +11,7 @@ struct Shrinkage {
   std::uint32_t particles = 1;  // that one stands for
   std::uint32_t steps = 1;      // likewise
   std::uint32_t cells = 1;      // likewise, along each axis
+  std::uint32_t legs = 0;       // if not 0, the job ends after this many, but keeps the plan of the whole
 };
 
 struct Miniature {
@@ -24,8 +25,9 @@ struct Miniature {
   std::size_t weigh(platform::Channel channel, ByteView frame) const;
 };
 
-// The job must have a synthetic field and a built-in physics.
+// The job must have a synthetic field and a built-in physics. With `in_files` it is planned as if it read
+// them.
 Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> settings,
-                         const job::ClusterShape& cluster, Shrinkage shrinkage);
+                         const job::ClusterShape& cluster, Shrinkage shrinkage, bool in_files);
 
 }  // namespace tidewright::sim

@@ -120,6 +120,7 @@ class LargeRun {
                fmt::join(full.plan.bricks.cells, "x"));
     fmt::print("simulated as {} trajectories of {} steps\n", job_.small.job.trajectories(),
                job_.small.job.timeline.steps);
+    std::fflush(stdout);
   }
 
   std::size_t coordinator() const { return cluster_.index_of(onlooker_.lead()).value(); }
@@ -295,7 +296,8 @@ class LargeRun {
 Result<> run_at_scale(const ScaleOptions& options) {
   const job::ClusterShape shape{options.nodes, options.nodes * options.threads,
                                 static_cast<std::uint64_t>(options.field_memory_mib * MiB)};
-  Result<Miniature> job = shrink(options.job_file, options.settings, shape, options.shrinkage);
+  Result<Miniature> job =
+      shrink(options.job_file, options.settings, shape, options.shrinkage, options.file_mb_s > 0);
   TW_TRY(job);
   const auto machines = read_machines(options.machines_file);
   TW_TRY(machines);
