@@ -63,6 +63,7 @@ lasting faults, and one chosen kind is drawn more often. It is two lines in `Sab
 |---|---|---|
 | A job stayed `repairing`. The only copy of a leg was on a node that was cut off from both disks that had room. | The node was heard through a relay, so its copy counted, and nothing was traced again. But chunks do not travel through relays. | When no copy has been made for 45 s, the shards that wait for one are traced from their seeds. The coordinator could have forgotten the copy, which is less code; but readers can still reach it, and it may be all there is. |
 | Four mute nodes passed the lead among them, and the two healthy ones never got it. | Those two had never joined, so they looked at etcd only every 4 to 20 s. They saw each new lead late, and so their 18 s of waiting ended last. | After 30 s under a coordinator with a minority, such a node looks as often as the last in the succession would. |
+| A job ran for ever, and it took no fault. One node at a time did all the work, in long tasks. | Its alarms rang later than those of the idle nodes, so it was `slow`. Its shard moved, the leg in hand was lost, and the next home became slow. Found in a second round of such seeds. | A shard that leaves a slow home soon after it came stays twice as long with the next, slow or not. A home that cannot store gets no such grace. |
 
 ## Where the check was wrong
 

@@ -13,6 +13,7 @@ struct NodeFacts {
   // The node had obeyed the pulse sent at this time, and what we know of it is no older.
   Duration as_of{};
   NodeStatus status;
+  bool cannot_store = false;  // some chunk of its own
 };
 
 struct Census {

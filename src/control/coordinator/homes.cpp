@@ -10,6 +10,8 @@ namespace {
 
 // Of one job. Later shards wait here for a home, so that pulses and reports stay far smaller than a frame.
 constexpr std::uint32_t shards_per_node_max = 1024;
+constexpr Duration settled_after =
+    10s;  // a home that turns slow later than this was not made so by a new shard
 
 }  // namespace
 
@@ -127,7 +129,9 @@ bool Homes::is_tended(std::uint32_t index, const Census& census) const {
 
 bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_present) const {
   const auto serves = [&](NodeId node) {
-    return anyone_present ? census.view.present(node) : census.view.alive(node);
+    const bool borne =
+        census.now - shard.chosen_at < shard.slowness_borne && !census.nodes[node].cannot_store;
+    return anyone_present && !borne ? census.view.present(node) : census.view.alive(node);
   };
   if (std::ranges::any_of(shard.homes, serves)) return false;
   // A home that has finished may be heard before the holders of its last chunk are.
@@ -136,6 +140,13 @@ bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_pre
   // However long that takes, the order is not lost until the node has answered a later pulse.
   return census.nodes[shard.chosen].as_of > shard.chosen_at &&
          census.now - shard.chosen_at > census.pace.patience();
+}
+
+// Its own work may be what makes each of its homes seem slow, and every move loses the leg in hand.
+void Homes::bear_slowness_longer(Shard& shard, const Census& census) {
+  if (std::ranges::none_of(shard.homes, [&](NodeId home) { return census.view.alive(home); })) return;
+  const Duration stayed = census.now - shard.chosen_at;
+  shard.slowness_borne = stayed > shard.slowness_borne + settled_after ? 0s : 2 * stayed;
 }
 
 void Homes::abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
@@ -236,6 +247,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
 
     std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);
     if (!order) continue;
+    if (homeless) bear_slowness_longer(shard, census);
     shard.chosen = chooser->choose(index, order->holders, homeless ? shard.chosen : shard.homes.front());
     shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got
     shard.chosen_at = census.now;

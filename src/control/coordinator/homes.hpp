@@ -42,11 +42,13 @@ class Homes {
     std::optional<Duration> holed_at;  // since when it has lacked a leg behind later ones
     Duration recalled_at{};
     bool afresh = false;
+    Duration slowness_borne{};  // for how long after `chosen_at` a slow home may keep it
   };
   class Chooser;
 
   bool cluster_has_grown(std::size_t present, Duration now);
   bool needs_home(const Shard& shard, const Census& census, bool anyone_present) const;
+  static void bear_slowness_longer(Shard& shard, const Census& census);
   void abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
                            OrdersByNode& orders);
   void recall_to_hole(std::uint32_t index, const Catalog& catalog, const Census& census,

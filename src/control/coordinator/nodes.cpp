@@ -105,6 +105,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
     if (detector_.refused(other, node, now)) links_.send(view().members[other].address, Probe{});
   }
 
+  facts_[node].cannot_store = !report.store_troubles.empty();
   NodeStatus& status = facts_[node].status;
   status.time_spent = report.time_spent;
   status.disk = report.disk;

@@ -252,5 +252,18 @@ TEST(Regression, NodesThatHaveNeverJoinedGetATurnToLead) {
   }
 }
 
+TEST(Regression, WhicheverNodeDoesTheWorkSeemsSlow) {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"});
+  // One home steps it all, for 10 s a leg, in tasks so long that its alarms ring late.
+  scenario.errands[0].job = sample_job(R"(
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
+      time = {start = 0, end = 2, step = 0.03125, record_every = 0.125}
+      particles.count = 96
+      physics.name = "rk4"
+      tuning = {brick = [4, 4, 4], shard_size = 96, leg_steps = 32, crew_size = 1})");
+  scenario.costs = {.step_ns = 20e9 / scenario.steps(), .task_max = 100ms};
+  EXPECT_SOUND(tell(scenario, {}));
+}
+
 }  // namespace
 }  // namespace tidewright::sim
