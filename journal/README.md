@@ -36,6 +36,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
 - [Bugs that the simulator found](bugs-the-simulator-found.md)
 - [The promise check](the-promise-check.md)
+- [Bounds that the fault tests could not find](missing-bounds.md)
 
 **What users see**
 - [Near a pole, only the step changes coordinates](the-poles.md)

@@ -22,7 +22,7 @@ It showed the jet's collapse at 256 nodes. But it sent a quarter as many frames 
 ## Fitted, and then predicting
 
 We fitted by hand to where the real nodes' time went at 16 and 64 nodes: 38 ns a step for the vortices and 30 for the jet, 60 µs a frame and 3 ns a byte.
-By then crowds were kept in their homes' groups, so this is other code (c7a7241). The real runs used working copies close to it.
+By then crowds were kept in their homes' groups, so this is other code: c7a7241, before it was rebased. The real runs used working copies close to it.
 
 ```
 tidewright-sim scale bench/workloads/vortices.toml --nodes 1000 --set particles.count=12288000 --nodes-per-machine 8 --speed-spread 1.3 \
