@@ -3,7 +3,6 @@
 #include <filesystem>
 
 #include "cli/commands.hpp"
-#include "physics/child.hpp"
 
 namespace {
 
@@ -24,7 +23,6 @@ tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
 int main(int argc, char** argv) {
   using namespace tidewright;
   std::signal(SIGPIPE, SIG_IGN);
-  if (argc == 2 && std::string_view(argv[1]) == physics::child_command) return physics::step_for_parent();
 
   CLI::App app("Traces particles through wind fields too large for one machine.", "tidewright");
   app.set_version_flag("--version", TIDEWRIGHT_VERSION);

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 #include <cmath>
-#include "base/shared_memory.hpp"
-#include "physics/child.hpp"
 
 namespace tidewright::node {
 namespace {
@@ -56,7 +54,6 @@ void Tracing::start(JobId id, job::SharedJob job) {
   Run run{.particles = job->trajectories(), .frames_before = platform_.network.frames_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
-    if (physics_runs_in_child() && job->physics.builtin.empty()) program = physics::program_in_children(job);
     run.traversal = std::make_unique<traversal::Traversal>(
         traversal::Surroundings{platform_, exchange_, cache_, files_, keeper_, settings_.threads,
                                 settings_.visit_time_max},

@@ -6,7 +6,6 @@
 
 #include "base/bytes.hpp"
 #include "base/result.hpp"
-#include "base/shared_memory.hpp"
 
 namespace tidewright::supply {
 namespace {
@@ -20,9 +19,8 @@ std::size_t round_up(std::size_t size, std::size_t unit) { return (size + unit -
 
 Arena::Arena(std::size_t bytes)
     : bytes_(bytes),
-      mapping_(physics_runs_in_child() ? map_shared(bytes + huge_page)
-                                       : mmap(nullptr, bytes + huge_page, PROT_READ | PROT_WRITE,
-                                              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)),
+      mapping_(mmap(nullptr, bytes + huge_page, PROT_READ | PROT_WRITE,
+                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)),
       gaps_{{0, bytes}} {
   TW_CHECK(mapping_ != MAP_FAILED);
   const auto address = reinterpret_cast<std::uintptr_t>(mapping_);
@@ -30,10 +28,7 @@ Arena::Arena(std::size_t bytes)
   madvise(base_, bytes / huge_page * huge_page, MADV_HUGEPAGE);
 }
 
-Arena::~Arena() {
-  forget_shared(mapping_);
-  munmap(mapping_, bytes_ + huge_page);
-}
+Arena::~Arena() { munmap(mapping_, bytes_ + huge_page); }
 
 std::shared_ptr<float> Arena::allocate(std::size_t bytes) {
   bytes = round_up(bytes, cache_line);
