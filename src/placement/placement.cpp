@@ -3,8 +3,6 @@
 #include <limits>
 #include <utility>
 
-#include "placement/scouts.hpp"
-
 namespace tidewright::placement {
 namespace {
 
@@ -16,7 +14,6 @@ constexpr double price_if_used = 0.25;
 constexpr double price_if_used_before = 0.7;
 constexpr double price_to_open = 2;
 constexpr double price_to_skip = 0.15;  // each replica passed over, so that senders open the same ones
-constexpr double replicas_per_share = 4;
 constexpr double replica_handicap = 1.25;
 
 // Below this share of what a node sends, a stream's prices rise in proportion.
@@ -78,20 +75,6 @@ void Placement::begin_window(Streams& streams, std::uint32_t window, std::uint32
                 : 1;
 }
 
-// Scouts went to owners, so this node has seen all that its own bricks will send on. A brick that will get
-// more than a node's fair share from here has its replicas opened now, at no price.
-void Placement::foresee(Streams& streams, const Owners::Servers& servers, std::uint32_t member) {
-  const std::uint64_t circle = servers.circle.size();
-  for (const auto& [brick, work_us] : streams.foreseen_us[streams.window]) {
-    const auto replicas = static_cast<std::uint64_t>(
-        std::min<double>(replicas_per_share * work_us / (streams.work_us + 1), circle));
-    const std::uint64_t first = scatter(member, brick) >> 1;
-    for (std::uint64_t turn = 0; turn < replicas; ++turn)
-      streams.by_brick[brick].used |= std::uint64_t{1} << (first + turn) % circle;
-  }
-  streams.foreseen_us.erase(streams.foreseen_us.begin(), streams.foreseen_us.upper_bound(streams.window));
-}
-
 // A home sees one node's share of a crowd, and a replica one circle's.
 double Placement::nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const {
   const auto nodes = static_cast<double>(servers.present.size());
@@ -110,14 +93,7 @@ NodeId Placement::choose(const Parcel& parcel, const Here& here) {
   const Owners::Servers& servers =
       parcel.stays_in_group ? owners_.group_of(parcel.member) : owners_.servers_of(parcel.member);
   Streams& streams = streams_[parcel.member];
-  if (parcel.window > streams.window && parcel.scouts) {
-    streams.foreseen_us[parcel.window][parcel.brick] += parcel.work_us * particles_per_scout;
-    return owners_.owner(servers, parcel.member, parcel.brick);
-  }
-  if (parcel.window > streams.window) {
-    begin_window(streams, parcel.window, parcel.member);
-    foresee(streams, servers, parcel.member);
-  }
+  if (parcel.window > streams.window) begin_window(streams, parcel.window, parcel.member);
   Stream& stream = streams.by_brick[parcel.brick];
   stream.particles += parcel.particles;
   stream.work_us += parcel.work_us;

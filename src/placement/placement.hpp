@@ -25,7 +25,6 @@ class Placement {
     double work_us = 0;
     std::optional<field::BrickIndex> from;  // where they were stepped; nothing if their home releases them
     bool stays_in_group = false;            // which then has an owner of its own for every brick
-    bool scouts = false;
   };
   // How things stand on this node.
   struct Here {
@@ -62,11 +61,8 @@ class Placement {
     std::unordered_map<field::BrickIndex, Stream> by_brick;
     double work_us = 0;
     std::uint32_t window = 0;
-    // The cluster's work in each brick, as the scouts found it, for windows that the crowd has not begun.
-    std::map<std::uint32_t, std::map<field::BrickIndex, double>> foreseen_us;
   };
 
-  void foresee(Streams& streams, const Owners::Servers& servers, std::uint32_t member);
   void begin_window(Streams& streams, std::uint32_t window, std::uint32_t member);
   double nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const;
   Backlog backlog(NodeId node, const Here& here, double unknown_us) const;

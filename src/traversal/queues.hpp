@@ -13,7 +13,6 @@ struct QueueKey {
   std::uint32_t window = 0;
   std::uint32_t member = 0;
   field::BrickIndex brick = 0;
-  bool scouts = false;
 
   auto operator<=>(const QueueKey&) const = default;
 };

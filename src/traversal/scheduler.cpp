@@ -43,8 +43,7 @@ void Scheduler::survey() {
   holding_back_ = false;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
-    bool ready =
-        room_ahead || key.window == frontier_[key.member] || is_resident(key, queue) || is_scouting(key);
+    bool ready = room_ahead || key.window == frontier_[key.member] || is_resident(key, queue);
     if (kit_.from_files())
       ready = ready && key.window <= frontier_[key.member] + lead_max &&
               fetcher_.prepare(key, queue, pins_left) && !resting;
@@ -60,10 +59,10 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
   constexpr std::size_t visits_max = 32;
   constexpr double visit_ns_max = 2e6;  // so that messages do not wait long
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
-  std::ranges::partial_sort(candidates_, last, {}, [&](Queues::Map::iterator entry) {
+  std::ranges::partial_sort(candidates_, last, {}, [](Queues::Map::iterator entry) {
     const auto& [key, queue] = *entry;
-    return std::tuple(!is_scouting(key), key.window, key.member,
-                      -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key.brick);
+    return std::tuple(key.window, key.member, -static_cast<std::ptrdiff_t>(queue.particles.bytes()),
+                      key.brick);
   });
 
   std::vector<Work::Visit> visits;

@@ -51,9 +51,6 @@ class Scheduler {
   }
 
  private:
-  bool is_scouting(QueueKey key) const {
-    return key.scouts && key.window <= frontier_.at(key.member) + placement::scouts_lead_windows;
-  }
   bool is_resident(QueueKey key, Queue& queue) const;
 
   const Kit& kit_;

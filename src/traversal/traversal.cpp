@@ -51,7 +51,7 @@ void Traversal::take_particles(ByteView letter) {
       head.brick >= kit_->bricks.count() || particles.size() % kit_->particle_bytes != 0)
     return;
   scheduler_.hear_visit_ns(head.brick, head.visit_ns);
-  scheduler_.add({head.window, head.member, head.brick, placement::is_scout(particles)}, particles);
+  scheduler_.add({head.window, head.member, head.brick}, particles);
 }
 
 void Traversal::take_results(exchange::Topic topic, ByteView items) {
@@ -75,7 +75,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   if (rounds < shedding_rounds || now < next_shedding_ || around_.exchange.crowded()) return;
   next_shedding_ = now + around_.exchange.batch_delay();
   const Work::Visit excess = scheduler_.take_excess();
-  const auto [window, member, brick, scouts] = excess.queue;
+  const auto [window, member, brick] = excess.queue;
   Bins bins;
   Bytes room;
   for (ByteView rest = excess.particles.joined(room); !rest.empty();
@@ -137,12 +137,13 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
     const auto count = static_cast<std::uint32_t>(piece.size() / kit_->particle_bytes);
     const auto work_us = count * visit_ns / 1000;
     const double backlog_us = scheduler_.backlog_ns() / 1000 / around_.threads;
-    const NodeId node = to.stays_home ? self_
-                                      : placement_.choose({member, to.window, to.brick, count, work_us, from,
-                                                           to.stays_in_group, to.scouts},
-                                                          {backlog_us, scheduler_.typical_visit_ns()});
+    const NodeId node =
+        to.stays_home
+            ? self_
+            : placement_.choose({member, to.window, to.brick, count, work_us, from, to.stays_in_group},
+                                {backlog_us, scheduler_.typical_visit_ns()});
     if (node == self_) {
-      scheduler_.add({to.window, member, to.brick, to.scouts}, piece);
+      scheduler_.add({to.window, member, to.brick}, piece);
       scheduler_.add_backlog(count * visit_ns);
       return;
     }

@@ -18,7 +18,7 @@ Task::Effort Work::run() {
     for (Bins* bins : {&bench->departures, &bench->records, &bench->arrivals}) bins->clear();
   for (current_ = 0; current_ < visits.size() && !error; ++current_) {
     Visit& visit = visits[current_];
-    const auto [window, member, brick, scouts] = visit.queue;
+    const auto [window, member, brick] = visit.queue;
     const auto steps = bench->stepper->advance(
         {member, window, brick, visit.particles.joined(bench->joined), visit_time_max}, *this, *this);
     if (!steps) error = steps.error();

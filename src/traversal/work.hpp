@@ -2,7 +2,6 @@
 #pragma once
 
 #include "ledger/ledger.hpp"
-#include "placement/scouts.hpp"
 #include "platform/clock.hpp"
 #include "traversal/bins.hpp"
 #include "traversal/kit.hpp"
@@ -14,21 +13,21 @@ namespace tidewright::traversal {
 // The key of a bin of departing particles.
 struct Departure {
   std::uint32_t window;
-  field::BrickIndex brick : 29;
-  bool stays_home : 1, stays_in_group : 1, scouts : 1;
+  field::BrickIndex brick : 30;
+  bool stays_home : 1, stays_in_group : 1;
 
   static Departure of(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
     const auto flags = load<std::uint8_t>(&particle[offsetof(job::ParticleHeader, flags)]);
     return {window, brick, (flags & job::ParticleHeader::stays_home) != 0,
-            (flags & job::ParticleHeader::stays_in_group) != 0, placement::is_scout(particle)};
+            (flags & job::ParticleHeader::stays_in_group) != 0};
   }
   std::uint64_t key() const {
-    return std::uint64_t{window} << 32 | std::uint64_t{brick} << 3 | (scouts ? 4 : 0) |
-           (stays_in_group ? 2 : 0) | (stays_home ? 1 : 0);
+    return std::uint64_t{window} << 32 | std::uint64_t{brick} << 2 | (stays_in_group ? 2 : 0) |
+           (stays_home ? 1 : 0);
   }
   static Departure of(std::uint64_t key) {
-    return {static_cast<std::uint32_t>(key >> 32), static_cast<std::uint32_t>(key) >> 3, (key & 1) != 0,
-            (key & 2) != 0, (key & 4) != 0};
+    return {static_cast<std::uint32_t>(key >> 32), static_cast<std::uint32_t>(key) >> 2, (key & 1) != 0,
+            (key & 2) != 0};
   }
 };
 
