@@ -10,8 +10,8 @@
 namespace tidewright::job {
 namespace {
 
-// Two snapshots of a brick this large fit a core's second-level cache.
-constexpr std::uint64_t brick_cells_max = 32 * 32 * 32;
+// Larger bricks have less halo and fewer visits, but beyond this they miss the processor's cache too often.
+constexpr std::uint64_t brick_cells_max = 64 * 32 * 32;
 // Below this, halos and hops cost more than finer balance gains.
 constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
 constexpr std::uint64_t bricks_per_node = 8;
@@ -50,16 +50,7 @@ std::uint32_t choose_crew_size(const Job& job, const ClusterShape& cluster) {
       std::clamp<double>(std::max(to_hold, static_cast<double>(team) / copies_max), crew_size_min, 1e6));
 }
 
-// The side that the wind takes longest to cross. Thin bricks are mostly halo, so no wind counts as very slow.
-// Of equal sides the last, so that rows along x stay long.
-int slowest_side(const field::Index& cells, const field::Vec& speed_max) {
-  const double least = std::max(std::ranges::max(speed_max) / 4, 1e-300);
-  return std::ranges::max({2, 1, 0}, {}, [&](int axis) {
-    return cells[axis] > 1 ? cells[axis] * (least / std::max(speed_max[axis], least)) : 0;
-  });
-}
-
-// Halves sides until bricks fit the cache, the field memory and the number of nodes.
+// Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   field::Index cells = job.plan.bricks.cells;
   const bool given = cells[0] > 0;
@@ -78,8 +69,9 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
       if (fits && (bricks.count() >= bricks_per_node * crew || volume <= brick_cells_min)) break;
     }
-    std::int32_t& side = cells[slowest_side(cells, job.field.speed_max)];
-    side = (side + 1) / 2;
+    // Of equal sides the last, so that rows along x stay long.
+    std::int32_t& longest = *std::max_element(cells.rbegin(), cells.rend());
+    longest = (longest + 1) / 2;
   }
   return with_halo(job, cells);
 }
