@@ -14,15 +14,16 @@ constexpr double price_if_used = 0.25;
 constexpr double price_if_used_before = 0.7;
 constexpr double price_to_open = 2;
 constexpr double price_to_skip = 0.15;  // each replica passed over, so that senders open the same ones
+constexpr double price_to_leave = 1;    // a replica that is this node saves the hop
 constexpr double replica_handicap = 1.25;
 
 // Below this share of what a node sends, a stream's prices rise in proportion.
-constexpr double trickle_share = 0.08;
+constexpr double trickle_share = 0.03;
 // Fewer particles than this say nothing of a crowd.
 constexpr double crowd_particles_min = 6;
 
 // Once nodes have loaded their share of the field this many times over, loads grow dearer.
-constexpr double loads_wanted = 1.9;
+constexpr double loads_wanted = 2.1;
 constexpr double thrift_max = 8;
 // A larger team needs more replicas than that allows, and would starve if they were priced out.
 constexpr NodeId thrifty_team_max = 48;
@@ -89,6 +90,11 @@ Placement::Backlog Placement::backlog(NodeId node, const Here& here, double unkn
   return known;
 }
 
+bool Placement::is_replica(const Owners::Servers& servers, const Stream& stream) const {
+  const auto self = std::ranges::find(servers.circle, self_);
+  return self != servers.circle.end() && (stream.used >> (self - servers.circle.begin()) & 1) != 0;
+}
+
 NodeId Placement::choose(const Parcel& parcel, const Here& here) {
   const Owners::Servers& servers =
       parcel.stays_in_group ? owners_.group_of(parcel.member) : owners_.servers_of(parcel.member);
@@ -106,6 +112,9 @@ NodeId Placement::choose(const Parcel& parcel, const Here& here) {
   const double crowd = stream.particles < crowd_particles_min ? 0 : stream.cluster_work_us / all_us;
   const NodeId owner = owners_.owner(servers, parcel.member, parcel.brick);
   Backlog owners = backlog(owner, here, crowd * bare_round > round ? no_room : 0);
+  if (owner != self_ && is_replica(servers, stream) &&
+      here.backlog_us < owners.now_us + round * price_to_leave)
+    return self_;
   if (owners.now_us <= round * price_if_used) return owner;
 
   NodeId best = owners.now_us < no_room ? owner : self_;
@@ -122,7 +131,7 @@ NodeId Placement::choose(const Parcel& parcel, const Here& here) {
     const bool used = (stream.used & bit) != 0;
     double gain_us = used ? owners.now_us : lasting_us(owners);
     if (used) {
-      gain_us -= node == self_ ? 0 : round * price_if_used;
+      gain_us -= round * (node == self_ ? -price_to_leave : price_if_used);
     } else if ((stream.used_before & bit) != 0) {
       gain_us -= load_us * price_if_used_before;
     } else {

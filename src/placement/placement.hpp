@@ -65,6 +65,7 @@ class Placement {
 
   void begin_window(Streams& streams, std::uint32_t window, std::uint32_t member);
   double nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const;
+  bool is_replica(const Owners::Servers& servers, const Stream& stream) const;  // this node
   Backlog backlog(NodeId node, const Here& here, double unknown_us) const;
 
   const field::Bricks& bricks_;
