@@ -44,7 +44,7 @@ then), so it is 5.
 ## 4. Thrift
 
 On a contended host, nodes really are uneven from moment to moment, and the jet loaded the field 2.7-3.0 times. Halos alone account for 1.4.
-So each frame also says how much its sender has loaded, and beyond 1.9 times all prices rise, up to eightfold.
+So each frame also says how much its sender has loaded, and beyond 1.9 times (now 2.1) all prices rise, up to eightfold.
 [performance.md](../docs/performance.md) has the result.
 
 ## Order of work within a node
@@ -53,7 +53,37 @@ We guessed that letting a long queue of a later window pass a short one of the o
 particles spread over more windows: 49 particles a visit when a window's age was worth a factor of 4, and 83 when strictly oldest first
 (vortices 7.5 s and 6.8 s). Strict order is also simpler, and replaced the special case for slow physics.
 
-## Not built
+## 5. On real machines: larger bricks, and stay where you are
 
-**Scouts.** They would load bricks ahead of the crowd, and room in the cache is just what we are short of. The design calls for them only if
-reaction falls short. Beyond 48 nodes it did, and [scaling.md](../docs/scaling.md) says what was done there.
+On one machine the jet's nodes were idle for a sixth of the time. On cloud machines it was a third: the busiest tenth stepped twice as long as the
+idlest. We ran four clusters of 32 nodes side by side, each with the same jobs in a random order. Cells give the mean of the four, and their range.
+
+| The jet to time 10 | Seconds | Hops a particle |
+|---|---|---|
+| Bricks of 32 x 32 x 32 | 7.7 (6.6-8.2) | 145 |
+| 64 x 32 x 16, shaped by the wind's speeds (74b6ca5) | 7.9 (7.2-8.4), and 7.6 (7.0-8.1) | 114 |
+| 128 x 32 x 16 | 6.8 (6.6-7.1) | 97 |
+| 64 x 32 x 32 | 6.4 (5.0-7.2) | 112 |
+
+**Wrong guess.** We were sure that hops were the cost, and shaped bricks to have fewer. That saved a fifth of the hops and no time. Size did help.
+We think that is because a larger brick has less halo, which leaves more of the allowed loading for replicas, and its streams are heavier.
+The plume (6.6 s and 6.5) and the vortices (7.3 and 7.4) did not care. Twice as large again cost the vortices 7%.
+
+| The jet to time 20 | Seconds | Field loaded |
+|---|---|---|
+| 64 x 32 x 16 | 15.4 (14.0-18.0) | 2.03 |
+| 64 x 32 x 32 | 14.4 (13.0-16.8) | 2.07 |
+| A node that is a replica keeps its particles, unless it is a round busier than the owner | 13.7 (13.1-14.5) | 2.04 |
+| and thrift begins at 2.15 | 13.3 (12.2-15.8) | 2.25 |
+| **and a trickle is 3% of a node's traffic, not 8%** | **12.5 (11.7-14.1)** | 2.25 |
+| Instead: one list of replicas for a whole block | 14.0 (13.2-14.5) | 2.27 |
+| Instead: prices fall while little has been loaded | 13.9 (12.5-16.1) | 2.27 |
+| Instead: a batch delay of 7 ms, not 4.8 | 13.4 (12.5-15.4) | 2.23 |
+
+Each step is small beside the spread, and we chose the best of many, so the last figure flatters. [performance.md](../docs/performance.md) has fresh runs.
+Thrift begins at 2.1, to keep clear of the limit of 2.5.
+
+**Thrift can starve a team.** Four crews of 64 nodes need more replicas than it allows. Their prices rose to the ceiling, and the jet to time 15 took 28 s,
+against 14 s in crews of 25 (one run each). It now applies only to teams of up to 48.
+
+[Scouts](scouts.md) were the other way to find hot bricks.
