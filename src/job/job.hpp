@@ -72,8 +72,9 @@ struct Plan {
   std::uint32_t shard_size = 0;  // trajectories; a member's last shard may have fewer
   Step leg_steps = 0;
   std::uint32_t crew_size = 0;  // the fewest nodes that share one copy of a member's field
+  bool rolls_back = false;  // after a failure, where the default is to resend
 
-  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size); }
+  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size, rolls_back); }
 };
 
 struct TrajectoryRange {

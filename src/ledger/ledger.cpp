@@ -197,6 +197,19 @@ void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
                        doubted);
 }
 
+void Ledger::roll_back(std::uint32_t member) {
+  Bytes others;
+  for (std::size_t at = 0; at < released_.size(); at += job_.particle_bytes())
+    if (load<ParticleHeader>(&released_[at]).trajectory / job_.seeding.count != member)
+      append(others, ByteView(released_).subspan(at, job_.particle_bytes()));
+  released_ = std::move(others);
+  for (auto& [number, shard] : shards_) {
+    if (!shard.home || job_.member_of_shard(number) != member) continue;
+    shard.home->doubt();
+    shard.home->spend(std::numeric_limits<double>::infinity(), platform_.clock.now());
+  }
+}
+
 // A node also relays for the teams that share its group.
 void Ledger::note_failure(NodeId node, std::size_t nodes) {
   const membership::Groups groups(nodes);

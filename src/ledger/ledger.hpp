@@ -51,6 +51,8 @@ class Ledger {
   void hear(const job::Pulse& pulse, platform::Duration quiet);
   // `node`, of `nodes`, has failed. Particles and results of the members that it served may be lost.
   void note_failure(NodeId node, std::size_t nodes);
+  // Starts every leg that the member's homes are owed again, at once.
+  void roll_back(std::uint32_t member);
 
   // Particles that are to be stepped, for the caller to take away.
   Bytes& released() { return released_; }

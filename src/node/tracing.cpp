@@ -43,8 +43,7 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
     if (!run.traversal) continue;
     run.traversal->set_view(view_);
     for (NodeId node = 0; node < before->members.size(); ++node)
-      if (node != self && view_->has_lost(node, *before))
-        run.traversal->ledger().note_failure(node, view_->members.size());
+      if (node != self && view_->has_lost(node, *before)) run.traversal->note_failure(node, *view_);
   }
   set_pace();
 }

@@ -11,6 +11,7 @@ struct [[gnu::packed]] ParticlesHead {
   std::uint32_t window, member;
   field::BrickIndex brick;
   float visit_ns;  // what the sender found one particle's visit there to take; 0 if it has made none
+  std::uint64_t rolled_back_at;  // the version of the view in which the member was last rolled back
 };
 
 }  // namespace tidewright::traversal

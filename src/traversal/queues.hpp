@@ -46,6 +46,14 @@ class Queues {
     return taken;
   }
 
+  void drop(std::uint32_t member) {
+    for (auto queue = queues_.begin(); queue != queues_.end();) {
+      const auto next = std::next(queue);
+      if (queue->first.member == member) take(queue, bytes_);
+      queue = next;
+    }
+  }
+
   std::size_t bytes() const { return bytes_; }
   Map::iterator begin() { return queues_.begin(); }
   Map::iterator end() { return queues_.end(); }

@@ -19,6 +19,7 @@ class Scheduler {
   Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange, Fetcher& fetcher);
 
   void add(QueueKey key, ByteView particles) { queues_.add(key, particles); }
+  void drop(std::uint32_t member) { queues_.drop(member); }
   // Finds what can be stepped now. What follows speaks of the last survey.
   void survey();
   // A task's worth of visits, or none. They count as held here until `finish`.

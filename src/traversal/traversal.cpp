@@ -43,6 +43,23 @@ void Traversal::set_view(std::shared_ptr<const membership::View> view) {
   placement_.set_view(std::move(view), self_);
 }
 
+void Traversal::note_failure(NodeId node, const membership::View& view) {
+  if (!kit_->job->plan.rolls_back) return ledger_.note_failure(node, view.members.size());
+  const std::uint32_t members = kit_->job->field.members;
+  for (std::uint32_t member = 0; member < members; ++member)
+    if (placement::team_of(member, members, view.members.size()).includes(node))
+      roll_back(member, view.version);
+}
+
+// Every particle of the member is dropped, and homes start all that they are owed again. The news also
+// travels with particles, so that nodes agree on it whichever views they have seen.
+void Traversal::roll_back(std::uint32_t member, std::uint64_t version) {
+  if (version <= rolled_back_at_[member]) return;
+  rolled_back_at_[member] = version;
+  scheduler_.drop(member);
+  ledger_.roll_back(member);
+}
+
 void Traversal::take_particles(ByteView letter) {
   if (letter.size() <= sizeof(ParticlesHead)) return;
   const auto head = load<ParticlesHead>(letter.data());
@@ -50,6 +67,8 @@ void Traversal::take_particles(ByteView letter) {
   if (head.window >= kit_->windows.count() || head.member >= kit_->job->field.members ||
       head.brick >= kit_->bricks.count() || particles.size() % kit_->particle_bytes != 0)
     return;
+  roll_back(head.member, head.rolled_back_at);
+  if (head.rolled_back_at < rolled_back_at_[std::uint32_t{head.member}]) return;
   scheduler_.hear_visit_ns(head.brick, head.visit_ns);
   scheduler_.add({head.window, head.member, head.brick}, particles);
 }
@@ -148,10 +167,11 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
       return;
     }
     around_.exchange.add_work(node, static_cast<std::uint32_t>(std::min(work_us / around_.threads + 1, 1e8)));
-    around_.exchange.send(node, from ? exchange::Topic::particles : exchange::Topic::releases,
-                          bytes_of(ParticlesHead{kit_->id, to.window, member, to.brick,
-                                                 scheduler_.measured_visit_ns(to.brick)}),
-                          piece);
+    around_.exchange.send(
+        node, from ? exchange::Topic::particles : exchange::Topic::releases,
+        bytes_of(ParticlesHead{kit_->id, to.window, member, to.brick, scheduler_.measured_visit_ns(to.brick),
+                               rolled_back_at_[member]}),
+        piece);
     if (from) counts_.hops += count;
   });
 }
@@ -168,6 +188,7 @@ std::unique_ptr<Work> Traversal::next_work() {
   auto work = std::make_unique<Work>(kit_, around_.cache, around_.platform.clock);
   if (sealing) work->sealing.emplace(std::move(*sealing));
   work->seeding = std::move(seeding);
+  if (!visits.empty()) work->rolled_back_at = rolled_back_at_[visits.front().queue.member];
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
   if (idle_benches_.empty()) idle_benches_.push_back(std::make_unique<Workbench>(kit_->program->stepper()));
@@ -193,6 +214,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
 
   const std::uint32_t member = work.visits.front().queue.member;
   for (const Work::Visit& visit : work.visits) counts_.steps += visit.steps;
+  if (work.rolled_back_at < rolled_back_at_[member]) return;
   furthest_window_ = std::max(furthest_window_, work.visits.back().queue.window);
   sightings_[member] = {work.visits.front().queue.window, around_.platform.clock.now()};
   for (const Bins::Bin& bin : bench.departures)

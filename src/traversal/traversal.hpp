@@ -27,6 +27,7 @@ class Traversal {
   Traversal& operator=(const Traversal&) = delete;
 
   void set_view(std::shared_ptr<const membership::View> view);
+  void note_failure(NodeId node, const membership::View& view);
   ledger::Ledger& ledger() { return ledger_; }
   placement::Team crew() const { return placement_.crew(); }
   const Scheduler& scheduler() const { return scheduler_; }
@@ -47,6 +48,7 @@ class Traversal {
   std::uint32_t field_loads_percent() const;  // as in exchange::Load
 
  private:
+  void roll_back(std::uint32_t member, std::uint64_t version);
   void mark_crowds(std::span<std::byte> particles);
   void send_out_released();
   void dispatch(std::uint32_t member, Departure to, ByteView particles,
@@ -61,6 +63,8 @@ class Traversal {
   Fetcher fetcher_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
+  std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
+  std::map<std::uint32_t, std::uint64_t> rolled_back_at_;  // by member
   job::Counts counts_;
   std::uint32_t furthest_window_ = 0;
   platform::Instant next_release_{}, next_shedding_{};

@@ -60,6 +60,7 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
   std::optional<ledger::Ledger::Sealing> sealing;
   std::vector<Visit> visits;
   platform::Duration visit_time_max{};
+  std::uint64_t rolled_back_at = 0;
 
   // What came of it. After an error or a miss the bins mean nothing, and the visits are to be made again.
   Bytes seeded;
