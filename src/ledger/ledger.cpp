@@ -154,8 +154,10 @@ std::optional<Ledger::Sealing> Ledger::next_sealing() {
   while (!closable_.empty()) {
     const std::uint32_t number = closable_.extract(closable_.begin()).value();
     const Shard& shard = shards_.at(number);
-    if (shard.home->can_close())
-      return Sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
+    if (!shard.home->can_close()) continue;
+    Sealing sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
+    note(shard.home->take_all_early(platform_.clock.now()));
+    return sealing;
   }
   return std::nullopt;
 }

@@ -40,6 +40,7 @@ Traversal::~Traversal() {
 }
 
 void Traversal::set_view(std::shared_ptr<const membership::View> view) {
+  view_ = view;
   placement_.set_view(std::move(view), self_);
 }
 
@@ -224,6 +225,25 @@ void Traversal::finish(Work& work, platform::Duration took) {
               sizeof(ledger::RecordHeader) + kit_->job->record_bytes());
   for (const Bins::Bin& bin : bench.arrivals)
     send_home(bin.key, exchange::Topic::arrivals, bin.contents(), kit_->particle_bytes);
+  if (!kit_->job->plan.carries_on) return;
+  // The particles of a home that has failed stop here, since its successor starts its own.
+  Bytes carried;
+  for (const Bins::Bin& bin : bench.arrivals)
+    if (view_->present(bin.key)) append(carried, bin.contents());
+  carry_on(member, carried, work.visits.front().queue.brick);
+}
+
+void Traversal::carry_on(std::uint32_t member, ByteView arrivals, field::BrickIndex from) {
+  Bins bins;
+  for (; !arrivals.empty(); arrivals = arrivals.subspan(kit_->particle_bytes)) {
+    auto header = load<ParticleHeader>(arrivals.data());
+    if ((header.flags & ParticleHeader::carries_on) == 0 || header.ending != job::Ending::not_yet) continue;
+    header.flags ^= ParticleHeader::odd_leg;
+    const auto to = Departure::of(kit_->windows.containing(header.step),
+                                  kit_->bricks.containing(header.position), arrivals);
+    bins.add(to.key(), header, arrivals.subspan(sizeof header, kit_->particle_bytes - sizeof header));
+  }
+  for (const Bins::Bin& bin : bins) dispatch(member, Departure::of(bin.key), bin.contents(), from);
 }
 
 void Traversal::send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes) {

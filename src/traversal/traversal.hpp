@@ -48,6 +48,7 @@ class Traversal {
   std::uint32_t field_loads_percent() const;  // as in exchange::Load
 
  private:
+  void carry_on(std::uint32_t member, ByteView arrivals, field::BrickIndex from);
   void roll_back(std::uint32_t member, std::uint64_t version);
   void mark_crowds(std::span<std::byte> particles);
   void send_out_released();
@@ -58,12 +59,12 @@ class Traversal {
   Surroundings around_;
   std::shared_ptr<const Kit> kit_;
   NodeId self_;
+  std::shared_ptr<const membership::View> view_;
   ledger::Ledger ledger_;
   placement::Placement placement_;
   Fetcher fetcher_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
-  std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
   std::map<std::uint32_t, std::uint64_t> rolled_back_at_;  // by member
   job::Counts counts_;
   std::uint32_t furthest_window_ = 0;
