@@ -19,6 +19,11 @@ def tidewright(*arguments):
     return done.stdout
 
 
+def cpu_s(pid):
+    ticks = Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split()[11:13]
+    return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
+
+
 @dataclass
 class Job:
     file: Path
@@ -77,16 +82,39 @@ class Cluster:
         spent = [node["seconds"] for node in json.loads(self.call("status", "--json"))["nodes"]]
         return {kind: sum(node[kind] for node in spent) / len(spent) for kind in ("stepping", "loading", "messaging", "storing")}
 
+    def control_messages(self):
+        """For each node, those that it has sent and received. The baseline commit does not count them."""
+        return [node.get("control_messages", 0) for node in json.loads(self.call("status", "--json"))["nodes"]]
+
+    def control_rate_since(self, before, seconds):
+        """Messages a second at the busiest node."""
+        return max(now - then for now, then in zip(self.control_messages(), before)) / seconds
+
+    def idle_costs(self, seconds):
+        """What the nodes and etcd use while there is no job."""
+
+        def all_cpu_s():
+            return sum(cpu_s(int(file.read_text())) for file in self.folder.rglob("pid"))
+
+        messages, began, used_s = self.control_messages(), time.monotonic(), all_cpu_s()
+        time.sleep(seconds)
+        took = time.monotonic() - began
+        return {"idle_cores": (all_cpu_s() - used_s) / took, "idle_control_per_s": self.control_rate_since(messages, took)}
+
+    def last_stored_at(self):
+        """When a chunk was last written, by the calendar. Ask before spare copies begin, 3 s after the job."""
+        return max(file.stat().st_mtime for file in self.folder.glob("nodes/*/data/*.chunks"))
+
     def usage(self):
         """What the operating system has counted for the nodes that are alive."""
-        peak_kib = sockets = ticks = 0
+        peak_kib = sockets = used_s = 0
         for node in range(self.nodes):
             process = Path(f"/proc/{self.pid(node)}")
             try:
                 status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
                 peak_kib = max(peak_kib, int(status["VmHWM"].split()[0]))
-                ticks += sum(map(int, (process / "stat").read_text().rsplit(")", 1)[1].split()[11:13]))
+                used_s += cpu_s(process.name)
                 sockets = max(sockets, sum(file.is_socket() for file in (process / "fd").iterdir()))
             except (OSError, KeyError):
                 continue
-        return {"peak_mib": peak_kib / 1024, "sockets": sockets, "cpu_s": ticks / os.sysconf("SC_CLK_TCK")}
+        return {"peak_mib": peak_kib / 1024, "sockets": sockets, "cpu_s": used_s}

@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import ROOT, Job
 
-KINDS = ("kill", "pause", "slow", "readers", "small-job")
+KINDS = ("kill", "pause", "kill-and-pause", "slow", "readers", "small-job")
 READERS = 100
 
 
@@ -32,11 +32,23 @@ def kill(pids, cluster, job, over):
     signal_all(pids, signal.SIGKILL)
 
 
-def pause(pids, cluster, job, over):
-    wait_for_progress(cluster, job, over)
+def stop_for_a_while(pids, over):
     signal_all(pids, signal.SIGSTOP)
     over.wait(30)
     signal_all(pids, signal.SIGCONT)
+
+
+def pause(pids, cluster, job, over):
+    wait_for_progress(cluster, job, over)
+    stop_for_a_while(pids, over)
+
+
+def kill_and_pause(pids, cluster, job, over):
+    """Also pauses a tenth as many as it kills."""
+    others = sorted({cluster.pid(node) for node in range(cluster.nodes)} - set(pids))
+    paused = random.sample(others, max(len(pids) // 10, 1))
+    kill(pids, cluster, job, over)
+    stop_for_a_while(paused, over)
 
 
 def slow(pids, _cluster, _job, over):
@@ -89,7 +101,7 @@ def during(kind, share, cluster, job):
         elif kind == "small-job":
             tasks = [pool.submit(overtake, cluster, job, over)]
         else:
-            harm = {"kill": kill, "pause": pause, "slow": slow}.get(kind)
+            harm = {"kill": kill, "pause": pause, "kill-and-pause": kill_and_pause, "slow": slow}.get(kind)
             tasks = [pool.submit(harm, pids, cluster, job, over)] if harm else []
         try:
             yield report

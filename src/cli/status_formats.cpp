@@ -156,6 +156,7 @@ std::string as_json(const ClusterStatus& cluster) {
                {"ready", status.ready && cluster.view.alive(node)},
                {"threads", member.threads},
                {"homes", status.homes},
+               {"control_messages", status.control_messages},
                {"held_bytes", status.disk.held_bytes},
                {"free_bytes", status.disk.free_bytes},
                {"disk_fault", status.disk.fault}};
@@ -200,6 +201,7 @@ std::string as_metrics(const ClusterStatus& cluster) {
     if (!cluster.view.alive(node)) continue;
     metrics.add("node_slow", labels, cluster.view.present(node) ? 0 : 1);
     metrics.add("node_homes", labels, status.homes);
+    metrics.add("node_control_messages_total", labels, static_cast<double>(status.control_messages));
     metrics.add("node_held_bytes", labels, static_cast<double>(status.disk.held_bytes));
     metrics.add("node_free_bytes", labels, static_cast<double>(status.disk.free_bytes));
     for (const auto& [name, use] : uses_of_time) {

@@ -203,6 +203,7 @@ class Control::Parts final : public platform::Network::Receiver {
       return;
     }
     report.time_spent = tracer_.time_spent();
+    report.control_messages = links_.messages();
     report.activities = tracer_.activities();
     if (route_.relay() == id_) {
       relay_.gather(std::move(report), beat_.pace);

@@ -24,10 +24,12 @@ void Links::send(const std::string& address, const Message& message) {
 }
 
 void Links::reply(platform::Peer to, const Message& message) {
+  ++messages_;
   platform_.network.send(to, platform::Channel::control, encode(message));
 }
 
 void Links::on_frame(platform::Peer from) {
+  ++messages_;
   if (const auto link = links_.find(from); link != links_.end()) link->second.broke_at.reset();
 }
 

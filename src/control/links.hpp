@@ -16,6 +16,7 @@ class Links {
 
   void on_frame(platform::Peer from);
   void on_broken(platform::Peer peer);
+  std::uint64_t messages() const { return messages_; }  // sent and received
 
  private:
   struct Link {
@@ -30,6 +31,7 @@ class Links {
   std::function<void(const std::string&)> on_refused_;
   std::map<platform::Peer, Link> links_;  // at most one for each node
   std::unique_ptr<platform::Alarm> redial_alarm_;
+  std::uint64_t messages_ = 0;
 };
 
 }  // namespace tidewright::control

@@ -26,6 +26,7 @@ struct Report {
   Lateness lateness;
   std::map<NodeId, std::uint64_t> refused;  // nodes that refused its connections, and their incarnations
   job::TimeSpent time_spent;
+  std::uint64_t control_messages = 0;
   store::DiskHealth disk;
   std::vector<job::Activity> activities;
   std::map<JobId, Error> store_troubles;
@@ -33,7 +34,7 @@ struct Report {
 
   void serialize(auto& archive) {
     archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, refused, time_spent,
-            disk, activities, store_troubles, inventory);
+            control_messages, disk, activities, store_troubles, inventory);
   }
 };
 

@@ -48,9 +48,10 @@ struct NodeStatus {
   bool ready = false;       // this incarnation has reported, and the coordinator has its whole inventory
   std::uint32_t homes = 0;  // shards that it is home to
   job::TimeSpent time_spent;
+  std::uint64_t control_messages = 0;  // sent and received since it started, clients' included
   store::DiskHealth disk;
 
-  void serialize(auto& archive) { archive(ready, homes, time_spent, disk); }
+  void serialize(auto& archive) { archive(ready, homes, time_spent, control_messages, disk); }
 };
 
 struct ClusterStatus {

@@ -108,6 +108,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   facts_[node].cannot_store = !report.store_troubles.empty();
   NodeStatus& status = facts_[node].status;
   status.time_spent = report.time_spent;
+  status.control_messages = report.control_messages;
   status.disk = report.disk;
   status.homes = 0;
   for (const job::Activity& activity : report.activities) status.homes += activity.shards.size();
