@@ -8,15 +8,19 @@ using membership::Standing;
 
 std::array<NodeId, 2> relays_of_group(const membership::View& view, std::size_t group) {
   const membership::Groups groups(view.members.size());
-  std::array<NodeId, 2> relays{no_node, no_node};
-  std::size_t found = 0;
-  for (const Standing standing : {Standing::present, Standing::slow}) {
-    for (std::size_t rank = 0; rank < groups.size_of(group) && found < relays.size(); ++rank) {
-      const NodeId node = groups.node(group, rank);
-      if (view.members[node].standing == standing && node != view.coordinator) relays[found++] = node;
+  const auto first = [&](auto&& fits) {
+    for (const Standing standing : {Standing::present, Standing::slow}) {
+      for (std::size_t rank = 0; rank < groups.size_of(group); ++rank) {
+        const NodeId node = groups.node(group, rank);
+        if (view.members[node].standing == standing && node != view.coordinator && fits(node)) return node;
+      }
     }
-  }
-  return relays;
+    return no_node;
+  };
+  const NodeId gatherer = first([](NodeId) { return true; });
+  const NodeId apart =
+      first([&](NodeId node) { return view.members[node].host != view.members[gatherer].host; });
+  return {gatherer, apart != no_node ? apart : first([&](NodeId node) { return node != gatherer; })};
 }
 
 void Route::set_view(const membership::View& view, NodeId self) {

@@ -9,8 +9,9 @@
 
 namespace tidewright::control {
 
-// A group's gatherer and its deputy: the first two of its living nodes, the present before the slow,
-// and never the coordinator, which has enough to do. Either may be no_node.
+// A group's gatherer and its deputy: the first of its living nodes, the present before the slow, and
+// never the coordinator, which has enough to do. Whole machines fail, so the deputy is on another host
+// if it can be. Either may be no_node.
 std::array<NodeId, 2> relays_of_group(const membership::View& view, std::size_t group);
 
 class Route {

@@ -1,6 +1,7 @@
 #include "control/coordinator/detector.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidewright::control {
 namespace {
@@ -38,7 +39,11 @@ void Detector::admit(NodeId node, Standing standing, Duration from) {
 void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness, Duration now,
                      const Pace& pace) {
   Node& node = nodes_.at(id);
-  node.relay = relay;
+  if (const NodeId left = std::exchange(node.relay, relay); left != relay && left < nodes_.size()) {
+    Node& bypassed = nodes_[left];
+    if (!bypassed.bypassed_at && now - bypassed.heard_at > pace.beat()) bypassed.bypassed_at = now;
+  }
+  node.bypassed_at.reset();
   const auto plausible = [](Duration late) { return std::clamp<Duration>(late, 0s, 1h); };
   node.lateness = {.usual = plausible(lateness.usual), .worst = plausible(lateness.worst)};
   node.witnesses.clear();
@@ -93,7 +98,9 @@ const char* Detector::reason_for_absence(NodeId id, const Climate& climate, Dura
     const Node& relay = nodes_[node.relay];
     const bool relay_failed =
         relay.standing == Standing::absent || now - relay.heard_at > climate.silence / 2;
-    if (relay_failed) limit += climate.silence;  // time to find another route
+    // It needs time to find another route, but not much more than the others needed.
+    const bool had_time = relay.bypassed_at && now - *relay.bypassed_at > climate.silence / 2;
+    if (relay_failed && !had_time) limit += climate.silence;
   }
   return now - node.heard_at > limit ? "it is silent" : nullptr;
 }

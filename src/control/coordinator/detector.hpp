@@ -48,7 +48,8 @@ class Detector {
     membership::Standing standing = membership::Standing::absent;
     NodeId relay = no_node;
     Duration heard_at{};
-    std::optional<Duration> back_since;  // while absent: heard without a break since then
+    std::optional<Duration> bypassed_at;  // while it is quiet: when a node behind it found another relay
+    std::optional<Duration> back_since;   // while absent: heard without a break since then
     Lateness lateness;
     std::optional<Duration> stranded_since;
     std::map<NodeId, Duration> witnesses;

@@ -92,7 +92,8 @@ class Cluster final : private platform::Network::Receiver {
     sim::Process& process() const { return *machine->running(); }
   };
 
-  explicit Cluster(std::size_t size, std::uint64_t seed = 1) : world(seed), nodes(size) {
+  explicit Cluster(std::size_t size, std::uint64_t seed = 1, std::size_t nodes_per_host = ~std::size_t{0})
+      : world(seed), nodes(size), nodes_per_host_(nodes_per_host) {
     if (std::getenv("TIDEWRIGHT_SHOW_LOGS") != nullptr) world.show_logs();
     client_ = &world.add_machine("client:1").start_client();
     client_->network.listen(platform::Channel::control, *this);
@@ -108,7 +109,8 @@ class Cluster final : private platform::Network::Receiver {
     sim::Process& process = node.machine->start();
     node.store = &process.host<store::Store>(process.platform());
     node.tracer = &process.host<PretendTracer>(process.clock, *node.store);
-    process.host<Control>(process.platform(), membership::Member{node.machine->address, "host"}, *node.store,
+    const std::string host = "host" + std::to_string(index / nodes_per_host_);
+    process.host<Control>(process.platform(), membership::Member{node.machine->address, host}, *node.store,
                           *node.tracer);
   }
 
@@ -204,6 +206,7 @@ class Cluster final : private platform::Network::Receiver {
   }
   void on_broken(platform::Peer) override {}
 
+  std::size_t nodes_per_host_;
   sim::Process* client_;
   std::uint64_t number_ = 0;
 };

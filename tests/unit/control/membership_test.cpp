@@ -72,6 +72,23 @@ TEST(Membership, APausedGathererIsAbsentButItsGroupIsNot) {
   expect_no_view_change(cluster, 5s);
 }
 
+TEST(Membership, AMachineThatPausesWithAGathererTakesNoOtherNodeWithIt) {
+  for (std::uint64_t seed = 1; seed <= 4; ++seed) {
+    Cluster cluster(256, seed, 8);
+    cluster.world.run_for(2s);
+    const NodeId first = cluster.view().coordinator / 16 == 5 ? 96 : 80;
+    for (NodeId node = first; node < first + 8; ++node) cluster.nodes[node].process().loop.pause();
+    const auto blames_a_neighbour = [&] {
+      for (NodeId node = first + 8; node < first + 16; ++node)
+        if (!cluster.view().alive(node)) return true;
+      return false;
+    };
+    EXPECT_FALSE(cluster.await(blames_a_neighbour, 2s));
+    EXPECT_EQ(cluster.present(), 248U);
+    EXPECT_FALSE(cluster.await(blames_a_neighbour, 5s));
+  }
+}
+
 TEST(Membership, OneCutLinkLosesNobody) {
   for (const bool above_the_gatherer : {false, true}) {
     Cluster cluster(32);
