@@ -1,8 +1,5 @@
 #include "ledger/ledger.hpp"
 
-#include "membership/groups.hpp"
-#include "placement/teams.hpp"
-
 namespace tidewright::ledger {
 namespace {
 
@@ -212,15 +209,9 @@ void Ledger::roll_back(std::uint32_t member) {
   }
 }
 
-// A node also relays for the teams that share its group.
-void Ledger::note_failure(NodeId node, std::size_t nodes) {
-  const membership::Groups groups(nodes);
-  for (auto& [number, shard] : shards_) {
-    const placement::Team team = placement::team_of(job_.member_of_shard(number), job_.field.members, nodes);
-    const bool near = groups.group_of(node) >= groups.group_of(team.first) &&
-                      groups.group_of(node) <= groups.group_of(team.first + team.size - 1);
-    if (shard.home && near) shard.home->doubt();
-  }
+void Ledger::doubt(std::uint32_t member) {
+  for (auto& [number, shard] : shards_)
+    if (shard.home && job_.member_of_shard(number) == member) shard.home->doubt();
 }
 
 std::vector<std::uint32_t> Ledger::shards() const {

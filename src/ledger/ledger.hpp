@@ -49,8 +49,8 @@ class Ledger {
   void take_arrivals(ByteView particles);
   // `quiet` is how long a result may take to come home.
   void hear(const job::Pulse& pulse, platform::Duration quiet);
-  // `node`, of `nodes`, has failed. Particles and results of the members that it served may be lost.
-  void note_failure(NodeId node, std::size_t nodes);
+  // A node has failed, and may have taken some of the member's particles or results with it.
+  void doubt(std::uint32_t member);
   // Starts every leg that the member's homes are owed again, at once.
   void roll_back(std::uint32_t member);
 

@@ -39,7 +39,8 @@ const Owners::Servers& Owners::servers_in(Team team) {
   if (blocks.empty()) blocks = cut_into_blocks(bricks_, weights);
   servers.blocks = blocks;
 
-  if (4 * servers.present.size() <= 3 * std::size_t{team.size}) {
+  servers.depleted = 4 * servers.present.size() <= 3 * std::size_t{team.size};
+  if (servers.depleted) {
     servers.present.clear();
     for (NodeId node = 0; node < view_->members.size(); ++node)
       if (view_->present(node)) servers.present.push_back(node);
@@ -55,6 +56,16 @@ const Owners::Servers& Owners::servers_in(Team team) {
     servers.circle.resize(std::min(servers.circle.size(), circle_max));
   }
   return servers;
+}
+
+bool Owners::relies_on(std::uint32_t member, NodeId node) {
+  const Servers& servers = servers_of(member);
+  const Team crew = servers.team;
+  if (servers.depleted || crew.includes(node)) return true;
+  if (crew.size <= exchange::all_direct_nodes_max) return false;
+  const membership::Groups groups(view_->members.size());  // any node of its groups may be a gateway
+  return groups.group_of(node) >= groups.group_of(crew.first) &&
+         groups.group_of(node) <= groups.group_of(crew[crew.size - 1]);
 }
 
 // The bricks of a node that is not present are dealt round the others.

@@ -20,6 +20,7 @@ class Owners {
     std::span<const std::uint16_t> blocks;  // by brick, counted from the team's first node
     std::vector<NodeId> present;            // of the team; or of the cluster, if the team is depleted
     std::vector<NodeId> circle;             // those of them that this node may use as replicas
+    bool depleted = false;
   };
 
   Owners(const field::Bricks& bricks, std::uint32_t crew_size) : bricks_(bricks), crew_size_(crew_size) {}
@@ -33,6 +34,7 @@ class Owners {
     return placement::team_of(member, bricks_.field().members, view_->members.size());
   }
   NodeId owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const;
+  bool relies_on(std::uint32_t member, NodeId node);
 
  private:
   Team crew_of(std::uint32_t member) const {

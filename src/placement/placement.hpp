@@ -39,6 +39,8 @@ class Placement {
   NodeId choose(const Parcel& parcel, const Here& here);
   // Null unless this node is in the member's team, which is large, and has enough particles to judge by.
   Crowds* crowds_of(std::uint32_t member);
+  // Whether the member's particles that set out from here, or their results, may pass through `node`.
+  bool relies_on(std::uint32_t member, NodeId node) { return owners_.relies_on(member, node); }
   // The time in which a thread gives each of its particles one visit: the scale of any backlog.
   double round_us(double visit_ns) const;
   // The nodes among which this node's own particles hop.

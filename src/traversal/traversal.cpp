@@ -45,11 +45,12 @@ void Traversal::set_view(std::shared_ptr<const membership::View> view) {
 }
 
 void Traversal::note_failure(NodeId node, const membership::View& view) {
-  if (!kit_->job->plan.rolls_back) return ledger_.note_failure(node, view.members.size());
-  const std::uint32_t members = kit_->job->field.members;
-  for (std::uint32_t member = 0; member < members; ++member)
-    if (placement::team_of(member, members, view.members.size()).includes(node))
-      roll_back(member, view.version);
+  std::set<std::uint32_t> members;
+  for (const std::uint32_t shard : ledger_.shards()) members.insert(kit_->job->member_of_shard(shard));
+  for (const std::uint32_t member : members) {
+    if (!placement_.relies_on(member, node)) continue;
+    kit_->job->plan.rolls_back ? roll_back(member, view.version) : ledger_.doubt(member);
+  }
 }
 
 // Every particle of the member is dropped, and homes start all that they are owed again. The news also
