@@ -31,6 +31,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
   open_leg(std::make_shared<const Bytes>(std::move(checkpoint.particles)), now);
   while (legs_.size() < open_legs_max && next_.leg < end_leg_) open_leg(legs_.back().leg.ends(), now);
   for (std::size_t i = 0; i < range_.size(); ++i) move_on(i, first.leg, now);
+  legs_.front().exposed = first.leg > 0;  // it takes over, most likely just after a failure
 }
 
 void Home::open_leg(SharedBytes starts, Instant now) {
@@ -172,6 +173,7 @@ std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant no
     else if (!open.deserted_since)
       open.deserted_since = now;
     if (!open.leg.is_owed_anything()) continue;
+    doubt_the_last_few(open, quiet, now);
 
     const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
     const bool lost = deserted && now - std::max(*open.deserted_since, open.last_news) >= quiet * backoff;
@@ -180,21 +182,37 @@ std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant no
     const std::uint8_t flags = ++open.attempts > attempts_before_staying ? ParticleHeader::stays_home : 0;
     open.last_news = now;
     open.doubtful.clear();
-    for (std::size_t i = 0; i < range_.size(); ++i)
-      if (open.leg.is_owed(i)) {
-        release(open.leg.at_start(i), flags);
-        ++count;
-      }
+    for (const std::uint32_t i : owed_in(open.leg)) {
+      release(open.leg.at_start(i), flags);
+      ++count;
+    }
+    for (OpenLeg& other : legs_) other.exposed = &other != &open;  // whatever lost these may have lost more
   }
   return count;
 }
 
+std::vector<std::uint32_t> Home::owed_in(const Leg& leg) const {
+  std::vector<std::uint32_t> owed;
+  for (std::uint32_t i = 0; i < range_.size(); ++i)
+    if (leg.is_owed(i)) owed.push_back(i);
+  return owed;
+}
+
 void Home::doubt() {
   for (OpenLeg& open : legs_) {
-    open.doubtful.clear();
-    for (std::uint32_t i = 0; i < range_.size(); ++i)
-      if (open.leg.is_owed(i)) open.doubtful.push_back(i);
+    open.doubtful = owed_in(open.leg);
+    open.exposed = true;
   }
+}
+
+// Nodes learn of a failure at different times, so a few particles are lost even after it. The frontier
+// would show that only once every straggler of every crew had passed.
+void Home::doubt_the_last_few(OpenLeg& open, Duration quiet, Instant now) {
+  if (!open.exposed || !open.doubtful.empty() || now - open.last_news < quiet) return;
+  std::vector<std::uint32_t> owed = owed_in(open.leg);
+  if (owed.size() > divide_up(range_.size(), 8)) return;
+  open.doubtful = std::move(owed);
+  open.exposed = false;
 }
 
 // All open legs go at once. Left to `chase`, each would wait for the stragglers of the one before.

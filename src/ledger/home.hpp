@@ -69,6 +69,7 @@ class Home {
     std::optional<platform::Instant> deserted_since;
     std::uint32_t attempts = 0;
     std::vector<std::uint32_t> doubtful;  // particles; some may have settled since
+    bool exposed = false;                 // to a failure, and not yet looked at a second time
   };
 
   OpenLeg* find(std::uint32_t leg);
@@ -77,6 +78,8 @@ class Home {
   void move_on(std::size_t i, std::uint32_t leg, platform::Instant now);
   bool is_early(std::size_t i, const OpenLeg* open, Step step) const;
   Result<> take_early(std::size_t i, platform::Instant now);
+  std::vector<std::uint32_t> owed_in(const Leg& leg) const;
+  void doubt_the_last_few(OpenLeg& open, platform::Duration quiet, platform::Instant now);
   void release(ByteView particle, std::uint8_t flags);
 
   const job::Job& job_;

@@ -150,6 +150,20 @@ TEST_F(OneShard, AParticleThatComesHomeIsNoLongerInDoubtAndNorIsItsNextLeg) {
   EXPECT_EQ(take_released().at(0).trajectory, 1U);
 }
 
+TEST_F(OneShard, AParticleLostAgainAfterAFailureIsSoonDoubtedWhateverTheFrontierButOnlyOnce) {
+  home.doubt();
+  ASSERT_EQ(home.spend(20, now), 2U);
+  home.chase(0, 200ms, now += 1s);
+  EXPECT_EQ(home.spend(1000, now), 0U);  // too many are away for silence to mean much
+  trace_first_leg(out[0]);
+  home.chase(0, 200ms, now += 100ms);
+  EXPECT_EQ(home.spend(1000, now), 0U);
+  home.chase(0, 200ms, now += 100ms);
+  EXPECT_EQ(home.spend(1000, now), 2U);  // the last of the first leg, and the only one in the second
+  home.chase(0, 200ms, now += 1s);
+  EXPECT_EQ(home.spend(1000, now), 0U);
+}
+
 TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHome) {
   for (int attempt = 0; attempt < 6; ++attempt) home.chase(std::nullopt, 200ms, now += 10s);
   const std::vector<ParticleHeader> resent = take_released();
