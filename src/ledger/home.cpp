@@ -1,5 +1,7 @@
 #include "ledger/home.hpp"
 
+#include <limits>
+
 namespace tidewright::ledger {
 namespace {
 
@@ -10,6 +12,8 @@ using platform::Instant;
 
 // A leg that was lost this often is stepped at home, where no link can lose it.
 constexpr std::uint32_t attempts_before_staying = 3;
+// Going back wastes half a leg on average. Up to here that is less than stragglers would cost.
+constexpr Duration short_leg_max = 3s;
 constexpr std::size_t early_bytes_max = 4 * MiB;  // beyond this they are dropped, and their legs start again
 
 }  // namespace
@@ -26,6 +30,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       released_(released),
       carried_(range_.size()),
       early_(job.plan.carries_on ? range_.size() : 0),
+      began_(now),
       last_closed_(now) {
   TW_CHECK(checkpoint.particles.size() == range_.size() * job.particle_bytes() && first.leg < end_leg);
   open_leg(std::make_shared<const Bytes>(std::move(checkpoint.particles)), now);
@@ -156,6 +161,7 @@ Home::Closed Home::close(Instant now) {
   }
   Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};
   legs_.pop_front();
+  ++closed_;
   ++unstored_;
   leg_took_ = now - std::exchange(last_closed_, now);
   return closed;
@@ -232,6 +238,16 @@ std::size_t Home::spend(double spare_steps, Instant now) {
       open.last_news = now;
     }
   return count;
+}
+
+void Home::start_again(Instant now) {
+  doubt();
+  spend(std::numeric_limits<double>::infinity(), now);
+}
+
+bool Home::has_short_legs(Instant now) const {
+  return closed_ > 0 && (last_closed_ - began_) / closed_ <= short_leg_max &&
+         now - last_closed_ <= 2 * short_leg_max;
 }
 
 void Home::audit() {

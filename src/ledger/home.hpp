@@ -57,6 +57,11 @@ class Home {
   // Adds to what the home may spend, and starts all doubtful legs again once that would pay for them.
   // The wait is short if few are left or the cluster is idle. Returns the number of particles released.
   std::size_t spend(double spare_steps, platform::Instant now);
+  // Releases every particle that is owed, at once.
+  void start_again(platform::Instant now);
+  // Its legs take little time, and it closed one lately. So failures that keep coming cannot keep it going
+  // back.
+  bool has_short_legs(platform::Instant now) const;
 
   // Releases a second copy of one particle, to be stepped here, so that physics which depends on
   // the process it runs in is caught.
@@ -99,8 +104,8 @@ class Home {
   std::vector<bool> carried_;
   std::vector<std::vector<Early>> early_;
   std::size_t early_bytes_ = 0;
-  std::size_t unstored_ = 0;
-  platform::Instant last_closed_;
+  std::size_t closed_ = 0, unstored_ = 0;
+  platform::Instant began_, last_closed_;
   platform::Duration leg_took_{};
   double spare_steps_ = 0;  // saved while some leg is doubtful
 };

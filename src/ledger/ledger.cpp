@@ -196,6 +196,14 @@ void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
                        doubted);
 }
 
+bool Ledger::has_short_legs(std::uint32_t member) const {
+  return std::ranges::any_of(shards_, [&](const auto& entry) {
+    const auto& [number, shard] = entry;
+    return shard.home && job_.member_of_shard(number) == member &&
+           shard.home->has_short_legs(platform_.clock.now());
+  });
+}
+
 void Ledger::roll_back(std::uint32_t member) {
   Bytes others;
   for (std::size_t at = 0; at < released_.size(); at += job_.particle_bytes())
@@ -203,9 +211,7 @@ void Ledger::roll_back(std::uint32_t member) {
       append(others, ByteView(released_).subspan(at, job_.particle_bytes()));
   released_ = std::move(others);
   for (auto& [number, shard] : shards_) {
-    if (!shard.home || job_.member_of_shard(number) != member) continue;
-    shard.home->doubt();
-    shard.home->spend(std::numeric_limits<double>::infinity(), platform_.clock.now());
+    if (shard.home && job_.member_of_shard(number) == member) shard.home->start_again(platform_.clock.now());
   }
 }
 

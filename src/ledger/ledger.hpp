@@ -51,6 +51,8 @@ class Ledger {
   void hear(const job::Pulse& pulse, platform::Duration quiet);
   // A node has failed, and may have taken some of the member's particles or results with it.
   void doubt(std::uint32_t member);
+  // Whether starting the member's legs again would waste little, by some home's account.
+  bool has_short_legs(std::uint32_t member) const;
   // Starts every leg that the member's homes are owed again, at once.
   void roll_back(std::uint32_t member);
 

@@ -49,12 +49,16 @@ void Traversal::note_failure(NodeId node, const membership::View& view) {
   for (const std::uint32_t shard : ledger_.shards()) members.insert(kit_->job->member_of_shard(shard));
   for (const std::uint32_t member : members) {
     if (!placement_.relies_on(member, node)) continue;
-    kit_->job->plan.rolls_back ? roll_back(member, view.version) : ledger_.doubt(member);
+    if (ledger_.has_short_legs(member))
+      roll_back(member, view.version);
+    else
+      ledger_.doubt(member);
   }
 }
 
-// Every particle of the member is dropped, and homes start all that they are owed again. The news also
-// travels with particles, so that nodes agree on it whichever views they have seen.
+// The member's particles are dropped, and homes start all that they are owed again. So the crew goes back
+// together, and loads the bricks behind it once. The news travels with particles, and so reaches every node
+// that they do, whichever views it has seen and whatever its own homes chose.
 void Traversal::roll_back(std::uint32_t member, std::uint64_t version) {
   if (version <= rolled_back_at_[member]) return;
   rolled_back_at_[member] = version;
@@ -70,7 +74,8 @@ void Traversal::take_particles(ByteView letter) {
       head.brick >= kit_->bricks.count() || particles.size() % kit_->particle_bytes != 0)
     return;
   roll_back(head.member, head.rolled_back_at);
-  if (head.rolled_back_at < rolled_back_at_[std::uint32_t{head.member}]) return;
+  const std::uint64_t rolled_back_at = rolled_back_at_[std::uint32_t{head.member}];
+  if (head.rolled_back_at < rolled_back_at && head.sent_in < rolled_back_at) return;
   scheduler_.hear_visit_ns(head.brick, head.visit_ns);
   scheduler_.add({head.window, head.member, head.brick}, particles);
 }
@@ -172,7 +177,7 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
     around_.exchange.send(
         node, from ? exchange::Topic::particles : exchange::Topic::releases,
         bytes_of(ParticlesHead{kit_->id, to.window, member, to.brick, scheduler_.measured_visit_ns(to.brick),
-                               rolled_back_at_[member]}),
+                               rolled_back_at_[member], view_->version}),
         piece);
     if (from) counts_.hops += count;
   });

@@ -27,6 +27,9 @@ class Traversal {
   Traversal& operator=(const Traversal&) = delete;
 
   void set_view(std::shared_ptr<const membership::View> view);
+  // `node` is lost in `view`, which has been set. If legs are short the crew goes back to the start of those
+  // in hand. Otherwise homes wait to see which particles survive. journal/recovering-from-a-failure.md
+  // compares them.
   void note_failure(NodeId node, const membership::View& view);
   ledger::Ledger& ledger() { return ledger_; }
   placement::Team crew() const { return placement_.crew(); }

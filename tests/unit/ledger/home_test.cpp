@@ -164,6 +164,22 @@ TEST_F(OneShard, AParticleLostAgainAfterAFailureIsSoonDoubtedWhateverTheFrontier
   EXPECT_EQ(home.spend(1000, now), 0U);
 }
 
+TEST_F(OneShard, LegsCountAsShortOnlyWhileTheyKeepBeingClosed) {
+  EXPECT_FALSE(home.has_short_legs(now));
+  for (const ParticleHeader& particle : out) trace_first_leg(particle);
+  now += 1s;
+  ASSERT_TRUE(seal());
+  EXPECT_TRUE(home.has_short_legs(now + 2s));
+  EXPECT_FALSE(home.has_short_legs(now + 10s));
+}
+
+TEST_F(OneShard, ALongLegIsNotShortJustAfterItIsClosed) {
+  for (const ParticleHeader& particle : out) trace_first_leg(particle);
+  now += 20s;
+  ASSERT_TRUE(seal());
+  EXPECT_FALSE(home.has_short_legs(now));
+}
+
 TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHome) {
   for (int attempt = 0; attempt < 6; ++attempt) home.chase(std::nullopt, 200ms, now += 10s);
   const std::vector<ParticleHeader> resent = take_released();
