@@ -47,6 +47,31 @@ struct Stage {
   return due & field::first_lanes(crowd.size);
 }
 
+// A visit's time. While rounds are quick, the clock is read only now and then.
+class Stint {
+ public:
+  explicit Stint(std::chrono::nanoseconds limit) : limit_(limit) {
+    if (limit == std::chrono::nanoseconds::max())
+      next_look_ = 0;
+    else
+      began_ = Clock::now();
+  }
+
+  // Called after each round.
+  bool is_over() {
+    if (++rounds_ != next_look_) return false;
+    const Clock::duration spent = Clock::now() - began_;
+    next_look_ += spent * 128 < limit_ * rounds_ ? 16 : 1;
+    return spent >= limit_;
+  }
+
+ private:
+  using Clock = std::chrono::steady_clock;
+  std::chrono::nanoseconds limit_;
+  Clock::time_point began_;
+  std::int64_t rounds_ = 0, next_look_ = 1;
+};
+
 // Steps a visit's particles a batch at a time. Each lane has its own step number, and when its
 // particle leaves, the next one takes its place. Most steps need nothing done for a single lane.
 class BatchStepper final : public Stepper {
@@ -116,10 +141,7 @@ class BatchStepper final : public Stepper {
   }
 
   Result<std::uint64_t> step_until_empty() {
-    using Clock = std::chrono::steady_clock;
-    const bool timed = visit_.time_limit != std::chrono::nanoseconds::max();
-    const Clock::time_point began = timed ? Clock::now() : Clock::time_point();
-    const unsigned rounds_between_looks = stage_.library->watchdog() ? 2 : 16;  // a user's steps may be slow
+    Stint stint(visit_.time_limit);
     const auto [low, high] = stage_.edges.interior(visit_.brick);
     waiting_.begin(visit_.particles, {low, high});
     runner_.expect(waiting_.size());
@@ -130,21 +152,21 @@ class BatchStepper final : public Stepper {
       crowd_.size += *boarded ? 1 : 0;
     }
     std::uint64_t steps = 0;
-    for (unsigned round = 0; crowd_.size > 0; ++round) {
+    while (crowd_.size > 0) {
       const Result<LaneMask> missing = runner_.step(crowd_);
       TW_TRY(missing);
       steps += crowd_.size - (*missing != 0 ? std::popcount(*missing) : 0);
-      LaneMask due = *missing | tick(crowd_, until_, job_.timeline.start, job_.timeline.dt) |
-                     kernels_.outside(crowd_.size, crowd_.position, low, high);
+      const LaneMask outside = kernels_.outside(crowd_.size, crowd_.position, low, high);
+      LaneMask due = *missing | outside | tick(crowd_, until_, job_.timeline.start, job_.timeline.dt);
       while (due != 0) {  // from the last lane down, since the last may move into a gap
         const int lane = std::bit_width(due) - 1;
         due ^= LaneMask{1} << lane;
-        const Result<bool> stays = *missing >> lane & 1 ? end_as_missing(lane) : attend(lane);
+        const Result<bool> stays =
+            *missing >> lane & 1 ? end_as_missing(lane) : attend(lane, outside >> lane & 1);
         TW_TRY(stays);
         if (!*stays) TW_TRY(refill(lane));
       }
-      if (timed && round % rounds_between_looks == 0 && Clock::now() - began >= visit_.time_limit)
-        put_off_the_rest();
+      if (stint.is_over()) put_off_the_rest();
     }
     return steps;
   }
@@ -193,7 +215,8 @@ class BatchStepper final : public Stepper {
   }
 
   // After a step that may have ended at a record or at some edge. Says whether the particle stays.
-  Result<bool> attend(int lane) {
+  // Unless it is `outside`, it is in the brick's interior.
+  Result<bool> attend(int lane, bool outside) {
     Vec position = lane_of(crowd_.position, lane);
     if (!is_finite(position)) {
       --crowd_.step[lane];
@@ -201,11 +224,11 @@ class BatchStepper final : public Stepper {
           runner_.blame(crowd_, lane, "step",
                         fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", "))));
     }
-    const bool inside = stage_.edges.settle(position);
+    const bool in_domain = !outside || stage_.edges.settle(position);
     set_lane(crowd_.position, lane, position);
     Ticket& ticket = tickets_[lane];
     const Step step = crowd_.step[lane];
-    const Ending ending = !inside                       ? Ending::left_domain
+    const Ending ending = !in_domain                    ? Ending::left_domain
                           : crowd_.stopped[lane]        ? Ending::stopped
                           : step == job_.timeline.steps ? Ending::reached_end
                                                         : Ending::not_yet;
@@ -218,7 +241,7 @@ class BatchStepper final : public Stepper {
       outlet_->arrive(pack(header_of(lane, ending), lane));
       return false;
     }
-    const field::BrickIndex brick = stage_.bricks.containing(position);
+    const field::BrickIndex brick = outside ? stage_.bricks.containing(position) : visit_.brick;
     if (brick == visit_.brick && step < window_end_) return true;
     outlet_->depart(visit_.window + (step < window_end_ ? 0 : 1), brick,
                     pack(header_of(lane, Ending::not_yet), lane));
