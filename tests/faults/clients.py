@@ -4,11 +4,13 @@ import contextlib
 import json
 import random
 import subprocess
+import tempfile
 import threading
 import time
+from pathlib import Path
 
 import census
-from history import summary
+from history import summary, summary_of_export
 
 # Where a client runs, if not on a numbered node: out of every partition's way, or at a random place.
 HUB, ANYWHERE = "hub", "anywhere"
@@ -43,9 +45,9 @@ class Clients:
 
     def submit(self, job):
         """Sets the job's id, unless it is refused."""
-        began, out, result = self._call("submit", job.file)
+        began, out, result = self._call("submit", job.file, *(f"--set={each}" for each in job.settings))
         job.id = out.strip() if result["exit"] == 0 else None
-        return self.history.add("submit", began, job=job.id, file=job.file.name, **result)
+        return self.history.add("submit", began, job=job.id, file=job.file.name, settings=job.settings, **result)
 
     def status(self, job, place=HUB):
         """Empty if there is no answer."""
@@ -57,6 +59,14 @@ class Clients:
         options = ["--ids", f"{ids[0]}:{ids[1]}"] if ids else []
         began, out, result = self._call("read", job.id, *options, place=place)
         return self.history.add("read", began, job=job.id, ids=ids, **summary(out), **result)
+
+    def export(self, job, ids, place=HUB):
+        with tempfile.TemporaryDirectory() as folder:
+            out = Path(folder) / "export.nc"
+            options = ["--partial", "--ids", f"{ids[0]}:{ids[1]}", "-o", out]
+            began, _, result = self._call("export", job.id, *options, place=place)
+            found = summary_of_export(out) if result["exit"] == 0 else {}
+        return self.history.add("export", began, job=job.id, ids=ids, **found, **result)
 
     def wait(self, job):
         began, _, result = self._call("wait", job.id)

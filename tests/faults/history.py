@@ -10,7 +10,10 @@ import json
 import threading
 import time
 
+import netCDF4
+
 FILE = "history.jsonl"
+NETCDF = threading.Lock()  # the library serves one thread at a time
 
 
 class History:
@@ -26,7 +29,7 @@ class History:
 
     @contextlib.contextmanager
     def fault(self, what, **facts):
-        """Wraps the doing of harm. The judge knows two facts: `after_done`, and that it `destroys` copies."""
+        """Wraps the doing of harm. The judge knows two facts: `after_done`, and how many disks' copies it `destroys`."""
         began = time.time()
         yield
         self.add("fault", began, what=what, **facts)
@@ -51,3 +54,11 @@ def summary(csv):
         "runs": [(name, len(run), fingerprint(run)) for name, run in runs],
         "unfinished": unfinished,
     }
+
+
+def summary_of_export(path):
+    """A NetCDF export's label, and a hash of all its values."""
+    with NETCDF, netCDF4.Dataset(path) as file:
+        file.set_auto_maskandscale(False)
+        values = b"".join(name.encode() + variable[:].tobytes() for name, variable in file.variables.items())
+        return {"complete": bool(file.tidewright_complete), "content": hashlib.blake2b(values).hexdigest()[:16]}

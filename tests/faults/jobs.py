@@ -19,6 +19,7 @@ class Job:
     trajectories: int
     start: float = 0.0
     leg_time: float = 0.05  # simulated
+    settings: tuple[str, ...] = ()  # for `submit --set`; the reference does not get them
     id: str | None = None  # once it has been submitted
 
     def hurry(self):

@@ -8,6 +8,7 @@ import math
 import re
 import signal
 import sys
+import tempfile
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -28,6 +29,13 @@ class Truth:
         self.digest = re.search(r"^digest (\w+)$", done.stderr, re.MULTILINE)[1]
         self.header = done.stdout.partition("\n")[0]
         self.tracks = tracks(done.stdout)
+        self.file = file
+
+    def exported(self, first, end):
+        with tempfile.TemporaryDirectory() as folder:
+            out = Path(folder) / "reference.nc"
+            tidewright("reference", self.file, "--ids", f"{first}:{end}", "-o", out, env={"UNPACED": "1"})
+            return history.summary_of_export(out)["content"]
 
 
 def broken_by_read(read, truth, after_done):
@@ -80,11 +88,10 @@ def broken_by_job(events, faults, truth):
     done_at = min((event["ended"] for event in events if says_done(event)), default=math.inf)
     ended_at = min((event["began"] for event in events if event["kind"] in ("cancel", "delete")), default=math.inf)
 
-    def copies_were_destroyed(event):
+    def copies_due(count):
         since = done_at - DESTRUCTION_UNNOTICED_S
-        return not event["settled"] and any(
-            fault.get("destroys") and since < fault["ended"] and fault["began"] < event["ended"] for fault in faults
-        )
+        lately = [fault for fault in faults if since < fault["ended"] and fault["began"] < count["ended"]]
+        return 2 if count["settled"] else 2 - sum(fault.get("destroys", 0) for fault in lately)
 
     def complaints(event):
         kind, code = event["kind"], event.get("exit", 0)
@@ -92,6 +99,8 @@ def broken_by_job(events, faults, truth):
             yield f"client crashed: exit {code}: {event['error']}"
         if kind == "read":
             yield from broken_by_read(event, truth, event["began"] > done_at)
+        if kind == "export" and code == 0 and event["complete"] and event["content"] != truth.exported(*event["ids"]):
+            yield "wrong export: it is labelled complete, but is not the reference's"
         if event["ended"] > ended_at:
             return
         if code == 2:
@@ -100,8 +109,8 @@ def broken_by_job(events, faults, truth):
             yield from broken_by_status(event["status"], truth)
         if kind == "verify" and event["must_pass"] and code != 0:
             yield f"not stored twice: verify says {event['report']} {event['error']}"
-        counted = kind == "census" and event["began"] > done_at and not copies_were_destroyed(event)
-        if counted and (lack := census.shortfall(event["rows"], len(truth.tracks))):
+        counted = kind == "census" and event["began"] > done_at and copies_due(event) > 0
+        if counted and (lack := census.shortfall(event["rows"], len(truth.tracks), copies_due(event))):
             yield f"not stored twice: done, but {lack}"
 
     for event in events:

@@ -106,13 +106,13 @@ def lacking():
 class Machines(Rig):
     """Made by `init` and `node`. Three of the nodes also run etcd."""
 
-    def __init__(self, folder, nodes, with_disks=False, threads_max=1):
+    def __init__(self, folder, nodes, with_disks=False, options_of=lambda node: ["--threads", "1"]):
         super().__init__(folder, nodes)
         self.addresses = {node: f"{self.ip(node)}:{PORT}" for node in self.nodes}
         self.etcd_nodes = [member * nodes // 3 for member in range(3)]
         self.disks = {}
         self._with_disks = with_disks
-        self._threads_max = threads_max
+        self._options_of = options_of
         self._processes = {}
         self._spaces = {}
 
@@ -141,7 +141,7 @@ class Machines(Rig):
     def start(self, nodes):
         for node in nodes:
             line = [*self._spaces[node].entrance, BINARY, "node", "--cluster", self.file]
-            line += ["--threads", str(1 + node % self._threads_max)]
+            line += self._options_of(node)
             line += ["--data", self.data(node), "--listen", self.addresses[node]]
             with open(self.data(node).with_name("log"), "a") as log:
                 environment = os.environ | self.node_environment
@@ -172,6 +172,17 @@ class Machines(Rig):
             kill(pids)
         for node in nodes:
             self.disks[node].restart()
+
+    @contextlib.contextmanager
+    def unplugged(self, nodes):
+        """Nothing leaves them, not even the resets of a killed process. They return with no connections."""
+        for node in nodes:
+            self._spaces[node].script("ip link set wire down")
+        try:
+            yield
+        finally:
+            for node in nodes:
+                self._spaces[node].script("ss --kill --tcp >/dev/null; ip link set wire up")
 
     def block(self, pairs, verdict="drop"):
         """Replaces all rules. For each (a, b), what a sends does not reach b."""

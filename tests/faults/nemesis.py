@@ -6,6 +6,7 @@ import time
 
 import damage
 from machines import Machines, apart, one_way
+from product import until
 from rig import copy_folder, empty_folder, frozen, kill, slowed
 
 
@@ -121,6 +122,52 @@ class OfProcesses(Nemesis):
     def pause_etcd(self):
         with self.fault("pause etcd's leader"), frozen(self.rig.etcd_pids([self.rig.etcd_leader()])):
             self.hold()
+
+
+class OfMachines(OfProcesses):
+    """Adds harms that need separate machines, and that aim at what a job has only just stored."""
+
+    def harms(self):
+        return [*super().harms(), self.vanish, self.cut_all_power_at_done, self.lose_both_copies, self.crash_members]
+
+    def vanish(self):
+        nodes = self.some()
+        with self.rig.unplugged(nodes):
+            with self.clients.disks_in_place, self.fault(f"cut the power of {nodes}, without a word"):
+                self.rig.cut_power(nodes)
+            self.hold()
+        self.restart(nodes)
+
+    def cut_all_power_at_done(self):
+        job = self.clients.watched[-1]
+        if self.clients.wait(job)["exit"] != 0:
+            return
+        with self.clients.disks_in_place, self.fault("cut all power at done"):
+            self.rig.cut_power(self.rig.nodes)
+        self.clients.count_copies(job, self.rig.all_data(), settled=False)
+        self.restart(self.rig.nodes)
+
+    def lose_both_copies(self):
+        """A node and its first partner, which lies half way round the ring of ids."""
+        ring = [entry["node"] for entry in until(self.rig.status, "status answers")["nodes"]]
+        first = self.dice.randrange(len(ring))
+        nodes = [ring[first], ring[(first + len(ring) // 2) % len(ring)]]
+        if set(nodes) <= set(self.rig.etcd_nodes):
+            return
+        self.rig.await_etcd()
+        with self.fault(f"nodes {nodes} return with empty disks", destroys=len(nodes)):
+            kill(self.rig.pids(nodes))
+            for node in nodes:
+                empty_folder(self.rig.data(node))
+            self.restart(nodes)
+        self.rig.await_etcd()
+
+    def crash_members(self):
+        """Their nodes live on, and must start them again."""
+        nodes = self.dice.sample(self.rig.etcd_nodes, self.dice.randint(1, 3))
+        with self.fault(f"kill the etcd members of {nodes}"):
+            kill(set(self.rig.pids(nodes)) - set(map(self.rig.pid, nodes)))
+        self.hold()
 
 
 class OfNetwork(Nemesis):

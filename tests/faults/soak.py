@@ -19,6 +19,7 @@ from pathlib import Path
 import jobs
 import machines
 import nemesis
+import varied
 from clients import ANYWHERE, Clients
 from history import History
 from judge import judge
@@ -26,16 +27,22 @@ from product import BINARY, until
 from rig import LocalRig
 
 JOBS_AT_ONCE, READERS, DONE_JOBS_KEPT = 3, 3, 4
+NODE_OPTIONS = {
+    "even": lambda node: ["--threads", "1"],
+    "uneven": lambda node: ["--threads", str(1 + node % 3)],
+    "varied": varied.node_options,
+}
 
 
 class Load:
     """Submits one job after another, reads each when it is done, and deletes the oldest."""
 
-    def __init__(self, clients, nodes, data_folders, uneven):
+    def __init__(self, clients, nodes, data_folders, mix):
         self.clients = clients
         self.data_folders = data_folders
         self.over = threading.Event()
         self.done = []
+        self.varies = mix == "varied"
         folder, pace = clients.history.folder, {"leg_s": 0.04, "crawl": False}
         self.kinds = [
             jobs.flat_out(folder, "jet", "jet", 1500 * nodes),
@@ -44,27 +51,50 @@ class Load:
             jobs.synthetic(folder, "ensemble", nodes, flow="vortices", members=3, **pace),
             jobs.on_files(folder, "files", nodes, **pace),
         ]
-        if uneven:
+        if mix == "uneven":
             self.kinds += [jobs.crowded(folder, "crowd", 400 * nodes), jobs.listed(folder, "listed", 1000 * nodes)]
+        if mix == "varied":
+            self.kinds = self.kinds[1:3] + varied.kinds(folder, nodes)
 
     def run(self, seed):
         clients, dice = self.clients, random.Random(seed)
         while not self.over.is_set():
             job = dataclasses.replace(dice.choice(self.kinds))
+            if self.varies:
+                job.settings = varied.draw_tuning(dice)
             if clients.submit(job)["exit"] != 0:
                 time.sleep(1)
                 continue
             clients.watched.append(job)
+            if self.varies and self.meddle(job, dice):
+                continue
             while clients.wait(job)["exit"] != 0:
                 if clients.status(job).get("state") == "failed":
                     return
                 time.sleep(1)
             self.count_copies(job, settled=False)
             clients.read(job, place=ANYWHERE)
+            if self.varies:
+                self.export_some(job, dice)
             self.done.append(job)
             if len(self.done) > DONE_JOBS_KEPT:
                 clients.watched.remove(oldest := self.done.pop(0))
                 clients.end(oldest, "delete")
+
+    def meddle(self, job, dice):
+        """Exports part of a job that may still be running, or gets rid of it. True if it is gone."""
+        time.sleep(dice.uniform(0, 1.5))
+        if dice.random() > 0.2:
+            self.export_some(job, dice)
+            return False
+        for how in dice.choice([["delete"], ["cancel", "delete"]]):
+            self.clients.end(job, how)
+        self.clients.watched.remove(job)
+        return True
+
+    def export_some(self, job, dice):
+        first = dice.randrange(job.trajectories)
+        self.clients.export(job, (first, min(first + 60, job.trajectories)), place=ANYWHERE)
 
     def count_copies(self, job, settled):
         if self.data_folders:
@@ -103,19 +133,20 @@ def record(clients, load, harmers, minutes, seed):
         load.check_what_is_kept()
 
 
-def soak(folder, scratch, nodes, minutes, seed, uneven=False):
+def soak(folder, scratch, nodes, minutes, seed, mix="even"):
     """The history and the logs go to `folder`, and the cluster to `scratch`."""
     separate = not machines.lacking()
     if separate:
-        rig = machines.Machines(scratch, nodes, with_disks=True, threads_max=3 if uneven else 1)
+        rig = machines.Machines(scratch, nodes, with_disks=True, options_of=NODE_OPTIONS[mix])
     else:
         rig = LocalRig(scratch, nodes)
     try:
         rig.up()
         clients = Clients(rig.command, History(folder))
-        kinds = [nemesis.OfProcesses, nemesis.OfNetwork][: 1 + separate]
+        kinds = [nemesis.OfMachines if separate and mix == "varied" else nemesis.OfProcesses]
+        kinds += [nemesis.OfNetwork] * separate
         harmers = [kind(rig, clients, f"{seed}/{kind.__name__}") for kind in kinds]
-        record(clients, Load(clients, nodes, rig.all_data(), uneven), harmers, minutes, seed)
+        record(clients, Load(clients, nodes, rig.all_data(), mix), harmers, minutes, seed)
         assert not (separate and rig.stopped_by_themselves()), rig.stopped_by_themselves()
     except AssertionError:
         print(rig.call("status").stdout, judge(folder))
@@ -135,7 +166,11 @@ def main():
     parser.add_argument("--minutes", type=float, default=10)
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=9)
-    parser.add_argument("--uneven", action="store_true", help="add skewed jobs; as root, nodes have 1 to 3 threads")
+    for mix, what in {
+        "uneven": "add skewed jobs; as root, nodes have 1 to 3 threads",
+        "varied": "heavier jobs with random tuning and crews; as root, nodes have 1 to 6 threads and little memory",
+    }.items():
+        parser.add_argument(f"--{mix}", dest="mix", action="store_const", const=mix, default="even", help=what)
     parser.add_argument("--cluster", help="an existing cluster's file; its nodes must see the folder's .nc file")
     options = parser.parse_args()
     folder = options.folder.resolve()
@@ -146,10 +181,10 @@ def main():
             return [BINARY, *arguments, "--cluster", options.cluster]
 
         clients = Clients(command, History(folder))
-        record(clients, Load(clients, options.nodes, [], options.uneven), [], options.minutes, options.seed)
+        record(clients, Load(clients, options.nodes, [], options.mix), [], options.minutes, options.seed)
     else:
         with tempfile.TemporaryDirectory() as scratch:
-            soak(folder, Path(scratch), options.nodes, options.minutes, options.seed, options.uneven)
+            soak(folder, Path(scratch), options.nodes, options.minutes, options.seed, options.mix)
     verdict = judge(folder)
     print(verdict)
     return not passes(verdict)

@@ -13,7 +13,7 @@ from rig import LocalRig
 
 
 class Sound:
-    """A real history: submit, wait, status, read, verify and a count of copies."""
+    """A real history: submit, wait, status, read, export, verify and a count of copies."""
 
     def __init__(self, folder):
         self.job = Job(write_job(folder, particles={"count": 200}), 200)
@@ -24,6 +24,7 @@ class Sound:
             clients = Clients(self.rig.command, history.History(folder))
             for ask in (clients.submit, clients.wait, clients.status, clients.read):
                 ask(self.job)
+            clients.export(self.job, (10, 20))
             clients.verify(self.job, must_pass=True)
             clients.count_copies(self.job, self.rig.all_data(), settled=False)
         finally:
@@ -82,6 +83,18 @@ def test_before_done_a_prefix_passes_and_a_gap_does_not(sound):
 def test_done_at_one_copy(sound):
     rows = census.count_copies([census.chunks_on(sound.rig.data(0), sound.job.id)])
     assert names(sound.judged_with("census", rows=rows)) == ["not stored twice"]
+
+
+@pytest.mark.parametrize("disks, expected", [(1, []), (0, ["not stored twice"])])
+def test_one_destroyed_disk_excuses_one_copy_and_no_more(sound, disks, expected):
+    *events, count = sound.events
+    rows = census.count_copies([census.chunks_on(sound.rig.data(0), sound.job.id)] * disks)
+    fault = {"kind": "fault", "what": "empty", "destroys": 1, "began": count["began"], "ended": count["began"]}
+    assert names(Verdict([*events, fault, count | {"rows": rows}], lambda _: sound.truth).broken) == expected
+
+
+def test_an_export_of_other_values(sound):
+    assert names(sound.judged_with("export", ids=[11, 21])) == ["wrong export"]
 
 
 @pytest.mark.parametrize("which", [min, max])
