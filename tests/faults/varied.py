@@ -69,9 +69,9 @@ def sondes(folder, name, count, members, backward):
         "field": {"source": "netcdf", "files": files, "wind": ["u", "v", "w"], "scalars": ["heat"]},
         "time": {"start": start, "end": end, "step": "3min", "record_every": "2h"},
         "particles": {"count": count, "seed": 11, "release": [start, start + (end - start) / 3]},
-        "physics": {"source": "sonde.cpp"},
+        "physics": {"source": f"{name}.cpp"},
     }
-    shutil.copy(PHYSICS / "sonde.cpp", folder)
+    shutil.copy(PHYSICS / "sonde.cpp", folder / f"{name}.cpp")
     (folder / f"{name}.toml").write_text(tomli_w.dumps(job))
     return Job(folder / f"{name}.toml", members * count)
 
