@@ -25,6 +25,8 @@ constexpr int prompt_echo = 3;    // for particles, whose sender wants to know o
 constexpr int news_gap = 4;       // between frames that carry only a load
 constexpr int mark_life = 6;      // a node's oldest window holds others back for this long
 constexpr int usual_memory = 24;  // the usual backlog is averaged over this
+// A node is quiet while it sends under two frames in a batch delay, judged over about this long.
+constexpr int quiet_memory = 16;
 
 // A node with more links fills each more slowly, and must wait longer for a batch worth sending.
 Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us * nodes, 1ms, 15ms); }
@@ -54,7 +56,10 @@ void Exchange::set_pace(membership::Nodes crew, Duration batch_delay_min) {
       std::max(batch_delay_for(crew.size > 0 ? crew.size : view_->members.size()), batch_delay_min);
 }
 
+// Letters wait only to save frames, and a quiet node has frames to spare. So the last stragglers of a job or
+// of a failure, for which everyone waits, travel fast.
 Duration Exchange::delay_of(Topic topic, NodeId next) const {
+  if (frames_paid_at_ - now_ < quiet_memory / 4 * batch_delay_) return batch_delay_ / 2;
   switch (topic) {
     case Topic::particles: return routes_.is_heavy(next) ? batch_delay_ : 2 * batch_delay_;
     case Topic::supply: return batch_delay_;
@@ -129,6 +134,8 @@ void Exchange::reroute(Link& link) {
 }
 
 void Exchange::flush(Link& link, bool probe) {
+  frames_paid_at_ =
+      std::min(std::max(frames_paid_at_, now_) + batch_delay_ / 2, now_ + quiet_memory * batch_delay_);
   waiting_bytes_ -= link.waiting_bytes();
   for (Bytes& frame : link.flush(self_, load_, probe, now_))
     if (!platform_.network.send(link.peer(), platform::Channel::exchange, std::move(frame)))

@@ -76,7 +76,8 @@ class Exchange final : public Post, private platform::Network::Receiver {
   platform::Instant load_set_{};
   std::size_t waiting_bytes_ = 0;
   platform::Duration batch_delay_{};
-  platform::Duration answer_time_{};  // the longest that links have lately taken
+  platform::Duration answer_time_{};    // the longest that links have lately taken
+  platform::Instant frames_paid_at_{};  // when a quiet node would have sent as many as this one has
   platform::Instant now_{}, alarm_at_ = platform::Instant::max(), next_patrol_{}, next_news_{};
   std::unique_ptr<platform::Alarm> alarm_;
 };

@@ -55,6 +55,22 @@ TEST(Exchange, AllToAllNeedsOnlyAGroupAndARankOfConnections) {
   }
 }
 
+TEST(Exchange, AQuietNodeSendsAtOnceAndABusyOneGathers) {
+  Cluster cluster(32);
+  const platform::Duration batch_delay = cluster.stations[0]->exchange.batch_delay();
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(1s);  // the connection is made
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(2 * batch_delay);
+  EXPECT_EQ(cluster.stations[1]->bytes_from[0], 20U);
+
+  for (NodeId to = 2; to < 32; ++to) cluster.send(0, to, 10);
+  cluster.world.run_for(batch_delay);
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(2 * batch_delay);
+  EXPECT_EQ(cluster.stations[1]->bytes_from[0], 20U);
+}
+
 TEST(Exchange, APausedNodeRunsOutOfCreditAndLosesNothing) {
   Cluster cluster(2);
   cluster.processes[1]->loop.pause();
