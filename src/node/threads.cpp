@@ -8,7 +8,6 @@ namespace {
 
 using namespace std::chrono_literals;
 
-const int mode = getenv("TIDEWRIGHT_BATON") ? atoi(getenv("TIDEWRIGHT_BATON")) : 1;
 constexpr platform::Duration stand_by_period = 25ms;
 
 platform::Duration processor_time() {
@@ -21,7 +20,6 @@ platform::Duration processor_time() {
 
 void Threads::run(std::size_t count) {
   count_ = count;
-  baton_taken_ = mode == 2;
   std::vector<std::jthread> threads;
   for (std::size_t i = 0; i < count; ++i) threads.emplace_back([this] { step(); });
   stand_by();
@@ -46,8 +44,7 @@ Threads::TaskPointer Threads::await_task(Lock& lock) {
     if (!baton_taken_) {
       baton_taken_ = true;
       // It keeps the baton while there is more to do, since the loop's data is now in this core's cache.
-      for (serve(lock); (ready_.empty() || (mode == 1 && !finished_.empty())) && !loop_.stopped();
-           serve(lock))
+      for (serve(lock); (ready_.empty() || !finished_.empty()) && !loop_.stopped(); serve(lock))
         if (finished_.empty()) sleep(lock);
       baton_taken_ = false;
       idle_.notify_one();
@@ -99,10 +96,6 @@ void Threads::sleep(Lock& lock) {
 
 void Threads::stand_by() {
   Lock lock(mutex_);
-  while (mode == 2 && !loop_.stopped()) {
-    serve(lock);
-    if (finished_.empty()) sleep(lock);
-  }
   while (!loop_.stopped()) {
     awake_.wait(lock, [&] { return !asleep_in_loop_; });
     const std::uint64_t turns = turns_;
