@@ -48,6 +48,7 @@ Threads::TaskPointer Threads::await_task(Lock& lock) {
         if (finished_.empty()) sleep(lock);
       baton_taken_ = false;
       idle_.notify_one();
+      if (!std::exchange(busy_, true)) became_busy_.notify_one();
     }
     if (!ready_.empty()) {
       TaskPointer task = std::move(ready_.front());
@@ -91,17 +92,17 @@ void Threads::sleep(Lock& lock) {
   node_.account_for_loop(processor_time() - before);
   lock.lock();
   asleep_in_loop_ = false;
-  awake_.notify_one();
 }
 
 void Threads::stand_by() {
   Lock lock(mutex_);
   while (!loop_.stopped()) {
-    awake_.wait(lock, [&] { return !asleep_in_loop_; });
+    became_busy_.wait(lock, [&] { return busy_; });
     const std::uint64_t turns = turns_;
     lock.unlock();
     std::this_thread::sleep_for(stand_by_period);
     lock.lock();
+    if (asleep_in_loop_) busy_ = false;
     if (turns != turns_ || baton_taken_) continue;
     baton_taken_ = true;
     lock.unlock();

@@ -47,7 +47,8 @@ class Threads {
   bool asleep_in_loop_ = false;
   std::uint64_t turns_ = 0;
   std::condition_variable idle_;  // a task is ready, or the baton is free
-  std::condition_variable awake_;
+  bool busy_ = false;             // cleared by the stand-by thread, which then waits for it
+  std::condition_variable became_busy_;
 };
 
 }  // namespace tidewright::node
