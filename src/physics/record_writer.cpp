@@ -61,6 +61,12 @@ void RecordWriter::define(job::Column column) {
   columns_.push_back(std::move(column));
 }
 
+void RecordWriter::write(auto value) {
+  std::memcpy(&record_[next_byte_], &value, sizeof value);
+  next_byte_ += sizeof value;
+  ++next_column_;
+}
+
 void RecordWriter::put_value(std::string_view name, Type type, auto value, std::string_view units) {
   if (defining_) define({std::string(name), type, std::string(units)});
   if (next_column_ == columns_.size() || columns_[next_column_].name != name ||
@@ -68,9 +74,7 @@ void RecordWriter::put_value(std::string_view name, Type type, auto value, std::
     complaint_.misuse(fmt::format("recorded '{:.200}' as column {}, unlike the first record; {}", name,
                                   next_column_ + 1, same_columns));
   }
-  std::memcpy(&record_[next_byte_], &value, sizeof value);
-  next_byte_ += sizeof value;
-  ++next_column_;
+  write(value);
 }
 
 void RecordWriter::put(std::string_view name, double value, std::string_view units) {
@@ -90,15 +94,23 @@ void RecordWriter::put_position(const Vec& position, bool as_floats) {
   static constexpr std::string_view names[2][3] = {{"x", "y", "z"}, {"lon", "lat", "z"}};
   static constexpr std::string_view degrees[2] = {"degrees_east", "degrees_north"};
   const bool on_sphere = field_.radius > 0;
+  // Names are compared only the first time that the position comes at this place.
+  const bool known = !defining_ && known_position_ == std::pair(next_column_, as_floats);
+  const std::size_t first_column = next_column_;
   for (int a = 0; a < 3; ++a) {
-    const std::string_view units = on_sphere && a < 2 ? degrees[a] : field_.axes[a].units;
+    const auto put_one = [&](Type type, auto value) {
+      known ? write(value)
+            : put_value(names[on_sphere][a], type, value,
+                        on_sphere && a < 2 ? degrees[a] : field_.axes[a].units);
+    };
     if (as_floats) {
       const auto rounded = static_cast<float>(position[a]);
-      put(names[on_sphere][a], on_sphere && a == 0 && rounded == 180 ? -rounded : rounded, units);
+      put_one(Type::f32, canonical(on_sphere && a == 0 && rounded == 180 ? -rounded : rounded));
     } else {
-      put(names[on_sphere][a], position[a], units);
+      put_one(Type::f64, canonical(position[a]));
     }
   }
+  if (!defining_) known_position_ = {first_column, as_floats};
 }
 
 }  // namespace tidewright::physics

@@ -27,6 +27,7 @@ class RecordWriter final : public Recorder {
   void put(std::string_view name, std::int32_t value, std::string_view units) override;
   void put_position(const Vec& position, bool as_floats) override;
   void put_value(std::string_view name, Type type, auto value, std::string_view units);
+  void write(auto value);
   void define(job::Column column);
 
   const field::Description& field_;
@@ -35,6 +36,7 @@ class RecordWriter final : public Recorder {
   bool defining_;
   Bytes record_;
   std::size_t next_column_ = 0, next_byte_ = 0;
+  std::optional<std::pair<std::size_t, bool>> known_position_;  // its first column, and whether in floats
 };
 
 }  // namespace tidewright::physics
