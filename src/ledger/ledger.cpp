@@ -6,6 +6,8 @@ namespace {
 using job::ParticleHeader;
 
 constexpr std::uint32_t audited_shards = 4;
+// Beyond this a shard stores one chunk at a time. Each is held twice, here and by its second holder.
+constexpr std::size_t unstored_bytes_wanted = 4 * MiB;
 
 }  // namespace
 
@@ -33,6 +35,7 @@ void Ledger::abandon(std::uint32_t shard) {
   const auto found = shards_.find(shard);
   if (found == shards_.end()) return;
   if (found->second.admitted) memory_bytes_ -= memory_bytes_of(shard);
+  unstored_bytes_ -= found->second.unstored_bytes;
   shards_.erase(found);
   recent_homes_.fill({});
   closable_.erase(shard);
@@ -151,6 +154,7 @@ std::optional<Ledger::Sealing> Ledger::next_sealing() {
   while (!closable_.empty()) {
     const std::uint32_t number = closable_.extract(closable_.begin()).value();
     const Shard& shard = shards_.at(number);
+    if (shard.unstored_bytes > 0 && unstored_bytes_ > unstored_bytes_wanted) continue;
     if (!shard.home->can_close()) continue;
     Sealing sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
     note(shard.home->take_all_early(platform_.clock.now()));
@@ -165,14 +169,20 @@ void Ledger::take_sealed(Sealing sealing) {
   const std::uint32_t number = sealing.shard, leg = sealing.closed.leg.number();
   shards_.at(number).home->note_sealed(sealing.closed.tally);
   closable_.insert(number);
-  keeper_.keep({id_, number, leg}, std::move(*sealing.chunk), [this, number, leg, here = sealing.admitted] {
-    if (here.expired()) return;
-    Shard& shard = shards_.at(number);
-    shard.stored_legs.insert(leg);
-    shard.home->note_stored();
-    closable_.insert(number);
-    if (shard.home->finished()) abandon(number);
-  });
+  const std::size_t bytes = (*sealing.chunk)->size();
+  shards_.at(number).unstored_bytes += bytes;
+  unstored_bytes_ += bytes;
+  keeper_.keep({id_, number, leg}, std::move(*sealing.chunk),
+               [this, number, leg, bytes, here = sealing.admitted] {
+                 if (here.expired()) return;
+                 Shard& shard = shards_.at(number);
+                 shard.stored_legs.insert(leg);
+                 shard.unstored_bytes -= bytes;
+                 unstored_bytes_ -= bytes;
+                 shard.home->note_stored();
+                 closable_.insert(number);
+                 if (shard.home->finished()) abandon(number);
+               });
 }
 
 void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {

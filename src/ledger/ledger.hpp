@@ -70,6 +70,7 @@ class Ledger {
     // Answers that come after the shard has gone find this expired.
     std::shared_ptr<bool> admitted;
     std::set<std::uint32_t> stored_legs;
+    std::size_t unstored_bytes = 0;
 
     bool has_passed(std::uint32_t leg) const { return leg < order.first_leg || stored_legs.contains(leg); }
   };
@@ -93,7 +94,7 @@ class Ledger {
   std::array<RecentHome, 256> recent_homes_{};
   std::deque<std::uint32_t> waiting_, unseeded_;
   std::set<std::uint32_t> closable_;  // shards that may have a complete leg
-  std::size_t memory_bytes_ = 0;
+  std::size_t memory_bytes_ = 0, unstored_bytes_ = 0;
   bool in_waves_ = false;
   Bytes released_;
   std::optional<Error> failure_;

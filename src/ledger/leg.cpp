@@ -89,6 +89,7 @@ Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
     heaps_.emplace_back(heap_room_);
   }
   std::byte* kept = heaps_.back().data() + heaps_.back().size() - heap_room_;
+  __builtin_prefetch(kept + 128, 1);
   std::memcpy(kept, &index, sizeof index);
   std::memcpy(kept + sizeof index, values.data(), record_bytes_);
   heap_room_ -= size;
