@@ -12,6 +12,7 @@ using platform::Duration;
 constexpr std::size_t early_bytes_max = 16 * MiB;
 constexpr Duration early_time_max = 3s;
 constexpr double turn_us_max = 1000;
+constexpr double visit_ns_usual = 2000;  // a guess, since all nodes must keep the same pace
 
 }  // namespace
 
@@ -91,7 +92,12 @@ void Tracing::set_pace() {
   placement::Team widest;
   for (const auto& [id, run] : runs_)
     if (run.traversal && run.traversal->crew().size > widest.size) widest = run.traversal->crew();
-  exchange_.set_pace(widest, nap_ * 3 / 2);
+  // With many particles for each thread a round is long, and a letter can afford to wait for company.
+  double threads = 0;
+  for (const membership::Member& member : view_->members) threads += std::max<int>(member.threads, 1);
+  const auto part_of_round =
+      std::min<Duration>(Duration(std::lround(particles / threads * visit_ns_usual / 16)), 5ms);
+  exchange_.set_pace(widest, std::max(nap_ * 3 / 2, part_of_round));
 }
 
 traversal::Traversal* Tracing::find(JobId id) {

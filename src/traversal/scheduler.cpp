@@ -55,14 +55,13 @@ void Scheduler::survey() {
   }
 }
 
-std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
+std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit_ns_max) {
   constexpr std::size_t visits_max = 32;
-  constexpr double visit_ns_max = 2e6;  // so that messages do not wait long
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
-  std::ranges::partial_sort(candidates_, last, {}, [](Queues::Map::iterator entry) {
+  std::ranges::partial_sort(candidates_, last, {}, [this](Queues::Map::iterator entry) {
     const auto& [key, queue] = *entry;
-    return std::tuple(key.window, key.member, -static_cast<std::ptrdiff_t>(queue.particles.bytes()),
-                      key.brick);
+    return std::tuple(key.window, key.member, key != unfinished_,
+                      -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key.brick);
   });
 
   std::vector<Work::Visit> visits;
@@ -71,6 +70,8 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min) {
     const QueueKey key = (*candidate)->first;
     if (!visits.empty() && key.member != visits.front().queue.member) break;
     const auto particles_max = static_cast<std::size_t>(std::max(visit_ns_max / visit_ns(key.brick), 16.0));
+    const bool whole = (*candidate)->second.particles.bytes() <= particles_max * kit_.particle_bytes;
+    unfinished_ = whole ? std::nullopt : std::optional(key);
     Pins pins = (*candidate)->second.pins;
     Pile particles = queues_.take(*candidate, particles_max * kit_.particle_bytes);
     task_ns += static_cast<double>(particles.bytes()) / static_cast<double>(kit_.particle_bytes) *

@@ -23,7 +23,7 @@ class Scheduler {
   // Finds what can be stepped now. What follows speaks of the last survey.
   void survey();
   // A task's worth of visits, or none. They count as held here until `finish`.
-  std::vector<Work::Visit> take_visits(double task_ns_min);
+  std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
   // Up to half of the queue that would take longest, to be placed anew. Survey again afterwards.
   Work::Visit take_excess();
   // Learns what the visits cost, or puts them back if they are to be made again.
@@ -62,6 +62,7 @@ class Scheduler {
   std::map<std::uint32_t, std::uint32_t> frontier_;  // a window for each member
   std::multiset<QueueKey> being_stepped_;
   std::vector<Queues::Map::iterator> candidates_;
+  std::optional<QueueKey> unfinished_;  // the last visit took only part of it, and its bricks are warm
   std::vector<float> brick_ns_;
   double typical_ns_ = 1000, particles_timed_ = 0;
   double backlog_ns_ = 0;
