@@ -14,6 +14,12 @@ constexpr Duration early_time_max = 3s;
 constexpr double turn_us_max = 1000;
 constexpr double visit_ns_usual = 2000;  // a guess, since all nodes must keep the same pace
 
+// Each further thread has bins and chunks in the making, and a node's peak should not grow by them.
+std::size_t memory_for_field(const Settings& settings) {
+  const std::size_t for_threads = (settings.threads - 1U) * (4 * MiB);
+  return settings.field_memory_bytes - std::min(for_threads, settings.field_memory_bytes / 16);
+}
+
 }  // namespace
 
 Tracing::Tracing(platform::Platform platform, const Settings& settings, store::Keeper& keeper)
@@ -21,8 +27,8 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
       settings_(settings),
       keeper_(keeper),
       exchange_(platform),
-      cache_(settings.field_memory_bytes),
-      files_(platform, exchange_, settings.field_memory_bytes),
+      cache_(memory_for_field(settings)),
+      files_(platform, exchange_, memory_for_field(settings)),
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);
