@@ -12,8 +12,9 @@ using platform::Instant;
 
 // A leg that was lost this often is stepped at home, where no link can lose it.
 constexpr std::uint32_t attempts_before_staying = 3;
-// Going back wastes half a leg on average. Up to here that is less than stragglers would cost.
-constexpr Duration short_leg_max = 3s;
+// Going back wastes half a leg on average. Stragglers cost more, by waiting for letters, while a leg takes
+// no longer than this many deliveries: about 3 s on 32 nodes.
+constexpr int short_leg_deliveries = 10;
 constexpr std::size_t early_bytes_max = 4 * MiB;  // beyond this they are dropped, and their legs start again
 
 }  // namespace
@@ -245,7 +246,8 @@ void Home::start_again(Instant now) {
   spend(std::numeric_limits<double>::infinity(), now);
 }
 
-bool Home::has_short_legs(Instant now) const {
+bool Home::has_short_legs(Duration quiet, Instant now) const {
+  const Duration short_leg_max = short_leg_deliveries * quiet;
   return closed_ > 0 && (last_closed_ - began_) / closed_ <= short_leg_max &&
          now - last_closed_ <= 2 * short_leg_max;
 }

@@ -61,7 +61,7 @@ class Home {
   void start_again(platform::Instant now);
   // Its legs take little time, and it closed one lately. So failures that keep coming cannot keep it going
   // back.
-  bool has_short_legs(platform::Instant now) const;
+  bool has_short_legs(platform::Duration quiet, platform::Instant now) const;
 
   // Releases a second copy of one particle, to be stepped here, so that physics which depends on
   // the process it runs in is caught.

@@ -206,11 +206,11 @@ void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
                        doubted);
 }
 
-bool Ledger::has_short_legs(std::uint32_t member) const {
+bool Ledger::has_short_legs(std::uint32_t member, platform::Duration quiet) const {
   return std::ranges::any_of(shards_, [&](const auto& entry) {
     const auto& [number, shard] = entry;
     return shard.home && job_.member_of_shard(number) == member &&
-           shard.home->has_short_legs(platform_.clock.now());
+           shard.home->has_short_legs(quiet, platform_.clock.now());
   });
 }
 

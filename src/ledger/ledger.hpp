@@ -52,7 +52,7 @@ class Ledger {
   // A node has failed, and may have taken some of the member's particles or results with it.
   void doubt(std::uint32_t member);
   // Whether starting the member's legs again would waste little, by some home's account.
-  bool has_short_legs(std::uint32_t member) const;
+  bool has_short_legs(std::uint32_t member, platform::Duration quiet) const;
   // Starts every leg that the member's homes are owed again, at once.
   void roll_back(std::uint32_t member);
 

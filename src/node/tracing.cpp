@@ -46,13 +46,14 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
   threads_per_core_ = settings_.cores > 0 ? threads_here / settings_.cores : 0;
   exchange_.set_view(view_, self);
   files_.set_view(view_, self);
-  for (auto& [id, run] : runs_) {
-    if (!run.traversal) continue;
-    run.traversal->set_view(view_);
-    for (NodeId node = 0; node < before->members.size(); ++node)
-      if (node != self && view_->has_lost(node, *before)) run.traversal->note_failure(node, *view_);
-  }
+  for (auto& [id, run] : runs_)
+    if (run.traversal) run.traversal->set_view(view_);
   set_pace();
+  for (NodeId node = 0; before && node < before->members.size(); ++node) {
+    if (node == self || !view_->has_lost(node, *before)) continue;
+    for (auto& [id, run] : runs_)
+      if (run.traversal) run.traversal->note_failure(node, *view_);
+  }
 }
 
 void Tracing::start(JobId id, job::SharedJob job) {
@@ -120,10 +121,7 @@ void Tracing::abandon(JobId id, std::uint32_t shard) {
 }
 
 void Tracing::hear(const job::Pulse& pulse) {
-  // A thread that waits for a core counts itself idle, but has no time to spare.
-  job::Pulse local = pulse;
-  local.spare_steps /= static_cast<std::uint64_t>(std::max(threads_per_core_, 1.0));
-  if (traversal::Traversal* job = find(pulse.job)) job->ledger().hear(local, exchange_.delivery_time());
+  if (traversal::Traversal* job = find(pulse.job)) job->ledger().hear(pulse, exchange_.delivery_time());
 }
 
 void Tracing::take(exchange::Topic topic, ByteView letter) {

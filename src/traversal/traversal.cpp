@@ -49,7 +49,7 @@ void Traversal::note_failure(NodeId node, const membership::View& view) {
   for (const std::uint32_t shard : ledger_.shards()) members.insert(kit_->job->member_of_shard(shard));
   for (const std::uint32_t member : members) {
     if (!placement_.relies_on(member, node)) continue;
-    if (ledger_.has_short_legs(member))
+    if (ledger_.has_short_legs(member, around_.exchange.delivery_time()))
       roll_back(member, view.version);
     else
       ledger_.doubt(member);

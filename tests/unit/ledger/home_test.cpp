@@ -165,19 +165,19 @@ TEST_F(OneShard, AParticleLostAgainAfterAFailureIsSoonDoubtedWhateverTheFrontier
 }
 
 TEST_F(OneShard, LegsCountAsShortOnlyWhileTheyKeepBeingClosed) {
-  EXPECT_FALSE(home.has_short_legs(now));
+  EXPECT_FALSE(home.has_short_legs(300ms, now));
   for (const ParticleHeader& particle : out) trace_first_leg(particle);
   now += 1s;
   ASSERT_TRUE(seal());
-  EXPECT_TRUE(home.has_short_legs(now + 2s));
-  EXPECT_FALSE(home.has_short_legs(now + 10s));
+  EXPECT_TRUE(home.has_short_legs(300ms, now + 2s));
+  EXPECT_FALSE(home.has_short_legs(300ms, now + 10s));
 }
 
 TEST_F(OneShard, ALongLegIsNotShortJustAfterItIsClosed) {
   for (const ParticleHeader& particle : out) trace_first_leg(particle);
   now += 20s;
   ASSERT_TRUE(seal());
-  EXPECT_FALSE(home.has_short_legs(now));
+  EXPECT_FALSE(home.has_short_legs(300ms, now));
 }
 
 TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHome) {
