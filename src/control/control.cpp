@@ -64,7 +64,7 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void tick() {
-    lateness_.add(platform_.clock.now() - tick_due_);
+    lateness_.add(platform_.clock.now() - tick_due_, tracer_.longest_nap());
     const Duration now = watch_.now();
     const Pace& pace = beat_.pace;
     watch_.set_stride(pace.beat());

@@ -25,14 +25,16 @@ Duration Watch::now() {
   return seen_;
 }
 
-void LatenessMeter::add(Duration late) {
-  rings_[next_++ % rings_.size()] = std::clamp<Duration>(late, 0s, 2s);
+void LatenessMeter::add(Duration late, Duration nap) {
+  const std::size_t ring = next_++ % rings_.size();
+  rings_[ring] = std::clamp<Duration>(late, 0s, 2s);
+  beyond_naps_[ring] = std::clamp<Duration>(late - nap, 0s, 2s);
 }
 
 Lateness LatenessMeter::read() const {
-  const Duration worst = *std::ranges::max_element(rings_);
-  const Duration sum = std::accumulate(rings_.begin(), rings_.end(), Duration{});
-  return {(sum - worst) / static_cast<int>(rings_.size() - 1), worst};
+  const Duration sum = std::accumulate(beyond_naps_.begin(), beyond_naps_.end(), Duration{});
+  return {(sum - std::ranges::max(beyond_naps_)) / static_cast<int>(rings_.size() - 1),
+          std::ranges::max(rings_)};
 }
 
 }  // namespace tidewright::control

@@ -50,7 +50,7 @@ class Watch {
 
 // How late a node's last few alarms rang.
 struct Lateness {
-  Duration usual{};  // the mean without the worst, so that one pause does not show
+  Duration usual{};  // the mean without the worst or naps, so that neither makes the node seem slow
   Duration worst{};
 
   void serialize(auto& archive) { archive(usual, worst); }
@@ -58,11 +58,11 @@ struct Lateness {
 
 class LatenessMeter {
  public:
-  void add(Duration late);
+  void add(Duration late, Duration nap);
   Lateness read() const;
 
  private:
-  std::array<Duration, 8> rings_{};
+  std::array<Duration, 8> rings_{}, beyond_naps_{};
   std::size_t next_ = 0;
 };
 

@@ -5,6 +5,7 @@
 #include "job/job.hpp"
 #include "ledger/order.hpp"
 #include "membership/view.hpp"
+#include "platform/clock.hpp"
 
 namespace tidewright::control {
 
@@ -27,6 +28,8 @@ class Tracer {
 
   virtual std::vector<job::Activity> activities() const = 0;  // one for each started job
   virtual job::TimeSpent time_spent() const = 0;
+  // The node may sleep this long on purpose, and its alarms are then late by as much.
+  virtual platform::Duration longest_nap() const = 0;
 };
 
 }  // namespace tidewright::control

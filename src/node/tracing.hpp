@@ -22,6 +22,7 @@ class Tracing final : public control::Tracer {
   void hear(const job::Pulse& pulse) override;
   std::vector<job::Activity> activities() const override;
   job::TimeSpent time_spent() const override;
+  platform::Duration longest_nap() const override { return nap_; }
 
   // As in Node.
   std::unique_ptr<traversal::Task> next_task();

@@ -38,6 +38,7 @@ class PretendTracer final : public Tracer {
   void abandon(JobId id, std::uint32_t shard) override { jobs_.at(id).homes.erase(shard); }
   void hear(const job::Pulse&) override {}
   job::TimeSpent time_spent() const override { return {}; }
+  Duration longest_nap() const override { return nap; }
   std::vector<job::Activity> activities() const override {
     std::vector<job::Activity> all;
     for (const auto& [id, work] : jobs_) {
@@ -50,6 +51,7 @@ class PretendTracer final : public Tracer {
   std::shared_ptr<const membership::View> view;
   NodeId self = no_node;
   int views = 0;
+  Duration nap{};
   std::vector<ledger::TraceOrder> orders;
   std::optional<Error> trouble;
 

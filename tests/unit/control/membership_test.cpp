@@ -134,6 +134,14 @@ TEST(Membership, AThrottledNodeIsSlowUntilItHasBeenPunctualForAWhile) {
   EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 3s));
 }
 
+TEST(Membership, ANodeThatNapsOnPurposeIsNotSlow) {
+  Cluster cluster(16);
+  const NodeId node = cluster.other(5);
+  cluster.nodes[node].tracer->nap = 90ms;
+  throttle(cluster, node, 5s);
+  EXPECT_TRUE(cluster.is_whole());
+}
+
 TEST(Membership, AFlappingNodeIsKeptOutForLongerEachTime) {
   Cluster cluster(9);
   const NodeId node = cluster.other(4);
