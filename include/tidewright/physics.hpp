@@ -128,7 +128,7 @@ struct Cue {
 };
 
 // A batch as the engine holds it.
-struct alignas(64) Crowd {
+struct alignas(64) Bunch {
   Vecs position;
   Lanes<double> time;
   Lanes<std::uint64_t> id;
@@ -166,25 +166,25 @@ class Batch {
   void set_position(int i, const Vec& to) {
     for (int axis = 0; axis < 3; ++axis) position[axis][i] = to[axis];
   }
-  void stop(int i) { crowd_.stopped[i] = true; }
+  void stop(int i) { bunch_.stopped[i] = true; }
   Random& random(int i) {  // the same numbers as a one-particle step() would get
-    if ((begun_ >> i & 1) == 0) random_[i] = crowd_.random(i);
+    if ((begun_ >> i & 1) == 0) random_[i] = bunch_.random(i);
     begun_ |= std::uint64_t{1} << i;
     return random_[i];
   }
 
-  explicit Batch(detail::Crowd& crowd)
-      : size(crowd.size),
-        position(crowd.position),
-        time(crowd.time),
-        id(crowd.id),
-        member(crowd.member),
-        state(static_cast<State*>(crowd.states)),
-        crowd_(crowd) {}
+  explicit Batch(detail::Bunch& bunch)
+      : size(bunch.size),
+        position(bunch.position),
+        time(bunch.time),
+        id(bunch.id),
+        member(bunch.member),
+        state(static_cast<State*>(bunch.states)),
+        bunch_(bunch) {}
   Batch(const Batch&) = delete;
 
  private:
-  detail::Crowd& crowd_;
+  detail::Bunch& bunch_;
   std::uint64_t begun_ = 0;
   Lanes<Random> random_;
 };

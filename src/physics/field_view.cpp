@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <limits>
 
-#include "physics/crowd.hpp"
+#include "physics/bunch.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -19,15 +19,15 @@ std::string bad_place(const Vec& position, double time) {
 
 }  // namespace
 
-void FieldView::for_batch_steps(const detail::Crowd& crowd) {
+void FieldView::for_batch_steps(const detail::Bunch& bunch) {
   use_ = Use::batch_steps;
-  crowd_ = &crowd;
+  bunch_ = &bunch;
   missing_ = 0;
 }
 
-void FieldView::for_single_steps(detail::Crowd& crowd, double dt, int restarts) {
+void FieldView::for_single_steps(detail::Bunch& bunch, double dt, int restarts) {
   use_ = Use::single_steps;
-  lookahead_.begin(crowd, dt, restarts);
+  lookahead_.begin(bunch, dt, restarts);
 }
 
 void FieldView::for_records() {
@@ -66,7 +66,7 @@ void FieldView::read_undone(field::LaneMask undone, const Vecs& positions, const
 
 int FieldView::batch_size() const {
   if (use_ != Use::batch_steps) complaint_.misuse("read the field for a batch, but was given one particle");
-  return crowd_->size;
+  return bunch_->size;
 }
 
 Vec FieldView::work_out(detail::Question question, double x, double y, double z, double time,

@@ -14,8 +14,8 @@ class FieldView final : public Field {
       : field_(field), sampler_(sampler), complaint_(complaint), lookahead_(sampler, cue) {}
 
   // What the coming calls are for.
-  void for_batch_steps(const detail::Crowd& crowd);
-  void for_single_steps(detail::Crowd& crowd, double dt, int restarts);
+  void for_batch_steps(const detail::Bunch& bunch);
+  void for_single_steps(detail::Bunch& bunch, double dt, int restarts);
   void for_records();
   Lookahead& lookahead() { return lookahead_; }
   // Lanes for which a whole-batch read met a fill value. Any other read raises a complaint instead.
@@ -54,7 +54,7 @@ class FieldView final : public Field {
   Complaint& complaint_;
   Use use_ = Use::records;
   bool forgives_indices_ = false;
-  const detail::Crowd* crowd_ = nullptr;
+  const detail::Bunch* bunch_ = nullptr;
   mutable field::LaneMask missing_ = 0;
   mutable Lookahead lookahead_;
   alignas(64) mutable Vecs results_{};

@@ -24,24 +24,24 @@ Result<Bytes> outcome_of_a_step(const job::Job& job, const Library& library) {
   const field::Bricks bricks(job.field, {.cells = {4, 4, 4}});
   Breeze breeze(bricks);
   Runner runner(job, bricks, library, field::best_instruction_set());
-  Crowd crowd(library.entry().state_size, 1);
-  crowd.size = 1;
+  Bunch bunch(library.entry().state_size, 1);
+  bunch.size = 1;
   job::Seed row;  // a node has no seed file
   for (int a = 0; a < 3; ++a) row.position[a] = (job.seeding.region[a][0] + job.seeding.region[a][1]) / 2;
 
   TW_TRY(runner.construct());
   runner.set_patience(0.02);
-  TW_TRY(seed_particle(job, 0, &row, field::Edges(bricks), runner, crowd));
+  TW_TRY(seed_particle(job, 0, &row, field::Edges(bricks), runner, bunch));
   TW_TRY(runner.focus_on(breeze, 0, 0, job::Windows(job).snapshots(0)));
-  TW_TRY(runner.step(crowd));
-  const Result<ByteView> record = runner.record(crowd, 0);
+  TW_TRY(runner.step(bunch));
+  const Result<ByteView> record = runner.record(bunch, 0);
   TW_TRY(record);
-  const Vec position = lane_of(crowd.position, 0);
+  const Vec position = lane_of(bunch.position, 0);
   if (!is_finite(position)) return failure("a NaN has no fixed bits");
   // The State is left out, since a NaN in it has none either. What matters of it shows in the record.
   Bytes outcome(record->begin(), record->end());
   append(outcome, bytes_of(position));
-  append(outcome, bytes_of(crowd.time[0]));
+  append(outcome, bytes_of(bunch.time[0]));
   return outcome;
 }
 

@@ -28,25 +28,25 @@ const field::Scheme& scheme_of(Question question) {
 void Lookahead::forget() {
   for (; answered_ > 0; --answered_) answers_[answered_ - 1].known = {};
   cue_ = {answers_.data(), answers_.data(), 0};
-  crowd_ = nullptr;
+  bunch_ = nullptr;
   cut_short_ = 0;
 }
 
-void Lookahead::begin(detail::Crowd& crowd, double dt, int restarts) {
+void Lookahead::begin(detail::Bunch& bunch, double dt, int restarts) {
   forget();
-  crowd_ = &crowd;
-  crowd.waiting = field::first_lanes(crowd.size);
+  bunch_ = &bunch;
+  bunch.waiting = field::first_lanes(bunch.size);
   dt_ = dt;
   restarts_left_ = restarts;
 }
 
 void Lookahead::consider(Question question, const Vec& position, double time, double dt) {
   Answers& next = answers_[answered_];
-  if (!crowd_ || cue_.next != &next || answered_ == questions_max || cut_short_ != 0) return;
+  if (!bunch_ || cue_.next != &next || answered_ == questions_max || cut_short_ != 0) return;
   next.dt = dt;
   if (guess(position, time)) return work_out(question);
   // For a few, a batch is not worth beginning again.
-  if (restarts_left_ == 0 || std::popcount(crowd_->waiting) < 3) return;
+  if (restarts_left_ == 0 || std::popcount(bunch_->waiting) < 3) return;
   collecting_ = question;
   try_to_cut_short(position, time);
 }
@@ -65,9 +65,9 @@ void Lookahead::try_to_cut_short(const Vec& position, double time) {
 bool Lookahead::guess(const Vec& position, double time) {
   const int lane = cue_.lane;
   Answers& next = answers_[answered_];
-  if (time == crowd_->time[lane] && position == lane_of(crowd_->position, lane)) {
-    copy_lanes(crowd_->position, next.position);
-    next.time = crowd_->time;
+  if (time == bunch_->time[lane] && position == lane_of(bunch_->position, lane)) {
+    copy_lanes(bunch_->position, next.position);
+    next.time = bunch_->time;
     origin_ = answered_;
     return true;
   }
@@ -85,7 +85,7 @@ bool Lookahead::guess(const Vec& position, double time) {
 
 void Lookahead::work_out(Question question) {
   Answers& next = answers_[answered_++];
-  const int count = crowd_->size;
+  const int count = bunch_->size;
   if (question != Question::wind) copy_lanes(next.position, next.values);
   const field::LaneMask undone =
       question == Question::wind
@@ -98,7 +98,7 @@ bool Lookahead::recall_those_cut_short() {
   if (cut_short_ == 0) return false;
   origin_ = answered_;
   work_out(collecting_);
-  crowd_->waiting = std::exchange(cut_short_, 0);
+  bunch_->waiting = std::exchange(cut_short_, 0);
   --restarts_left_;
   return true;
 }

@@ -13,7 +13,7 @@
 
 #include "base/bytes.hpp"
 #include "field/sampler.hpp"
-#include "physics/crowd.hpp"
+#include "physics/bunch.hpp"
 
 namespace tidewright::physics {
 
@@ -26,13 +26,13 @@ class Lookahead {
   // Memory that the physics can write. While it differs from what it is now, no step is cut short.
   void watch(ByteView memory) { watched_.emplace_back(memory, Bytes(memory.begin(), memory.end())); }
   // Each particle may be cut short `restarts` times, by a jump that runs no destructor.
-  void begin(detail::Crowd& crowd, double dt, int restarts);
+  void begin(detail::Bunch& bunch, double dt, int restarts);
   void forget();
-  // Calls `step`, which takes the crowd's waiting particles, until none waits or it is interrupted.
+  // Calls `step`, which takes the bunch's waiting particles, until none waits or it is interrupted.
   void take_steps(auto step) {
     __builtin_setjmp(landing_);
     do step();
-    while (!*crowd_->interrupted && recall_those_cut_short());
+    while (!*bunch_->interrupted && recall_those_cut_short());
   }
   // These are for a question that the cue has no answer to. Either may cut the step short.
   void collect(detail::Question question, const Vec& position, double time, double dt) {
@@ -53,7 +53,7 @@ class Lookahead {
 
   field::Sampler& sampler_;
   detail::Cue& cue_;
-  detail::Crowd* crowd_ = nullptr;
+  detail::Bunch* bunch_ = nullptr;
   double dt_ = 0;
   int restarts_left_ = 0;
 

@@ -39,22 +39,22 @@ Result<> probe(const job::Submission& submission, Findings& findings) {
   const job::Windows windows(job);
   LocalBricks provider(bricks, 1 * MiB);
   Runner runner(job, bricks, **library, field::best_instruction_set());
-  Crowd crowd((*library)->entry().state_size, 1);
+  Bunch bunch((*library)->entry().state_size, 1);
   runner.forgive_indices();
   TW_TRY(runner.construct());
 
   const auto record_one = [&](Trajectory trajectory) -> Result<> {
     const job::Seed* row = job.seeding.listed ? &submission.seeds.at(trajectory) : nullptr;
-    const Result<job::ParticleHeader> particle = seed_particle(job, trajectory, row, edges, runner, crowd);
+    const Result<job::ParticleHeader> particle = seed_particle(job, trajectory, row, edges, runner, bunch);
     TW_TRY(particle);
-    crowd.step[0] = particle->step;
-    crowd.time[0] = job.timeline.time_at(particle->step);
-    set_lane(crowd.position, 0, particle->position);
+    bunch.step[0] = particle->step;
+    bunch.time[0] = job.timeline.time_at(particle->step);
+    set_lane(bunch.position, 0, particle->position);
     if (job.physics.builtin.empty()) {  // a built-in record does not read the field
       TW_TRY(runner.focus_on(provider, 0, bricks.containing(particle->position),
                              windows.snapshots(windows.containing(particle->step))));
     }
-    TW_TRY(runner.record(crowd, 0));
+    TW_TRY(runner.record(bunch, 0));
     return {};
   };
   const Result<> first = record_one(0);

@@ -65,19 +65,19 @@ Runner::~Runner() {
   if (physics_) call(no_progress, [&] { entry_.destroy(physics_); });
 }
 
-Error Runner::blame(const Crowd& crowd, int lane, std::string_view function, std::string_view what) const {
-  std::string who = fmt::format("particle {}", crowd.id[lane]);
+Error Runner::blame(const Bunch& bunch, int lane, std::string_view function, std::string_view what) const {
+  std::string who = fmt::format("particle {}", bunch.id[lane]);
   if (job_.field.members > 1) {
     who +=
-        fmt::format(" of member {} (trajectory {})", crowd.member, crowd.first_trajectory + crowd.id[lane]);
+        fmt::format(" of member {} (trajectory {})", bunch.member, bunch.first_trajectory + bunch.id[lane]);
   }
-  return {.message = fmt::format("{}, step {}: the physics' {}() {}", who, crowd.step[lane], function, what)};
+  return {.message = fmt::format("{}, step {}: the physics' {}() {}", who, bunch.step[lane], function, what)};
 }
 
-Error Runner::error_of(const Trouble& trouble, const Crowd& crowd, int lane,
+Error Runner::error_of(const Trouble& trouble, const Bunch& bunch, int lane,
                        std::string_view function) const {
   const Error& error = trouble.reason.error;
-  return trouble.reason.kind == Kind::no_brick ? error : blame(crowd, lane, function, error.message);
+  return trouble.reason.kind == Kind::no_brick ? error : blame(bunch, lane, function, error.message);
 }
 
 Result<> Runner::construct() {
@@ -104,32 +104,32 @@ Result<> Runner::focus_on(field::BrickProvider& provider, std::uint32_t member, 
   return {};
 }
 
-bool Runner::same_outcome(Crowd& crowd, int lane) {
-  clear_padding(crowd, lane);
+bool Runner::same_outcome(Bunch& bunch, int lane) {
+  clear_padding(bunch, lane);
   clear_padding(alone_, 0);
-  return std::ranges::equal(lane_of(crowd.position, lane), lane_of(alone_.position, 0), same_bits) &&
-         same_bits(crowd.time[lane], alone_.time[0]) && crowd.stopped[lane] == alone_.stopped[0] &&
-         std::memcmp(crowd.state(lane), alone_.state(0), entry_.state_size) == 0;
+  return std::ranges::equal(lane_of(bunch.position, lane), lane_of(alone_.position, 0), same_bits) &&
+         same_bits(bunch.time[lane], alone_.time[0]) && bunch.stopped[lane] == alone_.stopped[0] &&
+         std::memcmp(bunch.state(lane), alone_.state(0), entry_.state_size) == 0;
 }
 
-Result<> Runner::seed(Crowd& crowd) {
+Result<> Runner::seed(Bunch& bunch) {
   const bool checks = !trusted_ && seed_checks_.is_due(16);
   if (checks) {
-    alone_.copy_identity(crowd, 0, 0);
-    alone_.copy_outcome(crowd, 0, 0);
+    alone_.copy_identity(bunch, 0, 0);
+    alone_.copy_outcome(bunch, 0, 0);
   }
-  auto trouble = call(no_progress, [&] { entry_.seed(physics_, crowd, 0); });
+  auto trouble = call(no_progress, [&] { entry_.seed(physics_, bunch, 0); });
   if (checks && !trouble) trouble = call(no_progress, [&] { entry_.seed(physics_, alone_, 0); });
-  if (trouble) return tl::unexpected(error_of(*trouble, crowd, 0, "seed"));
-  if (checks && !same_outcome(crowd, 0)) return tl::unexpected(blame(crowd, 0, "seed", differs));
+  if (trouble) return tl::unexpected(error_of(*trouble, bunch, 0, "seed"));
+  if (checks && !same_outcome(bunch, 0)) return tl::unexpected(blame(bunch, 0, "seed", differs));
   return {};
 }
 
-Result<ByteView> Runner::record(const Crowd& crowd, int lane) {
+Result<ByteView> Runner::record(const Bunch& bunch, int lane) {
   field_.for_records();
   const auto write = [&] {
     writer_.begin();
-    entry_.record(physics_, crowd, lane, field_, writer_);
+    entry_.record(physics_, bunch, lane, field_, writer_);
     writer_.end();
   };
   auto trouble = call(no_progress, write);
@@ -137,99 +137,99 @@ Result<ByteView> Runner::record(const Crowd& crowd, int lane) {
     first_record_ = writer_.record();
     trouble = call(no_progress, write);
     if (!trouble && first_record_ != writer_.record())
-      return tl::unexpected(blame(crowd, lane, "record", differs));
+      return tl::unexpected(blame(bunch, lane, "record", differs));
   }
-  if (trouble) return tl::unexpected(error_of(*trouble, crowd, lane, "record"));
+  if (trouble) return tl::unexpected(error_of(*trouble, bunch, lane, "record"));
   return writer_.record();
 }
 
-// After trouble, crowd.current says whose it was, if that is known.
-std::optional<Runner::Trouble> Runner::try_step(Crowd& crowd, int restarts, LaneMask& missing) {
+// After trouble, bunch.current says whose it was, if that is known.
+std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, int restarts, LaneMask& missing) {
   const double dt = job_.timeline.dt;
-  const auto step = [&] { step_(physics_, crowd, field_, dt); };
-  crowd.interrupted = &complaint_.raised();
-  crowd.current = entry_.takes_batches && crowd.size > 1 ? whole_batch : 0;
+  const auto step = [&] { step_(physics_, bunch, field_, dt); };
+  bunch.interrupted = &complaint_.raised();
+  bunch.current = entry_.takes_batches && bunch.size > 1 ? whole_batch : 0;
   if (entry_.takes_batches) {
-    field_.for_batch_steps(crowd);
-    std::optional<Trouble> trouble = call(crowd.current, step);
+    field_.for_batch_steps(bunch);
+    std::optional<Trouble> trouble = call(bunch.current, step);
     missing = field_.missing();
-    if (!trouble || crowd.size > 1 || trouble->reason.kind == Kind::no_brick) return trouble;
+    if (!trouble || bunch.size > 1 || trouble->reason.kind == Kind::no_brick) return trouble;
     // What a physics does with the zeros that stand for a fill value is not its fault.
     if (trouble->reason.kind != Kind::fill_value && missing == 0) return trouble;
     missing = 1;
     return std::nullopt;
   }
-  field_.for_single_steps(crowd, dt, restarts);
-  while (auto trouble = call(crowd.current, [&] { field_.lookahead().take_steps(step); })) {
+  field_.for_single_steps(bunch, dt, restarts);
+  while (auto trouble = call(bunch.current, [&] { field_.lookahead().take_steps(step); })) {
     if (trouble->reason.kind != Kind::fill_value) return trouble;
-    missing |= LaneMask{1} << crowd.current;
+    missing |= LaneMask{1} << bunch.current;
   }
   return std::nullopt;
 }
 
 // Takes the lane's step again, in alone_. Says whether it met a fill value.
-Result<bool> Runner::step_alone(const Crowd& crowd, int lane) {
-  alone_.copy_identity(crowd, lane, 0);
+Result<bool> Runner::step_alone(const Bunch& bunch, int lane) {
+  alone_.copy_identity(bunch, lane, 0);
   alone_.copy_outcome(before_, lane, 0);
   LaneMask missing = 0;
   if (const auto trouble = try_step(alone_, 0, missing)) {
-    return tl::unexpected(error_of(*trouble, crowd, lane, "step"));
+    return tl::unexpected(error_of(*trouble, bunch, lane, "step"));
   }
   return missing != 0;
 }
 
 // A batch that went wrong does not say for which particle, so they take the step one by one.
-Result<LaneMask> Runner::step_each_alone(Crowd& crowd, const Trouble& together) {
+Result<LaneMask> Runner::step_each_alone(Bunch& bunch, const Trouble& together) {
   const bool met_fill_value = together.reason.kind == Kind::fill_value || field_.missing() != 0;
   LaneMask missing = 0;
-  for (int lane = 0; lane < crowd.size; ++lane) {
+  for (int lane = 0; lane < bunch.size; ++lane) {
     guard_.set_patience(together.endless ? 0.2 * patience_ : patience_);
-    const Result<bool> was_missing = step_alone(crowd, lane);
+    const Result<bool> was_missing = step_alone(bunch, lane);
     guard_.set_patience(patience_);
     TW_TRY(was_missing);
     missing |= LaneMask{*was_missing} << lane;
-    crowd.copy_outcome(alone_, 0, lane);
+    bunch.copy_outcome(alone_, 0, lane);
   }
   if (met_fill_value || together.endless) return missing;  // if endless, it was only slow
   return tl::unexpected(blame(
-      crowd, 0, "step",
+      bunch, 0, "step",
       together.reason.error.message +
           ", in a batch with this particle, but for none alone. Particles must not depend on each other"));
 }
 
-Result<> Runner::check_step(Crowd& crowd, int lane, bool was_missing) {
-  const Result<bool> is_missing = step_alone(crowd, lane);
+Result<> Runner::check_step(Bunch& bunch, int lane, bool was_missing) {
+  const Result<bool> is_missing = step_alone(bunch, lane);
   TW_TRY(is_missing);
-  if (*is_missing == was_missing && (was_missing || same_outcome(crowd, lane))) return {};
+  if (*is_missing == was_missing && (was_missing || same_outcome(bunch, lane))) return {};
   const std::string_view hint =
       entry_.takes_batches ? ". Particles of a batch must not depend on each other" : "";
-  return tl::unexpected(blame(crowd, lane, "step", fmt::format("{}{}", differs, hint)));
+  return tl::unexpected(blame(bunch, lane, "step", fmt::format("{}{}", differs, hint)));
 }
 
-Result<LaneMask> Runner::step(Crowd& crowd) {
-  const bool checks = !trusted_ && step_checks_.is_due(crowd.size);
+Result<LaneMask> Runner::step(Bunch& bunch) {
+  const bool checks = !trusted_ && step_checks_.is_due(bunch.size);
   if (checks || entry_.takes_batches) {  // a one-particle step() works on a copy
-    copy_lanes(crowd.position, before_.position);
-    if (entry_.state_size > 0) std::memcpy(before_.state(0), crowd.state(0), crowd.size * crowd.state_size());
+    copy_lanes(bunch.position, before_.position);
+    if (entry_.state_size > 0) std::memcpy(before_.state(0), bunch.state(0), bunch.size * bunch.state_size());
   }
 
   LaneMask missing = 0;
-  const auto trouble = try_step(crowd, restarts_ ? restarts_->begin(crowd.size) : 0, missing);
+  const auto trouble = try_step(bunch, restarts_ ? restarts_->begin(bunch.size) : 0, missing);
   if (restarts_) restarts_->end();
   if (trouble) {
-    if (crowd.current != whole_batch || trouble->reason.kind == Kind::no_brick) {
-      return tl::unexpected(error_of(*trouble, crowd, crowd.current, "step"));
+    if (bunch.current != whole_batch || trouble->reason.kind == Kind::no_brick) {
+      return tl::unexpected(error_of(*trouble, bunch, bunch.current, "step"));
     }
-    const Result<LaneMask> alone = step_each_alone(crowd, *trouble);
+    const Result<LaneMask> alone = step_each_alone(bunch, *trouble);
     TW_TRY(alone);
     missing = *alone;
   }
   if (checks) {
-    const auto lane = static_cast<int>(steps_checked_++ * 37 % crowd.size);
-    TW_TRY(check_step(crowd, lane, missing >> lane & 1));
+    const auto lane = static_cast<int>(steps_checked_++ * 37 % bunch.size);
+    TW_TRY(check_step(bunch, lane, missing >> lane & 1));
   }
   for (LaneMask rest = entry_.takes_batches ? missing : 0; rest != 0; rest &= rest - 1) {
-    crowd.copy_outcome(before_, std::countr_zero(rest), std::countr_zero(rest));
+    bunch.copy_outcome(before_, std::countr_zero(rest), std::countr_zero(rest));
   }
   return missing;
 }

@@ -2,7 +2,7 @@
 // names the particle and the step. Now and then it makes a call twice, and compares the results.
 #pragma once
 
-#include "physics/crowd.hpp"
+#include "physics/bunch.hpp"
 #include "physics/field_view.hpp"
 #include "physics/library.hpp"
 #include "physics/parameters.hpp"
@@ -20,7 +20,7 @@ class Runner {
   // The first thing to call, until it succeeds.
   Result<> construct();
   // Seeds the particle in lane 0, which is placed and has its release time.
-  Result<> seed(Crowd& crowd);
+  Result<> seed(Bunch& bunch);
 
   // Steps and records are for the brick and the snapshots in focus, until let_go().
   Result<> focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
@@ -28,12 +28,12 @@ class Runner {
   void expect(std::size_t particles) { sampler_.expect(particles); }
   void let_go() { sampler_.let_go(); }
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
-  Result<field::LaneMask> step(Crowd& crowd);
+  Result<field::LaneMask> step(Bunch& bunch);
   // The view lasts until the next record.
-  Result<ByteView> record(const Crowd& crowd, int lane);
-  void clear_padding(Crowd& crowd, int lane) const { entry_.clear_padding(crowd.state(lane)); }
+  Result<ByteView> record(const Bunch& bunch, int lane);
+  void clear_padding(Bunch& bunch, int lane) const { entry_.clear_padding(bunch.state(lane)); }
 
-  Error blame(const Crowd& crowd, int lane, std::string_view function, std::string_view what) const;
+  Error blame(const Bunch& bunch, int lane, std::string_view function, std::string_view what) const;
 
   // For a job that is being prepared.
   void set_patience(double part) { guard_.set_patience(patience_ = part); }
@@ -56,12 +56,12 @@ class Runner {
   };
 
   std::optional<Trouble> call(const volatile int& progress, auto code);
-  Error error_of(const Trouble& trouble, const Crowd& crowd, int lane, std::string_view function) const;
-  std::optional<Trouble> try_step(Crowd& crowd, int restarts, field::LaneMask& missing);
-  Result<bool> step_alone(const Crowd& crowd, int lane);
-  Result<field::LaneMask> step_each_alone(Crowd& crowd, const Trouble& together);
-  Result<> check_step(Crowd& crowd, int lane, bool was_missing);
-  bool same_outcome(Crowd& crowd, int lane);
+  Error error_of(const Trouble& trouble, const Bunch& bunch, int lane, std::string_view function) const;
+  std::optional<Trouble> try_step(Bunch& bunch, int restarts, field::LaneMask& missing);
+  Result<bool> step_alone(const Bunch& bunch, int lane);
+  Result<field::LaneMask> step_each_alone(Bunch& bunch, const Trouble& together);
+  Result<> check_step(Bunch& bunch, int lane, bool was_missing);
+  bool same_outcome(Bunch& bunch, int lane);
 
   const job::Job& job_;
   const detail::Entry& entry_;
@@ -79,8 +79,8 @@ class Runner {
   Bytes memory_;                      // of the physics
   void* physics_ = nullptr;
 
-  Crowd before_;  // the outcomes as the step began
-  Crowd alone_;   // one particle, for a call that is repeated
+  Bunch before_;  // the outcomes as the step began
+  Bunch alone_;   // one particle, for a call that is repeated
   Bytes first_record_;
   Schedule seed_checks_, step_checks_, record_checks_;
   unsigned steps_checked_ = 0;

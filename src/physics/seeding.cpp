@@ -31,37 +31,37 @@ job::Seed placed(const job::Job& job, std::uint64_t id, const job::Seed* row) {
 }  // namespace
 
 Result<job::ParticleHeader> seed_particle(const job::Job& job, Trajectory trajectory, const job::Seed* row,
-                                          const field::Edges& edges, Runner& runner, Crowd& crowd) {
+                                          const field::Edges& edges, Runner& runner, Bunch& bunch) {
   const std::uint64_t id = trajectory % job.seeding.count;
   job::Seed seed = placed(job, id, row);
   edges.wrap(seed.position);
-  crowd.seed = job.seeding.seed;
-  crowd.member = static_cast<std::uint32_t>(trajectory / job.seeding.count);
-  crowd.first_trajectory = trajectory - id;
-  crowd.id[0] = id;
-  crowd.step[0] = seed.release;
-  crowd.time[0] = job.timeline.time_at(seed.release);
-  crowd.stopped[0] = false;
-  set_lane(crowd.position, 0, seed.position);
-  std::memset(crowd.state(0), 0, crowd.state_size());
-  TW_TRY(runner.seed(crowd));
+  bunch.seed = job.seeding.seed;
+  bunch.member = static_cast<std::uint32_t>(trajectory / job.seeding.count);
+  bunch.first_trajectory = trajectory - id;
+  bunch.id[0] = id;
+  bunch.step[0] = seed.release;
+  bunch.time[0] = job.timeline.time_at(seed.release);
+  bunch.stopped[0] = false;
+  set_lane(bunch.position, 0, seed.position);
+  std::memset(bunch.state(0), 0, bunch.state_size());
+  TW_TRY(runner.seed(bunch));
 
   const auto refuse = [&](const std::string& what) {
-    return tl::unexpected(runner.blame(crowd, 0, "seed", what));
+    return tl::unexpected(runner.blame(bunch, 0, "seed", what));
   };
-  job::ParticleHeader header{.position = lane_of(crowd.position, 0), .trajectory = trajectory};
+  job::ParticleHeader header{.position = lane_of(bunch.position, 0), .trajectory = trajectory};
   if (!is_finite(header.position)) {
     return refuse(fmt::format("gave a NaN or infinite position: ({})", fmt::join(header.position, ", ")));
   }
-  const std::optional<Step> release = job.timeline.release_step(crowd.time[0]);
+  const std::optional<Step> release = job.timeline.release_step(bunch.time[0]);
   if (!release) {
-    return refuse(fmt::format("set the release time to {}, outside the run from {} to {}", crowd.time[0],
+    return refuse(fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
                               job.timeline.start, job.timeline.time_at(job.timeline.steps)));
   }
   edges.wrap(header.position);
   header.step = *release;
   header.flags = job::ParticleHeader::unrecorded | job::ParticleHeader::at_release |
-                 (crowd.stopped[0] ? job::ParticleHeader::stopped_by_seed : 0);
+                 (bunch.stopped[0] ? job::ParticleHeader::stopped_by_seed : 0);
   return header;
 }
 

@@ -28,23 +28,23 @@ struct Stage {
 };
 
 // Moves every lane's clock on a step. Returns the lanes that have stopped, or reached their `until`.
-[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask tick(detail::Crowd& __restrict crowd,
+[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask tick(detail::Bunch& __restrict bunch,
                                                                    const Lanes<Step>& __restrict until,
                                                                    double start, double dt) {
   LaneMask due = 0;
-  for (int first = 0; first < crowd.size; first += 16) {
+  for (int first = 0; first < bunch.size; first += 16) {
     alignas(16) signed char reached[16];
     for (int i = 0; i < 16; ++i) {
-      const Step step = ++crowd.step[first + i];
-      crowd.time[first + i] = start + static_cast<std::int32_t>(step) * dt;
+      const Step step = ++bunch.step[first + i];
+      bunch.time[first + i] = start + static_cast<std::int32_t>(step) * dt;
       reached[i] = step == until[first + i] ? -1 : 0;
     }
     const __m128i stopped =
-        _mm_slli_epi16(_mm_loadu_si128(reinterpret_cast<__m128i*>(&crowd.stopped[first])), 7);
+        _mm_slli_epi16(_mm_loadu_si128(reinterpret_cast<__m128i*>(&bunch.stopped[first])), 7);
     const auto lanes = _mm_movemask_epi8(stopped | _mm_load_si128(reinterpret_cast<__m128i*>(reached)));
     due |= static_cast<LaneMask>(lanes) << first;
   }
-  return due & field::first_lanes(crowd.size);
+  return due & field::first_lanes(bunch.size);
 }
 
 // A visit's time. While rounds are quick, the clock is read only now and then.
@@ -81,7 +81,7 @@ class BatchStepper final : public Stepper {
         job_(*stage.job),
         kernels_(field::kernels_for(stage.set)),
         runner_(job_, stage.bricks, *stage.library, stage.set),
-        crowd_(stage.library->entry().state_size, batch_size_max),
+        bunch_(stage.library->entry().state_size, batch_size_max),
         packed_(job_.particle_bytes()),
         waiting_(job_.particle_bytes()) {}
 
@@ -91,7 +91,7 @@ class BatchStepper final : public Stepper {
     for (std::uint64_t i = 0; i < range.size(); ++i) {
       const job::Seed* row = rows.empty() ? nullptr : &rows[i];
       const Result<ParticleHeader> header =
-          seed_particle(job_, range.first + i, row, stage_.edges, runner_, crowd_);
+          seed_particle(job_, range.first + i, row, stage_.edges, runner_, bunch_);
       TW_TRY(header);
       append(particles, pack(*header, 0));
     }
@@ -105,10 +105,10 @@ class BatchStepper final : public Stepper {
     visit_ = visit;
     outlet_ = &outlet;
     window_end_ = stage_.windows.end(visit.window);
-    crowd_.size = 0;
-    crowd_.seed = job_.seeding.seed;
-    crowd_.member = visit.member;
-    crowd_.first_trajectory = visit.member * job_.seeding.count;
+    bunch_.size = 0;
+    bunch_.seed = job_.seeding.seed;
+    bunch_.member = visit.member;
+    bunch_.first_trajectory = visit.member * job_.seeding.count;
     const Result<std::uint64_t> steps =
         runner_.focus_on(bricks, visit.member, visit.brick, stage_.windows.snapshots(visit.window))
             .and_then([&] { return step_until_empty(); });
@@ -146,18 +146,18 @@ class BatchStepper final : public Stepper {
     waiting_.begin(visit_.particles, {low, high});
     runner_.expect(waiting_.size());
 
-    while (crowd_.size < batch_size_max && !waiting_.empty()) {
-      const Result<bool> boarded = board(crowd_.size);
+    while (bunch_.size < batch_size_max && !waiting_.empty()) {
+      const Result<bool> boarded = board(bunch_.size);
       TW_TRY(boarded);
-      crowd_.size += *boarded ? 1 : 0;
+      bunch_.size += *boarded ? 1 : 0;
     }
     std::uint64_t steps = 0;
-    while (crowd_.size > 0) {
-      const Result<LaneMask> missing = runner_.step(crowd_);
+    while (bunch_.size > 0) {
+      const Result<LaneMask> missing = runner_.step(bunch_);
       TW_TRY(missing);
-      steps += crowd_.size - (*missing != 0 ? std::popcount(*missing) : 0);
-      const LaneMask outside = kernels_.outside(crowd_.size, crowd_.position, low, high);
-      LaneMask due = *missing | outside | tick(crowd_, until_, job_.timeline.start, job_.timeline.dt);
+      steps += bunch_.size - (*missing != 0 ? std::popcount(*missing) : 0);
+      const LaneMask outside = kernels_.outside(bunch_.size, bunch_.position, low, high);
+      LaneMask due = *missing | outside | tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
       while (due != 0) {  // from the last lane down, since the last may move into a gap
         const int lane = std::bit_width(due) - 1;
         due ^= LaneMask{1} << lane;
@@ -176,7 +176,7 @@ class BatchStepper final : public Stepper {
     const ByteView particle = waiting_.take();
     const auto header = load<ParticleHeader>(particle.data());
     const job::Timeline& timeline = job_.timeline;
-    const std::uint64_t id = header.trajectory - crowd_.first_trajectory;
+    const std::uint64_t id = header.trajectory - bunch_.first_trajectory;
     if (id >= job_.seeding.count || !is_finite(header.position) || header.step > timeline.steps ||
         header.ending != Ending::not_yet) {
       return failure(fmt::format("trajectory {} cannot be at step {} of member {}", header.trajectory,
@@ -188,13 +188,13 @@ class BatchStepper final : public Stepper {
       return false;
     }
 
-    set_lane(crowd_.position, lane, header.position);
-    crowd_.time[lane] = timeline.time_at(header.step);
-    crowd_.id[lane] = id;
-    crowd_.step[lane] = header.step;
-    crowd_.stopped[lane] = false;
-    if (crowd_.state_size() > 0)
-      std::memcpy(crowd_.state(lane), &particle[sizeof header], crowd_.state_size());
+    set_lane(bunch_.position, lane, header.position);
+    bunch_.time[lane] = timeline.time_at(header.step);
+    bunch_.id[lane] = id;
+    bunch_.step[lane] = header.step;
+    bunch_.stopped[lane] = false;
+    if (bunch_.state_size() > 0)
+      std::memcpy(bunch_.state(lane), &particle[sizeof header], bunch_.state_size());
     tickets_[lane] = {.home = header.home,
                       .journey = static_cast<std::uint8_t>(header.flags & ParticleHeader::journey),
                       .release = header.flags & ParticleHeader::at_release ? header.step : never,
@@ -217,19 +217,19 @@ class BatchStepper final : public Stepper {
   // After a step that may have ended at a record or at some edge. Says whether the particle stays.
   // Unless it is `outside`, it is in the brick's interior.
   Result<bool> attend(int lane, bool outside) {
-    Vec position = lane_of(crowd_.position, lane);
+    Vec position = lane_of(bunch_.position, lane);
     if (!is_finite(position)) {
-      --crowd_.step[lane];
+      --bunch_.step[lane];
       return tl::unexpected(
-          runner_.blame(crowd_, lane, "step",
+          runner_.blame(bunch_, lane, "step",
                         fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", "))));
     }
     const bool in_domain = !outside || stage_.edges.settle(position);
-    set_lane(crowd_.position, lane, position);
+    set_lane(bunch_.position, lane, position);
     Ticket& ticket = tickets_[lane];
-    const Step step = crowd_.step[lane];
+    const Step step = bunch_.step[lane];
     const Ending ending = !in_domain                    ? Ending::left_domain
-                          : crowd_.stopped[lane]        ? Ending::stopped
+                          : bunch_.stopped[lane]        ? Ending::stopped
                           : step == job_.timeline.steps ? Ending::reached_end
                                                         : Ending::not_yet;
     if (ending != Ending::not_yet || step == ticket.next_record) {
@@ -250,8 +250,8 @@ class BatchStepper final : public Stepper {
 
   // The runner has put back its position and State, and here its clock is put back.
   Result<bool> end_as_missing(int lane) {
-    const Step step = --crowd_.step[lane];
-    crowd_.time[lane] = job_.timeline.time_at(step);
+    const Step step = --bunch_.step[lane];
+    bunch_.time[lane] = job_.timeline.time_at(step);
     const bool recorded = step == tickets_[lane].release || step % job_.timeline.record_every == 0;
     if (!recorded) TW_TRY(record(lane, Ending::missing_data));
     outlet_->arrive(pack(header_of(lane, Ending::missing_data), lane));
@@ -264,33 +264,33 @@ class BatchStepper final : public Stepper {
       TW_TRY(boarded);
       if (*boarded) return {};
     }
-    const int last = --crowd_.size;
+    const int last = --bunch_.size;
     if (lane == last) return {};
-    crowd_.copy_identity(crowd_, last, lane);
-    crowd_.copy_outcome(crowd_, last, lane);
+    bunch_.copy_identity(bunch_, last, lane);
+    bunch_.copy_outcome(bunch_, last, lane);
     tickets_[lane] = tickets_[last];
     until_[lane] = until_[last];
     return {};
   }
 
   void put_off_the_rest() {
-    for (int lane = 0; lane < crowd_.size; ++lane) {
+    for (int lane = 0; lane < bunch_.size; ++lane) {
       outlet_->depart(visit_.window, visit_.brick, pack(header_of(lane, Ending::not_yet), lane));
     }
-    crowd_.size = 0;
+    bunch_.size = 0;
     while (!waiting_.empty()) outlet_->depart(visit_.window, visit_.brick, waiting_.take());
   }
 
   Result<> record(int lane, Ending ending) {
-    return runner_.record(crowd_, lane).map([&](ByteView values) {
+    return runner_.record(bunch_, lane).map([&](ByteView values) {
       outlet_->record(header_of(lane, ending), values);
     });
   }
 
   ParticleHeader header_of(int lane, Ending ending) const {
-    const Step step = crowd_.step[lane];
-    return {.position = lane_of(crowd_.position, lane),
-            .trajectory = crowd_.first_trajectory + crowd_.id[lane],
+    const Step step = bunch_.step[lane];
+    return {.position = lane_of(bunch_.position, lane),
+            .trajectory = bunch_.first_trajectory + bunch_.id[lane],
             .step = step,
             .home = tickets_[lane].home,
             .ending = ending,
@@ -301,9 +301,9 @@ class BatchStepper final : public Stepper {
   // The travelling form. The view lasts until the next is packed.
   ByteView pack(const ParticleHeader& header, int lane) {
     std::memcpy(packed_.data(), &header, sizeof header);
-    if (crowd_.state_size() > 0) {
-      runner_.clear_padding(crowd_, lane);
-      std::memcpy(&packed_[sizeof header], crowd_.state(lane), crowd_.state_size());
+    if (bunch_.state_size() > 0) {
+      runner_.clear_padding(bunch_, lane);
+      std::memcpy(&packed_[sizeof header], bunch_.state(lane), bunch_.state_size());
     }
     return packed_;
   }
@@ -313,7 +313,7 @@ class BatchStepper final : public Stepper {
   const field::Kernels& kernels_;
   Runner runner_;
   bool started_ = false;
-  Crowd crowd_;
+  Bunch bunch_;
   alignas(64) Lanes<Step> until_{};  // the next step at which a lane needs attention, wherever it is
   Lanes<Ticket> tickets_{};
   Bytes packed_;

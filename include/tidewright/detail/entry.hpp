@@ -4,16 +4,16 @@
 namespace tidewright::detail {
 
 struct Entry {
-  using Step = void (*)(const void* physics, Crowd&, const Field&, double dt);
+  using Step = void (*)(const void* physics, Bunch&, const Field&, double dt);
 
   std::uint32_t state_size;  // sizeof(State), or 0 if it is empty
   bool takes_batches;
   std::size_t size, alignment;  // of the physics
   void (*create)(void* physics, const Parameters&);
   void (*destroy)(void* physics);
-  void (*seed)(const void* physics, Crowd&, int lane);
+  void (*seed)(const void* physics, Bunch&, int lane);
   Step step, step_with_avx2;  // in the one-particle form: for those that are waiting
-  void (*record)(const void* physics, const Crowd&, int lane, const Field&, Recorder&);
+  void (*record)(const void* physics, const Bunch&, int lane, const Field&, Recorder&);
   void (*clear_padding)(void* state);
 };
 
@@ -54,18 +54,18 @@ struct Adapter {
     by_value = &P::step;
   };
 
-  static One take(const Crowd& crowd, int i) {
-    return {{crowd.position[0][i], crowd.position[1][i], crowd.position[2][i]},
-            crowd.time[i],
-            crowd.id[i],
-            crowd.member,
+  static One take(const Bunch& bunch, int i) {
+    return {{bunch.position[0][i], bunch.position[1][i], bunch.position[2][i]},
+            bunch.time[i],
+            bunch.id[i],
+            bunch.member,
             false,
-            static_cast<const State*>(crowd.states)[i]};
+            static_cast<const State*>(bunch.states)[i]};
   }
-  static void put_back(const One& one, Crowd& crowd, int i) {
-    for (int axis = 0; axis < 3; ++axis) crowd.position[axis][i] = one.position[axis];
-    crowd.stopped[i] = one.stopped;
-    new (static_cast<State*>(crowd.states) + i) State(one.state);
+  static void put_back(const One& one, Bunch& bunch, int i) {
+    for (int axis = 0; axis < 3; ++axis) bunch.position[axis][i] = one.position[axis];
+    bunch.stopped[i] = one.stopped;
+    new (static_cast<State*>(bunch.states) + i) State(one.state);
   }
 
   static void create(void* physics, const Parameters& parameters) {
@@ -77,45 +77,45 @@ struct Adapter {
   }
   static void destroy(void* physics) { static_cast<P*>(physics)->~P(); }
 
-  static void seed(const void* physics, Crowd& crowd, int i) {
-    if constexpr (std::is_default_constructible_v<State>) new (static_cast<State*>(crowd.states) + i) State();
+  static void seed(const void* physics, Bunch& bunch, int i) {
+    if constexpr (std::is_default_constructible_v<State>) new (static_cast<State*>(bunch.states) + i) State();
     if constexpr (seeds) {
-      One one = take(crowd, i);
-      Random random(crowd.seed, crowd.id[i], seeding);
+      One one = take(bunch, i);
+      Random random(bunch.seed, bunch.id[i], seeding);
       static_cast<const P*>(physics)->seed(one, random);
-      put_back(one, crowd, i);
-      crowd.time[i] = one.time;
+      put_back(one, bunch, i);
+      bunch.time[i] = one.time;
     }
   }
 
-  static void step(const void* physics, Crowd& crowd, const Field& field, double dt) {
+  static void step(const void* physics, Bunch& bunch, const Field& field, double dt) {
     if constexpr (steps_batch) {
-      Batch<State> batch(crowd);
+      Batch<State> batch(bunch);
       static_cast<const P*>(physics)->step(batch, field, dt);
     } else if constexpr (steps_one) {
-      for (std::uint32_t waiting = crowd.waiting; waiting != 0;) {
+      for (std::uint32_t waiting = bunch.waiting; waiting != 0;) {
         const int i = __builtin_ctz(waiting);
-        crowd.waiting = waiting &= waiting - 1;
-        crowd.current = i;
+        bunch.waiting = waiting &= waiting - 1;
+        bunch.current = i;
         asm volatile("" ::: "memory");  // nothing of this particle's step may come before those stores
         field.cue.next = field.cue.first;
         field.cue.lane = i;
-        One one = take(crowd, i);
-        Random random = crowd.random(i, &crowd.first_words[i]);
+        One one = take(bunch, i);
+        Random random = bunch.random(i, &bunch.first_words[i]);
         static_cast<const P*>(physics)->step(one, field, dt, random);
-        if (*crowd.interrupted) return;
-        put_back(one, crowd, i);
+        if (*bunch.interrupted) return;
+        put_back(one, bunch, i);
       }
     }
   }
   // Wider loops and the same bits, since this target has no fused multiply-add.
-  [[gnu::target("avx2"), gnu::flatten]] static void step_with_avx2(const void* physics, Crowd& crowd,
+  [[gnu::target("avx2"), gnu::flatten]] static void step_with_avx2(const void* physics, Bunch& bunch,
                                                                    const Field& field, double dt) {
-    step(physics, crowd, field, dt);
+    step(physics, bunch, field, dt);
   }
 
-  static void record(const void* physics, const Crowd& crowd, int i, const Field& field, Recorder& out) {
-    const One one = take(crowd, i);
+  static void record(const void* physics, const Bunch& bunch, int i, const Field& field, Recorder& out) {
+    const One one = take(bunch, i);
     if constexpr (records) {
       static_cast<const P*>(physics)->record(one, field, out);
     } else {

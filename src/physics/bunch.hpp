@@ -23,25 +23,25 @@ inline void copy_lanes(const Vecs& from, Vecs& to) {
   for (int a = 0; a < 3; ++a) to[a] = from[a];
 }
 
-class Crowd : public detail::Crowd {
+class Bunch : public detail::Bunch {
  public:
-  Crowd(std::size_t state_size, int lanes)
-      : detail::Crowd{}, state_size_(state_size), memory_(state_size * lanes / sizeof(Line) + 2) {
+  Bunch(std::size_t state_size, int lanes)
+      : detail::Bunch{}, state_size_(state_size), memory_(state_size * lanes / sizeof(Line) + 2) {
     states = memory_.data();
   }
-  Crowd(const Crowd&) = delete;
+  Bunch(const Bunch&) = delete;
 
   std::size_t state_size() const { return state_size_; }
   std::byte* state(int lane) const { return static_cast<std::byte*>(states) + lane * state_size_; }
 
   // What a physics may change.
-  void copy_outcome(const Crowd& from, int from_lane, int lane) {
+  void copy_outcome(const Bunch& from, int from_lane, int lane) {
     set_lane(position, lane, lane_of(from.position, from_lane));
     stopped[lane] = from.stopped[from_lane];
     if (state_size_ > 0) std::memcpy(state(lane), from.state(from_lane), state_size_);
   }
   // What it may not.
-  void copy_identity(const Crowd& from, int from_lane, int lane) {
+  void copy_identity(const Bunch& from, int from_lane, int lane) {
     time[lane] = from.time[from_lane];
     id[lane] = from.id[from_lane];
     step[lane] = from.step[from_lane];
