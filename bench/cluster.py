@@ -1,9 +1,11 @@
 """A local cluster, driven and measured from outside."""
 
+import contextlib
 import json
 import os
 import random
 import subprocess
+import threading
 import time
 from dataclasses import dataclass
 from pathlib import Path
@@ -38,7 +40,7 @@ class Cluster:
     def __init__(self, folder, nodes, threads, field_memory):
         self.folder, self.nodes = folder, nodes
         self.options = ["--nodes", nodes, "--threads", threads, "--field-memory", field_memory]
-        self.up_s = None
+        self.up_s, self.most_sockets = None, 0
 
     def __enter__(self):
         began = time.monotonic()
@@ -105,16 +107,39 @@ class Cluster:
         """When a chunk was last written, by the calendar. Ask before spare copies begin, 3 s after the job."""
         return max(file.stat().st_mtime for file in self.folder.glob("nodes/*/data/*.chunks"))
 
+    def count_sockets(self):
+        for node in range(self.nodes):
+            with contextlib.suppress(OSError):  # killed by a fault
+                sockets = sum(file.is_socket() for file in Path(f"/proc/{self.pid(node)}/fd").iterdir())
+                self.most_sockets = max(self.most_sockets, sockets)
+
+    @contextlib.contextmanager
+    def watching_sockets(self):
+        """Counts them every five seconds, and at the end. The system keeps no peak for us."""
+        over = threading.Event()
+
+        def watch():
+            while not over.wait(5):
+                self.count_sockets()
+
+        watcher = threading.Thread(target=watch)
+        watcher.start()
+        try:
+            yield
+        finally:
+            over.set()
+            watcher.join()
+        self.count_sockets()
+
     def usage(self):
         """What the operating system has counted for the nodes that are alive."""
-        peak_kib = sockets = used_s = 0
+        peak_kib = used_s = 0
         for node in range(self.nodes):
             process = Path(f"/proc/{self.pid(node)}")
             try:
                 status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
                 peak_kib = max(peak_kib, int(status["VmHWM"].split()[0]))
                 used_s += cpu_s(process.name)
-                sockets = max(sockets, sum(file.is_socket() for file in (process / "fd").iterdir()))
             except (OSError, KeyError):
                 continue
-        return {"peak_mib": peak_kib / 1024, "sockets": sockets, "cpu_s": used_s}
+        return {"peak_mib": peak_kib / 1024, "sockets": self.most_sockets, "cpu_s": used_s}
