@@ -8,6 +8,11 @@ target_link_libraries(tidewright-sim PRIVATE tw_simtrial tw_simscale)
 add_test(NAME sim_seeds COMMAND tidewright-sim --seeds 2000 --demand-coverage)
 add_test(NAME sim_scale COMMAND tidewright-sim scale ${PROJECT_SOURCE_DIR}/bench/workloads/jet.toml --set time.end=1
                                 --nodes 256 --losses 8 --pauses 2 --faults-from-s 0.1 --faults-until-s 0.3 --readers 4)
+add_test(NAME sim_scale_files
+         COMMAND tidewright-sim scale ${CMAKE_CURRENT_SOURCE_DIR}/scale/target.toml --set field.members=2
+                 --set field.cells=[360,180,84] --set particles.count=2000000 --set tuning.leg_steps=40 --legs 2
+                 --nodes 140 --threads 2 --machines ${CMAKE_CURRENT_SOURCE_DIR}/scale/machines.txt --file-mb-s 500
+                 --particle-weight 500 --step-weight 10 --cell-weight 8 --losses 1 --faults-from-s 0.5 --faults-until-s 1)
 
 # planted_test.cpp plants defects by wrapping these shipped functions, so change their names here with them.
 set(stored_twice _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
