@@ -16,11 +16,11 @@ constexpr std::size_t crowded_bytes = 12 * MiB;
 constexpr std::size_t relayed_bytes_max = 12 * MiB;
 constexpr std::size_t waiting_bytes_max = 48 * MiB;
 
-constexpr std::uint8_t legs_max = 4;  // the last of them is direct, whether or not that link answers
+constexpr int spare_legs = 2;  // for going round; the last leg is direct, whether or not that link answers
 constexpr Duration patrol_period = 100ms;
 
 // In batch delays.
-constexpr int leisure = 24;       // records wait this long, and so do most echoes
+constexpr int leisure = 24;       // most echoes wait this long, and records twice that on their whole way
 constexpr int prompt_echo = 3;    // for particles, whose sender wants to know our backlog
 constexpr int news_gap = 4;       // between frames that carry only a load
 constexpr int mark_life = 6;      // a node's oldest window holds others back for this long
@@ -67,7 +67,7 @@ Duration Exchange::delay_of(Topic topic, NodeId next) const {
     case Topic::arrivals: return 5 * batch_delay_;
     case Topic::records: break;
   }
-  return leisure * batch_delay_;
+  return 2 * leisure * batch_delay_ / routes_.legs();
 }
 
 void Exchange::subscribe(Topic topic, Reader& reader) { readers_[static_cast<std::size_t>(topic)] = &reader; }
@@ -89,7 +89,7 @@ bool Exchange::stalled(const Link& link) const {
 }
 
 NodeId Exchange::first_leg(NodeId to, std::uint8_t legs_taken) const {
-  if (legs_taken + 1 >= legs_max) return to;
+  if (legs_taken + 1 >= routes_.legs() + spare_legs) return to;
   NodeId fallback = no_node;
   for (const NodeId node : routes_.first_legs(to)) {
     if (node == self_ || (node == to ? !view_->alive(node) : !view_->present(node))) continue;
@@ -99,12 +99,26 @@ NodeId Exchange::first_leg(NodeId to, std::uint8_t legs_taken) const {
   return fallback == no_node ? to : fallback;
 }
 
+Lane Exchange::lane_of(NodeId next, NodeId to) const {
+  if (next == to) return Lane::last_leg;
+  return routes_.are_far_apart(next, to) ? Lane::relayed_twice : Lane::relayed;
+}
+
+std::size_t Exchange::lanes_with_room() const {
+  if (waiting_bytes_ < relayed_bytes_max) return lane_count;
+  std::size_t bytes = 0;
+  for (std::size_t lane = 0; lane + 1 < lane_count; ++lane) {
+    for (const NodeId node : linked_) bytes += links_[node]->waiting_bytes(static_cast<Lane>(lane));
+    if (bytes >= relayed_bytes_max) return lane + 1;
+  }
+  return lane_count;
+}
+
 bool Exchange::has_credit(NodeId to) const {
   if (!view_ || !view_->alive(to) || crowded()) return false;
   const NodeId next = first_leg(to, 0);
   const Link* link = links_[next].get();
-  return link == nullptr ||
-         (!stalled(*link) && link->has_credit(next == to ? Lane::last_leg : Lane::relayed));
+  return link == nullptr || (!stalled(*link) && link->has_credit(lane_of(next, to)));
 }
 
 bool Exchange::crowded() const { return waiting_bytes_ >= crowded_bytes; }
@@ -117,11 +131,13 @@ void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
 }
 
 void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
-  if (!view_->alive(envelope.to) || envelope.legs >= legs_max || waiting_bytes_ >= waiting_bytes_max) return;
+  if (!view_->alive(envelope.to) || envelope.legs >= routes_.legs() + spare_legs ||
+      waiting_bytes_ >= waiting_bytes_max)
+    return;
   const NodeId next = first_leg(envelope.to, envelope.legs);
   Link& link = link_to(next);
   const Duration delay = delay_of(envelope.topic, next);
-  link.add(next == envelope.to ? Lane::last_leg : Lane::relayed, envelope, head, body, now_ + delay);
+  link.add(lane_of(next, envelope.to), envelope, head, body, now_ + delay);
   waiting_bytes_ += sizeof envelope + envelope.size;
   if (link.has_full_batch() && !link.broken()) flush(link);
   wake_by(link.due());
@@ -169,10 +185,7 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
 
   const Duration waited = stalled(link) || !link.ever_answered() ? 0ms : link.unanswered_for(now_);
   answer_time_ += (std::max(answer_time_, waited) - answer_time_) / 8;
-  std::size_t on_last_legs = 0;
-  if (waiting_bytes_ >= relayed_bytes_max)
-    for (const NodeId node : linked_) on_last_legs += links_[node]->waiting_bytes(Lane::last_leg);
-  link.hear(header, on_last_legs < relayed_bytes_max, now_);
+  link.hear(header, lanes_with_room(), now_);
 
   for_each_letter(frame, [&](Envelope envelope, ByteView letter) {
     if (envelope.to != self_) {

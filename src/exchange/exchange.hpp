@@ -57,6 +57,8 @@ class Exchange final : public Post, private platform::Network::Receiver {
   Link& link_to(NodeId node);
   bool stalled(const Link& link) const;
   NodeId first_leg(NodeId to, std::uint8_t legs_taken) const;
+  Lane lane_of(NodeId next, NodeId to) const;
+  std::size_t lanes_with_room() const;
   void route(Envelope envelope, ByteView head, ByteView body);
   void reroute(Link& link);
   void flush(Link& link, bool probe = false);

@@ -8,10 +8,11 @@
 
 namespace tidewright::exchange {
 
-// Letters on their last leg are always taken in, so that lane always drains. Letters to be relayed
-// have credit of their own, and wait only on that lane. So no cycle of full buffers can form.
-enum class Lane : std::uint8_t { last_leg, relayed };
-constexpr std::size_t lane_count = 2;
+// By how many legs a letter has left. Those on their last are always taken in, so that lane always drains.
+// Each other lane has credit of its own, and waits only on those before it. So no cycle of full buffers can
+// form.
+enum class Lane : std::uint8_t { last_leg, relayed, relayed_twice };
+constexpr std::size_t lane_count = 3;
 
 // How busy a node is. It rides on every frame, so that no other traffic is needed to balance.
 struct Load {

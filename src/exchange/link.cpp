@@ -20,7 +20,7 @@ bool accept(std::uint32_t& echoed, std::uint32_t echo, std::uint32_t sent) {
 }  // namespace
 
 Link::Link(platform::Peer peer, std::uint32_t origin)
-    : peer_(peer), sent_{origin, origin, {origin, origin}}, echoed_(sent_) {}
+    : peer_(peer), sent_{origin, origin, {origin, origin, origin}}, echoed_(sent_) {}
 
 void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant due) {
   Queue& queue = lanes_[static_cast<std::size_t>(lane)];
@@ -100,11 +100,9 @@ std::vector<Bytes> Link::withdraw() {
   return batches;
 }
 
-void Link::hear(const FrameHeader& header, bool room_to_relay, Instant now) {
-  constexpr auto relayed = static_cast<std::size_t>(Lane::relayed);
-  const std::uint32_t granted = seen_.bytes[relayed];
-  seen_ = header.sent;
-  if (!room_to_relay) seen_.bytes[relayed] = granted;
+void Link::hear(const FrameHeader& header, std::size_t lanes_with_room, Instant now) {
+  const Totals granted = std::exchange(seen_, header.sent);
+  for (std::size_t lane = lanes_with_room; lane < lane_count; ++lane) seen_.bytes[lane] = granted.bytes[lane];
   load_ = header.load;
   last_heard_ = now;
 

@@ -30,12 +30,12 @@ class Link {
   // All that waits, as frames without a valid header.
   std::vector<Bytes> withdraw();
 
-  // Receiving. Without `room_to_relay`, credit for that lane is withheld.
-  void hear(const FrameHeader& header, bool room_to_relay, Instant now);
+  // Receiving. Credit is withheld from all but the first `lanes_with_room`.
+  void hear(const FrameHeader& header, std::size_t lanes_with_room, Instant now);
   bool owes_much_credit() const;
   void mark_broken() { broken_ = true; }
 
-  std::size_t waiting_bytes() const { return lanes_[0].bytes + lanes_[1].bytes; }
+  std::size_t waiting_bytes() const { return lanes_[0].bytes + lanes_[1].bytes + lanes_[2].bytes; }
   std::size_t waiting_bytes(Lane lane) const { return lanes_[static_cast<std::size_t>(lane)].bytes; }
   bool has_credit(Lane lane) const;
   bool broken() const { return broken_; }

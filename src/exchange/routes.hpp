@@ -1,6 +1,9 @@
 // The two tiers. A letter for another group first goes to the gateway: the member of the sender's
 // group that has the addressee's rank. There it joins the group's other letters for that node, and
 // they cross as one message. Every node is a gateway, so there is no leader to overload.
+//
+// Where groups are many they stand in rows, and a letter for another row and column goes by a corner.
+// That third leg spares links, and fuller batches cross them. journal/two-tiers.md has the numbers.
 #pragma once
 
 #include <array>
@@ -19,8 +22,6 @@ class Routes {
   Routes() = default;
   Routes(std::size_t nodes, NodeId self);
 
-  // The nodes that this one may always send to directly: its group, and its rank in other groups.
-  const std::vector<NodeId>& neighbours() const { return neighbours_; }
   bool is_direct(NodeId to) const { return ways_[to].direct || (crew_.includes(to) && to != self_); }
   bool is_heavy(NodeId to) const { return ways_[to].heavy; }  // it takes a large share of the particles
 
@@ -28,7 +29,11 @@ class Routes {
   void set_crew(membership::Nodes crew) { crew_ = crew; }
 
   // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
-  std::array<NodeId, 6> first_legs(NodeId to) const;
+  std::array<NodeId, 7> first_legs(NodeId to) const;
+  bool are_far_apart(NodeId one, NodeId other) const;  // a corner lies between their groups
+  int legs() const {
+    return row_size_ < groups_.count() ? 3 : 2;
+  }  // of the longest route, while all links work
 
   // This node's largest streams of particles go direct, since a gateway has nothing to add to them.
   // `review` picks them, from the traffic since it was last called.
@@ -38,17 +43,18 @@ class Routes {
  private:
   struct Way {
     std::uint64_t streamed_bytes = 0;
-    bool neighbour = false;
+    bool neighbour = false;  // it is always sent to directly
     bool direct = false;
     bool heavy = true;
   };
 
+  NodeId corner(std::size_t in_row_of, std::size_t in_column_of) const;  // this node, if there is none
+
   membership::Groups groups_;
+  std::size_t row_size_ = 1;  // in groups
   NodeId self_ = no_node;
   membership::Nodes crew_;
   std::vector<Way> ways_;
-  std::array<std::size_t, 2> radices_{};  // 0 for two legs
-  std::vector<NodeId> neighbours_;
 };
 
 }  // namespace tidewright::exchange

@@ -71,6 +71,53 @@ TEST(Exchange, AQuietNodeSendsAtOnceAndABusyOneGathers) {
   EXPECT_EQ(cluster.stations[1]->bytes_from[0], 20U);
 }
 
+// Every size of last group and last row, from one row to several.
+TEST(Routes, EveryLetterArrivesWithinItsLegs) {
+  for (NodeId nodes = 250; nodes <= 420; nodes += 3) {
+    std::vector<Routes> routes;
+    routes.reserve(nodes);
+    for (NodeId node = 0; node < nodes; ++node) routes.emplace_back(nodes, node);
+    for (NodeId from = 0; from < nodes; ++from)
+      for (NodeId to = 0; to < nodes; ++to) {
+        int legs = 0;
+        for (NodeId at = from; at != to; ++legs) {
+          ASSERT_LT(legs, routes[at].legs()) << from << " to " << to << " of " << nodes;
+          const auto ways = routes[at].first_legs(to);
+          at = *std::ranges::find_if(ways, [&](NodeId next) { return next != at; });
+        }
+      }
+  }
+}
+
+// 400 nodes are 20 groups of 20, in rows of 5. Node 0's way to node 141 is by node 1, and then 41 or 101.
+TEST(Exchange, LettersGoByEitherCorner) {
+  for (const NodeId paused : {41, 101}) {
+    Cluster cluster(400);
+    cluster.processes[paused]->loop.pause();
+    cluster.send(0, 141, 1);
+    cluster.world.run_for(4s);
+    cluster.send(0, 141, 100);
+    cluster.world.run_for(1s);
+    EXPECT_GE(cluster.stations[141]->bytes_from[0], 100U);
+    EXPECT_EQ(cluster.processes[141]->network.connections_used_since(0s), 1U);
+    EXPECT_GT(cluster.processes[41 + 101 - paused]->network.frames_sent(), 0U);
+  }
+}
+
+TEST(Exchange, ASlowAddresseeHoldsBackASenderThreeLegsAwayAndLosesNothing) {
+  Cluster cluster(400);
+  cluster.world.conditions.network.byte_cpu_ns = 1;
+  cluster.processes[141]->loop.slow_down(40);  // 50 MB a second
+  std::size_t sent = 0;
+  while (sent < 160 * MiB) {
+    ASSERT_LT(cluster.world.now(), 60s);
+    for (; cluster.stations[0]->exchange.has_credit(141); sent += 64 * KiB) cluster.send(0, 141, 64 * KiB);
+    cluster.world.run_for(1ms);
+  }
+  cluster.world.run_for(10s);
+  EXPECT_EQ(cluster.stations[141]->bytes_from[0], sent);
+}
+
 TEST(Exchange, APausedNodeRunsOutOfCreditAndLosesNothing) {
   Cluster cluster(2);
   cluster.processes[1]->loop.pause();
