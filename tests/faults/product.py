@@ -5,10 +5,10 @@ from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1] / "system"))
 
-from harness import BINARY, PATIENCE_S, ROOT, Cluster, tidewright, tracks, until, write_job
+from harness import BINARY, PATIENCE_S, ROOT, WORKLOADS, Cluster, tidewright, tracks, until, write_job
 from sphere_job import write_winds
 from wind_files import Winds
 from wind_files import write as write_wind_file
 
-__all__ = ["BINARY", "PATIENCE_S", "ROOT", "Cluster", "Winds", "tidewright", "tracks", "until"]
+__all__ = ["BINARY", "PATIENCE_S", "ROOT", "WORKLOADS", "Cluster", "Winds", "tidewright", "tracks", "until"]
 __all__ += ["write_job", "write_wind_file", "write_winds"]

@@ -100,5 +100,6 @@ def draw_tuning(dice):
 
 
 def node_options(node):
-    """Few nodes are alike, and none has room for much of a field."""
-    return ["--threads", str([1, 2, 6, 1, 3][node % 5]), "--field-memory", f"{[24, 48, 96][node % 3]}MiB"]
+    """Few nodes are alike, none has room for much of a field, and some must trace their shards in waves."""
+    options = ["--threads", str([1, 2, 6, 1, 3][node % 5]), "--field-memory", f"{[24, 48, 96][node % 3]}MiB"]
+    return options + ["--particle-memory", "4MiB"] * (node % 4 == 1)

@@ -1,5 +1,6 @@
 // A heavy State and wide records, in the batch form, with a scheme of its own. Some particles leap across
-// the domain, and some read the field far away and at other times. All that a particle has met goes into `hash`.
+// the domain, and some read the field far away and at other times. All that a particle has met goes into
+// `hash`.
 #include <bit>
 #include <tidewright/physics.hpp>
 namespace tw = tidewright;
@@ -37,7 +38,8 @@ struct Laden {
       const double luck = random.uniform();
       double met = second[0][i];
       if (luck < 0.002) batch.set_position(i, {random.uniform(), random.uniform(), random.uniform()});
-      if (luck > 0.999) met += field.wind({random.uniform(), random.uniform(), 0.5}, span * random.uniform())[1];
+      if (luck > 0.999)
+        met += field.wind({random.uniform(), random.uniform(), 0.5}, span * random.uniform())[1];
       state.hash = state.hash * 6364136223846793005 + std::bit_cast<std::uint64_t>(met);
       state.bins[++state.steps % 300] += met;
       if (batch.id[i] % 5 == 2 && state.hash >> 32 < 1 << 23) batch.stop(i);
