@@ -83,7 +83,7 @@ The plume (6.6 s and 6.5) and the vortices (7.3 and 7.4) did not care. Twice as 
 Each step is small beside the spread, and we chose the best of many, so the last figure flatters. [performance.md](../docs/performance.md) has fresh runs.
 Thrift begins at 2.1, to keep clear of the limit of 2.5.
 
-**Thrift can starve a team.** Four crews of 64 nodes need more replicas than it allows. Their prices rose to the ceiling, and the jet to time 15 took 28 s,
-against 14 s in crews of 25 (one run each). It now applies only to teams of up to 48.
+**Thrift can starve a team.** Four crews of 64 nodes each loaded the field 2.5 times, at which prices are near their ceiling. The jet to time 15 took
+28 s, against 14 s in crews of 25. With thrift kept to teams of up to 48, and the changes above, it took 20 s against 13 (one run each, on other machines).
 
 [Scouts](scouts.md) were the other way to find hot bricks.
