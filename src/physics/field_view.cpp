@@ -71,16 +71,14 @@ int FieldView::batch_size() const {
 
 Vec FieldView::work_out(detail::Question question, double x, double y, double z, double time,
                         double dt) const {
-  if (lookahead_.is_collecting(question, dt) || lookahead_.consider(question, {x, y, z}, time, dt)) {
-    if (lookahead_.wait(x, y, z, time) && (cue.next->known[static_cast<int>(question)] >> cue.lane & 1))
-      return cue.next++->of(cue.lane);
-  }
+  lookahead_.collect(question, {x, y, z}, time, dt);
   return answer(question, x, y, z, time, dt);
 }
 
 [[gnu::noinline]] Vec FieldView::answer(detail::Question question, double x, double y, double z, double time,
                                         double dt) const {
   const Vec position = field::stored_together(x, y, z);
+  lookahead_.consider(question, position, time, dt);
   if (cue.next->has(cue.lane, question, position, time, dt)) return cue.next++->of(cue.lane);
 
   Vec value = position;

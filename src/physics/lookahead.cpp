@@ -29,7 +29,7 @@ void Lookahead::forget() {
   for (; answered_ > 0; --answered_) answers_[answered_ - 1].known = {};
   cue_ = {answers_.data(), answers_.data(), 0};
   bunch_ = nullptr;
-  cut_short_ = ready_ = 0;
+  cut_short_ = 0;
 }
 
 void Lookahead::begin(detail::Bunch& bunch, double dt, int restarts) {
@@ -40,33 +40,25 @@ void Lookahead::begin(detail::Bunch& bunch, double dt, int restarts) {
   restarts_left_ = restarts;
 }
 
-bool Lookahead::consider(Question question, const Vec& position, double time, double dt) {
+void Lookahead::consider(Question question, const Vec& position, double time, double dt) {
   Answers& next = answers_[answered_];
-  if (!bunch_ || cue_.next != &next || answered_ == questions_max || cut_short_ != 0) return false;
+  if (!bunch_ || cue_.next != &next || answered_ == questions_max || cut_short_ != 0) return;
   next.dt = dt;
-  if (guess(position, time)) {
-    work_out(question);
-    return false;
-  }
-  if (restarts_left_ == 0 || std::popcount(bunch_->waiting | ready_) < 3) return false;
+  if (guess(position, time)) return work_out(question);
+  // For a few, a batch is not worth beginning again.
+  if (restarts_left_ == 0 || std::popcount(bunch_->waiting) < 3) return;
   collecting_ = question;
-  return true;
+  try_to_cut_short(position, time);
 }
 
-void Lookahead::run(Strand*, Strand* fresh) {
-  Lookahead& self = *reinterpret_cast<Fresh*>(fresh)->self;
-  const Strand* next = nullptr;
-  try {
-    self.step_(self.argument_);
-    if (!self.is_tidy()) {
-      self.bunch_->waiting |= std::exchange(self.ready_, 0) | std::exchange(self.cut_short_, 0);
-    }
-    next = self.next_strand();
-  } catch (...) {
-    self.thrown_ = std::current_exception();
+void Lookahead::try_to_cut_short(const Vec& position, double time) {
+  for (const auto& [now, then] : watched_) {  // such as a cache that is half brought up to date
+    if (std::memcmp(now.data(), then.data(), now.size()) != 0) return;
   }
-  Strand over;
-  switch_strands(&over, next ? next : &self.main_);
+  set_lane(answers_[answered_].position, cue_.lane, position);
+  answers_[answered_].time[cue_.lane] = time;
+  cut_short_ |= 1U << cue_.lane;
+  __builtin_longjmp(landing_, 1);  // the C library's costs 3 ns more
 }
 
 // If this particle asks where one of the guesses says, takes it that the others will too.
@@ -105,9 +97,9 @@ void Lookahead::work_out(Question question) {
 bool Lookahead::recall_those_cut_short() {
   if (cut_short_ == 0) return false;
   origin_ = answered_;
-  resume_at_ = &answers_[answered_];
   work_out(collecting_);
-  ready_ = std::exchange(cut_short_, 0);
+  bunch_->waiting = std::exchange(cut_short_, 0);
+  --restarts_left_;
   return true;
 }
 

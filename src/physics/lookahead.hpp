@@ -11,11 +11,9 @@
 // own bits. So a wrong guess costs time and nothing else.
 #pragma once
 
-#include <utility>
 #include "base/bytes.hpp"
 #include "field/sampler.hpp"
 #include "physics/bunch.hpp"
-#include "physics/strands.hpp"
 
 namespace tidewright::physics {
 
@@ -26,60 +24,29 @@ class Lookahead {
   Lookahead(field::Sampler& sampler, detail::Cue& cue) : sampler_(sampler), cue_(cue) { forget(); }
 
   // Memory that the physics can write. While it differs from what it is now, no step is cut short.
-  void watch(ByteView memory) {
-    for (std::size_t at = 0; at < memory.size(); at += 8)
-      watched_.push_back({memory.data() + at, load<std::uint64_t>(memory.data() + at)});
-  }
+  void watch(ByteView memory) { watched_.emplace_back(memory, Bytes(memory.begin(), memory.end())); }
+  // Each particle may be cut short `restarts` times, by a jump that runs no destructor.
   void begin(detail::Bunch& bunch, double dt, int restarts);
   void forget();
   // Calls `step`, which takes the bunch's waiting particles, until none waits or it is interrupted.
   void take_steps(auto step) {
-    if (restarts_left_ == 0) return step();
-    step_ = [](void* s) { (*static_cast<decltype(step)*>(s))(); };
-    argument_ = &step;
-    if (const Strand* next = next_strand()) switch_strands(&main_, next);
-    if (thrown_) std::rethrow_exception(std::exchange(thrown_, nullptr));
+    __builtin_setjmp(landing_);
+    do step();
+    while (!*bunch_->interrupted && recall_those_cut_short());
   }
-  bool is_collecting(detail::Question question, double dt) const {
+  // These are for a question that the cue has no answer to. Either may cut the step short.
+  void collect(detail::Question question, const Vec& position, double time, double dt) {
     const detail::Answers& next = answers_[answered_];
-    return cut_short_ != 0 && cue_.next == &next && question == collecting_ && dt == next.dt;
+    if (cut_short_ != 0 && cue_.next == &next && question == collecting_ && dt == next.dt)
+      try_to_cut_short(position, time);
   }
-  [[gnu::always_inline]] bool wait(double x, double y, double z, double time) {
-    if (!is_tidy()) return false;
-    const int lane = cue_.lane;
-    set_lane(answers_[answered_].position, lane, {x, y, z});
-    answers_[answered_].time[lane] = time;
-    cut_short_ |= 1U << lane;
-    switch_strands(&strands_[lane], next_strand());
-    return true;
-  }
-  bool is_tidy() const {
-    std::uint64_t change = 0;
-    for (const auto& [at, was] : watched_) change |= load<std::uint64_t>(at) ^ was;
-    return change == 0;
-  }
-  [[gnu::always_inline]] const Strand* next_strand() {
-    if (ready_ == 0) {
-      if (bunch_->waiting != 0) {
-        fresh_.strand = stacks_.fresh(__builtin_ctz(bunch_->waiting), run);
-        return &fresh_.strand;
-      }
-      if (!recall_those_cut_short()) return nullptr;
-    }
-    const int lane = __builtin_ctz(ready_);
-    ready_ &= ready_ - 1;
-    bunch_->current = lane;
-    cue_.lane = lane;
-    cue_.next = resume_at_;
-    return &strands_[lane];
-  }
-  static void run(Strand*, Strand* fresh);
   // If the question is a new one, this may give the cue its answer.
-  bool consider(detail::Question question, const Vec& position, double time, double dt);
+  void consider(detail::Question question, const Vec& position, double time, double dt);
 
  private:
   static constexpr int questions_max = 8;
 
+  void try_to_cut_short(const Vec& position, double time);
   bool guess(const Vec& position, double time);
   void work_out(detail::Question question);
   bool recall_those_cut_short();
@@ -96,19 +63,8 @@ class Lookahead {
 
   std::uint32_t cut_short_ = 0;  // a bit for each lane whose arguments have been collected
   detail::Question collecting_{};
-  std::vector<std::pair<const std::byte*, std::uint64_t>> watched_;
-  Stacks stacks_;
-  std::uint32_t ready_ = 0;
-  const detail::Answers* resume_at_ = nullptr;
-  struct Fresh {
-    Strand strand;
-    Lookahead* self;
-  } fresh_{{}, this};
-  Strand main_;
-  Lanes<Strand> strands_;
-  void (*step_)(void*);
-  void* argument_;
-  std::exception_ptr thrown_;
+  std::vector<std::pair<ByteView, Bytes>> watched_;
+  void* landing_[5]{};
 };
 
 }  // namespace tidewright::physics

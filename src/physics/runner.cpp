@@ -214,7 +214,7 @@ Result<LaneMask> Runner::step(Bunch& bunch) {
   }
 
   LaneMask missing = 0;
-  const auto trouble = try_step(bunch, restarts_ ? 1 : 0, missing);
+  const auto trouble = try_step(bunch, restarts_ ? restarts_->begin(bunch.size) : 0, missing);
   if (restarts_) restarts_->end();
   if (trouble) {
     if (bunch.current != whole_batch || trouble->reason.kind == Kind::no_brick) {

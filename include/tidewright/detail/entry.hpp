@@ -93,15 +93,15 @@ struct Adapter {
       Batch<State> batch(bunch);
       static_cast<const P*>(physics)->step(batch, field, dt);
     } else if constexpr (steps_one) {
-      while (bunch.waiting != 0) {
-        const int i = __builtin_ctz(bunch.waiting);
-        bunch.waiting &= bunch.waiting - 1;
+      for (std::uint32_t waiting = bunch.waiting; waiting != 0;) {
+        const int i = __builtin_ctz(waiting);
+        bunch.waiting = waiting &= waiting - 1;
         bunch.current = i;
         asm volatile("" ::: "memory");  // nothing of this particle's step may come before those stores
         field.cue.next = field.cue.first;
         field.cue.lane = i;
         One one = take(bunch, i);
-        Random random = bunch.random(i);
+        Random random = bunch.random(i, &bunch.first_words[i]);
         static_cast<const P*>(physics)->step(one, field, dt, random);
         if (*bunch.interrupted) return;
         put_back(one, bunch, i);
