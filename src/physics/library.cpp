@@ -14,20 +14,20 @@
 namespace tidewright::physics {
 namespace {
 
-// What the kit's own code needs, with <iostream>'s start and end; and what a compiler calls of its own
-// accord.
-constexpr std::string_view harmless[] = {"pthread_self",
-                                         "pthread_sigqueue",
-                                         "snprintf",
-                                         "_ZNSt8ios_base4InitC1Ev",
-                                         "_ZNSt8ios_base4InitD1Ev",
-                                         "memcmp",
-                                         "memcpy",
-                                         "memmove",
-                                         "memset",
-                                         "strlen",
-                                         "abort",
-                                         "__stack_chk_fail"};
+bool is_harmless(std::string_view import) {
+  // What the kit's own code needs, and what a compiler calls of its own accord.
+  constexpr std::string_view plain[] = {"pthread_self", "pthread_sigqueue", "snprintf", "memcmp",
+                                        "memcpy",       "memmove",          "memset",   "strlen",
+                                        "abort",        "__stack_chk_fail"};
+  // To throw, though not to catch, since what is thrown fails the job.
+  constexpr std::string_view throwing[] = {"__cxa_allocate_exception", "__cxa_free_exception", "__cxa_throw",
+                                           "_Unwind_Resume", "__gxx_personality_v0"};
+  // Parts of mangled names: the usual exceptions, and the start and end of <iostream>.
+  constexpr std::string_view parts[] = {"runtime_error", "logic_error",  "invalid_argument",
+                                        "domain_error",  "out_of_range", "ios_base4Init"};
+  return std::ranges::count(plain, import) > 0 || std::ranges::count(throwing, import) > 0 ||
+         std::ranges::any_of(parts, [&](std::string_view part) { return import.find(part) != import.npos; });
+}
 
 // The file of a library that has been loaded, and so is well formed.
 class Elf {
@@ -40,7 +40,7 @@ class Elf {
     for (std::size_t at = sizeof(Elf64_Sym); at < symbols->sh_size; at += sizeof(Elf64_Sym)) {
       const auto symbol = load<Elf64_Sym>(&file_[symbols->sh_offset + at]);
       const bool needed = symbol.st_shndx == SHN_UNDEF && ELF64_ST_BIND(symbol.st_info) != STB_WEAK;
-      if (needed && std::ranges::count(harmless, name(symbols->sh_link, symbol.st_name)) == 0) return false;
+      if (needed && !is_harmless(name(symbols->sh_link, symbol.st_name))) return false;
     }
     return true;
   }

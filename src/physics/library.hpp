@@ -15,7 +15,7 @@ class Library {
 
   const detail::Entry& entry() const { return *entry_; }
   Watchdog* watchdog() const { return watchdog_.get(); }  // none for a built-in physics
-  // Its global variables, if it calls nothing that allocates, locks, throws or prints. Then these and
+  // Its global variables, if it calls nothing that allocates, locks, catches or prints. Then these and
   // the physics itself are all that a jump out of its code could leave in disorder.
   std::optional<ByteView> globals_if_self_contained() const { return globals_; }
   std::uint32_t state_bytes() const { return (entry_->state_size + 7) / 8 * 8; }

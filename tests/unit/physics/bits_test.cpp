@@ -168,6 +168,8 @@ TEST(AStep, IsCutShortOnlyIfThatLeavesNothingBehind) {
     return int{unfinished};
   };
   EXPECT_GT(steps_cut_short("", ""), 0);
+  EXPECT_GT(steps_cut_short("if (dt < 0) throw std::runtime_error(\"backward\")", ""), 0);
+  EXPECT_EQ(steps_cut_short("try {", "} catch (...) {}"), 0);
   EXPECT_EQ(steps_cut_short("++member", "--member"), 0);
   EXPECT_EQ(steps_cut_short("++global", "--global"), 0);
   EXPECT_EQ(steps_cut_short("void* volatile held = std::malloc(8)", "std::free(held)"), 0);
