@@ -2,10 +2,39 @@
 
 **The problem.** A crash or an endless loop must fail one job and name the particle. Otherwise the leg is sent to node after node.
 
-**Options.** This rests on reasoning; a child process was not built. It would survive wild writes. But it needs the bricks in shared
-memory, a round trip for each brick it lacks, and twice the processes where 1,000 nodes share a machine. So the physics runs in the node.
-Signal handlers jump out of a crash, and a watchdog counts the thread's processor time, so that a pause is not a hang.
+**Inside the node** (chosen). Signal handlers jump out of a crash, and a watchdog counts the thread's processor time, so that a pause is not a hang.
 A batch that fails is taken again one particle at a time, to find whose fault it was.
+
+**In a child process** (0a73cc8, removed in c36c880; set `TIDEWRIGHT_PHYSICS_IN_CHILD=1` there). Each stepper is a process with the same guards. It maps the
+node's bricks read-only. A visit is one round trip on a socket, and each further brick is another. The digests were the same.
+
+`jet-batch`, alternately, on a machine that others kept busy:
+
+| | Inside | Child |
+|---|---|---|
+| 32 nodes, to time 6, three runs: seconds | 7.6-8.2 | 9.9-13.2 |
+| The same, processor seconds | 130-153 | 176-219 |
+| 256 nodes of 8 MiB, to time 3, one run: seconds | 6.4 | 13.8 |
+| The same, processor seconds | 173 | 389 |
+| A child's own memory, with its page tables | | 1.3-1.7 MiB |
+
+The cost grows as visits shrink. It was not run on 1,000 nodes, where it would add 1,000 processes and about 1.3 GiB for each job.
+Shared memory had no huge pages on this machine. One round trip for a whole task would cost less, and was not built.
+
+Then one particle, at one step, wrote past the end of a `std::vector` of 16 doubles. Four nodes, a second job beside it, and two runs of each:
+
+| Doubles too many | Inside: nodes alive | the other job | Child: nodes alive | the other job |
+|---|---|---|---|---|
+| 4 | 2, 3 | done | 4, 4 | done |
+| 48 | 2, 2 | done | 4, 4 | done |
+| 984 | 1, 1 | paused | 4, 4 | done |
+| 99,984 | 1, 0 | paused; no answer | 4, 4 | done |
+
+No run gave a wrong digest, which is luck. With a child, the bad job finished or failed alone, though the message named no particle.
+
+**Why inside, and what that costs.** Time is what a job is judged by, and every user's job would pay 35-43% more processor time, and over twice on many nodes.
+But the harm is worse than we had reasoned. We expected a stray write to cost a node. In fact the particle is sent again, and takes one node after another.
+A cluster that many people share would be better served by the child. Until then, try new physics with `tidewright reference` first.
 
 **What went wrong.**
 - A physics with `catch (...)` swallowed the exception by which the engine ends a step on a fill value. The batch went on, and the *last*

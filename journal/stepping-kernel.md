@@ -35,7 +35,7 @@ Keeping the cell works because RK4's second and third stages are at one time and
 
 **Where it stands.** Best tenth, and median: jet 24 and 28, plume 23 and 24, vortices 27 and 33, gyre 13 and 15, small bricks 47 and 91.
 The example of Marrowfield, on the sphere with its random walk, took 69 and 76. So the aim is met only at the best of times.
-Prefetching whole bricks was not timed with all 32 cores stepping, where it competes for memory.
+[Later work](stepping-in-a-cluster.md) timed it with all 32 cores stepping, where prefetching along paths does pay.
 
 **Wrong guesses.** Counting instructions promised 15 ns. But this processor does a vector operation in 0.21 ns and not 0.17, and half of
 the kernel's time goes in waiting for the brick's lines to reach the first-level cache.
