@@ -16,7 +16,7 @@ constexpr std::size_t crowded_bytes = 12 * MiB;
 constexpr std::size_t relayed_bytes_max = 12 * MiB;
 constexpr std::size_t waiting_bytes_max = 48 * MiB;
 
-constexpr int spare_legs = 2;  // for going round; the last leg is direct, whether or not that link answers
+constexpr int spare_stops = 2;  // for going round; the last goes direct, whether or not that link answers
 constexpr Duration patrol_period = 100ms;
 
 // In batch delays.
@@ -67,7 +67,7 @@ Duration Exchange::delay_of(Topic topic, NodeId next) const {
     case Topic::arrivals: return 5 * batch_delay_;
     case Topic::records: break;
   }
-  return 2 * leisure * batch_delay_ / routes_.legs();
+  return 2 * leisure * batch_delay_ / routes_.stops_max();
 }
 
 void Exchange::subscribe(Topic topic, Reader& reader) { readers_[static_cast<std::size_t>(topic)] = &reader; }
@@ -88,10 +88,10 @@ bool Exchange::stalled(const Link& link) const {
          link.unanswered_for(now_) > 200ms + (leisure + 8) * batch_delay_ + 2 * answer_time_ + to_connect;
 }
 
-NodeId Exchange::first_leg(NodeId to, std::uint8_t legs_taken) const {
-  if (legs_taken + 1 >= routes_.legs() + spare_legs) return to;
+NodeId Exchange::next_stop(NodeId to, std::uint8_t stops_made) const {
+  if (stops_made + 1 >= routes_.stops_max() + spare_stops) return to;
   NodeId fallback = no_node;
-  for (const NodeId node : routes_.first_legs(to)) {
+  for (const NodeId node : routes_.next_stops(to)) {
     if (node == self_ || (node == to ? !view_->alive(node) : !view_->present(node))) continue;
     if (!links_[node] || !stalled(*links_[node])) return node;
     if (fallback == no_node) fallback = node;
@@ -100,7 +100,7 @@ NodeId Exchange::first_leg(NodeId to, std::uint8_t legs_taken) const {
 }
 
 Lane Exchange::lane_of(NodeId next, NodeId to) const {
-  if (next == to) return Lane::last_leg;
+  if (next == to) return Lane::last_stop;
   return routes_.are_far_apart(next, to) ? Lane::relayed_twice : Lane::relayed;
 }
 
@@ -116,7 +116,7 @@ std::size_t Exchange::lanes_with_room() const {
 
 bool Exchange::has_credit(NodeId to) const {
   if (!view_ || !view_->alive(to) || crowded()) return false;
-  const NodeId next = first_leg(to, 0);
+  const NodeId next = next_stop(to, 0);
   const Link* link = links_[next].get();
   return link == nullptr || (!stalled(*link) && link->has_credit(lane_of(next, to)));
 }
@@ -131,10 +131,10 @@ void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
 }
 
 void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
-  if (!view_->alive(envelope.to) || envelope.legs >= routes_.legs() + spare_legs ||
+  if (!view_->alive(envelope.to) || envelope.stops >= routes_.stops_max() + spare_stops ||
       waiting_bytes_ >= waiting_bytes_max)
     return;
-  const NodeId next = first_leg(envelope.to, envelope.legs);
+  const NodeId next = next_stop(envelope.to, envelope.stops);
   Link& link = link_to(next);
   const Duration delay = delay_of(envelope.topic, next);
   link.add(lane_of(next, envelope.to), envelope, head, body, now_ + delay);
@@ -189,7 +189,7 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
 
   for_each_letter(frame, [&](Envelope envelope, ByteView letter) {
     if (envelope.to != self_) {
-      ++envelope.legs;
+      ++envelope.stops;
       route(envelope, {}, letter);
     } else if (Reader* reader = readers_[static_cast<std::size_t>(envelope.topic)]) {
       reader->on_letter(envelope.from, letter);
@@ -282,7 +282,7 @@ std::optional<Exchange::Backlog> Exchange::backlog(NodeId of) const {
   if (!routes_.is_direct(of)) return has_credit(of) ? std::nullopt : std::optional(Backlog{no_room, no_room});
   const Link* link = links_[of].get();
   if (link == nullptr) return Backlog{};
-  if (stalled(*link) || !link->has_credit(Lane::last_leg) || link->load().backlog_us == Load::full)
+  if (stalled(*link) || !link->has_credit(Lane::last_stop) || link->load().backlog_us == Load::full)
     return Backlog{no_room, no_room};
   // A node that is late with its echo is not stepping either.
   const Duration late = link->unanswered_for(now_) - (leisure + 2) * batch_delay_ - answer_time_;

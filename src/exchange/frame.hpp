@@ -8,10 +8,10 @@
 
 namespace tidewright::exchange {
 
-// By how many legs a letter has left. Those on their last are always taken in, so that lane always drains.
+// By how many stops a letter has left. Those on their last are always taken in, so that lane always drains.
 // Each other lane has credit of its own, and waits only on those before it. So no cycle of full buffers can
 // form.
-enum class Lane : std::uint8_t { last_leg, relayed, relayed_twice };
+enum class Lane : std::uint8_t { last_stop, relayed, relayed_twice };
 constexpr std::size_t lane_count = 3;
 
 // How busy a node is. It rides on every frame, so that no other traffic is needed to balance.
@@ -54,7 +54,7 @@ struct Envelope {
   NodeId from = no_node;
   NodeId to = no_node;
   Topic topic = Topic::particles;
-  std::uint8_t legs = 0;  // taken so far
+  std::uint8_t stops = 0;  // made so far
   std::uint16_t unused = 0;
 };
 static_assert(std::has_unique_object_representations_v<Envelope>);

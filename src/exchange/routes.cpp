@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t streams_max = 24;
 constexpr std::uint64_t heavy_share = 16;
 
-// Up to here, a third leg gains nothing.
+// Up to here, a third stop gains nothing.
 constexpr std::size_t groups_in_one_row_max = 16;
 // A team's groups are consecutive, and should not have to send through another team's.
 constexpr std::size_t groups_apart_max = 2;
@@ -44,7 +44,7 @@ NodeId Routes::corner(std::size_t in_row_of, std::size_t in_column_of) const {
   return group < groups_.count() && rank < groups_.size_of(group) ? groups_.node(group, rank) : self_;
 }
 
-std::array<NodeId, 7> Routes::first_legs(NodeId to) const {
+std::array<NodeId, 7> Routes::next_stops(NodeId to) const {
   const std::size_t group = groups_.group_of(self_), rank = groups_.rank_of(self_);
   const std::size_t far_group = groups_.group_of(to), far_rank = groups_.rank_of(to);
   // A short last group lacks some ranks, and then the letter crosses first.

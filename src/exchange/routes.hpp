@@ -3,7 +3,7 @@
 // they cross as one message. Every node is a gateway, so there is no leader to overload.
 //
 // Where groups are many they stand in rows, and a letter for another row and column goes by a corner.
-// That third leg spares links, and fuller batches cross them. journal/two-tiers.md has the numbers.
+// That third stop spares links, and fuller batches cross them. journal/two-tiers.md has the numbers.
 #pragma once
 
 #include <array>
@@ -29,11 +29,10 @@ class Routes {
   void set_crew(membership::Nodes crew) { crew_ = crew; }
 
   // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
-  std::array<NodeId, 7> first_legs(NodeId to) const;
+  std::array<NodeId, 7> next_stops(NodeId to) const;
   bool are_far_apart(NodeId one, NodeId other) const;  // a corner lies between their groups
-  int legs() const {
-    return row_size_ < groups_.count() ? 3 : 2;
-  }  // of the longest route, while all links work
+  // Of the longest route while all links work, counting the addressee.
+  int stops_max() const { return row_size_ < groups_.count() ? 3 : 2; }
 
   // This node's largest streams of particles go direct, since a gateway has nothing to add to them.
   // `review` picks them, from the traffic since it was last called.

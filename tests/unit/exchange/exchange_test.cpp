@@ -72,17 +72,17 @@ TEST(Exchange, AQuietNodeSendsAtOnceAndABusyOneGathers) {
 }
 
 // Every size of last group and last row, from one row to several.
-TEST(Routes, EveryLetterArrivesWithinItsLegs) {
+TEST(Routes, EveryLetterArrivesWithinItsStops) {
   for (NodeId nodes = 250; nodes <= 420; nodes += 3) {
     std::vector<Routes> routes;
     routes.reserve(nodes);
     for (NodeId node = 0; node < nodes; ++node) routes.emplace_back(nodes, node);
     for (NodeId from = 0; from < nodes; ++from)
       for (NodeId to = 0; to < nodes; ++to) {
-        int legs = 0;
-        for (NodeId at = from; at != to; ++legs) {
-          ASSERT_LT(legs, routes[at].legs()) << from << " to " << to << " of " << nodes;
-          const auto ways = routes[at].first_legs(to);
+        int stops = 0;
+        for (NodeId at = from; at != to; ++stops) {
+          ASSERT_LT(stops, routes[at].stops_max()) << from << " to " << to << " of " << nodes;
+          const auto ways = routes[at].next_stops(to);
           at = *std::ranges::find_if(ways, [&](NodeId next) { return next != at; });
         }
       }
@@ -104,7 +104,7 @@ TEST(Exchange, LettersGoByEitherCorner) {
   }
 }
 
-TEST(Exchange, ASlowAddresseeHoldsBackASenderThreeLegsAwayAndLosesNothing) {
+TEST(Exchange, ASlowAddresseeHoldsBackASenderThreeStopsAwayAndLosesNothing) {
   Cluster cluster(400);
   cluster.world.conditions.network.byte_cpu_ns = 1;
   cluster.processes[141]->loop.slow_down(40);  // 50 MB a second
