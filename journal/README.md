@@ -22,7 +22,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Clients read straight from the holders](reading.md)
 - [A large team splits into crews, where the field is cheap to load again](crews.md)
 - [A crowd stays in its homes' groups for a leg](crowds-stay-in-groups.md)
-- [The simulator did not predict 1,000 real nodes within 25%](the-simulator-against-real-machines.md)
+- [Predicting 1,000 real nodes from the smaller runs](the-simulator-against-real-machines.md)
 
 **Faults**
 - [Deciding who is alive](who-is-alive.md)

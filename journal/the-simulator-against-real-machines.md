@@ -1,55 +1,55 @@
-# The simulator did not predict 1,000 real nodes within 25%
+# Predicting 1,000 real nodes from the smaller runs
 
-**The aim.** Fit the simulator's costs to small real clusters, and predict the time on 1,000 nodes within 25%.
-It met that for the jet, by luck, and missed it for the vortices. It is better used for the load on control and etcd, and for connections,
-which follow from the protocols, though we did not compare those with real ones. Do not trust it to tune the balancing of load.
+**The aim.** Fit the simulator's costs to real clusters of at most 256 nodes, and predict the time on 1,000 within 25%.
+The real nodes were eight to a machine, with one thread and 12,288 particles each.
 
-The real nodes were eight to a machine, with one thread and 12,288 particles each. Every time below is one run, or the mean of two. One simulated particle stood for 128, and one step for 8.
+## The first attempt missed
 
-## Before any fitting
-
-With the costs in the design (200 µs a frame) and 35 ns a step, run before we had seen the real times:
-
-| Seconds | 16 nodes | 64 | 256 |
-|---|---|---|---|
-| Vortices, simulated | 18.0 | 15.4 | 19.0 |
-| Vortices, measured | 16.9 | 14.5 | 17.7 |
-| Jet, simulated | 21.8 | 36.4 | 64.3 |
-| Jet, measured | 16.7 | 23.8 | about 75: it was 80% done at 60 |
-
-It showed the jet's collapse at 256 nodes. But it sent a quarter as many frames a second as the real jet on 64 nodes, so some of the agreement is errors that cancel.
-
-## Fitted, and then predicting
-
-We fitted by hand to where the real nodes' time went at 16 and 64 nodes: 38 ns a step for the vortices and 30 for the jet, 60 µs a frame and 3 ns a byte.
-By then crowds were kept in their homes' groups, so this is other code: c7a7241, before it was rebased. The real runs used working copies close to it.
-
-```
-tidewright-sim scale bench/workloads/vortices.toml --nodes 1000 --set particles.count=12288000 --nodes-per-machine 8 --speed-spread 1.3 \
-  --particle-weight 128 --step-weight 8 --step-ns 38 --particle-ns 0 --field-byte-ns 0.3 --frame-us 60 --byte-ns 3
-```
-
-A whole run of 1,000 nodes was too slow to wait for. So we simulated its first fifth (5.34 s and 9.19 s), and multiplied by the ratio of the whole to the first fifth at 256 nodes.
-We chose that method before we saw the real times at 1,000.
+One simulated particle stood for 128. We fitted four costs by hand, and gave the machines a made-up spread of speeds. This is the code of 6a13c83, before crews.
 
 | Seconds | 16 nodes | 64 | 256 | 1,000 |
 |---|---|---|---|---|
-| Vortices, simulated | 13.4 | 14.0 | 18.1 | 21.7 |
-| Vortices, measured | 16.9 | 15.8 | 17.7 | 35.4 |
-| Error | −21% | −11% | +2% | **−39%** |
-| Jet, simulated | 17.2 | 30.4 | 50.5 | 75.9 |
-| Jet, measured | 16.7 | 22.4 | 28.2 | 66.0 |
-| Error | +3% | +36% | +79% | **+15%** |
+| Vortices: simulated, measured | 13.4, 16.9 | 14.0, 15.8 | 18.1, 17.7 | 21.7, 35.4: **−39%** |
+| Jet: simulated, measured | 17.2, 16.7 | 30.4, 22.4 | 50.5, 28.2 | 75.9, 66.0: +15%, by luck |
 
-The measured times at 16 nodes, and that of the vortices at 256, are from before the change to crowds. The jet at 256 had a shorter limit on batching.
+## What we changed, and why
 
-## Why it is wrong
+| Change | Evidence, from at most 256 nodes |
+|---|---|
+| A frame costs 54 µs and a byte 2.8 ns | A regression of messaging time over 28 real runs: 54 µs a frame and 122 ns a hop, with 0.3 s left over in about 3. |
+| Each machine has its measured speed, alone and with all cores busy | They differ by twice, and a busy machine is a quarter slower. A job ends with its slowest crew. |
+| A tunnel takes 31 µs of the cores for each frame in or out | Real machines were busy 67 µs a frame longer than their nodes were. |
+| A visit costs 10 µs, and 40 ns for each particle | Real stepping time grew with the number of frames. The two figures are guesses. |
+| Nodes are told that they loaded what the full job would | See below. |
+| One particle stands for 32 or fewer | See below. |
 
-- **Steps get dearer in smaller bricks.** A real node stepped the vortices for 10.9 s at 64 nodes and 14.9 s at 1,000. We had set the cost of a visit to nothing, which the small runs allowed.
-- **A miniature sends too few frames.** For the vortices at 1,000 nodes it sent about 740 a second from each node, and the real ones sent 2,150. With 96 particles a node, a link often has nothing to carry.
-- **Shipped rules that count particles see the miniature.** At 256 nodes the real jet loaded the field 15.6 times over, as crowds were spread. The simulated one loaded it 2.4 times, so it hardly spread them. That is likely most of the +79%.
-- **The real jet on 1,000 nodes made no visible progress for its first 10 s.** The simulated one had no such stall. Its +15% is that, set against the error above.
+**Wrong guess: a tunnel is one queue.** With that, the vortices to time 15 on 64 nodes took 61 s, against a real 12. The real tunnel used more than one core, so now it only competes for them.
 
-**What would mend it.** A lower weight, which costs hours on one core at 1,000 nodes; and a cost for each visit, fitted on runs with different bricks. We did neither.
+**Tiny bricks are mostly halo.** Nodes saw that they had loaded the field many times, grew thrifty, and would not open replicas. The jet to time 15 took 26 s, against a real 11.2.
+With the count corrected it took 10.3.
 
-**What this means for [the target](the-target.md).** That estimate is ruled by the time to read the files, and stepping is 7% of it. An error of this size in everything else would not bring it near the hour.
+**The sample's size sets the number of frames.** For the vortices on 64 nodes, a weight of 32 gave 1.2 million and a weight of 8 gave 1.6; the real runs sent 1.6 and 1.8. In a single team of 1,000 nodes
+most links carry a trickle, and even a weight of 6 gave only half the real number. Crews have few links and keep them busy, so they are easier to simulate as well as faster.
+
+| To time 15, with crews: simulated, measured | Seconds | Stepping and loading | Messaging | Messages, millions | Hops a particle |
+|---|---|---|---|---|---|
+| Jet, 64 nodes, weight 8 | 10.6, 11.2 | 6.1, 6.7 | 1.8, 1.8 | 1.3, 1.4 | 201, 210 |
+| Vortices, 64, weight 8 | 11.3, 12.8 | 8.3, 9.5 | 2.4, 2.5 | 1.6, 1.8 | 212, 215 |
+| Jet, 256, weight 16 | 14.8, 13.8 | 8.2, 8.1 | 2.7, 2.3 | 6.1, 7.2 | 190, 216 |
+| Jet, 256, later code, weight 32 | 11.9, 12.8 | 8.1, 8.0 | 2.1, 2.1 | 4.3, 5.6 | 186, 201 |
+| **The same as one crew of 256** | **30.8, 18.4** | 7.5, 7.8 | 2.3, 3.6 | 4.5, 5.8 | 274, 295 |
+
+Each is one run, and the last two use the machines' speeds from half an hour earlier.
+
+**Still wrong: a large team that is not split.** A home looks for crowds only if it has more particles than there are bricks, and in the miniature it has not. So the last row is off by +67%.
+For the vortices on the old code, the new costs give about 21 s at 1,000 nodes against a real 31 to 35, for want of frames. Trust the simulator's times for crews only.
+
+## The blind test
+
+**The method, fixed before the 1,000 nodes ran.** Simulate the first 8 of the job's legs at 256 nodes and at 1,000, with the same commit as the real runs and each machine's yardstick.
+The prediction is the real median at 256 nodes, times the simulated ratio. That takes out any error in the cost of a step, and the share of the job that was left out.
+
+```
+tidewright-sim scale bench/workloads/jet.toml --nodes 1000 --set particles.count=12288000 --legs 8 --nodes-per-machine 8 \
+  --machines tests/sim/scale/machines.txt --tunnel-us 31 --step-weight 8 --step-ns 25        # 30 for the vortices
+```
