@@ -18,6 +18,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)
 - [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
 - [Reading each wind file once](reading-files-once.md)
+- [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
+- [A small job does not wait for a large one](small-jobs.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
 - [Clients read straight from the holders](reading.md)
 - [A large team splits into crews, where the field is cheap to load again](crews.md)

@@ -4,7 +4,7 @@
 about a millisecond long.
 
 **Choice.** Whichever thread is between tasks takes a baton and runs the loop. Meanwhile frames wait in the kernel's buffers. A stand-by thread
-runs the loop if no one has for 25 ms, so that slow physics does not silence a node. We did not build the separate thread; this rests on reasoning.
+runs the loop if no one has for 25 ms, so that slow physics does not silence a node. For one thread this rests on reasoning; for eight, see below.
 
 **What went wrong with 8 threads.** The first version made each thread wait for the baton after each task. On the vortices, 4 nodes of 8 threads
 spent 34 thread-seconds each at the baton and 29 stepping, although the loop's own work was about a ninth of the processor time. Now a thread
@@ -18,7 +18,27 @@ that finds the baton taken leaves its task on a shelf and takes a ready one, and
 
 The nodes of 8 had 512 MiB of field memory, the same in all. With 64 MiB each the jet took 6.2 s, and loaded the field 16 times.
 
-**Left alone.** The loop is still serial, and at 8 threads it is about half busy. A larger machine should run several nodes.
+## The loop is what limits a node of 8 threads
+
+On `marrowfield` the loop was busy for 6.8 s of 7.9, and the threads stepped a third of the time. So sealing became a task, and so did interleaving a
+brick; see also [what a record costs](the-cost-of-a-record.md). Then three ways to run the loop were compared (c5fc03c has all three, 8c3d34f keeps one).
+
+| 4 nodes of 8, 512 MiB, a quiet AMD machine, one run each | jet | `marrowfield` |
+|---|---|---|
+| Whoever is between tasks takes one turn | 21.0 s | 16.0 s |
+| **The same, but it keeps the baton while tasks come back** | 19.4 s, 18.1 s | 16.0 s |
+| A ninth thread for the loop | 19.7 s | 15.4 s |
+| 32 nodes of one | 20.6 s, 20.6 s | 17.0 s, 15.0 s |
+
+On a shared Intel machine, half of `marrowfield` took 10.1, 8.0 and 7.7 s in the same three ways. The last two cannot be told apart, so we kept the one that needs no second mechanism.
+At 0ebda1e the jet took 17.9 s against 18.9 for 32 nodes, and `marrowfield` 13.1 s.
+
+**Memory.** The jet peaked at 740 MiB, where 608 is allowed. Most of the excess was a heap for each thread: the loop moves among them, so each grew to hold its peak.
+With one heap the peak was 623 MiB, but threads queued for its lock, until the bins were handed from task to task. mimalloc, preloaded, made the loop a fifth faster
+on `marrowfield` but raised the peak and tripled the page faults; we left it. The last step is a trade and no saving: each further thread takes 4 MiB from the field memory, up to a sixteenth. The peak is now 591 MiB.
+
+**Left alone.** The loop is still serial, and four fifths busy on `marrowfield`, two fifths of it in the homes. Such a job peaks at 692 MiB (it was 1,000), since a node is home to 300,000 particles.
+A machine with more than 8 cores should run several nodes.
 
 ## When 31 nodes share a core
 

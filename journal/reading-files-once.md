@@ -43,6 +43,8 @@ processor time from 467-472 s to 360-368 s in the runs just before and after.
 | `-days`, slabs in 40% of the memory | 12, 16, 91, 180 | 3.03 | 1.02 |
 | `-days`, slabs in 75% | 12, 16, 91, 180 | 1.10 | 1.02 |
 
+With replicas, at 0ebda1e, all six layouts were read 1.02 to 1.06 times.
+
 `-days` is what the library chooses for a compressed file of 24 hours. Its readers could keep 5 of the 12 snapshots that
 they inflated. So such jobs now give slabs most of the memory. Longer chunks would again be inflated several times at 64 MiB.
 Spilling them to the node's own disk would spare the shared input; it is not built.
@@ -52,9 +54,9 @@ Spilling them to the node's own disk would spare the shared input; it is not bui
 One process read 25 snapshots, slab by slab.
 
 - **HDF5's chunk cache reads too much.** On plain chunks of 4 times it read 3.89 times the files. With the cache off, 1.00.
-- **A file is opened for each slab.** That costs 0.3 to 2% more bytes, and a node holds no file and no library state between reads.
+- **A file is opened for each read**, which is a slab or a few of one snapshot. That costs 0.3 to 2% more bytes, and a node holds no file and no library state between reads.
 - **Processor time** was 0.5 to 0.6 s for each GB of plain values, and 3.5 to 5.5 s compressed. Inflating raw chunks with
   libdeflate should beat that, but needs a second way to read files. It was not tried.
 - **Slabs have pages of their own.** A node's peak was 171 MiB with slabs on the heap, and 167 MiB with them mapped, for
-  0.15 to 0.2 s more system time a GB. That is still over the 160 MiB allowed: 63 MiB is the stepping thread's heap. Large
+  0.15 to 0.2 s more system time a GB. The pages are now used again, and [the peak has fallen](the-cost-of-a-record.md). Large
   compressed chunks add 20 to 30 MiB while they are inflated.
