@@ -72,9 +72,8 @@ struct Plan {
   std::uint32_t shard_size = 0;  // trajectories; a member's last shard may have fewer
   Step leg_steps = 0;
   std::uint32_t crew_size = 0;  // the fewest nodes that share one copy of a member's field
-  bool carries_on = false;      // particles send a copy home after each leg, and do not wait to be released
 
-  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size, carries_on); }
+  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size); }
 };
 
 struct TrajectoryRange {

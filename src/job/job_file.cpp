@@ -195,7 +195,6 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   if (tuning.has("shard_size")) plan.shard_size = tuning.whole("shard_size", 0, 1'000'000'000);
   if (tuning.has("leg_steps")) plan.leg_steps = tuning.whole("leg_steps", 0, 1'000'000'000);
   if (tuning.has("crew_size")) plan.crew_size = tuning.whole("crew_size", 0, 1'000'000);
-  if (tuning.has("carry_on")) plan.carries_on = tuning.whole("carry_on", 0, 1) == 1;
   return plan;
 }
 
@@ -207,7 +206,7 @@ Submission submission_in(const toml::table& table, const fs::path& file) {
   time.allow_only({"start", "end", "step", "record_every"});
   particles.allow_only({"count", "seed", "region", "file", "release"});
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
-  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "crew_size", "carry_on"});
+  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "crew_size"});
 
   Submission submission;
   Job& job = submission.job;

@@ -19,8 +19,7 @@ struct ParticleHeader {
   static constexpr std::uint8_t audit = 16;           // a second copy, traced to compare with the first
   static constexpr std::uint8_t odd_leg = 32;         // tells apart the two legs that meet at a step
   static constexpr std::uint8_t stays_in_group = 64;  // its home's group steps it all the way
-  static constexpr std::uint8_t carries_on = 128;     // at the end of a leg only a copy goes home
-  static constexpr std::uint8_t journey = carries_on | stays_home | audit | odd_leg | stays_in_group;
+  static constexpr std::uint8_t journey = stays_home | audit | odd_leg | stays_in_group;
 
   field::Vec position{};
   Trajectory trajectory = 0;

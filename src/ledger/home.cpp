@@ -15,7 +15,6 @@ constexpr std::uint32_t attempts_before_staying = 3;
 // Going back wastes half a leg on average. Stragglers cost more, by waiting for letters, while a leg takes
 // no longer than this many deliveries: about 3 s on 32 nodes.
 constexpr int short_leg_deliveries = 10;
-constexpr std::size_t early_bytes_max = 4 * MiB;  // beyond this they are dropped, and their legs start again
 
 }  // namespace
 
@@ -23,14 +22,11 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
            store::Checkpoint checkpoint, Bytes& released, Instant now)
     : job_(job),
       next_(first),
-      first_leg_(first.leg),
       end_leg_(end_leg),
       self_(self),
       range_(job.trajectories_of(first.shard)),
       tally_(checkpoint.tally),
       released_(released),
-      carried_(range_.size()),
-      early_(job.plan.carries_on ? range_.size() : 0),
       began_(now),
       last_closed_(now) {
   TW_CHECK(checkpoint.particles.size() == range_.size() * job.particle_bytes() && first.leg < end_leg);
@@ -55,12 +51,7 @@ void Home::move_on(std::size_t i, std::uint32_t leg, Instant now) {
   for (; OpenLeg* open = find(leg); ++leg)
     if (open->leg.enter(i)) {
       open->last_news = now;
-      if (carried_[i]) return;
-      const ByteView particle = open->leg.at_start(i);
-      const bool first = leg == first_leg_ ||
-                         (load<ParticleHeader>(particle.data()).flags & ParticleHeader::unrecorded) != 0;
-      const bool carries_on = job_.plan.carries_on && first && end_leg_ == job_.legs();
-      return release(particle, carries_on ? ParticleHeader::carries_on : 0);
+      return release(open->leg.at_start(i), 0);
     }
 }
 
@@ -82,37 +73,8 @@ Home::OpenLeg* Home::leg_of_result(Step step, std::uint8_t flags) {
   return nullptr;
 }
 
-bool Home::is_early(std::size_t i, const OpenLeg* open, Step step) const {
-  if (!job_.plan.carries_on || early_bytes_ >= early_bytes_max) return false;
-  return open != nullptr ? !open->leg.has_entered(i)
-                         : next_.leg < end_leg_ && step >= job_.leg_begin(next_.leg);
-}
-
-Result<> Home::take_early(std::size_t i, Instant now) {
-  if (early_.empty()) return {};
-  for (Early& early : std::exchange(early_[i], {})) {
-    early_bytes_ -= early.bytes.size();
-    TW_TRY(early.is_arrival ? take_arrival(early.bytes, now)
-                            : take_record(load<RecordHeader>(early.bytes.data()),
-                                          ByteView(early.bytes).subspan(sizeof(RecordHeader)), now));
-  }
-  return {};
-}
-
-Result<> Home::take_all_early(Instant now) {
-  for (std::size_t i = 0; i < early_.size(); ++i) TW_TRY(take_early(i, now));
-  return {};
-}
-
 Result<> Home::take_record(const RecordHeader& header, ByteView values, Instant now) {
   OpenLeg* open = leg_of_result(header.step, header.flags);
-  if (const std::size_t i = header.trajectory - range_.first; is_early(i, open, header.step)) {
-    Bytes& bytes = early_[i].emplace_back(false).bytes;
-    append(bytes, bytes_of(header));
-    append(bytes, values);
-    early_bytes_ += bytes.size();
-    return {};
-  }
   if (open == nullptr) return {};
   const Leg::Verdict verdict = open->leg.take_record(header.trajectory - range_.first, header.step, values);
   if (verdict == Leg::Verdict::differs)
@@ -128,13 +90,7 @@ void Home::expect_arrival(Trajectory trajectory) const {
 Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
   auto header = load<ParticleHeader>(particle.data());
   OpenLeg* open = leg_of_result(header.step, header.flags);
-  if (const std::size_t i = header.trajectory - range_.first; is_early(i, open, header.step)) {
-    early_[i].push_back({true, {particle.begin(), particle.end()}});
-    early_bytes_ += particle.size();
-    return {};
-  }
   if (open == nullptr) return {};
-  const bool carried = (header.flags & ParticleHeader::carries_on) != 0;
   header.home = no_node;
   header.flags &= ~ParticleHeader::journey;
   std::memcpy(particle.data(), &header, sizeof header);
@@ -143,10 +99,8 @@ Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
   if (verdict == Leg::Verdict::differs)
     return tl::unexpected(differing_results(job_, header.trajectory, header.step));
   open->last_news = now;
-  if (verdict != Leg::Verdict::fresh) return {};
-  carried_[i] = carried;
-  move_on(i, open->leg.number() + 1, now);
-  return take_early(i, now);
+  if (verdict == Leg::Verdict::fresh) move_on(i, open->leg.number() + 1, now);
+  return {};
 }
 
 bool Home::can_close() const {

@@ -42,7 +42,6 @@ class Home {
   // A leg is closed, then sealed, then stored. The next can be closed once it is sealed.
   bool can_close() const;
   Closed close(platform::Instant now);
-  Result<> take_all_early(platform::Instant now);  // after `close`
   void note_sealed(const store::Tally& tally) { tally_ = tally; }
   void note_stored() { --unstored_; }
   bool finished() const { return legs_.empty() && unstored_ == 0; }
@@ -81,29 +80,18 @@ class Home {
   OpenLeg* leg_of_result(Step step, std::uint8_t flags);
   void open_leg(SharedBytes starts, platform::Instant now);
   void move_on(std::size_t i, std::uint32_t leg, platform::Instant now);
-  bool is_early(std::size_t i, const OpenLeg* open, Step step) const;
-  Result<> take_early(std::size_t i, platform::Instant now);
   std::vector<std::uint32_t> owed_in(const Leg& leg) const;
   void doubt_the_last_few(OpenLeg& open, platform::Duration quiet, platform::Instant now);
   void release(ByteView particle, std::uint8_t flags);
 
   const job::Job& job_;
   store::ChunkKey next_;  // the first leg that is not yet open
-  std::uint32_t first_leg_, end_leg_;
+  std::uint32_t end_leg_;
   NodeId self_;
   job::TrajectoryRange range_;
   std::optional<store::Tally> tally_;  // away with a leg that is being sealed
   Bytes& released_;
   std::deque<OpenLeg> legs_;
-  // A particle that carries on may be heard from before it has entered the leg. One that is started
-  // again goes home after every leg from then on, so that copies do not multiply.
-  struct Early {
-    bool is_arrival;
-    Bytes bytes;
-  };
-  std::vector<bool> carried_;
-  std::vector<std::vector<Early>> early_;
-  std::size_t early_bytes_ = 0;
   std::size_t closed_ = 0, unstored_ = 0;
   platform::Instant began_, last_closed_;
   platform::Duration leg_took_{};

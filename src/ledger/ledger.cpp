@@ -155,10 +155,8 @@ std::optional<Ledger::Sealing> Ledger::next_sealing() {
     const std::uint32_t number = closable_.extract(closable_.begin()).value();
     const Shard& shard = shards_.at(number);
     if (shard.unstored_bytes > 0 && unstored_bytes_ > unstored_bytes_wanted) continue;
-    if (!shard.home->can_close()) continue;
-    Sealing sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
-    note(shard.home->take_all_early(platform_.clock.now()));
-    return sealing;
+    if (shard.home->can_close())
+      return Sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
   }
   return std::nullopt;
 }

@@ -52,7 +52,7 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
   for (NodeId node = 0; before && node < before->members.size(); ++node) {
     if (node == self || !view_->has_lost(node, *before)) continue;
     for (auto& [id, run] : runs_)
-      if (run.traversal) run.traversal->note_failure(node, *view_);
+      if (run.traversal) run.traversal->note_failure(node);
   }
 }
 

@@ -44,13 +44,13 @@ void Traversal::set_view(std::shared_ptr<const membership::View> view) {
   placement_.set_view(std::move(view), self_);
 }
 
-void Traversal::note_failure(NodeId node, const membership::View& view) {
+void Traversal::note_failure(NodeId node) {
   std::set<std::uint32_t> members;
   for (const std::uint32_t shard : ledger_.shards()) members.insert(kit_->job->member_of_shard(shard));
   for (const std::uint32_t member : members) {
     if (!placement_.relies_on(member, node)) continue;
     if (ledger_.has_short_legs(member, around_.exchange.delivery_time()))
-      roll_back(member, view.version);
+      roll_back(member, view_->version);
     else
       ledger_.doubt(member);
   }
@@ -235,25 +235,6 @@ void Traversal::finish(Work& work, platform::Duration took) {
               sizeof(ledger::RecordHeader) + kit_->job->record_bytes());
   for (const Bins::Bin& bin : bench.arrivals)
     send_home(bin.key, exchange::Topic::arrivals, bin.contents(), kit_->particle_bytes);
-  if (!kit_->job->plan.carries_on) return;
-  // The particles of a home that has failed stop here, since its successor starts its own.
-  Bytes carried;
-  for (const Bins::Bin& bin : bench.arrivals)
-    if (view_->present(bin.key)) append(carried, bin.contents());
-  carry_on(member, carried, work.visits.front().queue.brick);
-}
-
-void Traversal::carry_on(std::uint32_t member, ByteView arrivals, field::BrickIndex from) {
-  Bins bins;
-  for (; !arrivals.empty(); arrivals = arrivals.subspan(kit_->particle_bytes)) {
-    auto header = load<ParticleHeader>(arrivals.data());
-    if ((header.flags & ParticleHeader::carries_on) == 0 || header.ending != job::Ending::not_yet) continue;
-    header.flags ^= ParticleHeader::odd_leg;
-    const auto to = Departure::of(kit_->windows.containing(header.step),
-                                  kit_->bricks.containing(header.position), arrivals);
-    bins.add(to.key(), header, arrivals.subspan(sizeof header, kit_->particle_bytes - sizeof header));
-  }
-  for (const Bins::Bin& bin : bins) dispatch(member, Departure::of(bin.key), bin.contents(), from);
 }
 
 void Traversal::send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes) {

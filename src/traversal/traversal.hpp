@@ -27,10 +27,10 @@ class Traversal {
   Traversal& operator=(const Traversal&) = delete;
 
   void set_view(std::shared_ptr<const membership::View> view);
-  // `node` is lost in `view`, which has been set. If legs are short the crew goes back to the start of those
+  // `node` is lost in the view that was just set. If legs are short the crew goes back to the start of those
   // in hand. Otherwise homes wait to see which particles survive. journal/recovering-from-a-failure.md
   // compares them.
-  void note_failure(NodeId node, const membership::View& view);
+  void note_failure(NodeId node);
   ledger::Ledger& ledger() { return ledger_; }
   placement::Team crew() const { return placement_.crew(); }
   const Scheduler& scheduler() const { return scheduler_; }
@@ -51,7 +51,6 @@ class Traversal {
   std::uint32_t field_loads_percent() const;  // as in exchange::Load
 
  private:
-  void carry_on(std::uint32_t member, ByteView arrivals, field::BrickIndex from);
   void roll_back(std::uint32_t member, std::uint64_t version);
   void mark_crowds(std::span<std::byte> particles);
   void send_out_released();
@@ -68,6 +67,7 @@ class Traversal {
   Fetcher fetcher_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
+  std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
   std::map<std::uint32_t, std::uint64_t> rolled_back_at_;  // by member
   job::Counts counts_;
   std::uint32_t furthest_window_ = 0;
