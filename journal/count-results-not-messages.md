@@ -3,7 +3,7 @@
 **Problem.** Each particle must yield exactly one trajectory through crashes, pauses and partitions, and we must know when the job is over
 without a barrier.
 
-**Options.** These were weighed on the literature (`docs/research/literature.md`, parts 3 and 4), not built.
+**Options.** These were weighed on the literature (`docs/research/literature.md`, parts 3 and 4), and only the last was built.
 
 | Option | What it costs |
 |---|---|
@@ -25,20 +25,25 @@ There is no barrier in this: a particle that is back leaves again at once.
 
 **Telling lost from late.** Under skew a queued leg looks late, and a timeout would resend it just when the cluster is busiest. So a home
 resends only when the gathered frontier shows that *no node has work* for that leg, and no result has come for a moment. A long timeout
-with backoff stands behind that. After three tries the home steps the particle itself.
+with backoff stands behind that. After three tries the home steps the particle itself. When a node is known to have failed, [it does not wait for that](recovering-from-a-failure.md).
 
 **A trap.** A result at the step where two legs meet can belong to either: a particle may stop at the end of one, or meet a fill value at the
 start of the next. The first version decided from the home's own state. A stale result from an earlier home could then have been put in
 the wrong leg. Particles now carry the parity of their leg, and `home_test.cpp` keeps the case.
 
-**What going home costs.** We did not build particles that carry on. A leg as long as the whole run bounds what they could gain, since it never
-goes home and makes no checkpoint. The jet to time 8, on 32 shared cores, two runs each:
+**What going home costs.** We later built particles that carry on (0bf8fbb, with `tuning.carry_on=1`; removed in fa20168). At the end of a leg only a copy goes home.
+The home keeps results that come before their leg is open. A particle that has been resent goes home after every leg from then on. The digests were the same.
 
-| Steps in a leg | Seconds | Processor seconds |
-|---|---|---|
-| 400 | 11.4, 9.2 | 179, 185 |
-| 1,200 (the default at full length) | 11.4, 9.0 | 165, 163 |
-| 6,400: never home | 9.8, 9.3 | 158, 150 |
+| Seconds: median (range) | Runs | Going home | Carrying on | Messages, carrying on |
+|---|---|---|---|---|
+| Jet to time 7.5, 32 nodes, quiet machine | 6 | 4.76 (4.42-5.32) | 4.72 (4.36-5.03) | -17% |
+| Vortices to time 6, the same | 6 | 4.34 (4.19-4.90) | 4.46 (4.14-4.67) | -11% |
+| Jet to time 13.5, the same, with smaller bricks | 3 | 11.1 (10.5-11.3) | 10.7 (10.7-11.8) | |
+| That, with a kill | 3 | 12.0 (12.0-12.4) | 11.6 (11.4-14.2) | |
+| Jet to time 7 in 7 legs, 256 nodes, shared machine | 3 | 6.3 (5.5-7.9) | 4.5 (4.3-4.8) | -48% |
+| The whole jet in 6 legs, the same | 2 | 18.5, 19.4 | 20.0, 19.6 | -8% |
 
-So at most 6% of the processor time, and less than the noise in seconds. Rolling a member back was not built either: resending after a kill or a
-pause in the jet repeated 0.2% and 0.5% of the steps, where a rollback must repeat at least one whole leg, 5%.
+The first two rows pool two commits, each run both ways. Carrying on wins only where many nodes have few particles and short legs, since going home then puts a frame on every link.
+The planner already gives such jobs few legs, so in a whole job the gain is gone. We kept going home, for the three reasons above. A short job on very many nodes pays about 2 s for that.
+
+Rolling a member back was built too, and [it won where legs are short](recovering-from-a-failure.md).

@@ -32,3 +32,7 @@ under skew the busy nodes are not all called slow. Both choices rest on reasonin
 - We took two breaks within a second to mean a dead process. The network waits up to a second before it dials again, so
   long-standing witnesses fell silent. When 100 of 1,000 nodes and the coordinator were killed, 99 were found only by the
   timeout. The window is now 3 s; that run was not repeated. In the same run two healthy nodes were absent for a second.
+- We took the first two nodes of a group for its gatherer and deputy. On real machines they share a host, and fail together. At 256 nodes, each of two lost machines had six or seven healthy
+  neighbours called absent with it. And nodes behind a failed relay were given twice the silence, so the machine's own were found 1.3 s late.
+  Now the deputy is on another host, and the extra time ends soon after others have found a way round. The same faults then drew no false verdict.
+- We took an idle node's naps on a crowded machine for the cause of false "slow" verdicts, and no longer count them. Some remain: 3 and 6 in two runs of 1,000 nodes, all in the job's first 13 s.
