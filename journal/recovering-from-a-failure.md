@@ -27,7 +27,7 @@ The jet to time 13.5 on 32 nodes, on a quiet machine. Medians of three, with ran
 | 2. Resend | 11.1 (10.5-11.3) | 12.0 (12.0-12.4) | 13.3 (13.1-13.4) | 2.42 | 0.8%, 4.6% |
 | 3. Roll back | the same code as 2 | 12.0 (11.9-13.9) | 12.4 (12.4-14.0) | 2.04 | 5.1%, 4.2% |
 
-The two worst runs of option 3 were in a round in which the host was contended. Larger clusters, one run for each figure:
+The two worst runs of option 3 were in a round in which the host was contended. Larger clusters, one run for each figure. The third row spans an hour of other changes, and a machine whose load varied, so it shows no winner.
 
 | Seconds | No fault | 1. Frontier | 2. Resend | 3. Roll back |
 |---|---|---|---|---|
@@ -53,6 +53,12 @@ We kept it, since nothing else finds those before the slowest crew has passed.
 
 The shards had lost *both* copies, and were being traced from the first leg. Each of their letters waited for company on an empty link.
 Now a node that sends under two frames in a batch delay holds nothing back for long. That took the row from 12.6 and 12.9 s to 9.8 and 11.0 s.
+
+## No storm
+
+One run, on a shared machine: `bench/run jet --nodes 1000 --field-memory 8MiB --set time.end=14 --no-yardstick --idle 8 --fault kill-and-pause --fault-share 0.1`.
+It took 75 s and 10.5 million messages, where a run without faults took 54 s and about as many. No node passed 33 MiB. The busiest sent and received 146 control messages a second,
+against 135 when the cluster was idle on 0.88 cores. The job was done 0.2 s after its last chunk was written. Five other runs with one seed, four with these faults and one without, had one digest. `--twin` checks that.
 
 ## What is left
 

@@ -35,4 +35,4 @@ under skew the busy nodes are not all called slow. Both choices rest on reasonin
 - We took the first two nodes of a group for its gatherer and deputy. On real machines they share a host, and fail together. At 256 nodes, each of two lost machines had six or seven healthy
   neighbours called absent with it. And nodes behind a failed relay were given twice the silence, so the machine's own were found 1.3 s late.
   Now the deputy is on another host, and the extra time ends soon after others have found a way round. The same faults then drew no false verdict.
-- We took an idle node's naps on a crowded machine for the cause of false "slow" verdicts, and no longer count them. Some remain: 3 and 6 in two runs of 1,000 nodes, all in the job's first 13 s.
+- We took an idle node's naps on a crowded machine for the cause of false "slow" verdicts, and no longer count them. Some remain: 3 and 6 in two runs of 1,000 nodes, all in the job's first 14 s.
