@@ -140,7 +140,7 @@ struct alignas(64) Bunch {
   std::uint32_t member;
   int size;
   std::uint32_t waiting;  // a bit for each particle that a one-particle step() has still to take
-  volatile int current;   // the particle that a one-particle step() has; read if that crashes
+  int current;            // the particle that a one-particle step() has; the watchdog reads it too
 
   Lanes<FirstWords> first_words;
 

@@ -3,9 +3,9 @@
 
 #include <cstring>
 #include <tidewright/physics.hpp>
-#include <vector>
 
 #include "field/kernels/kernels.hpp"
+#include "physics/fenced_memory.hpp"
 
 namespace tidewright::physics {
 
@@ -26,7 +26,7 @@ inline void copy_lanes(const Vecs& from, Vecs& to) {
 class Bunch : public detail::Bunch {
  public:
   Bunch(std::size_t state_size, int lanes)
-      : detail::Bunch{}, state_size_(state_size), memory_(state_size * lanes / sizeof(Line) + 2) {
+      : detail::Bunch{}, state_size_(state_size), memory_(state_size * lanes) {
     states = memory_.data();
   }
   Bunch(const Bunch&) = delete;
@@ -51,11 +51,8 @@ class Bunch : public detail::Bunch {
   }
 
  private:
-  struct alignas(64) Line {
-    std::byte bytes[64];
-  };
   std::size_t state_size_;
-  std::vector<Line> memory_;
+  FencedMemory memory_;
 };
 
 }  // namespace tidewright::physics

@@ -57,6 +57,12 @@ template <class T> constexpr T tidewright_hidden(T x) {
 }
 )";
 
+// Those that runtime/heap.cpp takes over.
+constexpr std::string_view heap_functions =
+    "malloc calloc realloc free aligned_alloc posix_memalign _Znwm _Znam _ZdlPv _ZdaPv _ZdlPvm _ZdaPvm "
+    "_ZnwmSt11align_val_t _ZnamSt11align_val_t _ZdlPvSt11align_val_t _ZdaPvSt11align_val_t "
+    "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t";
+
 std::vector<std::string> options() {
   std::vector<std::string> words = split(
       "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -MMD -w -fmax-errors=3 -fdiagnostics-color=never "
@@ -75,6 +81,7 @@ std::vector<std::string> options() {
     words.push_back(fmt::format(
         "-D__builtin_{0}(x,...)=__builtin_{0}(tidewright_hidden(x) __VA_OPT__(,) __VA_ARGS__)", function));
   }
+  for (const std::string& function : split(heap_functions, " ")) words.push_back("-Wl,--wrap=" + function);
   return words;
 }
 
@@ -165,10 +172,11 @@ Result<Compiled> run_compiler(const fs::path& compiler, const std::string& sourc
 
   std::vector<std::string> command = options();
   command.insert(command.begin(), compiler);
-  command.insert(command.end(), {"-I", folder, "-iquote", fs::absolute(path).parent_path(),
-                                 folder / "physics.cpp", folder / "runtime.o", folder / "maths.o",
-                                 "-Wl,--version-script", folder / "exports", "-lstdc++", "-lgcc_s", "-lgcc",
-                                 "-lc", "-MF", folder / "rule", "-o", folder / "physics.so"});
+  command.insert(command.end(),
+                 {"-I", folder, "-iquote", fs::absolute(path).parent_path(), folder / "physics.cpp",
+                  folder / "runtime.o", folder / "heap.o", folder / "maths.o", "-Wl,--version-script",
+                  folder / "exports", "-lstdc++", "-lgcc_s", "-lgcc", "-lc", "-MF", folder / "rule", "-o",
+                  folder / "physics.so"});
   if (succeeds(command, folder / "log"))
     return Compiled{read_file(folder / "physics.so"), read_only_from(folder, read_file(folder / "rule"))};
   return bad_input(fmt::format("{} does not compile; correct this:{}", path.string(),

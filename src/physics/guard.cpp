@@ -95,9 +95,18 @@ bool is_stepping_out_of_library(void* context) {
   return true;
 }
 
-std::optional<Fault> catching(void (*code)(void*), void* argument) {
+// A write past the end of a local array runs up the stack, towards the engine's frames. The gap takes it
+// instead. Nothing else touches the gap, so it costs neither time nor memory.
+[[gnu::noinline, gnu::no_sanitize_address]] void call_below_a_gap(void (*code)(void*), void* argument) {
+  __builtin_unwind_init();  // saves the caller's registers above the gap
+  std::byte gap[MiB];
+  code(argument);
+  asm volatile("" : : "m"(gap));
+}
+
+std::optional<Fault> catching(auto code) {
   try {
-    code(argument);
+    code();
     return std::nullopt;
   } catch (const std::exception& thrown) {
     return Fault{fmt::format("threw an exception: {:.500}", thrown.what())};
@@ -156,7 +165,7 @@ void Guard::on_signal(int signal, siginfo_t* info, void* context) {
     return;
   }
   guard->signal_ = signal;
-  const bool has_reason = signal == SIGABRT && info->si_code == SI_QUEUE;  // from runtime/runtime.cpp
+  const bool has_reason = signal == SIGABRT && info->si_code == SI_QUEUE;  // from runtime/give_up.hpp
   std::strncpy(guard->reason_, has_reason ? static_cast<const char*>(info->si_value.sival_ptr) : "",
                sizeof guard->reason_ - 1);
   siglongjmp(guard->landing_, 1);
@@ -171,14 +180,15 @@ std::optional<Fault> Guard::fault_of_signal() const {
           true};
     case SIGABRT: return Fault{reason_[0] != '\0' ? reason_ : "aborted (SIGABRT)"};
     case SIGSEGV:
-      return Fault{"crashed with a segmentation fault (SIGSEGV): a bad pointer, or a stack overflow"};
+      return Fault{
+          "crashed with a segmentation fault (SIGSEGV): a bad pointer or index, or a stack overflow"};
     case SIGFPE: return Fault{"crashed on dividing a whole number by zero (SIGFPE)"};
     default: return Fault{fmt::format("crashed (SIG{})", sigabbrev_np(signal_))};
   }
 }
 
-std::optional<Fault> Guard::run(const volatile int& progress, void (*code)(void*), void* argument) {
-  if (!watchdog_) return catching(code, argument);
+std::optional<Fault> Guard::run(const int& progress, void (*code)(void*), void* argument) {
+  if (!watchdog_) return catching([&] { code(argument); });
   if (this_thread.id == 0) prepare_thread();
   const auto count_call = [&] {
     calls_.store(calls_.load(std::memory_order_relaxed) + 1, std::memory_order_release);
@@ -195,7 +205,7 @@ std::optional<Fault> Guard::run(const volatile int& progress, void (*code)(void*
     return fault_of_signal();
   }
   this_thread.guard = this;
-  std::optional<Fault> fault = catching(code, argument);
+  std::optional<Fault> fault = catching([&] { call_below_a_gap(code, argument); });
   this_thread.guard = nullptr;
   count_call();
   return fault;
@@ -210,7 +220,7 @@ bool Watchdog::is_overdue(Watch& watch, double tick_s) const {
   timespec clock{};
   if (call % 2 == 0 || clock_gettime(guard.thread_clock_, &clock) != 0) return false;
   const double clock_s = static_cast<double>(clock.tv_sec) + 1e-9 * static_cast<double>(clock.tv_nsec);
-  const int progress = *guard.progress_;
+  const int progress = __atomic_load_n(guard.progress_.load(), __ATOMIC_RELAXED);
   if (call != watch.call || progress != watch.progress) {
     watch = {watch.guard, call, progress, clock_s};
     return false;

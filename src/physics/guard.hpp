@@ -1,8 +1,8 @@
 // Calls a user's code so that, whatever it does, the call returns and the process carries on.
 //
 // A crash or an abort raises a signal, whose handler jumps back to the call. A watchdog thread does
-// the same for a call that never ends. What the code had allocated is leaked. This guards against
-// mistakes, not malice: a wild write can still damage the process.
+// the same for a call that never ends. What the code had allocated is leaked until its library is
+// closed. This guards against mistakes, not malice: a wild write can still damage the process.
 #pragma once
 
 #include <setjmp.h>
@@ -34,8 +34,9 @@ class Guard {
   Guard(const Guard&) = delete;
 
   // A call is endless if `progress` keeps one value for longer than the watchdog allows.
+  // The watchdog's thread reads it, so it must be stored atomically.
   template <class Code>
-  std::optional<Fault> call(const volatile int& progress, Code code) {
+  std::optional<Fault> call(const int& progress, Code code) {
     return run(
         progress, [](void* erased) { (*static_cast<Code*>(erased))(); }, &code);
   }
@@ -55,7 +56,7 @@ class Guard {
  private:
   friend class Watchdog;
 
-  std::optional<Fault> run(const volatile int& progress, void (*code)(void*), void* argument);
+  std::optional<Fault> run(const int& progress, void (*code)(void*), void* argument);
   std::optional<Fault> fault_of_signal() const;
   static void prepare_thread();
   static void on_signal(int signal, siginfo_t* info, void* context);
@@ -67,7 +68,7 @@ class Guard {
 
   // Shared with the watchdog.
   std::atomic<std::uint64_t> calls_ = 0;  // odd during a call
-  std::atomic<const volatile int*> progress_ = nullptr;
+  std::atomic<const int*> progress_ = nullptr;
   std::atomic<pid_t> thread_ = 0;
   std::atomic<clockid_t> thread_clock_ = 0;
   std::atomic<bool> shielded_ = false;

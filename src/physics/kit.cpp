@@ -8,6 +8,8 @@
 EMBED(kit_header, "tidewright/physics.hpp");
 EMBED(kit_entry, "tidewright/detail/entry.hpp");
 EMBED(kit_runtime, "runtime.o");
+EMBED(kit_heap, "heap.o");
+EMBED(kit_allocator, "runtime/new_allocator.h");
 EMBED(kit_maths, "maths.o");
 
 namespace tidewright::physics::kit {
@@ -16,6 +18,8 @@ std::span<const File> files() {
   static const File all[] = {{"tidewright/physics.hpp", {kit_header, kit_header_end}},
                              {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
                              {"runtime.o", {kit_runtime, kit_runtime_end}},
+                             {"heap.o", {kit_heap, kit_heap_end}},
+                             {"bits/new_allocator.h", {kit_allocator, kit_allocator_end}},
                              {"maths.o", {kit_maths, kit_maths_end}}};
   return all;
 }

@@ -18,7 +18,7 @@ bool is_harmless(std::string_view import) {
   // What the kit's own code needs, and what a compiler calls of its own accord.
   constexpr std::string_view plain[] = {"pthread_self", "pthread_sigqueue", "snprintf", "memcmp",
                                         "memcpy",       "memmove",          "memset",   "strlen",
-                                        "abort",        "__stack_chk_fail"};
+                                        "abort",        "__stack_chk_fail", "mprotect", "munmap"};
   // To throw, though not to catch, since what is thrown fails the job.
   constexpr std::string_view throwing[] = {"__cxa_allocate_exception", "__cxa_free_exception", "__cxa_throw",
                                            "_Unwind_Resume", "__gxx_personality_v0"};

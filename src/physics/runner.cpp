@@ -49,12 +49,13 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const Library& 
                  return std::move(*values);
                }),
       field_(job.field, sampler_, complaint_),
+      memory_(entry_.size + entry_.alignment - 1),
       before_(entry_.state_size, batch_size_max),
       alone_(entry_.state_size, 1) {
   alone_.size = 1;
 }
 
-std::optional<Runner::Trouble> Runner::call(const volatile int& progress, auto code) {
+std::optional<Runner::Trouble> Runner::call(const int& progress, auto code) {
   const std::optional<Fault> fault = guard_.call(progress, code);
   if (complaint_.raised()) return Trouble{complaint_.take()};
   if (fault) return Trouble{{Kind::misuse, {.message = fault->what}}, fault->endless};
@@ -81,9 +82,8 @@ Error Runner::error_of(const Trouble& trouble, const Bunch& bunch, int lane,
 }
 
 Result<> Runner::construct() {
-  memory_.resize(entry_.size + entry_.alignment);
   void* place = memory_.data();
-  std::size_t room = memory_.size();
+  std::size_t room = entry_.size + entry_.alignment - 1;
   std::align(entry_.alignment, entry_.size, place, room);
   if (const auto trouble = call(no_progress, [&] { entry_.create(place, parameters_); }))
     return failure("the physics' constructor " + trouble->reason.error.message);
@@ -148,7 +148,8 @@ std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, int restarts, Lane
   const double dt = job_.timeline.dt;
   const auto step = [&] { step_(physics_, bunch, field_, dt); };
   bunch.interrupted = &complaint_.raised();
-  bunch.current = entry_.takes_batches && bunch.size > 1 ? whole_batch : 0;
+  std::atomic_ref(bunch.current)
+      .store(entry_.takes_batches && bunch.size > 1 ? whole_batch : 0, std::memory_order_relaxed);
   if (entry_.takes_batches) {
     field_.for_batch_steps(bunch);
     std::optional<Trouble> trouble = call(bunch.current, step);

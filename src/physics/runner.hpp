@@ -55,7 +55,7 @@ class Runner {
     int gap_ = 0, left_ = 0;
   };
 
-  std::optional<Trouble> call(const volatile int& progress, auto code);
+  std::optional<Trouble> call(const int& progress, auto code);
   Error error_of(const Trouble& trouble, const Bunch& bunch, int lane, std::string_view function) const;
   std::optional<Trouble> try_step(Bunch& bunch, int restarts, field::LaneMask& missing);
   Result<bool> step_alone(const Bunch& bunch, int lane);
@@ -76,7 +76,7 @@ class Runner {
   field::Sampler sampler_;
   FieldView field_;
   std::optional<Restarts> restarts_;  // if its steps can be cut short
-  Bytes memory_;                      // of the physics
+  FencedMemory memory_;               // of the physics
   void* physics_ = nullptr;
 
   Bunch before_;  // the outcomes as the step began

@@ -96,7 +96,7 @@ struct Adapter {
       for (std::uint32_t waiting = bunch.waiting; waiting != 0;) {
         const int i = __builtin_ctz(waiting);
         bunch.waiting = waiting &= waiting - 1;
-        bunch.current = i;
+        __atomic_store_n(&bunch.current, i, __ATOMIC_RELAXED);
         asm volatile("" ::: "memory");  // nothing of this particle's step may come before those stores
         field.cue.next = field.cue.first;
         field.cue.lane = i;

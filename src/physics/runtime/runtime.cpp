@@ -7,6 +7,8 @@
 #include <cstdio>
 #include <tidewright/physics.hpp>
 
+#include "physics/runtime/give_up.hpp"
+
 namespace tidewright {
 
 void Random::refill() {
@@ -24,6 +26,7 @@ double Random::normal() {
   struct Source {
     using result_type = std::uint64_t;
     static constexpr result_type min() { return 0; }
+    int __cxa_thread_atexit(void (*)(void*), void*, void*) noexcept { return 0; }
     static constexpr result_type max() { return ~result_type{0}; }
     result_type operator()() { return random.bits(); }
     Random& random;
@@ -31,15 +34,12 @@ double Random::normal() {
   return boost::random::normal_distribution<double>()(source);  // a ziggurat: mostly one draw
 }
 
-namespace {
-
 // physics/guard.cpp takes the signal, and its value as the reason.
-[[noreturn]] void give_up(const char* reason) {
+void give_up(const char* reason) {
   pthread_sigqueue(pthread_self(), SIGABRT, {.sival_ptr = const_cast<char*>(reason)});
   __builtin_trap();
 }
 
-}  // namespace
 }  // namespace tidewright
 
 // These take the place of the C library's, which would end the node.
@@ -57,6 +57,7 @@ void __assert_fail(const char* condition, const char*, unsigned line, const char
   tidewright::give_up(reason);
 }
 
-// Destructors of globals would run unguarded, inside dlclose. So they never run.
+// Destructors of globals would run unguarded, inside dlclose or as a thread ends. So they never run.
 int __cxa_atexit(void (*)(void*), void*, void*) noexcept { return 0; }
+int __cxa_thread_atexit(void (*)(void*), void*, void*) noexcept { return 0; }
 }
