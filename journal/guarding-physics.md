@@ -33,8 +33,37 @@ Then one particle, at one step, wrote past the end of a `std::vector` of 16 doub
 No run gave a wrong digest, which is luck. With a child, the bad job finished or failed alone, though the message named no particle.
 
 **Why inside, and what that costs.** Time is what a job is judged by, and every user's job would pay 35-43% more processor time, and over twice on many nodes.
-But the harm is worse than we had reasoned. We expected a stray write to cost a node. In fact the particle is sent again, and takes one node after another.
-A cluster that many people share would be better served by the child. Until then, try new physics with `tidewright reference` first.
+But the harm was worse than we had reasoned. We expected a stray write to cost a node. In fact the particle was sent again, and took one node after another.
+
+**Fences** (added after that table). An overrun now lands in memory that is the job's own.
+
+| Past the end of | What takes it | Noticed |
+|---|---|---|
+| A vector, or a block from `new` or `malloc` | A heap for each loaded physics (`runtime/heap.cpp`), unmapped with it | By a seal after the block, when it is freed |
+| A static array | 1 MiB that cannot be touched, after the library's data | If it reaches the fence |
+| A member array, or a batch's States | A mapping between two such fences | If it reaches the fence |
+| A local array, or one particle's State | A gap of 1 MiB in the stack, with the engine's registers saved above it | If it reaches a return address |
+
+`system/overruns` writes 4, 48, 984 and 99,984 doubles too many in nine ways, beside a second job on three nodes. All nine pass. Before, none did:
+eight failed, and one was still waiting, with one node alive, when we stopped it.
+
+`kernel_bench` on the vortices, in ns a step. Each is the best tenth of a run; three runs, alternately, on a very busy machine:
+
+| | Before | After |
+|---|---|---|
+| One particle | 34.4-53.0 | 34.1-35.0 |
+| One particle, moved first | 54.1-58.0 | 54.5-56.1 |
+| Batch | 32.2-56.2 | 32.0-32.7 |
+| A vector in each step | 58.2-91.5 | 59.0-59.4 |
+
+These were reasoned about, and not built:
+- `std::pmr`'s pools, in place of our own free lists. They keep unchecked bookkeeping beside the blocks. Shared between threads they need a lock, which a jump would leave held.
+- A copy of libstdc++ in each physics, so that strings could use the heap too. The shared one frees strings that the physics made, as in `std::getline`.
+  But a copy makes the library large, and hides the imports by which we know that a step may be cut short. So `char`s stay on the node's heap.
+- `-fstack-protector` and checked indices. They would notice more, but physics with no mistake would pay.
+
+**Still not contained:** wild pointers, overruns of 1 MiB or more, and the rest of [the list](../docs/limits.md#physics). A short overrun of an array can
+silently spoil its own job's results. A cluster that many people share would still be safer with the child.
 
 **What went wrong.**
 - A physics with `catch (...)` swallowed the exception by which the engine ends a step on a fill value. The batch went on, and the *last*
