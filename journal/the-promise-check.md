@@ -83,6 +83,53 @@ and remounting the disks, and the count took them for empty. After each restart 
 system's own word, so those three jobs have no independent count. A count now waits until the disks are back;
 someone else checked that change, and one soak of 90 seconds has passed with it.
 
+## The third review
+
+An independent review checked what had changed since 4b30377, while more changes were landing. It wrote none of the system.
+The machine was shared, at load averages of up to 450. It added:
+
+- `soak.py --varied`: States of 2.4 KB, records of 32 columns, a record at every step, late releases, early stops, backward runs, and
+  an ensemble from wind files with holes. Each job gets random crews, legs, shards and halos. Nodes have 1 to 6 threads and little memory.
+  Running jobs are exported, cancelled and deleted. Machines vanish without a reset, both copies are wiped, and all power is cut at done.
+- `odd_jobs.py`: jobs of odd shapes, and one-particle physics drawn as scripts. The reference shares its kernels with the nodes, so the truth
+  here was the reference **of 4b30377**.
+- `test_crews.py`: crews that are lost for good. The soak always brings its nodes back.
+
+| Commit | What ran | Result |
+|---|---|---|
+| 771923f | Soak, 5 minutes, seed 8101, 10 nodes, before the new faults: 80 faults, 46 jobs, 7.5 million records | Passed |
+| 52631bd | Soak, 16 minutes, seed 8102, 10 nodes: 216 faults, 98 jobs, 2,790 reads, 152 exports, 17.1 million records | **Failed** in its 15th minute: etcd, below. Every answer was right. |
+| d20940a | Soak, 15 minutes, seed 8104, 12 nodes: 235 faults, 70 jobs, 1,483 reads, 118 exports, 12.8 million records | Passed. Nothing had been fixed, but no member of etcd ran out of room. |
+| 73a55ea | Soak, 2 minutes, seed 8106, 9 nodes: 46 faults, 24 jobs | Passed |
+| 771923f to 73a55ea | 746 odd jobs, of which 46 under a sanitizer | All had the bits of 4b30377 |
+| 4fabb59 | `test_crews.py` | 9 of 9 passed |
+| 52631bd | Soak, 4 minutes, seed 8103, under the address and undefined-behaviour sanitizers: 34 faults, 9 jobs | No report, and no false answer. Its jobs crawled: slowness, below. |
+| d20940a | Soak, 3 minutes, seed 8105, under ThreadSanitizer: 44 faults, 5 jobs | **Failed**: a job was still advancing when the time was up. Its history was not judged. |
+
+ThreadSanitizer needs a build without `target_clones`. It found one race of ours: the watchdog read a volatile counter. d0b2640 says that this is now atomic.
+
+| Found | How |
+|---|---|
+| **An etcd member cannot rejoin on a disk that results have filled.** It keeps its old data while it makes two new log files of 64 MB, and the store leaves only a sixteenth of the disk, or 128 MiB at most. It had no vote for five minutes, and got it back seconds after a job was deleted. `status` said nothing of it. | The soak. Deletes that failed had left jobs behind, which filled the disk. A test with three nodes repeats it. |
+| **Slowness that wanders stops a job.** With one node of six slow at a time, in turns of 3 or 6 s, a job with legs of 8 s stored none in 100 s. Without the fault it stored 10. With legs of 2 s it stored 6 of 50. 4b30377 stored none either. By our reading, each verdict moves homes and loses their open legs, and a coordinator that hands over forgets its patience. | The sanitized soak: after its last fault, starved nodes were called slow again and again. Then a directed run. |
+
+[docs/promises.md](../docs/promises.md#known-to-fail) says whether these are still open.
+Not tried here: clusters large enough for gateways or three stops, simulator seeds, and the new fences round a physics, beyond running sound physics within them.
+
+**Changes to tests,** from 4b30377 to 73a55ea. No test was removed, and no limit or judge was loosened.
+
+| Change | Verdict |
+|---|---|
+| 8299958: a count of copies waits while disks are remounted | Right. We counted without rest during power cuts: 123 of 539 counts were short without the wait, and 0 of 606 with it. With the wait and syncs that lie, 187 of 188 were. |
+| 34cf3a8: a simulated connection with a full queue finds that its peer died | As strict. It takes up to 30 s, and needs a queue; real sockets also have keepalive. A real `submit` outlived three coordinators that vanished, but its queue was not full. |
+| 7515442: the simulated sync notices a changed size; the planted stale disk keeps its sizes | As strict. The real disk has the same rule, and the planted defect must draw the same complaint. |
+| 8ee735d: the simulated `heard_from` | A little kinder than TCP, since it is true before the first byte arrives. Only the reader's patience uses it. |
+| e9b69c4: a third of the trials' jobs have crews | Wider. It draws no dice, but an old seed may now tell another story. |
+| The rest | New tests, new names, and the cost model of `scale`. |
+
+This review made the judge stricter. A destroyed disk used to excuse a whole count; now it excuses one copy. Exports are compared with the reference's.
+Nobody else has checked that change.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.

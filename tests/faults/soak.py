@@ -9,6 +9,7 @@ import argparse
 import contextlib
 import dataclasses
 import random
+import signal
 import sys
 import tempfile
 import threading
@@ -68,8 +69,8 @@ class Load:
             clients.watched.append(job)
             if self.varies and self.meddle(job, dice):
                 continue
-            while clients.wait(job)["exit"] != 0:
-                if clients.status(job).get("state") == "failed":
+            while (code := clients.wait(job)["exit"]) != 0:
+                if code == -signal.SIGKILL or clients.status(job).get("state") == "failed":  # killed: the soak gave up
                     return
                 time.sleep(1)
             self.count_copies(job, settled=False)
