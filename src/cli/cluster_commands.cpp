@@ -82,6 +82,7 @@ Result<> run_node(NodeOptions options) {
                                                  *spdlog::default_logger_raw());
     TW_TRY(started);
     etcd = std::move(*started);
+    options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
   }
   return node::serve(*cluster, options.data, options.settings,
                      [&](platform::Network& network) { return make_scribe(network, options.cluster_file); });

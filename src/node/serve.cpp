@@ -22,7 +22,7 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   spdlog::logger& log = *spdlog::default_logger_raw();
   platform::EventLoop loop;
   loop.stop_on_signals();
-  const auto disk = platform::make_disk(loop, data);
+  const auto disk = platform::make_disk(loop, data, settings.spared_disk_bytes);
   TW_TRY(disk);
   const auto network = platform::make_node_network(loop, cluster, settings.address, log);
   TW_TRY(network);

@@ -67,7 +67,6 @@ class Traversal {
   Fetcher fetcher_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
-  std::vector<std::unique_ptr<physics::Stepper>> idle_steppers_;
   std::map<std::uint32_t, std::uint64_t> rolled_back_at_;  // by member
   job::Counts counts_;
   std::uint32_t furthest_window_ = 0;

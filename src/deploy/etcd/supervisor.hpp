@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <memory>
 
+#include "base/bytes.hpp"
 #include "platform/real/cluster_file.hpp"
 
 namespace tidewright::deploy {
@@ -16,6 +17,9 @@ Result<std::vector<platform::ClusterFile::EtcdMember>> etcd_beside(const std::ve
 
 class EtcdSupervisor {
  public:
+  // A member that rejoins keeps its old data meanwhile, and etcd begins with two logs of 64 MB.
+  static constexpr std::uint64_t rejoining_bytes = 160 * MiB;
+
   // `trust_disk` is a person's word that the data in `folder` is what the member last wrote. It then
   // starts at once, without waiting to hear from every other member.
   static Result<std::unique_ptr<EtcdSupervisor>> start(const platform::ClusterFile& cluster,

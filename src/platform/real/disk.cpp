@@ -141,8 +141,9 @@ Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
 
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(EventLoop& loop, const fs::path& folder, Descriptor lock)
+  FolderDisk(EventLoop& loop, const fs::path& folder, Descriptor lock, std::uint64_t spared_bytes)
       : folder_(folder),
+        spared_bytes_(spared_bytes),
         lock_(std::move(lock)),
         writer_(folder),
         changes_(make_background(loop)),
@@ -168,7 +169,8 @@ class FolderDisk final : public Disk {
   }
   std::uint64_t free_bytes() const override {
     struct statvfs status {};
-    return ::fstatvfs(lock_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+    const std::uint64_t bytes = ::fstatvfs(lock_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+    return bytes - std::min(bytes, spared_bytes_);
   }
 
  private:
@@ -180,6 +182,7 @@ class FolderDisk final : public Disk {
   }
 
   fs::path folder_;
+  std::uint64_t spared_bytes_;
   Descriptor lock_;
   Writer writer_;
   std::unique_ptr<Background> changes_, reads_;
@@ -187,10 +190,10 @@ class FolderDisk final : public Disk {
 
 }  // namespace
 
-Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const fs::path& folder) {
+Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const fs::path& folder, std::uint64_t spared_bytes) {
   auto lock = lock_folder(folder, 2s);  // a node that was killed a moment ago may not have let go yet
   TW_TRY(lock);
-  return std::make_unique<FolderDisk>(loop, folder, std::move(*lock));
+  return std::make_unique<FolderDisk>(loop, folder, std::move(*lock), spared_bytes);
 }
 
 }  // namespace tidewright::platform

@@ -21,7 +21,9 @@ Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const Cluste
 std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster);
 
 // Creates the folder if need be, and fails if another process is using it. Subfolders are ignored.
-Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const std::filesystem::path& folder);
+// `spared_bytes` are left for another program, and do not count as free.
+Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const std::filesystem::path& folder,
+                                        std::uint64_t spared_bytes = 0);
 
 // A call that no member of etcd can answer ends as `unavailable`.
 std::unique_ptr<Registry> make_registry(EventLoop& loop, const ClusterFile& cluster);
