@@ -26,7 +26,6 @@ double Random::normal() {
   struct Source {
     using result_type = std::uint64_t;
     static constexpr result_type min() { return 0; }
-    int __cxa_thread_atexit(void (*)(void*), void*, void*) noexcept { return 0; }
     static constexpr result_type max() { return ~result_type{0}; }
     result_type operator()() { return random.bits(); }
     Random& random;
