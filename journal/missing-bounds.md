@@ -34,4 +34,5 @@ No crash came from 2,500 job files with extreme numbers.
 - The record of a deleted job is kept for good: see [the limits](../docs/control.md#limits).
 
 **Names.** Several words had come to mean two things. A *block* was a node's bricks and an export's rows, a *catalog* was three things, and a *round* two.
-Each now keeps the meaning in [architecture.md](../docs/architecture.md) in the folders that were changed (9b21796). No file needed splitting: the longest has about 330 lines.
+Each now keeps the meaning in [architecture.md](../docs/architecture.md) in the folders that were changed (9b21796).
+Later a *crowd* of lanes became a bunch (263f965), and a *leg* of a route a stop (40b96be). No file needed splitting: the longest has about 330 lines.

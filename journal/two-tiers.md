@@ -31,24 +31,24 @@ trust only the large differences. The runs are short, and include making the con
 **Choice** (in bold). Batching is worth having at any size. Gateways buy nothing at 32 nodes, so up to 48 nodes everything is direct. At 256
 they halve the time, and at 1,000 nothing else finishes.
 
-**Wrong guess.** We expected direct streams to win clearly, since they spare most hops a leg. They tied at 1,000 and lost at 256. We kept them
+**Wrong guess.** We expected direct streams to win clearly, since they spare most hops a stop. They tied at 1,000 and lost at 256. We kept them
 because a direct link is also how a sender learns an owner's backlog, and the vortices do not test that. It deserves a run on the jet.
 
 **Results can wait.** At first records left after two batch delays, like everything else. That alone allowed 8,000 frames a second from each of
 32 nodes. Now particles wait one or two delays, arrivals five, and records 24.
 
-## Two legs or three
+## Two stops or three
 
 **Problem.** On real machines each of 1,000 nodes sent 2.7 times as many messages as each of 256. Nearly every link carries a frame every batch delay or two,
-whatever is in it, so messages follow the number of links. At first we had dismissed a third leg without building it, since it copies every byte once more.
+whatever is in it, so messages follow the number of links. At first we had dismissed a third stop without building it, since it copies every byte once more.
 
 **Options.** `TW_THREE_LEGS` chooses them at 251f8d7; e8f273a removed the loser. Links are counted at 1,000 nodes, and all three keep the 24 direct streams.
 
-- *Two legs*: the group, and the same rank in every other group. 62 links.
-- *Cube*: an id is three equal digits, and each leg puts one right. 27 links, but a group's members are no longer neighbours.
+- *Two stops*: the group, and the same rank in every other group. 62 links.
+- *Cube*: an id is three equal digits, and each stop puts one right. 27 links, but a group's members are no longer neighbours.
 - *Rows*: the groups stay, and stand in rows. A letter crosses along a row and then a column. 41 links.
 
-| Seconds (millions of messages; most sockets) | Two legs | Cube | Rows |
+| Seconds (millions of messages; most sockets) | Two stops | Cube | Rows |
 |---|---|---|---|
 | **Measured** on a busy machine, to time 2 with `leg_steps=800` | | | |
 | Vortices, 256 processes, median of 3 | 5.5 (0.87; 69) | 6.2 (0.99; 76) | 5.9 (0.86; 63) |
@@ -64,7 +64,7 @@ whatever is in it, so messages follow the number of links. At first we had dismi
 | 4,096, to time 1 | 2.5 (7.1; 191) | 2.5 (5.2; 116) | |
 
 On the quiet machine the ranges did not overlap, and rows used 12% less processor time. The simulated times come in steps of the coordinator's beat, a quarter to a whole second,
-and rows lost by about one beat. Those runs also had the first, wrong model of the tunnel. So the simulator shows fewer messages and no gain in time: a third leg pays where
+and rows lost by about one beat. Those runs also had the first, wrong model of the tunnel. So the simulator shows fewer messages and no gain in time: a third stop pays where
 processor time is short, and a core for each node may hide it. We did not compare the routes on many real machines.
 
 **Choice: rows, beyond 16 groups** (272 nodes). At 256 nothing wins. The cube lost to rows in two of the three measured cases, and loaded the jet's field 10.5 times against 4.7, probably because
@@ -73,7 +73,7 @@ a node learns its replicas' backlogs only over direct links. The final code took
 **What the trial version lacked.**
 
 - With one lane for all relayed letters, the first gateway took in whatever it was sent, and dropped letters once the far end was slow. A test shows it. There are now three lanes.
-- Records waited 24 batch delays on each leg, which on three legs is longer than a home waits before it resends. Now they wait 48 in all.
+- Records waited 24 batch delays on each stop, which on three stops is longer than a home waits before it resends. Now they wait 48 in all.
 - Groups up to two apart are always neighbours, so that one member's team does not send through another's.
 
-Crews came at the same time, and send directly. So the third leg matters only where a team is large and cannot be split.
+Crews came at the same time, and send directly. So the third stop matters only where a team is large and cannot be split.
