@@ -129,8 +129,9 @@ bool Homes::is_tended(std::uint32_t index, const Census& census) const {
 
 bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_present) const {
   const auto serves = [&](NodeId node) {
+    const bool passing = shard.slow_since && census.now - *shard.slow_since < leg_time_;
     const bool borne =
-        census.now - shard.chosen_at < shard.slowness_borne && !census.nodes[node].cannot_store;
+        (passing || census.now - shard.chosen_at < shard.slowness_borne) && !census.nodes[node].cannot_store;
     return anyone_present && !borne ? census.view.present(node) : census.view.alive(node);
   };
   if (std::ranges::any_of(shard.homes, serves)) return false;
@@ -239,6 +240,9 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     if (catalog.cover(index).first_single == legs) shard.afresh = false;
     const std::uint32_t first_leg = first_to_trace(index, catalog);
     if (first_leg == legs) continue;
+    const bool slow = std::ranges::any_of(
+        shard.homes, [&](NodeId home) { return census.view.alive(home) && !census.view.present(home); });
+    shard.slow_since = slow ? std::optional(shard.slow_since.value_or(census.now)) : std::nullopt;
     const bool homeless = needs_home(shard, census, present > 0);
     if (!homeless && !(spread && shard.homes.size() == 1 && !shard.ordered && first_leg + 2 < legs)) continue;
     if (!chooser) chooser.emplace(*this, census.view);

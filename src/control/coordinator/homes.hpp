@@ -22,6 +22,9 @@ class Homes {
   // Its next home traces it from the seeds: some leg lies only where no other disk can get it.
   void start_afresh(std::uint32_t shard) { shards_[shard].afresh = true; }
 
+  // A move loses the leg in hand, so a home is left alone until it has been slow for as long as a leg takes.
+  // Otherwise slowness that wanders from node to node would throw away every leg.
+  void set_leg_time(Duration leg_time) { leg_time_ = leg_time; }
   // The orders must leave in the next pulse. Returns the number of shards given a home.
   std::size_t reconcile(const Catalog& catalog, const Census& census, const SeedSource& seeds,
                         OrdersByNode& orders);
@@ -41,6 +44,7 @@ class Homes {
     Duration left_at{};                // when a home last left it
     std::optional<Duration> holed_at;  // since when it has lacked a leg behind later ones
     Duration recalled_at{};
+    std::optional<Duration> slow_since;  // since when it has had a slow home
     bool afresh = false;
     Duration slowness_borne{};  // for how long after `chosen_at` a slow home may keep it
   };
@@ -63,7 +67,7 @@ class Homes {
   std::map<NodeId, std::vector<std::uint32_t>> reported_;
   std::optional<std::size_t> dealt_among_;  // the fewest present nodes among which shards have been dealt
   std::size_t present_ = 0;
-  Duration present_since_{};
+  Duration present_since_{}, leg_time_{};
   bool has_holes_ = false;
 };
 
