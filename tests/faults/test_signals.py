@@ -1,12 +1,13 @@
 """Any node, in any role, is killed, paused or slowed. The others carry on without it."""
 
+import itertools
 import signal
 import time
 
 import jobs
 import pytest
 from product import until
-from rig import frozen, is_running, kill, send, slowed
+from rig import frozen, is_running, kill, repeating, send, slowed
 
 ROLES = ("gateway", "home", "holder", "coordinator", "coordinators_group", "other_group", "etcd_member", "etcd_leader")
 PAUSE_S = 30
@@ -78,6 +79,21 @@ def test_ten_times_slower(local, role):
         with trial.fault(f"slow {role}"), slowed(pids_in_role(trial.rig, role)):
             trial.advance(job, legs=8)
             trial.finish(job)
+
+
+def test_slowness_wanders(local):
+    """Only one node is slow at a time, but each has a turn within a few legs."""
+    with local(6) as trial:
+        rig, job = trial.rig, trial.start(leg_s=6)
+        turns = itertools.cycle(rig.nodes)
+
+        def take_a_turn():
+            with slowed(rig.pids([next(turns)])):
+                time.sleep(3)
+
+        with trial.fault("slow each node in turn"), repeating(take_a_turn):
+            trial.advance(job)
+        trial.finish(job)
 
 
 @pytest.mark.parametrize("days", [400, -400], ids=["ahead", "back"])
