@@ -141,6 +141,7 @@ bool Nodes::judge() {
 }
 
 NodeId Nodes::relay_for(NodeId node, NodeId gatherer, Duration now) const {
+  if (node == self_) return node;  // even if its last report came by a detour, from before it led
   const Line& line = lines_[node];
   const bool fresh = now - line.reported_at < pace_.silence();
   if (fresh && (view().alive(line.relay) || line.relay == node)) return line.relay;
@@ -149,7 +150,7 @@ NodeId Nodes::relay_for(NodeId node, NodeId gatherer, Duration now) const {
     const auto other = static_cast<NodeId>(platform_.random() % lines_.size());
     return view().alive(other) ? other : node;
   }
-  return gatherer == no_node || node == self_ ? node : gatherer;
+  return gatherer == no_node ? node : gatherer;
 }
 
 Directive Nodes::directive_for(NodeId node, Duration round) {

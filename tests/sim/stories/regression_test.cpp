@@ -1,4 +1,5 @@
 // Each of these failed once. journal/bugs-the-simulator-found.md tells how.
+#include "control/messages.hpp"
 #include "sim/stories/story.hpp"
 #include "store/messages.hpp"
 
@@ -263,6 +264,23 @@ TEST(Regression, WhicheverNodeDoesTheWorkSeemsSlow) {
       tuning = {brick = [4, 4, 4], shard_size = 96, leg_steps = 32, crew_size = 1})");
   scenario.costs = {.step_ns = 20e9 / scenario.steps(), .task_max = 100ms};
   EXPECT_SOUND(tell(scenario, {}));
+}
+
+TEST(Regression, ANewCoordinatorDoesNotHearItselfThroughARelay) {
+  std::size_t relayed = 0;
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [&](const Stage& stage) {
+    stage.world.after(1500ms, [stage] { stage.cluster.machine(0).kill(); });
+    // Until its successor has heard its own first pulse, it goes on reporting by detours.
+    drop_frames(
+        stage, [&, stage](std::size_t from, std::size_t to, platform::Channel channel, ByteView frame) {
+          const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
+          const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
+          if (pulse == nullptr || to != stage.cluster.machine(pulse->news.coordinator).number) return false;
+          relayed += from != to;
+          return from == to && stage.world.now() > 1500ms && stage.world.now() < 4s;
+        });
+  }));
+  EXPECT_EQ(relayed, 0);
 }
 
 }  // namespace
