@@ -38,4 +38,4 @@ under skew the busy nodes are not all called slow. Both choices rest on reasonin
 - We took an idle node's naps on a crowded machine for the cause of false "slow" verdicts, and no longer count them. Some remain: 3 and 6 in two runs of 1,000 nodes, all in the job's first 14 s.
 - We moved a slow node's homes at once. An independent review slowed one node after another, 3 s each, and no leg of 8 s was ever stored: each move threw the leg away.
   Letting the old home race the new one until a leg was stored failed the review's test, on a loaded machine: there were 37 homes for 24 shards, and the job reached 7%.
-  Now a home is left alone until it has been slow for as long as the job's legs have taken. The test passed once, when the machine was less loaded.
+  Now a home is left alone until it has been slow for as long as the job's legs have taken. The test passed once, when the machine was less loaded. The first case then stored 5 legs in 100 s, against 10 with no fault.
