@@ -89,14 +89,22 @@ bool Exchange::stalled(const Link& link) const {
 }
 
 NodeId Exchange::next_stop(NodeId to, std::uint8_t stops_made) const {
-  if (stops_made + 1 >= routes_.stops_max() + spare_stops) return to;
+  const int stops_left = routes_.stops_max() + spare_stops - stops_made;
+  if (stops_left <= 1) return to;
   NodeId fallback = no_node;
-  for (const NodeId node : routes_.next_stops(to)) {
-    if (node == self_ || (node == to ? !view_->alive(node) : !view_->present(node))) continue;
-    if (!links_[node] || !stalled(*links_[node])) return node;
-    if (fallback == no_node) fallback = node;
-  }
-  return fallback == no_node ? to : fallback;
+  const auto first_that_works = [&](std::span<const NodeId> nodes) {
+    for (const NodeId node : nodes) {
+      if (node == self_ || (node == to ? !view_->alive(node) : !view_->present(node))) continue;
+      if (!links_[node] || !stalled(*links_[node])) return node;
+      if (fallback == no_node) fallback = node;
+    }
+    return no_node;
+  };
+  // A letter that is down to its last relay has been going in circles.
+  NodeId next = stops_left == 2 ? first_that_works(routes_.detours(to)) : no_node;
+  if (next == no_node) next = first_that_works(routes_.next_stops(to));
+  if (next == no_node) next = first_that_works(routes_.detours(to));
+  return next != no_node ? next : fallback != no_node ? fallback : to;
 }
 
 Lane Exchange::lane_of(NodeId next, NodeId to) const {

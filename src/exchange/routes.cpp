@@ -59,6 +59,13 @@ std::array<NodeId, 7> Routes::next_stops(NodeId to) const {
           groups_.node(group, rank + 2)};
 }
 
+std::array<NodeId, 4> Routes::detours(NodeId to) const {
+  const std::size_t group = groups_.group_of(self_), rank = groups_.rank_of(self_), half = groups_.size() / 2;
+  return {is_direct(to) ? to : self_, groups_.node(groups_.group_of(to), groups_.rank_of(to) + half),
+          groups_.node(group, rank + half),
+          groups_.node((group + groups_.count() / 2) % groups_.count(), rank)};
+}
+
 void Routes::review() {
   std::uint64_t total = 0;
   std::vector<std::pair<std::uint64_t, NodeId>> streams;

@@ -30,6 +30,9 @@ class Routes {
 
   // Where to hand a letter for `to`, best first. Some may be this node itself, and are to be skipped.
   std::array<NodeId, 7> next_stops(NodeId to) const;
+  // Nodes to go round by when those fail. They are far from this one and from each other, since what cuts
+  // one link mostly cuts those of the same machine or rack.
+  std::array<NodeId, 4> detours(NodeId to) const;
   bool are_far_apart(NodeId one, NodeId other) const;  // a corner lies between their groups
   // Of the longest route while all links work, counting the addressee.
   int stops_max() const { return row_size_ < groups_.count() ? 3 : 2; }

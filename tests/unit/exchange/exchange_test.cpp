@@ -145,6 +145,34 @@ TEST(Exchange, LettersGoRoundACutLink) {
   EXPECT_EQ(cluster.stations[3]->bytes_from[0], 100U);
 }
 
+// Seen on real machines. Every way that is near one end or the other crosses the same cut.
+TEST(Exchange, LettersGoRoundACutBetweenAMachineAndSeveralWholeGroups) {
+  for (const NodeId nodes : {256, 400}) {
+    Cluster cluster(nodes);
+    constexpr NodeId machine = 8, groups = 80;
+    for (NodeId one = machine; one < machine + 8; ++one)
+      for (NodeId other = groups; other < groups + 100; ++other) {
+        cluster.world.fabric.cut(one, other);
+        cluster.world.fabric.cut(other, one);
+      }
+    // The small letters are lost in learning which links are cut.
+    for (int round = 0; round < 20; ++round) {
+      for (NodeId other = groups; other < groups + 100; ++other) {
+        const std::size_t bytes = round < 19 ? 1 : 100;
+        cluster.send(machine + other % 8, other, bytes);
+        cluster.send(other, machine + other % 8, bytes);
+      }
+      cluster.world.run_for(3s);
+    }
+    int lost = 0;
+    for (NodeId other = groups; other < groups + 100; ++other) {
+      lost += cluster.stations[other]->bytes_from[machine + other % 8] < 100 ? 1 : 0;
+      lost += cluster.stations[machine + other % 8]->bytes_from[other] < 100 ? 1 : 0;
+    }
+    EXPECT_EQ(lost, 0) << nodes;
+  }
+}
+
 TEST(Exchange, ABusyLinkThatWasResetRecoversThoughLettersWaitOnIt) {
   Cluster cluster(2);
   for (int letter = 0; letter < 100; ++letter) {
