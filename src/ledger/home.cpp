@@ -114,6 +114,7 @@ Home::Closed Home::close(Instant now) {
     for (std::size_t i = 0; i < range_.size(); ++i)
       if (last.has_arrived(i)) move_on(i, last.number() + 1, now);
   }
+  keeps_losing_ &= legs_.front().attempts > 0;
   Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};
   legs_.pop_front();
   ++closed_;
@@ -140,7 +141,8 @@ std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant no
     const bool lost = deserted && now - std::max(*open.deserted_since, open.last_news) >= quiet * backoff;
     if (!lost && now - open.last_news < std::max<Duration>(120s, 10 * leg_took_) * backoff) continue;
 
-    const std::uint8_t flags = ++open.attempts > attempts_before_staying ? ParticleHeader::stays_home : 0;
+    keeps_losing_ |= ++open.attempts > attempts_before_staying;
+    const std::uint8_t flags = keeps_losing_ ? ParticleHeader::stays_home : 0;
     open.last_news = now;
     open.doubtful.clear();
     for (const std::uint32_t i : owed_in(open.leg)) {

@@ -95,7 +95,8 @@ class Home {
   std::size_t closed_ = 0, unstored_ = 0;
   platform::Instant began_, last_closed_;
   platform::Duration leg_took_{};
-  double spare_steps_ = 0;  // saved while some leg is doubtful
+  bool keeps_losing_ = false;  // so late legs are stepped here at once, until one needs no second try
+  double spare_steps_ = 0;     // saved while some leg is doubtful
 };
 
 }  // namespace tidewright::ledger

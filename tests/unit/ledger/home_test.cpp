@@ -187,5 +187,21 @@ TEST_F(OneShard, ALegThatKeepsGettingLostIsSteppedAtHome) {
   EXPECT_NE(resent.back().flags & ParticleHeader::stays_home, 0);
 }
 
+TEST_F(OneShard, AfterALegHadToStayHomeTheNextOneThatIsLateStaysAtOnce) {
+  const auto resend = [&] {
+    while (home.chase(std::nullopt, 1s, now += 1s) == 0) {
+    }
+    return take_released();
+  };
+  while ((resend().back().flags & ParticleHeader::stays_home) == 0) {
+  }
+  for (const ParticleHeader& particle : out) trace_first_leg(particle);
+  ASSERT_TRUE(seal());
+  EXPECT_EQ(take_released().back().flags & ParticleHeader::stays_home, 0);
+  const ParticleHeader late = resend().back();
+  EXPECT_EQ(late.step, 10U);
+  EXPECT_NE(late.flags & ParticleHeader::stays_home, 0);
+}
+
 }  // namespace
 }  // namespace tidewright::ledger
