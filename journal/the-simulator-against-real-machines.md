@@ -5,7 +5,7 @@ The real nodes were eight to a machine, with one thread and 12,288 particles eac
 
 ## The first attempt missed
 
-One simulated particle stood for 128. We fitted four costs by hand, and gave the machines a made-up spread of speeds. This is the code of 6a13c83, before crews.
+One simulated particle stood for 128. We fitted four costs by hand, and gave the machines a made-up spread of speeds. This is the code of c7a7241, before crews.
 
 | Seconds | 16 nodes | 64 | 256 | 1,000 |
 |---|---|---|---|---|
