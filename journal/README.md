@@ -29,6 +29,7 @@ One file for each key decision: the problem, the options and their numbers, what
 **Faults**
 - [Deciding who is alive](who-is-alive.md)
 - [After a failure, short legs roll back and long ones are resent](recovering-from-a-failure.md)
+- [A detour must be far from both ends](going-round-a-cut.md)
 - [When a job is done](when-a-job-is-done.md)
 - [How little to ask of etcd](the-coordinator-and-etcd.md)
 - [No member of etcd is trusted to have kept its disk](starting-etcd-safely.md)

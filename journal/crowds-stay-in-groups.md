@@ -32,5 +32,6 @@ Groups get equal work only if they have equal homes. The plan gave 256 nodes 337
 **Wrong guesses.** We expected shorter batch delays to help, since the jet waits on its hops. Alone they did nothing. At 1,000 nodes, 10 ms
 with bricks twice as large made the vortices nearly twice as slow, with twice the messages. 22 ms was no better than 15 (36.4 s against 35.4).
 
-**What is left.** At 1,000 nodes the jet still misses its target by far: see [scaling.md](../docs/scaling.md). A crowd that forms during a
-leg is not marked until the next, and a group of 32 is uneven within itself. Loads grow with the number of groups. We have not run this with wind files.
+**What was left.** At 1,000 nodes the jet still took 5.8 times the ideal. A crowd that forms during a leg is not marked until the next, and a group of 32
+is uneven within itself. [Crews](crews.md) have since taken over wherever the field is cheap to load again. This rule remains for large teams that cannot split.
+We have not run it with wind files.
