@@ -65,6 +65,21 @@ lasting faults, and one chosen kind is drawn more often. It is two lines in `Sab
 | Four mute nodes passed the lead among them, and the two healthy ones never got it. | Those two had never joined, so they looked at etcd only every 4 to 20 s. They saw each new lead late, and so their 18 s of waiting ended last. | After 30 s under a coordinator with a minority, such a node looks as often as the last in the succession would. |
 | A job ran for ever, and it took no fault. One node at a time did all the work, in long tasks. | Its alarms rang later than those of the idle nodes, so it was `slow`. Its shard moved, the leg in hand was lost, and the next home became slow. Found in a second round of such seeds. | A shard that leaves a slow home soon after it came stays twice as long with the next, slow or not. A home that cannot store gets no such grace. |
 
+The last fix was not enough. The grace lives in the coordinator, and a slow coordinator hands over and forgets it.
+[The third review](the-promise-check.md#the-third-review) showed that on real processes.
+
+## What has been run since
+
+| Seeds | Commits | Failed |
+|---|---|---|
+| 670,000 ordinary, from 9200000000 | Thirteen, from 9d9bad5 to 4da4092, as changes for speed came in | 1, on 2d250cb; none of the 115,000 since its fix |
+| 120,000 with commoner lasting faults | 3ecfb5b | 2, both the shard that moved for ever |
+| 16,000 of those | 2937090 | 0 |
+
+**The one** (9200394856) read "done with a chunk on one host, though several were always in view". The promise had been kept: the other host was dead.
+But the new coordinator's last report had gone by a detour, so it sent its own first pulses through that relay. The judge learns views from the pulses
+that a coordinator sends itself, and could follow none of that epoch's 164. A coordinator now always pulses itself directly. The judge is unchanged.
+
 ## Where the check was wrong
 
 Six times the fault was the simulator's. Each change is as narrow as we could make it.
@@ -79,3 +94,5 @@ Six times the fault was the simulator's. Each change is as narrow as we could ma
 - The real disk's sync fails if a file's size has changed behind its back, and the simulated one did not. The rule is now in `platform/disk.hpp`.
   Stating it showed that the real disk forgot sizes once 32 files were open, which is mended. The planted stale disk was then noticed by the node,
   and so was no defect any more. Its files now keep their sizes.
+
+An independent review found those last two changes as strict as what they replaced.
