@@ -25,8 +25,8 @@ One simulated particle stood for 128. We fitted four costs by hand, and gave the
 
 **Wrong guess: a tunnel is one queue.** With that, the vortices to time 15 on 64 nodes took 61 s, against a real 12. The real tunnel used more than one core, so now it only competes for them.
 
-**Tiny bricks are mostly halo.** Nodes saw that they had loaded the field many times, grew thrifty, and would not open replicas. The jet to time 15 took 26 s, against a real 11.2.
-With the count corrected it took 10.3.
+**Tiny bricks are mostly halo.** Nodes saw that they had loaded the field many times, grew thrifty, and would not open replicas. The jet to time 15 on 32 nodes took 27.4 s, and 10.0 with the count corrected.
+A real crew of 32 took 11.2.
 
 **The sample's size sets the number of frames.** For the vortices on 64 nodes, a weight of 32 gave 1.2 million and a weight of 8 gave 1.6; the real runs sent 1.6 and 1.8. In a single team of 1,000 nodes
 most links carry a trickle, and even a weight of 6 gave only half the real number. Crews have few links and keep them busy, so they are easier to simulate as well as faster.
