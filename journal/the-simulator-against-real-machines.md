@@ -46,10 +46,15 @@ For the vortices on the old code, the new costs give about 21 s at 1,000 nodes a
 
 ## The blind test
 
-**The method, fixed before the 1,000 nodes ran.** Simulate the first 8 of the job's legs at 256 nodes and at 1,000, with the same commit as the real runs and each machine's yardstick.
-The prediction is the real median at 256 nodes, times the simulated ratio. That takes out any error in the cost of a step, and the share of the job that was left out.
+**The method, fixed before we saw any time from the large run.** That run was of 2937090, on 976 nodes, since three of its machines had broken links.
+We had meant to scale a real 256-node run from the same sitting by the simulated ratio, but there was none. So:
+
+1. Simulate 976 nodes at that commit, with each machine's yardstick. Nothing else from that sitting is used.
+2. The kernel had just become 17% faster, by a test on 32 nodes. So a step costs 25 ns for the jet and 30 for the vortices, where it had been 30 and 36.
+3. Simulate the first 4 of the 20 legs, and the first 10, and carry the line on to 20.
+4. Multiply by measured over simulated at 256 nodes: 1.07 for the jet and 1.03 for the vortices.
 
 ```
-tidewright-sim scale bench/workloads/jet.toml --nodes 1000 --set particles.count=12288000 --legs 8 --nodes-per-machine 8 \
-  --machines tests/sim/scale/machines.txt --tunnel-us 31 --step-weight 8 --step-ns 25        # 30 for the vortices
+tidewright-sim scale bench/workloads/jet.toml --nodes 976 --set particles.count=$((976 * 12288)) --legs 10 --nodes-per-machine 8 \
+  --machines tests/sim/scale/machines.txt --tunnel-us 31 --step-weight 8 --step-ns 25
 ```
