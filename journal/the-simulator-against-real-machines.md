@@ -58,3 +58,8 @@ We had meant to scale a real 256-node run from the same sitting by the simulated
 tidewright-sim scale bench/workloads/jet.toml --nodes 976 --set particles.count=$((976 * 12288)) --legs 10 --nodes-per-machine 8 \
   --machines tests/sim/scale/machines.txt --tunnel-us 31 --step-weight 8 --step-ns 25
 ```
+
+| Seconds, 976 nodes | 4 legs | 10 legs | Carried on to 20 | **Predicted** |
+|---|---|---|---|---|
+| Jet | 5.07 | 11.98 | 23.5 | **25.1** |
+| Vortices | 5.58 | 12.75 | 24.7 | **25.4** |
