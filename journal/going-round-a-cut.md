@@ -17,4 +17,9 @@ That opens sockets only for letters that were about to be dropped. And a home th
 
 A test cuts 8 nodes from 100 others, and sends 200 letters across. At 256 nodes 138 were lost, and at 400 nodes 115. Now none is.
 
+**That was not enough.** An independent review then cut 3 of 16 real processes from 9 of the others. The job stored 25 to 27 of its 120 legs in 48 s; uncut, it is done in 36.
+Any fixed list of relays can lie wholly behind some cut, and a sender could not know, since the relay itself answered. So each frame now carries 64 bits that
+name the nodes its sender cannot reach, and a detour goes by any linked node that does not name the addressee. The same job stores 97 to 100 legs (two runs, on a busy machine).
+A second test leaves just one node that reaches both sides: 33 to 64 of 78 letters were lost, and now none.
+
 **Not chosen.** Calling such a machine absent would be simplest, but it needs every node's opinion of every link, and it is hard to say which side is at fault.

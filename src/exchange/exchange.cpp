@@ -88,23 +88,32 @@ bool Exchange::stalled(const Link& link) const {
          link.unanswered_for(now_) > 200ms + (leisure + 8) * batch_delay_ + 2 * answer_time_ + to_connect;
 }
 
+bool Exchange::may_pass(NodeId node, NodeId to) const {
+  return node != self_ && (node == to ? view_->alive(node) : view_->present(node));
+}
+
+bool Exchange::answers(NodeId node) const { return !links_[node] || !stalled(*links_[node]); }
+
 NodeId Exchange::next_stop(NodeId to, std::uint8_t stops_made) const {
   const int stops_left = routes_.stops_max() + spare_stops - stops_made;
   if (stops_left <= 1) return to;
-  NodeId fallback = no_node;
-  const auto first_that_works = [&](std::span<const NodeId> nodes) {
-    for (const NodeId node : nodes) {
-      if (node == self_ || (node == to ? !view_->alive(node) : !view_->present(node))) continue;
-      if (!links_[node] || !stalled(*links_[node])) return node;
-      if (fallback == no_node) fallback = node;
-    }
-    return no_node;
-  };
+  const auto ways = routes_.next_stops(to);
+  const auto* found = std::ranges::find_if(ways, [&](NodeId node) { return may_pass(node, to); });
+  const NodeId usual = found == ways.end() ? to : *found;
   // A letter that is down to its last relay has been going in circles.
-  NodeId next = stops_left == 2 ? first_that_works(routes_.detours(to)) : no_node;
-  if (next == no_node) next = first_that_works(routes_.next_stops(to));
-  if (next == no_node) next = first_that_works(routes_.detours(to));
-  return next != no_node ? next : fallback != no_node ? fallback : to;
+  if (answers(usual) && (usual == to || stops_left > 2)) return usual;
+
+  const auto detours = routes_.detours(to);
+  std::array<std::span<const NodeId>, 3> lists{ways, detours, linked_};
+  if (stops_left == 2) std::swap(lists[0], lists[1]);
+  NodeId doubtful = no_node;
+  for (const std::span<const NodeId> list : lists)
+    for (const NodeId node : list) {
+      if (!may_pass(node, to) || !answers(node)) continue;
+      if (node == to || !links_[node] || !links_[node]->load().unreached.may_include(to)) return node;
+      if (doubtful == no_node) doubtful = node;
+    }
+  return doubtful == no_node ? usual : doubtful;
 }
 
 Lane Exchange::lane_of(NodeId next, NodeId to) const {
@@ -249,6 +258,9 @@ void Exchange::patrol() {
   next_patrol_ = now_ + patrol_period;
   answer_time_ -= answer_time_ / 16;
   routes_.review();
+  load_.unreached = {};
+  for (const NodeId node : linked_)
+    if (view_->alive(node) && !answers(node)) load_.unreached.add(node);
   for (const NodeId node : std::vector(linked_)) {
     Link& link = *links_[node];
     if (!view_->alive(node)) continue;
@@ -265,7 +277,7 @@ void Exchange::set_load(const Load& load) {
   const double kept = 1 / (1 + elapsed / (usual_memory * platform::seconds(batch_delay_)));
   if (load_.backlog_us != Load::full)
     usual_backlog_us_ = kept * usual_backlog_us_ + (1 - kept) * load_.backlog_us;
-  load_ = load;
+  load_.unreached = std::exchange(load_, load).unreached;
   load_.usual_backlog_us = static_cast<std::uint32_t>(usual_backlog_us_);
   if (now_ < next_news_) return;
   next_news_ = now_ + batch_delay_;

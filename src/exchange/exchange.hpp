@@ -56,6 +56,8 @@ class Exchange final : public Post, private platform::Network::Receiver {
   platform::Duration delay_of(Topic topic, NodeId next) const;
   Link& link_to(NodeId node);
   bool stalled(const Link& link) const;
+  bool may_pass(NodeId node, NodeId to) const;  // by the view
+  bool answers(NodeId node) const;
   NodeId next_stop(NodeId to, std::uint8_t stops_made) const;
   Lane lane_of(NodeId next, NodeId to) const;
   std::size_t lanes_with_room() const;

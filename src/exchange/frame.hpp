@@ -14,6 +14,14 @@ namespace tidewright::exchange {
 enum class Lane : std::uint8_t { last_stop, relayed, relayed_twice };
 constexpr std::size_t lane_count = 3;
 
+// Nodes that the sender cannot reach. Beyond 64 nodes it also names some that it can.
+struct Unreached {
+  std::array<std::uint32_t, 2> bits{};
+
+  void add(NodeId node) { bits[node / 32 % 2] |= 1U << node % 32; }
+  bool may_include(NodeId node) const { return (bits[node / 32 % 2] >> node % 32 & 1) != 0; }
+};
+
 // How busy a node is. It rides on every frame, so that no other traffic is needed to balance.
 struct Load {
   static constexpr std::uint32_t full = 0xffffffff;
@@ -28,6 +36,7 @@ struct Load {
   std::uint32_t usual_backlog_us = 0;     // the same, averaged over the last few rounds
   std::uint32_t field_loads_percent = 0;  // what it has generated, over its share of the field so far
   std::array<Mark, 3> marks{};
+  Unreached unreached;  // filled in by the exchange
 };
 
 // Totals for one direction of a link. They wrap round, and only their differences mean anything.

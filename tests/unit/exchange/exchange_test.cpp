@@ -173,6 +173,31 @@ TEST(Exchange, LettersGoRoundACutBetweenAMachineAndSeveralWholeGroups) {
   }
 }
 
+TEST(Exchange, LettersFindTheOneNodeThatReachesBothSidesOfACut) {
+  constexpr NodeId nodes = 16, few = 3;
+  for (NodeId bridge = few; bridge < nodes; ++bridge) {
+    Cluster cluster(nodes);
+    const auto for_each_pair = [&](auto&& visit) {
+      for (NodeId one = 0; one < few; ++one)
+        for (NodeId other = few; other < nodes; ++other) {
+          visit(one, other);
+          visit(other, one);
+        }
+    };
+    for_each_pair([&](NodeId from, NodeId to) {
+      if (from != bridge && to != bridge) cluster.world.fabric.cut(from, to);
+    });
+    for (int round = 0; round < 10; ++round) {
+      for_each_pair([&](NodeId from, NodeId to) { cluster.send(from, to, round < 9 ? 1 : 100); });
+      cluster.world.run_for(1s);
+    }
+    int lost = 0;
+    for_each_pair(
+        [&](NodeId from, NodeId to) { lost += cluster.stations[to]->bytes_from[from] < 100 ? 1 : 0; });
+    EXPECT_EQ(lost, 0) << "by " << bridge;
+  }
+}
+
 TEST(Exchange, ABusyLinkThatWasResetRecoversThoughLettersWaitOnIt) {
   Cluster cluster(2);
   for (int letter = 0; letter < 100; ++letter) {
