@@ -5,7 +5,7 @@ One file for each key decision: the problem, the options and their numbers, what
 **The design**
 - [The job and the target](the-job-and-the-target.md)
 - [Count results, not messages](count-results-not-messages.md)
-- [The target job takes about 22 minutes, if nodes are given the memory](the-target.md)
+- [The target job takes about 21 minutes, which is the time to read its files](the-target.md)
 
 **Speed**
 - [Hot bricks are replicated by backlog, with no plan](replicas-by-backlog.md)

@@ -59,7 +59,22 @@ tidewright-sim scale bench/workloads/jet.toml --nodes 976 --set particles.count=
   --machines tests/sim/scale/machines.txt --tunnel-us 31 --step-weight 8 --step-ns 25
 ```
 
-| Seconds, 976 nodes | 4 legs | 10 legs | Carried on to 20 | **Predicted** |
-|---|---|---|---|---|
-| Jet | 5.07 | 11.98 | 23.5 | **25.1** |
-| Vortices | 5.58 | 12.75 | 24.7 | **25.4** |
+The prediction was committed as 5c10022, and then we looked.
+
+| Seconds, 976 nodes | Simulated: 4 legs, 10, carried on | Predicted | Measured, three runs | Error of the median | Of the worst run |
+|---|---|---|---|---|---|
+| Jet | 5.07, 11.98, 23.5 | 25.1 | 31.4, 31.6, 31.7 | **−21%** | −21% |
+| Vortices | 5.58, 12.75, 24.7 | 25.4 | 30.3, 32.5, 34.1 | **−22%** | −25.5% |
+
+**Both medians are within 25%, but not by much, and both err on the fast side.** Without step 4 they would be −26% and −24%. Two earlier runs on all 1,000 nodes,
+with the broken links, had not finished after 60 s; the simulator was not told of those links, and we do not count them.
+
+| The average node: simulated (10 legs, doubled), measured | Stepping and loading | Messaging | Idle | Messages, millions | The most that one stepped |
+|---|---|---|---|---|---|
+| Jet | 15.1, 15.0 | 3.8, 4.3 | 5.1, 12.8 | 25, 46 | 17.6, 20.3 |
+| Vortices | 18.7, 19.5 | 4.1, 4.3 | 2.7, 9.4 | 27, 43 | 20.2, 23.5 |
+
+So the work is right, and the waiting is too short. Real nodes are more uneven than one reading of the yardstick says, and the job waits for the slowest of 39 crews.
+We guess that speeds drift during a run, and that the real tunnel sometimes stalls. Neither is modelled, and we have not tested either guess. Messaging is right partly by luck: there are too few frames.
+
+We had seen the older 1,000-node times while we built the model, though we fitted nothing to them. The fits above used earlier lists of machines than `machines.txt` now holds.
