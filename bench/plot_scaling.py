@@ -16,10 +16,10 @@ for workload, marker in (("jet", "o"), ("vortices", "s")):
     ratios = [float(run["seconds"]) / float(run["ideal_s"]) for run in own]
     axes.plot([int(run["nodes"]) for run in own], ratios, marker, label=workload)
 axes.axhline(2.5, color="grey", linestyle="--", label="target at 1,000 nodes")
-axes.set(xscale="log", xlabel="nodes, 8 on each machine", ylabel="time over the ideal", ylim=(1, None))
-sizes = sorted({int(run["nodes"]) for run in runs})
+axes.set(xscale="log", xlabel="nodes, 8 on each machine", ylabel="time over the ideal", ylim=(0, 2.8))
+sizes = [16, 64, 256, 1000]
 axes.set_xticks(sizes, map(str, sizes))
 axes.minorticks_off()
 axes.set_title("Measured on cloud machines; each point is one run")
-axes.legend()
+axes.legend(loc="lower right")
 figure.savefig(HERE.parent / "docs/pictures/scaling.png", dpi=100)

@@ -31,14 +31,14 @@ The prices in that rule are round guesses from profiles; we did not search them.
 | | Four of 64 | 20.3 | 17.6 |
 | | **Ten of 25** | **12.8** | 19.7 |
 
-At about 1,000 nodes the whole jet now takes 31.4 to 31.7 s. [scaling.md](../docs/scaling.md) has the rest.
+The whole jet now takes 20.8 s on 928 nodes, 1.6 times the ideal, and took 31.4 to 31.7 s on 976 slower ones. [scaling.md](../docs/scaling.md) has the rest.
 
 **Dealt in turn.** Node *i* is in crew *i* mod *crews*. Neighbours would share machines, and so save messages. But machines differ twofold in speed,
 nothing balances one crew against another, and the slowest decides. Dealt in turn, each crew has a node of many machines, and a lost machine takes one node from each of a few crews.
 Crews of over 64 need gateways, and are made of neighbours.
 
-**What it costs.** Every crew loads the field: 80 to 89 times over in all at 1,000 nodes, where it was 4 for the vortices and 53 for the jet.
-That is half a second of each node's 32, and no node holds more than it did. Even flow gains nothing. On 64 nodes the vortices took 11.8 s in two crews against 10.6 in one team,
+**What it costs.** Every crew loads the field: 72 to 89 times over in all at about 1,000 nodes, where it was 4 for the vortices and 53 for the jet.
+That is half a second of each node's time, and no node holds more than it did. Even flow gains nothing. On 64 nodes the vortices took 11.8 s in two crews against 10.6 in one team,
 and later 12.8 against 11.9: a brick has half the particles to share its cache misses. The planner cannot tell even flow from uneven, and takes that loss.
 `tuning.crew_size` overrules it.
 

@@ -22,4 +22,6 @@ Any fixed list of relays can lie wholly behind some cut, and a sender could not 
 name the nodes its sender cannot reach, and a detour goes by any linked node that does not name the addressee. The same job stores 97 to 100 legs (two runs, on a busy machine).
 A second test leaves just one node that reaches both sides: 33 to 64 of 78 letters were lost, and now none.
 
+On 256 real nodes, cutting one machine from twelve others for good now takes the jet from 16 to 22 s.
+
 **Not chosen.** Calling such a machine absent would be simplest, but it needs every node's opinion of every link, and it is hard to say which side is at fault.
