@@ -118,15 +118,15 @@ class Machines(Rig):
 
     @staticmethod
     def ip(node):
-        return f"192.0.2.{node + 1}"
+        return f"198.18.{node // 250}.{node % 250 + 1}"
 
     def up(self):
         hub = self._spaces[HUB] = Namespace()
-        hub.script("ip link set lo up; ip link add hub up type bridge; ip address add 192.0.2.254/24 dev hub")
+        hub.script("ip link set lo up; ip link add hub up type bridge; ip address add 198.18.0.254/16 dev hub")
         for node in self.nodes:
             space = self._spaces[node] = Namespace()
             hub.script(f"ip link add to{node} up master hub type veth peer name wire netns {space.holder.pid}")
-            space.script(f"ip link set lo up; ip link set wire up; ip address add {self.ip(node)}/24 dev wire")
+            space.script(f"ip link set lo up; ip link set wire up; ip address add {self.ip(node)}/16 dev wire")
             self.data(node).mkdir(parents=True)
             if self._with_disks:
                 self.disks[node] = Disk(self.data(node).with_name("image"), self.data(node))
