@@ -98,6 +98,17 @@ def test_one_link_is_cut_until_the_end(separate, link):
         assert rig.packets_blocked() > 0
 
 
+def test_a_few_are_cut_from_most_until_the_end(separate):
+    with separate(16) as trial:
+        rig, job = trial.rig, trial.start()
+        others = rest(rig, [*rig.in_role("coordinator"), *rig.etcd_nodes])
+        few, most = others[-3:], others[:9]
+        cut(trial, f"cut {few} from {most}", apart(few, most))
+        trial.advance(job, legs=8)
+        trial.finish(job)
+        assert rig.packets_blocked() > 0
+
+
 @pytest.mark.parametrize("role", ["home", "coordinator", "other_group"])
 def test_flapping(separate, role):
     with separate(9) as trial:
