@@ -128,7 +128,54 @@ Not tried here: clusters large enough for gateways or three stops, simulator see
 | The rest | New tests, new names, and the cost model of `scale`. |
 
 This review made the judge stricter. A destroyed disk used to excuse a whole count; now it excuses one copy. Exports are compared with the reference's.
-Nobody else has checked that change.
+The fourth review checked that change.
+
+## The fourth review
+
+An independent review repeated the check on the last commits. It wrote none of the system. It added `large_clusters.py`: kills, pauses, partitions and resets
+at 72 and 289 nodes, in crews and in one team; and three nodes that are cut for good from two thirds of the cluster, in five ways.
+Everything ran side by side on one machine of 32 cores, at load averages of 30 to 450. New seeds came from `/dev/urandom`.
+
+| Commit | What ran | Result |
+|---|---|---|
+| be5aa15 | Soak, 30 minutes, `--uneven`, seed 176843, 9 nodes: 595 faults, of which 17 missed; 271 jobs, 5,137 reads, 65.7 million records | Passed |
+| be5aa15 | The soak that had failed: 16 minutes, seed 8102, 10 nodes: 242 faults, 135 jobs, 214 exports, 18.7 million records | Passed. No status spoke of a full disk, so this alone says little about etcd. |
+| be5aa15 | Soak, 14 minutes, `--varied`, seed 976121, 12 nodes: 215 faults, 141 jobs, 230 exports, 25.4 million records | Passed |
+| be5aa15 | Soak, 8 minutes, `--varied`, seed 449568, **72 nodes**: 97 faults, 30 jobs, 43.0 million records | Passed |
+| be5aa15 | 200,000 seeds from 3310395358 | None failed |
+| be5aa15 | The fault suite | **4 of 136 failed**: below |
+| be5aa15 | The fault suite again, without the other load | 136 of 136 passed |
+| be5aa15 | `large_clusters.py` | 28 of 28 passed |
+| be5aa15 | 300 odd jobs from seed 863627 | All had the bits of 4b30377 |
+| be5aa15 | 138 overruns of 23 new shapes: in `seed` and `record`, in other containers, over a vector's own pointers, and before a throw | No node died, and a job beside them kept its digest |
+| be5aa15 | Five disks that results had filled, and seven power cuts of etcd's members: one, two or all | All voted again each time |
+| fae4a13 | The fault suite | 136 of 136 passed |
+
+The two commits differ in how long a slow home is borne. The overruns and the power cuts were run by hand, and are not in the suite.
+
+**The four failures.** Benchmarks of 1,000 nodes ran on the same machine for two and a half minutes. Six times, for 10 to 20 s, the twelve test clusters
+together gave fewer than 20 statuses in 5 s, where they had given about 250. In three tests a client found no node or no coordinator; two of those had not yet made
+their fault. In the fourth, slowness wandered, and no leg was stored in 120 s. We put them down to that load and changed nothing. No answer was false.
+
+| Found | Outcome |
+|---|---|
+| **Three nodes of 16, cut from nine others, slowed a job eightfold**, even after the first fix for such cuts. | [Fixed](going-round-a-cut.md) in be5aa15. Four legs then took 1 to 9 s; they had taken 6 to 40, and take 1.4 with no cut. At 72 and 289 nodes they still took up to 47 s. |
+| Under such a cut at 72 nodes, the view does not settle. With the coordinator among the few, nodes were called absent 367 times in under three minutes, it never handed over, and the job was called `repairing` 8 times. | Open |
+| A reader that is cut from both holders of a chunk waits a minute, exits 1, and blames a repair. | Open |
+| Wandering slowness no longer stops a job, but is dear. With turns of 3 s and legs of 8 s, it stored 5 legs in 100 s, against 10 with no fault. With legs of 2 s it stored 21 to 25 at be5aa15, and **10 at fae4a13** (three runs), against 40. | Open. At fae4a13 homes moved 33 times, once a turn, and before it 13 or 14 times. Also, a slow coordinator's successor moves that node's shards before it has reported. |
+| `verify` of a job with 254,214 tiny chunks took 155 s. | Open |
+
+**Changes to tests,** from 73a55ea to fae4a13, and those that the third review could not judge. None was removed or loosened.
+
+| Change | Verdict |
+|---|---|
+| 3eeef37: the judge's `copies_due`, and `wrong export` | Stricter, and each has a planted defect. Partial exports are not compared. In the four soaks at be5aa15, no export begun after done was labelled partial. |
+| The ledger's tests seal in two steps; the supply's read through a `Source` | As strict: the same assertions, on more cases. |
+| The simulator's disk, network and planted stale disk | We agree with the third review. The judge of seeds is unchanged since 4b30377. |
+| The soak gives up on a `wait` that was killed | As strict, since the job is then judged `never done`. |
+| The tests of the third review's two failures | On main as they were written. |
+
+The rig's machines now have addresses in a larger network, to make room for 289.
 
 ## Where the tests were wrong
 
