@@ -14,8 +14,8 @@ ROOT = Path(__file__).resolve().parents[1]
 BINARY = Path(os.environ.get("TIDEWRIGHT_BIN", ROOT / "build/bin/tidewright"))
 
 
-def tidewright(*arguments):
-    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, check=False)
+def tidewright(*arguments, **how):
+    done = subprocess.run([BINARY, *map(str, arguments)], capture_output=True, text=True, check=False, **how)
     if done.returncode != 0:
         raise SystemExit(f"tidewright {arguments[0]} failed: {done.stderr[-2000:]}")
     return done.stdout
@@ -55,8 +55,8 @@ class Cluster:
     def __exit__(self, *_):
         tidewright("down", "--dir", self.folder)
 
-    def call(self, command, *arguments):
-        return tidewright(command, "--cluster", self.folder / "cluster.toml", *arguments)
+    def call(self, command, *arguments, **how):
+        return tidewright(command, "--cluster", self.folder / "cluster.toml", *arguments, **how)
 
     def pid(self, node):
         return int((self.folder / f"nodes/{node}/pid").read_text())

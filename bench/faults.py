@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import ROOT, Job
 
-KINDS = ("kill", "pause", "kill-and-pause", "slow", "readers", "small-job")
+KINDS = ("kill", "pause", "kill-and-pause", "slow", "readers", "readers-apart", "small-job")
 READERS = 100
 
 
@@ -60,13 +60,16 @@ def slow(pids, _cluster, _job, over):
         time.sleep(0.01)
 
 
-def read(cluster, job, over):
-    """One client, which reads a single trajectory once a second."""
+def read(cluster, job, over, apart):
+    """One client, which reads a single trajectory once a second.
+
+    Linux may share the cores out by session. Clients that are not `apart` then have one node's share between them.
+    """
     took = []
     while not over.wait(random.uniform(0.5, 1.5)):
         if job.id:
             first, began = random.randrange(393216), time.monotonic()
-            cluster.call("read", job.id, "--ids", f"{first}:{first + 1}")
+            cluster.call("read", job.id, "--ids", f"{first}:{first + 1}", start_new_session=apart)
             took.append(time.monotonic() - began)
     return took
 
@@ -96,8 +99,8 @@ def during(kind, share, cluster, job):
     if kind == "small-job":
         report["small_alone_s"] = trace_small_job(cluster)
     with ThreadPoolExecutor(READERS) as pool:
-        if kind == "readers":
-            tasks = [pool.submit(read, cluster, job, over) for _ in range(READERS)]
+        if kind in ("readers", "readers-apart"):
+            tasks = [pool.submit(read, cluster, job, over, kind == "readers-apart") for _ in range(READERS)]
         elif kind == "small-job":
             tasks = [pool.submit(overtake, cluster, job, over)]
         else:
@@ -110,5 +113,5 @@ def during(kind, share, cluster, job):
     results = [task.result() for task in tasks]
     if kind == "small-job":
         report |= results[0]
-    elif kind == "readers" and (took := sorted(seconds for each in results for seconds in each)):
+    elif kind in ("readers", "readers-apart") and (took := sorted(seconds for each in results for seconds in each)):
         report |= {"reads": len(took), "read_p99_ms": 1000 * took[len(took) * 99 // 100]}
