@@ -150,6 +150,10 @@ Everything ran side by side on one machine of 32 cores, at load averages of 30 t
 | be5aa15 | 138 overruns of 23 new shapes: in `seed` and `record`, in other containers, over a vector's own pointers, and before a throw | No node died, and a job beside them kept its digest |
 | be5aa15 | Five disks that results had filled, and seven power cuts of etcd's members: one, two or all | All voted again each time |
 | fae4a13 | The fault suite | 136 of 136 passed |
+| fae4a13 | 200,000 seeds from 4251470528 | None failed |
+| fae4a13 | Soak, 15 minutes, `--varied`, seed 305999, 10 nodes: 291 faults, 183 jobs, 268 exports, 25.2 million records | Passed |
+| fae4a13 | Five of `large_clusters.py`: four at 72 nodes and one at 289, without the lasting cuts | Passed |
+| fae4a13 | Soak, 30 minutes, `--uneven`, seed 120396, 9 nodes | Still running when this was written |
 
 The two commits differ in how long a slow home is borne. The overruns and the power cuts were run by hand, and are not in the suite.
 
