@@ -154,14 +154,10 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   const auto absent =
       std::ranges::count(census.view.members, membership::Standing::absent, &membership::Member::standing);
   if (!traced_ || std::ssize(census.view.members) - absent < 2) return;
-  // Steps tell the pace long before a leg is stored. The job's age may include a wait, hence the bound.
-  std::uint64_t steps = 1;
-  for (const auto& [id, node] : nodes_) steps += node.counts.steps;
-  const double legs = std::max(
-      static_cast<double>(catalog_.totals().legs_traced) / outline_.shards(),
-      static_cast<double>(steps) / static_cast<double>(outline_.trajectories()) / outline_.plan.leg_steps);
-  const double leg_s = std::min(platform::seconds(clock_.now() - submitted_at_) / legs, 60.0);
-  homes_.set_leg_time(std::chrono::duration_cast<Duration>(std::chrono::duration<double>(leg_s)));
+  // The job's age may include a wait, hence the bound.
+  const Duration age = clock_.now() - submitted_at_;
+  const auto legs = static_cast<std::int64_t>(catalog_.totals().legs_traced / outline_.shards());
+  homes_.set_leg_time(std::min<Duration>(age / std::max<std::int64_t>(legs, 1), 1min));
   if (const std::size_t placed = homes_.reconcile(catalog_, census, seeds, orders); placed > 0) {
     log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
               job_id_text(recorded_.id), placed, outline_.shards());
