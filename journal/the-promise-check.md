@@ -155,7 +155,7 @@ Everything ran side by side on one machine of 32 cores, at load averages of 30 t
 | fae4a13 | Five of `large_clusters.py`: four at 72 nodes and one at 289, without the lasting cuts | Passed |
 | fae4a13 | Soak, 30 minutes, `--uneven`, seed 120396, 9 nodes | Still running when this was written |
 
-The two commits differ in how long a slow home is borne. The overruns and the power cuts were run by hand, and are not in the suite.
+The two commits differ in how long a slow home is borne. fae4a13 was then reverted, so the final source is that of be5aa15. The overruns and the power cuts were run by hand, and are not in the suite.
 
 **The four failures.** Benchmarks of 1,000 nodes ran on the same machine for two and a half minutes. Six times, for 10 to 20 s, the twelve test clusters
 together gave fewer than 20 statuses in 5 s, where they had given about 250. In three tests a client found no node or no coordinator; two of those had not yet made
