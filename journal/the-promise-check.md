@@ -153,7 +153,7 @@ Everything ran side by side on one machine of 32 cores, at load averages of 30 t
 | fae4a13 | 200,000 seeds from 4251470528 | None failed |
 | fae4a13 | Soak, 15 minutes, `--varied`, seed 305999, 10 nodes: 291 faults, 183 jobs, 268 exports, 25.2 million records | Passed |
 | fae4a13 | Five of `large_clusters.py`: four at 72 nodes and one at 289, without the lasting cuts | Passed |
-| fae4a13 | Soak, 30 minutes, `--uneven`, seed 120396, 9 nodes | Still running when this was written |
+| fae4a13 | Soak, 30 minutes, `--uneven`, seed 120396, 9 nodes | Passed: 582 faults, of which 18 missed; 263 jobs, 65.7 million records |
 
 The two commits differ in how long a slow home is borne. fae4a13 was then reverted, so the final source is that of be5aa15. The overruns and the power cuts were run by hand, and are not in the suite.
 
