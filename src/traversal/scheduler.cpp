@@ -97,6 +97,17 @@ Work::Visit Scheduler::take_excess() {
   return {key, std::move(excess)};
 }
 
+std::vector<Work::Visit> Scheduler::take_all() {
+  candidates_.clear();
+  backlog_ns_ = 0;
+  std::vector<Work::Visit> all;
+  while (queues_.begin() != queues_.end()) {
+    const QueueKey key = queues_.begin()->first;
+    all.push_back({key, queues_.take(queues_.begin(), queues_.bytes())});
+  }
+  return all;
+}
+
 void Scheduler::finish(Work& work, platform::Duration took) {
   std::uint64_t steps = 0;
   for (const Work::Visit& visit : work.visits) {

@@ -26,6 +26,8 @@ class Scheduler {
   std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
   // Up to half of the queue that would take longest, to be placed anew. Survey again afterwards.
   Work::Visit take_excess();
+  // All that waits, likewise.
+  std::vector<Work::Visit> take_all();
   // Learns what the visits cost, or puts them back if they are to be made again.
   void finish(Work& work, platform::Duration took);
 

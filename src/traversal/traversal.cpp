@@ -40,9 +40,17 @@ Traversal::~Traversal() {
 }
 
 void Traversal::set_view(std::shared_ptr<const membership::View> view) {
+  const bool was_slow = view_ && is_slow();
   view_ = view;
   placement_.set_view(std::move(view), self_);
+  if (!is_slow() || was_slow) return;
+  // Everyone would wait for the last of these, since it holds the frontier back.
+  Bytes room;
+  for (const Work::Visit& waiting : scheduler_.take_all())
+    place_anew(waiting.queue, waiting.particles.joined(room));
 }
+
+bool Traversal::is_slow() const { return view_->members[self_].standing == membership::Standing::slow; }
 
 void Traversal::note_failure(NodeId node) {
   std::set<std::uint32_t> members;
@@ -76,6 +84,9 @@ void Traversal::take_particles(ByteView letter) {
   roll_back(head.member, head.rolled_back_at);
   const std::uint64_t rolled_back_at = rolled_back_at_[std::uint32_t{head.member}];
   if (head.rolled_back_at < rolled_back_at && head.sent_in < rolled_back_at) return;
+  // Only what was sent in an older view is passed on, so nothing goes round in circles.
+  if (is_slow() && head.sent_in < view_->version)
+    return place_anew({head.window, head.member, head.brick}, particles);
   scheduler_.hear_visit_ns(head.brick, head.visit_ns);
   scheduler_.add({head.window, head.member, head.brick}, particles);
 }
@@ -101,14 +112,18 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   if (rounds < shedding_rounds || now < next_shedding_ || around_.exchange.crowded()) return;
   next_shedding_ = now + around_.exchange.batch_delay();
   const Work::Visit excess = scheduler_.take_excess();
-  const auto [window, member, brick] = excess.queue;
-  Bins bins;
   Bytes room;
-  for (ByteView rest = excess.particles.joined(room); !rest.empty();
-       rest = rest.subspan(kit_->particle_bytes))
-    bins.add(Departure::of(window, brick, rest).key(), rest.first(kit_->particle_bytes));
-  for (const Bins::Bin& bin : bins) dispatch(member, Departure::of(bin.key), bin.contents(), brick);
+  place_anew(excess.queue, excess.particles.joined(room));
   scheduler_.survey();
+}
+
+void Traversal::place_anew(QueueKey queue, ByteView particles) {
+  Bins bins;
+  for (; !particles.empty(); particles = particles.subspan(kit_->particle_bytes))
+    bins.add(Departure::of(queue.window, queue.brick, particles).key(),
+             particles.first(kit_->particle_bytes));
+  for (const Bins::Bin& bin : bins)
+    dispatch(queue.member, Departure::of(bin.key), bin.contents(), queue.brick);
 }
 
 // Those that set out from a crowd stay in this group for their leg. Every group has its share of homes,

@@ -26,6 +26,7 @@ class Traversal {
   Traversal(const Traversal&) = delete;
   Traversal& operator=(const Traversal&) = delete;
 
+  // A node that turns slow hands on the particles that wait here, and those still on their way.
   void set_view(std::shared_ptr<const membership::View> view);
   // `node` is lost in the view that was just set. If legs are short the crew goes back to the start of those
   // in hand. Otherwise homes wait to see which particles survive. journal/recovering-from-a-failure.md
@@ -51,9 +52,11 @@ class Traversal {
   std::uint32_t field_loads_percent() const;  // as in exchange::Load
 
  private:
+  bool is_slow() const;
   void roll_back(std::uint32_t member, std::uint64_t version);
   void mark_crowds(std::span<std::byte> particles);
   void send_out_released();
+  void place_anew(QueueKey queue, ByteView particles);
   void dispatch(std::uint32_t member, Departure to, ByteView particles,
                 std::optional<field::BrickIndex> from);
   void send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes);

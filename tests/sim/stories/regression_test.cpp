@@ -266,6 +266,30 @@ TEST(Regression, WhicheverNodeDoesTheWorkSeemsSlow) {
   EXPECT_SOUND(tell(scenario, {}));
 }
 
+TEST(Regression, ASlowNodeHandsOnItsParticles) {
+  constexpr std::size_t slow = 3;
+  std::optional<std::uint64_t> verdict;  // the version of the bulletin that has it
+  std::vector<std::uint64_t> steps;      // as the node reports them, once it knows
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [&](const Stage& stage) {
+    stage.world.after(1500ms, [stage] { stage.cluster.machine(slow).running()->loop.slow_down(20); });
+    drop_frames(stage, [&, stage](std::size_t from, std::size_t, platform::Channel channel, ByteView frame) {
+      const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
+      if (!message) return false;
+      if (const auto* pulse = std::get_if<control::Pulse>(&*message); pulse != nullptr && !verdict) {
+        for (const auto& [node, entry] : pulse->news.members)
+          if (entry.value.standing == membership::Standing::slow) verdict = pulse->news.version;
+      }
+      const auto* report = std::get_if<control::Report>(&*message);
+      if (report != nullptr && from == stage.cluster.machine(slow).number && verdict &&
+          report->version >= *verdict && !report->activities.empty())
+        steps.push_back(report->activities.front().counts.steps);
+      return false;
+    });
+  }));
+  ASSERT_GT(steps.size(), 5);
+  EXPECT_LE(std::set(steps.begin(), steps.end()).size(), 2);  // one visit may have been under way
+}
+
 TEST(Regression, ANewCoordinatorDoesNotHearItselfThroughARelay) {
   std::size_t relayed = 0;
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [&](const Stage& stage) {
