@@ -1,6 +1,7 @@
 """Faults in clusters that use gateways (from 65 nodes) and corners (from 273), and cuts that leave some links.
 
-They need about 16 cores, so `make test` leaves them out. Name this file to pytest.
+They need about 16 cores, so `make test` leaves them out. Name this file to pytest. All namespaces share the kernel's
+one table of neighbours, so raise net.ipv4.neigh.default.gc_thresh3 to the square of the nodes.
 """
 
 import random
@@ -13,15 +14,6 @@ from rig import frozen, kill, repeating
 
 ONE_CREW = 1000  # so that particles cross the whole cluster
 SHAPES = [(72, 0), (72, ONE_CREW), (289, 0), (289, ONE_CREW)]
-
-
-def start(trial, crew_size, kind=jobs.synthetic, **options):
-    def write(*arguments):
-        job = kind(*arguments, **options)
-        job.settings = (f"tuning.crew_size={crew_size}",)
-        return job
-
-    return trial.start(write)
 
 
 def advance(trial, job, what):
@@ -37,7 +29,7 @@ def by_id(rig):
 @pytest.mark.parametrize("nodes, crew_size", SHAPES)
 def test_gateways_are_killed_paused_and_restarted(local, nodes, crew_size):
     with local(nodes) as trial:
-        rig, job = trial.rig, start(trial, crew_size, physics="walkers", flow="gyre", leg_s=0.2)
+        rig, job = trial.rig, trial.start(crew_size=crew_size, physics="walkers", flow="gyre", leg_s=0.2)
         ring, dice = by_id(rig), random.Random(nodes)
         advance(trial, job, "no fault")
         with trial.fault("kill the coordinator's group, and one node in nine"):
@@ -57,7 +49,7 @@ def test_gateways_are_killed_paused_and_restarted(local, nodes, crew_size):
 @pytest.mark.parametrize("nodes, crew_size", SHAPES)
 def test_a_third_is_cut_off_and_connections_are_reset(separate, nodes, crew_size):
     with separate(nodes) as trial:
-        rig, job = trial.rig, start(trial, crew_size, jobs.on_files, leg_s=0.2)
+        rig, job = trial.rig, trial.start(jobs.on_files, crew_size=crew_size, leg_s=0.2)
         dice = random.Random(nodes)
         advance(trial, job, "no fault")
         side = dice.sample([node for node in rig.nodes if node not in rig.etcd_nodes[1:]], nodes // 3)
@@ -82,7 +74,7 @@ def test_a_third_is_cut_off_and_connections_are_reset(separate, nodes, crew_size
 @pytest.mark.parametrize("nodes, crew_size", [(16, 0), *SHAPES[:3]])
 def test_a_few_are_cut_for_good_from_many_but_not_all(separate, nodes, crew_size, cut):
     with separate(nodes) as trial:
-        rig, job = trial.rig, start(trial, crew_size, leg_s=0.2)
+        rig, job = trial.rig, trial.start(crew_size=crew_size, leg_s=0.2)
         dice, (coordinator,) = random.Random(nodes), rig.in_role("coordinator")
         advance(trial, job, "no fault")
         others = [node for node in rig.nodes if node != coordinator and node not in rig.etcd_nodes]

@@ -25,9 +25,12 @@ class Trial:
         self._waiters = {}
         self._stored_at_most = {}
 
-    def write(self, kind=jobs.synthetic, **options):
+    def write(self, kind=jobs.synthetic, crew_size=None, **options):
         self._jobs += 1
-        return kind(self.folder, f"job{self._jobs}", len(self.rig.nodes), **options)
+        job = kind(self.folder, f"job{self._jobs}", len(self.rig.nodes), **options)
+        if crew_size is not None:
+            job.settings = (f"tuning.crew_size={crew_size}",)
+        return job
 
     def submit(self, job):
         """From here on it is read all the time."""

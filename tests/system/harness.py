@@ -45,6 +45,14 @@ def until(condition, what, timeout_s=PATIENCE_S):
     return value
 
 
+def command_line(pid):
+    """Its arguments; none if the process has ended."""
+    try:
+        return Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")[:-1]
+    except OSError:
+        return []
+
+
 def shared_path(relative):
     """Something in the folder of data that is not part of the repository. Skips the test without it."""
     path = Path(os.environ.get("TIDEWRIGHT_SHARED", ROOT.parent / "shared")) / relative
@@ -118,6 +126,9 @@ class Cluster:
 
     def pids(self):
         return [self.pid(node) for node in range(len(list(self.folder.glob("nodes/*/pid"))))]
+
+    def etcd_pids(self):
+        return [int(path.read_text()) for path in self.folder.glob("etcd/*/pid")]
 
     def submit(self, job_file, *arguments):
         return self("submit", job_file, *arguments).stdout.strip()

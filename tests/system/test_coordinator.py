@@ -3,10 +3,9 @@
 import os
 import signal
 import subprocess
-from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE_S, GatedJob, Reference, until, write_job
+from harness import BINARY, PATIENCE_S, GatedJob, Reference, command_line, until, write_job
 
 
 def coordinator_pid(cluster):
@@ -14,13 +13,6 @@ def coordinator_pid(cluster):
     address = status["nodes"][status["coordinator"]]["address"].encode()
     (pid,) = (pid for pid in cluster.pids() if address in command_line(pid))
     return pid
-
-
-def command_line(pid):
-    try:
-        return Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
-    except OSError:
-        return []
 
 
 def start(*arguments, **options):
@@ -49,9 +41,8 @@ def test_without_etcd_or_a_coordinator_jobs_pause_and_results_can_be_read(start_
     cluster, job, file = start_cluster(4), GatedJob(tmp_path), write_job(tmp_path)
     done, running = cluster.trace(file), job.start(cluster)
     coordinator = coordinator_pid(cluster)
-    for member in cluster.folder.glob("etcd/*/pid"):
-        os.kill(int(member.read_text()), signal.SIGKILL)
-    os.kill(coordinator, signal.SIGKILL)
+    for pid in [*cluster.etcd_pids(), coordinator]:
+        os.kill(pid, signal.SIGKILL)
 
     status = cluster.status(running)
     assert status["state"] == "paused" and "etcd" in status["reason"]

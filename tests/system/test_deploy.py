@@ -1,22 +1,18 @@
 """up and down; init and node; the bundle."""
 
-import contextlib
 import os
 import shutil
 import signal
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
-from harness import BINARY, ROOT, Cluster, Reference, tidewright, until, write_job
+from harness import BINARY, ROOT, Cluster, Reference, command_line, tidewright, until, write_job
 from ports import free_ports, listening
 
 
 def is_running(pid):
-    with contextlib.suppress(OSError):
-        return Path(f"/proc/{pid}/cmdline").read_bytes() != b""
-    return False
+    return bool(command_line(pid))
 
 
 def all_pids(cluster):
@@ -41,7 +37,7 @@ def test_up_restarts_only_what_has_stopped_and_remembers_its_settings(start_clus
     assert {name for name in after if after[name] != before.get(name)} == victims | {"nodes/4"}
     assert ready_nodes(cluster) == 5
     assert {node["threads"] for node in cluster.status()["nodes"]} == {2}
-    assert str(3 * 2**20).encode() in Path(f"/proc/{after['nodes/2']}/cmdline").read_bytes()
+    assert str(3 * 2**20).encode() in b" ".join(command_line(after["nodes/2"]))
 
 
 def test_down_ends_paused_processes_and_spares_one_that_was_given_an_old_pid(start_cluster):

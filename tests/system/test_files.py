@@ -1,13 +1,13 @@
 """NetCDF as centres ship it. Each test writes one quirk, and compares `reference` with a numpy tracer."""
 
 from dataclasses import replace
-from pathlib import Path
 
 import netCDF4
 import numpy as np
 import pytest
 from harness import shared_path
 from wind_files import (
+    STORM,
     Winds,
     assert_agree,
     check,
@@ -20,8 +20,6 @@ from wind_files import (
     write,
     write_job,
 )
-
-STORM = Path("/usr/share/ncarg/data/cdf")
 
 SCALAR_PHYSICS = """
 #include <tidewright/physics.hpp>

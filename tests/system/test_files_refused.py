@@ -1,14 +1,11 @@
 """Bad wind files are refused before any tracing, with the file, the variable and the remedy."""
 
 import os
-from pathlib import Path
 
 import numpy as np
 import pytest
 from harness import tidewright
-from wind_files import edit, flat_winds, globe_winds, write, write_job
-
-STORM = Path("/usr/share/ncarg/data/cdf")
+from wind_files import STORM, edit, flat_winds, globe_winds, write, write_job
 
 
 def refused(job, *words):

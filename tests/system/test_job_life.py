@@ -36,7 +36,7 @@ def test_a_finished_job(cluster, tmp_path):
     cluster("verify", job_id)
 
 
-def test_reads_of_a_running_job_are_growing_prefixes(cluster, tmp_path):
+def test_reads_of_a_running_job_are_prefixes(cluster, tmp_path):
     job = GatedJob(tmp_path)
     final = tracks(job.reference().csv)
     job_id = job.start(cluster)

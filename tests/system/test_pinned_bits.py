@@ -38,7 +38,7 @@ TIDEWRIGHT_PHYSICS(Decay)
 """
 
 
-def write_sphere_job(folder):
+def write_globe_job(folder):
     winds = wind_files.globe_winds(region=((-180, 180), (-89, 89), (300, 900)))
     wind_files.write(folder / "a.nc", winds)
     return wind_files.write_job(folder, winds, physics=DECAY)
@@ -46,5 +46,5 @@ def write_sphere_job(folder):
 
 @pytest.mark.parametrize("name", [*WORKLOADS, "sphere"])
 def test_one_version_gives_one_answer(tmp_path, name):
-    job = write_sphere_job(tmp_path) if name == "sphere" else write_job(tmp_path, name)
+    job = write_globe_job(tmp_path) if name == "sphere" else write_job(tmp_path, name)
     assert (tidewright("--version").stdout.strip(), Reference(job).digest) == (VERSION, DIGESTS[name])

@@ -18,10 +18,6 @@ from ports import listening
 ASK_VERSION = b"GET /version HTTP/1.0\r\n\r\n"
 
 
-def etcd_pids(cluster):
-    return [int(path.read_text()) for path in cluster.folder.glob("etcd/*/pid")]
-
-
 def endpoints(pids):
     return [endpoint for pid in pids for endpoint in listening(pid)]
 
@@ -58,7 +54,7 @@ def foreign(tmp_path):
 
 
 def test_up_listens_on_loopback_only(cluster):
-    found = endpoints(cluster.pids() + etcd_pids(cluster))
+    found = endpoints(cluster.pids() + cluster.etcd_pids())
     assert len(found) == 3 + 2 * 3
     assert {address for address, _ in found} == {"127.0.0.1"}
 
@@ -70,13 +66,13 @@ def test_keys_are_private(cluster):
     holders = [path for path in files if any(secret in path.read_bytes() for secret in secrets)]
     assert cluster.file in holders
     assert {stat.S_IMODE(path.stat().st_mode) for path in holders} == {0o600}
-    for pid in cluster.pids() + etcd_pids(cluster):
+    for pid in cluster.pids() + cluster.etcd_pids():
         assert not any(secret in Path(f"/proc/{pid}/cmdline").read_bytes() for secret in secrets)
 
 
 def test_etcd_answers_only_the_clusters_certificate_over_tls_1_3(cluster, foreign, tmp_path):
     ours, theirs = identity_of(cluster.file, tmp_path), identity_of(foreign, tmp_path)
-    for endpoint in endpoints(etcd_pids(cluster)):
+    for endpoint in endpoints(cluster.etcd_pids()):
         assert b"etcdserver" in answer(endpoint, ssl.TLSVersion.TLSv1_3, ours)
         assert b"etcdserver" not in answer(endpoint)
         assert answer(endpoint, ssl.TLSVersion.TLSv1_3) == b""

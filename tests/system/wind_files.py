@@ -4,6 +4,7 @@ import itertools
 import math
 from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime
+from pathlib import Path
 
 import cftime
 import netCDF4
@@ -13,6 +14,7 @@ from harness import tidewright
 
 STEP_S = 600
 RECORD_EVERY_S = 3600
+STORM = Path("/usr/share/ncarg/data/cdf")  # real winds, from libncarg-data
 
 
 @dataclass

@@ -104,8 +104,7 @@ TEST(Regression, AReaderOnASlowLinkDoesNotDrownInItsOwnRepeats) {
   EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
     // Each shard's answer is made so heavy that it takes about half a second.
     stage.world.fabric.weigh = [&](platform::Channel channel, ByteView frame) {
-      const auto message = channel == platform::Channel::store ? store::decode_message(frame) : std::nullopt;
-      if (!message || !std::holds_alternative<store::Slices>(*message)) return frame.size();
+      if (!is_slices(channel, frame)) return frame.size();
       ++answers;
       return frame.size() * 250'000;
     };
