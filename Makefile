@@ -42,7 +42,7 @@ bundle: all
 test: test-unit test-sim test-system test-faults lint test-sanitize test-fuzz
 
 test-unit: built
-	$(CTEST) --test-dir build -E sim_seeds
+	$(CTEST) --test-dir build
 
 test-sim: built
 	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
@@ -57,7 +57,7 @@ test-faults: built venv
 # Bad physics is stopped by a jump, which may leave the sanitizer's own malloc locked.
 test-sanitize: packages-test
 	$(call build,sanitize)
-	$(CTEST) --test-dir build-sanitize -E 'sim_seeds|sim_scale|BadPhysics'
+	$(CTEST) --test-dir build-sanitize -E 'sim_scale|BadPhysics'
 	build-sanitize/bin/tidewright-sim --seeds $(SANITIZED_SEEDS) -j $(JOBS)
 
 test-fuzz: packages-test

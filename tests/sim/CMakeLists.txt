@@ -5,7 +5,6 @@ add_subdirectory(scale)
 
 add_executable(tidewright-sim main.cpp sweep.cpp)
 target_link_libraries(tidewright-sim PRIVATE tw_simtrial tw_simscale)
-add_test(NAME sim_seeds COMMAND tidewright-sim --seeds 2000 --demand-coverage)
 add_test(NAME sim_scale COMMAND tidewright-sim scale ${PROJECT_SOURCE_DIR}/bench/workloads/jet.toml --set time.end=1
                                 --nodes 256 --losses 8 --pauses 2 --faults-from-s 0.1 --faults-until-s 0.3 --readers 4)
 add_test(NAME sim_scale_files

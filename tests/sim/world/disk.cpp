@@ -45,7 +45,6 @@ void Disk::remove(const std::string& name, Done<> done) {
 
 void Disk::ask(Change change) {
   if (loop_.stopped()) return;
-  if (change.bytes) queued_bytes_ += change.bytes->size();
   changes_.push_back(std::move(change));
   if (changes_.size() == 1) begin_next();
 }
@@ -63,7 +62,6 @@ void Disk::finish_first() {
   Result<> result;
   switch (change.kind) {
     case Change::Kind::append:
-      queued_bytes_ -= change.bytes->size();
       scheduler_.note(change.bytes->size());
       result = append_now(change.name, *change.bytes);
       break;

@@ -24,7 +24,6 @@ class Disk : public platform::Disk {
   // The process died: an append under way is cut short, and later changes never happen.
   void stop();
   void slow_down(double factor) { slowdown_ = factor; }
-  std::size_t queued_bytes() const { return queued_bytes_; }
 
  private:
   struct Change {
@@ -48,7 +47,6 @@ class Disk : public platform::Disk {
   Dice dice_;
   std::deque<Change> changes_;
   std::map<std::string, std::uint64_t> sizes_;  // as this process has made them
-  std::size_t queued_bytes_ = 0;
   double slowdown_ = 1;
 };
 

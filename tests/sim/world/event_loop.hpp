@@ -38,7 +38,6 @@ class EventLoop {
   void slow_down(double factor) { slowdown_ = factor; }
   void stop();
 
-  bool paused() const { return paused_; }
   bool stopped() const { return stopped_; }
   Cores& cores() const { return *cores_; }
   // What its threads have spent so far.

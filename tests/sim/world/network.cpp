@@ -68,10 +68,7 @@ bool Network::send(Peer to, Channel channel, Bytes frame) {
   const SharedConnection connection = loop_.stopped() ? nullptr : connect(to);
   if (!connection) return false;
   const NetworkConditions& conditions = fabric_.conditions_;
-  if (queued_bytes(to) >= conditions.queue_bytes_max) {
-    ++traffic_.frames_refused;
-    return false;
-  }
+  if (queued_bytes(to) >= conditions.queue_bytes_max) return false;
   const std::size_t size = fabric_.weigh ? fabric_.weigh(channel, frame) : frame.size();
   ++traffic_.frames_sent[static_cast<std::size_t>(channel)];
   traffic_.bytes_sent[static_cast<std::size_t>(channel)] += size;

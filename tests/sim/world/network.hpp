@@ -58,7 +58,6 @@ class Network : public platform::Network {
     std::array<std::uint64_t, platform::channel_count> frames_sent{}, frames_received{};
     std::array<std::uint64_t, platform::channel_count> bytes_sent{}, bytes_received{};
     std::size_t queued_bytes = 0, queued_bytes_peak = 0;  // sent, and not yet handled by the peer
-    std::uint64_t frames_refused = 0;                     // for a full queue
   };
 
   // A process that does not listen is a client.
