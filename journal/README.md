@@ -24,7 +24,6 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Clients read straight from the holders](reading.md)
 - [A large team splits into crews, where the field is cheap to load again](crews.md)
 - [A crowd stays in its homes' groups for a leg](crowds-stay-in-groups.md)
-- [Predicting 1,000 real nodes from the smaller runs](the-simulator-against-real-machines.md)
 
 **Faults**
 - [Deciding who is alive](who-is-alive.md)
@@ -40,6 +39,7 @@ One file for each key decision: the problem, the options and their numbers, what
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
+- [Predicting 1,000 real nodes from the smaller runs](the-simulator-against-real-machines.md)
 - [Bugs that the simulator found](bugs-the-simulator-found.md)
 - [The promise check](the-promise-check.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)

@@ -25,4 +25,5 @@ For the rest, the linker wraps two shipped functions in the test program alone. 
 **Seeds or stories as regression tests?** Any change to a protocol changes what a seed does. A seed that once failed soon passes for no good reason.
 So each bug is told as a short script. [The list](bugs-the-simulator-found.md) is in its own entry.
 
-**What we missed at first.** Clusters were drawn with at most 30 nodes, and gateways are used only above 48. One seed in 70 now has 49 to 72 nodes.
+**What we missed at first.** Clusters were drawn with at most 30 nodes, and gateways were used only above 48. One seed in 70 now has 49 to 72 nodes.
+Gateways have since moved to above 64 (6500d8b), and the draw has not, so only one seed in 200 uses them.

@@ -28,7 +28,7 @@ trust only the large differences. The runs are short, and include making the con
 | | two tiers | 11.8 | 2,229,000 | 96 | 26 |
 | | **two tiers with streams** | 11.5 | 2,283,000 | 107 | 27 |
 
-**Choice** (in bold). Batching is worth having at any size. Gateways buy nothing at 32 nodes, so up to 48 nodes everything is direct. At 256
+**Choice** (in bold). Batching is worth having at any size. Gateways buy nothing at 32 nodes, so up to 48 nodes everything is direct (64, since 6500d8b). At 256
 they halve the time, and at 1,000 nothing else finishes.
 
 **Wrong guess.** We expected direct streams to win clearly, since they spare most hops a stop. They tied at 1,000 and lost at 256. We kept them
