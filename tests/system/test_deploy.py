@@ -16,7 +16,8 @@ def is_running(pid):
 
 
 def all_pids(cluster):
-    return {str(path.parent.relative_to(cluster.folder)): int(path.read_text()) for path in cluster.folder.glob("*/*/pid")}
+    files = cluster.folder.glob("*/*/pid")
+    return {str(file.parent.relative_to(cluster.folder)): int(file.read_text()) for file in files}
 
 
 def ready_nodes(cluster):

@@ -48,9 +48,9 @@ def test_with_any_shards_and_legs(cluster, jobs, shard_size, leg_steps):
 def test_in_crews_which_each_load_the_field(start_cluster, jobs):
     cluster = start_cluster(7, 1)
     file, reference = jobs["vortices"]
+    bricks = "--set=tuning.brick=[8, 8, 8]"
     whole, split = (
-        check(cluster, cluster.submit(file, "--set", f"tuning.crew_size={size}", "--set", "tuning.brick=[8, 8, 8]"), reference)
-        for size in (7, 1)
+        check(cluster, cluster.submit(file, f"--set=tuning.crew_size={size}", bricks), reference) for size in (7, 1)
     )
     assert whole["hops"] > 2 * split["hops"]
     check_all_at_once(cluster, jobs, "--set", "tuning.crew_size=2")

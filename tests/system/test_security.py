@@ -96,7 +96,8 @@ def test_a_node_shakes_hands_only_for_the_clusters_key_over_tls_1_3(cluster, for
 
 
 def test_a_client_with_the_right_addresses_and_other_keys_is_refused(cluster, foreign, tmp_path):
-    forged = tomllib.loads(cluster.file.read_text()) | {"credentials": tomllib.loads(foreign.read_text())["credentials"]}
+    credentials = tomllib.loads(foreign.read_text())["credentials"]
+    forged = tomllib.loads(cluster.file.read_text()) | {"credentials": credentials}
     foreign.write_text(tomli_w.dumps(forged))
     jobs = cluster.status()["jobs"]
     assert tidewright("submit", write_job(tmp_path), "--cluster", foreign, expect=1).stdout == ""
