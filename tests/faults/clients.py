@@ -26,6 +26,7 @@ class Clients:
         self._command = command
         self._running = set()
         self._threads = []
+        self._errors = []
         self._closing = threading.Event()
 
     def _call(self, *arguments, place=HUB):
@@ -89,7 +90,15 @@ class Clients:
         return self.history.add("census", began, job=job.id, rows=rows, settled=settled)
 
     def in_background(self, task, *arguments):
-        thread = threading.Thread(target=task, args=arguments, daemon=True)
+        """If the task raises, so will `close`: a reader that has stopped can find nothing wrong."""
+
+        def run():
+            try:
+                task(*arguments)
+            except Exception as error:
+                self._errors.append(error)
+
+        thread = threading.Thread(target=run, daemon=True)
         thread.start()
         self._threads.append(thread)
         return thread
@@ -117,3 +126,5 @@ class Clients:
                 process.kill()
         for thread in self._threads:
             thread.join()
+        if self._errors:
+            raise self._errors[0]

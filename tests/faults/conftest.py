@@ -48,6 +48,7 @@ def judged(trial):
     verdict = trial.verdict()
     print(verdict)
     assert not verdict.broken, verdict.broken[0]
+    assert not trial.rig.stopped_by_themselves(), "a node crashed"
     assert not verdict.missed, "the faults missed the job"
     assert verdict.counts["fault"] > 0
     assert verdict.counts["proper prefixes"] > 0, "nothing was read while a job ran"
@@ -71,8 +72,6 @@ def separate(root, begin, tmp_path):
 
     @contextlib.contextmanager
     def start(nodes, with_disks=False):
-        rig = machines.Machines(tmp_path, nodes, with_disks)
-        yield from judged(begin(rig))
-        assert not rig.stopped_by_themselves()
+        yield from judged(begin(machines.Machines(tmp_path, nodes, with_disks)))
 
     return start

@@ -146,6 +146,7 @@ class Machines(Rig):
             with open(self.data(node).with_name("log"), "a") as log:
                 environment = os.environ | self.node_environment
                 self._processes[node] = subprocess.Popen(line, stdout=log, stderr=log, env=environment)
+            self._started[self.pid(node)] = node
 
     def pid(self, node):
         return self._processes[node].pid
@@ -159,9 +160,6 @@ class Machines(Rig):
                 if is_running(pid) and str(self.data(node)) in Path(f"/proc/{pid}/cmdline").read_text():
                     pids.append(pid)
         return pids
-
-    def stopped_by_themselves(self):
-        return {node: process.poll() for node, process in self._processes.items() if process.poll() not in (None, -9)}
 
     def cut_power(self, nodes):
         """The machines stay off, with their disks as they will find them."""

@@ -10,10 +10,13 @@ import subprocess
 import threading
 import time
 import tomllib
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import HUB
 from product import BINARY, tidewright, until
+
+_told_to_end = set()  # pids that were running when a test ended them
 
 
 def shell(*line, **options):
@@ -23,6 +26,8 @@ def shell(*line, **options):
 
 
 def send(pids, number):
+    if number in (signal.SIGKILL, signal.SIGTERM):
+        _told_to_end.update(filter(is_running, pids))
     for pid in pids:
         with contextlib.suppress(ProcessLookupError):
             os.kill(pid, number)
@@ -59,13 +64,13 @@ def repeating(action):
         while not over.is_set():
             action()
 
-    thread = threading.Thread(target=repeat, daemon=True)
-    thread.start()
-    try:
-        yield
-    finally:
-        over.set()
-        thread.join()
+    with ThreadPoolExecutor(1) as pool:
+        task = pool.submit(repeat)
+        try:
+            yield
+        finally:
+            over.set()
+    task.result()  # a fault that broke off must not pass for one that was survived
 
 
 def slowed(pids):
@@ -96,6 +101,7 @@ class Rig:
         self.file = folder / "cluster.toml"
         self.nodes = list(range(nodes))
         self.addresses = {}
+        self._started = {}  # every node process so far: its node, by pid
         self.orders = folder / "tamper"
         self.orders.mkdir()
         shell("cc", "-O1", "-shared", "-fPIC", Path(__file__).with_name("tamper.c"), "-o", self.orders / "tamper.so")
@@ -125,6 +131,10 @@ class Rig:
 
     def tampered_with(self, node):
         return (self.orders / f"{self.pid(node)}.hit").exists()
+
+    def stopped_by_themselves(self):
+        """The nodes that have crashed, even if they were started again. Recovery would hide them from the judge."""
+        return [node for pid, node in self._started.items() if pid not in _told_to_end and not is_running(pid)]
 
     def status(self):
         """The cluster's status, with each entry's `node` added; None without an answer."""
@@ -200,10 +210,12 @@ class LocalRig(Rig):
         self.nodes = list(range(nodes or len(self.nodes)))
         tidewright("up", "--dir", self.folder, "--nodes", len(self.nodes), "--threads", 1, env=self.node_environment)
         for node in self.nodes:
+            self._started[self.pid(node)] = node
             line = Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")
             self.addresses[node] = line[line.index("--listen") + 1]
 
     def down(self):
+        _told_to_end.update(filter(is_running, self._started))
         if self.file.exists():
             tidewright("down", "--dir", self.folder)
 

@@ -148,7 +148,7 @@ def soak(folder, scratch, nodes, minutes, seed, mix="even"):
         kinds += [nemesis.OfNetwork] * separate
         harmers = [kind(rig, clients, f"{seed}/{kind.__name__}") for kind in kinds]
         record(clients, Load(clients, nodes, rig.all_data(), mix), harmers, minutes, seed)
-        assert not (separate and rig.stopped_by_themselves()), rig.stopped_by_themselves()
+        assert not rig.stopped_by_themselves(), f"nodes {rig.stopped_by_themselves()} crashed"
     except AssertionError:
         print(rig.call("status").stdout, judge(folder))
         raise

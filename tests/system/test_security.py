@@ -138,4 +138,4 @@ def test_garbage_and_floods_neither_grow_a_node_nor_keep_clients_out(start_clust
         job = write_job(tmp_path)
         assert cluster.status(cluster.trace(job))["digest"] == Reference(job).digest
         until(lambda: all(descriptors(pid) < before[pid][1] + 10 for pid in pids), "strangers are shown out")
-    assert cluster.pids() == pids
+    assert cluster.up().pids() == pids, "a node died"

@@ -1,0 +1,33 @@
+"""The rig can fail a test: a crash, a reader that stops and a fault that breaks off are all noticed."""
+
+import os
+import signal
+import threading
+
+import pytest
+from clients import Clients
+from product import until
+from rig import LocalRig, is_running, kill, repeating
+
+
+def test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again(begin, tmp_path):
+    rig = begin(LocalRig(tmp_path, 3)).rig
+    os.kill(crashed := rig.pid(1), signal.SIGKILL)  # behind the rig's back
+    until(lambda: not is_running(crashed), "it has gone")
+    kill(rig.pids([1, 2]))
+    rig.up()
+    rig.down()
+    assert rig.stopped_by_themselves() == [1]
+
+
+def test_a_reader_that_raises():
+    clients = Clients(command=None, history=None)
+    clients.in_background(lambda: 1 / 0)
+    with pytest.raises(ZeroDivisionError):
+        clients.close()
+
+
+def test_a_repeated_fault_that_raises():
+    begun = threading.Event()
+    with pytest.raises(ZeroDivisionError), repeating(lambda: begun.set() or 1 / 0):
+        begun.wait()
