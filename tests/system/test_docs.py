@@ -23,6 +23,7 @@ DOCUMENTS = [
     for pattern in ("*.md", "docs/*.md", "examples/*/*.md", "deploy/*.md")
     for path in sorted(ROOT.glob(pattern))
 ]
+JOURNAL = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("journal/*.md"))]
 
 
 class Block(NamedTuple):
@@ -104,8 +105,20 @@ def test_examples_are_well_formed(document):
                 assert set(re.findall(r" (--[a-z-]+)", rest)) <= options_of(command), f"{command}{rest}"
 
 
-@pytest.mark.parametrize("document", DOCUMENTS)
+def anchors_in(path):
+    headings = re.findall(r"^#+ (.*)$", path.read_text(), re.M)
+    return [re.sub(r"[^\w -]", "", heading).lower().replace(" ", "-") for heading in headings]
+
+
+@pytest.mark.parametrize("document", DOCUMENTS + JOURNAL)
 def test_links_lead_somewhere(document):
     path = ROOT / document
-    for target in re.findall(r"\]\((?!\w+:)([^)#]+)", path.read_text()):
-        assert (path.parent / target).exists(), target
+    for name, anchor in re.findall(r"\]\((?!\w+:)([^)#]*)#?([^)]*)\)", path.read_text()):
+        target = path.parent / name if name else path
+        assert target.exists(), name
+        assert not anchor or anchor in anchors_in(target), f"{name}#{anchor}"
+
+
+def test_the_journals_index_is_complete():
+    listed = re.findall(r"\]\((.*)\)", (ROOT / "journal/README.md").read_text())
+    assert set(JOURNAL) == {f"journal/{name}" for name in ["README.md", *listed]}
