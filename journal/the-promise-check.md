@@ -179,7 +179,8 @@ their fault. In the fourth, slowness wandered, and no leg was stored in 120 s. W
 | The soak gives up on a `wait` that was killed | As strict, since the job is then judged `never done`. |
 | The tests of the third review's two failures | On main as they were written. |
 
-The rig's machines now have addresses in a larger network, to make room for 289.
+The rig's machines now have addresses in a larger network, to make room for 289. A later review found that as strict. With 289 namespaces no two addresses
+were the same, and among six machines on both sides of the 250th a cut stopped exactly the pairs that it named.
 
 ## Where the tests were wrong
 
@@ -187,6 +188,10 @@ The rig's machines now have addresses in a larger network, to make room for 289.
 - Two tests shared a folder, and spoiled each other's history.
 - A disk that was remounted after a power cut sometimes came back still dead. Another mount namespace probably held it. The
   rig now mounts a copy of the image.
+- A node that crashed could go unnoticed, since the job recovers. Clusters made by `up` were not checked, and a separate machine's crash was forgotten
+  at its next start. An error in a reader's thread, or in a repeated fault's, was only a warning. A reading of the suite found these. Each now fails the test
+  (`test_rig.py`), and the suite then passed, 140 of 140. The earlier soaks ran without this check.
+- The flood test ended by comparing pid files, which a crash does not change. It now lets `up` restart whatever has died, and then compares.
 - The partition test read from three machines at random, and could miss the small side. It now reads from all of it.
 
 One run shared the machine with 1,000 other nodes, at a load average of 1,800. Seven tests gave up after two minutes without
