@@ -76,5 +76,20 @@ TEST(ClusterFile, IsPrivateAndComesBackAsWritten) {
   }
 }
 
+TEST(ClusterFile, AnEditedPairIsCheckedInFull) {
+  const TemporaryFolder folder;
+  const auto path = folder.path / "cluster.toml";
+  const Credentials own = ClusterFile::create(path, {{"a:2", "a:3"}}, {}).value().credentials;
+  const Credentials other = Credentials::draw({"a"});
+  const auto replace = [&](const std::string& from, const std::string& to) {
+    std::string text = read_text(path).value();
+    ASSERT_TRUE(write_private(path, text.replace(text.find(from), from.size(), to)));
+  };
+  replace(own.private_key, other.private_key);
+  EXPECT_EQ(ClusterFile::load(path).error().kind, Error::Kind::bad_input);
+  replace(own.certificate, other.certificate);
+  EXPECT_TRUE(ClusterFile::load(path));
+}
+
 }  // namespace
 }  // namespace tidewright::platform
