@@ -2,6 +2,8 @@
 
 #include <random>
 
+#include "platform/real/openssl.hpp"
+
 namespace tidewright::client {
 namespace {
 
@@ -44,6 +46,7 @@ class RealConnection final : public Connection {
 }  // namespace
 
 Result<std::unique_ptr<Connection>> Connection::open(const std::filesystem::path& cluster_file) {
+  platform::start_openssl_lightly();
   auto cluster = platform::ClusterFile::load(cluster_file);
   TW_TRY(cluster);
   return std::make_unique<RealConnection>(cluster_file, std::move(*cluster));
