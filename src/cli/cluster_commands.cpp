@@ -88,6 +88,17 @@ Result<> run_node(NodeOptions options) {
                      [&](platform::Network& network) { return make_scribe(network, options.cluster_file); });
 }
 
+Result<> write_cluster_file(const std::string& path, const std::vector<std::string>& etcd_nodes) {
+  if (fs::exists(path))
+    return bad_input(path + " exists, and may hold a cluster's only keys; choose another name");
+  const auto etcd = deploy::etcd_beside(etcd_nodes);
+  TW_TRY(etcd);
+  TW_TRY(ClusterFile::create(path, *etcd, etcd_nodes));
+  return {};
+}
+
+}  // namespace
+
 void add_up(CLI::App& app, Action& action) {
   struct Options : deploy::LocalOptions {
     std::string folder;
@@ -108,15 +119,6 @@ void add_down(CLI::App& app, Action& action) {
   down.footer("Example: tidewright down --dir /tmp/tw");
   down.add_option("--dir", *folder, "The cluster's folder")->required()->type_name("DIR");
   when_chosen(down, action, [folder] { return deploy::down(*folder); });
-}
-
-Result<> write_cluster_file(const std::string& path, const std::vector<std::string>& etcd_nodes) {
-  if (fs::exists(path))
-    return bad_input(path + " exists, and may hold a cluster's only keys; choose another name");
-  const auto etcd = deploy::etcd_beside(etcd_nodes);
-  TW_TRY(etcd);
-  TW_TRY(ClusterFile::create(path, *etcd, etcd_nodes));
-  return {};
 }
 
 void add_init(CLI::App& app, Action& action) {
@@ -160,15 +162,6 @@ void add_node(CLI::App& app, Action& action) {
       options->settings.particle_memory_bytes *= options->settings.threads;
     return run_node(*options);
   });
-}
-
-}  // namespace
-
-void add_cluster_commands(CLI::App& app, Action& action) {
-  add_up(app, action);
-  add_down(app, action);
-  add_init(app, action);
-  add_node(app, action);
 }
 
 }  // namespace tidewright::cli

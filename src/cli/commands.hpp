@@ -15,8 +15,10 @@ inline void when_chosen(CLI::App& command, Action& action, Action act) {
   command.callback([&action, act = std::move(act)] { action = act; });
 }
 
-void add_cluster_commands(CLI::App& app, Action& action);
-
+void add_up(CLI::App& app, Action& action);
+void add_down(CLI::App& app, Action& action);
+void add_init(CLI::App& app, Action& action);
+void add_node(CLI::App& app, Action& action);
 void add_read(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
 void add_reference(CLI::App& app, Action& action);

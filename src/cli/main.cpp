@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <csignal>
 #include <cstdio>
 #include <filesystem>
@@ -5,6 +6,21 @@
 #include "cli/commands.hpp"
 
 namespace {
+
+// Declaring every command takes half a millisecond, so if one is named, only that one is declared.
+void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_view named) {
+  using namespace tidewright::cli;
+  using Command = std::pair<std::string_view, void (*)(CLI::App&, Action&)>;
+  constexpr Command commands[] = {
+      {"run", add_run},       {"up", add_up},         {"down", add_down},     {"init", add_init},
+      {"node", add_node},     {"read", add_read},     {"verify", add_verify}, {"reference", add_reference},
+      {"submit", add_submit}, {"wait", add_wait},     {"status", add_status}, {"cancel", add_cancel},
+      {"delete", add_delete}, {"export", add_export}, {"plot", add_plot}};
+  const bool known = std::ranges::count(commands, named, &Command::first) > 0;
+  for (const auto& [name, add] : commands) {
+    if (!known || name == named) add(app, action);
+  }
+}
 
 // The standard library reports a lack of memory, and some troubles with paths, by throwing.
 tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
@@ -28,18 +44,7 @@ int main(int argc, char** argv) {
   app.set_version_flag("--version", TIDEWRIGHT_VERSION);
   app.require_subcommand(1);
   cli::Action action;
-  cli::add_run(app, action);
-  cli::add_cluster_commands(app, action);
-  cli::add_read(app, action);
-  cli::add_verify(app, action);
-  cli::add_reference(app, action);
-  cli::add_submit(app, action);
-  cli::add_wait(app, action);
-  cli::add_status(app, action);
-  cli::add_cancel(app, action);
-  cli::add_delete(app, action);
-  cli::add_export(app, action);
-  cli::add_plot(app, action);
+  add_commands(app, action, argc > 1 ? argv[1] : "");
 
   if (argc == 1) {
     std::fputs(app.help().c_str(), stderr);
