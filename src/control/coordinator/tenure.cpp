@@ -7,6 +7,9 @@
 
 namespace tidewright::control {
 
+// A check costs etcd's members milliseconds, and one serves all who asked before it began.
+constexpr Duration between_checks_min = 40ms;
+
 Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch)
     : platform_(platform),
       watch_(watch),
@@ -41,18 +44,24 @@ void Tenure::commit(platform::Registry::Transaction transaction, std::function<v
 
 void Tenure::check(std::function<void()> done) {
   if (deposed_ || std::exchange(checking_, true)) return;
-  get(keys::lead,
-      [this, began = platform_.clock.now(), done = std::move(done)](const Result<Entries>& entries) {
-        checking_ = false;
-        if (!entries) return;
-        const auto lead = std::ranges::find(*entries, keys::lead, &platform::Registry::Entry::key);
-        if (lead != entries->end() && lead->revision == static_cast<Revision>(epoch_)) {
-          checked_at_ = began;
-        } else {
-          deposed_ = true;
-        }
-        done();
-      });
+  check_alarm_ = platform_.clock.alarm([this, done = std::move(done)] { read_lead(done); });
+  check_alarm_->set(std::max(check_due_ - platform_.clock.now(), Duration::zero()));
+}
+
+void Tenure::read_lead(std::function<void()> done) {
+  const platform::Instant began = platform_.clock.now();
+  check_due_ = began + between_checks_min;
+  get(keys::lead, [this, began, done = std::move(done)](const Result<Entries>& entries) {
+    checking_ = false;
+    if (!entries) return;
+    const auto lead = std::ranges::find(*entries, keys::lead, &platform::Registry::Entry::key);
+    if (lead != entries->end() && lead->revision == static_cast<Revision>(epoch_)) {
+      checked_at_ = began;
+    } else {
+      deposed_ = true;
+    }
+    done();
+  });
 }
 
 void Tenure::keep_vigil(const Vigil& vigil) {

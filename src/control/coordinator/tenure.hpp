@@ -22,6 +22,7 @@ class Tenure {
   void keep_vigil(const Vigil& vigil);
 
   // Reads who leads, unless it is doing so already, and then calls `done` if that was answered.
+  // If the last check was only a moment ago, it waits first.
   void check(std::function<void()> done);
 
   bool deposed() const { return deposed_; }
@@ -33,6 +34,8 @@ class Tenure {
   platform::Instant checked_at() const { return std::max(held_at_, checked_at_); }
 
  private:
+  void read_lead(std::function<void()> done);
+
   platform::Platform platform_;
   Watch& watch_;
   Epoch epoch_;
@@ -40,7 +43,8 @@ class Tenure {
 
   bool deposed_ = false, writing_vigil_ = false, checking_ = false;
   Duration answered_at_;
-  platform::Instant held_at_, checked_at_ = held_at_, vigil_due_;
+  platform::Instant held_at_, checked_at_ = held_at_, check_due_ = held_at_, vigil_due_;
+  std::unique_ptr<platform::Alarm> check_alarm_;
 };
 
 }  // namespace tidewright::control
