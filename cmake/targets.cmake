@@ -1,4 +1,6 @@
 # tidewright_library(NAME DEPENDENCY...): the sources of the current folder, as the library tw_NAME.
+# C libraries are named as archives, since loading them would be a fifth of a small read (journal/a-cheap-read.md).
+# glibc and libstdc++ stay shared: users' physics, and netCDF, are loaded beside them.
 function(tidewright_library name)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   if(sources)

@@ -1,3 +1,3 @@
 find_package(HDF5 REQUIRED COMPONENTS C)
-tidewright_library(export tw_job tw_platform zstd)
+tidewright_library(export tw_job tw_platform libzstd.a)
 target_include_directories(tw_export SYSTEM PRIVATE ${HDF5_INCLUDE_DIRS})

@@ -1,4 +1,4 @@
-tidewright_library(field tw_base udunits2 zstd ${CMAKE_DL_LIBS})
+tidewright_library(field tw_base libudunits2.a libexpat.a libzstd.a ${CMAKE_DL_LIBS})
 
 # netCDF is loaded when it is first needed: see netcdf/library.hpp. tools/bundle reads NETCDF_LIBRARY from the cache.
 find_library(NETCDF_LIBRARY netcdf REQUIRED)
