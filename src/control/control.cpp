@@ -142,6 +142,7 @@ class Control::Parts final : public platform::Network::Receiver {
     if (pulse.beat.epoch > beat_.epoch || (recognised_ && own->serial > acknowledged_serial_)) {
       acknowledged_at_ = watch_.now();
       acknowledged_serial_ = recognised_ ? own->serial : 0;
+      route_.on_acknowledged(acknowledged_serial_);
       lead_refused_ = false;
     }
     beat_ = pulse.beat;
@@ -205,6 +206,7 @@ class Control::Parts final : public platform::Network::Receiver {
     report.time_spent = tracer_.time_spent();
     report.control_messages = links_.messages();
     report.activities = tracer_.activities();
+    route_.on_report(report.serial);
     if (route_.relay() == id_) {
       relay_.gather(std::move(report), beat_.pace);
     } else {

@@ -90,3 +90,28 @@ def test_a_few_are_cut_for_good_from_many_but_not_all(separate, nodes, crew_size
         assert rig.packets_blocked() > 0
         for node in few:
             trial.clients.read(job, (0, 100), place=node)
+
+
+def absences(rig):
+    return sum(rig.data(node).with_name("log").read_text().count(" is absent: ") for node in rig.nodes)
+
+
+@pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"])
+def test_the_view_settles_though_the_coordinator_and_a_few_are_cut_from_most(separate, verdict):
+    with separate(72) as trial:
+        rig, job = trial.rig, start(trial, 0, leg_s=0.2)
+        (coordinator,) = rig.in_role("coordinator")
+        others = [node for node in rig.nodes if node != coordinator and node not in rig.etcd_nodes]
+        random.Random(72).shuffle(others)
+        few, many = [coordinator, *others[:3]], others[3:51]
+        with trial.fault(f"cut {few} from {len(many)} others"):
+            rig.block(apart(few, many), verdict)
+        job.hurry()
+        time.sleep(35)
+        trial.await_done(job)
+        at_first = absences(rig)
+        time.sleep(35)  # nodes on a detour try their gatherers again meanwhile
+        later = absences(rig) - at_first
+        print(f"called absent: {at_first} times at first, and {later} later")
+        assert later == 0
+        trial.finish(job)

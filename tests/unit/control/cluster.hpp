@@ -193,9 +193,12 @@ class Cluster final : private platform::Network::Receiver {
     return std::ranges::min(copies);
   }
 
+  void cut_one_way(NodeId from, NodeId to) {
+    world.fabric.cut(nodes[from].machine->number, nodes[to].machine->number);
+  }
   void cut(NodeId one, NodeId other) {
-    world.fabric.cut(nodes[one].machine->number, nodes[other].machine->number);
-    world.fabric.cut(nodes[other].machine->number, nodes[one].machine->number);
+    cut_one_way(one, other);
+    cut_one_way(other, one);
   }
 
   sim::World world;

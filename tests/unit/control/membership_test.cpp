@@ -99,6 +99,55 @@ TEST(Membership, OneCutLinkLosesNobody) {
   }
 }
 
+enum class Cut { both_ways, deaf, mute, with_coordinator, from_coordinator };
+
+// Three nodes are cut from two thirds of the cluster. The rest can reach both sides.
+void cut_a_few_from_most(Cluster& cluster, Cut cut, std::uint64_t seed) {
+  std::vector<NodeId> others;
+  for (std::size_t nth = 0; nth + 1 < cluster.nodes.size(); ++nth) others.push_back(cluster.other(nth));
+  std::ranges::shuffle(others, std::mt19937_64(seed));
+  std::vector<NodeId> few(others.begin(), others.begin() + 3);
+  std::vector<NodeId> most(others.end() - std::ssize(cluster.nodes) * 2 / 3, others.end());
+  if (cut == Cut::with_coordinator) few.push_back(cluster.view().coordinator);
+  if (cut == Cut::from_coordinator) most.push_back(cluster.view().coordinator);
+  for (const NodeId one : few) {
+    for (const NodeId other : most) {
+      if (cut != Cut::deaf) cluster.cut_one_way(one, other);
+      if (cut != Cut::mute) cluster.cut_one_way(other, one);
+    }
+  }
+}
+
+TEST(Membership, TheViewSettlesUnderALastingCutBetweenAFewNodesAndMost) {
+  for (const Cut cut : {Cut::both_ways, Cut::deaf, Cut::mute, Cut::with_coordinator, Cut::from_coordinator}) {
+    SCOPED_TRACE(static_cast<int>(cut));
+    Cluster cluster(72);
+    cluster.submit(1, 72, 2);
+    ASSERT_TRUE(cluster.await(1, JobState::done, 10s));
+    cut_a_few_from_most(cluster, cut, 1);
+    cluster.world.run_for(1min);
+    expect_no_view_change(cluster, 2min);
+    EXPECT_GE(cluster.present(), 68U);
+    EXPECT_EQ(cluster.status(1).state, JobState::done);
+  }
+}
+
+TEST(Membership, ANodeReturnsToItsGathererOnceACutIsMended) {
+  Cluster cluster(32);
+  const NodeId gatherer = relays_of_group(cluster.view(), 2)[0], node = gatherer + 3;
+  cluster.cut(gatherer, node);
+  cluster.world.run_for(10min);
+  cluster.world.fabric.mend_all();
+  cluster.world.run_for(5min);
+  std::set<std::size_t> addressees;
+  cluster.world.fabric.tap = [&](std::size_t from, std::size_t to, platform::Channel, Bytes&) {
+    if (from == cluster.nodes[node].machine->number) addressees.insert(to);
+    return true;
+  };
+  cluster.world.run_for(5s);
+  EXPECT_EQ(addressees, std::set{cluster.nodes[gatherer].machine->number});
+}
+
 TEST(Membership, ALeapOfTheCoordinatorsClockOrAPauseOfEveryoneAccusesNobody) {
   Cluster cluster(16);
   cluster.world.run_for(1s);
