@@ -1,6 +1,7 @@
 #include "client/client.hpp"
 
 #include <algorithm>
+#include <random>
 #include <set>
 
 #include "base/wire.hpp"
@@ -120,10 +121,29 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
     all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
     all.nodes.merge(own->nodes);
   }
+  if (all.nodes.size() < addresses->size()) add_unreached(all, id, first_shard, end_shard);
   std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
   for (const auto& [node, member] : all.nodes)
     all.several_hosts |= member.host != all.nodes.begin()->second.host;
   return all;
+}
+
+// The coordinator, and the nodes that did not answer, may be cut off from this client alone.
+void Client::add_unreached(control::Locations& reached, JobId id, std::uint32_t first_shard,
+                           std::uint32_t end_shard) {
+  constexpr std::size_t asked_max = 8;
+  std::vector<std::string> addresses;
+  for (const auto& [node, member] : reached.nodes) addresses.push_back(member.address);
+  std::ranges::shuffle(addresses, std::mt19937_64(connection_->random()));
+  addresses.resize(std::min(addresses.size(), asked_max));
+  const ask::Locate question{.job = id, .first_shard = first_shard, .end_shard = end_shard, .pass_on = true};
+  for (auto& answer : enquirer_->ask_each(addresses, question)) {
+    auto* catalog = std::get_if<control::Locations>(&answer);
+    if (catalog == nullptr) continue;
+    std::erase_if(catalog->copies, [&](const auto& copy) { return reached.nodes.contains(copy.node); });
+    reached.copies.insert(reached.copies.end(), catalog->copies.begin(), catalog->copies.end());
+    reached.nodes.merge(catalog->nodes);
+  }
 }
 
 Result<std::vector<std::string>> Client::node_addresses() {
@@ -131,6 +151,18 @@ Result<std::vector<std::string>> Client::node_addresses() {
   TW_TRY(cluster);
   std::vector<std::string> addresses;
   for (const membership::Member& member : cluster->view.members) addresses.push_back(member.address);
+  return addresses;
+}
+
+// Neighbours tend to share a cut, hence the shuffle.
+std::vector<std::string> Client::go_betweens() {
+  const auto cluster = cluster_status();
+  if (!cluster) return {};
+  std::vector<std::string> addresses;
+  for (const membership::Member& member : cluster->view.members) {
+    if (member.standing != membership::Standing::absent) addresses.push_back(member.address);
+  }
+  std::ranges::shuffle(addresses, std::mt19937_64(connection_->random()));
   return addresses;
 }
 

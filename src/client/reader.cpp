@@ -24,6 +24,8 @@ constexpr std::uint32_t several_copies_ticks = 60;  // the same, when more likel
 constexpr std::uint32_t arriving_patience = 16;     // times longer, for a holder whose bytes are arriving
 constexpr std::uint32_t answer_ticks_max = 400;
 constexpr std::uint32_t relocate_ticks = 5;
+constexpr std::uint32_t way_ticks = 20;    // of silence, before a holder is asked through another node
+constexpr std::uint32_t direct_every = 4;  // of the ways that are tried
 constexpr std::uint32_t no_progress_ticks_max = 1200;
 
 bool covers(const auto& legs, std::uint32_t leg) { return legs.first_leg <= leg && leg < legs.end_leg; }
@@ -68,13 +70,20 @@ void Reader::locate(Shards shards, const control::Locations& locations) {
   copies_ = locations.copies;
   std::erase_if(copies_, [&](const Copy& copy) { return !locations.nodes.contains(copy.node); });
   std::ranges::stable_sort(copies_, {}, &Copy::shard);
-  for (const auto& [node, member] : locations.nodes) holders_[node].peer = network_.peer(member.address);
+  for (const auto& [node, member] : locations.nodes) {
+    const platform::Peer peer = network_.peer(member.address);
+    holders_.try_emplace(node, Holder{.address = member.address, .peer = peer, .way = peer});
+  }
 
   for (Batch& batch : batches_) {
     for (Leg& leg : batch.legs) leg.denied_by.clear();
     advance(batch);
   }
   open_batches();
+}
+
+bool Reader::wants_go_betweens() const {
+  return lost_ && !go_betweens_ && ticks_since_progress_ >= patiently(way_ticks);
 }
 
 bool Reader::ready() const {
@@ -84,12 +93,7 @@ bool Reader::ready() const {
 Result<std::span<const job::Track>> Reader::take() {
   TW_CHECK(ready());
   const Batch batch = std::move(batches_.front());
-  if (!batch.complete()) {
-    return unavailable(
-        fmt::format("no node can serve trajectories {} to {} from step {} on; if the job is `repairing`, "
-                    "wait for it and read again",
-                    batch.range.first, batch.range.end - 1, job_.leg_begin(batch.first_missing())));
-  }
+  if (!batch.complete()) return tl::unexpected(failure_of(batch));
   batches_.pop_front();
   std::erase_if(calls_, [&](const auto& call) { return call.second.batch == batch.number; });
   ticks_since_progress_ = 0;
@@ -120,6 +124,25 @@ Result<std::span<const job::Track>> Reader::take() {
   const Trajectory first = std::max(range_.first, batch.range.first),
                    end = std::min(range_.end, batch.range.end);
   return std::span<const job::Track>(tracks_).subspan(first - batch.range.first, end - first);
+}
+
+Error Reader::failure_of(const Batch& batch) const {
+  const std::uint32_t leg = batch.first_missing();
+  std::vector<std::string> silent;
+  for (const Copy& copy : copies_of(batch.shard)) {
+    if (covers(copy, leg) && std::ranges::count(batch.legs[leg].denied_by, copy.node) == 0)
+      silent.push_back(holders_.at(copy.node).address);
+  }
+  const std::string why =
+      silent.empty()
+          ? "none that can be reached has them; if the job is `repairing`, wait for it and read again"
+          : fmt::format(
+                "they are on {}, but cannot be had from here, nor through other nodes; "
+                "mend the network, or read from another machine",
+                fmt::join(silent, ", "));
+  return {Error::Kind::unavailable,
+          fmt::format("no node can serve trajectories {} to {} from step {} on: {}", batch.range.first,
+                      batch.range.end - 1, job_.leg_begin(leg), why)};
 }
 
 void Reader::open_batches() {
@@ -164,17 +187,18 @@ void Reader::advance(Batch& batch) {
       lost_ = true;
       continue;
     }
-    Call call{batch.number, copy->node, leg, leg, ticks_};
+    const Holder& holder = holders_.at(copy->node);
+    Call call{batch.number, copy->node, leg, leg, ticks_, holder.way};
     while (call.end_leg < std::min<std::size_t>(copy->end_leg, batch.legs.size()) && !settled[call.end_leg]) {
       settled[call.end_leg++] = true;
     }
     calls_[next_id_] = call;
-    const platform::Peer peer = holders_.at(call.node).peer;
-    if (!store::send(network_, peer,
-                     store::ReadSlices{next_id_++, id_, batch.shard, call.first_leg, call.end_leg,
-                                       batch.first_slice, batch.end_slice})) {
-      on_broken(peer);
-    }
+    const store::ReadSlices request{
+        next_id_++, id_, batch.shard, call.first_leg, call.end_leg, batch.first_slice, batch.end_slice};
+    const bool sent = call.way == holder.peer
+                          ? store::send(network_, call.way, request)
+                          : store::send(network_, call.way, store::ReadThrough{call.node, request});
+    if (!sent) on_broken(call.way);
   }
 }
 
@@ -193,7 +217,7 @@ const Reader::Copy* Reader::choose(const Batch& batch, std::uint32_t leg) const 
     const bool asked = std::ranges::any_of(calls_, [&](const auto& entry) {
       const Call& call = entry.second;
       return call.batch == batch.number && call.node == copy.node && covers(call, leg) &&
-             call.ticks < patiently(repeat_ticks);
+             call.ticks < patiently(repeat_ticks) && entry.first >= holders_.at(call.node).way_since;
     });
     if (!asked && (best == nullptr || merit(copy) > merit(*best))) best = &copy;
   }
@@ -211,6 +235,19 @@ bool Reader::hopeless(const Batch& batch, std::uint32_t leg) const {
          patiently(copies > 1 && extent_ == Extent::prefixes ? several_copies_ticks : only_copy_ticks);
 }
 
+// The direct way has its turns too: it may be mended, and be the only one.
+void Reader::try_another_way(Holder& holder) {
+  const std::uint32_t tried = ++holder.ways_tried;
+  if (tried % direct_every == 0) {
+    holder.way = holder.peer;
+  } else if (tried % direct_every == 1 && proven_go_between_ && proven_go_between_ != holder.way) {
+    holder.way = *proven_go_between_;
+  } else {
+    holder.way = network_.peer((*go_betweens_)[go_betweens_tried_++ % go_betweens_->size()]);
+  }
+  holder.way_since = next_id_;
+}
+
 std::span<const Reader::Copy> Reader::copies_of(std::uint32_t shard) const {
   return std::ranges::equal_range(copies_, shard, {}, &Copy::shard);
 }
@@ -224,6 +261,10 @@ void Reader::on_message(store::Message message) {
   Holder& holder = holders_.at(call.mapped().node);
   holder.silent_ticks = 0;
   holder.resting = busy != nullptr;
+  holder.ways_tried = 0;
+  if (holder.way != call.mapped().way) holder.way_since = next_id_;
+  holder.way = call.mapped().way;
+  if (holder.way != holder.peer) proven_go_between_ = holder.way;
   const std::uint32_t took = std::min(ticks_ - call.mapped().made_in_tick, answer_ticks_max);
   if (slices != nullptr) answer_ticks_ = std::max(took, answer_ticks_ * 7 / 8);
 
@@ -261,7 +302,7 @@ bool Reader::intact(const Batch& batch, const store::Slices::Leg& slices) const 
 void Reader::on_broken(platform::Peer peer) {
   for (auto& [id, call] : calls_) {
     Holder& holder = holders_.at(call.node);
-    if (holder.peer != peer) continue;
+    if (call.way != peer) continue;
     holder.silent_ticks = std::max(holder.silent_ticks, patiently(suspect_ticks));
     call.ticks = std::max(call.ticks, patiently(repeat_ticks) - reconnect_ticks);
   }
@@ -273,13 +314,20 @@ void Reader::tick() {
   ++ticks_since_progress_;
   std::set<NodeId> awaited;
   for (const auto& [id, call] : calls_) awaited.insert(call.node);
+  std::set<platform::Peer> heard;  // holders may share a way, and the network tells only once
   for (const NodeId node : awaited) {
     Holder& holder = holders_.at(node);
-    holder.silent_ticks = network_.heard_from(holder.peer) ? 0 : holder.silent_ticks + 1;
+    if (network_.heard_from(holder.way)) heard.insert(holder.way);
+    holder.silent_ticks = heard.contains(holder.way) ? 0 : holder.silent_ticks + 1;
   }
   // While a holder's bytes arrive, asking again would only lengthen the queue. But a trickle is given up.
+  const bool may_go_round = go_betweens_ && !go_betweens_->empty();
   for (auto& [id, call] : calls_) {
-    if (holders_.at(call.node).silent_ticks > 0 || ticks_ % arriving_patience == 0) ++call.ticks;
+    Holder& holder = holders_.at(call.node);
+    if (holder.silent_ticks > 0 || ticks_ % arriving_patience == 0) ++call.ticks;
+    const bool in_vain =
+        call.ticks >= patiently(way_ticks) && holder.silent_ticks >= patiently(suspect_ticks);
+    if (may_go_round && in_vain && id >= holder.way_since) try_another_way(holder);
   }
   for (auto& [node, holder] : holders_) holder.resting = false;
   for (Batch& batch : batches_) advance(batch);

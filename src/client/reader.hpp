@@ -28,6 +28,11 @@ class Reader : private StoreChannel {
   std::optional<Shards> wanted() const;
   void locate(Shards shards, const control::Locations& locations);
 
+  // Whether a whole read is stuck, and would like to ask silent holders through other nodes. Once only.
+  bool wants_go_betweens() const;
+  // Their addresses, in the order to try them.
+  void use_go_betweens(std::vector<std::string> addresses) { go_betweens_ = std::move(addresses); }
+
   bool finished() const { return batches_.empty() && next_ == range_.end; }
   bool ready() const;
   // When ready: the next trajectories, valid until the next call. After an error it is of no more use.
@@ -53,10 +58,15 @@ class Reader : private StoreChannel {
     NodeId node = no_node;
     std::uint32_t first_leg = 0, end_leg = 0;
     std::uint32_t made_in_tick = 0;
+    platform::Peer way = 0;   // where it was sent
     std::uint32_t ticks = 0;  // that count against it
   };
   struct Holder {
+    std::string address;
     platform::Peer peer = 0;
+    platform::Peer way = 0;        // where its calls are sent: to `peer`, or to a go-between
+    std::uint64_t way_since = 0;   // the id of the first call to go that way
+    std::uint32_t ways_tried = 0;  // since it last answered
     std::uint32_t silent_ticks = 0;
     bool resting = false;  // it said that it was busy, and is left until the next tick
   };
@@ -71,6 +81,8 @@ class Reader : private StoreChannel {
   void advance(Batch& batch);
   const Copy* choose(const Batch& batch, std::uint32_t leg) const;
   bool hopeless(const Batch& batch, std::uint32_t leg) const;
+  Error failure_of(const Batch& batch) const;
+  void try_another_way(Holder& holder);
   std::span<const Copy> copies_of(std::uint32_t shard) const;
   // Where holders or their disks are slow, asking again would only lengthen their queues.
   std::uint32_t patiently(std::uint32_t ticks) const { return ticks + 2 * answer_ticks_; }
@@ -87,6 +99,9 @@ class Reader : private StoreChannel {
   Shards located_;
   std::vector<Copy> copies_;
   std::map<NodeId, Holder> holders_;
+  std::optional<std::vector<std::string>> go_betweens_;
+  std::size_t go_betweens_tried_ = 0;
+  std::optional<platform::Peer> proven_go_between_;  // the last to bring an answer
   std::deque<Batch> batches_;
   std::uint64_t batches_opened_ = 0;
   Trajectory next_;  // the first that is in no batch yet

@@ -42,13 +42,15 @@ Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink) c
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, range,
                 complete() ? Reader::Extent::whole : Reader::Extent::prefixes);
   while (!reader.finished()) {
-    run_until(connection, [&] { return reader.ready() || reader.wanted(); });
+    run_until(connection, [&] { return reader.ready() || reader.wanted() || reader.wants_go_betweens(); });
     if (reader.ready()) {
       const Result<std::span<const job::Track>> tracks = reader.take();
       TW_TRY(tracks);
       TW_TRY(sink(*tracks));
       // Sends the requests that `take` made, so that the holders work while the sink does.
       connection.run_until([] { return false; }, 0s);
+    } else if (reader.wants_go_betweens()) {
+      reader.use_go_betweens(client_->go_betweens());
     } else {
       const Reader::Shards shards = *reader.wanted();
       const Result<control::Locations> locations = client_->locate(status_.id, shards.first, shards.end);

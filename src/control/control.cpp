@@ -5,6 +5,7 @@
 #include "control/relay.hpp"
 #include "control/route.hpp"
 #include "control/worker.hpp"
+#include "platform/askers.hpp"
 
 namespace tidewright::control {
 
@@ -18,6 +19,7 @@ class Control::Parts final : public platform::Network::Receiver {
         watch_(platform.clock),
         links_(platform, [this](const std::string& address) { on_refused(address); }),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
+        askers_(platform.clock),
         worker_(platform.log, bulletin_, store, tracer),
         tick_alarm_(platform.clock.alarm([this] { tick(); })),
         report_alarm_(platform.clock.alarm([this] { report(true); })) {
@@ -40,6 +42,8 @@ class Control::Parts final : public platform::Network::Receiver {
       if (coordinator_) coordinator_->on_bundle(std::move(*bundle));
     } else if (auto* request = std::get_if<Request>(&*message)) {
       on_request(from, std::move(*request));
+    } else if (auto* reply = std::get_if<Reply>(&*message)) {
+      pass_back(std::move(*reply));
     }
   }
 
@@ -221,7 +225,11 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_request(platform::Peer from, Request request) {
-    const auto* locate = std::get_if<ask::Locate>(&request.question);
+    auto* locate = std::get_if<ask::Locate>(&request.question);
+    if (locate != nullptr && std::exchange(locate->pass_on, false) && hears_another_lead()) {
+      request.number = askers_.add({from, request.number});
+      return links_.send(lead_address_, std::move(request));
+    }
     if (coordinator_ && !(locate != nullptr && locate->own)) {
       // A definition never changes, and this node's copy serves even if etcd does not.
       const bool held = std::holds_alternative<ask::Definition>(request.question) &&
@@ -230,6 +238,17 @@ class Control::Parts final : public platform::Network::Receiver {
     }
     links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
                              worker_.answer(request.question, id_)});
+  }
+
+  bool hears_another_lead() {
+    return !coordinator_ && !lead_address_.empty() && watch_.now() - acknowledged_at_ < beat_.pace.silence();
+  }
+
+  void pass_back(Reply reply) {
+    const auto asker = askers_.take(reply.number);
+    if (!asker) return;
+    reply.number = asker->number;
+    links_.reply(asker->peer, std::move(reply));
   }
 
   platform::Platform platform_;
@@ -242,6 +261,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Links links_;
   Route route_;
   Relay relay_;
+  platform::Askers askers_;
   Bulletin bulletin_;
   Worker worker_;
   std::optional<Election> election_;  // once the disk's id is known

@@ -62,8 +62,9 @@ struct Locate {
   JobId job = 0;
   std::uint32_t first_shard = 0, end_shard = 0;
   bool own = false;
+  bool pass_on = false;  // to the coordinator, and its answer back
 
-  void serialize(auto& archive) { archive(job, first_shard, end_shard, own); }
+  void serialize(auto& archive) { archive(job, first_shard, end_shard, own, pass_on); }
 };
 // Answer: Accepted.
 struct Cancel {

@@ -86,6 +86,14 @@ struct ReadSlices {
   void serialize(auto& archive) { archive(id, job, shard, first_leg, end_leg, first_slice, end_slice); }
 };
 
+// "Ask that holder for me." Its answer comes back as if this node had given it.
+struct ReadThrough {
+  NodeId holder = no_node;
+  ReadSlices slices;
+
+  void serialize(auto& archive) { archive(holder, slices); }
+};
+
 struct Slices {
   struct Leg {
     std::uint32_t leg = 0;
@@ -133,7 +141,8 @@ struct Busy {
   void serialize(auto& archive) { archive(id); }
 };
 
-using Message = std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy>;
+using Message =
+    std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy, ReadThrough>;
 
 bool send(platform::Network& network, platform::Peer to, const Message& message);
 std::optional<Message> decode_message(ByteView frame);

@@ -1,6 +1,7 @@
 #include "store/store.hpp"
 
 #include "store/checkpoint_finder.hpp"
+#include "store/go_between.hpp"
 #include "store/repairer.hpp"
 #include "store/replicator.hpp"
 #include "store/scrubber.hpp"
@@ -19,7 +20,8 @@ struct Store::Parts final : platform::Network::Receiver {
         replicator(given.clock, courier, [this] { changed(); }),
         repairer(given.clock, shelf.inventory(), courier),
         finder(given, shelf),
-        server(given.network, shelf) {
+        server(given.network, shelf),
+        go_between(given.clock, given.network) {
     given.network.listen(platform::Channel::store, *this);
   }
 
@@ -43,7 +45,12 @@ struct Store::Parts final : platform::Network::Receiver {
   void handle(platform::Peer, const Fetched& fetched) { finder.on_fetched(fetched); }
   void handle(platform::Peer from, const ReadSlices& request) { server.serve(from, request); }
   void handle(platform::Peer from, const Verify& request) { server.serve(from, request); }
-  void handle(platform::Peer, const auto& /*meant_for_a_client*/) {}
+  void handle(platform::Peer from, const ReadThrough& request) {
+    if (view) go_between.pass_on(from, request, *view);
+  }
+  void handle(platform::Peer, const Slices& slices) { go_between.pass_back(slices); }
+  void handle(platform::Peer, const Busy& busy) { go_between.pass_back(busy); }
+  void handle(platform::Peer, const Verified& /*meant_for_a_client*/) {}
 
   void answer(platform::Peer to, const Ticket& ticket, Verdict verdict) {
     send(platform.network, to, Answer{ticket, shelf.log().disk().value_or(0), std::move(verdict)});
@@ -85,6 +92,7 @@ struct Store::Parts final : platform::Network::Receiver {
   Repairer repairer;
   CheckpointFinder finder;
   Server server;
+  GoBetween go_between;
 };
 
 Store::Store(platform::Platform platform) : parts_(std::make_unique<Parts>(platform)) {}

@@ -109,6 +109,22 @@ def test_a_few_are_cut_from_most_until_the_end(separate):
         assert rig.packets_blocked() > 0
 
 
+@pytest.mark.parametrize("coordinator_is", ["within_reach", "beyond_the_cut"])
+def test_a_reader_is_cut_from_most_holders(separate, coordinator_is):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.trace()
+        (coordinator,) = rig.in_role("coordinator")
+        place = rest(rig, [coordinator, *rig.etcd_nodes])[0]
+        # It must reach one of the nodes that the cluster file names, since it knows of no others.
+        near = [next(node for node in rig.etcd_nodes if node != coordinator)]
+        near += [coordinator] * (coordinator_is == "within_reach")
+        with trial.fault(f"cut {place} from all but {near}", after_done=True):
+            rig.block(apart([place], rest(rig, [place, *near])))
+        answer = trial.clients.read(job, place=place)
+        assert answer["exit"] == 0, answer["error"]
+        assert rig.packets_blocked() > 0
+
+
 @pytest.mark.parametrize("role", ["home", "coordinator", "other_group"])
 def test_flapping(separate, role):
     with separate(9) as trial:

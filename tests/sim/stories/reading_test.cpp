@@ -108,6 +108,55 @@ TEST(Reading, EtcdIsNotBlamedWhileItAnswers) {
   });
 }
 
+// Returns how many trajectories were whole.
+Result<std::size_t> read_all(client::Client& client, JobId id) {
+  const auto results = client::Results::open(client, id);
+  TW_TRY(results);
+  std::size_t whole = 0;
+  TW_TRY(results->source()({0, results->job().trajectories()}, [&](std::span<const job::Track> tracks) {
+    whole += tracks.size() - std::ranges::count(tracks, job::Ending::not_yet, &job::Track::ending);
+    return Result<>();
+  }));
+  return whole;
+}
+
+void cut_visitor_from_all_but(const Stage& stage, std::size_t reached) {
+  for (std::size_t node = 0; node < stage.cluster.size(); ++node) {
+    if (node != reached)
+      stage.world.fabric.cut(stage.world.fabric.machine_at("visitor"), stage.cluster.machine(node).number);
+  }
+}
+
+TEST(Reading, OneNodeWithinReachIsEnoughToReadADoneJob) {
+  for (const std::size_t reached : {0, 1}) {  // the coordinator, and another
+    visit(plain_scenario({"a", "b", "c", "d", "e", "f"}),
+          [=](client::Client& client, JobId id, const Stage& stage) {
+            while (client.status(id).value().state != control::JobState::done) sleep(client, 1s);
+            cut_visitor_from_all_but(stage, reached);
+            const Result<std::size_t> whole = read_all(client, id);
+            ASSERT_TRUE(whole) << whole.error().message;
+            EXPECT_EQ(*whole, 96U);
+          });
+  }
+}
+
+TEST(Reading, AReaderWithNoWayToTheHoldersNamesThemAndBlamesNoRepair) {
+  visit(plain_scenario({"a", "b", "c", "d"}), [](client::Client& client, JobId id, const Stage& stage) {
+    while (client.status(id).value().state != control::JobState::done) sleep(client, 1s);
+    const std::size_t visitor = stage.world.fabric.machine_at("visitor");
+    drop_frames(stage, [=](std::size_t from, std::size_t, platform::Channel channel, auto) {
+      return from == visitor && channel == platform::Channel::store;
+    });
+    const Result<std::size_t> whole = read_all(client, id);
+    ASSERT_FALSE(whole);
+    const control::Locations holders = client.locate(id, 0, 1).value();
+    ASSERT_GE(holders.nodes.size(), 2U);
+    for (const auto& [node, member] : holders.nodes)
+      EXPECT_NE(whole.error().message.find(member.address), std::string::npos) << whole.error().message;
+    EXPECT_EQ(whole.error().message.find("repair"), std::string::npos);
+  });
+}
+
 TEST(Reading, AJobThatWaitsForASecondCopySaysSo) {
   visit(plain_scenario({"a", "a", "a", "b"}), [](client::Client& client, JobId id, const Stage& stage) {
     // For a minute the only other host answers the coordinator, but gets no chunk.
