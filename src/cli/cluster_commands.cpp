@@ -83,6 +83,7 @@ Result<> run_node(NodeOptions options) {
     TW_TRY(started);
     etcd = std::move(*started);
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
+    options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
   }
   return node::serve(*cluster, options.data, options.settings,
                      [&](platform::Network& network) { return make_scribe(network, options.cluster_file); });

@@ -92,7 +92,9 @@ std::string table_of_nodes(const ClusterStatus& cluster) {
       row.push_back(duration_text(status.time_spent.*use));
       all.*use += status.time_spent.*use;
     }
-    row.push_back(node == cluster.view.coordinator ? "coordinator " + status.disk.fault : status.disk.fault);
+    Row remarks{node == cluster.view.coordinator ? "coordinator" : "", status.disk.fault, status.etcd_fault};
+    std::erase(remarks, "");
+    row.push_back(fmt::format("{}", fmt::join(remarks, "; ")));
   }
   const double busy = all.stepping + all.loading + all.messaging + all.storing;
   if (all.stepping == 0) return table(rows);
@@ -159,7 +161,8 @@ std::string as_json(const ClusterStatus& cluster) {
                {"control_messages", status.control_messages},
                {"held_bytes", status.disk.held_bytes},
                {"free_bytes", status.disk.free_bytes},
-               {"disk_fault", status.disk.fault}};
+               {"disk_fault", status.disk.fault},
+               {"etcd_fault", status.etcd_fault}};
     for (const auto& [name, use] : uses_of_time) entry["seconds"][name] = status.time_spent.*use;
     json["nodes"].push_back(std::move(entry));
   }
@@ -200,6 +203,7 @@ std::string as_metrics(const ClusterStatus& cluster) {
     metrics.add("node_up", labels, cluster.view.alive(node) ? 1 : 0);
     if (!cluster.view.alive(node)) continue;
     metrics.add("node_slow", labels, cluster.view.present(node) ? 0 : 1);
+    metrics.add("node_etcd_fault", labels, status.etcd_fault.empty() ? 0 : 1);
     metrics.add("node_homes", labels, status.homes);
     metrics.add("node_control_messages_total", labels, static_cast<double>(status.control_messages));
     metrics.add("node_held_bytes", labels, static_cast<double>(status.disk.held_bytes));

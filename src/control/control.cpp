@@ -11,11 +11,13 @@ namespace tidewright::control {
 
 class Control::Parts final : public platform::Network::Receiver {
  public:
-  Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer)
+  Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
+        EtcdFault etcd_fault)
       : platform_(platform),
         self_(std::move(self)),
         store_(store),
         tracer_(tracer),
+        etcd_fault_(std::move(etcd_fault)),
         watch_(platform.clock),
         links_(platform, [this](const std::string& address) { on_refused(address); }),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
@@ -209,6 +211,7 @@ class Control::Parts final : public platform::Network::Receiver {
     }
     report.time_spent = tracer_.time_spent();
     report.control_messages = links_.messages();
+    if (etcd_fault_) report.etcd_fault = etcd_fault_();
     report.activities = tracer_.activities();
     route_.on_report(report.serial);
     if (route_.relay() == id_) {
@@ -255,6 +258,7 @@ class Control::Parts final : public platform::Network::Receiver {
   membership::Member self_;
   store::Store& store_;
   Tracer& tracer_;
+  EtcdFault etcd_fault_;
 
   Watch watch_;
   LatenessMeter lateness_;
@@ -285,8 +289,9 @@ class Control::Parts final : public platform::Network::Receiver {
   std::unique_ptr<platform::Alarm> tick_alarm_, report_alarm_;
 };
 
-Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer)
-    : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer)) {}
+Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
+                 EtcdFault etcd_fault)
+    : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer, std::move(etcd_fault))) {}
 
 Control::~Control() = default;
 

@@ -2,6 +2,7 @@
 // its turn as coordinator. It speaks on Channel::control. docs/control.md describes the protocol.
 #pragma once
 
+#include <functional>
 #include <memory>
 
 #include "control/tracer.hpp"
@@ -14,8 +15,12 @@ namespace tidewright::control {
 // The store hears of a view before the tracer does, and of a stop after.
 class Control {
  public:
+  // On a node that runs a member of etcd: why that has no vote, or nothing. It is only passed on to `status`.
+  using EtcdFault = std::function<std::string()>;
+
   // Fills in the disk, incarnation and standing of `self`. Calls nothing of the tracer's before it returns.
-  Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer);
+  Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
+          EtcdFault etcd_fault = {});
   ~Control();
 
  private:

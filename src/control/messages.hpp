@@ -28,13 +28,14 @@ struct Report {
   job::TimeSpent time_spent;
   std::uint64_t control_messages = 0;
   store::DiskHealth disk;
+  std::string etcd_fault;
   std::vector<job::Activity> activities;
   std::map<JobId, Error> store_troubles;
   InventoryDelta inventory;
 
   void serialize(auto& archive) {
     archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, refused, time_spent,
-            control_messages, disk, activities, store_troubles, inventory);
+            control_messages, disk, etcd_fault, activities, store_troubles, inventory);
   }
 };
 

@@ -50,8 +50,9 @@ struct NodeStatus {
   job::TimeSpent time_spent;
   std::uint64_t control_messages = 0;  // sent and received since it started, clients' included
   store::DiskHealth disk;
+  std::string etcd_fault;  // why the member of etcd that it runs has no vote; mostly empty
 
-  void serialize(auto& archive) { archive(ready, homes, time_spent, control_messages, disk); }
+  void serialize(auto& archive) { archive(ready, homes, time_spent, control_messages, disk, etcd_fault); }
 };
 
 struct ClusterStatus {

@@ -2,6 +2,7 @@
 // threads and sockets, and the simulator's has neither.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -18,7 +19,8 @@ struct Settings {
   std::uint64_t field_memory_bytes = 256 * MiB;
   std::uint64_t particle_memory_bytes = 256 * MiB;  // for the shards that it is home to
   std::uint64_t spared_disk_bytes = 0;              // results never take them
-  std::uint32_t cores = 0;  // of the machine, which other nodes may share; 0 if unknown
+  std::uint32_t cores = 0;                  // of the machine, which other nodes may share; 0 if unknown
+  std::function<std::string()> etcd_fault;  // if it runs a member of etcd: why that has no vote, or nothing
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
 };

@@ -131,3 +131,24 @@ def test_etcd_members_return_to_disks_that_results_have_filled(separate):
             rig.await_etcd()
             trial.await_state(job, "paused")
         assert trial.clients.end(job, "delete")["exit"] == 0
+
+
+def test_status_tells_of_an_etcd_member_that_has_no_room_to_rejoin(separate):
+    with separate(4, with_disks=True) as trial:
+        rig, job = trial.rig, trial.start()
+        node = rig.etcd_nodes[-1]
+
+        def faults():
+            status = until(rig.status, "status answers")
+            return {entry["node"]: entry["etcd_fault"] for entry in status["nodes"] if entry["etcd_fault"]}
+
+        with trial.fault(f"fill the disk of {node}, and kill it"):
+            rig.disks[node].fill()
+            kill(rig.pids([node]))
+        rig.start([node])
+        until(lambda: "full" in faults().get(node, ""), "status tells why the member has no vote")
+        until(lambda: "etcd member has no vote" in rig.call("status").stdout, "the table tells too")
+        rig.disks[node].make_room()
+        rig.await_etcd()
+        until(lambda: not faults(), "status tells of no fault")
+        trial.finish(job)

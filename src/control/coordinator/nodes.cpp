@@ -110,6 +110,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   status.time_spent = report.time_spent;
   status.control_messages = report.control_messages;
   status.disk = report.disk;
+  status.etcd_fault = report.etcd_fault;
   status.homes = 0;
   for (const job::Activity& activity : report.activities) status.homes += activity.shards.size();
   return true;

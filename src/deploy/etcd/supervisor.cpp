@@ -1,6 +1,7 @@
 #include "deploy/etcd/supervisor.hpp"
 
 #include <csignal>
+#include <mutex>
 #include <random>
 #include <set>
 #include <thread>
@@ -50,6 +51,11 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
     return {};
   }
 
+  std::string fault() const override {
+    const std::scoped_lock lock(fault_mutex_);
+    return fault_;
+  }
+
  private:
   void supervise(bool trust_disk) {
     if (trust_disk && member_.sighting().log != LogEnd()) {
@@ -69,7 +75,19 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
   bool report(const Result<>& result) {
     const std::string news = result ? "our etcd member votes in a quorum" : result.error().message;
     if (news != std::exchange(last_news_, news)) log_.info("{}", news);
+    std::string fault = result ? "" : "its etcd member has no vote: " + cause_of(news);
+    const std::scoped_lock lock(fault_mutex_);
+    fault_ = std::move(fault);
     return result.has_value();
+  }
+
+  // Without room etcd starts and dies over and over, and the warden sees only that it is rejoining.
+  std::string cause_of(const std::string& news) {
+    std::error_code error;
+    const fs::space_info space = fs::space(member_.process().folder(), error);
+    if (error || space.available >= rejoining_bytes) return news;
+    return fmt::format("{}; its disk is nearly full, and it may need {} MiB free to rejoin", news,
+                       rejoining_bytes / MiB);
   }
 
   Result<std::vector<Sighting>> survey() {
@@ -113,6 +131,8 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
   std::uint64_t survey_ = std::uint64_t(std::random_device()()) << 32;  // unlike any of an earlier process
   std::map<platform::Peer, Sighting> answers_;
   std::string last_news_;
+  mutable std::mutex fault_mutex_;
+  std::string fault_;
   std::jthread thread_;  // last, so that it is joined first
 };
 

@@ -27,6 +27,9 @@ class EtcdSupervisor {
                                                        const std::filesystem::path& folder, bool trust_disk,
                                                        spdlog::logger& log);
   virtual ~EtcdSupervisor() = default;  // ends the member
+
+  // Why the member has no vote, or nothing if it has one. Any thread may ask.
+  virtual std::string fault() const = 0;
 };
 
 }  // namespace tidewright::deploy
