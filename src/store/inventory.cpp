@@ -1,5 +1,7 @@
 #include "store/inventory.hpp"
 
+#include <utility>
+
 namespace tidewright::store {
 
 Entry Entry::of(ByteView chunk, Place place) {
@@ -14,23 +16,42 @@ const Entry* Inventory::find(ChunkKey key) const {
 
 std::vector<Holding> Inventory::holdings() const {
   std::vector<Holding> all;
-  for (const auto& [key, entry] : entries_) {
-    if (all.empty() || ChunkKey{all.back().job, all.back().shard, all.back().end_leg} != key) {
-      all.push_back({.job = key.job, .shard = key.shard, .first_leg = key.leg});
-    }
-    all.back().end_leg = key.leg + 1;
-    all.back().tally = entry.tally;
-  }
+  all.reserve(runs_.size());
+  for (const auto& [last, run] : runs_) all.push_back(run);
   return all;
 }
 
 void Inventory::add(ChunkKey key, Entry entry) {
   const auto [place, added] = entries_.try_emplace(key, std::move(entry));
-  if (added) bytes_ += place->second.bytes;
+  if (!added) return;
+  bytes_ += place->second.bytes;
+
+  const auto before = key.leg > 0 ? runs_.extract({key.job, key.shard, key.leg - 1}) : Runs::node_type();
+  const std::uint32_t first_leg = before ? before.mapped().first_leg : key.leg;
+  if (const ChunkKey next{key.job, key.shard, key.leg + 1}; entries_.contains(next)) {
+    runs_.lower_bound(next)->second.first_leg = first_leg;
+  } else {
+    add_run(first_leg, key);
+  }
+}
+
+void Inventory::add_run(std::uint32_t first_leg, ChunkKey last) {
+  runs_[last] = {.job = last.job,
+                 .shard = last.shard,
+                 .first_leg = first_leg,
+                 .end_leg = last.leg + 1,
+                 .tally = entries_.at(last).tally};
 }
 
 void Inventory::remove(ChunkKey key) {
-  if (const auto removed = entries_.extract(key)) bytes_ -= removed.mapped().bytes;
+  const auto removed = entries_.extract(key);
+  if (!removed) return;
+  bytes_ -= removed.mapped().bytes;
+
+  const auto run = runs_.lower_bound(key);
+  const std::uint32_t first_leg = std::exchange(run->second.first_leg, key.leg + 1);
+  if (run->first == key) runs_.erase(run);
+  if (first_leg < key.leg) add_run(first_leg, {key.job, key.shard, key.leg - 1});
 }
 
 void Inventory::remove(JobId job) {

@@ -37,7 +37,12 @@ class Inventory {
   void remove(JobId job);
 
  private:
+  using Runs = std::map<ChunkKey, Holding>;  // by their last chunks
+
+  void add_run(std::uint32_t first_leg, ChunkKey last);
+
   std::map<ChunkKey, Entry> entries_;
+  Runs runs_;  // kept up to date, since every report asks for them and chunks are far more
   std::uint64_t bytes_ = 0;
 };
 

@@ -47,7 +47,8 @@ void Scrubber::read_next() {
   const ChunkKey key = entry->first;
   next_ = {key.job, key.shard, key.leg + 1};
   credit_bytes_ -= std::max<std::int64_t>(entry->second.bytes, read_cost_bytes_min);
-  shelf_.reread(key, [this](const auto&) { read_next(); });
+  shelf_.uncache(key);
+  shelf_.read(key, [this](const auto&) { read_next(); });
 }
 
 }  // namespace tidewright::store

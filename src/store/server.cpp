@@ -65,30 +65,40 @@ void Server::serve(platform::Peer from, const Verify& request) {
   if (verifying_ || !shelf_.checked()) return void(send(network_, from, Busy{request.id}));
   verifying_ = true;
   shelf_.audit([this, from, request](std::map<JobId, std::uint32_t> lost) {
-    verify_next(from, request.from, 0,
-                {.id = request.id, .disk = *shelf_.log().disk(), .damaged = lost[request.from.job]});
+    Verified report{.id = request.id, .disk = *shelf_.log().disk(), .damaged = lost[request.from.job]};
+    // All leave the cache before the first is read: small chunks share pages, which are then read once.
+    std::deque<ChunkKey> keys;
+    const auto& entries = shelf_.inventory().entries();
+    auto held = entries.lower_bound(request.from);
+    const auto more = [&] { return held != entries.end() && held->first.job == request.from.job; };
+    for (std::size_t bytes = 0; more() && bytes < verified_bytes_each_reply; ++held) {
+      bytes += std::max<std::size_t>(held->second.bytes, 8 * read_cost_bytes_min);
+      keys.push_back(held->first);
+      shelf_.uncache(held->first);
+    }
+    if (more()) report.next = held->first;
+    verify_next(from, std::move(keys), std::move(report));
   });
 }
 
-void Server::verify_next(platform::Peer to, ChunkKey from, std::size_t read_bytes, Verified report) {
-  const auto held = shelf_.inventory().entries().lower_bound(from);
-  const bool more = held != shelf_.inventory().entries().end() && held->first.job == from.job;
-  if (!more || read_bytes >= verified_bytes_each_reply) {
-    if (more) report.next = held->first;
+void Server::verify_next(platform::Peer to, std::deque<ChunkKey> keys, Verified report) {
+  // One that has left the inventory meanwhile was deleted, or found damaged by another reader.
+  while (!keys.empty() && shelf_.inventory().find(keys.front()) == nullptr) keys.pop_front();
+  if (keys.empty()) {
     verifying_ = false;
     return void(send(network_, to, std::move(report)));
   }
-  const ChunkKey key = held->first;
-  read_bytes += std::max<std::size_t>(held->second.bytes, 8 * read_cost_bytes_min);
-  shelf_.reread(
-      key, [this, to, key, read_bytes, report = std::move(report)](std::optional<Bytes> chunk) mutable {
-        if (chunk) {
-          report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
-        } else {
-          ++report.damaged;
-        }
-        verify_next(to, {key.job, key.shard, key.leg + 1}, read_bytes, std::move(report));
-      });
+  const ChunkKey key = keys.front();
+  keys.pop_front();
+  shelf_.read(key, [this, to, key, keys = std::move(keys),
+                    report = std::move(report)](std::optional<Bytes> chunk) mutable {
+    if (chunk) {
+      report.intact.push_back({key.shard, key.leg, load<ChunkHeader>(chunk->data()).fingerprint});
+    } else {
+      ++report.damaged;
+    }
+    verify_next(to, std::move(keys), std::move(report));
+  });
 }
 
 }  // namespace tidewright::store

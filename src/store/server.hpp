@@ -15,7 +15,7 @@ class Server {
 
  private:
   bool swamped(platform::Peer peer) const;
-  void verify_next(platform::Peer to, ChunkKey from, std::size_t read_bytes, Verified report);
+  void verify_next(platform::Peer to, std::deque<ChunkKey> keys, Verified report);
 
   platform::Network& network_;
   Shelf& shelf_;

@@ -160,11 +160,10 @@ void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
       });
 }
 
-void Shelf::reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
+void Shelf::uncache(ChunkKey key) {
   if (const Entry* entry = inventory_.find(key)) {
     platform_.disk.uncache(entry->place.file, entry->place.offset, entry->bytes);
   }
-  read(key, std::move(done));
 }
 
 void Shelf::read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,

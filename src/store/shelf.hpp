@@ -33,8 +33,8 @@ class Shelf {
 
   // A checked chunk, or nothing.
   void read(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
-  // The same, from the device and not from a cache.
-  void reread(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
+  // Makes the chunk's next read come from the device, and not from a cache.
+  void uncache(ChunkKey key);
   // Checked slices of a chunk that is in the inventory and has them, or nothing.
   void read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                    std::function<void(std::optional<Slices::Leg>)> done);

@@ -1,0 +1,40 @@
+#include "store/inventory.hpp"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+namespace tidewright::store {
+namespace {
+
+std::vector<Holding> holdings_by_walking(const Inventory& inventory) {
+  std::vector<Holding> all;
+  for (const auto& [key, entry] : inventory.entries()) {
+    if (all.empty() || ChunkKey{all.back().job, all.back().shard, all.back().end_leg} != key) {
+      all.push_back({.job = key.job, .shard = key.shard, .first_leg = key.leg});
+    }
+    all.back().end_leg = key.leg + 1;
+    all.back().tally = entry.tally;
+  }
+  return all;
+}
+
+TEST(Inventory, HoldingsAreTheRunsOfItsChunksWhateverTheOrderOfChanges) {
+  std::mt19937 random(1);
+  const auto below = [&](std::uint32_t end) { return static_cast<std::uint32_t>(random() % end); };
+  Inventory inventory;
+  for (std::uint64_t change = 0; change < 20'000; ++change) {
+    const ChunkKey key{below(2), below(3), below(8)};
+    if (below(100) == 0) {
+      inventory.remove(key.job);
+    } else if (below(3) == 0) {
+      inventory.remove(key);
+    } else {
+      inventory.add(key, {.tally = {.finished = change}});
+    }
+    ASSERT_EQ(inventory.holdings(), holdings_by_walking(inventory)) << change;
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::store
