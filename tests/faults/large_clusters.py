@@ -99,7 +99,7 @@ def absences(rig):
 @pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"])
 def test_the_view_settles_though_the_coordinator_and_a_few_are_cut_from_most(separate, verdict):
     with separate(72) as trial:
-        rig, job = trial.rig, start(trial, 0, leg_s=0.2)
+        rig, job = trial.rig, trial.start(crew_size=0, leg_s=0.2)
         (coordinator,) = rig.in_role("coordinator")
         others = [node for node in rig.nodes if node != coordinator and node not in rig.etcd_nodes]
         random.Random(72).shuffle(others)
