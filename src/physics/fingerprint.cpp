@@ -34,7 +34,7 @@ Result<Bytes> outcome_of_a_step(const job::Job& job, const Library& library) {
   TW_TRY(seed_particle(job, 0, &row, field::Edges(bricks), runner, bunch));
   TW_TRY(runner.focus_on(breeze, 0, 0, job::Windows(job).snapshots(0)));
   TW_TRY(runner.step(bunch));
-  const Result<ByteView> record = runner.record(bunch, 0);
+  const Result<ByteView> record = runner.record(bunch, field::first_lanes(1));
   TW_TRY(record);
   const Vec position = lane_of(bunch.position, 0);
   if (!is_finite(position)) return failure("a NaN has no fixed bits");

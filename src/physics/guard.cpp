@@ -97,7 +97,8 @@ bool is_stepping_out_of_library(void* context) {
 
 // A write past the end of a local array runs up the stack, towards the engine's frames. The gap takes it
 // instead. Nothing else touches the gap, so it costs neither time nor memory.
-[[gnu::noinline, gnu::no_sanitize_address]] void call_below_a_gap(void (*code)(void*), void* argument) {
+[[gnu::noinline, gnu::no_sanitize_address]] void call_below_a_gap(void (*code)(const void*),
+                                                                  const void* argument) {
   __builtin_unwind_init();  // saves the caller's registers above the gap
   std::byte gap[MiB];
   code(argument);
@@ -187,7 +188,7 @@ std::optional<Fault> Guard::fault_of_signal() const {
   }
 }
 
-std::optional<Fault> Guard::run(const int& progress, void (*code)(void*), void* argument) {
+std::optional<Fault> Guard::run(const int& progress, void (*code)(const void*), const void* argument) {
   if (!watchdog_) return catching([&] { code(argument); });
   if (this_thread.id == 0) prepare_thread();
   const auto count_call = [&] {

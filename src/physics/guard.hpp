@@ -36,9 +36,9 @@ class Guard {
   // A call is endless if `progress` keeps one value for longer than the watchdog allows.
   // The watchdog's thread reads it, so it must be stored atomically.
   template <class Code>
-  std::optional<Fault> call(const int& progress, Code code) {
+  std::optional<Fault> call(const int& progress, const Code& code) {
     return run(
-        progress, [](void* erased) { (*static_cast<Code*>(erased))(); }, &code);
+        progress, [](const void* erased) { (*static_cast<const Code*>(erased))(); }, &code);
   }
   // Cuts the time allowed to a part of the watchdog's.
   void set_patience(double part) { patience_ = part; }
@@ -56,7 +56,7 @@ class Guard {
  private:
   friend class Watchdog;
 
-  std::optional<Fault> run(const int& progress, void (*code)(void*), void* argument);
+  std::optional<Fault> run(const int& progress, void (*code)(const void*), const void* argument);
   std::optional<Fault> fault_of_signal() const;
   static void prepare_thread();
   static void on_signal(int signal, siginfo_t* info, void* context);

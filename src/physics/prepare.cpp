@@ -54,7 +54,7 @@ Result<> probe(const job::Submission& submission, Findings& findings) {
       TW_TRY(runner.focus_on(provider, 0, bricks.containing(particle->position),
                              windows.snapshots(windows.containing(particle->step))));
     }
-    TW_TRY(runner.record(bunch, 0));
+    TW_TRY(runner.record(bunch, field::first_lanes(1)));
     return {};
   };
   const Result<> first = record_one(0);

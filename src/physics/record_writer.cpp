@@ -17,6 +17,15 @@ Real canonical(Real value) {
   return std::isnan(value) ? std::numeric_limits<Real>::quiet_NaN() : value;
 }
 
+// Names are short, and calling memcmp would cost more than comparing them.
+bool same_name(std::string_view a, std::string_view b) {
+  if (a.size() != b.size() || a.size() < 4) return a == b;
+  const auto differ_at = [&](std::size_t at) { return std::memcmp(&a[at], &b[at], 4) != 0; };
+  for (std::size_t at = 0; at + 4 < a.size(); at += 4)
+    if (differ_at(at)) return false;
+  return !differ_at(a.size() - 4);
+}
+
 bool is_good_name(std::string_view name) {
   const auto is_good = [](unsigned char c) { return c >= ' ' && c != ',' && c != '"' && c != '/'; };
   return !name.empty() && name.size() < 200 && std::ranges::all_of(name, is_good);
@@ -29,13 +38,15 @@ RecordWriter::RecordWriter(const job::Job& job, Complaint& complaint)
       complaint_(complaint),
       columns_(job.physics.columns),
       defining_(columns_.empty()),
-      record_(job.record_bytes()) {}
+      record_bytes_(job.record_bytes()) {}
 
 void RecordWriter::begin() {
-  next_column_ = next_byte_ = 0;
-  if (!defining_) return;
-  columns_.clear();
-  record_.clear();
+  next_column_ = 0;
+  if (defining_) {
+    columns_.clear();
+    record_bytes_ = 0;
+  }
+  if (room_.size() < next_byte_ + record_bytes_) room_.resize(next_byte_ + record_bytes_);
 }
 
 void RecordWriter::end() {
@@ -57,23 +68,27 @@ void RecordWriter::define(job::Column column) {
   }
   if (columns_.size() == columns_max)
     complaint_.misuse(fmt::format("recorded over {} columns; use fewer", columns_max));
-  record_.resize(record_.size() + column.bytes());
+  record_bytes_ += column.bytes();
+  room_.resize(record_bytes_);
   columns_.push_back(std::move(column));
 }
 
 void RecordWriter::write(auto value) {
-  std::memcpy(&record_[next_byte_], &value, sizeof value);
+  std::memcpy(&room_[next_byte_], &value, sizeof value);
   next_byte_ += sizeof value;
   ++next_column_;
 }
 
-void RecordWriter::put_value(std::string_view name, Type type, auto value, std::string_view units) {
-  if (defining_) define({std::string(name), type, std::string(units)});
-  if (next_column_ == columns_.size() || columns_[next_column_].name != name ||
-      columns_[next_column_].type != type) {
-    complaint_.misuse(fmt::format("recorded '{:.200}' as column {}, unlike the first record; {}", name,
-                                  next_column_ + 1, same_columns));
-  }
+[[gnu::noinline]] void RecordWriter::define_or_complain(std::string_view name, Type type,
+                                                        std::string_view units) {
+  if (defining_) return define({std::string(name), type, std::string(units)});
+  complaint_.misuse(fmt::format("recorded '{:.200}' as column {}, unlike the first record; {}", name,
+                                next_column_ + 1, same_columns));
+}
+
+inline void RecordWriter::put_value(std::string_view name, Type type, auto value, std::string_view units) {
+  const job::Column* next = next_column_ < columns_.size() ? &columns_[next_column_] : nullptr;
+  if (!next || next->type != type || !same_name(next->name, name)) define_or_complain(name, type, units);
   write(value);
 }
 
@@ -90,27 +105,27 @@ void RecordWriter::put(std::string_view name, std::int32_t value, std::string_vi
   put_value(name, Type::i32, value, units);
 }
 
-void RecordWriter::put_position(const Vec& position, bool as_floats) {
+template <class Real>
+void RecordWriter::put_position_as(Type type, const Vec& position) {
+  const bool on_sphere = field_.radius > 0;
+  const auto rounded = [&](int a) { return canonical(static_cast<Real>(position[a])); };
+  const bool wraps = type == Type::f32 && on_sphere && rounded(0) == 180;
+  const Real values[3] = {wraps ? -180 : rounded(0), rounded(1), rounded(2)};
+  // Names are compared only the first time that the position comes at this place.
+  const std::pair place(next_column_, type);
+  if (known_position_ == place) {
+    for (const Real value : values) write(value);
+    return;
+  }
   static constexpr std::string_view names[2][3] = {{"x", "y", "z"}, {"lon", "lat", "z"}};
   static constexpr std::string_view degrees[2] = {"degrees_east", "degrees_north"};
-  const bool on_sphere = field_.radius > 0;
-  // Names are compared only the first time that the position comes at this place.
-  const bool known = !defining_ && known_position_ == std::pair(next_column_, as_floats);
-  const std::size_t first_column = next_column_;
-  for (int a = 0; a < 3; ++a) {
-    const auto put_one = [&](Type type, auto value) {
-      known ? write(value)
-            : put_value(names[on_sphere][a], type, value,
-                        on_sphere && a < 2 ? degrees[a] : field_.axes[a].units);
-    };
-    if (as_floats) {
-      const auto rounded = static_cast<float>(position[a]);
-      put_one(Type::f32, canonical(on_sphere && a == 0 && rounded == 180 ? -rounded : rounded));
-    } else {
-      put_one(Type::f64, canonical(position[a]));
-    }
-  }
-  if (!defining_) known_position_ = {first_column, as_floats};
+  for (int a = 0; a < 3; ++a)
+    put_value(names[on_sphere][a], type, values[a], on_sphere && a < 2 ? degrees[a] : field_.axes[a].units);
+  if (!defining_) known_position_ = place;
+}
+
+void RecordWriter::put_position(const Vec& position, bool as_floats) {
+  as_floats ? put_position_as<float>(Type::f32, position) : put_position_as<double>(Type::f64, position);
 }
 
 }  // namespace tidewright::physics

@@ -13,9 +13,11 @@ class RecordWriter final : public Recorder {
   // If the job has no columns yet, the first record defines them.
   RecordWriter(const job::Job& job, Complaint& complaint);
 
+  void clear() { next_byte_ = 0; }
   void begin();
   void end();
-  const Bytes& record() const { return record_; }
+  // Those made since clear(), one after another.
+  ByteView records() const { return {room_.data(), next_byte_}; }
   const std::vector<job::Column>& columns() const { return columns_; }
 
  private:
@@ -27,16 +29,20 @@ class RecordWriter final : public Recorder {
   void put(std::string_view name, std::int32_t value, std::string_view units) override;
   void put_position(const Vec& position, bool as_floats) override;
   void put_value(std::string_view name, Type type, auto value, std::string_view units);
+  template <class Real>
+  void put_position_as(Type type, const Vec& position);
   void write(auto value);
+  void define_or_complain(std::string_view name, Type type, std::string_view units);
   void define(job::Column column);
 
   const field::Description& field_;
   Complaint& complaint_;
   std::vector<job::Column> columns_;
   bool defining_;
-  Bytes record_;
+  std::size_t record_bytes_;
+  Bytes room_;
   std::size_t next_column_ = 0, next_byte_ = 0;
-  std::optional<std::pair<std::size_t, bool>> known_position_;  // its first column, and whether in floats
+  std::optional<std::pair<std::size_t, Type>> known_position_;  // its first column
 };
 
 }  // namespace tidewright::physics

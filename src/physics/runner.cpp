@@ -55,7 +55,7 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const Library& 
   alone_.size = 1;
 }
 
-std::optional<Runner::Trouble> Runner::call(const int& progress, auto code) {
+std::optional<Runner::Trouble> Runner::call(const int& progress, auto&& code) {
   const std::optional<Fault> fault = guard_.call(progress, code);
   if (complaint_.raised()) return Trouble{complaint_.take()};
   if (fault) return Trouble{{Kind::misuse, {.message = fault->what}}, fault->endless};
@@ -125,22 +125,30 @@ Result<> Runner::seed(Bunch& bunch) {
   return {};
 }
 
-Result<ByteView> Runner::record(const Bunch& bunch, int lane) {
+Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
   field_.for_records();
-  const auto write = [&] {
-    writer_.begin();
-    entry_.record(physics_, bunch, lane, field_, writer_);
-    writer_.end();
+  const auto write = [&](LaneMask rest) {
+    return call(recording_, [&] {
+      for (writer_.clear(); rest != 0 && !complaint_.raised(); rest &= rest - 1) {
+        std::atomic_ref(recording_).store(std::countr_zero(rest), std::memory_order_relaxed);
+        writer_.begin();
+        entry_.record(physics_, bunch, recording_, field_, writer_);
+        writer_.end();
+      }
+    });
   };
-  auto trouble = call(no_progress, write);
-  if (!trouble && !trusted_ && record_checks_.is_due(16)) {
-    first_record_ = writer_.record();
-    trouble = call(no_progress, write);
-    if (!trouble && first_record_ != writer_.record())
-      return tl::unexpected(blame(bunch, lane, "record", differs));
+  const bool checks = !trusted_ && record_checks_.is_due(16);
+  auto trouble = write(lanes);
+  if (checks && !trouble) {
+    first_records_.assign(writer_.records().begin(), writer_.records().end());
+    trouble = write(lanes);
   }
-  if (trouble) return tl::unexpected(error_of(*trouble, bunch, lane, "record"));
-  return writer_.record();
+  if (trouble) return tl::unexpected(error_of(*trouble, bunch, recording_, "record"));
+  const ByteView records = writer_.records();
+  if (!checks || std::ranges::equal(first_records_, records)) return records;
+  const std::size_t same_bytes = std::ranges::mismatch(records, first_records_).in1 - records.begin();
+  for (std::size_t same = same_bytes / job_.record_bytes(); same > 0; --same) lanes &= lanes - 1;
+  return tl::unexpected(blame(bunch, std::countr_zero(lanes), "record", differs));
 }
 
 // After trouble, bunch.current says whose it was, if that is known.

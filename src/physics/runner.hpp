@@ -29,8 +29,8 @@ class Runner {
   void let_go() { sampler_.let_go(); }
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
   Result<field::LaneMask> step(Bunch& bunch);
-  // The view lasts until the next record.
-  Result<ByteView> record(const Bunch& bunch, int lane);
+  // Returns a record for each of these lanes, from the first up. The view lasts until the next call.
+  Result<ByteView> record(const Bunch& bunch, field::LaneMask lanes);
   void clear_padding(Bunch& bunch, int lane) const { entry_.clear_padding(bunch.state(lane)); }
 
   Error blame(const Bunch& bunch, int lane, std::string_view function, std::string_view what) const;
@@ -55,7 +55,7 @@ class Runner {
     int gap_ = 0, left_ = 0;
   };
 
-  std::optional<Trouble> call(const int& progress, auto code);
+  std::optional<Trouble> call(const int& progress, auto&& code);
   Error error_of(const Trouble& trouble, const Bunch& bunch, int lane, std::string_view function) const;
   std::optional<Trouble> try_step(Bunch& bunch, int restarts, field::LaneMask& missing);
   Result<bool> step_alone(const Bunch& bunch, int lane);
@@ -79,9 +79,10 @@ class Runner {
   FencedMemory memory_;               // of the physics
   void* physics_ = nullptr;
 
-  Bunch before_;  // the outcomes as the step began
-  Bunch alone_;   // one particle, for a call that is repeated
-  Bytes first_record_;
+  Bunch before_;       // the outcomes as the step began
+  Bunch alone_;        // one particle, for a call that is repeated
+  int recording_ = 0;  // the lane; the watchdog reads it too
+  Bytes first_records_;
   Schedule seed_checks_, step_checks_, record_checks_;
   unsigned steps_checked_ = 0;
   double patience_ = 1;

@@ -47,6 +47,20 @@ struct Stage {
   return due & field::first_lanes(bunch.size);
 }
 
+// The lanes of a mask, from the first up.
+class EachLane {
+ public:
+  explicit EachLane(LaneMask lanes) : rest_(lanes) {}
+  EachLane begin() const { return *this; }
+  static EachLane end() { return EachLane(0); }
+  int operator*() const { return std::countr_zero(rest_); }
+  void operator++() { rest_ &= rest_ - 1; }
+  bool operator==(const EachLane&) const = default;
+
+ private:
+  LaneMask rest_;
+};
+
 // A visit's time. While rounds are quick, the clock is read only now and then.
 class Stint {
  public:
@@ -82,8 +96,10 @@ class BatchStepper final : public Stepper {
         kernels_(field::kernels_for(stage.set)),
         runner_(job_, stage.bricks, *stage.library, stage.set),
         bunch_(stage.library->entry().state_size, batch_size_max),
-        packed_(job_.particle_bytes()),
-        waiting_(job_.particle_bytes()) {}
+        particle_bytes_(job_.particle_bytes()),
+        record_bytes_(job_.record_bytes()),
+        packed_(particle_bytes_ * batch_size_max),
+        waiting_(particle_bytes_) {}
 
   Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
     TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
@@ -100,10 +116,11 @@ class BatchStepper final : public Stepper {
 
   Result<std::uint64_t> advance(const Visit& visit, field::BrickProvider& bricks, Outlet& outlet) override {
     TW_CHECK(visit.window < stage_.windows.count() && visit.brick < stage_.bricks.count() &&
-             visit.member < job_.field.members && visit.particles.size() % packed_.size() == 0);
+             visit.member < job_.field.members && visit.particles.size() % particle_bytes_ == 0);
     TW_TRY(start());
     visit_ = visit;
     outlet_ = &outlet;
+    window_begin_ = stage_.windows.begin(visit.window);
     window_end_ = stage_.windows.end(visit.window);
     bunch_.size = 0;
     bunch_.seed = job_.seeding.seed;
@@ -124,6 +141,9 @@ class BatchStepper final : public Stepper {
     Step release;          // if it had taken no step when it came here
     Step leg_end;
     Step next_record;
+  };
+  struct Stops {
+    Step after, leg_end, next_record;
   };
   static constexpr Step never = ~Step{0};
 
@@ -157,15 +177,8 @@ class BatchStepper final : public Stepper {
       TW_TRY(missing);
       steps += bunch_.size - (*missing != 0 ? std::popcount(*missing) : 0);
       const LaneMask outside = kernels_.outside(bunch_.size, bunch_.position, low, high);
-      LaneMask due = *missing | outside | tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
-      while (due != 0) {  // from the last lane down, since the last may move into a gap
-        const int lane = std::bit_width(due) - 1;
-        due ^= LaneMask{1} << lane;
-        const Result<bool> stays =
-            *missing >> lane & 1 ? end_as_missing(lane) : attend(lane, outside >> lane & 1);
-        TW_TRY(stays);
-        if (!*stays) TW_TRY(refill(lane));
-      }
+      const LaneMask due = *missing | outside | tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
+      if (due != 0) TW_TRY(attend(due, *missing, outside));
       if (stint.is_over()) put_off_the_rest();
     }
     return steps;
@@ -183,7 +196,7 @@ class BatchStepper final : public Stepper {
                                  header.step, visit_.member));
     }
     const Step begins = std::min(header.step, timeline.steps - 1);
-    if (begins < stage_.windows.begin(visit_.window) || begins >= window_end_) {
+    if (begins < window_begin_ || begins >= window_end_) {
       outlet_->depart(stage_.windows.containing(begins), stage_.bricks.containing(header.position), particle);
       return false;
     }
@@ -193,20 +206,24 @@ class BatchStepper final : public Stepper {
     bunch_.id[lane] = id;
     bunch_.step[lane] = header.step;
     bunch_.stopped[lane] = false;
-    if (bunch_.state_size() > 0)
-      std::memcpy(bunch_.state(lane), &particle[sizeof header], bunch_.state_size());
+    copy_small(particle.subspan(sizeof header, bunch_.state_size()), bunch_.state(lane));
+    if (last_stops_.after != header.step) {
+      last_stops_ = {header.step, job_.leg_end(begins / job_.plan.leg_steps),
+                     (header.step / timeline.record_every + 1) * timeline.record_every};
+    }
     tickets_[lane] = {.home = header.home,
                       .journey = static_cast<std::uint8_t>(header.flags & ParticleHeader::journey),
                       .release = header.flags & ParticleHeader::at_release ? header.step : never,
-                      .leg_end = job_.leg_end(begins / job_.plan.leg_steps),
-                      .next_record = (header.step / timeline.record_every + 1) * timeline.record_every};
+                      .leg_end = last_stops_.leg_end,
+                      .next_record = last_stops_.next_record};
     plan_ahead(lane);
 
     const Ending ending = header.flags & ParticleHeader::stopped_by_seed ? Ending::stopped
                           : header.step == timeline.steps                ? Ending::reached_end
                                                                          : Ending::not_yet;
-    if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(lane, ending));
-    if (ending != Ending::not_yet) outlet_->arrive(pack(header_of(lane, ending), lane));
+    endings_[lane] = ending;
+    if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(LaneMask{1} << lane));
+    if (ending != Ending::not_yet) outlet_->arrive(pack(lane));
     return ending == Ending::not_yet;
   }
 
@@ -214,48 +231,78 @@ class BatchStepper final : public Stepper {
     until_[lane] = std::min({tickets_[lane].next_record, tickets_[lane].leg_end, window_end_});
   }
 
-  // After a step that may have ended at a record or at some edge. Says whether the particle stays.
-  // Unless it is `outside`, it is in the brick's interior.
-  Result<bool> attend(int lane, bool outside) {
-    Vec position = lane_of(bunch_.position, lane);
-    if (!is_finite(position)) {
-      --bunch_.step[lane];
-      return tl::unexpected(
-          runner_.blame(bunch_, lane, "step",
-                        fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", "))));
+  // After a step that, for the `due` lanes, may have ended at a record or at some edge. Those that are not
+  // `outside` are in the brick's interior. Often all lanes are due at once, so each pass takes them all: the
+  // physics is called once, and no bytes are read back just after they were written, which would stall.
+  Result<> attend(LaneMask due, LaneMask missing, LaneMask outside) {
+    LaneMask recorded = 0, leaving = 0;
+    for (const int lane : EachLane(due)) {
+      const LaneMask bit = LaneMask{1} << lane;
+      if (outside & ~missing & bit && !is_finite(lane_of(bunch_.position, lane))) return blame_position(lane);
+      if (missing & bit ? end_as_missing(lane) : settle(lane, outside & bit)) recorded |= bit;
     }
-    const bool in_domain = !outside || stage_.edges.settle(position);
-    set_lane(bunch_.position, lane, position);
-    Ticket& ticket = tickets_[lane];
+    if (recorded != 0) TW_TRY(record(recorded));
+
+    Lanes<field::BrickIndex> bricks;
+    for (const int lane : EachLane(due)) {
+      const bool goes_on = !goes_home(lane);
+      bricks[lane] = goes_on && outside >> lane & 1 ? stage_.bricks.containing(lane_of(bunch_.position, lane))
+                                                    : visit_.brick;
+      if (goes_on && bricks[lane] == visit_.brick && bunch_.step[lane] < window_end_) continue;
+      leaving |= LaneMask{1} << lane;
+      pack(lane);
+    }
+    while (leaving != 0) {  // from the last lane down, since the last may move into a gap
+      const int lane = std::bit_width(leaving) - 1;
+      leaving ^= LaneMask{1} << lane;
+      if (goes_home(lane))
+        outlet_->arrive(packed(lane));
+      else
+        outlet_->depart(visit_.window + (bunch_.step[lane] < window_end_ ? 0 : 1), bricks[lane],
+                        packed(lane));
+      TW_TRY(refill(lane));
+    }
+    return {};
+  }
+
+  Result<> blame_position(int lane) {
+    --bunch_.step[lane];
+    const Vec position = lane_of(bunch_.position, lane);
+    return tl::unexpected(
+        runner_.blame(bunch_, lane, "step",
+                      fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", "))));
+  }
+
+  // Finds whether the particle has ended. Says whether it is to be recorded.
+  bool settle(int lane, bool outside) {
+    bool in_domain = true;
+    if (outside) {
+      Vec position = lane_of(bunch_.position, lane);
+      in_domain = stage_.edges.settle(position);
+      set_lane(bunch_.position, lane, position);
+    }
     const Step step = bunch_.step[lane];
-    const Ending ending = !in_domain                    ? Ending::left_domain
-                          : bunch_.stopped[lane]        ? Ending::stopped
-                          : step == job_.timeline.steps ? Ending::reached_end
-                                                        : Ending::not_yet;
-    if (ending != Ending::not_yet || step == ticket.next_record) {
-      TW_TRY(record(lane, ending));
-      ticket.next_record += job_.timeline.record_every;
-      plan_ahead(lane);
-    }
-    if (ending != Ending::not_yet || step == ticket.leg_end) {
-      outlet_->arrive(pack(header_of(lane, ending), lane));
-      return false;
-    }
-    const field::BrickIndex brick = outside ? stage_.bricks.containing(position) : visit_.brick;
-    if (brick == visit_.brick && step < window_end_) return true;
-    outlet_->depart(visit_.window + (step < window_end_ ? 0 : 1), brick,
-                    pack(header_of(lane, Ending::not_yet), lane));
-    return false;
+    endings_[lane] = !in_domain                    ? Ending::left_domain
+                     : bunch_.stopped[lane]        ? Ending::stopped
+                     : step == job_.timeline.steps ? Ending::reached_end
+                                                   : Ending::not_yet;
+    if (endings_[lane] == Ending::not_yet && step != tickets_[lane].next_record) return false;
+    tickets_[lane].next_record += job_.timeline.record_every;
+    plan_ahead(lane);
+    return true;
   }
 
   // The runner has put back its position and State, and here its clock is put back.
-  Result<bool> end_as_missing(int lane) {
+  // Says whether it is to be recorded.
+  bool end_as_missing(int lane) {
     const Step step = --bunch_.step[lane];
     bunch_.time[lane] = job_.timeline.time_at(step);
-    const bool recorded = step == tickets_[lane].release || step % job_.timeline.record_every == 0;
-    if (!recorded) TW_TRY(record(lane, Ending::missing_data));
-    outlet_->arrive(pack(header_of(lane, Ending::missing_data), lane));
-    return false;
+    endings_[lane] = Ending::missing_data;
+    return step != tickets_[lane].release && step % job_.timeline.record_every != 0;
+  }
+
+  bool goes_home(int lane) const {
+    return endings_[lane] != Ending::not_yet || bunch_.step[lane] == tickets_[lane].leg_end;
   }
 
   Result<> refill(int lane) {
@@ -270,43 +317,58 @@ class BatchStepper final : public Stepper {
     bunch_.copy_outcome(bunch_, last, lane);
     tickets_[lane] = tickets_[last];
     until_[lane] = until_[last];
+    endings_[lane] = endings_[last];
     return {};
   }
 
   void put_off_the_rest() {
-    for (int lane = 0; lane < bunch_.size; ++lane) {
-      outlet_->depart(visit_.window, visit_.brick, pack(header_of(lane, Ending::not_yet), lane));
-    }
+    for (int lane = 0; lane < bunch_.size; ++lane) outlet_->depart(visit_.window, visit_.brick, pack(lane));
     bunch_.size = 0;
     while (!waiting_.empty()) outlet_->depart(visit_.window, visit_.brick, waiting_.take());
   }
 
-  Result<> record(int lane, Ending ending) {
-    return runner_.record(bunch_, lane).map([&](ByteView values) {
-      outlet_->record(header_of(lane, ending), values);
+  Result<> record(LaneMask lanes) {
+    return runner_.record(bunch_, lanes).map([&](ByteView records) {
+      for (const int lane : EachLane(lanes)) {
+        outlet_->record(header_of(lane), records.first(record_bytes_));
+        records = records.subspan(record_bytes_);
+      }
     });
   }
 
-  ParticleHeader header_of(int lane, Ending ending) const {
+  [[gnu::always_inline]] ParticleHeader header_of(int lane) const {
     const Step step = bunch_.step[lane];
     return {.position = lane_of(bunch_.position, lane),
             .trajectory = bunch_.first_trajectory + bunch_.id[lane],
             .step = step,
             .home = tickets_[lane].home,
-            .ending = ending,
+            .ending = endings_[lane],
             .flags = static_cast<std::uint8_t>(
                 tickets_[lane].journey | (step == tickets_[lane].release ? ParticleHeader::at_release : 0))};
   }
 
-  // The travelling form. The view lasts until the next is packed.
-  ByteView pack(const ParticleHeader& header, int lane) {
-    std::memcpy(packed_.data(), &header, sizeof header);
+  // Puts the particle's travelling form in its lane's place.
+  ByteView pack(int lane) { return pack(header_of(lane), lane); }
+  [[gnu::always_inline]] ByteView pack(const ParticleHeader& header, int lane) {
+    std::byte* place = &packed_[lane * particle_bytes_];
+    // Field by field: a copy of the whole would be put together on the stack first, and stall.
+    const auto put = [&](std::size_t offset, auto value) {
+      std::memcpy(place + offset, &value, sizeof value);
+    };
+    for (int a = 0; a < 3; ++a)
+      put(offsetof(ParticleHeader, position) + a * sizeof(double), header.position[a]);
+    put(offsetof(ParticleHeader, trajectory), header.trajectory);
+    put(offsetof(ParticleHeader, step), header.step);
+    put(offsetof(ParticleHeader, home), header.home);
+    put(offsetof(ParticleHeader, ending), header.ending);
+    put(offsetof(ParticleHeader, flags), header.flags);
     if (bunch_.state_size() > 0) {
       runner_.clear_padding(bunch_, lane);
-      std::memcpy(&packed_[sizeof header], bunch_.state(lane), bunch_.state_size());
+      copy_small({bunch_.state(lane), bunch_.state_size()}, place + sizeof header);
     }
-    return packed_;
+    return packed(lane);
   }
+  ByteView packed(int lane) const { return {&packed_[lane * particle_bytes_], particle_bytes_}; }
 
   const Stage& stage_;
   const job::Job& job_;
@@ -316,12 +378,15 @@ class BatchStepper final : public Stepper {
   Bunch bunch_;
   alignas(64) Lanes<Step> until_{};  // the next step at which a lane needs attention, wherever it is
   Lanes<Ticket> tickets_{};
-  Bytes packed_;
+  Lanes<Ending> endings_{};
+  const std::size_t particle_bytes_, record_bytes_;
+  Bytes packed_;  // a place for each lane
 
   Visit visit_;
   LineUp waiting_;
   Outlet* outlet_ = nullptr;
-  Step window_end_ = 0;
+  Step window_begin_ = 0, window_end_ = 0;
+  Stops last_stops_{.after = never};  // most particles of a visit board at the same step
 };
 
 class LoadedProgram final : public Program {

@@ -1,36 +1,59 @@
 #include "traversal/bins.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidewright::traversal {
+namespace {
 
-Bins::Bin& Bins::open(std::uint64_t key) {
-  if (open_ == bins_.size()) bins_.emplace_back();
-  bins_[open_].key = key;
-  std::size_t first_unlisted = open_++;
-  if (2 * open_ > table_.size()) {
+constexpr std::size_t first_room_bytes = KiB / 2;
+constexpr std::size_t full_room_bytes = 32 * KiB;  // growing copies a bin, so beyond this another is opened
+constexpr std::size_t page_bytes = 128 * KiB;
+constexpr std::size_t spare_pages_max = 4;
+
+}  // namespace
+
+Bins::Bin& Bins::make_room(std::uint64_t key, std::size_t size) {
+  const std::uint32_t entry = entry_for(key);
+  if (entry == 0) return open(key, std::max(size, first_room_bytes));
+  Bin& bin = bins_[entry - 1];
+  if (bin.room >= full_room_bytes) return open(key, std::max(size, full_room_bytes));
+  bin.room = std::max(std::min(4 * bin.room, full_room_bytes), bin.used + size);
+  bin.place = static_cast<std::byte*>(std::memcpy(allocate(bin.room), bin.place, bin.used));
+  return bin;
+}
+
+Bins::Bin& Bins::open(std::uint64_t key, std::size_t room) {
+  bins_.push_back({key, allocate(room), 0, room});
+  std::size_t first_unlisted = bins_.size() - 1;
+  if (2 * bins_.size() > table_.size()) {
     table_.assign(4 * table_.size(), 0);
     first_unlisted = 0;
   }
-  for (std::size_t bin = first_unlisted; bin < open_; ++bin) {
-    std::size_t place = place_of(bins_[bin].key);
-    while (table_[place] != 0) place = (place + 1) & (table_.size() - 1);
-    table_[place] = static_cast<std::uint32_t>(bin + 1);
-  }
-  return bins_[open_ - 1];
+  for (std::size_t bin = first_unlisted; bin < bins_.size(); ++bin)
+    entry_for(bins_[bin].key) = static_cast<std::uint32_t>(bin + 1);
+  return bins_.back();
 }
 
-// In time every bin would grow as large as the largest, so what is far more than was used is let go.
-void Bins::clear() {
-  std::size_t used = 0, kept = 0;
-  for (Bin& bin : bins_) {
-    used += std::exchange(bin.used, 0);
-    kept += bin.room.size();
+std::byte* Bins::allocate(std::size_t size) {
+  while (unused_.size() < size) {
+    if (pages_begun_ == pages_.size()) {
+      const std::size_t bytes = std::max(size, page_bytes);
+      pages_.push_back({std::make_unique_for_overwrite<std::byte[]>(bytes), bytes});
+    }
+    const Page& page = pages_[pages_begun_++];
+    unused_ = {page.bytes.get(), page.size};
   }
-  open_ = 0;
+  std::byte* place = unused_.data();
+  unused_ = unused_.subspan(size);
+  return place;
+}
+
+void Bins::clear() {
+  pages_.resize(std::min(pages_.size(), pages_begun_ + spare_pages_max));
+  pages_begun_ = 0;
+  unused_ = {};
+  bins_.clear();
   std::ranges::fill(table_, 0);
-  if (kept > 2 * used + 512 * KiB) *this = {};
 }
 
 }  // namespace tidewright::traversal

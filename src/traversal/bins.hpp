@@ -1,5 +1,5 @@
 // Bytes sorted into bins by a key as they are made, so that the event loop handles whole parcels.
-// The bins' memory is used again after `clear`.
+// All the bins lie in a few pages, which are used again after `clear` and so stay in the processor's cache.
 #pragma once
 
 #include <cstdint>
@@ -12,49 +12,49 @@ class Bins {
  public:
   struct Bin {
     std::uint64_t key = 0;
-    Bytes room;  // longer than the contents, since growing a vector by one item is slow
-    std::size_t used = 0;
+    std::byte* place = nullptr;
+    std::size_t used = 0, room = 0;
 
-    ByteView contents() const { return {room.data(), used}; }
+    ByteView contents() const { return {place, used}; }
   };
 
-  void add(std::uint64_t key, ByteView item) {
-    std::memcpy(extend(key, item.size()), item.data(), item.size());
-  }
-  void add(std::uint64_t key, const auto& head, ByteView body) {
-    std::byte* item = extend(key, sizeof head + body.size());
-    std::memcpy(item, &head, sizeof head);
-    std::memcpy(item + sizeof head, body.data(), body.size());
+  void add(std::uint64_t key, ByteView item) { copy_small(item, extend(key, item.size())); }
+  // Returns room for one item, which the caller fills before it adds another.
+  std::byte* extend(std::uint64_t key, std::size_t size) {
+    std::uint32_t& entry = entry_for(key);
+    Bin& bin = entry != 0 && has_room(bins_[entry - 1], size) ? bins_[entry - 1] : make_room(key, size);
+    bin.used += size;
+    __builtin_prefetch(bin.place + bin.used + 64, 1);
+    return bin.place + bin.used - size;
   }
   void clear();
 
-  // In the order opened.
-  const Bin* begin() const { return bins_.data(); }
-  const Bin* end() const { return bins_.data() + open_; }
+  // In the order opened. A key with many items has several bins.
+  auto begin() const { return bins_.begin(); }
+  auto end() const { return bins_.end(); }
 
  private:
-  std::byte* extend(std::uint64_t key, std::size_t size) {
-    Bin& bin = find(key);
-    bin.used += size;
-    if (bin.used > bin.room.size()) bin.room.resize(bin.used + bin.used / 4 + KiB / 2);
-    return &bin.room[bin.used - size];
-  }
+  struct Page {
+    std::unique_ptr<std::byte[]> bytes;
+    std::size_t size;
+  };
 
-  Bin& find(std::uint64_t key) {
-    for (std::size_t place = place_of(key);; place = (place + 1) & (table_.size() - 1)) {
-      if (table_[place] == 0) return open(key);
-      if (Bin& bin = bins_[table_[place] - 1]; bin.key == key) return bin;
+  static bool has_room(const Bin& bin, std::size_t size) { return bin.used + size <= bin.room; }
+  std::uint32_t& entry_for(std::uint64_t key) {
+    for (std::size_t place = key * 0x9e3779b97f4a7c15 >> 40;; ++place) {
+      std::uint32_t& entry = table_[place & (table_.size() - 1)];
+      if (entry == 0 || bins_[entry - 1].key == key) return entry;
     }
   }
-
-  std::size_t place_of(std::uint64_t key) const {
-    return (key * 0x9e3779b97f4a7c15 >> 40) & (table_.size() - 1);
-  }
-  Bin& open(std::uint64_t key);
+  Bin& make_room(std::uint64_t key, std::size_t size);
+  Bin& open(std::uint64_t key, std::size_t room);
+  std::byte* allocate(std::size_t size);
 
   std::vector<Bin> bins_;
-  std::size_t open_ = 0;
-  std::vector<std::uint32_t> table_ = std::vector<std::uint32_t>(64);  // 1 + a bin's index, or 0
+  std::vector<std::uint32_t> table_ = std::vector<std::uint32_t>(64);  // 1 + the key's last bin, or 0
+  std::vector<Page> pages_;
+  std::size_t pages_begun_ = 0;
+  std::span<std::byte> unused_;  // of the last page begun
 };
 
 }  // namespace tidewright::traversal

@@ -31,8 +31,9 @@ Task::Effort Work::run() {
 }
 
 void Work::record(const ParticleHeader& particle, ByteView values) {
-  bench->records.add(particle.home, ledger::RecordHeader{particle.trajectory, particle.step, particle.flags},
-                     values);
+  std::byte* item = bench->records.extend(particle.home, sizeof(ledger::RecordHeader) + values.size());
+  new (item) ledger::RecordHeader{particle.trajectory, particle.step, particle.flags};
+  copy_small(values, item + sizeof(ledger::RecordHeader));
 }
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
