@@ -91,7 +91,7 @@ Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
   std::byte* kept = heaps_.back().data() + heaps_.back().size() - heap_room_;
   __builtin_prefetch(kept + 128, 1);
   std::memcpy(kept, &index, sizeof index);
-  std::memcpy(kept + sizeof index, values.data(), record_bytes_);
+  copy_small(values, kept + sizeof index);
   heap_room_ -= size;
   filled_[index] = true;
   ++records_;
@@ -105,8 +105,8 @@ void Leg::sort_heaps() {
   constexpr std::size_t index_bytes = sizeof(std::uint32_t);
   for (const Bytes& heap : std::exchange(heaps_, {}))
     for (std::size_t at = 0; at < heap.size(); at += index_bytes + record_bytes_)
-      std::memcpy(&values_[load<std::uint32_t>(&heap[at]) * record_bytes_], &heap[at + index_bytes],
-                  record_bytes_);
+      copy_small({&heap[at + index_bytes], record_bytes_},
+                 &values_[load<std::uint32_t>(&heap[at]) * record_bytes_]);
 }
 
 void Leg::expect(std::size_t i) const {
@@ -137,7 +137,7 @@ Leg::Verdict Leg::take_arrival(std::size_t i, ByteView particle) {
 
 void Leg::arrive(std::size_t i, ByteView particle) {
   if (arrived_++ == 0) ends_->resize(starts_->size());
-  std::memcpy(&(*ends_)[i * particle_bytes_], particle.data(), particle_bytes_);
+  copy_small(particle, &(*ends_)[i * particle_bytes_]);
   accounts_[i].stage = Stage::arrived;
 }
 

@@ -159,7 +159,7 @@ ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key) {
       std::min<std::size_t>(range.size() * (leg_steps / job.timeline.record_every + 1),
                             job::chunk_bytes_max / (job.record_bytes() + 1));
   steps_.reserve(likely_records);
-  values_.reserve(likely_records * job.record_bytes());
+  values_.resize(likely_records * job.record_bytes());
 }
 
 void ChunkBuilder::add(Trajectory trajectory, Step step, ByteView values) {
@@ -167,8 +167,10 @@ void ChunkBuilder::add(Trajectory trajectory, Step step, ByteView values) {
   TW_CHECK(steps_.empty() || trajectory > latest_ || (trajectory == latest_ && step > steps_.back()));
   latest_ = trajectory;
   ++counts_[trajectory - header_.first];
+  const std::size_t used = steps_.size() * values.size();
+  if (used + values.size() > values_.size()) values_.resize(used + used / 4 + values.size());
+  copy_small(values, values_.data() + used);
   steps_.push_back(step);
-  append(values_, values);
 }
 
 SharedBytes ChunkBuilder::seal(const Checkpoint& checkpoint) && {
@@ -177,7 +179,7 @@ SharedBytes ChunkBuilder::seal(const Checkpoint& checkpoint) && {
   TW_CHECK(checkpoint.particles.size() == counts_.size() * particle_bytes);
 
   Bytes chunk(front_bytes(header_));
-  chunk.reserve(chunk.size() + values_.size() + checkpoint.particles.size());
+  chunk.reserve(chunk.size() + steps_.size() * format.record_bytes + checkpoint.particles.size());
   std::vector<std::uint32_t> offsets = {static_cast<std::uint32_t>(chunk.size())};
   std::size_t index = 0, record = 0;
   for (std::uint32_t number = 0; number < header_.slices; ++number) {

@@ -79,7 +79,7 @@ class ChunkBuilder {
   ChunkHeader header_;
   std::vector<std::uint32_t> counts_;  // of records, by trajectory
   std::vector<Step> steps_;
-  Bytes values_;
+  Bytes values_;  // longer than the records, since growing a vector by one is slow
   Trajectory latest_ = 0;
 };
 
