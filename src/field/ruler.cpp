@@ -20,11 +20,28 @@ Ruler::Ruler(const Axis& axis, bool is_longitude)
   offset = fixed_point_zero - low * scale;
   fixed_min = fixed_point_zero - (periodic ? 0x1p19 : 0);
   fixed_max = fixed_point_zero + (periodic ? 0x1p19 : cells) - 0x1p-32;
+  if (!even) tabulate();
   if (is_longitude || (periodic && (!even || std::abs(low) > axis.period))) {
     turn = periodic ? axis.period : 360;
     per_turn = 1 / turn;
     middle = (low + high) / 2;
   }
+}
+
+void Ruler::tabulate() {
+  for (std::int32_t cell = 0; cell < cells; ++cell) {
+    const double width = point(cell + 1) - points[cell];
+    per_widths_.push_back(width > 0 ? 1 / width : 0);
+  }
+  stretches_per_unit_ = std::isfinite(4 * scale) ? 4 * scale : 0;
+  first_searched_.resize(stretch_of(high) + 1);
+  std::int32_t cell = 0;
+  for (std::size_t stretch = 0; stretch < first_searched_.size(); ++stretch) {
+    first_searched_[stretch] = cell;
+    while (cell + 1 < cells && stretch_of(points[cell + 1]) <= stretch) ++cell;
+    cells_searched_ = std::max(cells_searched_, cell - first_searched_[stretch] + 1);
+  }
+  for (std::int32_t& first : first_searched_) first = std::min(first, cells - cells_searched_);
 }
 
 Place Ruler::locate_centred(double x) const {
@@ -43,18 +60,13 @@ Place Ruler::locate_centred(double x) const {
 }
 
 std::int32_t Ruler::search(double x) const {
-  std::int32_t first = 0;
-  for (std::int32_t count = cells; count > 1;) {  // without branches, which would be mispredicted
+  std::int32_t first = first_searched_[std::min(stretch_of(x), first_searched_.size() - 1)];
+  for (std::int32_t count = cells_searched_; count > 1;) {  // without branches, which would be mispredicted
     const std::int32_t half = count / 2;
     first = points[first + half] <= x ? first + half : first;
     count -= half;
   }
   return first;
-}
-
-double Ruler::per_width(std::int32_t cell) const {
-  const double width = point(cell + 1) - points[cell];
-  return width > 0 ? 1 / width : 0;
 }
 
 }  // namespace tidewright::field

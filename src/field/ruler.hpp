@@ -53,7 +53,7 @@ struct Ruler {
   // Point `cells` of a periodic axis is one period after point 0.
   double point(std::int32_t i) const { return i == cells && periodic ? high : points[i]; }
   // What turns a distance from the start of an uneven axis's cell into a part.
-  double per_width(std::int32_t cell) const;
+  double per_width(std::int32_t cell) const { return per_widths_[cell]; }
 
   const double* points;
   std::int32_t cells;
@@ -63,6 +63,18 @@ struct Ruler {
   double turn = 0, per_turn = 0, middle = 0;  // if turn is not 0, coordinates are centred() first
   double scale = 0, offset = fixed_point_zero;
   double fixed_min = fixed_point_zero, fixed_max = fixed_point_zero;  // the walls, in fixed point
+
+ private:
+  void tabulate();
+  std::size_t stretch_of(double x) const {
+    return static_cast<std::int32_t>((x - low) * stretches_per_unit_);
+  }
+
+  // For an uneven axis. It is cut into equal stretches, so that a search need look at only a few cells.
+  std::vector<double> per_widths_;
+  double stretches_per_unit_ = 0;
+  std::vector<std::int32_t> first_searched_;  // by stretch
+  std::int32_t cells_searched_ = 1;
 };
 
 }  // namespace tidewright::field

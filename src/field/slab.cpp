@@ -29,10 +29,20 @@ std::vector<Span> spans_of(const Axis& axis, std::int32_t first, std::int32_t si
 }
 
 template <std::size_t components>
-void interleave(const float* __restrict from, std::size_t points, float* __restrict to) {
+[[gnu::always_inline]] inline void interleave(const float* __restrict from, std::size_t points,
+                                              float* __restrict to) {
   for (std::size_t point = 0; point < points; ++point)
 #pragma GCC unroll 3
     for (std::size_t c = 0; c < components; ++c) to[point * components + c] = from[c * points + point];
+}
+
+[[gnu::target_clones("avx2", "default")]] void interleave_two(const float* from, std::size_t points,
+                                                              float* to) {
+  interleave<2>(from, points, to);
+}
+[[gnu::target_clones("avx2", "default")]] void interleave_three(const float* from, std::size_t points,
+                                                                float* to) {
+  interleave<3>(from, points, to);
 }
 
 }  // namespace
@@ -89,7 +99,7 @@ void Slab::cut(const Box& part, std::byte* to) const {
         // Rows are short and far apart, so the processor does not see the next ones coming.
         if (z + 1 < part.size[2])
           for (std::int32_t x = 0; x < part.size[0] + 15; x += 16) __builtin_prefetch(row + strides[2] + x);
-        std::memcpy(to, row, row_bytes);
+        copy_small({reinterpret_cast<const std::byte*>(row), row_bytes}, to);
         continue;
       }
       for (std::int32_t x = 0; x < part.size[0]; ++x)
@@ -121,18 +131,25 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
 
 void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values) {
   const Box whole = bricks.box(brick);
-  values += part.slab.variable * whole.points();
+  const std::size_t level = std::size_t{1} * whole.size[0] * whole.size[1];
+  const std::size_t components = bricks.field().wind_components, variable = part.slab.variable;
+  const std::size_t level_stride = variable < components ? components * level : level;
+  values += variable * (variable < components ? level : whole.points());
   auto [nx, ny, nz] = part.box.size;
   if (nx == whole.size[0]) nx *= std::exchange(ny, 1);  // its rows follow each other in the brick too
   for (std::size_t z = part.place[2]; z < std::size_t(part.place[2] + nz); ++z)
     for (std::size_t y = part.place[1]; y < std::size_t(part.place[1] + ny); ++y, from += nx * sizeof(float))
-      std::memcpy(values + (z * whole.size[1] + y) * whole.size[0] + part.place[0], from, nx * sizeof(float));
+      std::memcpy(values + z * level_stride + y * whole.size[0] + part.place[0], from, nx * sizeof(float));
 }
 
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
-  const std::size_t points = bricks.box(brick).points(), components = bricks.field().wind_components;
-  const std::vector<float> apart(values, values + components * points);
-  (components == 2 ? interleave<2> : interleave<3>)(apart.data(), points, values);
+  const Box box = bricks.box(brick);
+  const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
+  std::vector<float> apart(bricks.field().wind_components * points);
+  for (std::int32_t z = 0; z < box.size[2]; ++z, values += apart.size()) {
+    std::copy_n(values, apart.size(), apart.begin());
+    (bricks.field().wind_components == 2 ? interleave_two : interleave_three)(apart.data(), points, values);
+  }
 }
 
 }  // namespace tidewright::field

@@ -65,7 +65,8 @@ struct Part {
 constexpr std::size_t part_bytes_max = 256 * KiB;
 
 std::vector<Part> parts_of(const Bricks& bricks, BrickKey key);
-// Puts what Slab::cut wrote for a part among the brick's values, where each variable is still apart.
+// Puts what Slab::cut wrote for a part among the brick's values. The wind's components are still apart
+// within each level, so that pasting is a plain copy and interleaving stays in the processor's cache.
 void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values);
 // Once all parts are pasted, brings each point's wind together, as Bricks says.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
