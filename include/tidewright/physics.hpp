@@ -55,11 +55,7 @@ class Parameters {
 };
 
 namespace detail {
-// The first words of a Random, kept for a step that is begun again.
-struct FirstWords {
-  bool made;
-  std::uint64_t seed, who, when, words[4];
-};
+struct Bunch;
 }  // namespace detail
 
 // In step(), the numbers depend on the job's seed, the trajectory and the step alone.
@@ -67,21 +63,27 @@ struct FirstWords {
 class Random {
  public:
   Random() = default;
-  Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when, detail::FirstWords* kept = nullptr)
-      : seed_(seed), who_(who), when_(when), drawn_(0), kept_(kept) {}
+  Random(std::uint64_t seed, std::uint64_t who, std::uint64_t when)
+      : drawn_(0), made_(0), bunch_(nullptr), lane_(0), seed_(seed), who_(who), when_(when), words_{} {}
 
   double uniform() { return static_cast<double>(bits() >> 11) * 0x1p-53; }  // in [0, 1)
   double normal();                                                          // mean 0, deviation 1
   std::uint64_t bits() {
-    if (drawn_ % 4 == 0) refill();
+    if (drawn_ == made_) refill();
     return words_[drawn_++ % 4];
   }
 
  private:
+  friend detail::Bunch;
   void refill();
+  void make_words();
+  double normal_slowly();
 
-  std::uint64_t seed_, who_, when_, drawn_, words_[4];
-  detail::FirstWords* kept_;
+  std::uint64_t drawn_, made_;
+  detail::Bunch* bunch_;  // if there is one, this becomes that lane's Random at its first draw
+  int lane_;
+  std::uint64_t seed_, who_, when_;
+  std::array<std::uint64_t, 4> words_;
 };
 
 struct NoState {};
@@ -100,7 +102,7 @@ struct Particle {
 
 namespace detail {
 // What may be asked at a position and a time: the wind, or where a scheme takes a particle from there.
-enum class Question { wind, euler, midpoint, rk4 };
+enum class Question : std::uint8_t { wind, euler, midpoint, rk4, none };
 
 // One question, worked out for a whole batch on behalf of a one-particle step().
 struct alignas(64) Answers {
@@ -121,10 +123,34 @@ struct alignas(64) Answers {
   Vec of(int lane) const { return {values[0][lane], values[1][lane], values[2][lane]}; }
 };
 
-// How far a particle has come through the Answers, which lie in the order that they are expected.
+// The particles of a batch taking turns, each on a stack of its own. One runs until it has a question
+// or has finished its step, and passes to the next. The last passes to the engine, which answers them.
+struct alignas(64) Round {
+  Vecs position;
+  Lanes<double> time, dt;
+  Vecs values;
+  Lanes<Question> question;  // the engine makes it `none` if it has no answer
+
+  // It is handed on in registers. Read from memory, each turn would wait for several loads of the last.
+  struct Turn {
+    Round* round;
+    std::size_t lane;
+  };
+  Turn (*pass)(Turn);  // returns when this lane's turn has come again
+};
+
+// Where a one-particle step() looks for its answers.
 struct Cue {
-  const Answers *first, *next;
+  Round::Turn turn;             // it has a round if the particles take turns; or else:
+  const Answers *first, *next;  // they lie in the order that they are expected
   int lane;
+
+  [[gnu::always_inline]] Round::Turn pass() {
+    const auto [round, its_lane] = turn.round->pass({turn.round, turn.lane});
+    turn.round = round, turn.lane = its_lane;
+    if (!round) __builtin_unreachable();
+    return {round, its_lane};
+  }
 };
 
 // A batch as the engine holds it.
@@ -139,13 +165,22 @@ struct alignas(64) Bunch {
   std::uint64_t seed, first_trajectory;
   std::uint32_t member;
   int size;
-  std::uint32_t waiting;  // a bit for each particle that a one-particle step() has still to take
-  int current;            // the particle that a one-particle step() has; the watchdog reads it too
+  int current;  // the particle that a one-particle step() has, or begins with; the watchdog reads it too
 
-  Lanes<FirstWords> first_words;
+  // When one particle draws a number, they all get their first four: side by side, that is much quicker.
+  bool has_randoms;
+  Lanes<Random> randoms;
+  void make_randoms();
 
-  Random random(int i, FirstWords* kept = nullptr) const {
-    return {seed, first_trajectory + id[i], step[i], kept};
+  Random& random(int i) {
+    if (!has_randoms) make_randoms();
+    return randoms[i];
+  }
+  // For a step that may never draw.
+  void promise_random(int i, Random& random) {
+    random.drawn_ = random.made_ = 0;
+    random.bunch_ = this;
+    random.lane_ = i;
   }
 };
 }  // namespace detail
@@ -167,11 +202,7 @@ class Batch {
     for (int axis = 0; axis < 3; ++axis) position[axis][i] = to[axis];
   }
   void stop(int i) { bunch_.stopped[i] = true; }
-  Random& random(int i) {  // the same numbers as a one-particle step() would get
-    if ((begun_ >> i & 1) == 0) random_[i] = bunch_.random(i);
-    begun_ |= std::uint64_t{1} << i;
-    return random_[i];
-  }
+  Random& random(int i) { return bunch_.random(i); }  // the same numbers as a one-particle step() would get
 
   explicit Batch(detail::Bunch& bunch)
       : size(bunch.size),
@@ -185,8 +216,6 @@ class Batch {
 
  private:
   detail::Bunch& bunch_;
-  std::uint64_t begun_ = 0;
-  Lanes<Random> random_;
 };
 
 // The particle's own member of the field. It may be read anywhere, at any time.
@@ -203,7 +232,13 @@ class Field {
   virtual void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;
   virtual double scalar(std::string_view name, const Vec& position, double time) const = 0;
   // `distance` is in axis units. On a sphere its first two are in metres, and it may cross a pole.
-  virtual Vec moved(const Vec& position, const Vec& distance) const = 0;
+  [[gnu::always_inline]] Vec moved(const Vec& position, const Vec& distance) const {
+    if (radius_ == 0)
+      return {position[0] + distance[0], position[1] + distance[1], position[2] + distance[2]};
+    const Vec to =
+        moved_on_sphere(position[0], position[1], position[2], distance[0], distance[1], distance[2]);
+    return {to[0], to[1], to[2]};
+  }
 
   // The grid itself, with indices in the order that the files store their coordinates.
   // A raw value is in the files' units, and NaN for a fill value, which does not end the particle.
@@ -213,7 +248,7 @@ class Field {
   virtual double coordinate(int axis, std::int64_t index) const = 0;
   virtual int snapshots() const = 0;
   virtual double snapshot_time(std::int64_t snapshot) const = 0;
-  virtual double radius() const = 0;  // in metres; 0 unless the grid is on a sphere
+  double radius() const { return radius_; }  // in metres; 0 unless the grid is on a sphere
 
   // The rest is for rk4() and its like, and for the engine.
   [[gnu::always_inline]] void advect(detail::Question scheme, Vec& position, double time, double dt) const {
@@ -223,12 +258,31 @@ class Field {
   mutable detail::Cue cue{};
 
  protected:
+  explicit Field(double radius) : radius_(radius) {}
   ~Field() = default;
-  // Not a Vec, so that the caller's can stay in registers.
+  // These take no Vec, so that the caller's can stay in registers.
   virtual Vec work_out(detail::Question, double x, double y, double z, double time, double dt) const = 0;
+  virtual Vec moved_on_sphere(double x, double y, double z, double east, double north, double up) const = 0;
 
  private:
+  const double radius_;
+
   [[gnu::always_inline]] Vec ask(detail::Question question, const Vec& at, double time, double dt) const {
+    if (cue.turn.round) {
+      {
+        const auto [round, i] = cue.turn;
+        round->position[0][i] = at[0], round->position[1][i] = at[1], round->position[2][i] = at[2];
+        round->time[i] = time;
+        if (question != detail::Question::wind) round->dt[i] = dt;
+        round->question[i] = question;
+      }
+      const auto [round, i] = cue.pass();
+      if (round->question[i] == question) [[likely]]
+        return {round->values[0][i], round->values[1][i], round->values[2][i]};
+      const Vecs& asked = round->position;
+      const Vec answer = work_out(question, asked[0][i], asked[1][i], asked[2][i], round->time[i], dt);
+      return {answer[0], answer[1], answer[2]};
+    }
     if (cue.next->has(cue.lane, question, at, time, dt)) [[likely]]
       return cue.next++->of(cue.lane);
     const Vec answer = work_out(question, at[0], at[1], at[2], time, dt);

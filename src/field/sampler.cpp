@@ -6,8 +6,6 @@
 #include <optional>
 #include <utility>
 
-#include "field/sphere.hpp"
-
 namespace tidewright::field {
 namespace {
 
@@ -250,13 +248,8 @@ Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double d
   return integrate(scheme, from, time, dt, [&](const Vec& at, double when) { return wind(at, when); });
 }
 
-Vec Sampler::moved(const Vec& from, const Vec& distance) const {
-  double east = distance[0], north = distance[1];
-  if (field_.radius > 0) to_degrees(east, north, from[1], focus_.degrees_per_metre);
-  if (field_.radius == 0 || is_plain(from[1])) {
-    return stored_together(from[0] + east, from[1] + north, from[2] + distance[2]);
-  }
-  return integrate(euler_scheme, from, 0, 1, [&](const Vec&, double) { return distance; });
+Vec Sampler::moved_near_pole(double x, double y, double z, double east, double north, double up) const {
+  return integrate(euler_scheme, {x, y, z}, 0, 1, [&](const Vec&, double) { return Vec{east, north, up}; });
 }
 
 }  // namespace tidewright::field

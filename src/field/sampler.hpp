@@ -6,6 +6,7 @@
 
 #include "field/brick.hpp"
 #include "field/kernels/kernels.hpp"
+#include "field/sphere.hpp"
 
 namespace tidewright::field {
 
@@ -36,7 +37,13 @@ class Sampler {
   double scalar(std::size_t variable, const Vec& position, double time);  // any variable, in its own units
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
   Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
-  Vec moved(const Vec& from, const Vec& distance) const;
+  // On a sphere, by metres east and north.
+  [[gnu::always_inline]] Vec moved(const Vec& from, const Vec& distance) const {
+    double east = distance[0], north = distance[1];
+    if (!is_plain(from[1])) return moved_near_pole(from[0], from[1], from[2], east, north, distance[2]);
+    to_degrees(east, north, from[1], focus_.degrees_per_metre);
+    return stored_together(from[0] + east, from[1] + north, from[2] + distance[2]);
+  }
 
   // The same, as far as the kernels can. These fetch nothing, and take any position or time.
   bool try_wind(const Vec& position, double time, Vec& wind) {
@@ -71,6 +78,7 @@ class Sampler {
   Vec sample(std::size_t variable, const Vec& position, double time);
   Vec sample_near_pole(std::size_t variable, Vec position, double time);
   Vec sample_grid(std::size_t variable, const Vec& position, double time);
+  Vec moved_near_pole(double x, double y, double z, double east, double north, double up) const;
   Spot spot_of(std::size_t variable, const Index& cell) const;
   const float* values_of(BrickIndex brick, std::uint32_t snapshot);
   bool is_plain(double latitude) const {

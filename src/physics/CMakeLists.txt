@@ -30,7 +30,7 @@ add_custom_command(
   OUTPUT ${here}/heap.o
   COMMAND g++ -std=c++20 -O2 -fPIC -fvisibility=hidden -fno-gnu-unique -ffunction-sections -fdata-sections
           -I${PROJECT_SOURCE_DIR}/src -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/heap.cpp -o ${here}/heap.o
-  DEPENDS runtime/heap.cpp runtime/give_up.hpp
+  DEPENDS runtime/heap.cpp runtime/heap.hpp runtime/give_up.hpp
   VERBATIM)
 
 string(JOIN " " inexact_names ${inexact} ${inexact_float})

@@ -164,8 +164,9 @@ Result<Compiled> run_compiler(const fs::path& compiler, const std::string& sourc
   const std::string named = (std::ostringstream() << prelude << "#line 1 " << path << '\n'
                                                   << source << '\n')
                                 .str();
-  bool written = !folder.empty() && write_file(folder / "physics.cpp", named) &&
-                 write_file(folder / "exports", "{ global: tidewright_physics; local: *; };");
+  bool written =
+      !folder.empty() && write_file(folder / "physics.cpp", named) &&
+      write_file(folder / "exports", "{ global: tidewright_physics; tidewright_freeze_heap; local: *; };");
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
   if (!written) return failure("cannot write to the temporary folder; free some space, or set TMPDIR");

@@ -24,6 +24,8 @@ class Complaint {
   [[noreturn]] void misuse(std::string what) { raise({Reason::Kind::misuse, {.message = std::move(what)}}); }
 
   const bool& raised() const { return raised_; }
+  // Says whether one of that kind had been raised. It no longer is.
+  bool dismiss(Reason::Kind kind) { return reason_.kind == kind && std::exchange(raised_, false); }
   Reason take() {
     raised_ = false;
     return std::move(reason_);

@@ -11,7 +11,7 @@ namespace tidewright::physics {
 class FencedMemory {
  public:
   explicit FencedMemory(std::size_t bytes) {
-    if (bytes <= 1) return;  // an empty struct, as in a built-in physics, is not worth a mapping
+    if (bytes <= 1) return;  // nothing, or one empty State, is not worth a mapping
     const std::size_t usable_bytes = (bytes + page_bytes - 1) / page_bytes * page_bytes;
     mapped_bytes_ = fence_bytes + usable_bytes + fence_bytes;
     void* mapping = mmap(nullptr, mapped_bytes_, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -26,6 +26,10 @@ class FencedMemory {
   FencedMemory(const FencedMemory&) = delete;
 
   std::byte* data() const { return data_; }
+  // Makes it read-only. Says whether it could.
+  bool freeze() {
+    return mapped_bytes_ > 0 && mprotect(data_, mapped_bytes_ - 2 * fence_bytes, PROT_READ) == 0;
+  }
 
  private:
   static constexpr std::size_t page_bytes = 4 * KiB, fence_bytes = MiB;

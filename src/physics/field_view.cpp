@@ -25,9 +25,15 @@ void FieldView::for_batch_steps(const detail::Bunch& bunch) {
   missing_ = 0;
 }
 
-void FieldView::for_single_steps(detail::Bunch& bunch, double dt, int restarts) {
+void FieldView::for_single_steps(const detail::Bunch& bunch, double dt) {
   use_ = Use::single_steps;
-  lookahead_.begin(bunch, dt, restarts);
+  lookahead_.begin(bunch, dt);
+}
+
+void FieldView::for_turns(detail::Round& round) {
+  use_ = Use::single_steps;
+  lookahead_.forget();
+  cue.turn.round = &round;
 }
 
 void FieldView::for_records() {
@@ -71,12 +77,6 @@ int FieldView::batch_size() const {
 
 Vec FieldView::work_out(detail::Question question, double x, double y, double z, double time,
                         double dt) const {
-  lookahead_.collect(question, {x, y, z}, time, dt);
-  return answer(question, x, y, z, time, dt);
-}
-
-[[gnu::noinline]] Vec FieldView::answer(detail::Question question, double x, double y, double z, double time,
-                                        double dt) const {
   const Vec position = field::stored_together(x, y, z);
   lookahead_.consider(question, position, time, dt);
   if (cue.next->has(cue.lane, question, position, time, dt)) return cue.next++->of(cue.lane);
@@ -113,8 +113,8 @@ double FieldView::scalar(std::string_view name, const Vec& position, double time
   return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
 }
 
-Vec FieldView::moved(const Vec& position, const Vec& distance) const {
-  return sampler_.moved(position, distance);
+Vec FieldView::moved_on_sphere(double x, double y, double z, double east, double north, double up) const {
+  return sampler_.moved({x, y, z}, {east, north, up});
 }
 
 std::size_t FieldView::variable_named(std::string_view name) const {

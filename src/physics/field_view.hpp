@@ -11,13 +11,18 @@ namespace tidewright::physics {
 class FieldView final : public Field {
  public:
   FieldView(const field::Description& field, field::Sampler& sampler, Complaint& complaint)
-      : field_(field), sampler_(sampler), complaint_(complaint), lookahead_(sampler, cue) {}
+      : Field(field.radius),
+        field_(field),
+        sampler_(sampler),
+        complaint_(complaint),
+        lookahead_(sampler, cue) {}
 
   // What the coming calls are for.
   void for_batch_steps(const detail::Bunch& bunch);
-  void for_single_steps(detail::Bunch& bunch, double dt, int restarts);
+  void for_single_steps(const detail::Bunch& bunch, double dt);
+  void for_turns(detail::Round& round);
   void for_records();
-  Lookahead& lookahead() { return lookahead_; }
+  std::uint64_t surprises() const { return lookahead_.surprises(); }
   // Lanes for which a whole-batch read met a fill value. Any other read raises a complaint instead.
   field::LaneMask missing() const { return missing_; }
   // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
@@ -25,14 +30,12 @@ class FieldView final : public Field {
 
   void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const override;
   double scalar(std::string_view name, const Vec& position, double time) const override;
-  Vec moved(const Vec& position, const Vec& distance) const override;
   double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
             std::int64_t snapshot) const override;
   std::array<int, 3> shape() const override;
   double coordinate(int axis, std::int64_t index) const override;
   int snapshots() const override { return static_cast<int>(field_.times.size()); }
   double snapshot_time(std::int64_t snapshot) const override;
-  double radius() const override { return field_.radius; }
   void advect(detail::Question scheme, Vecs& positions, const Lanes<double>& times, double dt) const override;
 
  private:
@@ -40,7 +43,7 @@ class FieldView final : public Field {
 
   Vec work_out(detail::Question question, double x, double y, double z, double time,
                double dt) const override;
-  Vec answer(detail::Question question, double x, double y, double z, double time, double dt) const;
+  Vec moved_on_sphere(double x, double y, double z, double east, double north, double up) const override;
   Vec read(const Vec& position, double time, auto sample) const;
   void read_undone(field::LaneMask undone, const Vecs& positions, const Lanes<double>& times, Vecs& results,
                    auto sample) const;

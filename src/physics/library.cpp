@@ -11,22 +11,33 @@
 #include <bit>
 #include <cstring>
 
+#include "physics/runtime/heap.hpp"
+
 namespace tidewright::physics {
 namespace {
 
 bool is_harmless(std::string_view import) {
-  // What the kit's own code needs, and what a compiler calls of its own accord.
-  constexpr std::string_view plain[] = {"pthread_self", "pthread_sigqueue", "snprintf", "memcmp",
-                                        "memcpy",       "memmove",          "memset",   "strlen",
-                                        "abort",        "__stack_chk_fail", "mprotect", "munmap"};
-  // To throw, though not to catch, since what is thrown fails the job.
-  constexpr std::string_view throwing[] = {"__cxa_allocate_exception", "__cxa_free_exception", "__cxa_throw",
-                                           "_Unwind_Resume", "__gxx_personality_v0"};
-  // Parts of mangled names: the usual exceptions, and the start and end of <iostream>.
-  constexpr std::string_view parts[] = {"runtime_error", "logic_error",  "invalid_argument",
-                                        "domain_error",  "out_of_range", "ios_base4Init"};
-  return std::ranges::count(plain, import) > 0 || std::ranges::count(throwing, import) > 0 ||
-         std::ranges::any_of(parts, [&](std::string_view part) { return import.find(part) != import.npos; });
+  constexpr std::string_view whole[] = {
+      // What the kit's own code needs.
+      "pthread_self", "pthread_sigqueue", "snprintf", "mmap64", "mprotect", "munmap", "__tls_get_addr",
+      "free", "realloc", "_Znwm",
+      // What a compiler, or the C++ library's headers, call of their own accord.
+      "memchr", "memcmp", "memcpy", "memmove", "memset", "strcmp", "strlen", "abort", "__stack_chk_fail",
+      "__cxa_guard_acquire", "__cxa_guard_release", "__cxa_guard_abort",
+      // To print.
+      "printf", "fprintf", "puts", "fputs", "putchar", "fputc", "fwrite", "fflush", "stdout", "stderr",
+      // To throw, though not to catch: a thread's handlers must end in the reverse of their order.
+      "__cxa_allocate_exception", "__cxa_free_exception", "__cxa_throw", "__cxa_throw_bad_array_new_length",
+      "_Unwind_Resume", "__gxx_personality_v0"};
+  constexpr std::string_view parts_of_mangled[] = {
+      // The usual exceptions.
+      "__throw_", "bad_alloc", "runtime_error", "logic_error", "invalid_argument", "domain_error",
+      "out_of_range",
+      // operator delete, the tables of classes with virtual functions, and the start and end of <iostream>.
+      "_ZdlPv", "_ZdaPv", "class_type_info", "ios_base4Init"};
+  return std::ranges::count(whole, import) > 0 ||
+         std::ranges::any_of(parts_of_mangled,
+                             [&](std::string_view part) { return import.find(part) != import.npos; });
 }
 
 // The file of a library that has been loaded, and so is well formed.
@@ -45,13 +56,20 @@ class Elf {
     return true;
   }
 
-  std::optional<ByteView> globals(void* handle) const {
+  bool has_thread_local_variables() const {
+    const std::optional<Elf64_Shdr> zeroed = section(".tbss");
+    return section(".tdata") || (zeroed && zeroed->sh_size > heap_thread_local_bytes);
+  }
+
+  // The pages that hold them, which hold nothing else that is written to. Empty, if they are not found.
+  std::span<std::byte> globals(void* handle) const {
+    constexpr std::uintptr_t page_bytes = 4 * KiB;
     const std::optional<Elf64_Shdr> first = section(".data"), last = section(".bss");
     link_map* loaded = nullptr;
-    if (!first || !last || dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&loaded)) != 0)
-      return std::nullopt;
-    return ByteView(std::bit_cast<const std::byte*>(loaded->l_addr + first->sh_addr),
-                    last->sh_addr + last->sh_size - first->sh_addr);
+    if (!first || !last || dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&loaded)) != 0) return {};
+    const std::uintptr_t begin = first->sh_addr / page_bytes * page_bytes,
+                         end = (last->sh_addr + last->sh_size + page_bytes - 1) / page_bytes * page_bytes;
+    return {std::bit_cast<std::byte*>(loaded->l_addr + begin), end - begin};
   }
 
  private:
@@ -77,12 +95,19 @@ class Elf {
 std::string Library::path() const { return fmt::format("/proc/self/fd/{}", file_); }
 
 Result<std::unique_ptr<Library>> Library::open(const job::Physics& physics) {
-  std::unique_ptr<Library> library(new Library);
-  if (!physics.builtin.empty()) {
-    library->entry_ = builtin_named(physics.builtin);
-    if (!library->entry_) return failure(fmt::format("there is no built-in physics '{}'", physics.builtin));
+  if (physics.builtin.empty()) {
+    Result<std::unique_ptr<Library>> library = open_copy(physics);
+    if (library) (*library)->watchdog_ = std::make_unique<Watchdog>(physics.step_seconds_max);
     return library;
   }
+  std::unique_ptr<Library> library(new Library);
+  library->entry_ = builtin_named(physics.builtin);
+  if (!library->entry_) return failure(fmt::format("there is no built-in physics '{}'", physics.builtin));
+  return library;
+}
+
+Result<std::unique_ptr<Library>> Library::open_copy(const job::Physics& physics) {
+  std::unique_ptr<Library> library(new Library);
   // From memory, so that a full or noexec disk does not matter.
   library->file_ = memfd_create("physics", MFD_CLOEXEC);
   if (library->file_ < 0 ||
@@ -95,13 +120,23 @@ Result<std::unique_ptr<Library>> Library::open(const job::Physics& physics) {
       reinterpret_cast<const detail::Entry* (*)()>(dlsym(library->handle_, "tidewright_physics"));
   if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
   library->entry_ = entry();
-  if (const Elf elf(physics.library); elf.imports_only_the_harmless())
-    library->globals_ = elf.globals(library->handle_);
-  library->watchdog_ = std::make_unique<Watchdog>(physics.step_seconds_max);
+  const Elf elf(physics.library);
+  library->globals_ = elf.globals(library->handle_);
+  library->is_self_contained_ =
+      !library->globals_.empty() && elf.imports_only_the_harmless() && !elf.has_thread_local_variables();
   return library;
 }
 
+bool Library::set_frozen(bool frozen) {
+  is_frozen_ = frozen;
+  const auto freeze_heap =
+      reinterpret_cast<decltype(&tidewright_freeze_heap)>(dlsym(handle_, "tidewright_freeze_heap"));
+  return freeze_heap && freeze_heap(frozen) &&
+         mprotect(globals_.data(), globals_.size(), frozen ? PROT_READ : PROT_READ | PROT_WRITE) == 0;
+}
+
 Library::~Library() {
+  if (is_frozen_) set_frozen(false);  // closing it writes to its globals
   if (handle_) {
     dlclose(handle_);
     // The loader knows a library by its path. If this one stays loaded, no other may get its number.

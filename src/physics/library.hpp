@@ -3,7 +3,9 @@
 
 #include <tidewright/physics.hpp>
 
+#include "field/kernels/kernels.hpp"
 #include "job/job.hpp"
+#include "physics/fenced_memory.hpp"
 #include "physics/guard.hpp"
 
 namespace tidewright::physics {
@@ -14,21 +16,47 @@ class Library {
   ~Library();
 
   const detail::Entry& entry() const { return *entry_; }
+  detail::Entry::Step step_for(field::InstructionSet set) const {
+    return set == field::InstructionSet::plain ? entry_->step : entry_->step_with_avx2;
+  }
   Watchdog* watchdog() const { return watchdog_.get(); }  // none for a built-in physics
-  // Its global variables, if it calls nothing that allocates, locks, catches or prints. Then these and
-  // the physics itself are all that a jump out of its code could leave in disorder.
-  std::optional<ByteView> globals_if_self_contained() const { return globals_; }
   std::uint32_t state_bytes() const { return (entry_->state_size + 7) / 8 * 8; }
+
+  // Whether its globals, its heap and the physics itself are all that two calls could share: it has no
+  // thread-local variable, and calls nothing that locks, catches or keeps anything.
+  bool is_self_contained() const { return is_self_contained_; }
+  // A user's physics loaded once more, with globals and a heap of its own, and no watchdog.
+  static Result<std::unique_ptr<Library>> open_copy(const job::Physics& physics);
+  // For a self-contained copy: makes its globals, and what it has allocated so far, read-only.
+  // Says whether it could.
+  bool freeze() { return set_frozen(true); }
 
  private:
   Library() = default;
   std::string path() const;
+  bool set_frozen(bool frozen);
 
   const detail::Entry* entry_ = nullptr;
-  std::optional<ByteView> globals_;
+  bool is_self_contained_ = false, is_frozen_ = false;
+  std::span<std::byte> globals_;  // whole pages
   int file_ = -1;
   void* handle_ = nullptr;
   std::unique_ptr<Watchdog> watchdog_;
+};
+
+// Room for one instance of a physics.
+class PhysicsMemory {
+ public:
+  explicit PhysicsMemory(const detail::Entry& entry) : memory_(entry.size + entry.alignment) {
+    std::size_t room = entry.size + entry.alignment;
+    std::align(entry.alignment, entry.size, place_, room);
+  }
+  void* place() const { return place_; }
+  bool freeze() { return memory_.freeze(); }
+
+ private:
+  FencedMemory memory_;
+  void* place_ = memory_.data();
 };
 
 // Null, if there is none of that name.

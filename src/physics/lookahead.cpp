@@ -1,8 +1,5 @@
 #include "physics/lookahead.hpp"
 
-#include <bit>
-#include <utility>
-
 namespace tidewright::physics {
 namespace {
 
@@ -27,38 +24,24 @@ const field::Scheme& scheme_of(Question question) {
 
 void Lookahead::forget() {
   for (; answered_ > 0; --answered_) answers_[answered_ - 1].known = {};
-  cue_ = {answers_.data(), answers_.data(), 0};
+  cue_ = {.first = answers_.data(), .next = answers_.data()};
   bunch_ = nullptr;
-  cut_short_ = 0;
 }
 
-void Lookahead::begin(detail::Bunch& bunch, double dt, int restarts) {
+void Lookahead::begin(const detail::Bunch& bunch, double dt) {
   forget();
   bunch_ = &bunch;
-  bunch.waiting = field::first_lanes(bunch.size);
   dt_ = dt;
-  restarts_left_ = restarts;
 }
 
 void Lookahead::consider(Question question, const Vec& position, double time, double dt) {
   Answers& next = answers_[answered_];
-  if (!bunch_ || cue_.next != &next || answered_ == questions_max || cut_short_ != 0) return;
+  if (!bunch_ || cue_.next != &next) return;
   next.dt = dt;
-  if (guess(position, time)) return work_out(question);
-  // For a few, a batch is not worth beginning again.
-  if (restarts_left_ == 0 || std::popcount(bunch_->waiting) < 3) return;
-  collecting_ = question;
-  try_to_cut_short(position, time);
-}
-
-void Lookahead::try_to_cut_short(const Vec& position, double time) {
-  for (const auto& [now, then] : watched_) {  // such as a cache that is half brought up to date
-    if (std::memcmp(now.data(), then.data(), now.size()) != 0) return;
-  }
-  set_lane(answers_[answered_].position, cue_.lane, position);
-  answers_[answered_].time[cue_.lane] = time;
-  cut_short_ |= 1U << cue_.lane;
-  __builtin_longjmp(landing_, 1);  // the C library's costs 3 ns more
+  if (answered_ < questions_max && guess(position, time))
+    work_out(question);
+  else
+    ++surprises_;
 }
 
 // If this particle asks where one of the guesses says, takes it that the others will too.
@@ -92,15 +75,6 @@ void Lookahead::work_out(Question question) {
           ? sampler_.try_wind(count, next.position, next.time, next.values)
           : sampler_.try_advect(scheme_of(question), count, next.values, next.time, next.dt);
   next.known[static_cast<int>(question)] = field::first_lanes(count) & ~undone;
-}
-
-bool Lookahead::recall_those_cut_short() {
-  if (cut_short_ == 0) return false;
-  origin_ = answered_;
-  work_out(collecting_);
-  bunch_->waiting = std::exchange(cut_short_, 0);
-  --restarts_left_;
-  return true;
 }
 
 }  // namespace tidewright::physics

@@ -11,6 +11,8 @@ using field::LaneMask;
 using Kind = Complaint::Reason::Kind;
 
 constexpr int check_gap_max = 1024;  // a repeat costs some 20 steps of a batch
+constexpr int surprises_min = 256;   // before turns are worth setting up
+constexpr int turns_batch_min = 3;
 constexpr int no_progress = 0;
 constexpr int whole_batch = -1;
 constexpr std::string_view differs =
@@ -20,6 +22,10 @@ constexpr std::string_view differs =
 bool same_bits(double a, double b) {
   return std::bit_cast<std::uint64_t>(a) == std::bit_cast<std::uint64_t>(b) ||
          (std::isnan(a) && std::isnan(b));
+}
+
+void set_current(Bunch& bunch, int lane) {  // the watchdog reads it
+  std::atomic_ref(bunch.current).store(lane, std::memory_order_relaxed);
 }
 
 }  // namespace
@@ -35,21 +41,23 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const Library& 
                field::InstructionSet set)
     : job_(job),
       entry_(library.entry()),
-      step_(set == field::InstructionSet::plain ? entry_.step : entry_.step_with_avx2),
+      set_(set),
+      step_(library.step_for(set)),
       trusted_(library.watchdog() == nullptr),
-      globals_(library.globals_if_self_contained()),
       guard_(library.watchdog()),
       parameters_(job.physics, complaint_),
       writer_(job, complaint_),
       sampler_(bricks, set,
                [this](field::BrickKey key) {
+                 if (turns_) turns_->probe_stack();
                  const Guard::Shield shield(guard_);
                  Result<field::BrickValues> values = provider_->get(key);
                  if (!values) complaint_.raise({Kind::no_brick, values.error()});
                  return std::move(*values);
                }),
       field_(job.field, sampler_, complaint_),
-      memory_(entry_.size + entry_.alignment - 1),
+      memory_(entry_),
+      may_begin_turns_(!entry_.takes_batches && library.is_self_contained()),
       before_(entry_.state_size, batch_size_max),
       alone_(entry_.state_size, 1) {
   alone_.size = 1;
@@ -82,17 +90,9 @@ Error Runner::error_of(const Trouble& trouble, const Bunch& bunch, int lane,
 }
 
 Result<> Runner::construct() {
-  void* place = memory_.data();
-  std::size_t room = entry_.size + entry_.alignment - 1;
-  std::align(entry_.alignment, entry_.size, place, room);
-  if (const auto trouble = call(no_progress, [&] { entry_.create(place, parameters_); }))
+  if (const auto trouble = call(no_progress, [&] { entry_.create(memory_.place(), parameters_); }))
     return failure("the physics' constructor " + trouble->reason.error.message);
-  physics_ = place;
-  if (!entry_.takes_batches && globals_) {
-    restarts_.emplace();
-    field_.lookahead().watch(*globals_);
-    field_.lookahead().watch({static_cast<const std::byte*>(physics_), entry_.size});
-  }
+  physics_ = memory_.place();
   return {};
 }
 
@@ -151,13 +151,17 @@ Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
   return tl::unexpected(blame(bunch, std::countr_zero(lanes), "record", differs));
 }
 
+void Runner::begin_step(Bunch& bunch) const {
+  bunch.interrupted = &complaint_.raised();
+  bunch.has_randoms = false;
+  set_current(bunch, entry_.takes_batches && bunch.size > 1 ? whole_batch : 0);
+}
+
 // After trouble, bunch.current says whose it was, if that is known.
-std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, int restarts, LaneMask& missing) {
+std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, LaneMask& missing) {
   const double dt = job_.timeline.dt;
   const auto step = [&] { step_(physics_, bunch, field_, dt); };
-  bunch.interrupted = &complaint_.raised();
-  std::atomic_ref(bunch.current)
-      .store(entry_.takes_batches && bunch.size > 1 ? whole_batch : 0, std::memory_order_relaxed);
+  begin_step(bunch);
   if (entry_.takes_batches) {
     field_.for_batch_steps(bunch);
     std::optional<Trouble> trouble = call(bunch.current, step);
@@ -168,12 +172,47 @@ std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch, int restarts, Lane
     missing = 1;
     return std::nullopt;
   }
-  field_.for_single_steps(bunch, dt, restarts);
-  while (auto trouble = call(bunch.current, [&] { field_.lookahead().take_steps(step); })) {
+  field_.for_single_steps(bunch, dt);
+  while (auto trouble = call(bunch.current, step)) {
     if (trouble->reason.kind != Kind::fill_value) return trouble;
     missing |= LaneMask{1} << bunch.current;
+    if (bunch.current + 1 == bunch.size) break;
+    set_current(bunch, bunch.current + 1);
   }
   return std::nullopt;
+}
+
+// Turns begin once a good part of the steps have asked something that could not be guessed.
+void Runner::consider_turns(Bunch& bunch) {
+  steps_without_turns_ += bunch.size;
+  if (field_.surprises() < std::max<std::uint64_t>(surprises_min, steps_without_turns_ / 4)) return;
+  may_begin_turns_ = false;
+  turns_ = Turns::open(job_.physics, {bunch, field_, sampler_, complaint_, job_.timeline.dt, set_});
+  if (!turns_) return;
+  alone_.copy_identity(bunch, 0, 0);
+  alone_.copy_outcome(bunch, 0, 0);
+  begin_step(alone_);
+  bool is_ready = false;
+  const auto trouble = call(no_progress, [&] { is_ready = turns_->get_ready(parameters_, alone_); });
+  if (!is_ready) turns_.reset();
+  may_begin_turns_ = trouble && trouble->reason.kind == Kind::fill_value;  // another particle may do
+}
+
+// If anything goes wrong, there are no more turns, and the step is taken again without them.
+std::optional<Runner::Trouble> Runner::try_step_in_turns(Bunch& bunch, LaneMask& missing) {
+  begin_step(bunch);
+  std::optional<LaneMask> met_fill_values;
+  guard_.set_patience(0.2 * patience_);  // since an endless loop must then be waited for again
+  std::optional<Trouble> trouble = call(no_progress, [&] { met_fill_values = turns_->step(); });
+  guard_.set_patience(patience_);
+  if (met_fill_values && !trouble) {
+    missing = *met_fill_values;
+    return std::nullopt;
+  }
+  turns_.reset();
+  if (trouble && trouble->reason.kind == Kind::no_brick) return trouble;
+  for (int lane = 0; lane < bunch.size; ++lane) bunch.copy_outcome(before_, lane, lane);
+  return try_step(bunch, missing);
 }
 
 // Takes the lane's step again, in alone_. Says whether it met a fill value.
@@ -181,7 +220,7 @@ Result<bool> Runner::step_alone(const Bunch& bunch, int lane) {
   alone_.copy_identity(bunch, lane, 0);
   alone_.copy_outcome(before_, lane, 0);
   LaneMask missing = 0;
-  if (const auto trouble = try_step(alone_, 0, missing)) {
+  if (const auto trouble = try_step(alone_, missing)) {
     return tl::unexpected(error_of(*trouble, bunch, lane, "step"));
   }
   return missing != 0;
@@ -217,14 +256,15 @@ Result<> Runner::check_step(Bunch& bunch, int lane, bool was_missing) {
 
 Result<LaneMask> Runner::step(Bunch& bunch) {
   const bool checks = !trusted_ && step_checks_.is_due(bunch.size);
-  if (checks || entry_.takes_batches) {  // a one-particle step() works on a copy
+  if (may_begin_turns_) consider_turns(bunch);
+  const bool in_turns = turns_ && bunch.size >= turns_batch_min;
+  if (checks || in_turns || entry_.takes_batches) {  // these may have to take the step again
     copy_lanes(bunch.position, before_.position);
     if (entry_.state_size > 0) std::memcpy(before_.state(0), bunch.state(0), bunch.size * bunch.state_size());
   }
 
   LaneMask missing = 0;
-  const auto trouble = try_step(bunch, restarts_ ? restarts_->begin(bunch.size) : 0, missing);
-  if (restarts_) restarts_->end();
+  const auto trouble = in_turns ? try_step_in_turns(bunch, missing) : try_step(bunch, missing);
   if (trouble) {
     if (bunch.current != whole_batch || trouble->reason.kind == Kind::no_brick) {
       return tl::unexpected(error_of(*trouble, bunch, bunch.current, "step"));

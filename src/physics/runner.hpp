@@ -7,7 +7,7 @@
 #include "physics/library.hpp"
 #include "physics/parameters.hpp"
 #include "physics/record_writer.hpp"
-#include "physics/restarts.hpp"
+#include "physics/turns.hpp"
 
 namespace tidewright::physics {
 
@@ -27,6 +27,7 @@ class Runner {
                     std::array<std::uint32_t, 2> snapshots);
   void expect(std::size_t particles) { sampler_.expect(particles); }
   void let_go() { sampler_.let_go(); }
+  // Always for the same Bunch.
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
   Result<field::LaneMask> step(Bunch& bunch);
   // Returns a record for each of these lanes, from the first up. The view lasts until the next call.
@@ -57,7 +58,10 @@ class Runner {
 
   std::optional<Trouble> call(const int& progress, auto&& code);
   Error error_of(const Trouble& trouble, const Bunch& bunch, int lane, std::string_view function) const;
-  std::optional<Trouble> try_step(Bunch& bunch, int restarts, field::LaneMask& missing);
+  std::optional<Trouble> try_step(Bunch& bunch, field::LaneMask& missing);
+  void begin_step(Bunch& bunch) const;
+  void consider_turns(Bunch& bunch);
+  std::optional<Trouble> try_step_in_turns(Bunch& bunch, field::LaneMask& missing);
   Result<bool> step_alone(const Bunch& bunch, int lane);
   Result<field::LaneMask> step_each_alone(Bunch& bunch, const Trouble& together);
   Result<> check_step(Bunch& bunch, int lane, bool was_missing);
@@ -65,9 +69,9 @@ class Runner {
 
   const job::Job& job_;
   const detail::Entry& entry_;
+  const field::InstructionSet set_;
   const detail::Entry::Step step_;
   const bool trusted_;
-  const std::optional<ByteView> globals_;
   Guard guard_;
   Complaint complaint_;
   JobParameters parameters_;
@@ -75,9 +79,12 @@ class Runner {
   field::BrickProvider* provider_ = nullptr;
   field::Sampler sampler_;
   FieldView field_;
-  std::optional<Restarts> restarts_;  // if its steps can be cut short
-  FencedMemory memory_;               // of the physics
-  void* physics_ = nullptr;
+  PhysicsMemory memory_;
+  void* physics_ = nullptr;  // once it is constructed
+
+  bool may_begin_turns_;
+  std::uint64_t steps_without_turns_ = 0;
+  std::unique_ptr<Turns> turns_;
 
   Bunch before_;       // the outcomes as the step began
   Bunch alone_;        // one particle, for a call that is repeated

@@ -12,7 +12,7 @@ struct Entry {
   void (*create)(void* physics, const Parameters&);
   void (*destroy)(void* physics);
   void (*seed)(const void* physics, Bunch&, int lane);
-  Step step, step_with_avx2;  // in the one-particle form: for those that are waiting
+  Step step, step_with_avx2;
   void (*record)(const void* physics, const Bunch&, int lane, const Field&, Recorder&);
   void (*clear_padding)(void* state);
 };
@@ -93,18 +93,27 @@ struct Adapter {
       Batch<State> batch(bunch);
       static_cast<const P*>(physics)->step(batch, field, dt);
     } else if constexpr (steps_one) {
-      for (std::uint32_t waiting = bunch.waiting; waiting != 0;) {
-        const int i = __builtin_ctz(waiting);
-        bunch.waiting = waiting &= waiting - 1;
-        __atomic_store_n(&bunch.current, i, __ATOMIC_RELAXED);
-        asm volatile("" ::: "memory");  // nothing of this particle's step may come before those stores
-        field.cue.next = field.cue.first;
-        field.cue.lane = i;
+      // From the current particle to the last. Or, in a Round, one lane's particles for ever.
+      Cue& cue = field.cue;
+      cue.next = cue.first;
+      for (int i = cue.lane = cue.turn.round ? static_cast<int>(cue.turn.lane) : bunch.current;;) {
         One one = take(bunch, i);
-        Random random = bunch.random(i, &bunch.first_words[i]);
+        Random random;
+        bunch.promise_random(i, random);
         static_cast<const P*>(physics)->step(one, field, dt, random);
         if (*bunch.interrupted) return;
+        const auto [round, lane] = cue.turn;
         put_back(one, bunch, i);
+        if (round) {
+          round->question[lane] = Question::none;
+          i = static_cast<int>(cue.pass().lane);
+          continue;
+        }
+        if (++i == bunch.size) return;
+        __atomic_store_n(&bunch.current, i, __ATOMIC_RELAXED);
+        asm volatile("" ::: "memory");  // nothing of the next particle's step may come before that store
+        cue.next = cue.first;
+        cue.lane = i;
       }
     }
   }

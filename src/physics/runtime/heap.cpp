@@ -15,11 +15,13 @@
 #include <utility>
 
 #include "physics/runtime/give_up.hpp"
+#include "physics/runtime/heap.hpp"
 
 // NOLINTBEGIN(bugprone-reserved-identifier): the linker chooses these names
 extern "C" {
 void __real_free(void*);
 void* __real_realloc(void*, std::size_t);
+void* __real__Znwm(std::size_t);
 void __real__ZdlPv(void*);
 void __real__ZdaPv(void*);
 void __real__ZdlPvSt11align_val_t(void*, std::align_val_t);
@@ -37,6 +39,7 @@ constexpr std::size_t reserved_bytes = fence_bytes + heap_bytes + fence_bytes;
   std::byte fence[fence_bytes];
   std::atomic<Address> reserved;  // from the first allocation on; what is not yet used cannot be touched
   std::atomic<std::size_t> used_bytes;
+  std::atomic<bool> used_the_nodes;
 } heap{};
 
 [[gnu::constructor(101)]] void raise_fence() { mprotect(heap.fence, fence_bytes, PROT_NONE); }
@@ -52,6 +55,7 @@ struct Label {
 constexpr int order_min = 6, order_max = 31;
 constexpr std::uint64_t in_use = 0x9e3779b97f4a7c15, not_in_use = 0xbf58476d1ce4e5b9;
 constinit thread_local Address free_blocks[order_max + 1]{};
+static_assert(sizeof free_blocks == heap_thread_local_bytes);
 
 Label& label_at(Address at) { return *std::bit_cast<Label*>(at); }
 std::uint64_t seal_of(Address at, std::uint64_t value, std::uint64_t kind) { return (at + value) * kind; }
@@ -59,7 +63,8 @@ std::uint64_t seal_of(Address at, std::uint64_t value, std::uint64_t kind) { ret
 Address reserve() {
   Address reserved = heap.reserved;
   if (reserved != 0) return reserved;
-  void* mine = mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  // Not under the name mmap, so that a physics that calls that can be told by its imports.
+  void* mine = mmap64(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mine == MAP_FAILED) return 0;
   if (heap.reserved.compare_exchange_strong(reserved, std::bit_cast<Address>(mine))) return heap.reserved;
   munmap(mine, reserved_bytes);
@@ -140,6 +145,19 @@ void release(void* memory) {
 }
 
 }  // namespace
+
+bool tidewright_freeze_heap(bool frozen) {
+  if (frozen && heap.used_the_nodes) return false;
+  std::ranges::fill(free_blocks, 0);
+  return heap.used_bytes == 0 || mprotect(std::bit_cast<void*>(heap.reserved + fence_bytes), heap.used_bytes,
+                                          frozen ? PROT_READ : PROT_READ | PROT_WRITE) == 0;
+}
+
+// For new_allocator.h.
+extern "C" void* tidewright_from_the_nodes_heap(std::size_t bytes) {
+  heap.used_the_nodes.store(true, std::memory_order_relaxed);
+  return __real__Znwm(bytes);
+}
 
 // compiler.cpp lists these. Some forms differ only in a last argument that is not needed.
 #define ALSO(name, as) [[gnu::alias("__wrap_" #as)]] decltype(__wrap_##as) __wrap_##name

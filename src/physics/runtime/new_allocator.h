@@ -3,13 +3,13 @@
 #pragma once
 #include_next <bits/new_allocator.h>
 
-extern "C" void* __real__Znwm(std::size_t bytes);  // operator new, as it was before heap.cpp
+extern "C" void* tidewright_from_the_nodes_heap(std::size_t bytes);
 
 template <>
 inline char* std::__new_allocator<char>::allocate(std::size_t count, const void*) {
-  return static_cast<char*>(__real__Znwm(count));
+  return static_cast<char*>(tidewright_from_the_nodes_heap(count));
 }
 template <>
 inline wchar_t* std::__new_allocator<wchar_t>::allocate(std::size_t count, const void*) {
-  return static_cast<wchar_t*>(__real__Znwm(count * sizeof(wchar_t)));
+  return static_cast<wchar_t*>(tidewright_from_the_nodes_heap(count * sizeof(wchar_t)));
 }

@@ -147,33 +147,23 @@ TEST(Bits, OfAStepWhoseQuestionsDifferFromParticleToParticle) {
   }
 }
 
-TEST(AStep, IsCutShortOnlyIfThatLeavesNothingBehind) {
-  const auto steps_cut_short = [](std::string_view before, std::string_view after) {
-    volatile int unfinished = 0;
-    Case test = synthetic("vortices", {"tuning.brick=[99,99,99]"});
-    test.use_physics(fmt::format(R"(
-      mutable int member = 0;
-      static inline int global = 0;
-      void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {{
-        volatile int& unfinished = *reinterpret_cast<int*>({});
-        unfinished = unfinished + 1;
-        {};
-        p.position[0] += 1e-3;
-        tw::rk4(p, field, dt);
-        {};
-        unfinished = unfinished - 1;
-      }})",
-                                 std::bit_cast<std::uintptr_t>(&unfinished), before, after));
-    trace(test);
-    return int{unfinished};
-  };
-  EXPECT_GT(steps_cut_short("", ""), 0);
-  EXPECT_GT(steps_cut_short("if (dt < 0) throw std::runtime_error(\"backward\")", ""), 0);
-  EXPECT_EQ(steps_cut_short("try {", "} catch (...) {}"), 0);
-  EXPECT_EQ(steps_cut_short("++member", "--member"), 0);
-  EXPECT_EQ(steps_cut_short("++global", "--global"), 0);
-  EXPECT_EQ(steps_cut_short("void* volatile held = std::malloc(8)", "std::free(held)"), 0);
-  EXPECT_EQ(steps_cut_short("char* volatile held = new char", "delete held"), 0);
+// A Random that is used in one step alone takes short cuts, and one that is made by hand cannot.
+TEST(Bits, OfRandomNumbersAreThoseOfTheirSeedTrajectoryAndStep) {
+  Case test = synthetic("vortices", {"field.members=1"});
+  test.use_physics(R"(
+    struct State { std::uint64_t step; tw::Random last; double next; };
+    void seed(tw::Particle<State>& p, tw::Random& random) const {
+      p.state = {0, random, tw::Random(random).uniform()};
+    }
+    void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
+      tw::Random own(5, p.id, p.state.step++);
+      for (int i = 0; i <= p.id % 11; ++i) assert(random.bits() == own.bits() && random.normal() == own.normal());
+      assert(p.state.last.uniform() == p.state.next);
+      p.state.last = random;
+      p.state.next = own.uniform();
+      tw::rk4(p, field, dt);
+    })");
+  EXPECT_GT(trace(test).steps, 10'000);
 }
 
 TEST(Bits, OfAStepThatReadsAndMovesFar) {

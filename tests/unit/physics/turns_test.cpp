@@ -1,0 +1,109 @@
+// Particles take turns whenever they can share nothing, and never otherwise. No result shows which.
+#include <fmt/format.h>
+
+#include "unit/physics/harness.hpp"
+
+namespace tidewright::physics::test {
+namespace {
+
+// A physics whose question cannot be guessed, with some more members, and more code round the question.
+struct Variant {
+  std::string_view members, before, after;
+};
+
+struct Traced {
+  Result<Outcome> outcome;
+  int overlaps;  // steps that came to their question while another was still at its own
+};
+
+Traced trace_variant(const Variant& variant, std::vector<std::string> settings = {}) {
+  volatile int counts[2] = {};  // the physics may write here, since it is none of its own memory
+  settings.emplace_back("tuning.brick=[99,99,99]");
+  Case test = synthetic("vortices", std::move(settings));
+  test.use_physics(fmt::format(R"(
+    {};
+    void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {{
+      volatile int* counts = reinterpret_cast<int*>({});
+      const bool is_due = p.id == 117 && p.member == 0 && std::abs(p.time - 0.3) < 1e-9;
+      {};
+      p.position[0] += 1e-3;
+      counts[1] = counts[1] + (counts[0] > 0);
+      counts[0] = counts[0] + 1;
+      tw::rk4(p, field, dt);
+      counts[0] = counts[0] - 1;
+      {};
+    }})",
+                               variant.members, std::bit_cast<std::uintptr_t>(&counts), variant.before,
+                               variant.after));
+  test.job().physics.source.insert(
+      0, "#include <cstdio>\n#include <memory>\n#include <string>\n#include <vector>\n");
+  Result<Outcome> outcome = try_trace(test);
+  return {std::move(outcome), counts[1]};
+}
+
+void expect_plain_results(std::initializer_list<Variant> variants, bool in_turns) {
+  const Outcome plain = trace_variant({}).outcome.value();
+  for (const Variant& variant : variants) {
+    SCOPED_TRACE(fmt::format("{} | {}", variant.members, variant.before));
+    const Traced traced = trace_variant(variant);
+    ASSERT_TRUE(traced.outcome) << traced.outcome.error().message;
+    EXPECT_TRUE(*traced.outcome == plain);
+    EXPECT_EQ(traced.overlaps > 0, in_turns);
+  }
+}
+
+TEST(Turns, AreTakenByStepsThatShareNothingWritable) {
+  expect_plain_results(
+      {{},
+       {"", "if (dt < 0) throw std::runtime_error(\"backward\")"},
+       {"", "if (dt < 0) std::fprintf(stderr, \"%g\", dt)"},
+       {"std::vector<double> table = std::vector<double>(99999, 1.0)", "p.position[1] *= table[p.id]"},
+       {"std::string name = \"short\"", "p.position[1] *= name.size() - 4"},
+       {"", "static const std::vector<double> table(999, 1.0); p.position[1] *= table[p.id]"},
+       {"", "std::vector<double> own(9, p.id)", "p.position[1] += own[p.id % 9] - p.id"},
+       {"", "volatile double own = p.id", "p.position[1] += own - p.id"}},
+      true);
+}
+
+// Each keeps something across its question, which another step would overwrite.
+TEST(Turns, AreNotTakenByStepsThatShareScratchMemory) {
+  const auto scratch = [](std::string_view members) {
+    return Variant{members, "kept[0] = p.id % 100", "p.position[1] += kept[0] - int(p.id % 100)"};
+  };
+  expect_plain_results({scratch("mutable int kept[1]"),
+                        scratch("static inline int kept[1]"),
+                        scratch("static inline int kept[1] = {7}"),
+                        scratch("static inline thread_local int kept[1]"),
+                        scratch("mutable std::vector<int> kept = std::vector<int>(9999)"),
+                        scratch("std::unique_ptr<int[]> kept = std::make_unique<int[]>(1)"),
+                        scratch("static inline std::vector<int> kept = std::vector<int>(1)"),
+                        scratch("mutable std::string kept = std::string(99, ' ')"),
+                        {"", "try {", "} catch (...) {}"}},
+                       false);
+}
+
+TEST(Turns, EndWithoutHarmIfAStepNeedsMoreThanTheyAllow) {
+  expect_plain_results(
+      {{"mutable int written = 0", "", "if (is_due) written = 1"},
+       {"[[gnu::noinline]] static void deep() { volatile char frame[3 << 20]; frame[0] = 0; }", "",
+        "if (is_due) deep()"}},
+      true);
+}
+
+TEST(Turns, LeaveTheBlameWithTheRightParticle) {
+  for (const auto& [misdeed, message] :
+       {std::pair{"if (is_due) throw std::runtime_error(\"too hot\")", "too hot"},
+        {"if (is_due) *reinterpret_cast<volatile int*>(long(dt)) = 1", "segmentation fault"},
+        {"if (is_due) field.wind({NAN, 0, 0}, p.time)", "NaN"},
+        {"if (is_due) { std::vector<double> few(4); ((volatile double*)few.data())[4] = 1; }",
+         "past the end"},
+        {"while (is_due) field.wind(p.position, p.time)", "endless loop"}}) {
+    const Traced traced = trace_variant({"", "", misdeed}, {"physics.step_seconds_max=0.5"});
+    ASSERT_FALSE(traced.outcome) << misdeed;
+    EXPECT_TRUE(mentions(traced.outcome.error().message, {"particle 117 ", "step 30", message}));
+    EXPECT_GT(traced.overlaps, 0);
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::physics::test
