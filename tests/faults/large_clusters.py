@@ -89,7 +89,8 @@ def test_a_few_are_cut_for_good_from_many_but_not_all(separate, nodes, crew_size
         trial.finish(job)
         assert rig.packets_blocked() > 0
         for node in few:
-            trial.clients.read(job, (0, 100), place=node)
+            answer = trial.clients.read(job, (0, 100), place=node)
+            assert answer["exit"] == 0, answer["error"]
 
 
 def absences(rig):
