@@ -21,6 +21,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
 - [A small job does not wait for a large one](small-jobs.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
+- [Tiny chunks cost a walk and a cache flush each](tiny-chunks.md)
 - [Clients read straight from the holders](reading.md)
 - [A large team splits into crews, where the field is cheap to load again](crews.md)
 - [A crowd stays in its homes' groups for a leg](crowds-stay-in-groups.md)
@@ -29,6 +30,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Deciding who is alive](who-is-alive.md)
 - [After a failure, short legs roll back and long ones are resent](recovering-from-a-failure.md)
 - [A detour must be far from both ends](going-round-a-cut.md)
+- [A node remembers the way that worked, and a reader borrows one](living-with-a-cut.md)
 - [When a job is done](when-a-job-is-done.md)
 - [How little to ask of etcd](the-coordinator-and-etcd.md)
 - [No member of etcd is trusted to have kept its disk](starting-etcd-safely.md)

@@ -30,3 +30,7 @@ logs about 5 s; `up` with three nodes 0.7-2.8 s. The slow ones waited out a 2 s 
 - A test killed every member just after a promotion and restarted two, which never formed a quorum. Our reading is that etcd saves its commit
   index only with the next entry, so the member came back as a learner. We now follow a promotion with an empty write, and the test passes.
 - etcd 3.4 cannot read its trusted certificate from a file that also holds the key.
+
+**A member with no room to rejoin** starts and dies over and over, and only its node's log said so. Each report now carries why the node's member has no vote,
+and `status` shows it. It is not the cluster's `trouble`, which refuses jobs: two members are still a quorum. We did not make room by dropping the old data sooner,
+since that data is what is left if the others fail meanwhile.

@@ -164,10 +164,10 @@ their fault. In the fourth, slowness wandered, and no leg was stored in 120 s. W
 | Found | Outcome |
 |---|---|
 | **Three nodes of 16, cut from nine others, slowed a job eightfold**, even after the first fix for such cuts. | [Fixed](going-round-a-cut.md) in be5aa15. Four legs then took 1 to 9 s; they had taken 6 to 40, and take 1.4 with no cut. At 72 and 289 nodes they still took up to 47 s. |
-| Under such a cut at 72 nodes, the view does not settle. With the coordinator among the few, nodes were called absent 367 times in under three minutes, it never handed over, and the job was called `repairing` 8 times. | Open |
-| A reader that is cut from both holders of a chunk waits a minute, exits 1, and blames a repair. | Open |
+| Under such a cut at 72 nodes, the view does not settle. With the coordinator among the few, nodes were called absent 367 times in under three minutes, it never handed over, and the job was called `repairing` 8 times. | [Fixed since](living-with-a-cut.md) |
+| A reader that is cut from both holders of a chunk waits a minute, exits 1, and blames a repair. | [Fixed since](living-with-a-cut.md#a-reader-behind-the-cut) |
 | Wandering slowness no longer stops a job, but is dear. With turns of 3 s and legs of 8 s, it stored 5 legs in 100 s, against 10 with no fault. With legs of 2 s it stored 21 to 25 at be5aa15, and **10 at fae4a13** (three runs), against 40. | Open. At fae4a13 homes moved 33 times, once a turn, and before it 13 or 14 times. Also, a slow coordinator's successor moves that node's shards before it has reported. |
-| `verify` of a job with 254,214 tiny chunks took 155 s. | Open |
+| `verify` of a job with 254,214 tiny chunks took 155 s. | [Faster since](tiny-chunks.md) |
 
 **Changes to tests,** from 73a55ea to fae4a13, and those that the third review could not judge. None was removed or loosened.
 
