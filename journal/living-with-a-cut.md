@@ -35,7 +35,7 @@ At 289 nodes, with two seeds, the last row's later verdicts fell from 657 and 1,
 With resets in place of silence, 23 and none.
 
 **What is left.** The first search is still blind, so the first verdicts remain. A node tries only gatherers, deputies and the coordinator, and stays absent if it reaches none of them.
-At 16 nodes, where the few reach just two or three others, that happened in 6 runs of 40. Trying any node would cure it, but after a partition a crowd of relays would then dial the coordinator.
+At 16 nodes, where the few reach just two others, some stayed absent in 6 runs of 40, and at 72 nodes in one; we take that for the cause. Trying any node should cure it, but after a partition a crowd of relays would then dial the coordinator.
 The job is also slow for a while: four legs took 40 s after the cut, then 13 and 3. The homes' logs show late legs starting again; we did not look further.
 
 ## A reader behind the cut
