@@ -71,12 +71,3 @@ inventories list runs of legs, so it was not built.
 - **Counting less idle time on a crowded machine**, where a thread that waits for a core seems idle. It cut the repeated steps from 31% to 11%, but homes resent 20 s late (82 s).
 - **Keeping a moved shard in its crew**, so that no other crew waits for it. Simulated, it took 10.1 and 10.2 s against 9.9 and 10.2.
 - **No nap for a quiet node.** 80 s against 79.
-
-## How long to bear a slow home
-
-Moving a slow home's shards at once cost 6% with one node at a tenth of the speed. But slowness that wandered from node to node then threw away every leg
-([the promise check](the-promise-check.md) found it). So a home is borne until it has been slow for as long as a leg takes.
-That first used the job's age over the legs stored. Early in a job it is the whole age, so a node that was slow from the start kept its shards for 1.8 to 3.4 s, and the cost rose to 18%.
-We then let the steps taken give the pace (fae4a13), and the shards moved after 0.9 and 1.1 s. Those are two runs each, on a busy machine.
-**Wrong guess:** on a quiet one the cost was still 15% (13-22), and under wandering slowness a job stored 10 legs where it had stored 21 to 25. So we reverted it.
-The wait is not most of the cost, and we do not yet know what is. The 6% was measured on a slower program, to time 14.

@@ -87,3 +87,17 @@ Thrift begins at 2.1, to keep clear of the limit of 2.5.
 28 s, against 14 s in crews of 25. With thrift kept to teams of up to 48, and the changes above, it took 20 s against 13 (one run each, on other machines).
 
 [Scouts](scouts.md) were the other way to find hot bricks.
+
+## A slowdown that was the machine's
+
+The vortices on 1,000 local nodes once took 81 s, at d312f92, and later 113 s on another machine. We suspected the lower price of a trickle (8049ea7).
+Side by side, three runs each, the later code was the faster:
+
+| To time 15 | Seconds | Messages, millions | Field loaded, times |
+|---|---|---|---|
+| d312f92 | 53.6, 45.0, 44.5 | 12.1, 9.2, 9.3 | 3.1, 2.6, 2.5 |
+| 82a34f1 | 43.3, 40.6, 39.3 | 8.7, 7.8, 7.7 | 2.7, 2.5, 2.5 |
+| The same, with the old price | 40.9, 41.2, 38.7 | 8.0, 7.9, 7.6 | 2.5, 2.5, 2.4 |
+
+In the first round the host kept the cores waiting longest, and both messages and loads rose with that. So a slower machine is slower twice over:
+backlogs seem longer, and more replicas open. The old price gained 1-13% to time 5, and too little here to tell, so we kept the new one.
