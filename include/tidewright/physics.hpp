@@ -176,11 +176,13 @@ struct alignas(64) Bunch {
     if (!has_randoms) make_randoms();
     return randoms[i];
   }
-  // For a step that may never draw.
-  void promise_random(int i, Random& random) {
-    random.drawn_ = random.made_ = 0;
-    random.bunch_ = this;
-    random.lane_ = i;
+  // For a step that may never draw. If they have not been made, `promise` makes them when it is used.
+  Random& random(int i, Random& promise) {
+    if (has_randoms) return randoms[i];
+    promise.drawn_ = promise.made_ = 0;
+    promise.bunch_ = this;
+    promise.lane_ = i;
+    return promise;
   }
 };
 }  // namespace detail

@@ -18,23 +18,21 @@ list(TRANSFORM exact APPEND f OUTPUT_VARIABLE exact_float)
 list(TRANSFORM exact APPEND l OUTPUT_VARIABLE exact_long)
 fixed_maths_object(${here}/maths.o "" ${inexact} ${inexact_float} ${exact} ${exact_float} ${exact_long})
 
-set_source_files_properties(runtime/runtime.cpp runtime/heap.cpp PROPERTIES HEADER_FILE_ONLY ON)
-add_custom_command(
-  OUTPUT ${here}/runtime.o
-  COMMAND g++ -std=c++20 -O2 -fno-tree-slp-vectorize -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
-          -I${include} -I${PROJECT_SOURCE_DIR}/src -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/runtime.cpp -o ${here}/runtime.o
-  DEPENDS runtime/runtime.cpp runtime/give_up.hpp ${headers}
-  VERBATIM)
-# A section for each function, so that a physics that does not allocate links none of them.
-add_custom_command(
-  OUTPUT ${here}/heap.o
-  COMMAND g++ -std=c++20 -O2 -fPIC -fvisibility=hidden -fno-gnu-unique -ffunction-sections -fdata-sections
-          -I${PROJECT_SOURCE_DIR}/src -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/heap.cpp -o ${here}/heap.o
-  DEPENDS runtime/heap.cpp runtime/heap.hpp runtime/give_up.hpp
-  VERBATIM)
+# A section for each function, so that a physics links only those that it uses.
+foreach(name runtime heap random)
+  set_source_files_properties(runtime/${name}.cpp PROPERTIES HEADER_FILE_ONLY ON)
+  add_custom_command(
+    OUTPUT ${here}/${name}.o
+    COMMAND g++ -std=c++20 -O2 -fno-tree-slp-vectorize -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
+            -ffunction-sections -fdata-sections -I${include} -I${PROJECT_SOURCE_DIR}/src
+            -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/${name}.cpp -o ${here}/${name}.o
+    DEPENDS runtime/${name}.cpp runtime/heap.hpp runtime/give_up.hpp ${headers}
+    VERBATIM)
+  list(APPEND runtime_objects ${here}/${name}.o)
+endforeach()
 
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
 set_source_files_properties(kit.cpp PROPERTIES
   COMPILE_OPTIONS "-Wa,-I${include},-I${here},-I${CMAKE_CURRENT_SOURCE_DIR}"
   COMPILE_DEFINITIONS "TIDEWRIGHT_INEXACT_FUNCTIONS=\"${inexact_names}\""
-  OBJECT_DEPENDS "${headers};${here}/runtime.o;${here}/heap.o;${CMAKE_CURRENT_SOURCE_DIR}/runtime/new_allocator.h;${here}/maths.o")
+  OBJECT_DEPENDS "${headers};${runtime_objects};${CMAKE_CURRENT_SOURCE_DIR}/runtime/new_allocator.h;${here}/maths.o")

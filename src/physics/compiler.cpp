@@ -175,9 +175,9 @@ Result<Compiled> run_compiler(const fs::path& compiler, const std::string& sourc
   command.insert(command.begin(), compiler);
   command.insert(command.end(),
                  {"-I", folder, "-iquote", fs::absolute(path).parent_path(), folder / "physics.cpp",
-                  folder / "runtime.o", folder / "heap.o", folder / "maths.o", "-Wl,--version-script",
-                  folder / "exports", "-lstdc++", "-lgcc_s", "-lgcc", "-lc", "-MF", folder / "rule", "-o",
-                  folder / "physics.so"});
+                  folder / "runtime.o", folder / "heap.o", folder / "random.o", folder / "maths.o",
+                  "-Wl,--version-script", folder / "exports", "-lstdc++", "-lgcc_s", "-lgcc", "-lc", "-MF",
+                  folder / "rule", "-o", folder / "physics.so"});
   if (succeeds(command, folder / "log"))
     return Compiled{read_file(folder / "physics.so"), read_only_from(folder, read_file(folder / "rule"))};
   return bad_input(fmt::format("{} does not compile; correct this:{}", path.string(),

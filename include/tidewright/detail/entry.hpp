@@ -98,9 +98,8 @@ struct Adapter {
       cue.next = cue.first;
       for (int i = cue.lane = cue.turn.round ? static_cast<int>(cue.turn.lane) : bunch.current;;) {
         One one = take(bunch, i);
-        Random random;
-        bunch.promise_random(i, random);
-        static_cast<const P*>(physics)->step(one, field, dt, random);
+        Random promise;
+        static_cast<const P*>(physics)->step(one, field, dt, bunch.random(i, promise));
         if (*bunch.interrupted) return;
         const auto [round, lane] = cue.turn;
         put_back(one, bunch, i);
