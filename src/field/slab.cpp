@@ -89,17 +89,23 @@ std::uint32_t Slabs::generation() const {
 }
 
 void Slab::cut(const Box& part, std::byte* to) const {
+  const std::size_t row_bytes = part.size[0] * sizeof(float);
+  cut(part, {to, row_bytes, row_bytes * part.size[1]});
+}
+
+void Slab::cut(const Box& part, Destination target) const {
   const float* corner = values.get() + origin;
   for (int a = 0; a < 3; ++a) corner += (part.first[a] - box.first[a]) * strides[a];
   const std::size_t row_bytes = part.size[0] * sizeof(float);
   for (std::int32_t z = 0; z < part.size[2]; ++z)
-    for (std::int32_t y = 0; y < part.size[1]; ++y, to += row_bytes) {
+    for (std::int32_t y = 0; y < part.size[1]; ++y) {
       const float* row = corner + z * strides[2] + y * strides[1];
+      std::byte* to = target.at(y, z);
       if (strides[0] == 1) {
         // Rows are short and far apart, so the processor does not see the next ones coming.
         if (z + 1 < part.size[2])
           for (std::int32_t x = 0; x < part.size[0] + 15; x += 16) __builtin_prefetch(row + strides[2] + x);
-        copy_small({reinterpret_cast<const std::byte*>(row), row_bytes}, to);
+        std::memcpy(to, row, row_bytes);
         continue;
       }
       for (std::int32_t x = 0; x < part.size[0]; ++x)
@@ -129,17 +135,24 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
   return parts;
 }
 
-void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values) {
+Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& part, float* values) {
   const Box whole = bricks.box(brick);
   const std::size_t level = std::size_t{1} * whole.size[0] * whole.size[1];
   const std::size_t components = bricks.field().wind_components, variable = part.slab.variable;
-  const std::size_t level_stride = variable < components ? components * level : level;
-  values += variable * (variable < components ? level : whole.points());
-  auto [nx, ny, nz] = part.box.size;
-  if (nx == whole.size[0]) nx *= std::exchange(ny, 1);  // its rows follow each other in the brick too
-  for (std::size_t z = part.place[2]; z < std::size_t(part.place[2] + nz); ++z)
-    for (std::size_t y = part.place[1]; y < std::size_t(part.place[1] + ny); ++y, from += nx * sizeof(float))
-      std::memcpy(values + z * level_stride + y * whole.size[0] + part.place[0], from, nx * sizeof(float));
+  const bool is_wind = variable < components;
+  values += variable * (is_wind ? level : whole.points()) + part.place[0];
+  Destination target{reinterpret_cast<std::byte*>(values), whole.size[0] * sizeof(float),
+                     (is_wind ? components : 1) * level * sizeof(float)};
+  target.first = target.at(part.place[1], part.place[2]);
+  return target;
+}
+
+void paste(const Box& part, const std::byte* from, Destination target) {
+  std::size_t bytes = part.size[0] * sizeof(float);
+  std::int32_t count = part.size[1];
+  if (bytes == target.y_stride_bytes) bytes *= std::exchange(count, 1);  // they follow each other there too
+  for (std::int32_t z = 0; z < part.size[2]; ++z)
+    for (std::int32_t y = 0; y < count; ++y, from += bytes) std::memcpy(target.at(y, z), from, bytes);
 }
 
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {

@@ -40,6 +40,16 @@ class Slabs {
   Index counts_{};
 };
 
+// Where the rows of a box are to be written.
+struct Destination {
+  std::byte* first;
+  std::size_t y_stride_bytes, z_stride_bytes;
+
+  std::byte* at(std::size_t y, std::size_t z) const {
+    return first + y * y_stride_bytes + z * z_stride_bytes;
+  }
+};
+
 // One slab at one snapshot: unpacked, with fill values as NaN, and in the order that the file had.
 struct Slab {
   Box box;
@@ -50,6 +60,7 @@ struct Slab {
 
   // Writes the floats of a box that lies within this one, x fastest.
   void cut(const Box& part, std::byte* to) const;
+  void cut(const Box& part, Destination target) const;
 };
 using SharedSlab = std::shared_ptr<const Slab>;
 
@@ -65,10 +76,12 @@ struct Part {
 constexpr std::size_t part_bytes_max = 256 * KiB;
 
 std::vector<Part> parts_of(const Bricks& bricks, BrickKey key);
-// Puts what Slab::cut wrote for a part among the brick's values. The wind's components are still apart
-// within each level, so that pasting is a plain copy and interleaving stays in the processor's cache.
-void paste(const Bricks& bricks, BrickIndex brick, const Part& part, const std::byte* from, float* values);
-// Once all parts are pasted, brings each point's wind together, as Bricks says.
+// A part's place among the brick's values. The wind's components are still apart within each level, so that
+// filling it is a plain copy, and interleaving stays in the processor's cache.
+Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& part, float* values);
+// `from` is what Slab::cut wrote for that box.
+void paste(const Box& part, const std::byte* from, Destination target);
+// Once all parts are in place, brings each point's wind together, as Bricks says.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
 
 }  // namespace tidewright::field

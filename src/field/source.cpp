@@ -10,13 +10,10 @@ Result<> Source::fill(BrickKey key, float* values) {
     generate_brick(bricks_, key, values);
     return {};
   }
-  Bytes cut;
   for (const Part& part : parts_of(bricks_, key)) {
     const Result<SharedSlab> slab = slab_of(part.slab);
     TW_TRY(slab);
-    cut.resize(part.bytes());
-    (*slab)->cut(part.box, cut.data());
-    paste(bricks_, key.brick, part, cut.data(), values);
+    (*slab)->cut(part.box, destination_of(bricks_, key.brick, part, values));
   }
   interleave_wind(bricks_, key.brick, values);
   return {};

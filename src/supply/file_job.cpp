@@ -33,15 +33,21 @@ bool FileJob::has(field::SlabKey slab, const field::Box& box) const {
   return box.points() * sizeof(float) <= field::part_bytes_max;
 }
 
-NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes,
+NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes, std::size_t hand_bytes_max,
                           const std::function<bool(NodeId)>& usable) const {
   const placement::Team team = placement::team_of(slab.member, field().members, nodes);
   const field::Slabs slabs(field(), slab);
   const std::uint64_t per_snapshot = field().variables.size() * slabs.count();
+  const std::size_t slab_bytes = slabs.box(0).points() * sizeof(float) * slabs.layout().slab_snapshots;
+  // A hand is at most a node's share of two snapshots, so that all the readers' memory is still used.
+  const std::uint64_t hand =
+      std::max<std::uint64_t>(std::min(hand_bytes_max / slab_bytes, 2 * per_snapshot / team.size), 1);
+  const std::uint64_t hands = divide_up(per_snapshot, hand);
   // If a snapshot goes round a whole number of times, skip a node, or the same ones get the small slabs.
-  const std::uint64_t stride = per_snapshot + (per_snapshot % team.size == 0);
+  const std::uint64_t stride = hands + (hands % team.size == 0);
   const std::uint64_t turn =
-      slabs.generation() * stride + std::uint64_t{slab.variable} * slabs.count() + slab.slab;
+      slabs.generation() * stride +
+      (std::uint64_t{slab.variable} * slabs.count() + slab.slab) * hands / per_snapshot;
   if (const auto dealt = static_cast<NodeId>(team.first + turn % team.size); usable(dealt)) return dealt;
 
   std::vector<NodeId> rest;

@@ -27,9 +27,11 @@ class FileJob {
   bool has(field::SlabKey slab) const;
   bool has(field::SlabKey slab, const field::Box& box) const;
 
-  // The slabs of a member are dealt round its team, carrying on from one snapshot to the next. Those
-  // of a node that is not `usable` are dealt to the rest of the team. no_node if none is left.
-  NodeId reader_of(field::SlabKey slab, std::size_t nodes, const std::function<bool(NodeId)>& usable) const;
+  // The slabs of a member are dealt round its team, carrying on from one snapshot to the next. Opening a file
+  // costs as much as reading a slab, so they go in hands of a few, up to `hand_bytes_max`. Those of a node
+  // that is not `usable` are dealt to the rest of the team. no_node if none is left.
+  NodeId reader_of(field::SlabKey slab, std::size_t nodes, std::size_t hand_bytes_max,
+                   const std::function<bool(NodeId)>& usable) const;
 
  private:
   job::SharedJob job_;

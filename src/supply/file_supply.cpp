@@ -57,8 +57,8 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
 
   NodeId reader_of(const FileJob& job, field::SlabKey slab) const {
     if (!view || view->members.empty()) return here;
-    const NodeId reader =
-        job.reader_of(slab, view->members.size(), [&](NodeId node) { return is_usable(node); });
+    const NodeId reader = job.reader_of(slab, view->members.size(), hand_bytes_max,
+                                        [&](NodeId node) { return is_usable(node); });
     return reader == self || reader == no_node ? here : reader;
   }
 
@@ -215,14 +215,28 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
     }
   }
 
-  void on_values(Ticket ticket, ByteView floats) override {
-    const auto [found, need] = find(ticket);
+  void on_values(Ticket ticket, ByteView floats) {
+    const auto [fetch, need] = find(ticket);
     if (!need || floats.size() != need->part.bytes()) return;
-    Fetch& fetch = found->second;
-    field::paste(jobs.at(fetch.job).job->bricks(), fetch.key.brick, need->part, floats.data(),
-                 fetch.values.get());
-    need->met = true;
-    if (--fetch.unmet == 0) finish(found);
+    field::paste(need->part.box, floats.data(), destination_of(fetch->second, *need));
+    meet(fetch, *need);
+  }
+
+  void on_slab(Ticket ticket, const field::Slab& slab) override {
+    const auto [fetch, need] = find(ticket);
+    if (!need) return;
+    slab.cut(need->part.box, destination_of(fetch->second, *need));
+    meet(fetch, *need);
+  }
+
+  field::Destination destination_of(const Fetch& fetch, const Need& need) const {
+    return field::destination_of(jobs.at(fetch.job).job->bricks(), fetch.key.brick, need.part,
+                                 fetch.values.get());
+  }
+
+  void meet(Fetches::iterator fetch, Need& need) {
+    need.met = true;
+    if (--fetch->second.unmet == 0) finish(fetch);
   }
 
   void on_error(Ticket ticket, const Error& error) override {
@@ -246,6 +260,7 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
   bool awake = false;
   std::shared_ptr<const membership::View> view;
   NodeId self = no_node;
+  std::size_t hand_bytes_max = 0;
   std::map<NodeId, platform::Instant> shunned_until;
   std::map<JobId, Running> jobs;
   Ticket next_ticket = platform.random() / 2;
@@ -262,6 +277,11 @@ FileSupply::~FileSupply() = default;
 void FileSupply::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   parts_->view = std::move(view);
   parts_->self = self;
+  // All nodes must deal alike, so the one with the least memory sets the size.
+  if (const auto& members = parts_->view->members; !members.empty()) {
+    const auto least = std::ranges::min_element(members, {}, &membership::Member::field_memory_bytes);
+    parts_->hand_bytes_max = SlabServer::read_bytes_with(least->field_memory_bytes);
+  }
   parts_->server.set_cluster_size(std::max<std::size_t>(parts_->view->members.size(), 1));
   parts_->leave_unusable_readers();
 }

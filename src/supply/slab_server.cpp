@@ -12,11 +12,14 @@ constexpr std::size_t wants_held_max = 1 << 16;
 constexpr std::size_t early_asks_max = 32;
 constexpr std::size_t soon_max = 256;
 
-constexpr std::size_t read_bytes_max = 32 * MiB;  // of several slabs together
 constexpr std::size_t delivery_bytes_max = field::part_bytes_max;
 constexpr platform::Duration credit_poll = 2ms;
 constexpr platform::Duration answer_age_max = 1s;  // it pins a slab while it waits for credit
 constexpr platform::Duration read_stuck_after = 15s;
+
+std::size_t usual_share_of(std::size_t field_memory_bytes) { return field_memory_bytes * 2 / 5; }
+// Of several slabs together.
+std::size_t read_bytes_within(std::size_t cache_bytes) { return std::min(cache_bytes / 4, 32 * MiB); }
 
 }  // namespace
 
@@ -36,10 +39,15 @@ SlabServer::SlabServer(platform::Platform platform, exchange::Post& post, Asker&
       alarm_(platform.clock.alarm([this] { work(); })),
       field_memory_bytes_(field_memory_bytes) {}
 
+std::size_t SlabServer::read_bytes_with(std::size_t field_memory_bytes) {
+  return read_bytes_within(usual_share_of(field_memory_bytes));
+}
+
 // Chunks of many snapshots are worth more room than bricks, which can always be cut out again.
 std::size_t SlabServer::share_bytes(const field::Description& field) const {
   if (field.flow != field::Flow::files) return 0;
-  return field.files.slab_snapshots_max() > 5 ? field_memory_bytes_ * 3 / 4 : field_memory_bytes_ * 2 / 5;
+  return field.files.slab_snapshots_max() > 5 ? field_memory_bytes_ * 3 / 4
+                                              : usual_share_of(field_memory_bytes_);
 }
 
 void SlabServer::fit_cache() {
@@ -145,14 +153,10 @@ void SlabServer::send_answers(JobId job, NodeId to, Outbox& outbox) {
     outbox.answers.pop_front();
     --wants_held_;
   };
-  if (!outbox.answers.empty()) body_.resize(delivery_bytes_max);
-
-  for (; to == here && !outbox.answers.empty(); pop()) {
-    const Answer& answer = outbox.answers.front();
-    answer.slab->cut(answer.box, body_.data());
-    asker_.on_values(answer.ticket, {body_.data(), next_bytes()});
-  }
+  for (; to == here && !outbox.answers.empty(); pop())
+    asker_.on_slab(outbox.answers.front().ticket, *outbox.answers.front().slab);
   while (!outbox.answers.empty() && post_.has_credit(to)) {
+    body_.resize(delivery_bytes_max);
     Delivery delivery{job};
     std::size_t used = 0;
     for (; !outbox.answers.empty() && used + next_bytes() <= body_.size() &&
@@ -205,7 +209,7 @@ bool SlabServer::add_run(Read& read, const SlabName& name, bool ahead) {
   }
 
   const std::size_t bytes = read.bytes + kept * slabs.box(name.key.slab).points() * sizeof(float);
-  if (!read.runs.empty() && bytes > std::min(cache_.bytes_max() / 4, read_bytes_max)) return false;
+  if (!read.runs.empty() && bytes > read_bytes_within(cache_.bytes_max())) return false;
   if (!(ahead ? cache_.make_spare_room(bytes, name) : cache_.make_room(bytes))) return false;
   const auto [first, last] = std::minmax(name.key.snapshot, end.snapshot);
   read.runs.push_back({name.key, first, last});

@@ -22,7 +22,7 @@ class SlabServer {
   class Asker {
    public:
     virtual ~Asker() = default;
-    virtual void on_values(Ticket ticket, ByteView floats) = 0;
+    virtual void on_slab(Ticket ticket, const field::Slab& slab) = 0;
     virtual void on_error(Ticket ticket, const Error& error) = 0;
   };
 
@@ -33,6 +33,9 @@ class SlabServer {
   };
 
   SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker, std::size_t field_memory_bytes);
+
+  // What a node with this field memory can always read at one opening of a file.
+  static std::size_t read_bytes_with(std::size_t field_memory_bytes);
 
   void set_cluster_size(std::size_t nodes) { nodes_ = nodes; }
   void start(JobId id, std::shared_ptr<const FileJob> job);
