@@ -13,8 +13,8 @@ namespace tidewright::node {
 Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data, Settings settings,
                const Lodger& lodger) {
   // Parcels and chunks come and go all the time. Handing each back to the kernel would cost a page
-  // fault for every 4 KiB of the next.
-  mallopt(M_MMAP_THRESHOLD, 16 * MiB);
+  // fault for every 4 KiB of the next. But the buffers in which wind is inflated are too large to keep.
+  mallopt(M_MMAP_THRESHOLD, 4 * MiB);
   mallopt(M_TRIM_THRESHOLD, 16 * MiB);
   // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
   mallopt(M_ARENA_MAX, 1);

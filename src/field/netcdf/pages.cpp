@@ -18,6 +18,11 @@ Pages::Mapping Pages::take_spare(std::size_t bytes) {
   return {nullptr, Unmap{bytes}};
 }
 
+void Pages::free_spares() {
+  const std::lock_guard lock(spares_->mutex);
+  spares_->by_bytes.clear();
+}
+
 std::shared_ptr<float> Pages::allocate(std::size_t floats) {
   const std::size_t bytes = floats * sizeof(float);
   if (bytes < 256 * KiB) return {new float[floats], std::default_delete<float[]>()};

@@ -14,6 +14,7 @@ class Pages {
  public:
   // The pointer may outlive this.
   std::shared_ptr<float> allocate(std::size_t floats);
+  void free_spares();
 
  private:
   struct Unmap {

@@ -72,6 +72,8 @@ Result<> read_run(const Description& field, SlabRun run, const Dataset& dataset,
   // Chunks of several snapshots stay in it for the whole run, to be inflated only once.
   constexpr std::size_t slots = 10'007;
   nc_set_var_chunk_cache(array->file, array->id, first == last ? 0 : 4 * GiB, slots, 0);
+  // Inflating takes twice a chunk's size for a moment. Most of these slabs need no pages until after that.
+  if (first != last) pages.free_spares();
 
   for (key.snapshot = first; key.snapshot <= last; ++key.snapshot) {
     Result<SharedSlab> slab = read_one(field, key, *array, packing, pages);
