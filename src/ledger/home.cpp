@@ -56,12 +56,12 @@ void Home::move_on(std::size_t i, std::uint32_t leg, Instant now) {
 }
 
 void Home::release(ByteView particle, std::uint8_t flags) {
+  const auto header = load<ParticleHeader>(particle.data());
   append(released_, particle);
   std::byte* sent = &released_[released_.size() - particle.size()];
-  auto header = load<ParticleHeader>(sent);
-  header.home = self_;
-  header.flags |= flags | (job_.leg_of(header.step) % 2 == 1 ? ParticleHeader::odd_leg : 0);
-  std::memcpy(sent, &header, sizeof header);
+  std::memcpy(sent + offsetof(ParticleHeader, home), &self_, sizeof self_);
+  flags |= header.flags | (job_.leg_of(header.step) % 2 == 1 ? ParticleHeader::odd_leg : 0);
+  sent[offsetof(ParticleHeader, flags)] = std::byte{flags};
 }
 
 // A result is made at the end of a step, except where a particle is released or cannot step at all.
@@ -73,18 +73,21 @@ Home::OpenLeg* Home::leg_of_result(Step step, std::uint8_t flags) {
   return nullptr;
 }
 
-Result<> Home::take_record(const RecordHeader& header, ByteView values, Instant now) {
+Leg::Verdict Home::take_other_record(const RecordHeader& header, ByteView values, Instant now) {
   OpenLeg* open = leg_of_result(header.step, header.flags);
-  if (open == nullptr) return {};
-  const Leg::Verdict verdict = open->leg.take_record(header.trajectory - range_.first, header.step, values);
-  if (verdict == Leg::Verdict::differs)
-    return tl::unexpected(differing_results(job_, header.trajectory, header.step));
+  if (open == nullptr) return Leg::Verdict::repeated;
   open->last_news = now;
-  return {};
+  if (const auto place = open->leg.common_place(header.step))
+    recent_ = {header.step, header.flags, open, *place};
+  return open->leg.take_record(header.trajectory - range_.first, header.step, values);
 }
 
-void Home::expect_arrival(Trajectory trajectory) const {
-  for (const OpenLeg& open : legs_) open.leg.expect(trajectory - range_.first);
+void Home::expect_arrival(const ParticleHeader& particle) {
+  const OpenLeg* open = leg_of_result(particle.step, particle.flags);
+  if (open == nullptr) return;
+  const std::size_t i = particle.trajectory - range_.first;
+  open->leg.expect_arrival(i);
+  if (const OpenLeg* next = find(open->leg.number() + 1)) next->leg.expect_entry(i);
 }
 
 Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
@@ -103,10 +106,6 @@ Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
   return {};
 }
 
-bool Home::can_close() const {
-  return !legs_.empty() && legs_.front().leg.complete() && tally_ && unstored_ < unstored_legs_max;
-}
-
 Home::Closed Home::close(Instant now) {
   if (next_.leg < end_leg_) {
     const Leg& last = legs_.back().leg;
@@ -117,6 +116,7 @@ Home::Closed Home::close(Instant now) {
   keeps_losing_ &= legs_.front().attempts > 0;
   Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};
   legs_.pop_front();
+  recent_ = {};
   ++closed_;
   ++unstored_;
   leg_took_ = now - std::exchange(last_closed_, now);

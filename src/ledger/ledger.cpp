@@ -8,6 +8,8 @@ using job::ParticleHeader;
 constexpr std::uint32_t audited_shards = 4;
 // Beyond this a shard stores one chunk at a time. Each is held twice, here and by its second holder.
 constexpr std::size_t unstored_bytes_wanted = 4 * MiB;
+// A node's legs all end at about the same time. Beyond this, complete ones wait unsealed.
+constexpr std::size_t unstored_bytes_max = 16 * MiB;
 
 }  // namespace
 
@@ -101,9 +103,15 @@ void Ledger::begin(Shard& shard, store::Checkpoint checkpoint) {
   closable_.insert(order.shard);
 }
 
-Home* Ledger::home_of(Trajectory trajectory) {
+inline Home* Ledger::home_of(Trajectory trajectory) {
   if (failure_ || trajectory >= job_.trajectories()) return nullptr;
-  const std::uint32_t shard = job_.shard_of(trajectory);
+  // As Job::shard_of, but with one division in place of four while results are of one member.
+  if (trajectory - recent_member_.first >= job_.seeding.count) {
+    const Trajectory first = trajectory - trajectory % job_.seeding.count;
+    recent_member_ = {first, job_.shard_of(first)};
+  }
+  const std::uint32_t shard =
+      recent_member_.first_shard + (trajectory - recent_member_.first) / job_.plan.shard_size;
   RecentHome& recent = recent_homes_[shard * 0x9e3779b9U >> 24];
   if (recent.home == nullptr || recent.shard != shard) {
     const auto found = shards_.find(shard);
@@ -113,7 +121,7 @@ Home* Ledger::home_of(Trajectory trajectory) {
   return recent.home;
 }
 
-void Ledger::note(const Result<>& result) {
+inline void Ledger::note(const Result<>& result) {
   if (!result && !failure_) failure_ = result.error();
 }
 
@@ -137,8 +145,8 @@ void Ledger::take_arrivals(ByteView particles) {
   for (std::size_t expected = 0; particles.size() >= particle.size();
        particles = particles.subspan(particle.size()), --expected) {
     for (; expected < particles_ahead && (expected + 1) * particle.size() <= particles.size(); ++expected) {
-      const Trajectory coming = load<ParticleHeader>(&particles[expected * particle.size()]).trajectory;
-      if (const Home* home = home_of(coming)) home->expect_arrival(coming);
+      const auto coming = load<ParticleHeader>(&particles[expected * particle.size()]);
+      if (Home* home = home_of(coming.trajectory)) home->expect_arrival(coming);
     }
     const auto header = load<ParticleHeader>(particles.data());
     if ((header.flags & ParticleHeader::audit) != 0) audit_steps_ += header.step;
@@ -151,7 +159,7 @@ void Ledger::take_arrivals(ByteView particles) {
 }
 
 std::optional<Ledger::Sealing> Ledger::next_sealing() {
-  while (!closable_.empty()) {
+  while (!closable_.empty() && unstored_bytes_ < unstored_bytes_max) {
     const std::uint32_t number = closable_.extract(closable_.begin()).value();
     const Shard& shard = shards_.at(number);
     if (shard.unstored_bytes > 0 && unstored_bytes_ > unstored_bytes_wanted) continue;

@@ -31,6 +31,11 @@ class Ledger {
   // The job must outlive the ledger.
   Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self);
 
+  // Of all the job's homes together. `admit` allows for more, in case legs and disks fall behind.
+  static std::size_t usual_memory_bytes(const job::Job& job) {
+    return 3 * Leg::memory_bytes(job, 0) * job.shards();
+  }
+
   // If the shard is here already the order is ignored, unless it names a leg that the shard has left behind.
   // That leg has been lost, so the shard goes back to it.
   void trace(TraceOrder order);
@@ -92,6 +97,10 @@ class Ledger {
     Home* home = nullptr;
   };
   std::array<RecentHome, 256> recent_homes_{};
+  struct RecentMember {
+    Trajectory first = 0;
+    std::uint32_t first_shard = 0;
+  } recent_member_;
   std::deque<std::uint32_t> waiting_, unseeded_;
   std::set<std::uint32_t> closable_;  // shards that may have a complete leg
   std::size_t memory_bytes_ = 0, unstored_bytes_ = 0;

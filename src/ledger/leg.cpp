@@ -64,9 +64,14 @@ Step Leg::step_at(const Account& account, std::size_t place) const {
 
 // The usual record does not look at its account, which would be a second miss in the processor's cache.
 // So one that the particle's path does not call for is found only when the leg is sealed.
+std::optional<std::size_t> Leg::common_place(Step step) const {
+  if (step <= begin_ || step > end_ || step % every_ != 0) return std::nullopt;
+  return step / every_ - first_multiple_;
+}
+
 Leg::Verdict Leg::take_record(std::size_t i, Step step, ByteView values) {
   if (!spans(step)) return Verdict::differs;
-  if (step % every_ == 0 && step > begin_) return fill(i, step / every_ - first_multiple_, values);
+  if (const auto place = common_place(step)) return fill(i, *place, values);
 
   Account& account = accounts_[i];
   if (account.stage == Stage::before) return Verdict::repeated;  // from a home that was here before
@@ -76,32 +81,22 @@ Leg::Verdict Leg::take_record(std::size_t i, Step step, ByteView values) {
   return fill(i, places_ - 1, values);
 }
 
-Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
-  const std::uint32_t index = index_of(i, place);
-  if (filled_[index]) {
-    sort_heaps();
-    const bool same = std::memcmp(&values_[index * record_bytes_], values.data(), record_bytes_) == 0;
-    return same ? Verdict::repeated : Verdict::differs;
-  }
-  const std::size_t size = sizeof index + record_bytes_;
-  if (heap_room_ == 0) {
-    heap_room_ = std::clamp<std::size_t>(heap_bytes_max / size, 1, accounts_.size()) * size;
-    heaps_.emplace_back(heap_room_);
-  }
-  std::byte* kept = heaps_.back().data() + heaps_.back().size() - heap_room_;
-  __builtin_prefetch(kept + 128, 1);
-  std::memcpy(kept, &index, sizeof index);
-  copy_small(values, kept + sizeof index);
-  heap_room_ -= size;
-  filled_[index] = true;
-  ++records_;
-  return Verdict::fresh;
+Leg::Verdict Leg::compare(std::uint32_t index, ByteView values) {
+  sort_heaps();
+  const bool same = std::memcmp(&values_[index * record_bytes_], values.data(), record_bytes_) == 0;
+  return same ? Verdict::repeated : Verdict::differs;
+}
+
+void Leg::begin_heap() {
+  const std::size_t size = sizeof(std::uint32_t) + record_bytes_;
+  heap_room_ =
+      heaps_.emplace_back(std::clamp<std::size_t>(heap_bytes_max / size, 1, accounts_.size()) * size);
 }
 
 void Leg::sort_heaps() {
   values_.resize(filled_.size() * record_bytes_);
   if (heaps_.empty()) return;
-  heaps_.back().resize(heaps_.back().size() - std::exchange(heap_room_, 0));
+  heaps_.back().resize(heaps_.back().size() - std::exchange(heap_room_, {}).size());
   constexpr std::size_t index_bytes = sizeof(std::uint32_t);
   for (const Bytes& heap : std::exchange(heaps_, {}))
     for (std::size_t at = 0; at < heap.size(); at += index_bytes + record_bytes_)
@@ -109,9 +104,11 @@ void Leg::sort_heaps() {
                  &values_[load<std::uint32_t>(&heap[at]) * record_bytes_]);
 }
 
-void Leg::expect(std::size_t i) const {
+void Leg::expect_entry(std::size_t i) const { __builtin_prefetch(&accounts_[i]); }
+
+void Leg::expect_arrival(std::size_t i) const {
   __builtin_prefetch(&accounts_[i]);
-  if (ends_->empty() || arrived_ == accounts_.size()) return;
+  if (ends_->empty()) return;
   __builtin_prefetch(at_end(i).data());
   __builtin_prefetch(&at_end(i).back());
 }
