@@ -20,6 +20,14 @@ std::size_t memory_for_field(const Settings& settings) {
   return settings.field_memory_bytes - std::min(for_threads, settings.field_memory_bytes / 16);
 }
 
+// Nor should it grow with the particles at home. Up to this much, they fit beside the field memory.
+std::size_t homes_excess_bytes(const job::Job& job, const Settings& settings, std::size_t nodes) {
+  constexpr std::size_t allowed_bytes = 48 * MiB;
+  const std::size_t bytes =
+      std::min(ledger::Ledger::usual_memory_bytes(job) / nodes, settings.particle_memory_bytes);
+  return bytes - std::min(bytes, allowed_bytes);
+}
+
 }  // namespace
 
 Tracing::Tracing(platform::Platform platform, const Settings& settings, store::Keeper& keeper)
@@ -61,9 +69,10 @@ void Tracing::start(JobId id, job::SharedJob job) {
   Run run{.particles = job->trajectories(), .frames_before = platform_.network.frames_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
+    const std::size_t excess_bytes = homes_excess_bytes(*job, settings_, view_->members.size());
     run.traversal = std::make_unique<traversal::Traversal>(
         traversal::Surroundings{platform_, exchange_, cache_, files_, keeper_, settings_.threads,
-                                settings_.visit_time_max},
+                                settings_.visit_time_max, excess_bytes},
         std::make_shared<traversal::Kit>(id, std::move(job), std::move(*program)), self_);
     run.traversal->set_view(view_);
   } else {

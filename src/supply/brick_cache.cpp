@@ -4,10 +4,13 @@
 #include <limits>
 #include <utility>
 
+#include "base/bytes.hpp"
+
 namespace tidewright::supply {
 namespace {
 
 constexpr std::int64_t earliest = std::numeric_limits<std::int64_t>::min();
+constexpr std::size_t unspared_bytes = 96 * MiB;
 
 bool in_use(const std::shared_ptr<Slot>& slot) { return slot.use_count() > 1; }
 
@@ -18,17 +21,20 @@ bool BrickCache::Shelf::is_live(const Key& key) const {
   return frontier == frontiers.end() || key.order >= frontier->second;
 }
 
-void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes) {
+void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes,
+                      std::size_t homes_bytes) {
+  const std::size_t rest = memory_bytes_ - file_bytes;
+  const std::size_t spare = std::min(rest - std::min(rest, unspared_bytes), rest / 3 * 2);
   const std::lock_guard lock(mutex_);
-  shelves_[job] = {brick_bytes, backward, file_bytes};
+  shelves_[job] = {brick_bytes, backward, file_bytes + std::min(homes_bytes, spare)};
   fit_capacity();
 }
 
 // It changes so rarely that the cache simply starts afresh.
 void BrickCache::fit_capacity() {
-  std::size_t file_bytes = 0;
-  for (const auto& [job, shelf] : shelves_) file_bytes = std::max(file_bytes, shelf.file_bytes);
-  const std::size_t bytes = shelves_.empty() ? 0 : memory_bytes_ - file_bytes;
+  std::size_t left_bytes = 0;
+  for (const auto& [job, shelf] : shelves_) left_bytes = std::max(left_bytes, shelf.left_bytes);
+  const std::size_t bytes = shelves_.empty() ? 0 : memory_bytes_ - left_bytes;
   if (capacity_bytes_.exchange(bytes) == bytes) return;
   for (auto entry = entries_.begin(); entry != entries_.end();) entry = erase(entry);
   arena_.reset();

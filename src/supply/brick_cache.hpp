@@ -37,8 +37,10 @@ class BrickCache {
  public:
   explicit BrickCache(std::size_t memory_bytes) : memory_bytes_(memory_bytes) {}
 
-  // While the job is open, `file_bytes` of the field memory are left to the FileSupply.
-  void open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes);
+  // While the job is open, `file_bytes` of the field memory are left to the FileSupply. A large cache also
+  // leaves `homes_bytes` to the job's homes, as far as it can spare them.
+  void open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes,
+            std::size_t homes_bytes = 0);
   void close(JobId job);
   // No particle nearby needs a snapshot that comes before this one in the order traced.
   void set_frontier(JobId job, std::uint32_t member, std::uint32_t snapshot);
@@ -67,7 +69,7 @@ class BrickCache {
   struct Shelf {
     std::size_t brick_bytes = 0;
     bool backward = false;
-    std::size_t file_bytes = 0;
+    std::size_t left_bytes = 0;                       // to others
     std::map<std::uint32_t, std::int64_t> frontiers;  // by member
     std::map<std::uint32_t, std::int64_t> furthest;   // that each frontier has been
     std::int64_t kept_behind = 1;                     // snapshots: as far as tracing has been seen to go back

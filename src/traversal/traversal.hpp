@@ -17,6 +17,7 @@ struct Surroundings {
   store::Keeper& keeper;
   std::uint16_t threads;
   platform::Duration visit_time_max;
+  std::size_t homes_excess_bytes = 0;  // what the job's homes should take from the field memory
 };
 
 class Traversal {
