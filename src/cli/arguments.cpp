@@ -4,9 +4,6 @@
 
 #include <charconv>
 
-#include "job/job_file.hpp"
-#include "physics/prepare.hpp"
-
 namespace tidewright::cli {
 
 void add_cluster_option(CLI::App& command, std::string& cluster_file) {
@@ -51,13 +48,6 @@ void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::
   command.add_option("--set", settings, "Overrule a key of the job file; may be repeated")
       ->type_name("section.key=TOML_VALUE")
       ->allow_extra_args(false);
-}
-
-Result<job::Submission> prepare_job(const std::string& job_file, const std::vector<std::string>& settings) {
-  Result<job::Submission> submission = job::read_job_file(job_file, settings);
-  TW_TRY(submission);
-  TW_TRY(physics::prepare(*submission));
-  return submission;
 }
 
 }  // namespace tidewright::cli

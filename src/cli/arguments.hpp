@@ -17,8 +17,6 @@ Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& j
 
 // JOB.toml and --set.
 void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::string>& settings);
-// Reads and checks the job, and compiles its physics. It still lacks a plan.
-Result<job::Submission> prepare_job(const std::string& job_file, const std::vector<std::string>& settings);
 
 void add_memory_option(CLI::App& command, const char* name, auto& bytes, const char* description) {
   const auto sensible = [](const std::string& text) {

@@ -4,6 +4,7 @@
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "cli/progress.hpp"
+#include "physics/prepare.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -15,7 +16,7 @@ struct Options {
 };
 
 Result<> submit(const Options& options) {
-  auto submission = prepare_job(options.job_file, options.settings);
+  auto submission = physics::read_and_prepare(options.job_file, options.settings);
   TW_TRY(submission);
   const auto client = open_client(options.cluster_file);
   TW_TRY(client);

@@ -6,6 +6,7 @@
 #include "cli/commands.hpp"
 #include "export/csv.hpp"
 #include "export/export.hpp"
+#include "physics/prepare.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -34,7 +35,7 @@ Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, j
 }
 
 Result<> reference(const Options& options) {
-  Result<job::Submission> submission = prepare_job(options.job_file, options.settings);
+  Result<job::Submission> submission = physics::read_and_prepare(options.job_file, options.settings);
   TW_TRY(submission);
   const job::Job job = submission->job;
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);

@@ -14,6 +14,7 @@
 #include "deploy/local_cluster.hpp"
 #include "deploy/process.hpp"
 #include "export/export.hpp"
+#include "physics/prepare.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -101,7 +102,7 @@ Result<> trace_and_export(const fs::path& folder, job::Submission submission, co
 
 Result<> run(Options options) {
   TW_TRY(exports::check_destination(options.out));
-  auto submission = prepare_job(options.job_file, options.settings);
+  auto submission = physics::read_and_prepare(options.job_file, options.settings);
   TW_TRY(submission);
   if (!options.cluster.nodes) {
     options.cluster.nodes =

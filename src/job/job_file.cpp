@@ -198,7 +198,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   return plan;
 }
 
-Submission submission_in(const toml::table& table, const fs::path& file) {
+Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics) {
   const Section root(table);
   root.allow_only({"name", "field", "time", "particles", "physics", "tuning"});
   const Section time = root.section("time"), particles = root.section("particles");
@@ -214,6 +214,7 @@ Submission submission_in(const toml::table& table, const fs::path& file) {
   job.name = root.has("name") ? root.text("name", "\"co2\"") : file.stem().string();
   job.engine = TIDEWRIGHT_VERSION;
   job.physics = physics_in(physics, folder);
+  if (on_physics) on_physics(job.physics);
   read_field_and_time(root.section("field"), time, folder, job);
   read_particles(particles, folder, submission);
   job.plan = plan_in(tuning, job.field);
@@ -223,11 +224,11 @@ Submission submission_in(const toml::table& table, const fs::path& file) {
 }  // namespace
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,
-                             const std::vector<std::string>& settings) {
+                             const std::vector<std::string>& settings, const OnPhysics& on_physics) {
   try {
     toml::table table = toml::parse(text);
     for (const std::string& setting : settings) apply(parse_setting(setting), table);
-    Submission submission = submission_in(table, file);
+    Submission submission = submission_in(table, file, on_physics);
     submission.job.text =
         settings.empty() ? std::string(text) : (std::ostringstream() << table << '\n').str();
     return submission;
@@ -239,8 +240,10 @@ Result<Submission> parse_job(std::string_view text, const fs::path& file,
   }
 }
 
-Result<Submission> read_job_file(const fs::path& file, const std::vector<std::string>& settings) {
-  return read_text(file).and_then([&](const std::string& text) { return parse_job(text, file, settings); });
+Result<Submission> read_job_file(const fs::path& file, const std::vector<std::string>& settings,
+                                 const OnPhysics& on_physics) {
+  return read_text(file).and_then(
+      [&](const std::string& text) { return parse_job(text, file, settings, on_physics); });
 }
 
 }  // namespace tidewright::job

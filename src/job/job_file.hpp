@@ -5,17 +5,22 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
 #include "job/job.hpp"
 
 namespace tidewright::job {
 
+// Is shown the physics before the wind files and the seeds are read, which may take long.
+using OnPhysics = std::function<void(const Physics&)>;
+
 // Each of `settings` is "section.key=TOML_VALUE", and overrules the file.
 Result<Submission> read_job_file(const std::filesystem::path& file,
-                                 const std::vector<std::string>& settings = {});
+                                 const std::vector<std::string>& settings = {},
+                                 const OnPhysics& on_physics = {});
 
 // The same from text. `file` is not read: it names the job in errors, and other paths are relative to it.
 Result<Submission> parse_job(std::string_view text, const std::filesystem::path& file = "job.toml",
-                             const std::vector<std::string>& settings = {});
+                             const std::vector<std::string>& settings = {}, const OnPhysics& on_physics = {});
 
 }  // namespace tidewright::job

@@ -102,16 +102,20 @@ class ScratchFolder {
   fs::path path_;
 };
 
-bool succeeds(const std::vector<std::string>& command, const fs::path& log) {
+std::optional<pid_t> spawn(const std::vector<std::string>& command, const fs::path& log) {
   const std::vector<char*> words = c_strings(command);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT, 0600);
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
   pid_t child = 0;
-  int status = posix_spawn(&child, words[0], &actions, nullptr, words.data(), environ);
+  const int status = posix_spawn(&child, words[0], &actions, nullptr, words.data(), environ);
   posix_spawn_file_actions_destroy(&actions);
-  if (status != 0) return false;
+  return status == 0 ? std::optional(child) : std::nullopt;
+}
+
+bool succeeds(pid_t child) {
+  int status = 0;
   while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
   }
   return status == 0;
@@ -145,11 +149,6 @@ std::string summary_of(const std::string& log, const std::string& scratch) {
   return summary.empty() ? fmt::format("\n{:.1000}", log) : summary;
 }
 
-struct Compiled {
-  std::string library;
-  bool stands_alone;  // it included no header but ours and the system's
-};
-
 // `rule` is the compiler's list of what it read, in the form of a makefile.
 bool read_only_from(const fs::path& folder, const std::string& rule) {
   const auto is_ours = [&](const std::string& word) {
@@ -158,9 +157,9 @@ bool read_only_from(const fs::path& folder, const std::string& rule) {
   return !rule.empty() && std::ranges::all_of(split(rule, " \\\n"), is_ours);
 }
 
-Result<Compiled> run_compiler(const fs::path& compiler, const std::string& source, const fs::path& path) {
-  const ScratchFolder scratch;
-  const fs::path& folder = scratch.path();
+// It leaves physics.so, log and rule in the folder.
+Result<pid_t> start_compiler(const fs::path& compiler, const std::string& source, const fs::path& path,
+                             const fs::path& folder) {
   const std::string named = (std::ostringstream() << prelude << "#line 1 " << path << '\n'
                                                   << source << '\n')
                                 .str();
@@ -178,10 +177,8 @@ Result<Compiled> run_compiler(const fs::path& compiler, const std::string& sourc
                   folder / "runtime.o", folder / "heap.o", folder / "random.o", folder / "maths.o",
                   "-Wl,--version-script", folder / "exports", "-lstdc++", "-lgcc_s", "-lgcc", "-lc", "-MF",
                   folder / "rule", "-o", folder / "physics.so"});
-  if (succeeds(command, folder / "log"))
-    return Compiled{read_file(folder / "physics.so"), read_only_from(folder, read_file(folder / "rule"))};
-  return bad_input(fmt::format("{} does not compile; correct this:{}", path.string(),
-                               summary_of(read_file(folder / "log"), folder)));
+  if (const std::optional<pid_t> child = spawn(command, folder / "log")) return *child;
+  return failure(fmt::format("cannot start {}; check that it runs", compiler.string()));
 }
 
 std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string& source) {
@@ -203,23 +200,59 @@ std::optional<std::string> recall(const fs::path& entry) {
   return contents.starts_with(hash_of(library)) ? std::optional(library) : std::nullopt;
 }
 
+Bytes bytes_in(std::string_view text) {
+  const ByteView bytes = std::as_bytes(std::span(text));
+  return {bytes.begin(), bytes.end()};
+}
+
 }  // namespace
 
-Result<Bytes> compile(const std::string& source, const std::string& path) {
+struct Compilation::Run {
+  std::string path;
+  std::optional<fs::path> entry;
+  ScratchFolder scratch;
+  pid_t compiler = 0;
+};
+
+Compilation::Compilation(const std::string& source, const std::string& path) {
   const std::optional<fs::path> compiler = find_compiler();
-  if (!compiler)
-    return failure("compiling a physics file needs g++ 12 or later; install it, or put it on PATH");
-  const std::optional<fs::path> entry = cache_entry(*compiler, source);
-  std::optional<std::string> library = entry ? recall(*entry) : std::nullopt;
-  if (!library) {
-    const Result<Compiled> compiled = run_compiler(*compiler, source, path);
-    TW_TRY(compiled);
-    library = compiled->library;
-    // A header of the user's own may have changed by the next time.
-    if (entry && compiled->stands_alone) write_file(*entry, hash_of(*library) + *library);
+  if (!compiler) {
+    library_ = failure("compiling a physics file needs g++ 12 or later; install it, or put it on PATH");
+    return;
   }
-  const ByteView bytes = std::as_bytes(std::span(*library));
-  return Bytes(bytes.begin(), bytes.end());
+  const std::optional<fs::path> entry = cache_entry(*compiler, source);
+  if (const std::optional<std::string> library = entry ? recall(*entry) : std::nullopt) {
+    library_ = bytes_in(*library);
+    return;
+  }
+  auto run = std::make_unique<Run>();
+  const Result<pid_t> started = start_compiler(*compiler, source, path, run->scratch.path());
+  if (!started) {
+    library_ = tl::unexpected(started.error());
+    return;
+  }
+  run->path = path;
+  run->entry = entry;
+  run->compiler = *started;
+  run_ = std::move(run);
+}
+
+// Even if the job was refused meanwhile: the folder is in use, and the next try will find the library made.
+Compilation::~Compilation() { library(); }
+
+const Result<Bytes>& Compilation::library() {
+  const std::unique_ptr<Run> run = std::move(run_);
+  if (!run) return library_;
+  const fs::path& folder = run->scratch.path();
+  if (!succeeds(run->compiler)) {
+    return library_ = bad_input(fmt::format("{} does not compile; correct this:{}", run->path,
+                                            summary_of(read_file(folder / "log"), folder)));
+  }
+  const std::string library = read_file(folder / "physics.so");
+  // A header of the user's own may have changed by the next time.
+  if (run->entry && read_only_from(folder, read_file(folder / "rule")))
+    write_file(*run->entry, hash_of(library) + library);
+  return library_ = bytes_in(library);
 }
 
 }  // namespace tidewright::physics

@@ -2,13 +2,29 @@
 // It needs g++ and nothing else: the header and the maths are inside this program.
 #pragma once
 
+#include <memory>
+
 #include "base/bytes.hpp"
 #include "base/result.hpp"
 
 namespace tidewright::physics {
 
-// `path` is for messages, and for the file's own #include "...". Libraries are kept in
-// $XDG_CACHE_HOME/tidewright, which may be deleted at any time. A mistake in the file is bad_input.
-Result<Bytes> compile(const std::string& source, const std::string& path);
+// The compiler is another process, so the caller may do other things until it needs the library.
+// Libraries are kept in $XDG_CACHE_HOME/tidewright, which may be deleted at any time.
+class Compilation {
+ public:
+  // `path` is for messages, and for the file's own #include "...".
+  Compilation(const std::string& source, const std::string& path);
+  ~Compilation();
+
+  // Waits for it. A mistake in the file is bad_input.
+  const Result<Bytes>& library();
+
+ private:
+  struct Run;
+
+  std::unique_ptr<Run> run_;  // while the compiler is at work
+  Result<Bytes> library_;
+};
 
 }  // namespace tidewright::physics

@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "base/wire.hpp"
+#include "job/job_file.hpp"
 #include "job/windows.hpp"
 #include "physics/compiler.hpp"
 #include "physics/fingerprint.hpp"
@@ -121,19 +122,22 @@ Result<Findings> findings_from_child(const job::Submission& submission) {
   return std::move(*findings);
 }
 
-}  // namespace
+// None, for a built-in physics.
+std::unique_ptr<Compilation> begin_compiling(const job::Physics& physics) {
+  if (!physics.builtin.empty()) return nullptr;
+  return std::make_unique<Compilation>(physics.source, physics.path.empty() ? "physics.cpp" : physics.path);
+}
 
-Result<> prepare(job::Submission& submission) {
+Result<> finish_preparing(job::Submission& submission, Compilation* compilation) {
   job::Physics& physics = submission.job.physics;
   physics.columns.clear();
-  const bool is_builtin = !physics.builtin.empty();
-  if (!is_builtin) {
-    Result<Bytes> library = compile(physics.source, physics.path.empty() ? "physics.cpp" : physics.path);
+  if (compilation) {
+    const Result<Bytes>& library = compilation->library();
     if (!library)
       return tl::unexpected(Error{library.error().kind, "physics.source: " + library.error().message});
-    physics.library = std::move(*library);
+    physics.library = *library;
   }
-  const Result<Findings> findings = is_builtin ? findings_of(submission) : findings_from_child(submission);
+  const Result<Findings> findings = compilation ? findings_from_child(submission) : findings_of(submission);
   if (const std::optional<Error> error = findings ? findings->error : findings.error()) {
     if (error->kind == Error::Kind::unavailable) return tl::unexpected(*error);
     return bad_input(fmt::format("physics.source: {}: {}", physics.path, error->message));
@@ -145,6 +149,22 @@ Result<> prepare(job::Submission& submission) {
     fmt::print(stderr, "tidewright: warning: the physics did not ask for physics.parameters.{}\n", name);
   }
   return {};
+}
+
+}  // namespace
+
+Result<> prepare(job::Submission& submission) {
+  return finish_preparing(submission, begin_compiling(submission.job.physics).get());
+}
+
+Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
+                                         const std::vector<std::string>& settings) {
+  std::unique_ptr<Compilation> compilation;
+  Result<job::Submission> submission = job::read_job_file(
+      job_file, settings, [&](const job::Physics& physics) { compilation = begin_compiling(physics); });
+  TW_TRY(submission);
+  TW_TRY(finish_preparing(*submission, compilation.get()));
+  return submission;
 }
 
 }  // namespace tidewright::physics

@@ -1,6 +1,8 @@
 // Makes a job's physics ready to ship.
 #pragma once
 
+#include <filesystem>
+
 #include "job/job.hpp"
 
 namespace tidewright::physics {
@@ -9,5 +11,9 @@ namespace tidewright::physics {
 // columns. To learn the columns it tries one particle, in a child process, so that no
 // physics can crash or hang the caller. It needs no plan. A fault in the physics is bad_input.
 Result<> prepare(job::Submission& submission);
+
+// job::read_job_file() and then prepare(), but the physics is compiled while the wind files are surveyed.
+Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
+                                         const std::vector<std::string>& settings);
 
 }  // namespace tidewright::physics
