@@ -98,8 +98,10 @@ struct Adapter {
       cue.next = cue.first;
       for (int i = cue.lane = cue.turn.round ? static_cast<int>(cue.turn.lane) : bunch.current;;) {
         One one = take(bunch, i);
-        Random promise;
-        static_cast<const P*>(physics)->step(one, field, dt, bunch.random(i, promise));
+        Random promise;  // it holds for this step alone, so it must not be kept in a State
+        constexpr bool may_be_kept = sizeof(State) >= sizeof(Random);
+        static_cast<const P*>(physics)->step(one, field, dt,
+                                             may_be_kept ? bunch.random(i) : bunch.random(i, promise));
         if (*bunch.interrupted) return;
         const auto [round, lane] = cue.turn;
         put_back(one, bunch, i);

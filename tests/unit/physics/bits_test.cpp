@@ -97,6 +97,17 @@ TEST(Bits, AreTheSameInBothFormsOfStep) {
   }
 }
 
+TEST(Bits, OfARandomThatIsKeptForLaterSteps) {
+  Case test = synthetic("jet");
+  test.use_physics(R"(
+    struct State { tw::Random kept; int steps; };
+    void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random& random) const {
+      if (++p.state.steps == 3) p.state.kept = random;
+      if (p.state.steps > 3) p.position[0] += 1e-3 * p.state.kept.uniform();
+    })");
+  expect_same_bits_however_traced(test);
+}
+
 TEST(Bits, OfAHandWrittenRk4AreThoseOfTheBuiltIn) {
   Case test = synthetic("vortices");
   const Outcome built_in = trace(test);
