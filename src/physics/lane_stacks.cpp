@@ -1,6 +1,7 @@
 #include "physics/lane_stacks.hpp"
 
 #include <sanitizer/asan_interface.h>
+#include <sys/mman.h>
 
 #include <bit>
 #include <cstddef>
@@ -44,24 +45,47 @@ struct Left {
 };
 
 constexpr std::size_t stack_bytes = MiB;  // only what is touched takes memory
+constexpr std::size_t fence_bytes = MiB,
+                      all_bytes = batch_size_max * (stack_bytes + fence_bytes) - fence_bytes;
 // By a page and some lines, or the stacks' tops would share one set of the TLB and a few of the cache.
 constexpr std::size_t stagger_bytes = 4 * KiB + std::size_t{9} * 64;
 
+// Tells AddressSanitizer where the stack is, which it must know when an exception is thrown. To it,
+// all the lanes' are one. Returns where it was.
+std::optional<ByteView> declare_stack([[maybe_unused]] ByteView stack) {
+#ifdef __SANITIZE_ADDRESS__
+  void* saved = nullptr;
+  const void* bottom = nullptr;
+  std::size_t bytes = 0;
+  __sanitizer_start_switch_fiber(&saved, stack.data(), stack.size());
+  __sanitizer_finish_switch_fiber(saved, &bottom, &bytes);
+  return ByteView(static_cast<const std::byte*>(bottom), bytes);
+#else
+  return std::nullopt;
+#endif
+}
+
 }  // namespace
 
-LaneStacks::LaneStacks(Life life, void* argument) {
+LaneStacks::LaneStacks(Life life, void* argument) : memory_(all_bytes) {
   static_assert(offsetof(Relay, next) == 2112 && offsetof(Relay, stack_pointers) == 2376);
   relay_.round.question.fill(detail::Question::none);
   relay_.round.pass = tidewright_pass;
   for (std::size_t lane = 0; lane < batch_size_max; ++lane) {
-    std::byte* top = stacks_.emplace_back(std::make_unique<FencedMemory>(stack_bytes))->data() + stack_bytes;
+    std::byte* top = memory_.data() + lane * (stack_bytes + fence_bytes) + stack_bytes;
+    const int refused = mprotect(top, fence_bytes, PROT_NONE);
+    TW_CHECK(refused == 0);
     relay_.stack_pointers[lane] = new (top - lane * stagger_bytes - sizeof(Left))
         Left{.r12 = life, .rbx = argument, .go_on = tidewright_begin_stack};
   }
 }
 
 LaneStacks::~LaneStacks() {
-  for (const auto& stack : stacks_) ASAN_UNPOISON_MEMORY_REGION(stack->data(), stack_bytes);
+  ASAN_UNPOISON_MEMORY_REGION(memory_.data(), all_bytes);
+  if (!threads_stack_) return;
+  // The guard jumped out of a round, and over the frames that had begun it.
+  declare_stack(*threads_stack_);
+  ASAN_UNPOISON_MEMORY_REGION(relay_.stack_pointers[engine], 64 * KiB);
 }
 
 void LaneStacks::go_round(std::uint32_t lanes) {
@@ -70,18 +94,15 @@ void LaneStacks::go_round(std::uint32_t lanes) {
     for (; lanes != 0; lanes &= lanes - 1) last = relay_.next[last] = std::countr_zero(lanes);
     relay_.next[last] = engine;
   }
+  threads_stack_ = declare_stack({memory_.data(), all_bytes});
   tidewright_pass({&relay_.round, engine});
+  if (threads_stack_) declare_stack(*std::exchange(threads_stack_, std::nullopt));
 }
 
 void LaneStacks::break_off(std::size_t lane) {
   relay_.next[lane] = engine;
   tidewright_pass({&relay_.round, lane});
   std::abort();
-}
-
-// AddressSanitizer does that itself only for a thread's own stack.
-void LaneStacks::note_unwinding(std::size_t lane) {
-  ASAN_UNPOISON_MEMORY_REGION(stacks_[lane]->data(), stack_bytes);
 }
 
 void LaneStacks::probe() {

@@ -1,8 +1,7 @@
 // A stack for each lane of a batch, and the passing of the turn from one to the next (detail::Round).
 #pragma once
 
-#include <memory>
-#include <vector>
+#include <optional>
 
 #include "physics/bunch.hpp"
 
@@ -23,8 +22,6 @@ class LaneStacks {
   // The rest are for a lane's own stack.
   // Ends the round early. No lane may have another turn.
   [[noreturn]] void break_off(std::size_t lane);
-  // Call this after catching an exception.
-  void note_unwinding(std::size_t lane);
   // Crashes unless there is room for the engine to do much, such as fetch a brick.
   static void probe();
 
@@ -38,8 +35,9 @@ class LaneStacks {
   };
 
   Relay relay_{};
-  std::uint32_t linked_ = 0;  // the lanes that `next` leads through
-  std::vector<std::unique_ptr<FencedMemory>> stacks_;
+  std::uint32_t linked_ = 0;               // the lanes that `next` leads through
+  FencedMemory memory_;                    // the stacks, with fences between them
+  std::optional<ByteView> threads_stack_;  // during a round, if there is an AddressSanitizer
 };
 
 }  // namespace tidewright::physics

@@ -64,7 +64,6 @@ void Turns::serve(std::size_t lane) {
     } catch (...) {
       met_fill_value = setting_.complaint.dismiss(Complaint::Reason::Kind::fill_value);
     }
-    stacks_.note_unwinding(lane);
     if (!met_fill_value) break;
     missing_ |= LaneMask{1} << lane;
     round.question[lane] = Question::none;
