@@ -98,10 +98,13 @@ struct Adapter {
       cue.next = cue.first;
       for (int i = cue.lane = cue.turn.round ? static_cast<int>(cue.turn.lane) : bunch.current;;) {
         One one = take(bunch, i);
-        Random promise;  // it holds for this step alone, so it must not be kept in a State
-        constexpr bool may_be_kept = sizeof(State) >= sizeof(Random);
-        static_cast<const P*>(physics)->step(one, field, dt,
-                                             may_be_kept ? bunch.random(i) : bunch.random(i, promise));
+        if constexpr (sizeof(State) >= sizeof(Random)) {  // it might be kept, and a promise is for one step
+          Random own(bunch.seed, bunch.first_trajectory + bunch.id[i], bunch.step[i]);
+          static_cast<const P*>(physics)->step(one, field, dt, own);
+        } else {
+          Random promise;
+          static_cast<const P*>(physics)->step(one, field, dt, bunch.random(i, promise));
+        }
         if (*bunch.interrupted) return;
         const auto [round, lane] = cue.turn;
         put_back(one, bunch, i);
