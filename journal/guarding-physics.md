@@ -59,7 +59,7 @@ eight failed, and one was still waiting, with one node alive, when we stopped it
 These were reasoned about, and not built:
 - `std::pmr`'s pools, in place of our own free lists. They keep unchecked bookkeeping beside the blocks. Shared between threads they need a lock, which a jump would leave held.
 - A copy of libstdc++ in each physics, so that strings could use the heap too. The shared one frees strings that the physics made, as in `std::getline`.
-  But a copy makes the library large, and hides the imports by which we know that a step may be cut short. So `char`s stay on the node's heap.
+  But a copy makes the library large, and hides the imports by which we know that steps may take turns. So `char`s stay on the node's heap.
 - `-fstack-protector` and checked indices. They would notice more, but physics with no mistake would pay.
 
 **Still not contained:** wild pointers, overruns of 1 MiB or more, and the rest of [the list](../docs/limits.md#physics). A short overrun of an array can

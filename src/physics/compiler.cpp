@@ -57,11 +57,11 @@ template <class T> constexpr T tidewright_hidden(T x) {
 }
 )";
 
-// Those that runtime/heap.cpp takes over.
-constexpr std::string_view heap_functions =
+// Those that runtime/ takes over.
+constexpr std::string_view wrapped_functions =
     "malloc calloc realloc free aligned_alloc posix_memalign _Znwm _Znam _ZdlPv _ZdaPv _ZdlPvm _ZdaPvm "
     "_ZnwmSt11align_val_t _ZnamSt11align_val_t _ZdlPvSt11align_val_t _ZdaPvSt11align_val_t "
-    "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t";
+    "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t __cxa_begin_catch";
 
 std::vector<std::string> options() {
   std::vector<std::string> words = split(
@@ -81,7 +81,7 @@ std::vector<std::string> options() {
     words.push_back(fmt::format(
         "-D__builtin_{0}(x,...)=__builtin_{0}(tidewright_hidden(x) __VA_OPT__(,) __VA_ARGS__)", function));
   }
-  for (const std::string& function : split(heap_functions, " ")) words.push_back("-Wl,--wrap=" + function);
+  for (const std::string& function : split(wrapped_functions, " ")) words.push_back("-Wl,--wrap=" + function);
   return words;
 }
 
@@ -165,7 +165,7 @@ Result<pid_t> start_compiler(const fs::path& compiler, const std::string& source
                                 .str();
   bool written =
       !folder.empty() && write_file(folder / "physics.cpp", named) &&
-      write_file(folder / "exports", "{ global: tidewright_physics; tidewright_freeze_heap; local: *; };");
+      write_file(folder / "exports", "{ global: tidewright_physics; tidewright_set_heap_mode; local: *; };");
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
   if (!written) return failure("cannot write to the temporary folder; free some space, or set TMPDIR");

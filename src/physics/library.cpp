@@ -11,8 +11,6 @@
 #include <bit>
 #include <cstring>
 
-#include "physics/runtime/heap.hpp"
-
 namespace tidewright::physics {
 namespace {
 
@@ -26,15 +24,18 @@ bool is_harmless(std::string_view import) {
       "__cxa_guard_acquire", "__cxa_guard_release", "__cxa_guard_abort",
       // To print.
       "printf", "fprintf", "puts", "fputs", "putchar", "fputc", "fwrite", "fflush", "stdout", "stderr",
-      // To throw, though not to catch: a thread's handlers must end in the reverse of their order.
-      "__cxa_allocate_exception", "__cxa_free_exception", "__cxa_throw", "__cxa_throw_bad_array_new_length",
-      "_Unwind_Resume", "__gxx_personality_v0"};
+      // To throw and to catch.
+      "__cxa_begin_catch", "__cxa_end_catch", "__cxa_rethrow", "_ZSt9terminatev", "__cxa_allocate_exception",
+      "__cxa_free_exception", "__cxa_throw", "__cxa_throw_bad_array_new_length", "_Unwind_Resume",
+      "__gxx_personality_v0"};
   constexpr std::string_view parts_of_mangled[] = {
       // The usual exceptions.
       "__throw_", "bad_alloc", "runtime_error", "logic_error", "invalid_argument", "domain_error",
       "out_of_range",
-      // operator delete, the tables of classes with virtual functions, and the start and end of <iostream>.
-      "_ZdlPv", "_ZdaPv", "class_type_info", "ios_base4Init"};
+      // What maps, sets and lists do to their own nodes.
+      "_Rb_tree_", "_Prime_rehash_policy", "_Hash_bytes", "_List_node_base",
+      // operator delete, what describes a type, and the start and end of <iostream>.
+      "_ZdlPv", "_ZdaPv", "_ZTI", "class_type_info", "ios_base4Init"};
   return std::ranges::count(whole, import) > 0 ||
          std::ranges::any_of(parts_of_mangled,
                              [&](std::string_view part) { return import.find(part) != import.npos; });
@@ -127,16 +128,16 @@ Result<std::unique_ptr<Library>> Library::open_copy(const job::Physics& physics)
   return library;
 }
 
-bool Library::set_frozen(bool frozen) {
-  is_frozen_ = frozen;
-  const auto freeze_heap =
-      reinterpret_cast<decltype(&tidewright_freeze_heap)>(dlsym(handle_, "tidewright_freeze_heap"));
-  return freeze_heap && freeze_heap(frozen) &&
-         mprotect(globals_.data(), globals_.size(), frozen ? PROT_READ : PROT_READ | PROT_WRITE) == 0;
+bool Library::set_heap_mode(HeapMode mode) {
+  is_frozen_ = mode == HeapMode::frozen;
+  const auto set =
+      reinterpret_cast<decltype(&tidewright_set_heap_mode)>(dlsym(handle_, "tidewright_set_heap_mode"));
+  return set && set(mode) &&
+         mprotect(globals_.data(), globals_.size(), is_frozen_ ? PROT_READ : PROT_READ | PROT_WRITE) == 0;
 }
 
 Library::~Library() {
-  if (is_frozen_) set_frozen(false);  // closing it writes to its globals
+  if (is_frozen_) set_heap_mode(HeapMode::whole);  // closing it writes to its globals
   if (handle_) {
     dlclose(handle_);
     // The loader knows a library by its path. If this one stays loaded, no other may get its number.

@@ -7,6 +7,7 @@
 #include "job/job.hpp"
 #include "physics/fenced_memory.hpp"
 #include "physics/guard.hpp"
+#include "physics/runtime/heap.hpp"
 
 namespace tidewright::physics {
 
@@ -23,18 +24,16 @@ class Library {
   std::uint32_t state_bytes() const { return (entry_->state_size + 7) / 8 * 8; }
 
   // Whether its globals, its heap and the physics itself are all that two calls could share: it has no
-  // thread-local variable, and calls nothing that locks, catches or keeps anything.
+  // thread-local variable, and calls nothing that locks or keeps anything.
   bool is_self_contained() const { return is_self_contained_; }
   // A user's physics loaded once more, with globals and a heap of its own, and no watchdog.
   static Result<std::unique_ptr<Library>> open_copy(const job::Physics& physics);
-  // For a self-contained copy: makes its globals, and what it has allocated so far, read-only.
-  // Says whether it could.
-  bool freeze() { return set_frozen(true); }
+  // For a self-contained copy. When frozen, its globals are read-only too. Says whether it could.
+  bool set_heap_mode(HeapMode mode);
 
  private:
   Library() = default;
   std::string path() const;
-  bool set_frozen(bool frozen);
 
   const detail::Entry* entry_ = nullptr;
   bool is_self_contained_ = false, is_frozen_ = false;

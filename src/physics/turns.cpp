@@ -46,12 +46,11 @@ Turns::Turns(std::unique_ptr<Library> copy, const Setting& setting)
       stacks_([](void* turns, std::size_t lane) { static_cast<Turns*>(turns)->serve(lane); }, this) {}
 
 bool Turns::get_ready(const Parameters& parameters, Bunch& sample) {
+  if (!copy_->set_heap_mode(HeapMode::whole)) return false;
   copy_->entry().create(physics_.place(), parameters);
   setting_.field.for_single_steps(sample, setting_.dt);
   step_(physics_.place(), sample, setting_.field, setting_.dt);
-  if (copy_->freeze()) return physics_.freeze();
-  copy_->entry().destroy(physics_.place());  // it has memory of the node's
-  return false;
+  return copy_->set_heap_mode(HeapMode::frozen) && physics_.freeze();
 }
 
 // The life of a lane. The physics' function takes one step after another, until one is interrupted.

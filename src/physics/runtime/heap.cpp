@@ -40,6 +40,7 @@ constexpr std::size_t reserved_bytes = fence_bytes + heap_bytes + fence_bytes;
   std::atomic<Address> reserved;  // from the first allocation on; what is not yet used cannot be touched
   std::atomic<std::size_t> used_bytes;
   std::atomic<bool> used_the_nodes;
+  HeapMode mode;
 } heap{};
 
 [[gnu::constructor(101)]] void raise_fence() { mprotect(heap.fence, fence_bytes, PROT_NONE); }
@@ -146,15 +147,20 @@ void release(void* memory) {
 
 }  // namespace
 
-bool tidewright_freeze_heap(bool frozen) {
+HeapMode heap_mode() { return heap.mode; }
+
+bool tidewright_set_heap_mode(HeapMode mode) {
+  const bool frozen = mode == HeapMode::frozen;
   if (frozen && heap.used_the_nodes) return false;
+  heap.mode = mode;
   std::ranges::fill(free_blocks, 0);
   return heap.used_bytes == 0 || mprotect(std::bit_cast<void*>(heap.reserved + fence_bytes), heap.used_bytes,
                                           frozen ? PROT_READ : PROT_READ | PROT_WRITE) == 0;
 }
 
 // For new_allocator.h.
-extern "C" void* tidewright_from_the_nodes_heap(std::size_t bytes) {
+extern "C" void* tidewright_allocate_text(std::size_t bytes) {
+  if (heap.mode != HeapMode::ordinary) return allocate_or_throw(bytes);
   heap.used_the_nodes.store(true, std::memory_order_relaxed);
   return __real__Znwm(bytes);
 }

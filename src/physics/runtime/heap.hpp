@@ -8,8 +8,14 @@ namespace tidewright {
 // A physics with more thread-local memory than this has variables of its own there.
 constexpr std::size_t heap_thread_local_bytes = 256;
 
-// Makes all blocks so far read-only, or writable again. Later blocks are not affected.
-// Says no if it cannot, or if the physics has had memory from the node's heap.
-extern "C" [[gnu::visibility("default")]] bool tidewright_freeze_heap(bool frozen);
+enum class HeapMode {
+  ordinary,
+  whole,   // strings come from here too, which is for a physics that never hands one to the C++ library
+  frozen,  // all blocks so far are read-only; later ones are not
+};
+
+// Says no if it cannot, as when a physics to be frozen has had memory from the node's heap.
+extern "C" [[gnu::visibility("default")]] bool tidewright_set_heap_mode(HeapMode mode);
+HeapMode heap_mode();
 
 }  // namespace tidewright

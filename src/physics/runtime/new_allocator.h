@@ -3,13 +3,13 @@
 #pragma once
 #include_next <bits/new_allocator.h>
 
-extern "C" void* tidewright_from_the_nodes_heap(std::size_t bytes);
+extern "C" void* tidewright_allocate_text(std::size_t bytes);  // in heap.cpp
 
 template <>
 inline char* std::__new_allocator<char>::allocate(std::size_t count, const void*) {
-  return static_cast<char*>(tidewright_from_the_nodes_heap(count));
+  return static_cast<char*>(tidewright_allocate_text(count));
 }
 template <>
 inline wchar_t* std::__new_allocator<wchar_t>::allocate(std::size_t count, const void*) {
-  return static_cast<wchar_t*>(tidewright_from_the_nodes_heap(count * sizeof(wchar_t)));
+  return static_cast<wchar_t*>(tidewright_allocate_text(count * sizeof(wchar_t)));
 }

@@ -5,6 +5,7 @@
 #include <cstdio>
 
 #include "physics/runtime/give_up.hpp"
+#include "physics/runtime/heap.hpp"
 
 namespace tidewright {
 
@@ -29,6 +30,17 @@ void __assert_fail(const char* condition, const char*, unsigned line, const char
   char reason[200];
   std::snprintf(reason, sizeof reason, "failed assert(%s) on line %u", condition, line);
   tidewright::give_up(reason);
+}
+
+// A thread's handlers must end in the reverse of their order, which steps that take turns would break.
+// So a frozen physics is stopped as it enters one, and the step is taken again in the plain way.
+void* __real___cxa_begin_catch(void*) noexcept;
+void __cxa_end_catch();
+void* __wrap___cxa_begin_catch(void* exception) noexcept {
+  void* caught = __real___cxa_begin_catch(exception);
+  if (tidewright::heap_mode() != tidewright::HeapMode::frozen) return caught;
+  __cxa_end_catch();
+  tidewright::give_up("caught an exception");
 }
 
 // Destructors of globals would run unguarded, inside dlclose or as a thread ends. So they never run.

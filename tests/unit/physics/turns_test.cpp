@@ -1,5 +1,6 @@
 // Particles take turns whenever they can share nothing, and never otherwise. No result shows which.
 #include <fmt/format.h>
+#include <sanitizer/lsan_interface.h>
 
 #include "unit/physics/harness.hpp"
 
@@ -36,7 +37,7 @@ Traced trace_variant(const Variant& variant, std::vector<std::string> settings =
                                variant.members, std::bit_cast<std::uintptr_t>(&counts), variant.before,
                                variant.after));
   test.job().physics.source.insert(
-      0, "#include <cstdio>\n#include <memory>\n#include <string>\n#include <vector>\n");
+      0, "#include <cstdio>\n#include <map>\n#include <memory>\n#include <string>\n#include <vector>\n");
   Result<Outcome> outcome = try_trace(test);
   return {std::move(outcome), counts[1]};
 }
@@ -58,7 +59,10 @@ TEST(Turns, AreTakenByStepsThatShareNothingWritable) {
        {"", "if (dt < 0) throw std::runtime_error(\"backward\")"},
        {"", "if (dt < 0) std::fprintf(stderr, \"%g\", dt)"},
        {"std::vector<double> table = std::vector<double>(99999, 1.0)", "p.position[1] *= table[p.id]"},
-       {"std::string name = \"short\"", "p.position[1] *= name.size() - 4"},
+       {"std::string name = std::string(99, 'a')", "p.position[1] *= name[p.id % 99] == 'a'"},
+       {"std::map<std::string, std::vector<double>> tables = {{\"one\", {1.0}}}",
+        "p.position[1] *= tables.at(\"one\")[0]"},
+       {"", "try {", "} catch (...) {}"},
        {"", "static const std::vector<double> table(999, 1.0); p.position[1] *= table[p.id]"},
        {"", "std::vector<double> own(9, p.id)", "p.position[1] += own[p.id % 9] - p.id"},
        {"", "volatile double own = p.id", "p.position[1] += own - p.id"}},
@@ -70,16 +74,19 @@ TEST(Turns, AreNotTakenByStepsThatShareScratchMemory) {
   const auto scratch = [](std::string_view members) {
     return Variant{members, "kept[0] = p.id % 100", "p.position[1] += kept[0] - int(p.id % 100)"};
   };
-  expect_plain_results({scratch("mutable int kept[1]"),
-                        scratch("static inline int kept[1]"),
-                        scratch("static inline int kept[1] = {7}"),
-                        scratch("static inline thread_local int kept[1]"),
-                        scratch("mutable std::vector<int> kept = std::vector<int>(9999)"),
-                        scratch("std::unique_ptr<int[]> kept = std::make_unique<int[]>(1)"),
-                        scratch("static inline std::vector<int> kept = std::vector<int>(1)"),
-                        scratch("mutable std::string kept = std::string(99, ' ')"),
-                        {"", "try {", "} catch (...) {}"}},
-                       false);
+  expect_plain_results(
+      {scratch("mutable int kept[1]"), scratch("static inline int kept[1]"),
+       scratch("static inline int kept[1] = {7}"), scratch("static inline thread_local int kept[1]"),
+       scratch("mutable std::vector<int> kept = std::vector<int>(9999)"),
+       scratch("std::unique_ptr<int[]> kept = std::make_unique<int[]>(1)"),
+       scratch("static inline std::vector<int> kept = std::vector<int>(1)"),
+       scratch("mutable std::string kept = std::string(99, ' ')")},
+      false);
+#ifdef __SANITIZE_ADDRESS__
+  const __lsan::ScopedDisabler
+      leaks_allowed;  // globals are never destroyed, and this one has the node's memory
+#endif
+  expect_plain_results({scratch("static inline std::string kept = std::string(99, ' ')")}, false);
 }
 
 TEST(Turns, EndWithoutHarmIfAStepNeedsMoreThanTheyAllow) {
@@ -88,6 +95,15 @@ TEST(Turns, EndWithoutHarmIfAStepNeedsMoreThanTheyAllow) {
        {"[[gnu::noinline]] static void deep() { volatile char frame[3 << 20]; frame[0] = 0; }", "",
         "if (is_due) deep()"}},
       true);
+}
+
+TEST(Turns, EndAsAStepEntersAHandler) {
+  expect_plain_results({{"", "", R"(
+    if (p.time > 0.3) try { throw p.id; } catch (const std::uint64_t& thrown) {
+      field.wind(p.position, p.time);
+      try { throw; } catch (std::uint64_t again) { assert(again == p.id && thrown == p.id); }
+    })"}},
+                       true);
 }
 
 TEST(Turns, LeaveTheBlameWithTheRightParticle) {
