@@ -13,6 +13,7 @@
 #include <cereal/types/variant.hpp>
 #include <cereal/types/vector.hpp>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.hpp"
 
@@ -34,10 +35,12 @@ class Reader : public cereal::InputArchive<Reader, cereal::AllowEmptyClassElisio
   void need(std::size_t size) const {
     if (size > left()) throw cereal::Exception("cut short");
   }
-  void take(void* to, std::size_t size) {
+  ByteView take(std::size_t size) {
     need(size);
-    if (size > 0) std::memcpy(to, rest_.data(), size);
-    rest_ = rest_.subspan(size);
+    return std::exchange(rest_, rest_.subspan(size)).first(size);
+  }
+  void take(void* to, std::size_t size) {
+    if (size > 0) std::memcpy(to, take(size).data(), size);
   }
 
  private:
@@ -91,9 +94,8 @@ inline void save(Writer& out, const Bytes& bytes) {
 inline void load(Reader& in, Bytes& bytes) {
   std::uint32_t size = 0;
   in(size);
-  in.need(size);
-  bytes.resize(size);
-  in.take(bytes.data(), size);
+  const ByteView taken = in.take(size);
+  bytes.assign(taken.begin(), taken.end());
 }
 
 }  // namespace tidewright::wire

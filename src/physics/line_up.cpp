@@ -25,10 +25,12 @@ void LineUp::begin(ByteView particles, const field::Edges::Interior& brick) {
   std::array<std::uint32_t, bins> next{};  // a counting sort
   bins_.resize(count);
   for (std::size_t i = 0; i < count; ++i) {
-    const auto header = load<job::ParticleHeader>(&particles[i * particle_bytes_]);
+    const std::byte* position = &particles[i * particle_bytes_ + offsetof(job::ParticleHeader, position)];
     int bin = 0;
+#pragma GCC unroll 3
     for (int a = 2; a >= 0; --a) {
-      const double along = std::max(0.0, (header.position[a] - brick.low[a]) * scale[a]);
+      const double along =
+          std::max(0.0, (load<double>(position + a * sizeof(double)) - brick.low[a]) * scale[a]);
       bin = bin * bins_along[a] + static_cast<int>(std::min<double>(along, bins_along[a] - 1));
     }
     bins_[i] = bin;

@@ -17,9 +17,18 @@ class LineUp {
   void begin(ByteView particles, const field::Edges::Interior& brick);
   std::size_t size() const { return order_.size() - taken_; }
   bool empty() const { return size() == 0; }
-  ByteView take() { return particles_.subspan(order_[taken_++] * particle_bytes_, particle_bytes_); }
+  ByteView take() {
+    if (size() > prefetched_ahead) __builtin_prefetch(at(taken_ + prefetched_ahead).data());
+    return at(taken_++);
+  }
 
  private:
+  static constexpr std::size_t prefetched_ahead = 4;
+
+  ByteView at(std::size_t turn) const {
+    return {&particles_[order_[turn] * particle_bytes_], particle_bytes_};
+  }
+
   const std::size_t particle_bytes_;
   ByteView particles_;
   std::vector<std::uint32_t> order_;

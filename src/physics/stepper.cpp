@@ -250,8 +250,9 @@ class BatchStepper final : public Stepper {
                                                     : visit_.brick;
       if (goes_on && bricks[lane] == visit_.brick && bunch_.step[lane] < window_end_) continue;
       leaving |= LaneMask{1} << lane;
-      pack(lane);
+      clear_padding(lane);
     }
+    for (const int lane : EachLane(leaving)) pack_cleared(header_of(lane), lane);
     while (leaving != 0) {  // from the last lane down, since the last may move into a gap
       const int lane = std::bit_width(leaving) - 1;
       leaving ^= LaneMask{1} << lane;
@@ -347,9 +348,18 @@ class BatchStepper final : public Stepper {
                 tickets_[lane].journey | (step == tickets_[lane].release ? ParticleHeader::at_release : 0))};
   }
 
+  void clear_padding(int lane) {
+    if (bunch_.state_size() > 0) runner_.clear_padding(bunch_, lane);
+  }
+
   // Puts the particle's travelling form in its lane's place.
   ByteView pack(int lane) { return pack(header_of(lane), lane); }
-  [[gnu::always_inline]] ByteView pack(const ParticleHeader& header, int lane) {
+  ByteView pack(const ParticleHeader& header, int lane) {
+    clear_padding(lane);
+    pack_cleared(header, lane);
+    return packed(lane);
+  }
+  [[gnu::always_inline]] void pack_cleared(const ParticleHeader& header, int lane) {
     std::byte* place = &packed_[lane * particle_bytes_];
     // Field by field: a copy of the whole would be put together on the stack first, and stall.
     const auto put = [&](std::size_t offset, auto value) {
@@ -362,11 +372,7 @@ class BatchStepper final : public Stepper {
     put(offsetof(ParticleHeader, home), header.home);
     put(offsetof(ParticleHeader, ending), header.ending);
     put(offsetof(ParticleHeader, flags), header.flags);
-    if (bunch_.state_size() > 0) {
-      runner_.clear_padding(bunch_, lane);
-      copy_small({bunch_.state(lane), bunch_.state_size()}, place + sizeof header);
-    }
-    return packed(lane);
+    copy_small({bunch_.state(lane), bunch_.state_size()}, place + sizeof header);
   }
   ByteView packed(int lane) const { return {&packed_[lane * particle_bytes_], particle_bytes_}; }
 
