@@ -286,11 +286,11 @@ void FileSupply::set_view(std::shared_ptr<const membership::View> view, NodeId s
   parts_->leave_unusable_readers();
 }
 
-void FileSupply::start(JobId id, job::SharedJob job) {
+void FileSupply::start(JobId id, job::SharedJob job, std::size_t homes_bytes) {
   if (parts_->jobs.contains(id)) return;
   const auto known = std::make_shared<const FileJob>(std::move(job));
   parts_->jobs[id].job = known;
-  parts_->server.start(id, known);
+  parts_->server.start(id, known, homes_bytes);
 }
 
 void FileSupply::stop(JobId id) {

@@ -19,7 +19,8 @@ class FileSupply {
   std::size_t share_bytes(const field::Description& field) const;
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
-  void start(JobId id, job::SharedJob job);
+  // Of its share it leaves `homes_bytes` to the job's homes, as far as it can spare them.
+  void start(JobId id, job::SharedJob job, std::size_t homes_bytes = 0);
   void stop(JobId id);  // its unfinished fetches are never answered
 
   // Fills `values`, which has room for Bricks::floats_max(), whatever happens to other nodes.

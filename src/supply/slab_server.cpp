@@ -12,6 +12,7 @@ constexpr std::size_t wants_held_max = 1 << 16;
 constexpr std::size_t early_asks_max = 32;
 constexpr std::size_t soon_max = 256;
 
+constexpr std::size_t unspared_bytes = 64 * MiB;
 constexpr std::size_t delivery_bytes_max = field::part_bytes_max;
 constexpr platform::Duration credit_poll = 2ms;
 constexpr platform::Duration answer_age_max = 1s;  // it pins a slab while it waits for credit
@@ -52,12 +53,18 @@ std::size_t SlabServer::share_bytes(const field::Description& field) const {
 
 void SlabServer::fit_cache() {
   std::size_t bytes = 0;
-  for (const auto& [id, served] : jobs_) bytes = std::max(bytes, share_bytes(served.job->field()));
+  for (const auto& [id, served] : jobs_) bytes = std::max(bytes, served.cache_bytes);
   cache_.resize(bytes);
 }
 
-void SlabServer::start(JobId id, std::shared_ptr<const FileJob> job) {
-  jobs_[id].job = std::move(job);
+void SlabServer::start(JobId id, std::shared_ptr<const FileJob> job, std::size_t homes_bytes) {
+  const field::Description& field = job->field();
+  const std::size_t share = share_bytes(field);
+  // With these, by reach(), tracing can still spread over three windows.
+  const std::size_t snapshots_needed = 4 + 2 * field.files.slab_snapshots_max();
+  const std::size_t needed = std::max<std::size_t>(
+      divide_up(snapshots_needed * field.members * field.snapshot_bytes(), nodes_), unspared_bytes);
+  jobs_[id] = {std::move(job), share - std::min(homes_bytes, share - std::min(share, needed))};
   fit_cache();
   for (auto& [from, ask] : std::exchange(early_, {})) on_ask(from, std::move(ask));
 }

@@ -38,7 +38,7 @@ class SlabServer {
   static std::size_t read_bytes_with(std::size_t field_memory_bytes);
 
   void set_cluster_size(std::size_t nodes) { nodes_ = nodes; }
-  void start(JobId id, std::shared_ptr<const FileJob> job);
+  void start(JobId id, std::shared_ptr<const FileJob> job, std::size_t homes_bytes);
   void stop(JobId id);
   void on_ask(NodeId from, Ask ask);
   std::size_t share_bytes(const field::Description& field) const;
@@ -48,6 +48,7 @@ class SlabServer {
  private:
   struct Served {
     std::shared_ptr<const FileJob> job;
+    std::size_t cache_bytes = 0;
     std::uint64_t bytes_read = 0;
 
     SlabName name(JobId id, field::SlabKey key) const {

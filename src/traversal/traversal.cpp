@@ -31,7 +31,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       scheduler_(*kit_, around.cache, around.exchange, fetcher_) {
   around_.cache.open(kit_->id, kit_->brick_bytes(), kit_->job->timeline.dt < 0,
                      around_.files.share_bytes(kit_->job->field), around_.homes_excess_bytes);
-  if (kit_->from_files()) around_.files.start(kit_->id, kit_->job);
+  if (kit_->from_files()) around_.files.start(kit_->id, kit_->job, around_.homes_excess_bytes / 3);
 }
 
 Traversal::~Traversal() {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/bytes.hpp"
+
 namespace tidewright::supply {
 namespace {
 
@@ -12,6 +14,17 @@ struct FourBricks : testing::Test {
 
   BrickCache cache{4096};
 };
+
+TEST(BrickCache, LeavesRoomToHomesOnlyIfItIsLarge) {
+  const auto capacity_mib = [](std::size_t memory_mib, std::size_t homes_mib) {
+    BrickCache cache(memory_mib * MiB);
+    cache.open(1, 1024, false, 0, homes_mib * MiB);
+    return cache.capacity_bytes() / MiB;
+  };
+  EXPECT_EQ(capacity_mib(64, 50), 64U);
+  EXPECT_EQ(capacity_mib(600, 50), 550U);
+  EXPECT_EQ(capacity_mib(600, 5000), 200U);
+}
 
 TEST_F(FourBricks, WhatIsBehindTheFrontierGoesBeforeWhatIsLeastUsed) {
   open(true);
