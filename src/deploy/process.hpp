@@ -28,6 +28,9 @@ class Process {
   Result<> start(const Command& command);
   bool running();  // false as soon as it has been sent SIGKILL
   bool paused() const;
+  // Sets the weight of its session against other sessions, where Linux shares the cores out that way and
+  // lets us. It may wait for a moment.
+  void set_session_nice(int nice) const;
   // Sends `signal`, then SIGKILL to any that linger, and returns when all have gone.
   static Result<> end(std::span<Process> processes, int signal);
 
