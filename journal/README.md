@@ -23,6 +23,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
 - [Tiny chunks cost a walk and a cache flush each](tiny-chunks.md)
 - [Clients read straight from the holders](reading.md)
+- [A read is made cheap, and the nodes leave room for it](a-cheap-read.md)
 - [A large team splits into crews, where the field is cheap to load again](crews.md)
 - [A crowd stays in its homes' groups for a leg](crowds-stay-in-groups.md)
 

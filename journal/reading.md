@@ -41,3 +41,4 @@ still confirmed `running`. It now confirms nothing of a job while such a write i
 of the process. With an empty library in place of netCDF, which brings some forty others, a read took 14.5 ms instead of 20.
 So netCDF is now loaded by its first use. In 200 alternating reads at a load of 30, the median processor time fell from 25.2 ms to 15.7.
 Telling OpenSSL to skip its error strings and its cleanup gained only 0.5 ms more, and was left out.
+[A later look](a-cheap-read.md) found more.
