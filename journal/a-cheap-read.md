@@ -59,7 +59,39 @@ A read that comes after a quiet 40 ms waits for nothing. One client that reads i
 
 ## The nodes' weight
 
-SCHED
+A read now cost 8.5 ms and the benchmark 1.6, so a hundred a second still just filled the clients' one core. Any slower machine would be
+over the edge. These were the ways to give them more. Only the last was built.
+
+| | |
+|---|---|
+| One session for the whole cluster, or none of its own | Any other busy session could then take half the machine, or more. |
+| A few nodes in each session | It needs a process to lead each, and a node's share would depend on its neighbours. |
+| A lower priority for the stepping threads | It counts only within a session. |
+| **Chosen:** `up` sets each session's nice, so that the nodes weigh about a dozen in all | At 32 nodes that is nice 4, and another session is sure of 7% of the cores. Nodes stay equal. |
+
+The jet on 32 nodes, with the cheap read. Each round ran its cases in a random order. The old weight was put back by hand.
+On a quiet machine, in three rounds, the plain jet took 16.3, 16.4 and 15.7 s:
+
+| 100 readers | the job is slower by, % | 99% of reads within, ms |
+|---|---|---|
+| In one session, old weight | 0.7, -2.3, 1.0 | 177, 147, 185 |
+| In one session | **11.9**, -1.2, **10.5** | 136, 110, 99 |
+| In one session, twice a second | 5.7, 6.6, 5.8 | 220, 194, 152 |
+| A session each | 2.0, 2.7, -1.4 | 93, 95, 96 |
+
+The two bold figures are over the target. We take them for noise, since twice the reads cost 6%, but did not find a cause.
+So the two weights were compared again in five rounds. By chance that machine's host was overloaded, and the job took 19 to 26 s:
+
+| 100 readers in one session | seconds | 99% of reads within, ms |
+|---|---|---|
+| Old weight | 25.4, 25.7, 21.7, 19.0, 20.9 | 769, 884, 721, 470, 802 |
+| New weight | 26.5, 23.6, 21.9, 19.0, 21.3 | 362, 227, 218, 168, 278 |
+
+The job took 1% longer by the median, and the slow reads a third as long. So the new weight stays.
+
+**What it does not do.** A hundred clients that read with no pause meet neither target: 440 reads a second, 99% within 584 ms, and a job
+26% slower (one run, on a shared machine). Clusters of over 64 nodes keep the old weight, since an ordinary user may change only ten sessions a second.
+For such a user, `up` with 32 nodes took 5.5 s instead of 3.4.
 
 ## Wrong guesses
 
