@@ -12,7 +12,7 @@ target_sources(tw_field PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/maths.o)
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
 set_source_files_properties(sampler.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 
-set_source_files_properties(slab.cpp PROPERTIES COMPILE_OPTIONS -fvect-cost-model=dynamic)
+set_source_files_properties(slab.cpp PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
 
 # kernels.cpp chooses among these at run time. GCC 12 takes its own intrinsics for uninitialised.
 set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-tree-slp-vectorize;-mavx2;-mfma;-mbmi;-mbmi2")
