@@ -72,8 +72,9 @@ struct Traced {
   JobStatus status;
   job::Frontier frontier;
   std::uint64_t spare_steps = 0;  // as in job::Pulse
+  job::BlockSizes block_sizes;
 
-  void serialize(auto& archive) { archive(status, frontier, spare_steps); }
+  void serialize(auto& archive) { archive(status, frontier, spare_steps, block_sizes); }
 };
 
 // The part of a pulse that is the same for every node.

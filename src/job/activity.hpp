@@ -25,22 +25,36 @@ struct TimeSpent {
   double stepping = 0, loading = 0, messaging = 0, storing = 0, idle = 0;
 
   double busy() const { return stepping + loading + messaging + storing; }
+  double all() const { return busy() + idle; }
   void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle); }
+};
+
+// Seconds of a node's threads on one job's tasks, since it began.
+struct Effort {
+  double working_s = 0;
+  double as_replica_s = 0;  // the part that was in others' bricks
+
+  void serialize(auto& archive) { archive(working_s, as_replica_s); }
 };
 
 // For each member with particles waiting or being stepped: the first step of the oldest such window.
 using Frontier = std::map<std::uint32_t, Step>;
 
+// By node: the size of its block, for each of its threads. Empty while all are even.
+using BlockSizes = std::vector<std::uint8_t>;
+inline constexpr std::uint8_t even_block_size = 64;
+
 struct Activity {
   JobId job = 0;
   Counts counts;
+  Effort effort;
   Frontier frontier;
   // Shards that this node is home to. One stays here until its last chunk is stored twice.
   std::vector<std::uint32_t> shards;
   // `unavailable` pauses the job for as long as it is reported. Any other kind fails the job.
   std::optional<Error> trouble;
 
-  void serialize(auto& archive) { archive(job, counts, frontier, shards, trouble); }
+  void serialize(auto& archive) { archive(job, counts, effort, frontier, shards, trouble); }
 };
 
 struct Pulse {
@@ -49,6 +63,7 @@ struct Pulse {
   // is a hint, never a proof.
   Frontier frontier;
   std::uint64_t spare_steps = 0;  // that idle threads could have taken since the last pulse
+  BlockSizes block_sizes;
 };
 
 }  // namespace tidewright::job

@@ -130,7 +130,7 @@ void Tracing::abandon(JobId id, std::uint32_t shard) {
 }
 
 void Tracing::hear(const job::Pulse& pulse) {
-  if (traversal::Traversal* job = find(pulse.job)) job->ledger().hear(pulse, exchange_.delivery_time());
+  if (traversal::Traversal* job = find(pulse.job)) job->hear(pulse);
 }
 
 void Tracing::take(exchange::Topic topic, ByteView letter) {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
-#include <span>
+#include <optional>
 #include <tuple>
 
 namespace tidewright::placement {
@@ -19,33 +19,49 @@ int longest_axis(std::span<const field::Index> places, const field::Index& cells
   return 2 - static_cast<int>(std::max_element(length.rbegin(), length.rend()) - length.rbegin());
 }
 
-// Recursive bisection. `weights` begin at index `first`.
-void bisect(const field::Bricks& bricks, std::span<field::Index> places,
-            std::span<const std::uint32_t> weights, std::size_t first, std::vector<std::uint16_t>& owners) {
-  if (places.empty()) return;
-  if (weights.size() == 1) {
-    for (const field::Index& place : places) owners[bricks.at(place)] = static_cast<std::uint16_t>(first);
-    return;
+// Recursive bisection. A cut keeps the axis that it was first given.
+struct Cutter {
+  const field::Bricks& bricks;
+  std::vector<std::optional<int>> axes;  // by the index of the first block after the cut
+  std::vector<std::uint16_t> owners;
+
+  // `weights` begin at index `first`.
+  void bisect(std::span<field::Index> places, std::span<const std::uint64_t> weights, std::size_t first) {
+    if (places.empty()) return;
+    if (weights.size() == 1) {
+      for (const field::Index& place : places) owners[bricks.at(place)] = static_cast<std::uint16_t>(first);
+      return;
+    }
+    const std::size_t half = weights.size() / 2;
+    const auto sum = [](auto range) { return std::accumulate(range.begin(), range.end(), std::uint64_t{0}); };
+    const std::size_t cut =
+        (2 * places.size() * sum(weights.first(half)) + sum(weights)) / (2 * sum(weights));
+    std::optional<int>& kept = axes[first + half];
+    const int axis = kept ? *kept : kept.emplace(longest_axis(places, bricks.shape().cells));
+    std::ranges::nth_element(
+        places, places.begin() + static_cast<std::ptrdiff_t>(cut), {},
+        [&](const field::Index& at) { return std::tuple(at[axis], at[2], at[1], at[0]); });
+    bisect(places.first(cut), weights.first(half), first);
+    bisect(places.subspan(cut), weights.subspan(half), first + half);
   }
-  const std::size_t half = weights.size() / 2;
-  const auto sum = [](auto range) { return std::accumulate(range.begin(), range.end(), std::uint64_t{0}); };
-  const std::size_t cut = (2 * places.size() * sum(weights.first(half)) + sum(weights)) / (2 * sum(weights));
-  const int axis = longest_axis(places, bricks.shape().cells);
-  std::ranges::nth_element(places, places.begin() + static_cast<std::ptrdiff_t>(cut), {},
-                           [&](const field::Index& at) { return std::tuple(at[axis], at[2], at[1], at[0]); });
-  bisect(bricks, places.first(cut), weights.first(half), first, owners);
-  bisect(bricks, places.subspan(cut), weights.subspan(half), first + half, owners);
-}
+};
 
 }  // namespace
 
-std::vector<std::uint16_t> cut_into_blocks(const field::Bricks& bricks,
-                                           const std::vector<std::uint32_t>& weights) {
+std::vector<std::uint16_t> cut_into_blocks(const field::Bricks& bricks, std::span<const Share> shares) {
   std::vector<field::Index> places(bricks.count());
   for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick) places[brick] = bricks.place_of(brick);
-  std::vector<std::uint16_t> owners(bricks.count());
-  bisect(bricks, places, weights, 0, owners);
-  return owners;
+  std::vector<std::uint64_t> even, sized;
+  for (const Share& share : shares) {
+    even.push_back(share.threads);
+    sized.push_back(std::uint64_t{share.threads} * share.size);
+  }
+  Cutter cutter{bricks, std::vector<std::optional<int>>(shares.size()),
+                std::vector<std::uint16_t>(bricks.count())};
+  cutter.bisect(places, even, 0);
+  if (std::ranges::adjacent_find(shares, std::not_equal_to(), &Share::size) != shares.end())
+    cutter.bisect(places, sized, 0);
+  return std::move(cutter.owners);
 }
 
 }  // namespace tidewright::placement

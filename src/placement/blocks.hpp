@@ -1,15 +1,24 @@
 // Cuts a grid of bricks into compact blocks, one for each node of a team.
 #pragma once
 
+#include <span>
 #include <vector>
 
 #include "field/brick.hpp"
 
 namespace tidewright::placement {
 
-// For each brick, the index in `weights` of its owner. A block's size follows its weight, and
-// blocks with near indices are near each other, so that a group's blocks are neighbours.
-std::vector<std::uint16_t> cut_into_blocks(const field::Bricks& bricks,
-                                           const std::vector<std::uint32_t>& weights);
+// A block holds bricks in proportion to the product of these.
+struct Share {
+  std::uint32_t threads = 1;
+  std::uint32_t size = 1;
+
+  auto operator<=>(const Share&) const = default;
+};
+
+// For each brick, the index in `shares` of its owner. Blocks with near indices are near each other, so that
+// a group's blocks are neighbours. Other sizes move the borders, but never turn them, so few bricks change
+// hands.
+std::vector<std::uint16_t> cut_into_blocks(const field::Bricks& bricks, std::span<const Share> shares);
 
 }  // namespace tidewright::placement

@@ -1,7 +1,6 @@
 #include "placement/owners.hpp"
 
 #include "exchange/routes.hpp"
-#include "placement/blocks.hpp"
 
 namespace tidewright::placement {
 
@@ -12,31 +11,41 @@ void Owners::set_view(std::shared_ptr<const membership::View> view, NodeId self)
   if (blocks_.size() > 8) blocks_.clear();
 }
 
+void Owners::set_block_sizes(const job::BlockSizes& sizes) {
+  if (sizes == sizes_) return;
+  sizes_ = sizes;
+  servers_.clear();
+  blocks_.clear();
+}
+
 const Owners::Servers& Owners::group_of(std::uint32_t member) {
   const Team team = crew_of(member);
-  if (!team.includes(self_) || team.stride > 1) return servers_in(team);
+  if (!team.includes(self_) || team.stride > 1) return servers_of(member);
   const membership::Groups groups(view_->members.size());
   const std::size_t group = groups.group_of(self_);
   const NodeId first = std::max(team.first, groups.node(group, 0));
   const std::size_t end =
       std::min<std::size_t>(team.first + team.size, groups.node(group, 0) + groups.size_of(group));
-  return servers_in({first, static_cast<NodeId>(end - first)});
+  const Team part{first, static_cast<NodeId>(end - first)};
+  // The sizes fit the crew's blocks, and a group's lie elsewhere.
+  return part == team ? servers_of(member) : servers_in(part, {});
 }
 
-const Owners::Servers& Owners::servers_in(Team team) {
+const Owners::Servers& Owners::servers_in(Team team, const job::BlockSizes& sizes) {
   const auto [found, fresh] = servers_.try_emplace(team);
   Servers& servers = found->second;
   if (!fresh) return servers;
 
   servers.team = team;
-  std::vector<std::uint32_t> weights;
+  std::vector<Share> shares;
   for (std::size_t place = 0; place < team.size; ++place) {
     const NodeId node = team[place];
-    weights.push_back(std::max<std::uint32_t>(view_->members[node].threads, 1));
+    shares.push_back({std::max<std::uint32_t>(view_->members[node].threads, 1),
+                      node < sizes.size() ? std::max<std::uint32_t>(sizes[node], 1) : job::even_block_size});
     if (view_->present(node)) servers.present.push_back(node);
   }
-  std::vector<std::uint16_t>& blocks = blocks_[weights];
-  if (blocks.empty()) blocks = cut_into_blocks(bricks_, weights);
+  std::vector<std::uint16_t>& blocks = blocks_[shares];
+  if (blocks.empty()) blocks = cut_into_blocks(bricks_, shares);
   servers.blocks = blocks;
 
   servers.depleted = 4 * servers.present.size() <= 3 * std::size_t{team.size};

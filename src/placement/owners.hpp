@@ -5,7 +5,9 @@
 #include <span>
 
 #include "field/brick.hpp"
+#include "job/activity.hpp"
 #include "membership/view.hpp"
+#include "placement/blocks.hpp"
 #include "placement/teams.hpp"
 
 namespace tidewright::placement {
@@ -26,8 +28,9 @@ class Owners {
   Owners(const field::Bricks& bricks, std::uint32_t crew_size) : bricks_(bricks), crew_size_(crew_size) {}
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
-  // These last until the next view.
-  const Servers& servers_of(std::uint32_t member) { return servers_in(crew_of(member)); }
+  void set_block_sizes(const job::BlockSizes& sizes);
+  // These last until either is set again.
+  const Servers& servers_of(std::uint32_t member) { return servers_in(crew_of(member), sizes_); }
   // The part of the team that is in this node's group, as if it were all of it.
   const Servers& group_of(std::uint32_t member);
   Team team_of(std::uint32_t member) const {
@@ -40,15 +43,16 @@ class Owners {
   Team crew_of(std::uint32_t member) const {
     return placement::crew_of(self_, team_of(member), crews_in(team_of(member), crew_size_));
   }
-  const Servers& servers_in(Team team);
+  const Servers& servers_in(Team team, const job::BlockSizes& sizes);
 
   const field::Bricks& bricks_;
   std::uint32_t crew_size_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
+  job::BlockSizes sizes_;
   std::map<Team, Servers> servers_;
-  // By the team's threads. Cutting is dear, and most new views change only who is present.
-  std::map<std::vector<std::uint32_t>, std::vector<std::uint16_t>> blocks_;
+  // By the team's threads and sizes. Cutting is dear, and most new views change only who is present.
+  std::map<std::vector<Share>, std::vector<std::uint16_t>> blocks_;
 };
 
 // The same on every node.

@@ -36,7 +36,11 @@ class Placement {
             const exchange::Exchange& exchange);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  void set_block_sizes(const job::BlockSizes& sizes) { owners_.set_block_sizes(sizes); }
   NodeId choose(const Parcel& parcel, const Here& here);
+  bool owns(std::uint32_t member, field::BrickIndex brick) {
+    return owners_.owner(owners_.servers_of(member), member, brick) == self_;
+  }
   // Null unless this node is in the member's team, which is large, and has enough particles to judge by.
   Crowds* crowds_of(std::uint32_t member);
   // Whether the member's particles that set out from here, or their results, may pass through `node`.

@@ -52,6 +52,11 @@ void Traversal::set_view(std::shared_ptr<const membership::View> view) {
 
 bool Traversal::is_slow() const { return view_->members[self_].standing == membership::Standing::slow; }
 
+void Traversal::hear(const job::Pulse& pulse) {
+  placement_.set_block_sizes(pulse.block_sizes);
+  ledger_.hear(pulse, around_.exchange.delivery_time());
+}
+
 void Traversal::note_failure(NodeId node) {
   std::set<std::uint32_t> members;
   for (const std::uint32_t shard : ledger_.shards()) members.insert(kit_->job->member_of_shard(shard));
@@ -223,8 +228,20 @@ std::unique_ptr<Work> Traversal::next_work() {
   return work;
 }
 
+void Traversal::count_effort(const Work& work, platform::Duration took) {
+  double steps = 0, as_replica = 0;
+  for (const Work::Visit& visit : work.visits) {
+    steps += static_cast<double>(visit.steps);
+    if (!placement_.owns(visit.queue.member, visit.queue.brick))
+      as_replica += static_cast<double>(visit.steps);
+  }
+  effort_.working_s += platform::seconds(took);
+  effort_.as_replica_s += platform::seconds(took) * as_replica / std::max(steps, 1.0);
+}
+
 void Traversal::finish(Work& work, platform::Duration took) {
   scheduler_.finish(work, took);
+  count_effort(work, took);
   const Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
   counts_.field_bytes_loaded += work.field_bytes_loaded;
   if (work.miss) return;
@@ -267,7 +284,7 @@ std::uint32_t Traversal::field_loads_percent() const {
 }
 
 job::Activity Traversal::activity() const {
-  job::Activity activity{.job = kit_->id, .counts = counts_, .shards = ledger_.shards()};
+  job::Activity activity{.job = kit_->id, .counts = counts_, .effort = effort_, .shards = ledger_.shards()};
   activity.counts.steps -= std::min(counts_.steps, ledger_.audit_steps());
   if (kit_->from_files()) activity.counts.field_bytes_loaded += around_.files.bytes_loaded(kit_->id);
   activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : fetcher_.trouble();

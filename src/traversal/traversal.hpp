@@ -33,6 +33,7 @@ class Traversal {
   // in hand. Otherwise homes wait to see which particles survive. journal/recovering-from-a-failure.md
   // compares them.
   void note_failure(NodeId node);
+  void hear(const job::Pulse& pulse);
   ledger::Ledger& ledger() { return ledger_; }
   placement::Team crew() const { return placement_.crew(); }
   const Scheduler& scheduler() const { return scheduler_; }
@@ -54,6 +55,7 @@ class Traversal {
 
  private:
   bool is_slow() const;
+  void count_effort(const Work& work, platform::Duration took);
   void roll_back(std::uint32_t member, std::uint64_t version);
   void mark_crowds(std::span<std::byte> particles);
   void send_out_released();
@@ -73,6 +75,7 @@ class Traversal {
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
   std::map<std::uint32_t, std::uint64_t> rolled_back_at_;  // by member
   job::Counts counts_;
+  job::Effort effort_;
   std::uint32_t furthest_window_ = 0;
   platform::Instant next_release_{}, next_shedding_{};
   std::optional<Error> failure_;

@@ -30,6 +30,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       catalog_(outline_.shards(), outline_.legs()),
       homes_(recorded_.id, outline_),
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
+      block_sizer_(outline_.field.members),
       state_(recorded_.state),
       reason_(recorded_.reason) {}
 
@@ -47,16 +48,18 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     return retire(node);
   }
   if (has_started(node) && activity->counts.steps < nodes_[node].counts.steps) retire(node);
-  if (const auto known = nodes_.find(node); known != nodes_.end() && census.view.present(node))
-    spare_time_.add(activity->counts.steps - known->second.counts.steps, known->second.time_spent,
-                    time_spent);
+  if (const auto known = nodes_.find(node); known != nodes_.end() && census.view.present(node)) {
+    const Node& before = known->second;
+    spare_time_.add(activity->counts.steps - before.counts.steps, before.time_spent, time_spent);
+    block_sizer_.add(node, before.effort, activity->effort, time_spent.all() - before.time_spent.all());
+  }
   std::optional<Error> trouble = activity->trouble;
   // Chunks that a node cannot store hold nobody up once its shards have other homes.
   if (store_trouble != nullptr && store_trouble->kind == Error::Kind::unavailable && activity->shards.empty())
     store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
-  nodes_[node] = {activity->counts, time_spent, activity->frontier, std::move(trouble)};
+  nodes_[node] = {activity->counts, activity->effort, time_spent, activity->frontier, std::move(trouble)};
   homes_.report(node, activity->shards, census);
 }
 
@@ -164,6 +167,15 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   }
 }
 
+// Within less than a leg, nodes that have run ahead and wait would seem to have no work at all.
+void Supervisor::size_blocks(const Census& census) {
+  const std::uint64_t legs = catalog_.totals().legs_traced;
+  if (legs < sized_at_legs_ + outline_.shards() || census.now - sized_at_ < census.pace.patience()) return;
+  sized_at_ = census.now;
+  sized_at_legs_ = legs;
+  block_sizer_.review(census.view);
+}
+
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
 bool Supervisor::retrace_stuck_shards(const Census& census, const Leave& leave) {
   const std::vector<std::uint32_t> stuck = copies_.take_stuck(census);
@@ -184,6 +196,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   }
   if (!leave.informed || !traced_) return;
   place_homes(census, seeds, orders);
+  size_blocks(census);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);

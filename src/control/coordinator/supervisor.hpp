@@ -2,6 +2,7 @@
 // clients are told. It decides that a job has ended; the JobBook then makes that true.
 #pragma once
 
+#include "control/coordinator/block_sizer.hpp"
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/spare_time.hpp"
@@ -50,10 +51,12 @@ class Supervisor {
   JobStatus status() const;
   job::Frontier frontier(const membership::View& view) const;
   std::uint64_t take_spare_steps() { return spare_time_.take_steps(); }
+  const job::BlockSizes& block_sizes() const { return block_sizer_.sizes(); }
 
  private:
   struct Node {
     job::Counts counts;
+    job::Effort effort;
     job::TimeSpent time_spent;
     job::Frontier frontier;
     std::optional<Error> trouble;
@@ -65,6 +68,7 @@ class Supervisor {
                       OrdersByNode& orders);
   bool retrace_stuck_shards(const Census& census, const Leave& leave);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
+  void size_blocks(const Census& census);
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
   std::optional<std::string> reason_to_fail() const;
   JobStatus progress() const;
@@ -81,8 +85,11 @@ class Supervisor {
   Homes homes_;
   Copies copies_;
   SpareTime spare_time_;
-  std::map<NodeId, Node> nodes_;  // that have started the job
-  job::Counts retired_;           // of incarnations that are gone
+  BlockSizer block_sizer_;
+  Duration sized_at_{};
+  std::uint64_t sized_at_legs_ = 0;  // of all shards
+  std::map<NodeId, Node> nodes_;     // that have started the job
+  job::Counts retired_;              // of incarnations that are gone
 
   std::optional<Duration> covered_at_;  // since when everything has been stored twice
   std::optional<Duration> holed_at_;    // since when a done job has lacked a leg altogether

@@ -289,6 +289,29 @@ TEST(Regression, ASlowNodeHandsOnItsParticles) {
   EXPECT_LE(std::set(steps.begin(), steps.end()).size(), 2);  // one visit may have been under way
 }
 
+TEST(Regression, ANodeOfHalfTheSpeedGetsASmallerBlock) {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d"});
+  scenario.errands[0].job = sample_job(R"(
+      field = {source = "vortices", cells = [32, 32, 32], interval = 0.5}
+      time = {start = 0, end = 4, step = 0.03125, record_every = 0.5}
+      particles.count = 2000
+      physics.name = "rk4"
+      tuning = {brick = [8, 8, 8], leg_steps = 8})");
+  scenario.costs = {.step_ns = 40e9 / scenario.steps(), .task_max = 5ms};
+  job::BlockSizes sizes;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    stage.world.after(900ms, [stage] { stage.cluster.machine(3).running()->loop.slow_down(2); });
+    drop_frames(stage, [&](std::size_t, std::size_t, platform::Channel channel, ByteView frame) {
+      const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
+      const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
+      if (pulse != nullptr && !pulse->beat.traced.empty()) sizes = pulse->beat.traced.front().block_sizes;
+      return false;
+    });
+  }));
+  ASSERT_EQ(sizes.size(), 4);
+  EXPECT_LT(sizes[3], 0.8 * std::min({sizes[0], sizes[1], sizes[2]}));
+}
+
 TEST(Regression, ANewCoordinatorDoesNotHearItselfThroughARelay) {
   std::size_t relayed = 0;
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [&](const Stage& stage) {
