@@ -31,7 +31,7 @@ The sizes wandered to their bounds. Two runs of three took 28 and 32 s, against 
 machine may have played a part. Now nodes also report their time as replicas. Above a quarter, sizes return towards even.
 Replicas do 0-4% of the work in `marrowfield`, 1-13% in the gyre, 10-62% in the plume and 37-58% in `costly`; in the jet it grows from 6% to 59%.
 
-**Correcting 0.9 of the excess**, from a lower threshold, evened the work no further, and loaded the field 2.4-2.6 times.
+**Correcting 0.9 of the excess**, from a lower threshold, evened the work little further, loaded the field 2.4-2.6 times, and took 11.9-18.0 s on the cloud machines.
 
 ## What it gains
 
