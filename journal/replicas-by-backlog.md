@@ -88,6 +88,11 @@ Thrift begins at 2.1, to keep clear of the limit of 2.5.
 
 [Scouts](scouts.md) were the other way to find hot bricks.
 
+## Dearer loads for `costly`
+
+It loads the field about 2.5 times, right at the limit. With a price that rises 30 times as fast as the loads, and not 12, it loaded 2.39 and 2.41 times against 2.53 and 2.61.
+But it took 21.2 and 21.4 s against 16.3 and 18.5, in turn on a shared machine. Time is what counts, so we kept the lower price.
+
 ## A slowdown that was the machine's
 
 The vortices on 1,000 local nodes once took 81 s, at d312f92, and later 113 s on another machine. We suspected the lower price of a trickle (8049ea7).
