@@ -86,6 +86,30 @@ def test_good_physics_runs_after_bad(cluster, tmp_path):
     assert cluster.wait(cluster.submit(file))["digest"] == Reference(file).digest
 
 
+ROUND_UP = "const unsigned mode = _mm_getcsr(); _mm_setcsr(mode | _MM_ROUND_UP);"
+ROUNDINGS = {
+    "restored": f"{ROUND_UP} p.position[0] += 1e-3 * random.normal(); tw::rk4(p, field, dt); _mm_setcsr(mode);",
+    "left": f"tw::rk4(p, field, dt); if (p.time > 1) {{ {ROUND_UP} }}",
+}
+
+
+@pytest.mark.parametrize("rounding", ROUNDINGS)
+def test_a_changed_rounding_mode_reaches_no_other_job(start_cluster, tmp_path, rounding):
+    code = f"""
+        #include <xmmintrin.h>
+        #include <tidewright/physics.hpp>
+        namespace tw = tidewright;
+        struct Rounds {{
+          void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random& random) const {{
+            {ROUNDINGS[rounding]}
+          }}
+        }};
+        TIDEWRIGHT_PHYSICS(Rounds)"""
+    cluster, plain = start_cluster(2, 1), write_job(tmp_path, "jet")
+    cluster("wait", cluster.submit(write_job(tmp_path, "jet", name="rounds", code=code)), expect=None)
+    assert cluster.status(cluster.trace(plain))["digest"] == Reference(plain).digest
+
+
 @pytest.mark.parametrize("include", ['#include "rate.hpp"', '#include\t"rate.hpp"', "#include <{}/rate.hpp>"])
 def test_a_changed_header_is_compiled_again(tmp_path, include):
     code = f"""
