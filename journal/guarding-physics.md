@@ -78,3 +78,11 @@ constructor. So the client also hashes one step on a made-up field, and each nod
 **Maths.** musl's objects are linked into each physics, and libm is left out, so that anything else fails to link. `-fno-builtin` does not stop the
 compiler from folding `std::sin(1.0f)`, because `<cmath>` names the built-in form. Redefining that as the plain function broke `<cmath>`,
 whose overloads are `constexpr`. So its argument is hidden from the optimiser instead. Compiling a small file takes about 0.4 s.
+
+## The rounding mode
+
+**A wrong answer, found by an independent review.** A step that set the rounding mode left the node's thread in it, and a later job of the built-in rk4 was
+"done" with other bits. Even a step that restored the mode did so, once lanes took turns and each saved what the last had set. We had thought only of memory and signals.
+
+Now the guard puts the usual mode back after every call, and while the engine makes a brick; so does the loader. A call that leaves it changed fails its job, since later
+particles of its batch have already felt it. Turns end if a round leaves it changed. A step that sets a mode for only some particles, samples the wind, and restores it, is caught only by the sampled checks.

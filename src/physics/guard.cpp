@@ -202,6 +202,7 @@ std::optional<Fault> Guard::run(const int& progress, void (*code)(const void*), 
     this_thread.guard = nullptr;
     count_call();
     reprieves_ = 0;
+    restore_float_mode();
     unblock_signals();  // the handler never returned, to do that itself
     return fault_of_signal();
   }
@@ -209,6 +210,8 @@ std::optional<Fault> Guard::run(const int& progress, void (*code)(const void*), 
   std::optional<Fault> fault = catching([&] { call_below_a_gap(code, argument); });
   this_thread.guard = nullptr;
   count_call();
+  if (restore_float_mode() && !fault)
+    return Fault{"left the processor's rounding mode or flush-to-zero changed; leave them alone"};
   return fault;
 }
 

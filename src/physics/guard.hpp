@@ -1,7 +1,8 @@
 // Calls a user's code so that, whatever it does, the call returns and the process carries on.
 //
 // A crash or an abort raises a signal, whose handler jumps back to the call. A watchdog thread does
-// the same for a call that never ends. What the code had allocated is leaked until its library is
+// the same for a call that never ends. It is also a fault to leave the FloatMode changed.
+// What the code had allocated is leaked until its library is
 // closed. This guards against mistakes, not malice: a wild write can still damage the process.
 #pragma once
 
@@ -15,6 +16,8 @@
 #include <string>
 #include <thread>
 #include <vector>
+
+#include "physics/float_mode.hpp"
 
 namespace tidewright::physics {
 
@@ -46,11 +49,17 @@ class Guard {
   // While one lives, the thread is in the engine's code: it may wait, and nothing jumps out of it.
   class Shield {
    public:
-    explicit Shield(Guard& guard) : guard_(guard) { guard_.shielded_ = true; }
-    ~Shield() { guard_.shielded_ = false; }
+    explicit Shield(Guard& guard) : guard_(guard), physics_mode_(FloatMode::usual().adopt()) {
+      guard_.shielded_ = true;
+    }
+    ~Shield() {
+      guard_.shielded_ = false;
+      physics_mode_.adopt();
+    }
 
    private:
     Guard& guard_;
+    FloatMode physics_mode_;
   };
 
  private:

@@ -11,6 +11,8 @@
 #include <bit>
 #include <cstring>
 
+#include "physics/float_mode.hpp"
+
 namespace tidewright::physics {
 namespace {
 
@@ -116,6 +118,7 @@ Result<std::unique_ptr<Library>> Library::open_copy(const job::Physics& physics)
     return unavailable(fmt::format("cannot hold the physics in memory: {}", std::strerror(errno)));
   }
   library->handle_ = dlopen(library->path().c_str(), RTLD_NOW | RTLD_LOCAL);
+  restore_float_mode();  // its globals' constructors have run
   if (!library->handle_) return failure(fmt::format("cannot load the physics: {}", dlerror()));
   const auto entry =
       reinterpret_cast<const detail::Entry* (*)()>(dlsym(library->handle_, "tidewright_physics"));
@@ -140,6 +143,7 @@ Library::~Library() {
   if (is_frozen_) set_heap_mode(HeapMode::whole);  // closing it writes to its globals
   if (handle_) {
     dlclose(handle_);
+    restore_float_mode();
     // The loader knows a library by its path. If this one stays loaded, no other may get its number.
     if (dlopen(path().c_str(), RTLD_NOW | RTLD_NOLOAD)) return;
   }

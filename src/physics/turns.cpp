@@ -4,6 +4,8 @@
 
 #include <bit>
 
+#include "physics/float_mode.hpp"
+
 namespace tidewright::physics {
 namespace {
 
@@ -100,7 +102,8 @@ std::optional<LaneMask> Turns::step() {
   is_under_way_ = true;
   for (std::uint32_t lanes = field::first_lanes(setting_.bunch.size); lanes != 0; lanes = answer()) {
     stacks_.go_round(lanes);
-    if (has_failed_) return std::nullopt;
+    // A lane that waits with another mode set would lend it to the rest.
+    if (restore_float_mode() || has_failed_) return std::nullopt;
   }
   is_under_way_ = false;
   return missing_;
