@@ -97,6 +97,20 @@ def crowded(folder, name, count):
     return Job(file, 2 * count)
 
 
+def lopsided(folder, name, count):
+    """Its particles stay in part of the domain, so the borders of blocks move. Their steps take turns."""
+    file = write_job(
+        folder,
+        "gyre",
+        name=name,
+        code=(PHYSICS / "restless.cpp").read_text(),
+        time={"end": 1.2, "step": 0.001, "record_every": 0.1},
+        particles={"count": count, "region": [[0.0, 1.4], [0.0, 1.0], [0.0, 0.0]]},
+        tuning={"brick": [16, 16, 1], "leg_steps": 40},
+    )
+    return Job(file, count)
+
+
 def listed(folder, name, count):
     """Seeds from a file, released at their own times and traced backward through tiny bricks."""
     dice = random.Random(name)

@@ -54,6 +54,7 @@ class Load:
         ]
         if mix == "uneven":
             self.kinds += [jobs.crowded(folder, "crowd", 400 * nodes), jobs.listed(folder, "listed", 1000 * nodes)]
+            self.kinds += [jobs.lopsided(folder, "lopsided", 3000 * nodes)]
         if mix == "varied":
             self.kinds = self.kinds[1:3] + varied.kinds(folder, nodes)
 

@@ -6,7 +6,8 @@ import time
 import jobs
 import pytest
 from machines import apart, one_way
-from rig import repeating
+from product import until
+from rig import frozen, kill, repeating
 
 
 def rest(rig, nodes):
@@ -122,6 +123,51 @@ def test_a_reader_is_cut_from_most_holders(separate, coordinator_is):
             rig.block(apart([place], rest(rig, [place, *near])))
         answer = trial.clients.read(job, place=place)
         assert answer["exit"] == 0, answer["error"]
+        assert rig.packets_blocked() > 0
+
+
+def test_a_readers_go_betweens_are_killed_and_paused(separate):
+    with separate(9) as trial:
+        rig, job = trial.rig, trial.trace()
+        place, *go_betweens = rest(rig, [*rig.in_role("coordinator"), *rig.etcd_nodes])[:4]
+        with trial.fault(f"cut {place} from most", after_done=True):
+            rig.block(apart([place], rest(rig, [place, rig.etcd_nodes[0], *go_betweens])))
+
+        def harm():
+            node = random.choice(go_betweens)
+            with trial.fault(f"pause {node}, and kill it", after_done=True), frozen(rig.pids([node])):
+                time.sleep(1)
+                kill(rig.pids([node]))
+            rig.start([node])
+            time.sleep(1)
+
+        with repeating(harm):
+            for _ in range(3):
+                answer = trial.clients.read(job, place=place)
+                assert answer["exit"] == 0, answer["error"]
+        assert rig.packets_blocked() > 0
+
+
+def test_a_coordinator_sleeps_among_readers_and_wakes_behind_a_cut_after_done(separate):
+    """Its last check with etcd served many readers. It must not serve those who ask later."""
+    with separate(6) as trial:
+        rig, job = trial.rig, trial.start()
+        (node,) = rig.in_role("coordinator")
+        answers = []
+
+        def read():
+            answers.append(trial.clients.read(job, (0, 8), place=node))
+
+        with repeating(read), repeating(read), repeating(read):
+            until(lambda: len(answers) > 20, "readers are answered")
+            with trial.fault(f"pause {node}, and cut it off"), frozen(rig.pids([node])):
+                rig.block(apart([node], rest(rig, [node])))
+                trial.advance(job)
+                trial.await_done(job)
+                late = [trial.clients.in_background(read) for _ in range(8)]
+                time.sleep(0.3)
+            for reader in late:
+                reader.join()
         assert rig.packets_blocked() > 0
 
 

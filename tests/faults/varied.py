@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import tomli_w
-from jobs import PHYSICS, Job, crowded
+from jobs import PHYSICS, Job, crowded, lopsided
 from product import Winds, write_job, write_wind_file
 
 
@@ -86,6 +86,7 @@ def kinds(folder, nodes):
         sondes(folder, "sondes", 200 * nodes, members=3, backward=False),
         sondes(folder, "sondes-back", 500 * nodes, members=1, backward=True),
         crowded(folder, "crowd", 200 * nodes),
+        lopsided(folder, "lopsided", 2000 * nodes),
     ]
 
 
