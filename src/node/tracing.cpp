@@ -111,8 +111,8 @@ void Tracing::set_pace() {
   // With many particles for each thread a round is long, and a letter can afford to wait for company.
   double threads = 0;
   for (const membership::Member& member : view_->members) threads += std::max<int>(member.threads, 1);
-  const auto part_of_round =
-      std::min<Duration>(Duration(std::lround(particles / threads * visit_ns_usual / 16)), 5ms);
+  const Duration round(std::lround(particles / threads * visit_ns_usual));
+  const auto part_of_round = std::min<Duration>(std::max(round / 16, round / 4 - 8ms), 10ms);
   exchange_.set_pace(widest, std::max(nap_ * 3 / 2, part_of_round));
 }
 

@@ -207,9 +207,10 @@ std::unique_ptr<Work> Traversal::next_work() {
   if (failure_ || ledger_.failure()) return nullptr;
   // Threads take turns at the event loop, so the more there are, the longer each should stay away.
   const double task_ns_min = 500e3 * std::min<int>(around_.threads, 4);
-  // Messages wait during a visit, but a small part of a round is no loss.
+  // Messages wait during a visit, but a small part of a round is no loss. Long rounds can spare a larger
+  // part.
   const double visit_ns_max =
-      std::clamp(placement_.round_us(scheduler_.typical_visit_ns()) * 1000 / 16, 2e6, 5e6);
+      std::clamp(placement_.round_us(scheduler_.typical_visit_ns()) * 1000 / 8 - 2e6, 2e6, 9e6);
   auto sealing = ledger_.next_sealing();
   auto seeding = sealing ? std::nullopt : ledger_.next_seeding();
   auto visits =
