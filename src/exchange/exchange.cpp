@@ -31,13 +31,6 @@ constexpr int quiet_memory = 16;
 // A node with more links fills each more slowly, and must wait longer for a batch worth sending.
 Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us * nodes, 1ms, 15ms); }
 
-std::optional<std::uint32_t> marked_window(const Link& link, std::uint32_t tag, platform::Instant fresh) {
-  if (link.last_heard() < fresh) return std::nullopt;
-  const auto& marks = link.load().marks;
-  const auto* mark = std::ranges::find(marks, tag, &Load::Mark::tag);
-  return mark == marks.end() ? std::nullopt : std::optional(mark->window);
-}
-
 }  // namespace
 
 Exchange::Exchange(platform::Platform platform)
@@ -329,17 +322,15 @@ double Exchange::mean_field_loads() const {
   return percent / nodes / 100;
 }
 
-std::optional<std::uint32_t> Exchange::oldest_window_at(NodeId node, std::uint32_t tag) const {
-  if (!links_[node]) return std::nullopt;
-  return marked_window(*links_[node], tag, platform_.clock.now() - mark_life * batch_delay_);
-}
-
 std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) const {
   const Instant fresh = platform_.clock.now() - mark_life * batch_delay_;
   std::optional<std::uint32_t> oldest;
-  for (const NodeId node : linked_)
-    if (const auto window = marked_window(*links_[node], tag, fresh))
-      oldest = std::min(*window, oldest.value_or(*window));
+  for (const NodeId node : linked_) {
+    const Link& link = *links_[node];
+    if (link.last_heard() < fresh) continue;
+    for (const Load::Mark& mark : link.load().marks)
+      if (mark.tag == tag) oldest = std::min(mark.window, oldest.value_or(mark.window));
+  }
   return oldest;
 }
 

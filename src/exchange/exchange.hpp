@@ -48,7 +48,6 @@ class Exchange final : public Post, private platform::Network::Receiver {
   double mean_field_loads() const;                  // of this node and those that it hears from
   // The oldest window under this tag on any node that was heard from just now.
   std::optional<std::uint32_t> oldest_window_nearby(std::uint32_t tag) const;
-  std::optional<std::uint32_t> oldest_window_at(NodeId node, std::uint32_t tag) const;  // likewise, on one
 
  private:
   void on_frame(platform::Peer from, ByteView frame) override;

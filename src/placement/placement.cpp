@@ -31,9 +31,6 @@ constexpr NodeId thrifty_team_max = 48;
 // Up to here, keeping crowds in groups gains little and loads three times as much.
 constexpr NodeId small_team_max = 64;
 
-constexpr std::uint32_t lag_to_lend = 2;  // windows
-constexpr double fetch_byte_us = 0.003;
-
 double lasting_us(exchange::Exchange::Backlog backlog) { return (backlog.now_us + 3 * backlog.usual_us) / 4; }
 
 }  // namespace
@@ -48,7 +45,6 @@ void Placement::set_view(std::shared_ptr<const membership::View> view, NodeId se
     if (view->present(node) || node == self) threads += std::max<int>(view->members[node].threads, 1);
   particles_per_thread_ = static_cast<double>(particles_) / threads;
   self_ = self;
-  for (auto& [member, streams] : streams_) streams.loan = {};
   owners_.set_view(view, self);
   crew_ = owners_.servers_of(member_served_by(self, bricks_.field().members, view->members.size())).team;
   share_ = std::max<int>(view->members[self].threads, 1) / threads;
@@ -80,39 +76,6 @@ void Placement::begin_window(Streams& streams, std::uint32_t window, std::uint32
                 : 1;
 }
 
-// Its busiest, if that has more work than fetching it would be. The last one lent is cheaper to lend again.
-std::optional<field::BrickIndex> Placement::brick_to_lend(const Owners::Servers& servers,
-                                                          const Streams& streams,
-                                                          std::uint32_t member) const {
-  std::pair<double, std::optional<field::BrickIndex>> busiest{
-      2 * bricks_.floats_max() * sizeof(float) * fetch_byte_us, std::nullopt};
-  for (const auto& [brick, stream] : streams.by_brick) {
-    if (owners_.owner(servers, member, brick) != self_) continue;
-    busiest = std::max(busiest, {stream.work_us * (brick == streams.loan.brick ? 1.5 : 1), brick});
-  }
-  return busiest.second;
-}
-
-// Where particles seldom hop, a node that has a few too many never builds up a backlog. It falls behind,
-// until the others wait for it to let go of the files' slabs. Lower prices would overshoot, so it lends one
-// brick at a time: to the last borrower if that is still far ahead, and else to whoever is furthest.
-Placement::Loan Placement::next_loan(const Owners::Servers& servers, const Streams& streams,
-                                     const Parcel& parcel, const Here& here) const {
-  const bool may_lend = bricks_.field().flow == field::Flow::files && thrift_ == 1;
-  const auto brick = may_lend ? brick_to_lend(servers, streams, parcel.member) : std::nullopt;
-  Loan loan{parcel.window, brick.value_or(0)};
-  std::uint32_t furthest = 0;
-  for (std::size_t turn = 0; brick && turn < servers.circle.size(); ++turn) {
-    const NodeId node = servers.circle[(scatter(parcel.member, *brick) / 2 + turn) % servers.circle.size()];
-    const std::uint32_t window = exchange_.oldest_window_at(node, here.tag).value_or(0);
-    const bool far_ahead = window + 1 >= parcel.window + lag_to_lend;  // this node is in the window before
-    if (!far_ahead || backlog(node, here, no_room).now_us == no_room) continue;
-    if (node == streams.loan.to) return {parcel.window, *brick, node};
-    if (window > furthest) std::tie(furthest, loan.to) = std::pair(window, node);
-  }
-  return loan;
-}
-
 // A home sees one node's share of a crowd, and a replica one circle's.
 double Placement::nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const {
   const auto nodes = static_cast<double>(servers.present.size());
@@ -137,18 +100,11 @@ NodeId Placement::choose(const Parcel& parcel, const Here& here) {
       parcel.stays_in_group ? owners_.group_of(parcel.member) : owners_.servers_of(parcel.member);
   Streams& streams = streams_[parcel.member];
   if (parcel.window > streams.window) begin_window(streams, parcel.window, parcel.member);
-  if (parcel.from && parcel.window > streams.loan.window)
-    streams.loan = next_loan(servers, streams, parcel, here);
   Stream& stream = streams.by_brick[parcel.brick];
   stream.particles += parcel.particles;
   stream.work_us += parcel.work_us;
   stream.cluster_work_us += parcel.work_us * nodes_alike(servers, parcel);
   streams.work_us += parcel.work_us;
-
-  if (const Loan& loan = streams.loan; loan.to != no_node && parcel.from && parcel.window == loan.window &&
-                                       parcel.brick == loan.brick &&
-                                       backlog(loan.to, here, no_room).now_us < no_room)
-    return loan.to;
 
   // An owner that we do not hear from is taken to be full if the brick seems to be a whole node's work.
   const double round = round_us(here.visit_ns), bare_round = particles_per_thread_ * here.visit_ns / 1000;

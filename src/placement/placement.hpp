@@ -29,8 +29,7 @@ class Placement {
   // How things stand on this node.
   struct Here {
     double backlog_us = 0;
-    double visit_ns = 0;    // of a typical particle
-    std::uint32_t tag = 0;  // under which nodes tell their oldest windows of the parcel's member
+    double visit_ns = 0;  // of a typical particle
   };
 
   Placement(const field::Bricks& bricks, std::uint64_t particles, std::uint32_t crew_size,
@@ -64,24 +63,13 @@ class Placement {
     // By place in the circle: the replicas used in this window, and in the one before.
     std::uint64_t used = 0, used_before = 0;
   };
-  // One of this node's bricks, which another steps for one window so that this one can catch up.
-  struct Loan {
-    std::uint32_t window = 0;
-    field::BrickIndex brick = 0;
-    NodeId to = no_node;
-  };
   struct Streams {
-    Loan loan;
     std::unordered_map<field::BrickIndex, Stream> by_brick;
     double work_us = 0;
     std::uint32_t window = 0;
   };
 
   void begin_window(Streams& streams, std::uint32_t window, std::uint32_t member);
-  Loan next_loan(const Owners::Servers& servers, const Streams& streams, const Parcel& parcel,
-                 const Here& here) const;
-  std::optional<field::BrickIndex> brick_to_lend(const Owners::Servers& servers, const Streams& streams,
-                                                 std::uint32_t member) const;
   double nodes_alike(const Owners::Servers& servers, const Parcel& parcel) const;
   bool is_replica(const Owners::Servers& servers, const Stream& stream) const;  // this node
   Backlog backlog(NodeId node, const Here& here, double unknown_us) const;

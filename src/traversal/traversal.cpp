@@ -187,7 +187,7 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
         to.stays_home
             ? self_
             : placement_.choose({member, to.window, to.brick, count, work_us, from, to.stays_in_group},
-                                {backlog_us, scheduler_.typical_visit_ns(), scheduler_.tag_of(member)});
+                                {backlog_us, scheduler_.typical_visit_ns()});
     if (node == self_) {
       scheduler_.add({to.window, member, to.brick}, piece);
       scheduler_.add_backlog(count * visit_ns);
