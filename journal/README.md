@@ -20,6 +20,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
 - [Reading each wind file once](reading-files-once.md)
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
+- [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)
 - [A small job does not wait for a large one](small-jobs.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
 - [Tiny chunks cost a walk and a cache flush each](tiny-chunks.md)

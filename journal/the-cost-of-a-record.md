@@ -81,5 +81,7 @@ Those two runs came out at 0.87 and 0.93 of their floors, which means nothing: t
 On a quiet AMD machine 4b30377 took 15.3 to 17.1 s (1.54 to 1.80 of its floors), and the code of the middle column 15.0 and 17.0 s (1.65 and 1.49): **no clear gain there.**
 Later code was not timed there in this work; [docs/performance.md](../docs/performance.md) has the figure that counts.
 
+[A second attempt](the-main-job-again.md) followed.
+
 **What is left.** The floor for stepping is measured on one core of an idle machine. With all 32 busy, the user's own code, which touches no wind, runs
 1.25 times slower here. Sealing, TLS, the page cache and the library have no floor at all, and take the same cores.
