@@ -12,7 +12,7 @@ These are from a shared Intel machine, at be759f3. The job took 9.0 s there.
 - **All code is slower when every core is busy.** We think that the 32 cores are 16 with two threads each. The floor is timed on one, alone.
 - **The start and the end are small.** The first step came 0.33 s after `submit` began, in pieces of 20 to 130 ms. The teams ended 0.4 s apart.
   In between, 30 to 31 cores were busy.
-- What is done once a visit took about 13%, and the wind's way from file to brick about 12%. No single function of those took over 2.2%.
+- What is done once a visit took about 13%, and the wind's way from file to brick about 12%. Apart from `memcpy`, no one function of those took over 2.2%.
 
 Whole runs varied by a third on that machine. So small changes were judged by their share of a profile of one member on 8 nodes.
 
@@ -66,8 +66,10 @@ The audit copy in `test_bad_physics.py` caught it before it landed.
 - **Homes.** With 300,000 particles on a node, the heap held 130-200 MiB and had grown to 274. All legs end together, and their small heaps leave no hole for a chunk.
   So a node now seals no more while 16 MiB are unstored. And beyond 48 MiB, homes take their room from a large field memory. Taking it from bricks alone gave 628.
 
+With a node killed, plain `marrowfield` peaked at 158 MiB (one run).
+
 With 8 threads the job took 7.8 s against 9.7 (one pair), and 8.9 and 9.2 s with the last change. **The one event loop is still 80% busy.**
-Before the change to homes, a fifth of it was cutting bricks, a third the ledger, and a sixth chunks.
+Before the change to homes, a fifth of it was cutting bricks, over a quarter the ledger, and a sixth chunks.
 
 ## Where it ended
 
