@@ -1,6 +1,7 @@
 """What clients see when the coordinator, etcd or the client itself goes away."""
 
 import os
+import shutil
 import signal
 import subprocess
 
@@ -53,6 +54,21 @@ def test_without_etcd_or_a_coordinator_jobs_pause_and_results_can_be_read(start_
     cluster.up()
     assert cluster.wait(running)["digest"] == job.reference().digest
     assert len(cluster.status()["jobs"]) == 2
+
+
+def test_wait_takes_no_word_but_a_coordinators_that_a_job_is_done(start_cluster, tmp_path):
+    """The other nodes remember it as done, and cannot know that it has lost copies since."""
+    cluster = start_cluster(4)
+    job_id, coordinator = cluster.trace(write_job(tmp_path)), coordinator_pid(cluster)
+    node = cluster.pids().index(coordinator)
+    for pid in [*cluster.etcd_pids(), coordinator]:
+        os.kill(pid, signal.SIGKILL)
+    until(lambda: not command_line(coordinator), "the coordinator has gone")
+    shutil.rmtree(cluster.node_folder(node) / "data")
+
+    cluster("wait", job_id, "--timeout", 8, expect=1)
+    cluster.up().wait(job_id)
+    cluster("verify", job_id)
 
 
 @pytest.mark.parametrize("end", [signal.SIGINT, signal.SIGKILL], ids=["interrupted", "killed"])
