@@ -235,7 +235,9 @@ Result<JobStatus> Client::wait(JobId id, const Watcher& watch) {
   for (bool wanted = true, first = true; wanted; first = false) {
     auto outcome = enquirer_->ask(ask::Status{id, !first}, [&] { return wanted = watch(latest); });
     if (!wanted) break;
+    const bool hearsay = outcome && !outcome->from_coordinator;
     latest = status_in(std::move(outcome), *enquirer_);
+    if (hearsay && latest && latest->state == JobState::done) latest = unavailable(why_orphaned(*enquirer_));
     if (latest ? control::has_ended(latest->state)
                : latest.error().kind != Error::Kind::unavailable || !enquirer_->has_heard()) {
       break;
