@@ -35,7 +35,7 @@ With that we tried the wait again. The table gives the seconds in which the aver
 | after a leg's time, as before | 0.76, 0.66 | kept |
 | never | 0.92, 1.08 | and it grows with the job |
 
-On a quiet machine, at full length, the slow node then added 2.5%, -2.8% and -0.2%. [docs/performance.md](../docs/performance.md) has the final figure.
+On a quiet machine, at full length, the slow node then added 2.5%, -2.8% and -0.2%. On another, with the final code, it added 7.8, 9.8 and 10.5%. We do not know why they differ; losing the node at all costs 3%.
 To time 12 on the shared machine, slowness that began in the middle added 0.6 s, and a slow coordinator 0.5 and 0.9 s.
 
 **Another wrong guess.** The verdict takes 0.5 to 1.3 s, and we thought that the other nodes' own lateness at the start of a job raised the threshold.

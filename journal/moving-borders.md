@@ -36,7 +36,8 @@ Replicas do 0-4% of the work in `marrowfield`, 1-13% in the gyre, 10-62% in the 
 ## What it gains
 
 One member on 32 nodes of one shared machine, with 800,000 particles, in turn: 7.6 and 7.8 s became 6.6 and 5.9 s.
-[docs/performance.md](../docs/performance.md) has that case on a quiet machine. Simulated on 256 nodes, the jet and the vortices took 6.9 s against 7.0.
+With 1.2 million, six runs each while the load varied, the gain was less clear: 8.9-13.4 s with (median 10.3), and 9.7-12.7 s without (10.9).
+Four members took 8.5-9.4 s with (8.9), and 7.9-10.6 s without (9.7). No pair was run on a quiet machine. Simulated on 256 nodes, the jet and the vortices took 6.9 s against 7.0.
 
 **On the cloud machines it gained nothing that we could show.** Six runs without took 11.6-14.6 s, and seven with it 11.1-14.2 s. The tunnels between
 the machines and the kernel took the cores that had seemed idle. And the job ends with its slowest team, which was on a slow host.
