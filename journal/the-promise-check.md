@@ -182,6 +182,46 @@ their fault. In the fourth, slowness wandered, and no leg was stored in 120 s. W
 The rig's machines now have addresses in a larger network, to make room for 289. A later review found that as strict. With 289 namespaces no two addresses
 were the same, and among six machines on both sides of the 250th a cut stopped exactly the pairs that it named.
 
+## The fifth review
+
+An independent review attacked what had changed since be759f3, and then repeated the check. It wrote none of the system. The soak gained a job whose particles
+stay in part of the domain and whose steps take turns. In two short soaks, a build with counters showed that borders moved, turns began and ended,
+slow nodes handed on particles, and reads went through other nodes. New seeds came from `/dev/urandom`. Everything shared one machine of 32 cores.
+
+| Commit | What ran | Result |
+|---|---|---|
+| 599d2ab | 67 one-particle physics, each on a jet and on a globe with holes: copies of `Random`, caches, thread-local memory, allocation, exceptions, deep and large frames | **One wrong answer**, below |
+| 599d2ab | A cluster file with another cluster's key, or with its certificate | The key was refused by the nodes, and the certificate by etcd |
+| fc6e053, with counters | Soak, 3 minutes, `--uneven`, seed 24633; and, with two later commits, 4 minutes, `--varied`, seed 10102 | Passed |
+| fc6e053 | 15,000 seeds from 2871190466 | None failed |
+| f9fbe18 | 17 more ways to change the rounding mode | None reached the next job |
+| f3e818a | Soak, 30 minutes, `--uneven`, seed 163224, 9 nodes: 562 faults, of which 31 missed; 329 jobs, 5,347 reads, 85.5 million records | Passed |
+| f3e818a | Soak, 15 minutes, `--varied`, seed 754593, 10 nodes: 281 faults, 243 jobs, 399 exports, 42.1 million records | **Failed**: one count of copies, below. Every read, export and digest was right. |
+| f3e818a | 200,000 seeds from 3097924035 | None failed |
+| f3e818a | The fault suite; `large_clusters.py` | 145 of 145 passed; 30 of 30 |
+| f3e818a | 400 odd jobs from seed 879867; 150 wind files with odd axes, seeded on and beside grid points (and 150 at 599d2ab) | All had the bits of be759f3 |
+| f3e818a | The 67 physics again | 58 had the bits of be759f3. Three had those of the new reference: one keeps a `Random`, and two change the rounding mode. Five share a global scratch between threads, and failed as not deterministic. One did not compile. |
+LATER
+| Found | Outcome |
+|---|---|
+| **One job's physics changed a later job's bits.** It set the rounding mode round `tw::rk4` and put it back. Its lanes took turns, so each saved another's mode, and the node's thread kept it. A built-in job was then done with a wrong digest. be759f3 did the same. | Fixed in f9fbe18 |
+| **`wait` exited 0 while 4 of 16 shards had one copy.** The job had been done. A second later a holder's disk was emptied, and then all power was cut. While the next coordinator gathered its reports, `wait` took an ordinary node's word for done. The coordinator said `repairing` a second later, and mended it. be759f3 did the same. | OUTCOME |
+| Scratch memory in a section such as `.ldata` is not made read-only, so turns overwrite it, even in the reference. The job fails as not deterministic. | Open |
+
+**Changes to tests,** from be759f3 to f3e818a. None was loosened.
+
+| Change | Verdict |
+|---|---|
+| The rig notices crashes, and readers and faults that break off; `large_clusters.py` demands that reads behind a cut succeed | Stricter. Its faults and limits are unchanged. |
+| `test_a_reader_is_cut_from_most_holders`, whose first form left the client no node that its cluster file names | Right, since a client knows no other address. Both cases fail on be759f3. |
+| `AReaderWithNoWayToTheHolders`, also corrected after it failed | It demands a failure that names every holder and no repair. Neither first form was committed, so we judged only the last. |
+| `garbage_test.cpp` mangles eight kinds of message, not seven | Wider, with the same assertions. Each kind gets an eighth fewer of its 20,000 frames. |
+| The test of steps that were cut short went with that code | `turns_test.cpp` covers each of its cases, and compares results as well. |
+| `sim_seeds` left CTest | `make test` runs the same seeds. |
+
+This review added two tests to `test_partitions.py`, which nobody else has read. The one of go-betweens fails on be759f3, and the one of a sleeping coordinator
+fails if the coordinator confirms every answer. That a shared check with etcd serves only those who asked before it began, we checked by reading.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
