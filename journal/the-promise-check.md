@@ -201,11 +201,18 @@ slow nodes handed on particles, and reads went through other nodes. New seeds ca
 | f3e818a | The fault suite; `large_clusters.py` | 145 of 145 passed; 30 of 30 |
 | f3e818a | 400 odd jobs from seed 879867; 150 wind files with odd axes, seeded on and beside grid points (and 150 at 599d2ab) | All had the bits of be759f3 |
 | f3e818a | The 67 physics again | 58 had the bits of be759f3. Three had those of the new reference: one keeps a `Random`, and two change the rounding mode. Five share a global scratch between threads, and failed as not deterministic. One did not compile. |
-LATER
+| 5297dfb | Soak, 30 minutes, `--uneven`, seed 237267, 9 nodes: 599 faults, of which 16 missed; 309 jobs, 5,669 reads, 81.6 million records | Passed |
+| 5297dfb | The soak that had failed: 15 minutes, seed 754593: 275 faults, 207 jobs, 341 exports, 33.5 million records | Passed. A seed does not fix what its faults hit, so the proof of the fix is its own test. |
+| 5297dfb | 200,000 seeds from 1267595184 | None failed |
+| 5297dfb | The fault suite; six of `large_clusters.py`, at 72 nodes | 145 of 145 passed; 6 of 6 |
+| 5297dfb | 400 odd jobs from seed 956239 | All had the bits of be759f3 |
+
+5297dfb differs from f3e818a by two lines in `wait`. The review proposed them, and tried them on 20,000 seeds before they were taken, so it is not independent of those two.
+
 | Found | Outcome |
 |---|---|
 | **One job's physics changed a later job's bits.** It set the rounding mode round `tw::rk4` and put it back. Its lanes took turns, so each saved another's mode, and the node's thread kept it. A built-in job was then done with a wrong digest. be759f3 did the same. | Fixed in f9fbe18 |
-| **`wait` exited 0 while 4 of 16 shards had one copy.** The job had been done. A second later a holder's disk was emptied, and then all power was cut. While the next coordinator gathered its reports, `wait` took an ordinary node's word for done. The coordinator said `repairing` a second later, and mended it. be759f3 did the same. | OUTCOME |
+| **`wait` exited 0 while 4 of 16 shards had one copy.** The job had been done. A second later a holder's disk was emptied, and then all power was cut. While the next coordinator gathered its reports, `wait` took an ordinary node's word for done. The coordinator said `repairing` a second later, and mended it. be759f3 did the same. | Fixed in 5297dfb: `wait` now needs a coordinator. `status` still repeats what a node remembers. |
 | Scratch memory in a section such as `.ldata` is not made read-only, so turns overwrite it, even in the reference. The job fails as not deterministic. | Open |
 
 **Changes to tests,** from be759f3 to f3e818a. None was loosened.
