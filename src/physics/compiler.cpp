@@ -42,12 +42,12 @@ std::string hash_of(std::string_view text) {
   return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
-std::optional<fs::path> find_compiler() {
+Result<fs::path> find_compiler() {
   const char* folders = std::getenv("PATH");
   for (const fs::path folder : split(folders ? folders : "/usr/bin", ":")) {
     if (access((folder / "g++").c_str(), X_OK) == 0) return folder / "g++";
   }
-  return std::nullopt;
+  return failure("compiling a physics file needs g++ 12 or later; install it, or put it on PATH");
 }
 
 constexpr std::string_view prelude = R"(
@@ -56,6 +56,7 @@ template <class T> constexpr T tidewright_hidden(T x) {
   return x;
 }
 )";
+constexpr std::string_view include_line = "#include <tidewright/physics.hpp>";
 
 // Those that runtime/ takes over.
 constexpr std::string_view wrapped_functions =
@@ -63,16 +64,14 @@ constexpr std::string_view wrapped_functions =
     "_ZnwmSt11align_val_t _ZnamSt11align_val_t _ZdlPvSt11align_val_t _ZdaPvSt11align_val_t "
     "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t __cxa_begin_catch";
 
-std::vector<std::string> options() {
+std::vector<std::string> compiling_options() {
   std::vector<std::string> words = split(
       "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -MMD -w -fmax-errors=3 -fdiagnostics-color=never "
       // The same bits everywhere.
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
       // A mistake must show itself to the guard, and not be optimised into something else.
       "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
-      "-shared -fPIC -fvisibility=hidden -fno-gnu-unique -s -Wl,--gc-sections,--build-id=none "
-      // Without libm, any maths function that the kit lacks is an undefined symbol.
-      "-nodefaultlibs -Wl,-z,defs",
+      "-fPIC -fvisibility=hidden -fno-gnu-unique",
       " ");
   // The compiler would work out sin(1.0) itself, to other bits than the same call gives at run time.
   // <cmath> names the built-in form for floats and whole numbers, so that one gets a hidden argument.
@@ -81,6 +80,16 @@ std::vector<std::string> options() {
     words.push_back(fmt::format(
         "-D__builtin_{0}(x,...)=__builtin_{0}(tidewright_hidden(x) __VA_OPT__(,) __VA_ARGS__)", function));
   }
+  return words;
+}
+
+// These follow the objects.
+std::vector<std::string> linking_options() {
+  std::vector<std::string> words = split(
+      "-shared -s -Wl,--gc-sections,--build-id=none "
+      // Without libm, any maths function that the kit lacks is an undefined symbol.
+      "-nodefaultlibs -Wl,-z,defs -lstdc++ -lgcc_s -lgcc -lc",
+      " ");
   for (const std::string& function : split(wrapped_functions, " ")) words.push_back("-Wl,--wrap=" + function);
   return words;
 }
@@ -106,7 +115,7 @@ std::optional<pid_t> spawn(const std::vector<std::string>& command, const fs::pa
   const std::vector<char*> words = c_strings(command);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
-  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT, 0600);
+  posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, log.c_str(), O_WRONLY | O_CREAT | O_TRUNC, 0600);
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
   pid_t child = 0;
   const int status = posix_spawn(&child, words[0], &actions, nullptr, words.data(), environ);
@@ -157,28 +166,46 @@ bool read_only_from(const fs::path& folder, const std::string& rule) {
   return !rule.empty() && std::ranges::all_of(split(rule, " \\\n"), is_ours);
 }
 
-// It leaves physics.so, log and rule in the folder.
-Result<pid_t> start_compiler(const fs::path& compiler, const std::string& source, const fs::path& path,
-                             const fs::path& folder) {
-  const std::string named = (std::ostringstream() << prelude << "#line 1 " << path << '\n'
-                                                  << source << '\n')
-                                .str();
+// Puts the kit in the folder, with `text` as physics.cpp. What the compiler says is left there as log.
+Result<pid_t> start_compiler(const fs::path& compiler, const fs::path& folder, std::string_view text,
+                             const std::vector<std::string>& arguments) {
   bool written =
-      !folder.empty() && write_file(folder / "physics.cpp", named) &&
+      !folder.empty() && write_file(folder / "physics.cpp", text) &&
       write_file(folder / "exports", "{ global: tidewright_physics; tidewright_set_heap_mode; local: *; };");
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
   if (!written) return failure("cannot write to the temporary folder; free some space, or set TMPDIR");
 
-  std::vector<std::string> command = options();
-  command.insert(command.begin(), compiler);
-  command.insert(command.end(),
-                 {"-I", folder, "-iquote", fs::absolute(path).parent_path(), folder / "physics.cpp",
-                  folder / "runtime.o", folder / "heap.o", folder / "random.o", folder / "maths.o",
-                  "-Wl,--version-script", folder / "exports", "-lstdc++", "-lgcc_s", "-lgcc", "-lc", "-MF",
-                  folder / "rule", "-o", folder / "physics.so"});
+  std::vector<std::string> command = {compiler, "-I", folder, "-MF", folder / "rule"};
+  std::ranges::copy(compiling_options(), std::back_inserter(command));
+  std::ranges::copy(arguments, std::back_inserter(command));
   if (const std::optional<pid_t> child = spawn(command, folder / "log")) return *child;
   return failure(fmt::format("cannot start {}; check that it runs", compiler.string()));
+}
+
+// All that we bring to a compilation.
+std::string recipe() {
+  std::string all =
+      fmt::format("{} {}{}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "), prelude);
+  for (const kit::File& file : kit::files()) all += hash_of(file.contents);
+  return all;
+}
+
+// The compiler itself refuses one that another compiler made.
+fs::path precompiled_header() {
+  std::error_code ignored;
+  const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
+  return program.parent_path().parent_path() / "lib/tidewright" / (hash_of(recipe()) + ".gch");
+}
+
+// The precompiled header comes before all else, so the file must not define or set anything before it.
+bool begins_with_includes(std::string_view source) {
+  const std::size_t ours = source.find(include_line);
+  if (ours == source.npos) return false;
+  for (std::size_t at = source.find('#'); at < ours; at = source.find('#', at + 1)) {
+    if (!source.substr(at).starts_with("#include <")) return false;
+  }
+  return true;
 }
 
 std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string& source) {
@@ -186,10 +213,9 @@ std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string&
   const bool has_cache = cache && cache[0] == '/';
   if (!has_cache && !home) return std::nullopt;
   std::error_code ignored;
-  std::string all = fmt::format("{} {} {}{}{}", fs::canonical(compiler, ignored).string(),
-                                fs::last_write_time(compiler, ignored).time_since_epoch().count(),
-                                fmt::join(options(), " "), prelude, source);
-  for (const kit::File& file : kit::files()) all += hash_of(file.contents);
+  const std::string all =
+      fmt::format("{} {} {}{}", fs::canonical(compiler, ignored).string(),
+                  fs::last_write_time(compiler, ignored).time_since_epoch().count(), recipe(), source);
   return (has_cache ? fs::path(cache) : fs::path(home) / ".cache") / "tidewright" / hash_of(all);
 }
 
@@ -208,16 +234,46 @@ Bytes bytes_in(std::string_view text) {
 }  // namespace
 
 struct Compilation::Run {
-  std::string path;
+  fs::path compiler;
+  std::string source, path;
   std::optional<fs::path> entry;
+  std::optional<fs::path> header;  // precompiled
   ScratchFolder scratch;
-  pid_t compiler = 0;
+  pid_t child = 0;
+
+  // It leaves physics.so in the folder.
+  Result<> start() {
+    const fs::path& folder = scratch.path();
+    const std::string text =
+        (std::ostringstream() << (header ? "" : prelude) << "#line 1 " << fs::path(path) << '\n'
+                              << source << '\n')
+            .str();
+    std::vector<std::string> arguments = {"-iquote",
+                                          fs::absolute(path).parent_path(),
+                                          "-o",
+                                          folder / "physics.so",
+                                          "-Wl,--version-script",
+                                          folder / "exports"};
+    if (header) arguments.insert(arguments.end(), {"-include", fs::path(*header).replace_extension()});
+    for (const char* input : {"physics.cpp", "runtime.o", "heap.o", "random.o", "maths.o"})
+      arguments.push_back(folder / input);
+    std::ranges::copy(linking_options(), std::back_inserter(arguments));
+    return start_compiler(compiler, folder, text, arguments).map([&](pid_t started) { child = started; });
+  }
+
+  Result<> finish() {
+    if (succeeds(child)) return {};
+    if (std::exchange(header, std::nullopt))  // which may be at fault, and whose messages name other paths
+      return start().and_then([&] { return finish(); });
+    return bad_input(fmt::format("{} does not compile; correct this:{}", path,
+                                 summary_of(read_file(scratch.path() / "log"), scratch.path())));
+  }
 };
 
 Compilation::Compilation(const std::string& source, const std::string& path) {
-  const std::optional<fs::path> compiler = find_compiler();
+  const Result<fs::path> compiler = find_compiler();
   if (!compiler) {
-    library_ = failure("compiling a physics file needs g++ 12 or later; install it, or put it on PATH");
+    library_ = tl::unexpected(compiler.error());
     return;
   }
   const std::optional<fs::path> entry = cache_entry(*compiler, source);
@@ -225,15 +281,14 @@ Compilation::Compilation(const std::string& source, const std::string& path) {
     library_ = bytes_in(*library);
     return;
   }
-  auto run = std::make_unique<Run>();
-  const Result<pid_t> started = start_compiler(*compiler, source, path, run->scratch.path());
-  if (!started) {
+  std::unique_ptr<Run> run(new Run{*compiler, source, path, entry});
+  if (const fs::path header = precompiled_header();
+      access(header.c_str(), R_OK) == 0 && begins_with_includes(source))
+    run->header = header;
+  if (const Result<> started = run->start(); !started) {
     library_ = tl::unexpected(started.error());
     return;
   }
-  run->path = path;
-  run->entry = entry;
-  run->compiler = *started;
   run_ = std::move(run);
 }
 
@@ -244,15 +299,31 @@ const Result<Bytes>& Compilation::library() {
   const std::unique_ptr<Run> run = std::move(run_);
   if (!run) return library_;
   const fs::path& folder = run->scratch.path();
-  if (!succeeds(run->compiler)) {
-    return library_ = bad_input(fmt::format("{} does not compile; correct this:{}", run->path,
-                                            summary_of(read_file(folder / "log"), folder)));
-  }
+  if (const Result<> finished = run->finish(); !finished) return library_ = tl::unexpected(finished.error());
   const std::string library = read_file(folder / "physics.so");
   // A header of the user's own may have changed by the next time.
   if (run->entry && read_only_from(folder, read_file(folder / "rule")))
     write_file(*run->entry, hash_of(library) + library);
   return library_ = bytes_in(library);
+}
+
+Result<> precompile_header() {
+  const Result<fs::path> compiler = find_compiler();
+  TW_TRY(compiler);
+  const fs::path header = precompiled_header(), unfinished = fs::path(header).replace_extension("part");
+  std::error_code error;
+  fs::create_directories(header.parent_path(), error);
+  for (const fs::directory_entry& old : fs::directory_iterator(header.parent_path(), error)) {
+    if (old.path().extension() == ".gch") fs::remove(old, error);
+  }
+  const ScratchFolder scratch;
+  const Result<pid_t> child =
+      start_compiler(*compiler, scratch.path(), fmt::format("{}{}\n", prelude, include_line),
+                     {"-x", "c++-header", scratch.path() / "physics.cpp", "-o", unfinished});
+  TW_TRY(child);
+  if (succeeds(*child) && std::rename(unfinished.c_str(), header.c_str()) == 0) return {};
+  return failure(fmt::format("cannot make {}:{}", header.string(),
+                             summary_of(read_file(scratch.path() / "log"), scratch.path())));
 }
 
 }  // namespace tidewright::physics
