@@ -1,6 +1,7 @@
 #include "field/sampler.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <cmath>
 #include <limits>
 #include <optional>
@@ -10,6 +11,7 @@ namespace tidewright::field {
 namespace {
 
 bool has_nan(const Vec& v) { return std::isnan(v[0] + v[1] + v[2]); }
+bool is_finite(const Vec& v) { return std::isfinite(v[0] + v[1] + v[2]); }
 
 Index strides_of(const Box& box, std::int32_t floats_per_point) {
   Index strides = {floats_per_point, floats_per_point * box.size[0],
@@ -34,19 +36,27 @@ Corners without_weightless(Corners corners) {
   return corners;
 }
 
+// Adds a stage's slope to the sum. Returns where the next stage samples, or after the last, where the step
+// ends.
+Vec take_stage(const Scheme& scheme, int stage, double dt, const Vec& from, const Vec& slope, Vec& sum) {
+  const bool last = stage + 1 == scheme.stages;
+  const double reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1];
+  Vec probe;
+  for (int a = 0; a < 3; ++a) {
+    const double share = scheme.weight[stage] * slope[a];
+    sum[a] = stage == 0 ? share : sum[a] + share;
+    probe[a] = from[a] + reach * (last ? sum[a] : slope[a]);
+  }
+  return probe;
+}
+
 // Nothing, as soon as slope_at gives nothing. A slope with a NaN is returned at once.
 std::optional<Vec> take_stages(const Scheme& scheme, const Vec& from, double time, double dt, auto slope_at) {
   Vec probe = from, sum{};
   for (int stage = 0; stage < scheme.stages; ++stage) {
     const std::optional<Vec> slope = slope_at(probe, time + dt * scheme.when[stage]);
     if (!slope || has_nan(*slope)) return slope;
-    const bool last = stage + 1 == scheme.stages;
-    const double reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1];
-    for (int a = 0; a < 3; ++a) {
-      const double share = scheme.weight[stage] * (*slope)[a];
-      sum[a] = stage == 0 ? share : sum[a] + share;
-      probe[a] = from[a] + reach * (last ? sum[a] : (*slope)[a]);
-    }
+    probe = take_stage(scheme, stage, dt, from, *slope, sum);
   }
   return probe;
 }
@@ -67,8 +77,10 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
   focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
   latitudes_covered_ = latitudes_covered(field_);
   const Ruler& rows = bricks.ruler(1);
-  focus_.plain_latitudes = {std::max(-polar_latitude, latitudes_covered_[0] == -90 ? rows.low : -90),
-                            std::min(polar_latitude, latitudes_covered_[1] == 90 ? rows.high : 90)};
+  focus_.grid_latitudes = {latitudes_covered_[0] == -90 ? std::max(rows.low, -90.0) : -90,
+                           latitudes_covered_[1] == 90 ? std::min(rows.high, 90.0) : 90};
+  focus_.plain_latitudes = {std::max(-polar_latitude, focus_.grid_latitudes[0]),
+                            std::min(polar_latitude, focus_.grid_latitudes[1])};
 }
 
 void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::uint32_t, 2> snapshots) {
@@ -226,12 +238,12 @@ float Sampler::raw(std::size_t variable, const Index& point, std::uint32_t snaps
   return values_of(spot.brick, snapshot)[spot.offset + (is_wind ? variable : 0)];
 }
 
-Vec Sampler::integrate(const Scheme& scheme, const Vec& from, double time, double dt, auto wind_at) const {
+Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double dt) {
   bool northern = false;
   const std::optional<Vec> plain = take_stages(scheme, from, time, dt, [&](const Vec& at, double when) {
     northern = at[1] > 0;
     if (field_.radius > 0 && !is_plain(at[1])) return std::optional<Vec>();
-    Vec slope = wind_at(at, when);
+    Vec slope = wind(at, when);
     if (field_.radius > 0) to_degrees(slope[0], slope[1], at[1], focus_.degrees_per_metre);
     return std::optional(slope);
   });
@@ -239,17 +251,67 @@ Vec Sampler::integrate(const Scheme& scheme, const Vec& from, double time, doubl
 
   const PolarPlane plane(northern, field_.radius);
   const auto slope_at = [&](const Vec& point, double when) {
-    return std::optional(plane.slope(point, wind_at(plane.to_sphere(point), when)));
+    return std::optional(plane.slope(point, wind(plane.to_sphere(point), when)));
   };
   return plane.to_sphere(*take_stages(scheme, plane.from_sphere(from), time, dt, slope_at));
 }
 
-Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double dt) {
-  return integrate(scheme, from, time, dt, [&](const Vec& at, double when) { return wind(at, when); });
+// As advect(), for the lanes that begin near a pole. One step is a long chain of arctangents and samples,
+// so they go stage by stage: then the chains overlap, and the kernels can do the sampling.
+LaneMask Sampler::advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs& positions,
+                                    const Lanes<double>& times, double dt) {
+  struct Path {
+    int lane;
+    Vec from, probe, sum;  // on the plane
+  };
+  Lanes<Path> paths;
+  const auto plane_of = [&](const Path& path) {
+    return PolarPlane(positions[1][path.lane] > 0, field_.radius);
+  };
+  int count = 0;
+  for (LaneMask rest = undone; rest != 0; rest &= rest - 1) {
+    const int lane = std::countr_zero(rest);
+    const Vec position = {positions[0][lane], positions[1][lane], positions[2][lane]};
+    if (is_plain(position[1]) || !is_finite(position)) continue;
+    Path& path = paths[count++];
+    path.lane = lane;
+    path.from = path.probe = plane_of(path).from_sphere(position);
+  }
+  if (count == 0) return undone;
+
+  alignas(64) Vecs at{}, winds;
+  alignas(64) Lanes<double> when{};
+  LaneMask astray = 0;
+  for (int stage = 0; stage < scheme.stages; ++stage) {
+    for (int i = 0; i < count; ++i) {
+      const Vec place = plane_of(paths[i]).to_sphere(paths[i].probe);
+      for (int a = 0; a < 3; ++a) at[a][i] = place[a];
+      when[i] = times[paths[i].lane] + dt * scheme.when[stage];
+    }
+    astray |= try_wind(count, at, when, winds);
+    if (astray == first_lanes(count)) return undone;
+    for (int i = 0; i < count; ++i) {
+      Path& path = paths[i];
+      const Vec slope = plane_of(path).slope(path.probe, {winds[0][i], winds[1][i], winds[2][i]});
+      path.probe = take_stage(scheme, stage, dt, path.from, slope, path.sum);
+    }
+  }
+  for (int i = 0; i < count; ++i) {
+    const Path& path = paths[i];
+    if ((astray >> i & 1) != 0 || !is_finite(path.probe)) continue;
+    const Vec to = plane_of(path).to_sphere(path.probe);
+    for (int a = 0; a < 3; ++a) positions[a][path.lane] = to[a];
+    undone ^= LaneMask{1} << path.lane;
+  }
+  return undone;
 }
 
 Vec Sampler::moved_near_pole(double x, double y, double z, double east, double north, double up) const {
-  return integrate(euler_scheme, {x, y, z}, 0, 1, [&](const Vec&, double) { return Vec{east, north, up}; });
+  const PolarPlane plane(y > 0, field_.radius);
+  const auto slope_at = [&](const Vec& point, double) {
+    return std::optional(plane.slope(point, {east, north, up}));
+  };
+  return plane.to_sphere(*take_stages(euler_scheme, plane.from_sphere({x, y, z}), 0, 1, slope_at));
 }
 
 }  // namespace tidewright::field

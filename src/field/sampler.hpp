@@ -58,7 +58,9 @@ class Sampler {
   }
   LaneMask try_advect(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
                       double dt) {
-    return kernels_.advect(focus_, scheme, count, positions, times, dt);
+    const LaneMask undone = kernels_.advect(focus_, scheme, count, positions, times, dt);
+    return undone != 0 && field_.radius > 0 ? advect_near_poles(scheme, undone, positions, times, dt)
+                                            : undone;
   }
 
  private:
@@ -78,13 +80,14 @@ class Sampler {
   Vec sample(std::size_t variable, const Vec& position, double time);
   Vec sample_near_pole(std::size_t variable, Vec position, double time);
   Vec sample_grid(std::size_t variable, const Vec& position, double time);
+  LaneMask advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs& positions,
+                             const Lanes<double>& times, double dt);
   Vec moved_near_pole(double x, double y, double z, double east, double north, double up) const;
   Spot spot_of(std::size_t variable, const Index& cell) const;
   const float* values_of(BrickIndex brick, std::uint32_t snapshot);
   bool is_plain(double latitude) const {
     return latitude >= focus_.plain_latitudes[0] && latitude <= focus_.plain_latitudes[1];
   }
-  Vec integrate(const Scheme& scheme, const Vec& from, double time, double dt, auto wind_at) const;
 
   const Bricks& bricks_;
   const Description& field_;

@@ -46,12 +46,6 @@ Floats locate(Focus& focus, const Vecs& at, int lane, unsigned live, Places& pla
   const Ruler& ruler = focus.rulers[a];
   const Span& span = focus.spans[a];
   Doubles x[2] = {read<Doubles>(&at[a][lane]), read<Doubles>(&at[a][lane + doubles])};
-  if (!is_simple && a == 1 && focus.degrees_per_metre > 0) {
-    const Doubles south = all_of(focus.plain_latitudes[0]), north = all_of(focus.plain_latitudes[1]);
-    const auto beyond = [&](Doubles latitude) { return less(latitude, south) | less(north, latitude); };
-    if (const unsigned polar = beyond(x[0]) | beyond(x[1]) << doubles; polar != 0) [[unlikely]]
-      places.astray |= where(polar);
-  }
   if (!is_simple && ruler.turn > 0) {
     for (Doubles& half : x) half = ruler.centred(half);
   }
@@ -79,16 +73,27 @@ Floats locate(Focus& focus, const Vecs& at, int lane, unsigned live, Places& pla
   return part;
 }
 
+void keep_within(const std::array<double, 2>& latitudes, const Vecs& at, int lane, Places& places) {
+  const auto beyond = [&](int i) {
+    const Doubles latitude = read<Doubles>(&at[1][i]);
+    return less(latitude, all_of(latitudes[0])) | less(all_of(latitudes[1]), latitude);
+  };
+  if (const unsigned polar = beyond(lane) | beyond(lane + doubles) << doubles; polar != 0) [[unlikely]]
+    places.astray |= where(polar);
+}
+
 // Aims the stencils at `at`, and at `times` + `ahead`; or at their last times, if `times` is null.
-// Returns the lanes whose cells must be loaded.
+// On a sphere, lanes beyond `latitudes` are left undone. Returns the lanes whose cells must be loaded.
 template <bool is_simple, bool has_levels>
-LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times, double ahead) {
+LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times, double ahead,
+             const std::array<double, 2>& latitudes) {
   Stencils& stencils = focus.stencils;
   const LaneMask all_live = first_lanes(count);
   LaneMask moved = 0;
   for (int lane = 0; lane < count; lane += width) {
     const unsigned live = all_live >> lane & all_lanes;
     Places places;
+    if (!is_simple && focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
     const Floats x = locate<is_simple, 0>(focus, at, lane, live, places);
     write(&stencils.parts[1][lane], locate<is_simple, 1>(focus, at, lane, live, places));
     if constexpr (has_levels) {

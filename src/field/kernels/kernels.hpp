@@ -2,7 +2,7 @@
 //
 // The kernels are a short cut, and Sampler is the definition. A kernel gives exactly the Sampler's
 // bits, or leaves that lane undone: if a sample falls outside the brick or the window, meets a fill
-// value, or is near a pole. So no result depends on bricks, batches or the processor.
+// value, or needs a pole's care. So no result depends on bricks, batches or the processor.
 #pragma once
 
 #include "field/ruler.hpp"
@@ -62,7 +62,8 @@ struct Focus {
   bool is_simple = false;  // even Cartesian axes that need no centring, and no units to convert
   Vec to_grid_units{};
   double degrees_per_metre = 0;             // 0 unless on a sphere
-  std::array<double, 2> plain_latitudes{};  // beyond these, the pole needs care
+  std::array<double, 2> plain_latitudes{};  // beyond these, a step is taken on the polar plane
+  std::array<double, 2> grid_latitudes{};   // beyond these, a sample reaches across the pole
 
   const float *earlier = nullptr, *later = nullptr;
   double earlier_time = 0, per_duration = 0;

@@ -59,11 +59,10 @@ namespace {
 
 // The wind in grid units, and a zero. It may hold a fill value.
 [[gnu::always_inline]] inline bool sample_one(Focus& focus, double x, double y, double z, double time,
-                                              __m256d& wind) {
+                                              const std::array<double, 2>& latitudes, __m256d& wind) {
   const auto weight = static_cast<float>((time - focus.earlier_time) * focus.per_duration);
   if (!(weight >= -time_weight_slack && weight <= 1 + time_weight_slack)) return false;
-  if (focus.degrees_per_metre > 0 && !(y >= focus.plain_latitudes[0] && y <= focus.plain_latitudes[1]))
-    return false;
+  if (focus.degrees_per_metre > 0 && !(y >= latitudes[0] && y <= latitudes[1])) return false;
   std::size_t offset = 0;
   float x_part = 0, y_part = 0, z_part = 0;
   if (!locate_one(focus, 0, x, offset, x_part) || !locate_one(focus, 1, y, offset, y_part) ||
@@ -89,7 +88,8 @@ namespace {
 
 [[gnu::flatten]] bool wind_of_one(Focus& focus, const Vec& at, double time, Vec& wind) {
   __m256d values;
-  return sample_one(focus, at[0], at[1], at[2], time, values) && put_if_finite(values, wind);
+  return sample_one(focus, at[0], at[1], at[2], time, focus.grid_latitudes, values) &&
+         put_if_finite(values, wind);
 }
 
 [[gnu::flatten]] bool advect_one(Focus& focus, const Scheme& scheme, Vec& position, double time, double dt) {
@@ -98,7 +98,8 @@ namespace {
   __m256d sum{};
   for (int stage = 0;; ++stage) {
     __m256d slope;
-    if (!sample_one(focus, x, y, z, time + dt * scheme.when[stage], slope)) return false;
+    if (!sample_one(focus, x, y, z, time + dt * scheme.when[stage], focus.plain_latitudes, slope))
+      return false;
     if (focus.degrees_per_metre > 0) {
       double east = 1, north = 1;
       to_degrees(east, north, y, focus.degrees_per_metre);

@@ -71,7 +71,7 @@ LaneMask not_finite(const Doubles (&values)[3], int lane) {
 template <bool is_simple, int components, bool has_levels>
 [[gnu::flatten]] LaneMask wind_in(Focus& focus, int count, const Vecs& at, const Lanes<double>& times,
                                   Vecs& winds) {
-  const LaneMask moved = aim<is_simple, has_levels>(focus, count, at, &times, 0);
+  const LaneMask moved = aim<is_simple, has_levels>(focus, count, at, &times, 0, focus.grid_latitudes);
   LaneMask undone = 0;
   const auto put = [&](int lane, const Doubles(&wind)[3]) {
     for (int a = 0; a < 3; ++a) write(&winds[a][lane], wind[a]);
@@ -97,8 +97,8 @@ template <bool is_simple, int components, bool has_levels>
     const bool first = stage == 0, last = stage + 1 == scheme.stages;
     const bool later = first || scheme.when[stage] != scheme.when[stage - 1];
     const Vecs &probes = first ? positions : ahead, &sums_before = first ? no_sums : sums;
-    const LaneMask moved =
-        aim<is_simple, has_levels>(focus, count, probes, later ? &times : nullptr, dt * scheme.when[stage]);
+    const LaneMask moved = aim<is_simple, has_levels>(focus, count, probes, later ? &times : nullptr,
+                                                      dt * scheme.when[stage], focus.plain_latitudes);
     const Doubles weight = all_of(scheme.weight[stage]);
     const double reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1];
     const auto sum_up = [&](int lane, Doubles(&slope)[3], Doubles(&sum)[3]) {

@@ -46,6 +46,18 @@ TEST(Bits, OnTheSphere) {
       awkward_sphere(even_axis(150, 5, 20), even_axis(10, 5, 16)));  // over the date line
 }
 
+// Whole batches begin on the polar plane, and some of their lanes leave it, the grid or the brick.
+TEST(Bits, OfACrowdNearAPole) {
+  for (const field::Axis& latitudes : {even_axis(-90, 2, 91), even_axis(-89, 2, 90)})
+    for (const auto cap : {std::array{80.0, 90.0}, std::array{-90.0, -80.0}})
+      for (const char* scheme : {"rk4", "midpoint", "euler"}) {
+        Case test = awkward_sphere(even_axis(0, 10, 36, 360), latitudes);
+        test.job().seeding.region[1] = cap;
+        test.job().physics.builtin = scheme;
+        expect_same_bits_however_traced(test);
+      }
+}
+
 TEST(Bits, WithTwoComponents) {
   Case test = awkward_sphere(even_axis(-180, 10, 36, 360), even_axis(-85, 10, 18));
   test.job().field.wind_components = 2;
