@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import ROOT, Job
 
-KINDS = ("kill", "pause", "kill-and-pause", "slow", "readers", "readers-apart", "small-job")
+KINDS = ("kill", "pause", "kill-and-pause", "slow", "wandering", "short-pauses", "readers", "readers-apart", "small-job")
 READERS = 100
 
 
@@ -51,13 +51,51 @@ def kill_and_pause(pids, cluster, job, over):
     stop_for_a_while(paused, over)
 
 
+def throttle(pids):
+    signal_all(pids, signal.SIGSTOP)
+    time.sleep(0.09)
+    signal_all(pids, signal.SIGCONT)
+    time.sleep(0.01)
+
+
 def slow(pids, _cluster, _job, over):
     """A tenth of the speed, from the moment of `submit`."""
     while not over.is_set():
-        signal_all(pids, signal.SIGSTOP)
-        time.sleep(0.09)
-        signal_all(pids, signal.SIGCONT)
-        time.sleep(0.01)
+        throttle(pids)
+
+
+def in_turn(count, cluster, over):
+    """Yields `count` pids and a dice, the same nodes in the same order in every run."""
+    dice = random.Random(1)
+    while not over.is_set():
+        yield [cluster.pid(node) for node in dice.sample(range(cluster.nodes), count)], dice
+
+
+def wandering(pids, cluster, _job, over):
+    """Other nodes are slow every second."""
+    for victims, _ in in_turn(len(pids), cluster, over):
+        for _ in range(10):
+            throttle(victims)
+
+
+def short_pauses(pids, cluster, _job, over):
+    """Every 3 s other nodes stop, for 0.3 to 2 s."""
+    for victims, dice in in_turn(len(pids), cluster, over):
+        pause_s = dice.uniform(0.3, 2)
+        over.wait(3 - pause_s)
+        signal_all(victims, signal.SIGSTOP)
+        over.wait(pause_s)
+        signal_all(victims, signal.SIGCONT)
+
+
+HARMS = {
+    "kill": kill,
+    "pause": pause,
+    "kill-and-pause": kill_and_pause,
+    "slow": slow,
+    "wandering": wandering,
+    "short-pauses": short_pauses,
+}
 
 
 def read(cluster, job, over, apart):
@@ -104,8 +142,7 @@ def during(kind, share, cluster, job):
         elif kind == "small-job":
             tasks = [pool.submit(overtake, cluster, job, over)]
         else:
-            harm = {"kill": kill, "pause": pause, "kill-and-pause": kill_and_pause, "slow": slow}.get(kind)
-            tasks = [pool.submit(harm, pids, cluster, job, over)] if harm else []
+            tasks = [pool.submit(HARMS[kind], pids, cluster, job, over)] if kind in HARMS else []
         try:
             yield report
         finally:

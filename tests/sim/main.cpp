@@ -50,6 +50,10 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   command.add_option("--pauses", options.pauses, "Machines that pause for 30 s, at random");
   command.add_option("--faults-from-s", options.faults_from_s, "After submission");
   command.add_option("--faults-until-s", options.faults_until_s, "After submission");
+  command.add_option("--turn-s", options.turn_s, "Slow one node after another, each for this long");
+  command.add_option("--turn-stopped-share", options.turn_stopped_share, "Of its turn; 1 is a pause")
+      ->check(CLI::Range(0.0, 1.0));
+  command.add_option("--between-turns-s", options.between_turns_s, "In which no node is slowed");
   command.add_option("--readers", options.readers, "Clients that each read a trajectory about once a second");
   command.add_option("--report-s", options.report_s, "Print the costs so far this often");
   command.add_option("--seed", options.seed);

@@ -8,6 +8,7 @@
 #include "client/results.hpp"
 #include "physics/reference.hpp"
 #include "sim/cluster/onlooker.hpp"
+#include "sim/cluster/throttle.hpp"
 #include "sim/cluster/user.hpp"
 #include "sim/scale/archive.hpp"
 #include "sim/scale/meter.hpp"
@@ -162,6 +163,7 @@ class LargeRun {
       add_user([this](client::Client& client) { read_now_and_then(client); });
     }
     deal_faults();
+    if (options_.turn_s > 0) slow_another_node(owner);
     views_ = 0;
     const Meter meter(world_, cluster_, coordinator());
     const Duration began = world_.now();
@@ -241,6 +243,13 @@ class LargeRun {
     }
   }
 
+  void slow_another_node(const User& owner) {
+    if (owner.finished()) return;
+    const Duration turn = scaled(1s, options_.turn_s);
+    throttle(world_, cluster_.machine(turns_.below(options_.nodes)), turn, options_.turn_stopped_share);
+    world_.after(turn + scaled(1s, options_.between_turns_s), [this, &owner] { slow_another_node(owner); });
+  }
+
   void print_outcome(const control::JobStatus& status, double elapsed_s) const {
     const double cores =
         std::min(1.0 * options_.threads, 1.0 * cores_per_machine() / options_.nodes_per_machine) *
@@ -289,6 +298,7 @@ class LargeRun {
   std::optional<Archive> archive_;
   std::deque<User> users_;
   std::optional<JobId> id_;
+  Dice turns_{options_.seed};  // of their own, so that two builds meet the same faults
   Duration progress_due_{};
   std::uint64_t views_ = 0, reads_ = 0, failed_reads_ = 0;
 };

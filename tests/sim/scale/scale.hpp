@@ -31,6 +31,8 @@ struct ScaleOptions {
 
   std::uint32_t losses = 0, pauses = 0;  // of machines, for good and for 30 s
   double faults_from_s = 1, faults_until_s = 2;
+  // If turn_s is not 0, one node after another is stopped for this share of each tenth of a second.
+  double turn_s = 0, turn_stopped_share = 0.9, between_turns_s = 0;
   std::uint32_t readers = 0;  // each reads one trajectory, and rests a second
 
   std::uint64_t seed = 0;
