@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "base/wire.hpp"
 #include "client/enquirer.hpp"
+#include "client/roll_call.hpp"
 #include "control/keys.hpp"
 
 namespace tidewright::client {
@@ -14,6 +16,14 @@ namespace {
 using control::JobState;
 using control::JobStatus;
 namespace ask = control::ask;
+
+constexpr auto recount_time_max = std::chrono::seconds(5);
+
+std::vector<std::string> addresses_in(const membership::View& view) {
+  std::vector<std::string> addresses;
+  for (const membership::Member& member : view.members) addresses.push_back(member.address);
+  return addresses;
+}
 
 const char* why_orphaned(const Enquirer& enquirer) {
   if (enquirer.registry_answered()) {
@@ -87,9 +97,40 @@ Result<JobId> Client::submit(job::Submission submission) {
   return id;
 }
 
-Result<JobStatus> Client::status(JobId id) { return status_in(enquirer_->ask(ask::Status{id}), *enquirer_); }
+Result<JobStatus> Client::status(JobId id) {
+  auto outcome = enquirer_->ask(ask::Status{id});
+  const bool hearsay = outcome && !outcome->from_coordinator;
+  Result<JobStatus> status = status_in(std::move(outcome), *enquirer_);
+  if (status && hearsay && status->state == JobState::done) {
+    const auto addresses = node_addresses();
+    recount({&*status, 1}, addresses.value_or(std::vector<std::string>{}));
+  }
+  return status;
+}
 
 Result<control::ClusterStatus> Client::cluster_status() {
+  Result<control::ClusterStatus> cluster = cluster_as_told();
+  if (cluster && cluster->view.coordinator == no_node) recount(cluster->jobs, addresses_in(cluster->view));
+  return cluster;
+}
+
+// A node remembers that a job was done, but only a coordinator keeps count of its copies.
+void Client::recount(std::span<JobStatus> jobs, std::vector<std::string> addresses) {
+  const std::string why = why_orphaned(*enquirer_);
+  RollCall roll_call(*enquirer_, std::move(addresses));
+  const platform::Instant until = connection_->clock().now() + recount_time_max;
+  for (JobStatus& job : jobs | std::views::reverse) {
+    if (job.state != JobState::done) continue;
+    const auto twice = connection_->clock().now() < until ? roll_call.is_stored_twice(job.id) : std::nullopt;
+    if (twice.value_or(false)) continue;
+    job.state = JobState::repairing;
+    job.reason = (twice ? "some results are on fewer than two of the nodes that answer, and "
+                        : "it has been done, but its copies could not be counted, and ") +
+                 why;
+  }
+}
+
+Result<control::ClusterStatus> Client::cluster_as_told() {
   auto outcome = enquirer_->ask(ask::Cluster{});
   const bool orphaned = outcome && !outcome->from_coordinator;
   auto cluster = answer_in<control::ClusterStatus>(std::move(outcome));
@@ -114,13 +155,7 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   // With no coordinator's catalog to go by, each node is asked what it holds.
   const auto addresses = node_addresses();
   TW_TRY(addresses);
-  control::Locations all;
-  for (auto& answer : enquirer_->ask_each(*addresses, ask::Locate{id, first_shard, end_shard, true})) {
-    auto* own = std::get_if<control::Locations>(&answer);
-    if (own == nullptr) continue;
-    all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
-    all.nodes.merge(own->nodes);
-  }
+  control::Locations all = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard);
   if (all.nodes.size() < addresses->size()) add_unreached(all, id, first_shard, end_shard);
   std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
   for (const auto& [node, member] : all.nodes)
@@ -136,8 +171,7 @@ void Client::add_unreached(control::Locations& reached, JobId id, std::uint32_t 
   for (const auto& [node, member] : reached.nodes) addresses.push_back(member.address);
   std::ranges::shuffle(addresses, std::mt19937_64(connection_->random()));
   addresses.resize(std::min(addresses.size(), asked_max));
-  const ask::Locate question{.job = id, .first_shard = first_shard, .end_shard = end_shard, .pass_on = true};
-  for (auto& answer : enquirer_->ask_each(addresses, question)) {
+  for (auto& answer : enquirer_->ask_each(addresses, ask::Locate{id, first_shard, end_shard}, true)) {
     auto* catalog = std::get_if<control::Locations>(&answer);
     if (catalog == nullptr) continue;
     std::erase_if(catalog->copies, [&](const auto& copy) { return reached.nodes.contains(copy.node); });
@@ -147,22 +181,21 @@ void Client::add_unreached(control::Locations& reached, JobId id, std::uint32_t 
 }
 
 Result<std::vector<std::string>> Client::node_addresses() {
-  const auto cluster = cluster_status();
-  TW_TRY(cluster);
-  std::vector<std::string> addresses;
-  for (const membership::Member& member : cluster->view.members) addresses.push_back(member.address);
-  return addresses;
+  return cluster_as_told().map(
+      [](const control::ClusterStatus& cluster) { return addresses_in(cluster.view); });
 }
 
 // Neighbours tend to share a cut, hence the shuffle.
 std::vector<std::string> Client::go_betweens() {
-  const auto cluster = cluster_status();
+  const auto cluster = cluster_as_told();
   if (!cluster) return {};
   std::vector<std::string> addresses;
   for (const membership::Member& member : cluster->view.members) {
     if (member.standing != membership::Standing::absent) addresses.push_back(member.address);
   }
   std::ranges::shuffle(addresses, std::mt19937_64(connection_->random()));
+  const auto within_reach = std::ranges::find(addresses, enquirer_->last_heard());
+  if (within_reach != addresses.end()) std::iter_swap(addresses.begin(), within_reach);
   return addresses;
 }
 

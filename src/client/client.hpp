@@ -21,6 +21,7 @@ class Client {
   Result<JobId> submit(job::Submission submission);
 
   // These four also answer when there is no coordinator, from what the other nodes last heard.
+  // A job is then shown as done only if the nodes that answer still hold it twice, and else as repairing.
   // An unknown id is bad input.
   Result<control::JobStatus> status(JobId id);
   Result<control::ClusterStatus> cluster_status();
@@ -28,7 +29,8 @@ class Client {
   // Of shards [first_shard, end_shard). To read a finished job, ask for its status first, and then
   // treat a leg with no copy as an error or as a reason to ask again.
   Result<control::Locations> locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
-  // The living nodes, shuffled, for a reader to reach holders through. Empty if the cluster does not answer.
+  // The living nodes, to reach holders through: one that has just answered, and then the rest, shuffled.
+  // Empty if the cluster does not answer.
   std::vector<std::string> go_betweens();
 
   // What a reader must know of a job. It takes more care than `status` not to miss that the job is done.
@@ -51,6 +53,8 @@ class Client {
   Result<> erase(JobId id);
 
  private:
+  Result<control::ClusterStatus> cluster_as_told();
+  void recount(std::span<control::JobStatus> jobs, std::vector<std::string> addresses);
   Result<std::vector<std::string>> node_addresses();
   void add_unreached(control::Locations& reached, JobId id, std::uint32_t first_shard,
                      std::uint32_t end_shard);

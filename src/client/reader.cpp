@@ -24,8 +24,7 @@ constexpr std::uint32_t several_copies_ticks = 60;  // the same, when more likel
 constexpr std::uint32_t arriving_patience = 16;     // times longer, for a holder whose bytes are arriving
 constexpr std::uint32_t answer_ticks_max = 400;
 constexpr std::uint32_t relocate_ticks = 5;
-constexpr std::uint32_t way_ticks = 20;    // of silence, before a holder is asked through another node
-constexpr std::uint32_t direct_every = 4;  // of the ways that are tried
+constexpr std::uint32_t way_ticks = 20;  // of silence, before a holder is asked through another node
 constexpr std::uint32_t no_progress_ticks_max = 1200;
 
 bool covers(const auto& legs, std::uint32_t leg) { return legs.first_leg <= leg && leg < legs.end_leg; }
@@ -70,10 +69,8 @@ void Reader::locate(Shards shards, const control::Locations& locations) {
   copies_ = locations.copies;
   std::erase_if(copies_, [&](const Copy& copy) { return !locations.nodes.contains(copy.node); });
   std::ranges::stable_sort(copies_, {}, &Copy::shard);
-  for (const auto& [node, member] : locations.nodes) {
-    const platform::Peer peer = network_.peer(member.address);
-    holders_.try_emplace(node, Holder{.address = member.address, .peer = peer, .way = peer});
-  }
+  for (const auto& [node, member] : locations.nodes)
+    holders_.try_emplace(node, Holder{.address = member.address, .way = way_to(node, member.address)});
 
   for (Batch& batch : batches_) {
     for (Leg& leg : batch.legs) leg.denied_by.clear();
@@ -83,7 +80,8 @@ void Reader::locate(Shards shards, const control::Locations& locations) {
 }
 
 bool Reader::wants_go_betweens() const {
-  return lost_ && !go_betweens_ && ticks_since_progress_ >= patiently(way_ticks);
+  const bool waiting = extent_ == Extent::whole ? lost_ : !batches_.empty();
+  return waiting && !knows_go_betweens() && ticks_since_progress_ >= patiently(way_ticks);
 }
 
 bool Reader::ready() const {
@@ -188,17 +186,14 @@ void Reader::advance(Batch& batch) {
       continue;
     }
     const Holder& holder = holders_.at(copy->node);
-    Call call{batch.number, copy->node, leg, leg, ticks_, holder.way};
+    Call call{batch.number, copy->node, leg, leg, ticks_, holder.way.by};
     while (call.end_leg < std::min<std::size_t>(copy->end_leg, batch.legs.size()) && !settled[call.end_leg]) {
       settled[call.end_leg++] = true;
     }
     calls_[next_id_] = call;
     const store::ReadSlices request{
         next_id_++, id_, batch.shard, call.first_leg, call.end_leg, batch.first_slice, batch.end_slice};
-    const bool sent = call.way == holder.peer
-                          ? store::send(network_, call.way, request)
-                          : store::send(network_, call.way, store::ReadThrough{call.node, request});
-    if (!sent) on_broken(call.way);
+    if (!send(holder.way, request)) on_broken(call.way);
   }
 }
 
@@ -235,24 +230,11 @@ bool Reader::hopeless(const Batch& batch, std::uint32_t leg) const {
          patiently(copies > 1 && extent_ == Extent::prefixes ? several_copies_ticks : only_copy_ticks);
 }
 
-// The direct way has its turns too: it may be mended, and be the only one.
-void Reader::try_another_way(Holder& holder) {
-  const std::uint32_t tried = ++holder.ways_tried;
-  if (tried % direct_every == 0) {
-    holder.way = holder.peer;
-  } else if (tried % direct_every == 1 && proven_go_between_ && proven_go_between_ != holder.way) {
-    holder.way = *proven_go_between_;
-  } else {
-    holder.way = network_.peer((*go_betweens_)[go_betweens_tried_++ % go_betweens_->size()]);
-  }
-  holder.way_since = next_id_;
-}
-
 std::span<const Reader::Copy> Reader::copies_of(std::uint32_t shard) const {
   return std::ranges::equal_range(copies_, shard, {}, &Copy::shard);
 }
 
-void Reader::on_message(store::Message message) {
+void Reader::on_message(platform::Peer, store::Message message) {
   auto* slices = std::get_if<store::Slices>(&message);
   const auto* busy = std::get_if<store::Busy>(&message);
   if (slices == nullptr && busy == nullptr) return;
@@ -261,10 +243,8 @@ void Reader::on_message(store::Message message) {
   Holder& holder = holders_.at(call.mapped().node);
   holder.silent_ticks = 0;
   holder.resting = busy != nullptr;
-  holder.ways_tried = 0;
-  if (holder.way != call.mapped().way) holder.way_since = next_id_;
-  holder.way = call.mapped().way;
-  if (holder.way != holder.peer) proven_go_between_ = holder.way;
+  if (holder.way.by != call.mapped().way) holder.way_since = next_id_;
+  note_answer(holder.way, call.mapped().way);
   const std::uint32_t took = std::min(ticks_ - call.mapped().made_in_tick, answer_ticks_max);
   if (slices != nullptr) answer_ticks_ = std::max(took, answer_ticks_ * 7 / 8);
 
@@ -317,17 +297,16 @@ void Reader::tick() {
   std::set<platform::Peer> heard;  // holders may share a way, and the network tells only once
   for (const NodeId node : awaited) {
     Holder& holder = holders_.at(node);
-    if (network_.heard_from(holder.way)) heard.insert(holder.way);
-    holder.silent_ticks = heard.contains(holder.way) ? 0 : holder.silent_ticks + 1;
+    if (network_.heard_from(holder.way.by)) heard.insert(holder.way.by);
+    holder.silent_ticks = heard.contains(holder.way.by) ? 0 : holder.silent_ticks + 1;
   }
   // While a holder's bytes arrive, asking again would only lengthen the queue. But a trickle is given up.
-  const bool may_go_round = go_betweens_ && !go_betweens_->empty();
   for (auto& [id, call] : calls_) {
     Holder& holder = holders_.at(call.node);
     if (holder.silent_ticks > 0 || ticks_ % arriving_patience == 0) ++call.ticks;
     const bool in_vain =
         call.ticks >= patiently(way_ticks) && holder.silent_ticks >= patiently(suspect_ticks);
-    if (may_go_round && in_vain && id >= holder.way_since) try_another_way(holder);
+    if (in_vain && id >= holder.way_since && try_another(holder.way)) holder.way_since = next_id_;
   }
   for (auto& [node, holder] : holders_) holder.resting = false;
   for (Batch& batch : batches_) advance(batch);

@@ -28,10 +28,9 @@ class Reader : private StoreChannel {
   std::optional<Shards> wanted() const;
   void locate(Shards shards, const control::Locations& locations);
 
-  // Whether a whole read is stuck, and would like to ask silent holders through other nodes. Once only.
+  // Whether it is stuck, and would like to ask silent holders through other nodes. Once only.
   bool wants_go_betweens() const;
-  // Their addresses, in the order to try them.
-  void use_go_betweens(std::vector<std::string> addresses) { go_betweens_ = std::move(addresses); }
+  using StoreChannel::use_go_betweens;
 
   bool finished() const { return batches_.empty() && next_ == range_.end; }
   bool ready() const;
@@ -63,16 +62,14 @@ class Reader : private StoreChannel {
   };
   struct Holder {
     std::string address;
-    platform::Peer peer = 0;
-    platform::Peer way = 0;        // where its calls are sent: to `peer`, or to a go-between
-    std::uint64_t way_since = 0;   // the id of the first call to go that way
-    std::uint32_t ways_tried = 0;  // since it last answered
+    Way way;
+    std::uint64_t way_since = 0;  // the id of the first call to go that way
     std::uint32_t silent_ticks = 0;
     bool resting = false;  // it said that it was busy, and is left until the next tick
   };
   using Copy = control::Locations::Copy;
 
-  void on_message(store::Message message) override;
+  void on_message(platform::Peer from, store::Message message) override;
   void on_broken(platform::Peer peer) override;
   void accept(Batch& batch, const Call& call, store::Slices slices);
   bool intact(const Batch& batch, const store::Slices::Leg& slices) const;
@@ -82,7 +79,6 @@ class Reader : private StoreChannel {
   const Copy* choose(const Batch& batch, std::uint32_t leg) const;
   bool hopeless(const Batch& batch, std::uint32_t leg) const;
   Error failure_of(const Batch& batch) const;
-  void try_another_way(Holder& holder);
   std::span<const Copy> copies_of(std::uint32_t shard) const;
   // Where holders or their disks are slow, asking again would only lengthen their queues.
   std::uint32_t patiently(std::uint32_t ticks) const { return ticks + 2 * answer_ticks_; }
@@ -99,9 +95,6 @@ class Reader : private StoreChannel {
   Shards located_;
   std::vector<Copy> copies_;
   std::map<NodeId, Holder> holders_;
-  std::optional<std::vector<std::string>> go_betweens_;
-  std::size_t go_betweens_tried_ = 0;
-  std::optional<platform::Peer> proven_go_between_;  // the last to bring an answer
   std::deque<Batch> batches_;
   std::uint64_t batches_opened_ = 0;
   Trajectory next_;  // the first that is in no batch yet

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "client/reader.hpp"
 
 namespace tidewright::client {
@@ -62,16 +60,17 @@ Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink) c
 }
 
 Result<Verification> Results::verify() const {
-  std::set<std::string> holders;
+  std::map<NodeId, std::string> holders;
   for (std::uint32_t first = 0; first < job_->shards(); first += shards_located_at_once) {
     const Result<control::Locations> locations =
         client_->locate(status_.id, first, std::min(first + shards_located_at_once, job_->shards()));
     TW_TRY(locations);
-    for (const auto& [node, member] : locations->nodes) holders.insert(member.address);
+    for (const auto& [node, member] : locations->nodes) holders[node] = member.address;
   }
   Connection& connection = client_->connection();
-  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_,
-                    {holders.begin(), holders.end()});
+  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, std::move(holders));
+  run_until(connection, [&] { return verifier.finished() || verifier.wants_go_betweens(); });
+  if (!verifier.finished()) verifier.use_go_betweens(client_->go_betweens());
   run_until(connection, [&] { return verifier.finished(); });
   return verifier.result();
 }

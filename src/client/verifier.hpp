@@ -21,7 +21,11 @@ struct Verification {
 class Verifier : private StoreChannel {
  public:
   Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-           std::vector<std::string> holders);
+           std::map<NodeId, std::string> holders);
+
+  // As for a Reader.
+  bool wants_go_betweens() const;
+  using StoreChannel::use_go_betweens;
 
   bool finished() const { return unasked_.empty() && calls_.empty(); }
   Verification result() const;
@@ -35,11 +39,12 @@ class Verifier : private StoreChannel {
   };
   struct Call {
     std::string address;
+    Way way;
     store::ChunkKey from;
     std::uint32_t ticks = 0, silent_ticks = 0;
   };
 
-  void on_message(store::Message message) override;
+  void on_message(platform::Peer from, store::Message message) override;
   void on_broken(platform::Peer) override {}
   void count(const store::Verified& report);
   void begin(Call call);
@@ -50,7 +55,7 @@ class Verifier : private StoreChannel {
   const JobId id_;
   const std::uint32_t shards_, legs_;
   std::vector<Chunk> chunks_;  // by shard, then leg
-  std::vector<std::string> unasked_;
+  std::map<NodeId, std::string> unasked_;
   std::map<std::uint64_t, Call> calls_;
   Verification counts_;
   std::unique_ptr<platform::Alarm> alarm_;

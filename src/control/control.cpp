@@ -228,11 +228,11 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_request(platform::Peer from, Request request) {
-    auto* locate = std::get_if<ask::Locate>(&request.question);
-    if (locate != nullptr && std::exchange(locate->pass_on, false) && hears_another_lead()) {
+    if (std::exchange(request.pass_on, false) && hears_another_lead()) {
       request.number = askers_.add({from, request.number});
       return links_.send(lead_address_, std::move(request));
     }
+    const auto* locate = std::get_if<ask::Locate>(&request.question);
     if (coordinator_ && !(locate != nullptr && locate->own)) {
       // A definition never changes, and this node's copy serves even if etcd does not.
       const bool held = std::holds_alternative<ask::Definition>(request.question) &&
@@ -251,6 +251,7 @@ class Control::Parts final : public platform::Network::Receiver {
     const auto asker = askers_.take(reply.number);
     if (!asker) return;
     reply.number = asker->number;
+    reply.passed_back = true;
     links_.reply(asker->peer, std::move(reply));
   }
 

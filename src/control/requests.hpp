@@ -2,7 +2,7 @@
 //
 // Only the coordinator changes anything or gives a `confirmed` answer. Any other node answers with
 // the coordinator's address and whatever it last heard, which a client falls back on when it can get
-// nothing better.
+// nothing better. Or, for a client that is cut off from the coordinator, it passes the request on.
 #pragma once
 
 #include <variant>
@@ -62,9 +62,8 @@ struct Locate {
   JobId job = 0;
   std::uint32_t first_shard = 0, end_shard = 0;
   bool own = false;
-  bool pass_on = false;  // to the coordinator, and its answer back
 
-  void serialize(auto& archive) { archive(job, first_shard, end_shard, own, pass_on); }
+  void serialize(auto& archive) { archive(job, first_shard, end_shard, own); }
 };
 // Answer: Accepted.
 struct Cancel {
@@ -96,8 +95,9 @@ using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, Clust
 struct Request {
   std::uint64_t number = 0;  // repeated in the reply
   Question question;
+  bool pass_on = false;  // to the coordinator, if this node hears one, and its reply back
 
-  void serialize(auto& archive) { archive(number, question); }
+  void serialize(auto& archive) { archive(number, question, pass_on); }
 };
 
 struct Reply {
@@ -106,8 +106,9 @@ struct Reply {
   std::uint64_t version = 0;  // of two unconfirmed answers, the one with the higher version is newer
   std::string coordinator;    // its address, as far as this node knows; or empty
   Answer answer;
+  bool passed_back = false;  // it is the coordinator's, by way of the node that was asked
 
-  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer); }
+  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer, passed_back); }
 };
 
 constexpr const char* no_quorum =

@@ -1,5 +1,5 @@
-// Asks a holder for slices on behalf of a reader that cannot reach it, and passes the answer back.
-// It repeats nothing and checks nothing: the reader does both.
+// Asks a holder on behalf of a client that cannot reach it, and passes the answer back.
+// It repeats nothing and checks nothing: the client does both.
 #pragma once
 
 #include "membership/view.hpp"
@@ -12,8 +12,8 @@ class GoBetween {
  public:
   GoBetween(const platform::Clock& clock, platform::Network& network) : network_(network), askers_(clock) {}
 
-  void pass_on(platform::Peer reader, ReadThrough request, const membership::View& view);
-  // Slices or Busy.
+  void pass_on(platform::Peer client, Through through, const membership::View& view);
+  // Slices, Verified or Busy.
   void pass_back(auto answer) {
     const auto asker = askers_.take(answer.id);
     if (!asker) return;

@@ -86,14 +86,6 @@ struct ReadSlices {
   void serialize(auto& archive) { archive(id, job, shard, first_leg, end_leg, first_slice, end_slice); }
 };
 
-// "Ask that holder for me." Its answer comes back as if this node had given it.
-struct ReadThrough {
-  NodeId holder = no_node;
-  ReadSlices slices;
-
-  void serialize(auto& archive) { archive(holder, slices); }
-};
-
 struct Slices {
   struct Leg {
     std::uint32_t leg = 0;
@@ -116,6 +108,16 @@ struct Verify {
   ChunkKey from;
 
   void serialize(auto& archive) { archive(id, from); }
+};
+
+// "Ask that holder for me." Its answer comes back as if this node had given it.
+struct Through {
+  using Request = std::variant<ReadSlices, Verify>;
+
+  NodeId holder = no_node;
+  Request request;
+
+  void serialize(auto& archive) { archive(holder, request); }
 };
 
 struct Verified {
@@ -142,7 +144,7 @@ struct Busy {
 };
 
 using Message =
-    std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy, ReadThrough>;
+    std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy, Through>;
 
 bool send(platform::Network& network, platform::Peer to, const Message& message);
 std::optional<Message> decode_message(ByteView frame);

@@ -45,12 +45,12 @@ struct Store::Parts final : platform::Network::Receiver {
   void handle(platform::Peer, const Fetched& fetched) { finder.on_fetched(fetched); }
   void handle(platform::Peer from, const ReadSlices& request) { server.serve(from, request); }
   void handle(platform::Peer from, const Verify& request) { server.serve(from, request); }
-  void handle(platform::Peer from, const ReadThrough& request) {
+  void handle(platform::Peer from, const Through& request) {
     if (view) go_between.pass_on(from, request, *view);
   }
   void handle(platform::Peer, const Slices& slices) { go_between.pass_back(slices); }
   void handle(platform::Peer, const Busy& busy) { go_between.pass_back(busy); }
-  void handle(platform::Peer, const Verified& /*meant_for_a_client*/) {}
+  void handle(platform::Peer, const Verified& report) { go_between.pass_back(report); }
 
   void answer(platform::Peer to, const Ticket& ticket, Verdict verdict) {
     send(platform.network, to, Answer{ticket, shelf.log().disk().value_or(0), std::move(verdict)});

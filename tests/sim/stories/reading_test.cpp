@@ -1,5 +1,6 @@
 // What a reader is told when it can reach only part of the cluster, or when results have been lost.
 #include "client/results.hpp"
+#include "control/messages.hpp"
 #include "sim/cluster/user.hpp"
 #include "sim/stories/story.hpp"
 
@@ -98,13 +99,21 @@ TEST(Reading, ACoordinatorThatMayHaveRecordedDoneDoesNotDenyIt) {
 
 TEST(Reading, EtcdIsNotBlamedWhileItAnswers) {
   visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId, const Stage& stage) {
-    stage.world.fabric.cut(stage.world.fabric.machine_at("visitor"), stage.cluster.machine(0).number);
+    const auto cut = std::make_shared<bool>(true);
+    // No question reaches the coordinator, by any way.
+    drop_frames(stage, [=](std::size_t, std::size_t to, platform::Channel channel, ByteView frame) {
+      if (!*cut || channel != platform::Channel::control || to != stage.cluster.machine(0).number)
+        return false;
+      const auto message = control::decode(frame);
+      return message && std::holds_alternative<control::Request>(*message);
+    });
     for (int time = 0; time < 2; ++time) {
       const auto cluster = client.cluster_status();
       ASSERT_TRUE(cluster);
       EXPECT_NE(cluster->trouble.find("no coordinator"), std::string::npos);
       EXPECT_EQ(cluster->trouble.find("etcd"), std::string::npos);
     }
+    *cut = false;
   });
 }
 
@@ -138,6 +147,66 @@ TEST(Reading, OneNodeWithinReachIsEnoughToReadADoneJob) {
             EXPECT_EQ(*whole, 96U);
           });
   }
+}
+
+TEST(Reading, OneNodeWithinReachIsEnoughToVerify) {
+  for (const std::size_t reached : {0, 1, 2}) {
+    visit(plain_scenario({"a", "b", "c", "d", "e", "f"}),
+          [=](client::Client& client, JobId id, const Stage& stage) {
+            while (client.status(id).value().state != control::JobState::done) sleep(client, 1s);
+            cut_visitor_from_all_but(stage, reached);
+            const client::Verification found = client::Results::open(client, id).value().verify().value();
+            EXPECT_TRUE(found.sound());
+            EXPECT_EQ(found.silent, std::vector<std::string>{});
+          });
+  }
+}
+
+TEST(Reading, OneNodeWithinReachIsEnoughToReadAllThatIsStoredTwice) {
+  for (const std::size_t reached : {0, 1, 2}) {
+    Scenario scenario = plain_scenario({"a", "b", "c", "d", "e", "f"});
+    scenario.costs.step_ns *= 20;
+    scenario.costs.task_max *= 8;
+    visit(scenario, [=](client::Client& client, JobId id, const Stage& stage) {
+      while (client.status(id).value().stored_until == 0) sleep(client, 100ms);
+      cut_visitor_from_all_but(stage, reached);
+      const client::Results results = client::Results::open(client, id).value();
+      ASSERT_FALSE(results.complete());
+      std::size_t empty = 0;
+      EXPECT_TRUE(results.source()({0, 96}, [&](std::span<const job::Track> tracks) {
+        empty += std::ranges::count_if(tracks, [](const job::Track& track) { return track.steps.empty(); });
+        return Result<>();
+      }));
+      EXPECT_EQ(empty, 0U);
+    });
+  }
+}
+
+// The job is done, and then the coordinator dies with etcd, so that none can follow it.
+void orphan_a_done_job(client::Client& client, JobId id, const Stage& stage) {
+  while (client.status(id).value().state != control::JobState::done) sleep(client, 1s);
+  sleep(client, 20s);  // for the third copies
+  stage.world.registry.down = true;
+  stage.cluster.machine(0).kill();
+}
+
+TEST(Reading, WithoutACoordinatorAJobIsDoneOnlyWhileItIsStoredTwice) {
+  visit(plain_scenario({"a", "b", "c", "d"}), [](client::Client& client, JobId id, const Stage& stage) {
+    orphan_a_done_job(client, id, stage);
+    EXPECT_EQ(client.status(id).value().state, control::JobState::done);
+    EXPECT_EQ(client.cluster_status().value().jobs.at(0).state, control::JobState::done);
+
+    stage.cluster.machine(3).kill();
+    for (const control::JobStatus& status :
+         {client.status(id).value(), client.cluster_status().value().jobs.at(0)}) {
+      EXPECT_EQ(status.state, control::JobState::repairing);
+      EXPECT_NE(status.reason.find("fewer than two"), std::string::npos) << status.reason;
+      EXPECT_TRUE(status.digest);
+    }
+    EXPECT_EQ(read_all(client, id), 96U);
+    stage.cluster.start(0);
+    stage.cluster.start(3);
+  });
 }
 
 TEST(Reading, AReaderWithNoWayToTheHoldersNamesThemAndBlamesNoRepair) {

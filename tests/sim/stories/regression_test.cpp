@@ -312,6 +312,27 @@ TEST(Regression, ANodeOfHalfTheSpeedGetsASmallerBlock) {
   EXPECT_LT(sizes[3], 0.8 * std::min({sizes[0], sizes[1], sizes[2]}));
 }
 
+TEST(Regression, UsersWhoAreCutFromTheCoordinatorSubmitWaitCancelAndDelete) {
+  using Aim = Scenario::Errand::Aim;
+  for (const auto& [aim, end] :
+       {std::pair(Aim::finish, control::JobState::done), std::pair(Aim::cancel, control::JobState::cancelled),
+        std::pair(Aim::erase, control::JobState::deleted)}) {
+    Scenario scenario = plain_scenario({"a", "b", "c", "d"});
+    scenario.errands.front().aim = aim;
+    control::JobState last = control::JobState::queued;
+    EXPECT_SOUND(tell(std::move(scenario), [&](const Stage& stage) {
+      for (const User& user : stage.users)
+        stage.world.fabric.cut(user.machine().number, stage.cluster.machine(0).number);
+      auto& on_commit = stage.world.registry.on_commit;
+      on_commit = [&, stage, usual = on_commit](const auto& transaction) {
+        usual(transaction);
+        for (const auto& [id, job] : stage.onlooker.jobs()) last = job.state;
+      };
+    }));
+    EXPECT_EQ(last, end);
+  }
+}
+
 TEST(Regression, ANewCoordinatorDoesNotHearItselfThroughARelay) {
   std::size_t relayed = 0;
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d"}), [&](const Stage& stage) {

@@ -28,7 +28,7 @@ TEST(Garbage, MangledFramesHarmNothingThatIsStored) {
                                          Fetch{key},
                                          Fetched{key, *chunk},
                                          ReadSlices{1, sample::id, 0, 0, 4, 0, 2},
-                                         ReadThrough{1, {1, sample::id, 0, 0, 4, 0, 2}},
+                                         Through{1, ReadSlices{1, sample::id, 0, 0, 4, 0, 2}},
                                          Verify{1, key}};
   platform::Network& network = cluster.machine(0).running()->network;
   sim::Dice dice(1);

@@ -1,0 +1,79 @@
+#include "client/roll_call.hpp"
+
+#include <algorithm>
+#include <limits>
+#include <ranges>
+
+#include "store/holders.hpp"
+
+namespace tidewright::client {
+namespace {
+
+using Copy = control::Locations::Copy;
+
+// In which those that did not answer are absent.
+membership::View view_of(const control::Locations& locations) {
+  membership::View view;
+  for (const auto& [node, member] : locations.nodes) {
+    view.members.resize(node + 1);
+    view.members[node] = member;
+    view.members[node].standing = membership::Standing::present;
+  }
+  return view;
+}
+
+// Holders grow fewer only where a copy ends, so those legs and the first are the only ones to look at.
+bool covers_twice(std::span<const Copy> copies, std::uint32_t legs, const membership::View& view,
+                  bool several_hosts) {
+  const auto is_twice = [&](std::uint32_t leg) {
+    std::vector<NodeId> holders;
+    for (const Copy& copy : copies) {
+      if (copy.first_leg <= leg && leg < copy.end_leg && view.alive(copy.node)) holders.push_back(copy.node);
+    }
+    return leg >= legs || store::stored_twice(view, holders, several_hosts);
+  };
+  return is_twice(0) && std::ranges::all_of(copies, is_twice, &Copy::end_leg);
+}
+
+}  // namespace
+
+control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
+  control::Locations all;
+  for (auto& answer :
+       enquirer_.ask_each(addresses_, control::ask::Locate{id, first_shard, end_shard, true})) {
+    auto* own = std::get_if<control::Locations>(&answer);
+    if (own == nullptr) continue;
+    all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
+    all.nodes.merge(own->nodes);
+  }
+  addresses_.clear();
+  for (const auto& [node, member] : all.nodes) addresses_.push_back(member.address);
+  return all;
+}
+
+// One at a time, since it may be megabytes. A node forgets it when it restarts.
+std::optional<job::Job> RollCall::definition(JobId id) {
+  constexpr std::size_t asked_max = 16;
+  for (const std::string& address : addresses_ | std::views::take(asked_max)) {
+    for (control::Answer& answer : enquirer_.ask_each({address}, control::ask::Definition{id})) {
+      if (auto* job = std::get_if<job::Job>(&answer)) return std::move(*job);
+    }
+  }
+  return std::nullopt;
+}
+
+std::optional<bool> RollCall::is_stored_twice(JobId id) {
+  control::Locations held = locate(id, 0, std::numeric_limits<std::uint32_t>::max());
+  const std::optional<job::Job> job = definition(id);
+  if (!job) return std::nullopt;
+  const membership::View view = view_of(held);
+  const bool several_hosts = store::several_hosts_alive(view);
+  std::ranges::sort(held.copies, {}, &Copy::shard);
+  for (std::uint32_t shard = 0; shard < job->shards(); ++shard) {
+    const std::span<const Copy> copies = std::ranges::equal_range(held.copies, shard, {}, &Copy::shard);
+    if (!covers_twice(copies, job->legs(), view, several_hosts)) return false;
+  }
+  return true;
+}
+
+}  // namespace tidewright::client

@@ -1,0 +1,27 @@
+// Asks the nodes themselves what they hold, for when there is no coordinator's catalog to go by.
+#pragma once
+
+#include "client/enquirer.hpp"
+
+namespace tidewright::client {
+
+// A node that does not answer is not asked again, so it is waited for only once.
+class RollCall {
+ public:
+  RollCall(Enquirer& enquirer, std::vector<std::string> addresses)
+      : enquirer_(enquirer), addresses_(std::move(addresses)) {}
+
+  // The copies are in no order. `nodes` has all that answered, be they holders or not.
+  control::Locations locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
+  // Whether those that answer hold every leg twice, by the rule for "done". Nothing if none of those that
+  // are asked knows how the job is cut.
+  std::optional<bool> is_stored_twice(JobId id);
+
+ private:
+  std::optional<job::Job> definition(JobId id);
+
+  Enquirer& enquirer_;
+  std::vector<std::string> addresses_;
+};
+
+}  // namespace tidewright::client
