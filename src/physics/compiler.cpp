@@ -67,6 +67,8 @@ constexpr std::string_view wrapped_functions =
 std::vector<std::string> compiling_options() {
   std::vector<std::string> words = split(
       "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -MMD -w -fmax-errors=3 -fdiagnostics-color=never "
+      // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
+      "-mstringop-strategy=libcall "
       // The same bits everywhere.
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
       // A mistake must show itself to the guard, and not be optimised into something else.
