@@ -97,6 +97,8 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   focus_.stencils.later_weights.fill(std::numeric_limits<float>::quiet_NaN());
   focus_.first = box_.first;
   focus_.strides = strides_of(box_, focus_.components);
+  focus_.scalar_strides = strides_of(box_, 1);
+  focus_.points = box_.points();
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks_.ruler(a);
     focus_.cells[a] = box_.size[a] - 1;

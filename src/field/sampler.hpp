@@ -52,6 +52,9 @@ class Sampler {
   bool try_advect(const Scheme& scheme, Vec& position, double time, double dt) {
     return kernels_.advect_one(focus_, scheme, position, time, dt);
   }
+  float try_scalar(std::size_t variable, const Vec& position, double time) const {  // or NaN
+    return kernels_.scalar_of_one(focus_, variable, position, time);
+  }
   // These return the lanes left undone.
   LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
     return kernels_.wind(focus_, count, at, times, winds);

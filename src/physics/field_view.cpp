@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "physics/bunch.hpp"
+#include "physics/same_name.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -110,6 +111,7 @@ void FieldView::advect(detail::Question named, Vecs& positions, const Lanes<doub
 
 double FieldView::scalar(std::string_view name, const Vec& position, double time) const {
   const std::size_t variable = variable_named(name);
+  if (const float value = sampler_.try_scalar(variable, position, time); std::isfinite(value)) return value;
   return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
 }
 
@@ -117,9 +119,14 @@ Vec FieldView::moved_on_sphere(double x, double y, double z, double east, double
   return sampler_.moved({x, y, z}, {east, north, up});
 }
 
-std::size_t FieldView::variable_named(std::string_view name) const {
-  const auto found = std::ranges::find(field_.variables, name, &field::Variable::name);
-  if (found != field_.variables.end()) return found - field_.variables.begin();
+inline std::size_t FieldView::variable_named(std::string_view name) const {
+  const auto is_named = [&](const field::Variable& variable) { return same_name(variable.name, name); };
+  const auto found = std::ranges::find_if(field_.variables, is_named);
+  if (found == field_.variables.end()) complain_of_variable(name);
+  return found - field_.variables.begin();
+}
+
+void FieldView::complain_of_variable(std::string_view name) const {
   std::vector<std::string_view> names;
   for (const field::Variable& variable : field_.variables) names.push_back(variable.name);
   complaint_.misuse(

@@ -49,6 +49,7 @@ class FieldView final : public Field {
                    auto sample) const;
   int batch_size() const;
   std::size_t variable_named(std::string_view name) const;
+  [[noreturn]] void complain_of_variable(std::string_view name) const;
   std::int32_t checked(std::string_view what, std::int64_t index, std::size_t count) const;
   std::int32_t ascending(int axis, std::int64_t index) const;
 

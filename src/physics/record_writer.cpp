@@ -4,6 +4,8 @@
 
 #include <limits>
 
+#include "physics/same_name.hpp"
+
 namespace tidewright::physics {
 namespace {
 
@@ -15,15 +17,6 @@ constexpr std::string_view same_columns =
 template <class Real>
 Real canonical(Real value) {
   return std::isnan(value) ? std::numeric_limits<Real>::quiet_NaN() : value;
-}
-
-// Names are short, and calling memcmp would cost more than comparing them.
-bool same_name(std::string_view a, std::string_view b) {
-  if (a.size() != b.size() || a.size() < 4) return a == b;
-  const auto differ_at = [&](std::size_t at) { return std::memcmp(&a[at], &b[at], 4) != 0; };
-  for (std::size_t at = 0; at + 4 < a.size(); at += 4)
-    if (differ_at(at)) return false;
-  return !differ_at(a.size() - 4);
 }
 
 bool is_good_name(std::string_view name) {

@@ -24,6 +24,8 @@ const Kernels plain_kernels = {
     .blend = blend,
     .wind_of_one = [](Focus&, const Vec&, double, Vec&) { return false; },
     .advect_one = [](Focus&, const Scheme&, Vec&, double, double) { return false; },
+    .scalar_of_one = [](const Focus&, std::size_t, const Vec&,
+                        double) { return std::numeric_limits<float>::quiet_NaN(); },
     .wind = [](Focus&, int count, const Vecs&, const Lanes<double>&, Vecs&) { return first_lanes(count); },
     .advect = [](Focus&, const Scheme&, int count, Vecs&, const Lanes<double>&,
                  double) { return first_lanes(count); },

@@ -69,6 +69,8 @@ struct Focus {
   double earlier_time = 0, per_duration = 0;
   Index first{}, cells{};  // of the box
   Index strides{};         // in floats; 0 along an axis with a single point
+  Index scalar_strides{};  // the same, for a variable that is not the wind
+  std::size_t points = 0;  // of the box
   std::array<bool, 3> at_wall{};
   Warming warming;
   std::array<Span, 3> spans;
@@ -92,6 +94,8 @@ struct Kernels {
   // These say whether they could. Any position or time will do.
   bool (*wind_of_one)(Focus& focus, const Vec& at, double time, Vec& wind);
   bool (*advect_one)(Focus& focus, const Scheme& scheme, Vec& position, double time, double dt);
+  // A variable in its own units; NaN, if it could not. Any position or time will do.
+  float (*scalar_of_one)(const Focus& focus, std::size_t variable, const Vec& at, double time);
   // These return the lanes left undone.
   LaneMask (*wind)(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds);
   LaneMask (*advect)(Focus& focus, const Scheme& scheme, int count, Vecs& positions,

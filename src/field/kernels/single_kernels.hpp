@@ -57,12 +57,17 @@ namespace {
   return true;
 }
 
+[[gnu::always_inline]] inline bool is_within(const Focus& focus, float later_weight, double y,
+                                             const std::array<double, 2>& latitudes) {
+  if (!(later_weight >= -time_weight_slack && later_weight <= 1 + time_weight_slack)) return false;
+  return !(focus.degrees_per_metre > 0) || (y >= latitudes[0] && y <= latitudes[1]);
+}
+
 // The wind in grid units, and a zero. It may hold a fill value.
 [[gnu::always_inline]] inline bool sample_one(Focus& focus, double x, double y, double z, double time,
                                               const std::array<double, 2>& latitudes, __m256d& wind) {
   const auto weight = static_cast<float>((time - focus.earlier_time) * focus.per_duration);
-  if (!(weight >= -time_weight_slack && weight <= 1 + time_weight_slack)) return false;
-  if (focus.degrees_per_metre > 0 && !(y >= latitudes[0] && y <= latitudes[1])) return false;
+  if (!is_within(focus, weight, y, latitudes)) return false;
   std::size_t offset = 0;
   float x_part = 0, y_part = 0, z_part = 0;
   if (!locate_one(focus, 0, x, offset, x_part) || !locate_one(focus, 1, y, offset, y_part) ||
@@ -112,6 +117,37 @@ namespace {
     y = probe[1];
     z = probe[2];
   }
+}
+
+// Each call is for another particle, so the recent cells are of no use, and are left alone.
+[[gnu::flatten]] float scalar_of_one(const Focus& focus, std::size_t variable, const Vec& at, double time) {
+  constexpr float undone = __builtin_nanf("");
+  const auto weight = static_cast<float>((time - focus.earlier_time) * focus.per_duration);
+  if (!is_within(focus, weight, at[1], focus.grid_latitudes) || !__builtin_isfinite(at[0] + at[1] + at[2]))
+    return undone;
+  const bool is_wind = variable < static_cast<std::size_t>(focus.components);
+  const Index& strides = is_wind ? focus.strides : focus.scalar_strides;
+  std::size_t offset = is_wind ? 0 : variable * focus.points;
+  float parts[3];
+#pragma GCC unroll 3
+  for (int a = 0; a < 3; ++a) {
+    const Ruler& ruler = focus.rulers[a];
+    const Place place = ruler.locate(at[a]);
+    const auto cells = static_cast<std::uint32_t>(focus.cells[a]);
+    auto cell = static_cast<std::uint32_t>(place.cell - focus.first[a]);
+    if (cell >= cells && ruler.cells > 0) [[unlikely]] {
+      if (ruler.periodic) cell += place.cell < focus.first[a] ? ruler.cells : -ruler.cells;
+      if (cell >= cells) return undone;
+    }
+    offset += std::size_t{cell} * strides[a];
+    parts[a] = place.part;
+  }
+  const __m128 values =
+      blend_of(focus.earlier + offset, focus.later + offset, strides, parts[0], parts[1], parts[2], weight);
+  if (!is_wind) return values[0];
+  // A fill value in any component makes the Sampler blend them all again.
+  if (__builtin_isnan(double{values[0]} + values[1] + (focus.components == 3 ? values[2] : 0))) return undone;
+  return _mm_permutevar_ps(values, _mm_cvtsi32_si128(static_cast<int>(variable)))[0];
 }
 
 }  // namespace

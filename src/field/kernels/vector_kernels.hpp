@@ -184,7 +184,7 @@ LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
   return first_lanes(count) & ~inside;
 }
 
-constexpr Kernels vector_kernels = {blend, wind_of_one, advect_one, wind, advect, outside};
+constexpr Kernels vector_kernels = {blend, wind_of_one, advect_one, scalar_of_one, wind, advect, outside};
 
 }  // namespace
 }  // namespace tidewright::field

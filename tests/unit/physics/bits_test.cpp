@@ -109,6 +109,30 @@ TEST(Bits, AreTheSameInBothFormsOfStep) {
   }
 }
 
+TEST(Bits, OfScalars) {
+  const Case global = awkward_sphere(even_axis(0, 10, 36, 360), even_axis(-90, 10, 19));
+  Case flat = awkward_sphere(field::Axis{{-170, -120, -100, -30, 0, 5, 40, 90, 130, 175}, 360},
+                             even_axis(-85, 10, 18));
+  flat.job().field.wind_components = 2;
+  flat.job().field.axes[2].points = {950};
+  for (Case test : {global, flat, awkward_sphere(even_axis(150, 5, 20), even_axis(10, 5, 16))}) {
+    test.use_physics(R"(
+      struct State { double sum; };
+      void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random&) const {
+        tw::rk4(p, field, dt);
+        p.state.sum += field.scalar("t", p.position, p.time + dt);
+      }
+      void record(const tw::Particle<State>& p, const tw::Field& field, tw::Recorder& out) const {
+        const tw::Vec on_a_line = {p.position[0] + 360, 10 * tw::round(p.position[1] / 10), 1000};
+        const tw::Vec at = p.id % 3 == 0 ? on_a_line : p.position;
+        out("sum", p.state.sum);
+        for (const char* name : {"u", "v", "w", "t"}) out(name, field.scalar(name, at, p.time));
+        out("nowhere", field.scalar("t", {at[0], at[1], NAN}, p.time));
+      })");
+    expect_same_bits_however_traced(test);
+  }
+}
+
 TEST(Bits, OfARandomThatIsKeptForLaterSteps) {
   Case test = synthetic("jet");
   test.use_physics(R"(
