@@ -19,14 +19,14 @@ list(TRANSFORM exact APPEND l OUTPUT_VARIABLE exact_long)
 fixed_maths_object(${here}/maths.o "" ${inexact} ${inexact_float} ${exact} ${exact_float} ${exact_long})
 
 # A section for each function, so that a physics links only those that it uses.
-foreach(name runtime heap random)
+foreach(name runtime heap random thread_locals)
   set_source_files_properties(runtime/${name}.cpp PROPERTIES HEADER_FILE_ONLY ON)
   add_custom_command(
     OUTPUT ${here}/${name}.o
     COMMAND g++ -std=c++20 -O2 -fno-tree-slp-vectorize -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
-            -ffunction-sections -fdata-sections -I${include} -I${PROJECT_SOURCE_DIR}/src
+            -mtls-dialect=gnu -ffunction-sections -fdata-sections -I${include} -I${PROJECT_SOURCE_DIR}/src
             -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/${name}.cpp -o ${here}/${name}.o
-    DEPENDS runtime/${name}.cpp runtime/heap.hpp runtime/give_up.hpp ${headers}
+    DEPENDS runtime/${name}.cpp runtime/heap.hpp runtime/give_up.hpp runtime/thread_locals.hpp ${headers}
     VERBATIM)
   list(APPEND runtime_objects ${here}/${name}.o)
 endforeach()

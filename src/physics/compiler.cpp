@@ -62,7 +62,7 @@ constexpr std::string_view include_line = "#include <tidewright/physics.hpp>";
 constexpr std::string_view wrapped_functions =
     "malloc calloc realloc free aligned_alloc posix_memalign _Znwm _Znam _ZdlPv _ZdaPv _ZdlPvm _ZdaPvm "
     "_ZnwmSt11align_val_t _ZnamSt11align_val_t _ZdlPvSt11align_val_t _ZdaPvSt11align_val_t "
-    "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t __cxa_begin_catch";
+    "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t __cxa_begin_catch __tls_get_addr";
 
 std::vector<std::string> compiling_options() {
   std::vector<std::string> words = split(
@@ -73,7 +73,7 @@ std::vector<std::string> compiling_options() {
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
       // A mistake must show itself to the guard, and not be optimised into something else.
       "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
-      "-fPIC -fvisibility=hidden -fno-gnu-unique",
+      "-fPIC -fvisibility=hidden -fno-gnu-unique -mtls-dialect=gnu",
       " ");
   // The compiler would work out sin(1.0) itself, to other bits than the same call gives at run time.
   // <cmath> names the built-in form for floats and whole numbers, so that one gets a hidden argument.
@@ -171,9 +171,10 @@ bool read_only_from(const fs::path& folder, const std::string& rule) {
 // Puts the kit in the folder, with `text` as physics.cpp. What the compiler says is left there as log.
 Result<pid_t> start_compiler(const fs::path& compiler, const fs::path& folder, std::string_view text,
                              const std::vector<std::string>& arguments) {
-  bool written =
-      !folder.empty() && write_file(folder / "physics.cpp", text) &&
-      write_file(folder / "exports", "{ global: tidewright_physics; tidewright_set_heap_mode; local: *; };");
+  bool written = !folder.empty() && write_file(folder / "physics.cpp", text) &&
+                 write_file(folder / "exports",
+                            "{ global: tidewright_physics; tidewright_set_heap_mode; "
+                            "tidewright_place_thread_locals; local: *; };");
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
   if (!written) return failure("cannot write to the temporary folder; free some space, or set TMPDIR");
@@ -257,7 +258,7 @@ struct Compilation::Run {
                                           "-Wl,--version-script",
                                           folder / "exports"};
     if (header) arguments.insert(arguments.end(), {"-include", fs::path(*header).replace_extension()});
-    for (const char* input : {"physics.cpp", "runtime.o", "heap.o", "random.o", "maths.o"})
+    for (const char* input : {"physics.cpp", "runtime.o", "heap.o", "random.o", "thread_locals.o", "maths.o"})
       arguments.push_back(folder / input);
     std::ranges::copy(linking_options(), std::back_inserter(arguments));
     return start_compiler(compiler, folder, text, arguments).map([&](pid_t started) { child = started; });

@@ -10,6 +10,7 @@ EMBED(kit_entry, "tidewright/detail/entry.hpp");
 EMBED(kit_runtime, "runtime.o");
 EMBED(kit_heap, "heap.o");
 EMBED(kit_random, "random.o");
+EMBED(kit_thread_locals, "thread_locals.o");
 EMBED(kit_allocator, "runtime/new_allocator.h");
 EMBED(kit_maths, "maths.o");
 
@@ -21,6 +22,7 @@ std::span<const File> files() {
                              {"runtime.o", {kit_runtime, kit_runtime_end}},
                              {"heap.o", {kit_heap, kit_heap_end}},
                              {"random.o", {kit_random, kit_random_end}},
+                             {"thread_locals.o", {kit_thread_locals, kit_thread_locals_end}},
                              {"bits/new_allocator.h", {kit_allocator, kit_allocator_end}},
                              {"maths.o", {kit_maths, kit_maths_end}}};
   return all;

@@ -7,6 +7,8 @@
 #include <cstddef>
 #include <utility>
 
+#include "physics/runtime/thread_locals.hpp"
+
 // Leaves this lane's stack, and goes on from where the next was left. It ends with a jump: the processor
 // expects a `ret` to go back to the latest call, and would be wrong at every turn.
 extern "C" tidewright::detail::Round::Turn tidewright_pass(tidewright::detail::Round::Turn);
@@ -50,6 +52,12 @@ constexpr std::size_t fence_bytes = MiB,
 // By a page and some lines, or the stacks' tops would share one set of the TLB and a few of the cache.
 constexpr std::size_t stagger_bytes = 4 * KiB + std::size_t{9} * 64;
 
+static_assert(stack_bytes + fence_bytes == ThreadLocalPlaces::stack_spacing_bytes);
+
+std::byte* top_of(const FencedMemory& memory, std::size_t lane) {
+  return memory.data() + lane * (stack_bytes + fence_bytes) + stack_bytes;
+}
+
 // Tells AddressSanitizer where the stack is, which it must know when an exception is thrown. To it,
 // all the lanes' are one. Returns where it was.
 std::optional<ByteView> declare_stack([[maybe_unused]] ByteView stack) {
@@ -67,21 +75,27 @@ std::optional<ByteView> declare_stack([[maybe_unused]] ByteView stack) {
 
 }  // namespace
 
-LaneStacks::LaneStacks(Life life, void* argument) : memory_(all_bytes) {
+std::unique_ptr<FencedMemory> LaneStacks::map() {
+  std::unique_ptr<FencedMemory> memory = FencedMemory::if_granted(all_bytes);
+  for (std::size_t lane = 0; memory && lane + 1 < batch_size_max; ++lane) {
+    if (mprotect(top_of(*memory, lane), fence_bytes, PROT_NONE) != 0) return nullptr;
+  }
+  return memory;
+}
+
+LaneStacks::LaneStacks(std::unique_ptr<FencedMemory> memory, Life life, void* argument)
+    : memory_(std::move(memory)) {
   static_assert(offsetof(Relay, next) == 2112 && offsetof(Relay, stack_pointers) == 2376);
   relay_.round.question.fill(detail::Question::none);
   relay_.round.pass = tidewright_pass;
   for (std::size_t lane = 0; lane < batch_size_max; ++lane) {
-    std::byte* top = memory_.data() + lane * (stack_bytes + fence_bytes) + stack_bytes;
-    const int refused = mprotect(top, fence_bytes, PROT_NONE);
-    TW_CHECK(refused == 0);
-    relay_.stack_pointers[lane] = new (top - lane * stagger_bytes - sizeof(Left))
+    relay_.stack_pointers[lane] = new (top_of(*memory_, lane) - lane * stagger_bytes - sizeof(Left))
         Left{.r12 = life, .rbx = argument, .go_on = tidewright_begin_stack};
   }
 }
 
 LaneStacks::~LaneStacks() {
-  ASAN_UNPOISON_MEMORY_REGION(memory_.data(), all_bytes);
+  ASAN_UNPOISON_MEMORY_REGION(bottom(), all_bytes);
   if (!threads_stack_) return;
   // The guard jumped out of a round, and over the frames that had begun it.
   declare_stack(*threads_stack_);
@@ -94,7 +108,7 @@ void LaneStacks::go_round(std::uint32_t lanes) {
     for (; lanes != 0; lanes &= lanes - 1) last = relay_.next[last] = std::countr_zero(lanes);
     relay_.next[last] = engine;
   }
-  threads_stack_ = declare_stack({memory_.data(), all_bytes});
+  threads_stack_ = declare_stack({bottom(), all_bytes});
   tidewright_pass({&relay_.round, engine});
   if (threads_stack_) declare_stack(*std::exchange(threads_stack_, std::nullopt));
 }

@@ -11,10 +11,13 @@ class LaneStacks {
  public:
   using Life = void (*)(void* argument, std::size_t lane);
 
+  // Room for the stacks, with fences between them. Null, if the system refuses.
+  static std::unique_ptr<FencedMemory> map();
   // A lane's first turn calls `life`, which must never return. What lies on a stack is never destroyed.
-  LaneStacks(Life life, void* argument);
+  LaneStacks(std::unique_ptr<FencedMemory> memory, Life life, void* argument);
   ~LaneStacks();
 
+  const std::byte* bottom() const { return memory_->data(); }
   detail::Round& round() { return relay_.round; }
   // Gives each of these lanes a turn, from the lowest up. There must be one at least.
   void go_round(std::uint32_t lanes);
@@ -35,8 +38,8 @@ class LaneStacks {
   };
 
   Relay relay_{};
-  std::uint32_t linked_ = 0;               // the lanes that `next` leads through
-  FencedMemory memory_;                    // the stacks, with fences between them
+  std::uint32_t linked_ = 0;  // the lanes that `next` leads through
+  std::unique_ptr<FencedMemory> memory_;
   std::optional<ByteView> threads_stack_;  // during a round, if there is an AddressSanitizer
 };
 

@@ -59,20 +59,36 @@ class Elf {
     return true;
   }
 
-  bool has_thread_local_variables() const {
-    const std::optional<Elf64_Shdr> zeroed = section(".tbss");
-    return section(".tdata") || (zeroed && zeroed->sh_size > heap_thread_local_bytes);
+  // As an attribute can ask for. It then does not call __tls_get_addr.
+  bool finds_thread_locals_itself() const {
+    const std::optional<Elf64_Shdr> tags = section(".dynamic");
+    for (std::size_t at = 0; tags && at < tags->sh_size; at += sizeof(Elf64_Dyn)) {
+      const auto tag = load<Elf64_Dyn>(&file_[tags->sh_offset + at]);
+      if (tag.d_tag == DT_FLAGS && (tag.d_un.d_val & DF_STATIC_TLS) != 0) return true;
+    }
+    return !tags;
+  }
+
+  Library::ThreadLocals thread_locals(std::uintptr_t base) const {
+    for (std::size_t index = 0; index < header_.e_phnum; ++index) {
+      const auto segment = load<Elf64_Phdr>(&file_[header_.e_phoff + index * sizeof(Elf64_Phdr)]);
+      if (segment.p_type != PT_TLS || (segment.p_filesz == 0 && segment.p_memsz <= heap_thread_local_bytes))
+        continue;
+      return {segment.p_memsz,
+              segment.p_align,
+              {std::bit_cast<const std::byte*>(base + segment.p_vaddr), segment.p_filesz}};
+    }
+    return {};
   }
 
   // The pages that hold them, which hold nothing else that is written to. Empty, if they are not found.
-  std::span<std::byte> globals(void* handle) const {
-    constexpr std::uintptr_t page_bytes = 4 * KiB;
+  std::span<std::byte> globals(std::uintptr_t base) const {
+    constexpr std::uintptr_t page_bytes = FencedMemory::page_bytes;
     const std::optional<Elf64_Shdr> first = section(".data"), last = section(".bss");
-    link_map* loaded = nullptr;
-    if (!first || !last || dlinfo(handle, RTLD_DI_LINKMAP, static_cast<void*>(&loaded)) != 0) return {};
+    if (!first || !last) return {};
     const std::uintptr_t begin = first->sh_addr / page_bytes * page_bytes,
                          end = (last->sh_addr + last->sh_size + page_bytes - 1) / page_bytes * page_bytes;
-    return {std::bit_cast<std::byte*>(loaded->l_addr + begin), end - begin};
+    return {std::bit_cast<std::byte*>(base + begin), end - begin};
   }
 
  private:
@@ -93,6 +109,16 @@ class Elf {
   Elf64_Ehdr header_;
 };
 
+void thaw_at_exit(std::span<std::byte> pages) {
+  using Pages = std::span<std::byte>;
+  on_exit(
+      [](int, void* kept) {
+        const std::unique_ptr<Pages> frozen(static_cast<Pages*>(kept));
+        mprotect(frozen->data(), frozen->size(), PROT_READ | PROT_WRITE);
+      },
+      new Pages(pages));
+}
+
 }  // namespace
 
 std::string Library::path() const { return fmt::format("/proc/self/fd/{}", file_); }
@@ -100,7 +126,11 @@ std::string Library::path() const { return fmt::format("/proc/self/fd/{}", file_
 Result<std::unique_ptr<Library>> Library::open(const job::Physics& physics) {
   if (physics.builtin.empty()) {
     Result<std::unique_ptr<Library>> library = open_copy(physics);
-    if (library) (*library)->watchdog_ = std::make_unique<Watchdog>(physics.step_seconds_max);
+    try {
+      if (library) (*library)->watchdog_ = std::make_unique<Watchdog>(physics.step_seconds_max);
+    } catch (const std::system_error& error) {
+      return unavailable(fmt::format("cannot start a thread to watch the physics: {}", error.what()));
+    }
     return library;
   }
   std::unique_ptr<Library> library(new Library);
@@ -124,10 +154,13 @@ Result<std::unique_ptr<Library>> Library::open_copy(const job::Physics& physics)
       reinterpret_cast<const detail::Entry* (*)()>(dlsym(library->handle_, "tidewright_physics"));
   if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
   library->entry_ = entry();
+  link_map* loaded = nullptr;
+  if (dlinfo(library->handle_, RTLD_DI_LINKMAP, static_cast<void*>(&loaded)) != 0) return library;
   const Elf elf(physics.library);
-  library->globals_ = elf.globals(library->handle_);
+  library->globals_ = elf.globals(loaded->l_addr);
+  library->thread_locals_ = elf.thread_locals(loaded->l_addr);
   library->is_self_contained_ =
-      !library->globals_.empty() && elf.imports_only_the_harmless() && !elf.has_thread_local_variables();
+      !library->globals_.empty() && elf.imports_only_the_harmless() && !elf.finds_thread_locals_itself();
   return library;
 }
 
@@ -139,8 +172,18 @@ bool Library::set_heap_mode(HeapMode mode) {
          mprotect(globals_.data(), globals_.size(), is_frozen_ ? PROT_READ : PROT_READ | PROT_WRITE) == 0;
 }
 
+bool Library::place_thread_locals(const ThreadLocalPlaces& places) {
+  const auto place = reinterpret_cast<decltype(&tidewright_place_thread_locals)>(
+      dlsym(handle_, "tidewright_place_thread_locals"));
+  return place && place(places);
+}
+
 Library::~Library() {
-  if (is_frozen_) set_heap_mode(HeapMode::whole);  // closing it writes to its globals
+  // Closing it writes to its globals. If they cannot be thawed, it stays until the process closes it.
+  if (is_frozen_ && !set_heap_mode(HeapMode::whole)) {
+    thaw_at_exit(globals_);
+    return;
+  }
   if (handle_) {
     dlclose(handle_);
     restore_float_mode();

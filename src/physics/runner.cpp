@@ -187,18 +187,20 @@ void Runner::consider_turns(Bunch& bunch) {
   steps_without_turns_ += bunch.size;
   if (field_.surprises() < std::max<std::uint64_t>(surprises_min, steps_without_turns_ / 4)) return;
   may_begin_turns_ = false;
-  turns_ = Turns::open(job_.physics, {bunch, field_, sampler_, complaint_, job_.timeline.dt, set_});
+  turns_ = Turns::open(
+      job_.physics, {bunch, field_, sampler_, complaint_, parameters_, job_.timeline.dt, set_}, instances_);
   if (!turns_) return;
   alone_.copy_identity(bunch, 0, 0);
   alone_.copy_outcome(bunch, 0, 0);
   begin_step(alone_);
   bool is_ready = false;
-  const auto trouble = call(no_progress, [&] { is_ready = turns_->get_ready(parameters_, alone_); });
+  const auto trouble = call(no_progress, [&] { is_ready = turns_->get_ready(alone_); });
   if (!is_ready) turns_.reset();
   may_begin_turns_ = trouble && trouble->reason.kind == Kind::fill_value;  // another particle may do
 }
 
-// If anything goes wrong, there are no more turns, and the step is taken again without them.
+// If anything goes wrong, the step is taken again without turns. It may have written to the physics, so
+// they get one more try, with an instance for each lane.
 std::optional<Runner::Trouble> Runner::try_step_in_turns(Bunch& bunch, LaneMask& missing) {
   begin_step(bunch);
   std::optional<LaneMask> met_fill_values;
@@ -210,6 +212,8 @@ std::optional<Runner::Trouble> Runner::try_step_in_turns(Bunch& bunch, LaneMask&
     return std::nullopt;
   }
   turns_.reset();
+  may_begin_turns_ =
+      std::exchange(instances_, Turns::Instances::one_for_each_lane) == Turns::Instances::one_for_all;
   if (trouble && trouble->reason.kind == Kind::no_brick) return trouble;
   for (int lane = 0; lane < bunch.size; ++lane) bunch.copy_outcome(before_, lane, lane);
   return try_step(bunch, missing);

@@ -84,6 +84,7 @@ class Runner {
 
   bool may_begin_turns_;
   std::uint64_t steps_without_turns_ = 0;
+  Turns::Instances instances_ = Turns::Instances::one_for_all;
   std::unique_ptr<Turns> turns_;
 
   Bunch before_;       // the outcomes as the step began

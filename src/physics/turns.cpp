@@ -2,7 +2,9 @@
 
 #include <emmintrin.h>
 
+#include <algorithm>
 #include <bit>
+#include <ctime>
 
 #include "physics/float_mode.hpp"
 
@@ -12,6 +14,16 @@ namespace {
 using detail::Question;
 using detail::Round;
 using field::LaneMask;
+
+// For what each lane has to itself.
+constexpr std::size_t lane_bytes_max = 128 * KiB;
+constexpr double constructor_s_max = 0.01;
+
+double processor_s() {
+  timespec clock{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
+  return static_cast<double>(clock.tv_sec) + 1e-9 * static_cast<double>(clock.tv_nsec);
+}
 
 std::uint32_t lanes_asking(const Round& round, Question question) {
   const auto half = [&](int first) -> std::uint32_t {
@@ -35,33 +47,70 @@ std::uint32_t lanes_asking(const Round& round, Question question) {
 
 }  // namespace
 
-std::unique_ptr<Turns> Turns::open(const job::Physics& physics, const Setting& setting) {
+std::unique_ptr<Turns> Turns::open(const job::Physics& physics, const Setting& setting, Instances instances) {
   Result<std::unique_ptr<Library>> copy = Library::open_copy(physics);
-  return copy ? std::make_unique<Turns>(std::move(*copy), setting) : nullptr;
+  if (!copy) return nullptr;
+  const std::size_t instance_bytes = instances == Instances::one_for_each_lane ? (*copy)->entry().size : 0;
+  if (instance_bytes + (*copy)->thread_locals().bytes > lane_bytes_max) return nullptr;
+  std::unique_ptr<FencedMemory> stacks = LaneStacks::map();
+  return stacks ? std::make_unique<Turns>(std::move(*copy), std::move(stacks), setting, instances) : nullptr;
 }
 
-Turns::Turns(std::unique_ptr<Library> copy, const Setting& setting)
+Turns::Turns(std::unique_ptr<Library> copy, std::unique_ptr<FencedMemory> stacks, const Setting& setting,
+             Instances instances)
     : copy_(std::move(copy)),
       setting_(setting),
       step_(copy_->step_for(setting.set)),
       physics_(copy_->entry()),
-      stacks_([](void* turns, std::size_t lane) { static_cast<Turns*>(turns)->serve(lane); }, this) {}
+      stacks_(
+          std::move(stacks), [](void* turns, std::size_t lane) { static_cast<Turns*>(turns)->serve(lane); },
+          this) {
+  if (instances == Instances::one_for_each_lane) lanes_physics_.emplace(copy_->entry(), batch_size_max);
+}
 
-bool Turns::get_ready(const Parameters& parameters, Bunch& sample) {
-  if (!copy_->set_heap_mode(HeapMode::whole)) return false;
-  copy_->entry().create(physics_.place(), parameters);
+bool Turns::place_thread_locals() {
+  const auto [bytes, alignment, initial] = copy_->thread_locals();
+  if (bytes == 0) return true;
+  if (alignment > FencedMemory::page_bytes) return false;
+  const std::size_t block_bytes = (bytes + alignment - 1) / alignment * alignment;
+  std::byte* of_the_rest = thread_locals_.emplace(block_bytes).data();
+  std::byte* of_lanes = lanes_thread_locals_.emplace(batch_size_max * block_bytes).data();
+  std::ranges::copy(initial, of_the_rest);
+  for (int lane = 0; lane < batch_size_max; ++lane) std::ranges::copy(initial, of_lanes + lane * block_bytes);
+  return copy_->place_thread_locals({stacks_.bottom(), batch_size_max, of_lanes, block_bytes, of_the_rest});
+}
+
+bool Turns::get_ready(Bunch& sample) {
+  if (!place_thread_locals() || !copy_->set_heap_mode(HeapMode::whole)) return false;
+  const double began_s = processor_s();
+  copy_->entry().create(physics_.place(), setting_.parameters);
+  if (lanes_physics_ && processor_s() - began_s > constructor_s_max) return false;
   setting_.field.for_single_steps(sample, setting_.dt);
   step_(physics_.place(), sample, setting_.field, setting_.dt);
-  return copy_->set_heap_mode(HeapMode::frozen) && physics_.freeze();
+  return copy_->set_heap_mode(HeapMode::frozen) && physics_.freeze() &&
+         (!thread_locals_ || thread_locals_->freeze());
+}
+
+// A lane constructs its own, so that any thread-local variable that it refers to is the lane's too.
+// Null, if that fails.
+void* Turns::instance_for(std::size_t lane) {
+  if (!lanes_physics_) return physics_.place();
+  try {
+    copy_->entry().create(lanes_physics_->place(lane), setting_.parameters);
+    return lanes_physics_->place(lane);
+  } catch (...) {
+    return nullptr;
+  }
 }
 
 // The life of a lane. The physics' function takes one step after another, until one is interrupted.
 void Turns::serve(std::size_t lane) {
-  for (Round& round = stacks_.round();; round.pass({&round, lane})) {
+  const void* physics = instance_for(lane);
+  for (Round& round = stacks_.round(); physics; round.pass({&round, lane})) {
     setting_.field.cue.turn.lane = lane;
     bool met_fill_value = false;
     try {
-      step_(physics_.place(), setting_.bunch, setting_.field, setting_.dt);
+      step_(physics, setting_.bunch, setting_.field, setting_.dt);
     } catch (...) {
       met_fill_value = setting_.complaint.dismiss(Complaint::Reason::Kind::fill_value);
     }

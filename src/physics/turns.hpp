@@ -7,6 +7,9 @@
 // by a copy of the physics, for which all memory that outlives a step is read-only. A step that writes
 // there crashes before it has changed anything. After that, or any other fault, the copy is dropped and
 // the batch is stepped again in the ordinary way. So nothing here decides a result or whom to blame.
+//
+// What belongs to one lane may be written to. Each has its own thread-local variables. And if the step
+// writes to the physics itself, a second copy can give each lane its own instance, as each thread has.
 #pragma once
 
 #include "physics/field_view.hpp"
@@ -24,17 +27,23 @@ class Turns {
     FieldView& field;
     field::Sampler& sampler;
     Complaint& complaint;
+    const Parameters& parameters;
     double dt;
     field::InstructionSet set;
   };
 
-  // Null, if the physics cannot be loaded once more.
-  static std::unique_ptr<Turns> open(const job::Physics& physics, const Setting& setting);
-  Turns(std::unique_ptr<Library> copy, const Setting& setting);
+  enum class Instances { one_for_all, one_for_each_lane };
+
+  // Null, if the physics cannot be loaded once more, or there is no room.
+  static std::unique_ptr<Turns> open(const job::Physics& physics, const Setting& setting,
+                                     Instances instances);
+  Turns(std::unique_ptr<Library> copy, std::unique_ptr<FencedMemory> stacks, const Setting& setting,
+        Instances instances);
 
   // Constructs the physics, and lets it step `sample` so that its static variables are initialised.
-  // Says whether its memory could then be made read-only.
-  bool get_ready(const Parameters& parameters, Bunch& sample);
+  // Says whether its memory could then be made read-only, and whether any more instances would be quick to
+  // make.
+  bool get_ready(Bunch& sample);
   // Steps the bunch, and returns the lanes that met a fill value. After nothing, or a fault, the bunch
   // is in disorder and this must be destroyed.
   std::optional<field::LaneMask> step();
@@ -44,13 +53,18 @@ class Turns {
   }
 
  private:
+  bool place_thread_locals();
+  void* instance_for(std::size_t lane);
   [[noreturn]] void serve(std::size_t lane);
   std::uint32_t answer();
 
   const std::unique_ptr<Library> copy_;
   const Setting setting_;
   const detail::Entry::Step step_;
-  PhysicsMemory physics_;  // its destructor is not run: all that it has goes with the copy
+  // No destructor is run: all that they have goes with the copy.
+  PhysicsMemory physics_;
+  std::optional<PhysicsMemory> lanes_physics_;
+  std::optional<FencedMemory> thread_locals_, lanes_thread_locals_;
   LaneStacks stacks_;
   bool is_under_way_ = false, has_failed_ = false;
   field::LaneMask missing_ = 0;

@@ -27,6 +27,9 @@ void __real__ZdaPv(void*);
 void __real__ZdlPvSt11align_val_t(void*, std::align_val_t);
 }
 
+// The lists stay the thread's, even where each lane has the physics' other variables (thread_locals.cpp).
+asm(".set __tls_get_addr, __real___tls_get_addr");
+
 namespace tidewright {
 namespace {
 
@@ -41,6 +44,7 @@ constexpr std::size_t reserved_bytes = fence_bytes + heap_bytes + fence_bytes;
   std::atomic<std::size_t> used_bytes;
   std::atomic<bool> used_the_nodes;
   HeapMode mode;
+  std::size_t frozen_bytes;
 } heap{};
 
 [[gnu::constructor(101)]] void raise_fence() { mprotect(heap.fence, fence_bytes, PROT_NONE); }
@@ -79,6 +83,8 @@ Address take_new_blocks(std::size_t bytes) {
   Address block = 0;
   do {
     block = (begin + used + bytes - 1) & -bytes;
+    if (heap.mode == HeapMode::frozen && block + bytes - begin > heap.frozen_bytes + heap_unfrozen_bytes_max)
+      give_up("allocated too much to take turns");
     if (block + bytes - begin > heap_bytes) return 0;
   } while (!heap.used_bytes.compare_exchange_weak(used, block + bytes - begin));
   // With what was skipped, so that the heap stays one mapping.
@@ -153,6 +159,7 @@ bool tidewright_set_heap_mode(HeapMode mode) {
   const bool frozen = mode == HeapMode::frozen;
   if (frozen && heap.used_the_nodes) return false;
   heap.mode = mode;
+  heap.frozen_bytes = heap.used_bytes;
   std::ranges::fill(free_blocks, 0);
   return heap.used_bytes == 0 || mprotect(std::bit_cast<void*>(heap.reserved + fence_bytes), heap.used_bytes,
                                           frozen ? PROT_READ : PROT_READ | PROT_WRITE) == 0;

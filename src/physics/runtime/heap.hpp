@@ -8,6 +8,9 @@ namespace tidewright {
 // A physics with more thread-local memory than this has variables of its own there.
 constexpr std::size_t heap_thread_local_bytes = 256;
 
+// What a frozen physics may allocate. Every lane holds some at once, so beyond this it takes no more turns.
+constexpr std::size_t heap_unfrozen_bytes_max = 8 << 20;
+
 enum class HeapMode {
   ordinary,
   whole,   // strings come from here too, which is for a physics that never hands one to the C++ library

@@ -2,7 +2,28 @@
 #include <fmt/format.h>
 #include <sanitizer/lsan_interface.h>
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <climits>
+
 #include "unit/physics/harness.hpp"
+
+namespace {
+
+int calls_of_mprotect = 0;
+std::optional<std::pair<int, int>> refused_calls;  // the first and the last
+
+}  // namespace
+
+// It takes the place of the C library's, for the engine and for any physics.
+extern "C" int mprotect(void* address, std::size_t bytes, int access) noexcept {
+  const int call = calls_of_mprotect++;
+  if (!refused_calls || call < refused_calls->first || call > refused_calls->second)
+    return static_cast<int>(syscall(SYS_mprotect, address, bytes, access));
+  errno = ENOMEM;
+  return -1;
+}
 
 namespace tidewright::physics::test {
 namespace {
@@ -18,7 +39,8 @@ struct Traced {
 };
 
 Traced trace_variant(const Variant& variant, std::vector<std::string> settings = {}) {
-  volatile int counts[2] = {};  // the physics may write here, since it is none of its own memory
+  static volatile int counts[2];  // the physics may write here, since it is none of its own memory
+  for (volatile int& count : counts) count = 0;
   settings.emplace_back("tuning.brick=[99,99,99]");
   Case test = synthetic("vortices", std::move(settings));
   test.use_physics(fmt::format(R"(
@@ -70,17 +92,40 @@ TEST(Turns, AreTakenByStepsThatShareNothingWritable) {
 }
 
 // Each keeps something across its question, which another step would overwrite.
-TEST(Turns, AreNotTakenByStepsThatShareScratchMemory) {
-  const auto scratch = [](std::string_view members) {
-    return Variant{members, "kept[0] = p.id % 100", "p.position[1] += kept[0] - int(p.id % 100)"};
-  };
+Variant scratch(std::string_view members) {
+  return {members, "kept[0] = p.id % 100", "p.position[1] += kept[0] - int(p.id % 100)"};
+}
+
+TEST(Turns, AreTakenByStepsWhoseScratchMemoryEachLaneCanHave) {
   expect_plain_results(
-      {scratch("mutable int kept[1]"), scratch("static inline int kept[1]"),
-       scratch("static inline int kept[1] = {7}"), scratch("static inline thread_local int kept[1]"),
+      {scratch("mutable int kept[1]"),
        scratch("mutable std::vector<int> kept = std::vector<int>(9999)"),
        scratch("std::unique_ptr<int[]> kept = std::make_unique<int[]>(1)"),
+       scratch("mutable std::string kept = std::string(99, ' ')"),
+       scratch("static inline thread_local int kept[1]"),
+       scratch("static inline thread_local std::vector<int> kept = std::vector<int>(9)"),
+       scratch("static inline thread_local int room[1]; int* kept = room"),
+       scratch("static inline std::vector<int> table = {1}; static inline thread_local int kept[1]"),
+       {R"(alignas(256) static inline thread_local const char* volatile text = "\1")",
+        "p.position[1] *= text[0]; assert(std::uintptr_t(&text) % 256 == 0)"}},
+      true);
+}
+
+TEST(Turns, AreNotTakenByStepsThatShareScratchMemory) {
+  expect_plain_results(
+      {scratch("static inline int kept[1]"),
+       scratch("static inline int kept[1] = {7}"),
        scratch("static inline std::vector<int> kept = std::vector<int>(1)"),
-       scratch("mutable std::string kept = std::string(99, ' ')")},
+       scratch("static inline int room[1]; int* kept = room"),
+       scratch("static int* room() { static int* made = new int; return made; } int* kept = room()"),
+       scratch(R"([[gnu::tls_model("initial-exec")]] static inline thread_local int kept[1])"),
+       scratch("mutable int kept[99'999]"),
+       scratch("static inline thread_local int kept[99'999]"),
+       scratch("mutable std::vector<int> kept = std::vector<int>(3'000'000)"),
+       // These keep the address of a thread's variable, from its loading or from its first step.
+       scratch("static inline thread_local int room[1]; static inline int* volatile kept = room"),
+       {"static inline thread_local int room[1]", "static int* volatile kept = room; kept[0] = p.id % 100",
+        "p.position[1] += kept[0] - int(p.id % 100)"}},
       false);
 #ifdef __SANITIZE_ADDRESS__
   const __lsan::ScopedDisabler
@@ -95,6 +140,28 @@ TEST(Turns, EndWithoutHarmIfAStepNeedsMoreThanTheyAllow) {
        {"[[gnu::noinline]] static void deep() { volatile char frame[3 << 20]; frame[0] = 0; }", "",
         "if (is_due) deep()"}},
       true);
+}
+
+// Whichever call is refused, and whether or not the later ones are too.
+TEST(Turns, AreDoneWithoutIfTheSystemRefusesMemory) {
+  const Outcome plain = trace_variant({}).outcome.value();
+  const Variant variant = scratch("static inline thread_local int room[1]; int* kept = room");
+  calls_of_mprotect = 0;
+  ASSERT_GT(trace_variant(variant).overlaps, 0);
+  const int calls = calls_of_mprotect;
+  int without_turns = 0;
+  for (int first = 0; first < calls; ++first) {
+    for (const int last : {first, INT_MAX}) {
+      calls_of_mprotect = 0;
+      refused_calls = {first, last};
+      const Traced traced = trace_variant(variant);
+      refused_calls = {};
+      ASSERT_TRUE(traced.outcome) << first << ": " << traced.outcome.error().message;
+      EXPECT_TRUE(*traced.outcome == plain) << first;
+      without_turns += traced.overlaps == 0;
+    }
+  }
+  EXPECT_GT(without_turns, calls);
 }
 
 TEST(Turns, EndAsAStepEntersAHandler) {
