@@ -36,7 +36,7 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
       keeper_(keeper),
       exchange_(platform),
       cache_(memory_for_field(settings)),
-      files_(platform, exchange_, memory_for_field(settings)),
+      files_(platform, exchange_, chores_, memory_for_field(settings)),
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);
@@ -179,6 +179,10 @@ void Tracing::announce_load() {
 }
 
 std::unique_ptr<traversal::Task> Tracing::next_task() {
+  if (std::unique_ptr<Chore> chore = chores_.next()) {
+    ++tasks_out_;
+    return chore;
+  }
   if (runs_.empty()) return nullptr;
   std::vector<Run*> order;
   for (auto& [id, run] : runs_)
@@ -206,8 +210,12 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
 }
 
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
-  auto& work = dynamic_cast<traversal::Work&>(*task);
   --tasks_out_;
+  if (const auto* chore = dynamic_cast<const Chore*>(task.get())) {
+    loading_ += took;
+    return chore->done();
+  }
+  auto& work = dynamic_cast<traversal::Work&>(*task);
   loading_ += work.time_loading;
   (work.sealing ? storing_ : stepping_) += took - work.time_loading;
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {

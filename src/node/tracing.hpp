@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "control/tracer.hpp"
+#include "node/chores.hpp"
 #include "node/node.hpp"
 #include "traversal/traversal.hpp"
 
@@ -61,6 +62,7 @@ class Tracing final : public control::Tracer {
   store::Keeper& keeper_;
   exchange::Exchange exchange_;
   supply::BrickCache cache_;
+  Chores chores_;
   supply::FileSupply files_;
   Inbox particles_{*this, exchange::Topic::particles};
   Inbox arrivals_{*this, exchange::Topic::arrivals}, records_{*this, exchange::Topic::records};

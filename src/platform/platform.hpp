@@ -13,11 +13,11 @@
 
 namespace tidewright::platform {
 
-// Runs slow work, such as reading a wind file, away from the event loop, in the order asked.
+// Runs slow work, such as reading a wind file, away from the event loop. It begins in the order asked.
 class Background {
  public:
   virtual ~Background() = default;
-  // `work` may touch only what it owns. `done` follows it, on the event loop.
+  // `work` may touch only what it owns, and is destroyed before `done` follows it on the event loop.
   virtual void run(std::function<void()> work, std::function<void()> done) = 0;
 };
 

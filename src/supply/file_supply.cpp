@@ -16,6 +16,7 @@ constexpr int readers_tried_max = 2;  // and then we read it ourselves
 constexpr platform::Duration shunned_for = 10s;
 constexpr platform::Duration credit_poll = 2ms;
 constexpr std::size_t foretold_max = 4096;
+constexpr std::size_t cutting_bytes_wanted = 2 * MiB;  // for one thread at a time: about a millisecond
 
 constexpr NodeId here = SlabServer::here;
 
@@ -28,7 +29,7 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
     int readers_tried = 0;
     int silent_ticks = 0;
     bool queued = false;
-    bool met = false;
+    bool met = false;  // or being cut, or given up
   };
   struct Fetch {
     JobId job;
@@ -38,6 +39,18 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
     std::vector<Need> needs;  // their tickets count up from the fetch's own
     std::size_t unmet;
     Result<> result;
+    std::size_t being_cut = 0;
+  };
+  struct Cut {
+    field::SharedSlab slab;
+    field::Box box;
+    std::shared_ptr<float> values;  // in which `to` lies
+    field::Destination to;
+  };
+  struct Cutting {
+    std::vector<Cut> cuts;
+    std::vector<Ticket> fetches;  // one for each cut
+    std::size_t bytes = 0;
   };
   struct Running {
     std::shared_ptr<const FileJob> job;
@@ -50,8 +63,12 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
   };
   using Fetches = std::map<Ticket, Fetch>;
 
-  Parts(platform::Platform given, exchange::Post& given_post, std::size_t field_memory_bytes)
-      : platform(given), post(given_post), server(given, given_post, *this, field_memory_bytes) {
+  Parts(platform::Platform given, exchange::Post& given_post, platform::Background& given_cutters,
+        std::size_t field_memory_bytes)
+      : platform(given),
+        post(given_post),
+        cutters(given_cutters),
+        server(given, given_post, *this, field_memory_bytes) {
     post.subscribe(exchange::Topic::supply, *this);
   }
 
@@ -110,6 +127,7 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
 
   void work() {
     awake = false;
+    if (!cutting.cuts.empty()) begin_cutting();
     for (auto next = unsent.begin(); next != unsent.end();)
       next = send(next->first.first, next->first.second, next->second) ? unsent.erase(next) : ++next;
     if (!unsent.empty()) alarm->set(credit_poll);
@@ -219,14 +237,43 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
     const auto [fetch, need] = find(ticket);
     if (!need || floats.size() != need->part.bytes()) return;
     field::paste(need->part.box, floats.data(), destination_of(fetch->second, *need));
-    meet(fetch, *need);
+    need->met = true;
+    --fetch->second.unmet;
+    finish_if_over(fetch);
   }
 
-  void on_slab(Ticket ticket, const field::Slab& slab) override {
-    const auto [fetch, need] = find(ticket);
+  void on_slab(Ticket ticket, field::SharedSlab slab) override {
+    const auto [found, need] = find(ticket);
     if (!need) return;
-    slab.cut(need->part.box, destination_of(fetch->second, *need));
-    meet(fetch, *need);
+    Fetch& fetch = found->second;
+    need->met = true;
+    --fetch.unmet;
+    ++fetch.being_cut;
+    cutting.cuts.push_back({std::move(slab), need->part.box, fetch.values, destination_of(fetch, *need)});
+    cutting.fetches.push_back(found->first);
+    cutting.bytes += need->part.bytes();
+    cutting.bytes < cutting_bytes_wanted ? wake() : begin_cutting();
+  }
+
+  void begin_cutting() {
+    Cutting begun = std::exchange(cutting, {});
+    cutters.run(
+        [cuts = std::move(begun.cuts)] {
+          for (const Cut& cut : cuts) cut.slab->cut(cut.box, cut.to);
+        },
+        [tickets = std::move(begun.fetches), parts = std::weak_ptr(alive)] {
+          if (const auto still = parts.lock()) (*still)->finish_cutting(tickets);
+        });
+  }
+
+  void finish_cutting(const std::vector<Ticket>& tickets) {
+    for (const Ticket ticket : tickets) {
+      const auto fetch = fetches.find(ticket);
+      if (fetch == fetches.end()) continue;  // its job has stopped
+      --fetch->second.being_cut;
+      finish_if_over(fetch);
+    }
+    server.wake();
   }
 
   field::Destination destination_of(const Fetch& fetch, const Need& need) const {
@@ -234,26 +281,25 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
                                  fetch.values.get());
   }
 
-  void meet(Fetches::iterator fetch, Need& need) {
-    need.met = true;
-    if (--fetch->second.unmet == 0) finish(fetch);
-  }
-
   void on_error(Ticket ticket, const Error& error) override {
     const auto [found, need] = find(ticket);
     if (!need) return;
     found->second.result = tl::unexpected(error);
-    finish(found);
+    for (Need& other : found->second.needs) other.met = true;
+    found->second.unmet = 0;
+    finish_if_over(found);
   }
 
   // Its caller hears later, when it is free to fetch or stop whatever it likes.
-  void finish(Fetches::iterator fetch) {
+  void finish_if_over(Fetches::iterator fetch) {
+    if (fetch->second.unmet > 0 || fetch->second.being_cut > 0) return;
     finished.push_back(std::move(fetches.extract(fetch).mapped()));
     wake();
   }
 
   platform::Platform platform;
   exchange::Post& post;
+  platform::Background& cutters;
   SlabServer server;
   std::unique_ptr<platform::Alarm> alarm = platform.clock.alarm([this] { work(); });
   std::unique_ptr<platform::Alarm> ticker = platform.clock.alarm([this] { on_tick(); });
@@ -267,10 +313,13 @@ struct FileSupply::Parts final : exchange::Post::Reader, SlabServer::Asker {
   Fetches fetches;
   std::deque<Fetch> finished;
   std::map<std::pair<NodeId, JobId>, Unsent> unsent;
+  Cutting cutting;  // not yet begun
+  std::shared_ptr<Parts*> alive = std::make_shared<Parts*>(this);
 };
 
-FileSupply::FileSupply(platform::Platform platform, exchange::Post& post, std::size_t field_memory_bytes)
-    : parts_(std::make_unique<Parts>(platform, post, field_memory_bytes)) {}
+FileSupply::FileSupply(platform::Platform platform, exchange::Post& post, platform::Background& cutters,
+                       std::size_t field_memory_bytes)
+    : parts_(std::make_unique<Parts>(platform, post, cutters, field_memory_bytes)) {}
 
 FileSupply::~FileSupply() = default;
 

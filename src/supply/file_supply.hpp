@@ -11,7 +11,9 @@ namespace tidewright::supply {
 
 class FileSupply {
  public:
-  FileSupply(platform::Platform platform, exchange::Post& post, std::size_t field_memory_bytes);
+  // `cutters` copy from this node's own slabs to its bricks. They should not wait for any disk.
+  FileSupply(platform::Platform platform, exchange::Post& post, platform::Background& cutters,
+             std::size_t field_memory_bytes);
   ~FileSupply();
 
   // The part of the field memory that it wants for such a job; bricks have the rest. What it keeps
@@ -24,6 +26,7 @@ class FileSupply {
   void stop(JobId id);  // its unfinished fetches are never answered
 
   // Fills `values`, which has room for Bricks::floats_max(), whatever happens to other nodes.
+  // Nothing is written there once `done` has been called, even with an error.
   // field::interleave_wind is left to the caller, who can do it off the event loop.
   // The errors are those of field::Source. Callers bound what is outstanding.
   void fetch(JobId id, field::BrickKey key, std::shared_ptr<float> values,

@@ -161,7 +161,7 @@ void SlabServer::send_answers(JobId job, NodeId to, Outbox& outbox) {
     --wants_held_;
   };
   for (; to == here && !outbox.answers.empty(); pop())
-    asker_.on_slab(outbox.answers.front().ticket, *outbox.answers.front().slab);
+    asker_.on_slab(outbox.answers.front().ticket, std::move(outbox.answers.front().slab));
   while (!outbox.answers.empty() && post_.has_credit(to)) {
     body_.resize(delivery_bytes_max);
     Delivery delivery{job};

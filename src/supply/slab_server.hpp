@@ -22,7 +22,7 @@ class SlabServer {
   class Asker {
    public:
     virtual ~Asker() = default;
-    virtual void on_slab(Ticket ticket, const field::Slab& slab) = 0;
+    virtual void on_slab(Ticket ticket, field::SharedSlab slab) = 0;
     virtual void on_error(Ticket ticket, const Error& error) = 0;
   };
 
@@ -41,6 +41,8 @@ class SlabServer {
   void start(JobId id, std::shared_ptr<const FileJob> job, std::size_t homes_bytes);
   void stop(JobId id);
   void on_ask(NodeId from, Ask ask);
+  // Call it on letting go of slabs: a read may be waiting for their room.
+  void wake();
   std::size_t share_bytes(const field::Description& field) const;
   Reach reach(JobId id) const;
   std::uint64_t bytes_read(JobId id) const;
@@ -72,7 +74,6 @@ class SlabServer {
   struct Read;
 
   void fit_cache();
-  void wake();
   void work();
   void queue_answer(JobId job, NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab);
   void send_answers(JobId job, NodeId to, Outbox& outbox);

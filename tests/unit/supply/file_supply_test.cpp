@@ -15,12 +15,20 @@ constexpr double slab_share = 0.4;  // of the field memory
 // Nodes that have nothing but a FileSupply, and a post between them that does as the test says.
 class FileSupplyTest : public testing::Test {
  protected:
-  struct Node : exchange::Post {
+  struct Node : exchange::Post, platform::Background {
     Node(FileSupplyTest& its_test, NodeId its_id, std::size_t memory_bytes)
         : test(its_test),
           id(its_id),
           process(test.world_.add_machine("n:" + std::to_string(id)).start()),
-          supply(process.platform(), *this, memory_bytes) {}
+          supply(process.platform(), *this, *this, memory_bytes) {}
+
+    void run(std::function<void()> work, std::function<void()> done) override {
+      process.loop.after(test.cutting_delay_ + 1us * (test.random_() % 300),
+                         [cut = std::move(work), then = std::move(done)]() mutable {
+                           std::exchange(cut, nullptr)();
+                           then();
+                         });
+    }
 
     void subscribe(exchange::Topic, Reader& given) override { reader = &given; }
     bool has_credit(NodeId to) const override { return test.has_credit_(id, to); }
@@ -109,6 +117,7 @@ class FileSupplyTest : public testing::Test {
   std::function<bool(NodeId, NodeId, std::size_t)> is_lost_ = [](NodeId, NodeId, std::size_t) {
     return false;
   };
+  platform::Duration cutting_delay_{};
   job::SharedJob job_;
   std::optional<field::Bricks> bricks_;
   membership::View view_;
@@ -277,6 +286,31 @@ TEST_F(FileSupplyTest, AMissingFileIsUnavailableUntilItReturns) {
   for (const Error& error : std::exchange(errors_, {})) EXPECT_EQ(error.kind, Error::Kind::unavailable);
   std::filesystem::rename(away, files.path(0));
   trace();
+}
+
+// The caller would fetch it again, and the old cut could land on wind that is already interleaved.
+TEST_F(FileSupplyTest, AFetchDoesNotFailWhileItsBrickIsStillBeingCut) {
+  const WindFiles files(1, {});
+  start(files, 2, 4);
+  cutting_delay_ = 2s;
+  nodes_[1]->process.loop.pause();
+  fetch(0, {});
+  world_.run_for(100ms);
+  std::filesystem::remove(files.path(0));
+  nodes_[1]->process.loop.resume();
+  world_.run_for(1s);
+  EXPECT_EQ(outstanding_, 1);
+  settle();
+  EXPECT_EQ(errors_.size(), 1);
+}
+
+TEST_F(FileSupplyTest, AReadThatWaitsForTheRoomOfSlabsBeingCutGoesOnAfterwards) {
+  const WindFiles files(1, {});
+  start(files, 1, 0.01);
+  cutting_delay_ = 1s;
+  fetch(0, {});
+  settle();
+  EXPECT_TRUE(errors_.empty());
 }
 
 TEST_F(FileSupplyTest, AChangedFileIsAFailure) {
