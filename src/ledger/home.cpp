@@ -73,13 +73,13 @@ Home::OpenLeg* Home::leg_of_result(Step step, std::uint8_t flags) {
   return nullptr;
 }
 
-Leg::Verdict Home::take_other_record(const RecordHeader& header, ByteView values, Instant now) {
-  OpenLeg* open = leg_of_result(header.step, header.flags);
-  if (open == nullptr) return Leg::Verdict::repeated;
+Result<> Home::take_bundle(const BundleHead& head, ByteView records, Instant now) {
+  OpenLeg* open = leg_of_result(head.step, head.flags);
+  if (open == nullptr) return {};
   open->last_news = now;
-  if (const auto place = open->leg.common_place(header.step))
-    recent_ = {header.step, header.flags, open, *place};
-  return open->leg.take_record(header.trajectory - range_.first, header.step, values);
+  const std::optional<BundleIndex> differing = open->leg.take_records(head.step, records);
+  if (!differing) return {};
+  return tl::unexpected(differing_results(job_, range_.first + *differing, head.step));
 }
 
 void Home::expect_arrival(const ParticleHeader& particle) {
@@ -116,7 +116,6 @@ Home::Closed Home::close(Instant now) {
   keeps_losing_ &= legs_.front().attempts > 0;
   Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};
   legs_.pop_front();
-  recent_ = {};
   ++closed_;
   ++unstored_;
   leg_took_ = now - std::exchange(last_closed_, now);

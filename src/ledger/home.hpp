@@ -6,16 +6,10 @@
 #include <deque>
 
 #include "ledger/leg.hpp"
+#include "ledger/records.hpp"
 #include "platform/clock.hpp"
 
 namespace tidewright::ledger {
-
-// How a record travels home. Its values follow.
-struct [[gnu::packed]] RecordHeader {
-  Trajectory trajectory;
-  Step step;
-  std::uint8_t flags;  // the particle's
-};
 
 class Home {
  public:
@@ -36,7 +30,7 @@ class Home {
 
   void expect_arrival(const job::ParticleHeader& particle);  // only warms the processor's cache
   // Both fail if the result differs from an earlier copy.
-  Result<> take_record(const RecordHeader& header, ByteView values, platform::Instant now);
+  Result<> take_bundle(const BundleHead& head, ByteView records, platform::Instant now);
   Result<> take_arrival(std::span<std::byte> particle, platform::Instant now);  // clears its journey's marks
 
   // A leg is closed, then sealed, then stored. The next can be closed once it is sealed.
@@ -78,15 +72,6 @@ class Home {
     bool exposed = false;                 // to a failure, and not yet looked at a second time
   };
 
-  // Where the last record went, if others of its step go there too.
-  struct Recent {
-    Step step = 0;
-    std::uint8_t flags = 0;
-    OpenLeg* open = nullptr;
-    std::size_t place = 0;
-  };
-
-  Leg::Verdict take_other_record(const RecordHeader& header, ByteView values, platform::Instant now);
   OpenLeg* find(std::uint32_t leg);
   OpenLeg* leg_of_result(Step step, std::uint8_t flags);
   void open_leg(SharedBytes starts, platform::Instant now);
@@ -103,22 +88,11 @@ class Home {
   std::optional<store::Tally> tally_;  // away with a leg that is being sealed
   Bytes& released_;
   std::deque<OpenLeg> legs_;
-  Recent recent_;
   std::size_t closed_ = 0, unstored_ = 0;
   platform::Instant began_, last_closed_;
   platform::Duration leg_took_{};
   bool keeps_losing_ = false;  // so late legs are stepped here at once, until one needs no second try
   double spare_steps_ = 0;     // saved while some leg is doubtful
 };
-
-inline Result<> Home::take_record(const RecordHeader& header, ByteView values, platform::Instant now) {
-  const bool alike = recent_.open != nullptr && recent_.step == header.step && recent_.flags == header.flags;
-  if (alike) recent_.open->last_news = now;
-  const Leg::Verdict verdict =
-      alike ? recent_.open->leg.fill(header.trajectory - range_.first, recent_.place, values)
-            : take_other_record(header, values, now);
-  if (verdict != Leg::Verdict::differs) return {};
-  return tl::unexpected(differing_results(job_, header.trajectory, header.step));
-}
 
 }  // namespace tidewright::ledger

@@ -103,15 +103,8 @@ void Ledger::begin(Shard& shard, store::Checkpoint checkpoint) {
   closable_.insert(order.shard);
 }
 
-inline Home* Ledger::home_of(Trajectory trajectory) {
-  if (failure_ || trajectory >= job_.trajectories()) return nullptr;
-  // As Job::shard_of, but with one division in place of four while results are of one member.
-  if (trajectory - recent_member_.first >= job_.seeding.count) {
-    const Trajectory first = trajectory - trajectory % job_.seeding.count;
-    recent_member_ = {first, job_.shard_of(first)};
-  }
-  const std::uint32_t shard =
-      recent_member_.first_shard + (trajectory - recent_member_.first) / job_.plan.shard_size;
+inline Home* Ledger::home_of_shard(std::uint32_t shard) {
+  if (failure_) return nullptr;
   RecentHome& recent = recent_homes_[shard * 0x9e3779b9U >> 24];
   if (recent.home == nullptr || recent.shard != shard) {
     const auto found = shards_.find(shard);
@@ -121,19 +114,33 @@ inline Home* Ledger::home_of(Trajectory trajectory) {
   return recent.home;
 }
 
+inline Home* Ledger::home_of(Trajectory trajectory) {
+  if (trajectory >= job_.trajectories()) return nullptr;
+  // As Job::shard_of, but with one division in place of four while results are of one member.
+  if (trajectory - recent_member_.first >= job_.seeding.count) {
+    const Trajectory first = trajectory - trajectory % job_.seeding.count;
+    recent_member_ = {first, job_.shard_of(first)};
+  }
+  return home_of_shard(recent_member_.first_shard +
+                       (trajectory - recent_member_.first) / job_.plan.shard_size);
+}
+
 inline void Ledger::note(const Result<>& result) {
   if (!result && !failure_) failure_ = result.error();
 }
 
-void Ledger::take_records(ByteView records) {
+void Ledger::take_records(ByteView bundles) {
   const platform::Instant now = platform_.clock.now();
-  const std::size_t values_bytes = job_.record_bytes(), size = sizeof(RecordHeader) + values_bytes;
-  for (; records.size() >= size; records = records.subspan(size)) {
-    const auto header = load<RecordHeader>(records.data());
-    Home* home = home_of(header.trajectory);
+  const std::size_t record_bytes = sizeof(BundleIndex) + job_.record_bytes();
+  while (bundles.size() >= sizeof(BundleHead)) {
+    const auto head = load<BundleHead>(bundles.data());
+    if (head.count * record_bytes > bundles.size() - sizeof head) return;
+    const ByteView records = bundles.subspan(sizeof head, head.count * record_bytes);
+    bundles = bundles.subspan(sizeof head + records.size());
+    Home* home = home_of_shard(head.shard);
     if (home == nullptr) continue;
-    note(home->take_record(header, records.subspan(sizeof header, values_bytes), now));
-    if (home->can_close()) closable_.insert(job_.shard_of(header.trajectory));
+    note(home->take_bundle(head, records, now));
+    if (home->can_close()) closable_.insert(std::uint32_t{head.shard});
   }
 }
 

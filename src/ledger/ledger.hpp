@@ -49,8 +49,8 @@ class Ledger {
   std::optional<Sealing> next_sealing();
   void take_sealed(Sealing sealing);
 
-  // Any number of whole records, or of particles. Those of shards that are not at home are ignored.
-  void take_records(ByteView records);
+  // Any number of whole bundles, or of particles. Those of shards that are not at home are ignored.
+  void take_records(ByteView bundles);
   void take_arrivals(ByteView particles);
   // `quiet` is how long a result may take to come home.
   void hear(const job::Pulse& pulse, platform::Duration quiet);
@@ -83,6 +83,7 @@ class Ledger {
   std::size_t memory_bytes_of(std::uint32_t shard) const;
   void begin(Shard& shard, store::Checkpoint checkpoint);
   Home* home_of(Trajectory trajectory);
+  Home* home_of_shard(std::uint32_t shard);
   void note(const Result<>& result);
 
   platform::Platform platform_;

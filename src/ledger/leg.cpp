@@ -62,17 +62,36 @@ Step Leg::step_at(const Account& account, std::size_t place) const {
                                                         : (first_multiple_ + place) * every_;
 }
 
-// The usual record does not look at its account, which would be a second miss in the processor's cache.
-// So one that the particle's path does not call for is found only when the leg is sealed.
-std::optional<std::size_t> Leg::common_place(Step step) const {
-  if (step <= begin_ || step > end_ || step % every_ != 0) return std::nullopt;
-  return step / every_ - first_multiple_;
+inline Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
+  const std::uint32_t index = index_of(i, place);
+  if (filled_[index]) return compare(index, values);
+  filled_[index] = true;
+  ++records_;
+  if (heap_room_.empty()) begin_heap();
+  std::byte* kept = heap_room_.data();
+  heap_room_ = heap_room_.subspan(sizeof index + values.size());
+  __builtin_prefetch(kept + 512, 1);
+  std::memcpy(kept, &index, sizeof index);
+  copy_small(values, kept + sizeof index);
+  return Verdict::fresh;
 }
 
-Leg::Verdict Leg::take_record(std::size_t i, Step step, ByteView values) {
-  if (!spans(step)) return Verdict::differs;
-  if (const auto place = common_place(step)) return fill(i, *place, values);
+// The usual record does not look at its account, which would be a second miss in the processor's cache.
+// So one that the particle's path does not call for is found only when the leg is sealed.
+std::optional<BundleIndex> Leg::take_records(Step step, ByteView records) {
+  const bool usual = step > begin_ && step % every_ == 0;
+  const std::size_t place = step / every_ - first_multiple_, size = sizeof(BundleIndex) + record_bytes_;
+  for (; records.size() >= size; records = records.subspan(size)) {
+    __builtin_prefetch(records.data() + 512);
+    const auto i = load<BundleIndex>(records.data());
+    if (i >= accounts_.size()) continue;
+    const ByteView values = records.subspan(sizeof i, record_bytes_);
+    if ((usual ? fill(i, place, values) : take_odd_record(i, step, values)) == Verdict::differs) return i;
+  }
+  return std::nullopt;
+}
 
+Leg::Verdict Leg::take_odd_record(std::size_t i, Step step, ByteView values) {
   Account& account = accounts_[i];
   if (account.stage == Stage::before) return Verdict::repeated;  // from a home that was here before
   if (step <= account.first_step) return step == account.first_step ? fill(i, 0, values) : Verdict::differs;
@@ -87,21 +106,29 @@ Leg::Verdict Leg::compare(std::uint32_t index, ByteView values) {
   return same ? Verdict::repeated : Verdict::differs;
 }
 
-void Leg::begin_heap() {
+std::size_t Leg::heap_bytes() const {
   const std::size_t size = sizeof(std::uint32_t) + record_bytes_;
-  heap_room_ =
-      heaps_.emplace_back(std::clamp<std::size_t>(heap_bytes_max / size, 1, accounts_.size()) * size);
+  return std::clamp<std::size_t>(heap_bytes_max / size, 1, accounts_.size()) * size;
+}
+
+void Leg::begin_heap() {
+  const std::size_t bytes = heap_bytes();
+  heap_room_ = {heaps_.emplace_back(std::make_unique_for_overwrite<std::byte[]>(bytes)).get(), bytes};
 }
 
 void Leg::sort_heaps() {
   values_.resize(filled_.size() * record_bytes_);
   if (heaps_.empty()) return;
-  heaps_.back().resize(heaps_.back().size() - std::exchange(heap_room_, {}).size());
   constexpr std::size_t index_bytes = sizeof(std::uint32_t);
-  for (const Bytes& heap : std::exchange(heaps_, {}))
-    for (std::size_t at = 0; at < heap.size(); at += index_bytes + record_bytes_)
+  const std::size_t bytes = heap_bytes();
+  for (const auto& heap : heaps_) {
+    const std::size_t used = heap == heaps_.back() ? bytes - heap_room_.size() : bytes;
+    for (std::size_t at = 0; at < used; at += index_bytes + record_bytes_)
       copy_small({&heap[at + index_bytes], record_bytes_},
                  &values_[load<std::uint32_t>(&heap[at]) * record_bytes_]);
+  }
+  heaps_.clear();
+  heap_room_ = {};
 }
 
 void Leg::expect_entry(std::size_t i) const { __builtin_prefetch(&accounts_[i]); }

@@ -1,6 +1,7 @@
 // The account of one shard's leg: which of its results are in, and which are still owed.
 #pragma once
 
+#include "ledger/records.hpp"
 #include "store/chunk.hpp"
 
 namespace tidewright::ledger {
@@ -38,10 +39,8 @@ class Leg {
   void expect_arrival(std::size_t i) const;
   // The first copy of a result wins. A second one must have the same bytes.
   enum class Verdict { fresh, repeated, differs };
-  Verdict take_record(std::size_t i, Step step, ByteView values);
-  // The same in two parts, for the many records of a step that is the same for all particles.
-  std::optional<std::size_t> common_place(Step step) const;
-  Verdict fill(std::size_t i, std::size_t place, ByteView values);
+  // A bundle's records, of a step that the leg spans. Returns the first particle whose record differs.
+  std::optional<BundleIndex> take_records(Step step, ByteView records);
   Verdict take_arrival(std::size_t i, ByteView particle);
 
   bool is_owed_anything() const { return arrived_ < entered_ || records_ < records_due_; }
@@ -66,7 +65,10 @@ class Leg {
   Step step_at(const Account& account, std::size_t place) const;
   std::uint32_t index_of(std::size_t i, std::size_t place) const { return place * accounts_.size() + i; }
   bool is_filled(std::size_t i, std::size_t place) const { return filled_[index_of(i, place)]; }
+  Verdict take_odd_record(std::size_t i, Step step, ByteView values);
+  Verdict fill(std::size_t i, std::size_t place, ByteView values);
   Verdict compare(std::uint32_t index, ByteView values);
+  std::size_t heap_bytes() const;
   void begin_heap();
   void sort_heaps();
   void arrive(std::size_t i, ByteView particle);
@@ -80,26 +82,12 @@ class Leg {
   std::shared_ptr<Bytes> ends_ = std::make_shared<Bytes>();  // empty until one arrives
   // Putting each record in its place as it comes would miss the processor's caches every time. So records
   // are heaped up, and sorted only to seal the leg or to compare a second copy.
-  std::vector<Bytes> heaps_;        // each record follows its index_of
-  std::span<std::byte> heap_room_;  // at the end of the last
+  std::vector<std::unique_ptr<std::byte[]>> heaps_;  // each record follows its index_of
+  std::span<std::byte> heap_room_;                   // at the end of the last
   Bytes values_;
   std::vector<bool> filled_;
   std::size_t entered_ = 0, arrived_ = 0;
   std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
 };
-
-inline Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
-  const std::uint32_t index = index_of(i, place);
-  if (filled_[index]) return compare(index, values);
-  filled_[index] = true;
-  ++records_;
-  if (heap_room_.empty()) begin_heap();
-  std::byte* kept = heap_room_.data();
-  heap_room_ = heap_room_.subspan(sizeof index + values.size());
-  __builtin_prefetch(kept + 128, 1);
-  std::memcpy(kept, &index, sizeof index);
-  copy_small(values, kept + sizeof index);
-  return Verdict::fresh;
-}
 
 }  // namespace tidewright::ledger

@@ -29,7 +29,7 @@ class Bins {
   }
   void clear();
 
-  // In the order opened. A key with many items has several bins.
+  // In the order opened. A key with many items has several bins, each of at most 32 KiB and one more item.
   auto begin() const { return bins_.begin(); }
   auto end() const { return bins_.end(); }
 

@@ -1,4 +1,5 @@
-// A letter of records or arrivals begins with its JobId, and one of particles with this. Whole items follow.
+// A letter of records or arrivals begins with its JobId, and one of particles with this. Whole items follow:
+// particles, or bundles of records.
 #pragma once
 
 #include "base/ids.hpp"

@@ -223,7 +223,7 @@ std::unique_ptr<Work> Traversal::next_work() {
   if (!visits.empty()) work->rolled_back_at = rolled_back_at_[visits.front().queue.member];
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
-  if (idle_benches_.empty()) idle_benches_.push_back(std::make_unique<Workbench>(kit_->program->stepper()));
+  if (idle_benches_.empty()) idle_benches_.push_back(std::make_unique<Workbench>(*kit_));
   work->bench = std::move(idle_benches_.back());
   idle_benches_.pop_back();
   return work;
@@ -263,17 +263,14 @@ void Traversal::finish(Work& work, platform::Duration took) {
   sightings_[member] = {work.visits.front().queue.window, around_.platform.clock.now()};
   for (const Bins::Bin& bin : bench.departures)
     dispatch(member, Departure::of(bin.key), bin.contents(), work.visits.front().queue.brick);
-  for (const Bins::Bin& bin : bench.records)
-    send_home(bin.key, exchange::Topic::records, bin.contents(),
-              sizeof(ledger::RecordHeader) + kit_->job->record_bytes());
-  for (const Bins::Bin& bin : bench.arrivals)
-    send_home(bin.key, exchange::Topic::arrivals, bin.contents(), kit_->particle_bytes);
+  for (const Bins::Bin& bin : bench.records.bins())
+    send_home(bin.key, exchange::Topic::records, bin.contents());
+  for (const Bins::Bin& bin : bench.arrivals) send_home(bin.key, exchange::Topic::arrivals, bin.contents());
 }
 
-void Traversal::send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes) {
+void Traversal::send_home(NodeId home, exchange::Topic topic, ByteView items) {
   if (home == self_) return take_results(topic, items);
-  in_pieces(items, item_bytes, items.size(),
-            [&](ByteView piece) { around_.exchange.send(home, topic, bytes_of(kit_->id), piece); });
+  around_.exchange.send(home, topic, bytes_of(kit_->id), items);
 }
 
 std::uint32_t Traversal::field_loads_percent() const {

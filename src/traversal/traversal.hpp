@@ -62,7 +62,7 @@ class Traversal {
   void place_anew(QueueKey queue, ByteView particles);
   void dispatch(std::uint32_t member, Departure to, ByteView particles,
                 std::optional<field::BrickIndex> from);
-  void send_home(NodeId home, exchange::Topic topic, ByteView items, std::size_t item_bytes);
+  void send_home(NodeId home, exchange::Topic topic, ByteView items);
 
   Surroundings around_;
   std::shared_ptr<const Kit> kit_;

@@ -14,8 +14,10 @@ Task::Effort Work::run() {
     if (const Result<> done = bench->stepper->seed(range, seeding->rows, seeded); !done) error = done.error();
     effort.particles = range.size();
   }
-  if (!visits.empty())
-    for (Bins* bins : {&bench->departures, &bench->records, &bench->arrivals}) bins->clear();
+  if (visits.empty()) return effort;
+  bench->departures.clear();
+  bench->arrivals.clear();
+  bench->records.begin(visits.front().queue.member);
   for (current_ = 0; current_ < visits.size() && !error; ++current_) {
     Visit& visit = visits[current_];
     const auto [window, member, brick] = visit.queue;
@@ -26,15 +28,12 @@ Task::Effort Work::run() {
     effort.steps += visit.steps;
     effort.particles += visit.particles.bytes() / kit->particle_bytes;
   }
+  bench->records.flush();
   effort.field_bytes_generated = field_bytes_loaded;
   return effort;
 }
 
-void Work::record(const ParticleHeader& particle, ByteView values) {
-  std::byte* item = bench->records.extend(particle.home, sizeof(ledger::RecordHeader) + values.size());
-  new (item) ledger::RecordHeader{particle.trajectory, particle.step, particle.flags};
-  copy_small(values, item + sizeof(ledger::RecordHeader));
-}
+void Work::record(const ParticleHeader& particle, ByteView values) { bench->records.add(particle, values); }
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
   bench->departures.add(Departure::of(window, brick, particle).key(), particle);

@@ -3,7 +3,7 @@
 
 #include "ledger/ledger.hpp"
 #include "platform/clock.hpp"
-#include "traversal/bins.hpp"
+#include "traversal/bundler.hpp"
 #include "traversal/kit.hpp"
 #include "traversal/queues.hpp"
 #include "traversal/task.hpp"
@@ -33,10 +33,13 @@ struct Departure {
 
 // What a task works with. It is handed from task to task, so that stepping seldom takes the heap's lock.
 struct Workbench {
+  explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()), records(*kit.job) {}
+
   std::unique_ptr<physics::Stepper> stepper;
   Bytes joined;
-  Bins departures;         // by Departure::key
-  Bins records, arrivals;  // by home
+  Bins departures;  // by Departure::key
+  Bins arrivals;    // by home
+  Bundler records;
 };
 
 class Work final : public Task, private physics::Outlet, private field::BrickProvider {

@@ -35,7 +35,10 @@ struct OneShard : testing::Test {
     return particles;
   }
   Result<> record(const ParticleHeader& particle, Step step, double value = 1) {
-    return home.take_record({particle.trajectory, step, particle.flags}, bytes_of(value), now);
+    Bytes records;
+    append(records, bytes_of(static_cast<BundleIndex>(particle.trajectory)));
+    append(records, bytes_of(value));
+    return home.take_bundle({0, step, 1, particle.flags}, records, now);
   }
   Result<> arrive(ParticleHeader particle, Step step, Ending ending = Ending::not_yet) {
     particle.step = step;
@@ -95,6 +98,14 @@ TEST_F(OneShard, TheNextLegWaitsForTheTallyOfOneThatIsBeingSealed) {
   home.note_sealed(first.tally);
   ASSERT_TRUE(home.can_close());
   EXPECT_EQ(seal().value().steps, 40U);
+}
+
+TEST_F(OneShard, ARecordOfAParticleBeyondTheShardFillsNoPlace) {
+  trace_first_leg(out[0]);
+  for (const Step step : {0, 4}) ASSERT_TRUE(record(out[1], step));
+  ASSERT_TRUE(arrive(out[1], 10));
+  ASSERT_TRUE(record({.trajectory = 3}, 4));
+  EXPECT_FALSE(home.can_close());
 }
 
 TEST_F(OneShard, ASecondCopyOfAParticleGoesNoFurther) {
