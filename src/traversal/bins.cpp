@@ -8,7 +8,8 @@ namespace {
 constexpr std::size_t first_room_bytes = KiB / 2;
 constexpr std::size_t full_room_bytes = 32 * KiB;  // growing copies a bin, so beyond this another is opened
 constexpr std::size_t page_bytes = 128 * KiB;
-constexpr std::size_t spare_pages_max = 4;
+constexpr std::size_t spare_pages_max = 2;
+constexpr std::size_t spare_buffers_max = 16;
 
 }  // namespace
 
@@ -17,13 +18,26 @@ Bins::Bin& Bins::make_room(std::uint64_t key, std::size_t size) {
   if (entry == 0) return open(key, std::max(size, first_room_bytes));
   Bin& bin = bins_[entry - 1];
   if (bin.room >= full_room_bytes) return open(key, std::max(size, full_room_bytes));
-  bin.room = std::max(std::min(4 * bin.room, full_room_bytes), bin.used + size);
-  bin.place = static_cast<std::byte*>(std::memcpy(allocate(bin.room), bin.place, bin.used));
+  move_to_room(bin, std::max(std::min(4 * bin.room, full_room_bytes), bin.used + size));
   return bin;
 }
 
+void Bins::move_to_room(Bin& bin, std::size_t room) {
+  if (room == full_room_bytes) {
+    if (!spares_.empty()) {
+      bin.buffer = std::move(spares_.back());
+      spares_.pop_back();
+    }
+    bin.buffer.resize(room);
+  }
+  std::byte* place = room == full_room_bytes ? bin.buffer.data() : allocate(room);
+  std::ranges::copy(bin.contents(), place);
+  bin.place = place;
+  bin.room = room;
+}
+
 Bins::Bin& Bins::open(std::uint64_t key, std::size_t room) {
-  bins_.push_back({key, allocate(room), 0, room});
+  move_to_room(bins_.emplace_back(Bin{key}), room);
   std::size_t first_unlisted = bins_.size() - 1;
   if (2 * bins_.size() > table_.size()) {
     table_.assign(4 * table_.size(), 0);
@@ -48,7 +62,13 @@ std::byte* Bins::allocate(std::size_t size) {
   return place;
 }
 
+void Bins::recycle(Bytes buffer) {
+  if (buffer.capacity() == full_room_bytes && spares_.size() < spare_buffers_max)
+    spares_.push_back(std::move(buffer));
+}
+
 void Bins::clear() {
+  for (Bin& bin : bins_) recycle(std::move(bin.buffer));
   pages_.resize(std::min(pages_.size(), pages_begun_ + spare_pages_max));
   pages_begun_ = 0;
   unused_ = {};

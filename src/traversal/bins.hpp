@@ -1,8 +1,10 @@
 // Bytes sorted into bins by a key as they are made, so that the event loop handles whole parcels.
-// All the bins lie in a few pages, which are used again after `clear` and so stay in the processor's cache.
+// Small bins lie in a few pages, which are used again after `clear` and so stay in the processor's cache.
+// A large one has a buffer to itself, which can be handed on without a copy.
 #pragma once
 
 #include <cstdint>
+#include <utility>
 
 #include "base/bytes.hpp"
 
@@ -14,8 +16,16 @@ class Bins {
     std::uint64_t key = 0;
     std::byte* place = nullptr;
     std::size_t used = 0, room = 0;
+    Bytes buffer;  // if it has its own
 
     ByteView contents() const { return {place, used}; }
+    // Whether `take` is allowed. It leaves the bin empty.
+    bool is_worth_taking() const { return !buffer.empty() && used >= room / 8 * 7; }
+    Bytes take() {
+      buffer.resize(std::exchange(used, 0));
+      room = 0;
+      return std::move(buffer);
+    }
   };
 
   void add(std::uint64_t key, ByteView item) { copy_small(item, extend(key, item.size())); }
@@ -28,10 +38,14 @@ class Bins {
     return bin.place + bin.used - size;
   }
   void clear();
+  // Keeps the buffer for a later bin, if it is of that size and few are spare.
+  void recycle(Bytes buffer);
 
   // In the order opened. A key with many items has several bins, each of at most 32 KiB and one more item.
   auto begin() const { return bins_.begin(); }
   auto end() const { return bins_.end(); }
+  auto begin() { return bins_.begin(); }
+  auto end() { return bins_.end(); }
 
  private:
   struct Page {
@@ -48,10 +62,12 @@ class Bins {
   }
   Bin& make_room(std::uint64_t key, std::size_t size);
   Bin& open(std::uint64_t key, std::size_t room);
+  void move_to_room(Bin& bin, std::size_t room);
   std::byte* allocate(std::size_t size);
 
   std::vector<Bin> bins_;
   std::vector<std::uint32_t> table_ = std::vector<std::uint32_t>(64);  // 1 + the key's last bin, or 0
+  std::vector<Bytes> spares_;
   std::vector<Page> pages_;
   std::size_t pages_begun_ = 0;
   std::span<std::byte> unused_;  // of the last page begun

@@ -17,6 +17,11 @@ void Pile::add(ByteView particles) {
   bytes_ += particles.size();
 }
 
+void Pile::adopt(Bytes particles) {
+  bytes_ += particles.size();
+  buffers_.push_back(std::move(particles));
+}
+
 Pile Pile::take(std::size_t bytes) {
   if (bytes >= bytes_) return std::exchange(*this, {});
   Pile taken;

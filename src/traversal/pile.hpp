@@ -8,12 +8,14 @@ namespace tidewright::traversal {
 class Pile {
  public:
   void add(ByteView particles);
+  void adopt(Bytes particles);
   // Takes the last that were added: at most `bytes`, and at least half that if there are so many.
   // `bytes` is of whole particles.
   Pile take(std::size_t bytes);
   // All of them together. If they do not lie so, they are copied to `room`.
   ByteView joined(Bytes& room) const;
 
+  std::vector<Bytes> buffers() && { return std::move(buffers_); }
   std::size_t bytes() const { return bytes_; }
 
  private:

@@ -38,6 +38,11 @@ class Queues {
     return queue;
   }
 
+  void adopt(QueueKey key, Bytes particles) {
+    bytes_ += particles.size();
+    queues_[key].particles.adopt(std::move(particles));
+  }
+
   // As Pile::take. An empty queue is removed.
   Pile take(Map::iterator queue, std::size_t bytes) {
     Pile taken = queue->second.particles.take(bytes);

@@ -19,6 +19,7 @@ class Scheduler {
   Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange, Fetcher& fetcher);
 
   void add(QueueKey key, ByteView particles) { queues_.add(key, particles); }
+  void adopt(QueueKey key, Bytes particles) { queues_.adopt(key, std::move(particles)); }
   void drop(std::uint32_t member) { queues_.drop(member); }
   // Finds what can be stepped now. What follows speaks of the last survey.
   void survey();

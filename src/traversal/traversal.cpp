@@ -127,8 +127,7 @@ void Traversal::place_anew(QueueKey queue, ByteView particles) {
   for (; !particles.empty(); particles = particles.subspan(kit_->particle_bytes))
     bins.add(Departure::of(queue.window, queue.brick, particles).key(),
              particles.first(kit_->particle_bytes));
-  for (const Bins::Bin& bin : bins)
-    dispatch(queue.member, Departure::of(bin.key), bin.contents(), queue.brick);
+  for (Bins::Bin& bin : bins) dispatch(queue.member, bin, queue.brick);
 }
 
 // Those that set out from a crowd stay in this group for their leg. Every group has its share of homes,
@@ -170,16 +169,17 @@ void Traversal::send_out_released() {
     }
     released.resize(released.size() - taken);
     for (auto& [member, bins] : by_member)
-      for (const Bins::Bin& bin : bins)
-        dispatch(member, Departure::of(bin.key), bin.contents(), std::nullopt);
+      for (Bins::Bin& bin : bins) dispatch(member, bin, std::nullopt);
   }
 }
 
-void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
-                         std::optional<field::BrickIndex> from) {
+void Traversal::dispatch(std::uint32_t member, Bins::Bin& bin, std::optional<field::BrickIndex> from) {
+  const auto to = Departure::of(bin.key);
+  std::vector<ByteView> kept;
+  bool all_kept = true;
   const double visit_ns = scheduler_.visit_ns(to.brick);
   const auto piece_max = static_cast<std::size_t>(std::max(parcel_ns / visit_ns, 4.0));
-  in_pieces(particles, kit_->particle_bytes, piece_max, [&](ByteView piece) {
+  in_pieces(bin.contents(), kit_->particle_bytes, piece_max, [&](ByteView piece) {
     const auto count = static_cast<std::uint32_t>(piece.size() / kit_->particle_bytes);
     const auto work_us = count * visit_ns / 1000;
     const double backlog_us = scheduler_.backlog_ns() / 1000 / around_.threads;
@@ -189,10 +189,11 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
             : placement_.choose({member, to.window, to.brick, count, work_us, from, to.stays_in_group},
                                 {backlog_us, scheduler_.typical_visit_ns()});
     if (node == self_) {
-      scheduler_.add({to.window, member, to.brick}, piece);
+      kept.push_back(piece);
       scheduler_.add_backlog(count * visit_ns);
       return;
     }
+    all_kept = false;
     around_.exchange.add_work(node, static_cast<std::uint32_t>(std::min(work_us / around_.threads + 1, 1e8)));
     around_.exchange.send(
         node, from ? exchange::Topic::particles : exchange::Topic::releases,
@@ -201,6 +202,9 @@ void Traversal::dispatch(std::uint32_t member, Departure to, ByteView particles,
         piece);
     if (from) counts_.hops += count;
   });
+  const QueueKey queue{to.window, member, to.brick};
+  if (all_kept && bin.is_worth_taking()) return scheduler_.adopt(queue, bin.take());
+  for (const ByteView piece : kept) scheduler_.add(queue, piece);
 }
 
 std::unique_ptr<Work> Traversal::next_work() {
@@ -243,7 +247,7 @@ void Traversal::count_effort(const Work& work, platform::Duration took) {
 void Traversal::finish(Work& work, platform::Duration took) {
   scheduler_.finish(work, took);
   count_effort(work, took);
-  const Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
+  Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
   counts_.field_bytes_loaded += work.field_bytes_loaded;
   if (work.miss) return;
   if (work.error) {
@@ -261,8 +265,9 @@ void Traversal::finish(Work& work, platform::Duration took) {
   if (work.rolled_back_at < rolled_back_at_[member]) return;
   furthest_window_ = std::max(furthest_window_, work.visits.back().queue.window);
   sightings_[member] = {work.visits.front().queue.window, around_.platform.clock.now()};
-  for (const Bins::Bin& bin : bench.departures)
-    dispatch(member, Departure::of(bin.key), bin.contents(), work.visits.front().queue.brick);
+  for (Bins::Bin& bin : bench.departures) dispatch(member, bin, work.visits.front().queue.brick);
+  for (Work::Visit& visit : work.visits)
+    for (Bytes& buffer : std::move(visit.particles).buffers()) bench.departures.recycle(std::move(buffer));
   for (const Bins::Bin& bin : bench.records.bins())
     send_home(bin.key, exchange::Topic::records, bin.contents());
   for (const Bins::Bin& bin : bench.arrivals) send_home(bin.key, exchange::Topic::arrivals, bin.contents());

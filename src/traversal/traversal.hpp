@@ -60,8 +60,7 @@ class Traversal {
   void mark_crowds(std::span<std::byte> particles);
   void send_out_released();
   void place_anew(QueueKey queue, ByteView particles);
-  void dispatch(std::uint32_t member, Departure to, ByteView particles,
-                std::optional<field::BrickIndex> from);
+  void dispatch(std::uint32_t member, Bins::Bin& bin, std::optional<field::BrickIndex> from);
   void send_home(NodeId home, exchange::Topic topic, ByteView items);
 
   Surroundings around_;

@@ -11,6 +11,7 @@ namespace {
 TEST(Bins, KeepEachKeysItemsWholeAndInOrder) {
   std::mt19937 random(1);
   Bins bins;
+  int taken = 0;
   for (const std::size_t item_bytes : {1, 7, 33, 64, 5000, 200'000, 40}) {
     bins.clear();
     std::map<std::uint64_t, Bytes> added, found;
@@ -21,12 +22,20 @@ TEST(Bins, KeepEachKeysItemsWholeAndInOrder) {
       bins.add(key, item);
       append(added[key], item);
     }
-    for (const Bins::Bin& bin : bins) {
+    for (Bins::Bin& bin : bins) {
       EXPECT_EQ(bin.contents().size() % item_bytes, 0U);
-      append(found[bin.key], bin.contents());
+      if (!bin.is_worth_taking() || random() % 2 == 0) {
+        append(found[bin.key], bin.contents());
+        continue;
+      }
+      Bytes buffer = bin.take();
+      ++taken;
+      append(found[bin.key], buffer);
+      bins.recycle(std::move(buffer));
     }
     EXPECT_TRUE(found == added) << item_bytes;
   }
+  EXPECT_GT(taken, 0);
 }
 
 }  // namespace

@@ -28,7 +28,7 @@ TEST(Pile, EveryParticleComesOutOnceAndWholeInAmountsNearThoseAskedFor) {
       append(particles, bytes_of(Particle{times_taken.size()}));
       times_taken.push_back(0);
     }
-    pile.add(particles);
+    random() % 2 == 0 ? pile.add(particles) : pile.adopt(particles);
     if (random() % 4 == 0) take(random() % 2000 * sizeof(Particle));
   }
   take(pile.bytes());
