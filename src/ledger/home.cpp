@@ -32,7 +32,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
   TW_CHECK(checkpoint.particles.size() == range_.size() * job.particle_bytes() && first.leg < end_leg);
   open_leg(std::make_shared<const Bytes>(std::move(checkpoint.particles)), now);
   while (legs_.size() < open_legs_max && next_.leg < end_leg_) open_leg(legs_.back().leg.ends(), now);
-  for (std::size_t i = 0; i < range_.size(); ++i) move_on(i, first.leg, now);
+  for (std::size_t i = 0; i < range_.size(); ++i) move_on(i, legs_.front().leg.at_start(i), first.leg, now);
   legs_.front().exposed = first.leg > 0;  // it takes over, most likely just after a failure
 }
 
@@ -47,11 +47,12 @@ Home::OpenLeg* Home::find(std::uint32_t leg) {
 }
 
 // Enters the particle into `leg`, and into later ones while it has nothing to do in them.
-void Home::move_on(std::size_t i, std::uint32_t leg, Instant now) {
+// It is read where it came, since reading back the leg's fresh copy would wait for every miss before it.
+void Home::move_on(std::size_t i, ByteView particle, std::uint32_t leg, Instant now) {
   for (; OpenLeg* open = find(leg); ++leg)
-    if (open->leg.enter(i)) {
+    if (open->leg.enter(i, particle)) {
       open->last_news = now;
-      return release(open->leg.at_start(i), 0);
+      return release(particle, 0);
     }
 }
 
@@ -59,8 +60,10 @@ void Home::release(ByteView particle, std::uint8_t flags) {
   const auto header = load<ParticleHeader>(particle.data());
   append(released_, particle);
   std::byte* sent = &released_[released_.size() - particle.size()];
+  __builtin_prefetch(sent + 512, 1);
   std::memcpy(sent + offsetof(ParticleHeader, home), &self_, sizeof self_);
-  flags |= header.flags | (job_.leg_of(header.step) % 2 == 1 ? ParticleHeader::odd_leg : 0);
+  flags |= (header.flags & ~ParticleHeader::journey) |
+           (job_.leg_of(header.step) % 2 == 1 ? ParticleHeader::odd_leg : 0);
   sent[offsetof(ParticleHeader, flags)] = std::byte{flags};
 }
 
@@ -90,19 +93,16 @@ void Home::expect_arrival(const ParticleHeader& particle) {
   if (const OpenLeg* next = find(open->leg.number() + 1)) next->leg.expect_entry(i);
 }
 
-Result<> Home::take_arrival(std::span<std::byte> particle, Instant now) {
-  auto header = load<ParticleHeader>(particle.data());
+Result<> Home::take_arrival(ByteView particle, Instant now) {
+  const auto header = load<ParticleHeader>(particle.data());
   OpenLeg* open = leg_of_result(header.step, header.flags);
   if (open == nullptr) return {};
-  header.home = no_node;
-  header.flags &= ~ParticleHeader::journey;
-  std::memcpy(particle.data(), &header, sizeof header);
   const std::size_t i = header.trajectory - range_.first;
   const Leg::Verdict verdict = open->leg.take_arrival(i, particle);
   if (verdict == Leg::Verdict::differs)
     return tl::unexpected(differing_results(job_, header.trajectory, header.step));
   open->last_news = now;
-  if (verdict == Leg::Verdict::fresh) move_on(i, open->leg.number() + 1, now);
+  if (verdict == Leg::Verdict::fresh) move_on(i, particle, open->leg.number() + 1, now);
   return {};
 }
 
@@ -111,7 +111,7 @@ Home::Closed Home::close(Instant now) {
     const Leg& last = legs_.back().leg;
     open_leg(last.ends(), now);
     for (std::size_t i = 0; i < range_.size(); ++i)
-      if (last.has_arrived(i)) move_on(i, last.number() + 1, now);
+      if (last.has_arrived(i)) move_on(i, last.at_end(i), last.number() + 1, now);
   }
   keeps_losing_ &= legs_.front().attempts > 0;
   Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};

@@ -31,7 +31,7 @@ class Home {
   void expect_arrival(const job::ParticleHeader& particle);  // only warms the processor's cache
   // Both fail if the result differs from an earlier copy.
   Result<> take_bundle(const BundleHead& head, ByteView records, platform::Instant now);
-  Result<> take_arrival(std::span<std::byte> particle, platform::Instant now);  // clears its journey's marks
+  Result<> take_arrival(ByteView particle, platform::Instant now);
 
   // A leg is closed, then sealed, then stored. The next can be closed once it is sealed.
   bool can_close() const {
@@ -75,7 +75,7 @@ class Home {
   OpenLeg* find(std::uint32_t leg);
   OpenLeg* leg_of_result(Step step, std::uint8_t flags);
   void open_leg(SharedBytes starts, platform::Instant now);
-  void move_on(std::size_t i, std::uint32_t leg, platform::Instant now);
+  void move_on(std::size_t i, ByteView particle, std::uint32_t leg, platform::Instant now);
   std::vector<std::uint32_t> owed_in(const Leg& leg) const;
   void doubt_the_last_few(OpenLeg& open, platform::Duration quiet, platform::Instant now);
   void release(ByteView particle, std::uint8_t flags);

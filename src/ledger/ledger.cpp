@@ -146,21 +146,19 @@ void Ledger::take_records(ByteView bundles) {
 
 void Ledger::take_arrivals(ByteView particles) {
   const platform::Instant now = platform_.clock.now();
-  Bytes particle(job_.particle_bytes());
+  const std::size_t size = job_.particle_bytes();
   // Each lands somewhere cold, so the misses are begun some particles ahead, where they overlap.
   constexpr std::size_t particles_ahead = 8;
-  for (std::size_t expected = 0; particles.size() >= particle.size();
-       particles = particles.subspan(particle.size()), --expected) {
-    for (; expected < particles_ahead && (expected + 1) * particle.size() <= particles.size(); ++expected) {
-      const auto coming = load<ParticleHeader>(&particles[expected * particle.size()]);
+  for (std::size_t expected = 0; particles.size() >= size; particles = particles.subspan(size), --expected) {
+    for (; expected < particles_ahead && (expected + 1) * size <= particles.size(); ++expected) {
+      const auto coming = load<ParticleHeader>(&particles[expected * size]);
       if (Home* home = home_of(coming.trajectory)) home->expect_arrival(coming);
     }
     const auto header = load<ParticleHeader>(particles.data());
     if ((header.flags & ParticleHeader::audit) != 0) audit_steps_ += header.step;
     Home* home = home_of(header.trajectory);
     if (home == nullptr) continue;
-    std::memcpy(particle.data(), particles.data(), particle.size());
-    note(home->take_arrival(particle, now));
+    note(home->take_arrival(particles.first(size), now));
     if (home->can_close()) closable_.insert(job_.shard_of(header.trajectory));
   }
 }

@@ -14,6 +14,13 @@ constexpr std::size_t heap_bytes_max = 16 * KiB;
 
 std::size_t places_for(const job::Job& job) { return job.plan.leg_steps / job.timeline.record_every + 3; }
 
+void copy_without_marks(ByteView particle, std::byte* to) {
+  constexpr std::size_t flags_at = offsetof(ParticleHeader, flags);
+  copy_small(particle, to);
+  std::memcpy(to + offsetof(ParticleHeader, home), &no_node, sizeof no_node);
+  to[flags_at] = particle[flags_at] & ~std::byte{ParticleHeader::journey};
+}
+
 }  // namespace
 
 Leg::Leg(const job::Job& job, store::ChunkKey key, SharedBytes starts)
@@ -28,24 +35,24 @@ Leg::Leg(const job::Job& job, store::ChunkKey key, SharedBytes starts)
       first_multiple_(begin_ / every_),
       accounts_(job.trajectories_of(key.shard).size()),
       starts_(std::move(starts)),
-      filled_(accounts_.size() * places_) {}
+      filled_(divide_up(accounts_.size() * places_, 64)) {}
 
 std::size_t Leg::memory_bytes(const job::Job& job, std::uint32_t shard) {
   return job.trajectories_of(shard).size() *
          (sizeof(Account) + job.particle_bytes() + places_for(job) * job.record_bytes());
 }
 
-bool Leg::enter(std::size_t i) {
+bool Leg::enter(std::size_t i, ByteView particle) {
   Account& account = accounts_[i];
   TW_CHECK(account.stage == Stage::before);
-  const auto header = load<ParticleHeader>(at_start(i).data());
+  const auto header = load<ParticleHeader>(particle.data());
   ++entered_;
   account.stage = Stage::away;
   account.first_step = header.step;
   account.unrecorded = (header.flags & ParticleHeader::unrecorded) != 0;
   const bool over = header.ending != Ending::not_yet && !account.unrecorded;
   if (!over && job_.leg_of(header.step) == key_.leg) return true;
-  arrive(i, at_start(i));
+  arrive(i, particle);
   return false;
 }
 
@@ -64,8 +71,8 @@ Step Leg::step_at(const Account& account, std::size_t place) const {
 
 inline Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values) {
   const std::uint32_t index = index_of(i, place);
-  if (filled_[index]) return compare(index, values);
-  filled_[index] = true;
+  if (is_filled(index)) return compare(index, values);
+  filled_[index / 64] |= std::uint64_t{1} << index % 64;
   ++records_;
   if (heap_room_.empty()) begin_heap();
   std::byte* kept = heap_room_.data();
@@ -81,8 +88,11 @@ inline Leg::Verdict Leg::fill(std::size_t i, std::size_t place, ByteView values)
 std::optional<BundleIndex> Leg::take_records(Step step, ByteView records) {
   const bool usual = step > begin_ && step % every_ == 0;
   const std::size_t place = step / every_ - first_multiple_, size = sizeof(BundleIndex) + record_bytes_;
+  // The misses on the bits are begun together, where they overlap.
+  for (std::size_t at = 0; usual && at + size <= records.size(); at += size)
+    if (const auto i = load<BundleIndex>(&records[at]); i < accounts_.size())
+      __builtin_prefetch(&filled_[index_of(i, place) / 64], 1);
   for (; records.size() >= size; records = records.subspan(size)) {
-    __builtin_prefetch(records.data() + 512);
     const auto i = load<BundleIndex>(records.data());
     if (i >= accounts_.size()) continue;
     const ByteView values = records.subspan(sizeof i, record_bytes_);
@@ -117,7 +127,7 @@ void Leg::begin_heap() {
 }
 
 void Leg::sort_heaps() {
-  values_.resize(filled_.size() * record_bytes_);
+  values_.resize(accounts_.size() * places_ * record_bytes_);
   if (heaps_.empty()) return;
   constexpr std::size_t index_bytes = sizeof(std::uint32_t);
   const std::size_t bytes = heap_bytes();
@@ -136,16 +146,18 @@ void Leg::expect_entry(std::size_t i) const { __builtin_prefetch(&accounts_[i]);
 void Leg::expect_arrival(std::size_t i) const {
   __builtin_prefetch(&accounts_[i]);
   if (ends_->empty()) return;
-  __builtin_prefetch(at_end(i).data());
-  __builtin_prefetch(&at_end(i).back());
+  __builtin_prefetch(at_end(i).data(), 1);
+  __builtin_prefetch(&at_end(i).back(), 1);
 }
 
 Leg::Verdict Leg::take_arrival(std::size_t i, ByteView particle) {
   Account& account = accounts_[i];
   if (account.stage == Stage::before) return Verdict::repeated;
-  if (account.stage == Stage::arrived)
-    return std::memcmp(particle.data(), at_end(i).data(), particle_bytes_) == 0 ? Verdict::repeated
-                                                                                : Verdict::differs;
+  if (account.stage == Stage::arrived) {
+    Bytes second(particle_bytes_);
+    copy_without_marks(particle, second.data());
+    return std::ranges::equal(second, at_end(i)) ? Verdict::repeated : Verdict::differs;
+  }
   const auto header = load<ParticleHeader>(particle.data());
   const bool ended = header.ending != Ending::not_yet;
   if (header.step < account.first_step || header.step > end_ || (!ended && header.step != end_))
@@ -161,7 +173,7 @@ Leg::Verdict Leg::take_arrival(std::size_t i, ByteView particle) {
 
 void Leg::arrive(std::size_t i, ByteView particle) {
   if (arrived_++ == 0) ends_->resize(starts_->size());
-  copy_small(particle, &(*ends_)[i * particle_bytes_]);
+  copy_without_marks(particle, &(*ends_)[i * particle_bytes_]);
   accounts_[i].stage = Stage::arrived;
 }
 

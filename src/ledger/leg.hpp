@@ -20,8 +20,8 @@ class Leg {
   static std::size_t memory_bytes(const job::Job& job, std::uint32_t shard);
 
   // Particle `i` of the shard enters the leg. False if it has no step or record to make in it, and
-  // so has already arrived.
-  bool enter(std::size_t i);
+  // so has already arrived. `particle` is at_start(i), but may still bear the marks of its last journey.
+  bool enter(std::size_t i, ByteView particle);
   bool has_entered(std::size_t i) const { return accounts_[i].stage != Stage::before; }
   bool has_arrived(std::size_t i) const { return accounts_[i].stage == Stage::arrived; }
   // It has entered, and some result of it has not come.
@@ -41,7 +41,7 @@ class Leg {
   enum class Verdict { fresh, repeated, differs };
   // A bundle's records, of a step that the leg spans. Returns the first particle whose record differs.
   std::optional<BundleIndex> take_records(Step step, ByteView records);
-  Verdict take_arrival(std::size_t i, ByteView particle);
+  Verdict take_arrival(std::size_t i, ByteView particle);  // the marks of its journey are no part of it
 
   bool is_owed_anything() const { return arrived_ < entered_ || records_ < records_due_; }
   bool complete() const { return entered_ == accounts_.size() && !is_owed_anything(); }
@@ -64,7 +64,8 @@ class Leg {
   // takes the record where it entered, if that is between multiples.
   Step step_at(const Account& account, std::size_t place) const;
   std::uint32_t index_of(std::size_t i, std::size_t place) const { return place * accounts_.size() + i; }
-  bool is_filled(std::size_t i, std::size_t place) const { return filled_[index_of(i, place)]; }
+  bool is_filled(std::size_t i, std::size_t place) const { return is_filled(index_of(i, place)); }
+  bool is_filled(std::uint32_t index) const { return (filled_[index / 64] >> index % 64 & 1) != 0; }
   Verdict take_odd_record(std::size_t i, Step step, ByteView values);
   Verdict fill(std::size_t i, std::size_t place, ByteView values);
   Verdict compare(std::uint32_t index, ByteView values);
@@ -85,7 +86,7 @@ class Leg {
   std::vector<std::unique_ptr<std::byte[]>> heaps_;  // each record follows its index_of
   std::span<std::byte> heap_room_;                   // at the end of the last
   Bytes values_;
-  std::vector<bool> filled_;
+  std::vector<std::uint64_t> filled_;  // a bit for each index_of
   std::size_t entered_ = 0, arrived_ = 0;
   std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
 };

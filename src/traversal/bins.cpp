@@ -31,7 +31,7 @@ void Bins::move_to_room(Bin& bin, std::size_t room) {
     bin.buffer.resize(room);
   }
   std::byte* place = room == full_room_bytes ? bin.buffer.data() : allocate(room);
-  std::ranges::copy(bin.contents(), place);
+  if (bin.used > 0) std::memcpy(place, bin.place, bin.used);
   bin.place = place;
   bin.room = room;
 }

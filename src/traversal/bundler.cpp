@@ -5,9 +5,10 @@
 namespace tidewright::traversal {
 namespace {
 
-// Or one record, if that is larger. Both keep counts within 16 bits.
-constexpr std::size_t bundle_bytes_max = 16 * KiB;
-constexpr std::size_t loose_bytes_max = 96 * KiB;
+// Or one record, if that is larger. It is no power of two, or all bundles would share a few sets of the
+// cache.
+constexpr std::size_t bundle_bytes_max = 2 * KiB - 64;
+constexpr std::size_t bundles_max = 128;
 
 std::size_t items_within(std::size_t bytes, std::size_t item_bytes) {
   return std::max<std::size_t>(bytes / item_bytes, 1);
@@ -19,28 +20,31 @@ Bundler::Bundler(const job::Job& job)
     : job_(job),
       item_bytes_(sizeof(ledger::BundleIndex) + job.record_bytes()),
       count_max_(items_within(bundle_bytes_max, item_bytes_)),
-      loose_(items_within(loose_bytes_max, sizeof(Offset) + item_bytes_) * (sizeof(Offset) + item_bytes_)) {}
+      bundle_bytes_(std::max(bundle_bytes_max, item_bytes_)),
+      bundles_max_(items_within(bundles_max * bundle_bytes_max, bundle_bytes_)),
+      room_(std::make_unique_for_overwrite<std::byte[]>(bundles_max_ * bundle_bytes_)) {}
 
 void Bundler::begin(std::uint32_t member) {
   first_trajectory_ = member * job_.seeding.count;
   first_shard_ = member * job_.shards_per_member();
-  loose_bytes_ = 0;
   bundles_.clear();
   bins_.clear();
 }
 
+std::uint8_t Bundler::open(Bundle bundle) {
+  if (bundles_.size() == bundles_max_) flush();
+  bundles_.push_back(bundle);
+  return static_cast<std::uint8_t>(bundles_.size() - 1);
+}
+
 void Bundler::flush() {
-  const std::size_t item_bytes = item_bytes_;
-  const std::byte* loose = loose_.data();
-  for (const auto [label, count, last] : bundles_) {
-    std::byte* first = bins_.extend(label.home, sizeof(ledger::BundleHead) + count * item_bytes);
-    new (first) ledger::BundleHead{label.shard, label.step, count, label.flags};
-    first += sizeof(ledger::BundleHead);
-    Offset at = last;
-    for (std::size_t place = count; place-- > 0; at = load<Offset>(loose + at))
-      copy_small({loose + at + sizeof at, item_bytes}, first + place * item_bytes);
+  for (std::size_t number = 0; number < bundles_.size(); ++number) {
+    const auto [shard_and_step, home, flags, count] = bundles_[number];
+    std::byte* place = bins_.extend(home, sizeof(ledger::BundleHead) + count * item_bytes_);
+    new (place) ledger::BundleHead{static_cast<std::uint32_t>(shard_and_step >> 32),
+                                   static_cast<Step>(shard_and_step), count, flags};
+    std::memcpy(place + sizeof(ledger::BundleHead), place_of(number), count * item_bytes_);
   }
-  loose_bytes_ = 0;
   bundles_.clear();
 }
 

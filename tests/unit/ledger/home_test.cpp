@@ -44,7 +44,7 @@ struct OneShard : testing::Test {
     particle.step = step;
     particle.ending = ending;
     particle.flags &= ~ParticleHeader::unrecorded;
-    return home.take_arrival(std::as_writable_bytes(std::span(&particle, 1)), now);
+    return home.take_arrival(bytes_of(particle), now);
   }
   void trace_first_leg(const ParticleHeader& particle) {
     for (const Step step : {0, 4, 8}) ASSERT_TRUE(record(particle, step));
@@ -112,6 +112,19 @@ TEST_F(OneShard, ASecondCopyOfAParticleGoesNoFurther) {
   trace_first_leg(out[0]);
   trace_first_leg(out[0]);
   EXPECT_EQ(take_released().size(), 1U);
+}
+
+TEST_F(OneShard, TheMarksOfOneJourneyAreNotComparedAndDoNotGoOnTheNext) {
+  ParticleHeader marked = out[0];
+  marked.flags |= ParticleHeader::stays_home | ParticleHeader::audit;
+  marked.home = 9;
+  trace_first_leg(marked);
+  trace_first_leg(out[0]);
+  const ParticleHeader next = take_released().at(0);
+  EXPECT_EQ(next.flags, ParticleHeader::odd_leg);
+  EXPECT_EQ(next.home, 5);
+  marked.position[1] = 1;
+  EXPECT_FALSE(arrive(marked, 10));
 }
 
 TEST_F(OneShard, ASecondCopyThatDiffersNamesTheParticleAndStep) {
