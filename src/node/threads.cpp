@@ -63,11 +63,26 @@ Threads::TaskPointer Threads::await_task(Lock& lock) {
 void Threads::serve(Lock& lock) {
   const platform::Instant began = clock_.now();
   auto finished = std::exchange(finished_, {});
-  lock.unlock();
-  for (auto& [task, took] : finished) node_.finish(std::move(task), took);
-  if (!finished.empty()) loop_.poll();
-  lock.lock();
-  for (std::size_t wanted = count_ - ready_.size(); wanted > 0; --wanted) {
+  for (auto& [task, took] : finished) {
+    lock.unlock();
+    node_.finish(std::move(task), took);
+    lock.lock();
+    // When legs end, a turn lasts longer than a task, and the other threads would run out meanwhile.
+    if (ready_.size() < count_ / 2) make_ready(lock, count_ - 1);
+  }
+  if (!finished.empty()) {
+    make_ready(lock, count_ - 1);
+    lock.unlock();
+    loop_.poll();
+    lock.lock();
+  }
+  make_ready(lock, count_);
+  ++turns_;
+  node_.account_for_loop(clock_.now() - began);
+}
+
+void Threads::make_ready(Lock& lock, std::size_t tasks) {
+  for (std::size_t wanted = tasks - std::min(tasks, ready_.size()); wanted > 0; --wanted) {
     lock.unlock();
     TaskPointer task = node_.next_task();
     lock.lock();
@@ -75,8 +90,6 @@ void Threads::serve(Lock& lock) {
     ready_.push_back(std::move(task));
     idle_.notify_one();
   }
-  ++turns_;
-  node_.account_for_loop(clock_.now() - began);
 }
 
 // One idle thread sleeps in the loop, baton in hand, and is woken by any that finishes a task.

@@ -31,6 +31,7 @@ class Threads {
   TaskPointer await_task(Lock& lock);
   // With the baton: takes back finished tasks, runs the loop, and makes a task ready for each thread.
   void serve(Lock& lock);
+  void make_ready(Lock& lock, std::size_t tasks);
   void sleep(Lock& lock);
   void stand_by();
 
