@@ -11,6 +11,15 @@ namespace {
 
 constexpr double far = std::numeric_limits<double>::max();
 
+// Of a place that is counted in cells. It goes round a periodic axis, and stops at the end of another.
+double coordinate_at(const Ruler& ruler, double place) {
+  if (ruler.cells == 0) return ruler.low;
+  const double turns = ruler.periodic ? std::floor(place / ruler.cells) : 0;
+  place = std::clamp<double>(place - turns * ruler.cells, 0, ruler.cells);
+  const std::int32_t cell = std::min(static_cast<std::int32_t>(place), ruler.cells - 1);
+  return std::lerp(ruler.point(cell), ruler.point(cell + 1), place - cell) + turns * (ruler.high - ruler.low);
+}
+
 }  // namespace
 
 Edges::Edges(const Bricks& bricks) : bricks_(bricks), on_sphere_(bricks.field().radius > 0) {
@@ -56,13 +65,43 @@ bool Edges::settle_at_edge(Vec& position) const {
   return inside;
 }
 
+Index Edges::end_of(BrickIndex brick, int side) const {
+  Index point = bricks_.place_of(brick);
+  for (int a = 0; a < 3; ++a)
+    point[a] = std::min((point[a] + side) * bricks_.shape().cells[a], bricks_.ruler(a).cells);
+  return point;
+}
+
 Edges::Interior Edges::interior(BrickIndex brick) const {
-  Index first = bricks_.place_of(brick), last;
+  return interior_of(end_of(brick, 0), end_of(brick, 1));
+}
+
+Edges::Vicinity Edges::vicinity(BrickIndex brick, const Vec& cells) const {
+  const Index first = end_of(brick, 0), last = end_of(brick, 1);
+  Vicinity near{interior_of(first, last)};
   for (int a = 0; a < 3; ++a) {
-    first[a] *= bricks_.shape().cells[a];
-    last[a] = std::min(first[a] + bricks_.shape().cells[a], bricks_.ruler(a).cells);
+    const Ruler& ruler = bricks_.ruler(a);
+    double &low = near.interior.low[a], &high = near.interior.high[a];
+    const double from = coordinate_at(ruler, first[a] - cells[a]),
+                 to = coordinate_at(ruler, last[a] + cells[a]);
+    near.low[a] = period_[a] > 0 ? from : std::min(from, low);
+    near.high[a] = period_[a] > 0 ? to : std::max(to, high);
+    // The interior may lie a turn away from the axis's own coordinates.
+    const double shift =
+        period_[a] > 0 ? period_[a] * std::round((from + to - low - high) / 2 / period_[a]) : 0;
+    low = std::min(low, std::max(from - shift, settled_.low[a]));
+    high = std::max(high, std::min(to - shift, settled_.high[a]));
   }
-  return interior_of(first, last);
+  return near;
+}
+
+bool Edges::includes(const Vicinity& vicinity, const Vec& settled) const {
+  for (int a = 0; a < 3; ++a) {
+    double x = settled[a];
+    if (period_[a] > 0) x -= period_[a] * std::floor((x - vicinity.low[a]) / period_[a]);
+    if (x < vicinity.low[a] || x > vicinity.high[a]) return false;
+  }
+  return true;
 }
 
 Edges::Interior Edges::interior_of(const Index& first_point, const Index& last_point) const {

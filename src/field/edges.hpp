@@ -25,7 +25,16 @@ class Edges {
   };
   Interior interior(BrickIndex brick) const;
 
+  // A brick, and so many `cells` beyond each face.
+  struct Vicinity {
+    Interior interior;  // as much of it as settle() has nothing to do in
+    Vec low, high;      // all of it, which may run over the end of a periodic axis
+  };
+  Vicinity vicinity(BrickIndex brick, const Vec& cells) const;
+  bool includes(const Vicinity& vicinity, const Vec& settled) const;
+
  private:
+  Index end_of(BrickIndex brick, int side) const;
   bool settle_at_edge(Vec& position) const;
   Interior interior_of(const Index& first, const Index& last) const;
 

@@ -17,6 +17,16 @@ using field::LaneMask;
 using job::Ending;
 using job::ParticleHeader;
 
+// How many cells into the halo a particle may go. The speed is only a guess, so some more is left.
+Vec leeway_of(const job::Job& job, const field::Bricks& bricks) {
+  Vec cells;
+  for (int a = 0; a < 3; ++a) {
+    const double reach = job.field.speed_max[a] * std::abs(job.timeline.dt);
+    cells[a] = std::fmax(bricks.shape().halo[a] - 1.25 * reach - 0.05, 0);
+  }
+  return cells;
+}
+
 // All that the steppers of one job share.
 struct Stage {
   job::SharedJob job;
@@ -25,6 +35,7 @@ struct Stage {
   field::Bricks bricks{job->field, job->plan.bricks};
   field::Edges edges{bricks};
   job::Windows windows{*job};
+  Vec leeway = leeway_of(*job, bricks);
 };
 
 // Moves every lane's clock on a step. Returns the lanes that have stopped, or reached their `until`.
@@ -162,8 +173,10 @@ class BatchStepper final : public Stepper {
 
   Result<std::uint64_t> step_until_empty() {
     Stint stint(visit_.time_limit);
-    const auto [low, high] = stage_.edges.interior(visit_.brick);
-    waiting_.begin(visit_.particles, {low, high});
+    interior_ = stage_.edges.interior(visit_.brick);
+    if (visit_.may_linger) vicinity_ = stage_.edges.vicinity(visit_.brick, stage_.leeway);
+    const auto [low, high] = visit_.may_linger ? vicinity_.interior : interior_;
+    waiting_.begin(visit_.particles, interior_);
     runner_.expect(waiting_.size());
 
     while (bunch_.size < batch_size_max && !waiting_.empty()) {
@@ -232,8 +245,9 @@ class BatchStepper final : public Stepper {
   }
 
   // After a step that, for the `due` lanes, may have ended at a record or at some edge. Those that are not
-  // `outside` are in the brick's interior. Often all lanes are due at once, so each pass takes them all: the
-  // physics is called once, and no bytes are read back just after they were written, which would stall.
+  // `outside` need no settling, and may stay until their window ends. Often all lanes are due at once, so
+  // each pass takes them all: the physics is called once, and no bytes are read back just after they were
+  // written, which would stall.
   Result<> attend(LaneMask due, LaneMask missing, LaneMask outside) {
     LaneMask recorded = 0, leaving = 0;
     for (const int lane : EachLane(due)) {
@@ -245,10 +259,11 @@ class BatchStepper final : public Stepper {
 
     Lanes<field::BrickIndex> bricks;
     for (const int lane : EachLane(due)) {
-      const bool goes_on = !goes_home(lane);
-      bricks[lane] = goes_on && outside >> lane & 1 ? stage_.bricks.containing(lane_of(bunch_.position, lane))
-                                                    : visit_.brick;
-      if (goes_on && bricks[lane] == visit_.brick && bunch_.step[lane] < window_end_) continue;
+      const bool goes_on = !goes_home(lane), in_window = bunch_.step[lane] < window_end_;
+      const bool may_have_left = in_window ? outside >> lane & 1 && !lingers(lane) : !is_in_interior(lane);
+      bricks[lane] =
+          goes_on && may_have_left ? stage_.bricks.containing(lane_of(bunch_.position, lane)) : visit_.brick;
+      if (goes_on && bricks[lane] == visit_.brick && in_window) continue;
       leaving |= LaneMask{1} << lane;
       clear_padding(lane);
     }
@@ -264,6 +279,18 @@ class BatchStepper final : public Stepper {
       TW_TRY(refill(lane));
     }
     return {};
+  }
+
+  bool lingers(int lane) const {
+    return visit_.may_linger && stage_.edges.includes(vicinity_, lane_of(bunch_.position, lane));
+  }
+
+  bool is_in_interior(int lane) const {
+    bool inside = true;
+    for (int a = 0; a < 3; ++a)
+      inside &=
+          (bunch_.position[a][lane] >= interior_.low[a]) & (bunch_.position[a][lane] <= interior_.high[a]);
+    return inside;
   }
 
   Result<> blame_position(int lane) {
@@ -389,6 +416,8 @@ class BatchStepper final : public Stepper {
   Bytes packed_;  // a place for each lane
 
   Visit visit_;
+  field::Edges::Interior interior_{};
+  field::Edges::Vicinity vicinity_{};
   LineUp waiting_;
   Outlet* outlet_ = nullptr;
   Step window_begin_ = 0, window_end_ = 0;

@@ -29,6 +29,9 @@ struct Visit {
   ByteView particles;
   // Particles still here after about this much time depart for the same brick.
   std::chrono::nanoseconds time_limit = std::chrono::nanoseconds::max();
+  // Until its window ends, a particle stays for as long as the halo should serve its next step. One that
+  // wanders along a face then does not hop to and fro, with the whole window waiting for it.
+  bool may_linger = false;
 };
 
 // For one thread at a time. If the physics throws, crashes, hangs, yields NaN or differs between

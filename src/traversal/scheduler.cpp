@@ -7,7 +7,12 @@ namespace tidewright::traversal {
 
 Scheduler::Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange,
                      Fetcher& fetcher)
-    : kit_(kit), cache_(cache), exchange_(exchange), fetcher_(fetcher), brick_ns_(kit.bricks.count()) {}
+    : kit_(kit),
+      cache_(cache),
+      exchange_(exchange),
+      fetcher_(fetcher),
+      brick_ns_(kit.bricks.count()),
+      strayed_from_(kit.bricks.count()) {}
 
 std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   std::map<std::uint32_t, std::uint32_t> oldest;
@@ -78,7 +83,7 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
                visit_ns(key.brick);
     if (kit_.from_files()) fetcher_.read_ahead(key, frontier_.at(key.member));
     being_stepped_.insert(key);
-    visits.push_back({key, std::move(particles), std::move(pins)});
+    visits.push_back({key, std::move(particles), std::move(pins), !strayed_from_[key.brick]});
   }
   candidates_.clear();
   return visits;
@@ -113,6 +118,7 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   for (const Work::Visit& visit : work.visits) {
     being_stepped_.erase(being_stepped_.find(visit.queue));
     steps += visit.steps;
+    if (visit.strayed) strayed_from_[visit.queue.brick] = true;
   }
   if (work.error) {
     for (std::size_t index = 0; index < work.visits.size(); ++index) {

@@ -67,6 +67,7 @@ class Scheduler {
   std::vector<Queues::Map::iterator> candidates_;
   std::optional<QueueKey> unfinished_;  // the last visit took only part of it, and its bricks are warm
   std::vector<float> brick_ns_;
+  std::vector<bool> strayed_from_;  // by brick: a step has read beyond its halo, so none can be spared
   double typical_ns_ = 1000, particles_timed_ = 0;
   double backlog_ns_ = 0;
   bool holding_back_ = false;

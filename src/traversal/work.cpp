@@ -22,7 +22,8 @@ Task::Effort Work::run() {
     Visit& visit = visits[current_];
     const auto [window, member, brick] = visit.queue;
     const auto steps = bench->stepper->advance(
-        {member, window, brick, visit.particles.joined(bench->joined), visit_time_max}, *this, *this);
+        {member, window, brick, visit.particles.joined(bench->joined), visit_time_max, visit.may_linger},
+        *this, *this);
     if (!steps) error = steps.error();
     visit.steps = steps.value_or(0);
     effort.steps += visit.steps;
@@ -44,6 +45,7 @@ void Work::arrive(ByteView particle) {
 }
 
 Result<field::BrickValues> Work::get(field::BrickKey key) {
+  visits[current_].strayed |= key.brick != visits[current_].queue.brick;
   const Pins& pins = visits[current_].pins;
   const auto pinned = pins.find(key);
   const auto slot = pinned != pins.end() ? pinned->second : cache_.claim(kit->id, key);

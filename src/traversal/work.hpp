@@ -48,6 +48,8 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
     QueueKey queue;
     Pile particles;
     Pins pins;
+    bool may_linger = false;  // as in physics::Visit
+    bool strayed = false;     // it read another brick
     std::uint64_t steps = 0;
   };
 
