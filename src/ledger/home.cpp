@@ -19,7 +19,7 @@ constexpr int short_leg_deliveries = 10;
 }  // namespace
 
 Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
-           store::Checkpoint checkpoint, Bytes& released, Instant now)
+           store::Checkpoint checkpoint, Bytes& released, Instant now, std::size_t open_legs)
     : job_(job),
       next_(first),
       end_leg_(end_leg),
@@ -31,7 +31,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       last_closed_(now) {
   TW_CHECK(checkpoint.particles.size() == range_.size() * job.particle_bytes() && first.leg < end_leg);
   open_leg(std::make_shared<const Bytes>(std::move(checkpoint.particles)), now);
-  while (legs_.size() < open_legs_max && next_.leg < end_leg_) open_leg(legs_.back().leg.ends(), now);
+  while (legs_.size() < open_legs && next_.leg < end_leg_) open_leg(legs_.back().leg.ends(), now);
   for (std::size_t i = 0; i < range_.size(); ++i) move_on(i, legs_.front().leg.at_start(i), first.leg, now);
   legs_.front().exposed = first.leg > 0;  // it takes over, most likely just after a failure
 }

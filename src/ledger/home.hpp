@@ -26,7 +26,8 @@ class Home {
   // Traces legs [first.leg, end_leg). Particles to be stepped are appended to `released`, which
   // holds at most a few copies of each. The job and `released` must outlive the home.
   Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
-       store::Checkpoint checkpoint, Bytes& released, platform::Instant now);
+       store::Checkpoint checkpoint, Bytes& released, platform::Instant now,
+       std::size_t open_legs = open_legs_max);
 
   void expect_arrival(const job::ParticleHeader& particle);  // only warms the processor's cache
   // Both fail if the result differs from an earlier copy.

@@ -13,8 +13,14 @@ constexpr std::size_t unstored_bytes_max = 16 * MiB;
 
 }  // namespace
 
-Ledger::Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self)
-    : platform_(platform), keeper_(keeper), id_(id), job_(job), self_(self) {}
+Ledger::Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self,
+               bool short_of_memory)
+    : platform_(platform),
+      keeper_(keeper),
+      id_(id),
+      job_(job),
+      self_(self),
+      open_legs_(Home::open_legs_max - (short_of_memory ? 1 : 0)) {}
 
 void Ledger::trace(TraceOrder order) {
   const std::uint32_t number = order.shard;
@@ -96,8 +102,9 @@ void Ledger::take_seeded(std::uint32_t shard, Bytes particles) {
 
 void Ledger::begin(Shard& shard, store::Checkpoint checkpoint) {
   const TraceOrder& order = shard.order;
-  shard.home = std::make_unique<Home>(job_, store::ChunkKey{id_, order.shard, order.first_leg}, order.end_leg,
-                                      self_, std::move(checkpoint), released_, platform_.clock.now());
+  shard.home =
+      std::make_unique<Home>(job_, store::ChunkKey{id_, order.shard, order.first_leg}, order.end_leg, self_,
+                             std::move(checkpoint), released_, platform_.clock.now(), open_legs_);
   if (job_.physics.builtin.empty() && order.first_leg == 0 && order.shard < audited_shards)
     shard.home->audit();
   closable_.insert(order.shard);
@@ -164,17 +171,19 @@ void Ledger::take_arrivals(ByteView particles) {
 }
 
 std::optional<Ledger::Sealing> Ledger::next_sealing() {
-  while (!closable_.empty() && unstored_bytes_ < unstored_bytes_max) {
+  while (!closable_.empty() && unstored_bytes_ + sealing_bytes_ < unstored_bytes_max) {
     const std::uint32_t number = closable_.extract(closable_.begin()).value();
     const Shard& shard = shards_.at(number);
     if (shard.unstored_bytes > 0 && unstored_bytes_ > unstored_bytes_wanted) continue;
-    if (shard.home->can_close())
-      return Sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
+    if (!shard.home->can_close()) continue;
+    sealing_bytes_ += Leg::memory_bytes(job_, number);
+    return Sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
   }
   return std::nullopt;
 }
 
 void Ledger::take_sealed(Sealing sealing) {
+  sealing_bytes_ -= Leg::memory_bytes(job_, sealing.shard);
   if (!sealing.chunk) return note(tl::unexpected(sealing.chunk.error()));
   if (failure_ || sealing.admitted.expired()) return;
   const std::uint32_t number = sealing.shard, leg = sealing.closed.leg.number();

@@ -28,8 +28,10 @@ class Ledger {
     void run() { chunk = closed.leg.seal(closed.tally); }  // on any thread
   };
 
-  // The job must outlive the ledger.
-  Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self);
+  // The job must outlive the ledger. If it is `short_of_memory`, homes keep one leg fewer open: when the
+  // disks lag, all the open legs fill up.
+  Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self,
+         bool short_of_memory);
 
   // Of all the job's homes together. `admit` allows for more, in case legs and disks fall behind.
   static std::size_t usual_memory_bytes(const job::Job& job) {
@@ -91,6 +93,7 @@ class Ledger {
   JobId id_;
   const job::Job& job_;
   NodeId self_;
+  std::size_t open_legs_;
   std::map<std::uint32_t, Shard> shards_;
   // Spares most results a search of `shards_`.
   struct RecentHome {
@@ -104,7 +107,7 @@ class Ledger {
   } recent_member_;
   std::deque<std::uint32_t> waiting_, unseeded_;
   std::set<std::uint32_t> closable_;  // shards that may have a complete leg
-  std::size_t memory_bytes_ = 0, unstored_bytes_ = 0;
+  std::size_t memory_bytes_ = 0, unstored_bytes_ = 0, sealing_bytes_ = 0;
   bool in_waves_ = false;
   Bytes released_;
   std::optional<Error> failure_;

@@ -67,6 +67,7 @@ void Threads::serve(Lock& lock) {
     lock.unlock();
     node_.finish(std::move(task), took);
     lock.lock();
+    --out_;
     // When legs end, a turn lasts longer than a task, and the other threads would run out meanwhile.
     if (ready_.size() < count_ / 2) make_ready(lock, count_ - 1);
   }
@@ -82,11 +83,13 @@ void Threads::serve(Lock& lock) {
 }
 
 void Threads::make_ready(Lock& lock, std::size_t tasks) {
-  for (std::size_t wanted = tasks - std::min(tasks, ready_.size()); wanted > 0; --wanted) {
+  for (std::size_t wanted = tasks - std::min(tasks, ready_.size());
+       wanted > 0 && out_ < 2 * count_ + count_ / 2; --wanted) {
     lock.unlock();
     TaskPointer task = node_.next_task();
     lock.lock();
     if (!task) break;
+    ++out_;
     ready_.push_back(std::move(task));
     idle_.notify_one();
   }

@@ -44,6 +44,7 @@ class Threads {
   // A thread that finds the baton taken leaves its task here and takes another, rather than wait.
   std::deque<TaskPointer> ready_;
   std::vector<std::pair<TaskPointer, platform::Duration>> finished_;
+  std::size_t out_ = 0;       // ready, running or finished. Each holds memory, so they are bounded together.
   bool baton_taken_ = false;  // it is the right to run the loop and to call the node
   bool asleep_in_loop_ = false;
   std::uint64_t turns_ = 0;

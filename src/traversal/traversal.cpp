@@ -5,7 +5,8 @@ namespace {
 
 using job::ParticleHeader;
 
-constexpr std::size_t letter_body_bytes = 64 * KiB;  // or one item, if that is larger
+constexpr std::size_t letter_body_bytes = 64 * KiB;        // or one item, if that is larger
+constexpr std::size_t released_room_bytes_kept = 8 * MiB;  // seeding takes far more than is needed again
 constexpr int sighting_batch_delays = 12;
 constexpr int release_batch_delays = 3;
 constexpr double shedding_rounds = 5;  // of backlog
@@ -25,7 +26,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
     : around_(around),
       kit_(std::move(kit)),
       self_(self),
-      ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
+      ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self, around.homes_excess_bytes > 0),
       placement_(kit_->bricks, kit_->job->trajectories(), kit_->job->plan.crew_size, around.exchange),
       fetcher_(*kit_, around.cache, around.files, around.platform.clock),
       scheduler_(*kit_, around.cache, around.exchange, fetcher_) {
@@ -171,6 +172,7 @@ void Traversal::send_out_released() {
     for (auto& [member, bins] : by_member)
       for (Bins::Bin& bin : bins) dispatch(member, bin, std::nullopt);
   }
+  if (released.empty() && released.capacity() > released_room_bytes_kept) released = Bytes();
 }
 
 void Traversal::dispatch(std::uint32_t member, Bins::Bin& bin, std::optional<field::BrickIndex> from) {

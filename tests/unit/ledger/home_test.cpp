@@ -108,6 +108,16 @@ TEST_F(OneShard, ARecordOfAParticleBeyondTheShardFillsNoPlace) {
   EXPECT_FALSE(home.can_close());
 }
 
+TEST_F(OneShard, WithTwoOpenLegsParticlesWaitForTheFirstToBeClosed) {
+  std::destroy_at(&home);
+  std::construct_at(&home, job, store::ChunkKey{7, 0, 0}, 3, 5, seeds(), released, now, 2);
+  for (const ParticleHeader& particle : take_released()) trace_first_leg(particle);
+  for (const ParticleHeader& particle : take_released()) ASSERT_TRUE(arrive(particle, 20));
+  EXPECT_TRUE(released.empty());
+  ASSERT_TRUE(seal());
+  EXPECT_EQ(take_released().size(), 2U);
+}
+
 TEST_F(OneShard, ASecondCopyOfAParticleGoesNoFurther) {
   trace_first_leg(out[0]);
   trace_first_leg(out[0]);
