@@ -86,6 +86,7 @@ Edges::Vicinity Edges::vicinity(BrickIndex brick, const Vec& cells) const {
                  to = coordinate_at(ruler, last[a] + cells[a]);
     near.low[a] = period_[a] > 0 ? from : std::min(from, low);
     near.high[a] = period_[a] > 0 ? to : std::max(to, high);
+    if (high < settled_.low[a] || low > settled_.high[a]) continue;  // on the other side of the date line
     // The interior may lie a turn away from the axis's own coordinates.
     const double shift =
         period_[a] > 0 ? period_[a] * std::round((from + to - low - high) / 2 / period_[a]) : 0;

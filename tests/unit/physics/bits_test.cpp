@@ -58,6 +58,26 @@ TEST(Bits, OfACrowdNearAPole) {
       }
 }
 
+// The wind swings them across faces, the grid's seam and the date line, by a fraction of a cell.
+TEST(Bits, OfParticlesThatLingerInTheHaloWithoutAHopOrAnotherBrick) {
+  Case test = gridded({even_axis(0, 11.25, 32, 360), even_axis(-80, 10, 17), even_axis(0, 1, 17)},
+                      {0, 1e5, 2e5}, {0, 1e4, 20, 5}, [](const Vec&, double t) {
+                        const double swing = t == 1e5 ? -1 : 1;
+                        return std::array<double, 4>{10 * swing, 10 * swing, 1e-5 * swing, 0};
+                      });
+  test.job().field.radius = 6.4e6;
+  test.job().field.speed_max = {1e-5, 1e-5, 1e-5};
+  test.job().plan.leg_steps = 20;
+  test.start_at({{-0.1, -0.1, 7.99}, {89.9, 20, 3}, {179.9, -0.1, 3}, {-90.1, 20, 7.99}});
+  const Outcome hopping = trace(test);
+  test.may_linger = true;
+  const Outcome lingering = trace(test);
+  EXPECT_TRUE(lingering == hopping);
+  EXPECT_EQ(hopping.hops_within_windows, 4);  // each comes back just as the first window ends
+  EXPECT_EQ(lingering.hops_within_windows, 0);
+  EXPECT_EQ(lingering.reads_of_other_bricks, 0);
+}
+
 TEST(Bits, WithTwoComponents) {
   Case test = awkward_sphere(even_axis(-180, 10, 36, 360), even_axis(-85, 10, 18));
   test.job().field.wind_components = 2;

@@ -16,6 +16,7 @@ class Provider final : public field::BrickProvider {
   Provider(const field::Bricks& bricks, Formula formula) : bricks_(bricks), formula_(std::move(formula)) {}
 
   Result<field::BrickValues> get(field::BrickKey key) override {
+    reads_of_others += key.brick != visited ? 1 : 0;
     auto& values = made_[key];
     if (!values) {
       values = std::make_shared<float[]>(bricks_.floats_max());
@@ -23,6 +24,9 @@ class Provider final : public field::BrickProvider {
     }
     return field::BrickValues(values, values.get());
   }
+
+  field::BrickIndex visited = 0;
+  std::uint64_t reads_of_others = 0;
 
  private:
   void fill(field::BrickKey key, float* values) const {
@@ -60,7 +64,12 @@ struct Collector final : Outlet {
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override {
     const auto header = load<job::ParticleHeader>(particle.data());
     EXPECT_EQ(window, windows.containing(header.step));
-    EXPECT_EQ(brick, bricks.containing(header.position));
+    const bool put_off_while_lingering = visit.may_linger && window == visit.window && brick == visit.brick &&
+                                         visit.time_limit != std::chrono::nanoseconds::max();
+    if (!put_off_while_lingering) {
+      EXPECT_EQ(brick, bricks.containing(header.position));
+    }
+    outcome.hops_within_windows += window == visit.window && !visit.particles.empty() ? 1 : 0;
     append(waiting[{header.trajectory / job.seeding.count, window, brick}], particle);
   }
   void arrive(ByteView particle) override {
@@ -83,6 +92,7 @@ struct Collector final : Outlet {
   const field::Bricks& bricks;
   const job::Windows windows{job};
   std::map<std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>, Bytes> waiting;
+  Visit visit;  // the one being made
   Outcome outcome;
 };
 
@@ -178,12 +188,14 @@ Result<Outcome> try_trace(Case test) {
     for (ByteView rest = taken.mapped(); !rest.empty();) {
       const ByteView some = rest.first(std::min(rest.size(), test.visit_size_max * bytes));
       rest = rest.subspan(some.size());
-      const auto steps =
-          stepper->advance({member, window, brick, some, test.time_limit}, provider, collector);
+      collector.visit = {member, window, brick, some, test.time_limit, test.may_linger};
+      provider.visited = brick;
+      const auto steps = stepper->advance(collector.visit, provider, collector);
       TW_TRY(steps);
       collector.outcome.steps += *steps;
     }
   }
+  collector.outcome.reads_of_other_bricks = provider.reads_of_others;
   return std::move(collector.outcome);
 }
 
@@ -216,8 +228,12 @@ void expect_same_bits_however_traced(const Case& test) {
       other.job().plan.leg_steps = std::array{1000, 13, 1, 50}[i];
       other.visit_size_max = std::array{1000, 21, 1000, 1}[i];
       other.time_limit = i == 1 ? std::chrono::nanoseconds(0) : std::chrono::nanoseconds::max();
+      other.may_linger = false;
       EXPECT_TRUE(trace(other) == expected)
           << "with instruction set " << static_cast<int>(set) << " and plan " << i;
+      if (set != field::InstructionSet::avx2) continue;
+      other.may_linger = true;
+      EXPECT_TRUE(trace(other) == expected) << "lingering, with plan " << i;
     }
   }
 }

@@ -20,6 +20,7 @@ struct Case {
   field::InstructionSet set = field::best_instruction_set();
   std::size_t visit_size_max = 1000;
   std::chrono::nanoseconds time_limit = std::chrono::nanoseconds::max();
+  bool may_linger = false;
 
   job::Job& job() { return submission.job; }
   void start_at(const std::vector<Vec>& positions);
@@ -38,13 +39,17 @@ struct Outcome {
   std::vector<job::Track> tracks;
   std::vector<Bytes> last_forms;  // each particle as it arrived at its end
   std::uint64_t steps = 0;
+  // These depend on the plan, and are not compared.
+  std::uint64_t hops_within_windows = 0, reads_of_other_bricks = 0;
 
   // A record of doubles.
   std::vector<double> row(std::size_t trajectory, std::size_t record) const;
   std::vector<double> last(std::size_t trajectory) const {
     return row(trajectory, tracks[trajectory].steps.size() - 1);
   }
-  bool operator==(const Outcome&) const = default;
+  bool operator==(const Outcome& other) const {
+    return tracks == other.tracks && last_forms == other.last_forms && steps == other.steps;
+  }
 };
 
 Result<Outcome> try_trace(Case test);
