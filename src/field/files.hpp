@@ -58,6 +58,7 @@ struct Files {
   };
   std::vector<Member> members;
   std::vector<Layout> layouts;
+  bool compressed = false;  // any of them. Only the plan asks, so it is not sent
 
   const Stretch& stretch(std::uint32_t member, std::uint32_t variable, std::uint32_t snapshot) const;
   std::uint32_t slab_snapshots_max() const;

@@ -27,6 +27,10 @@ def ensemble(folder, options):
     ]
 
 
+def bytes_read(cluster):
+    return sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in cluster.pids())
+
+
 @pytest.fixture(scope="module")
 def marrowfield(tmp_path_factory):
     options = "--interval-h 3 --compress --chunk 2 5 20 32 --snapshots-per-file 5"
@@ -63,14 +67,23 @@ def test_a_reader_is_lost_as_the_job_starts(start_cluster, marrowfield, harm):
 def test_the_cluster_reads_the_files_about_once(start_cluster, tmp_path, storage):
     job = ensemble(tmp_path, f"--shape 16 181 360 --interval-h 12 {storage}")
     cluster = start_cluster(9, field_memory="128MiB")
-
-    def bytes_read():
-        return sum(int(Path(f"/proc/{pid}/io").read_text().split()[1]) for pid in cluster.pids())
-
-    before = bytes_read()
+    before = bytes_read(cluster)
     cluster.trace(*job)
     size = sum(path.stat().st_size for path in tmp_path.glob("winds/*/*.nc"))
-    assert 0.9 < (bytes_read() - before) / size < 1.3
+    assert 0.9 < (bytes_read(cluster) - before) / size < 1.3
+    shutil.rmtree(tmp_path / "winds")
+
+
+@pytest.mark.parametrize("storage", ["", "--format NETCDF3_64BIT_OFFSET"])
+def test_with_little_memory_only_the_rows_near_particles_are_read(start_cluster, tmp_path, storage):
+    job = ensemble(tmp_path, f"--shape 8 361 720 --interval-h 36 {storage}")
+    job += ["--set=particles.region=[[-180, 180], [70, 71], [200, 950]]"]
+    cluster = start_cluster(3, field_memory="96MiB")
+
+    before = bytes_read(cluster)
+    assert cluster.wait(cluster.submit(*job))["digest"] == Reference(*job).digest
+    size = sum(path.stat().st_size for path in tmp_path.glob("winds/*/*.nc"))
+    assert (bytes_read(cluster) - before) / size < 0.6
     shutil.rmtree(tmp_path / "winds")
 
 

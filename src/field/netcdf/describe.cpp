@@ -170,6 +170,7 @@ class Describer {
           fmt::format("its units are \"{}\", but \"{}\" in {}; correct them under [field.units]", found.units,
                       firsts_[v]->units, firsts_[v]->path));
     layout.to_common_units = *factor;
+    field_.files.compressed |= found.compressed;
     std::vector<Layout>& layouts = field_.files.layouts;
     const auto number = static_cast<std::uint32_t>(std::ranges::find(layouts, layout) - layouts.begin());
     if (number == layouts.size()) layouts.push_back(layout);

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <functional>
 #include <numeric>
+#include <utility>
 
 #include "base/arithmetic.hpp"
 
@@ -11,6 +12,8 @@ namespace {
 
 // Large enough to pay for opening the file, and small enough to deal a snapshot evenly to a few nodes.
 constexpr std::size_t slab_values_wanted = 2400 * KiB / sizeof(float);
+// HDF5 reads no less than this at a time.
+constexpr std::size_t range_values_min = 64 * KiB / sizeof(float);
 // A variable without levels is the same at all of them.
 constexpr std::int32_t every_level = 1 << 30;
 
@@ -50,6 +53,20 @@ Layout choose_layout(const Array& array, std::array<std::int8_t, 4> dimension) {
   }
   if (time >= 0) layout.slab_snapshots = static_cast<std::uint32_t>(shape[time]);
   return layout;
+}
+
+void cut_into_bands(Description& field) {
+  if (field.files.compressed) return;
+  const auto points = [&](int a) { return field.axes[a].points.size(); };
+  const std::size_t rows = std::min(divide_up(range_values_min, points(0)), points(1));
+  const std::size_t levels =
+      even_share(points(2), std::max<std::size_t>(2 * slab_values_wanted / (rows * points(0)), 1));
+  for (Layout& layout : field.files.layouts) {
+    const auto [x, y, z, time] = layout.dimension;
+    if (z < 0 || y < z || x < y || std::cmp_less(layout.slab[0], points(0))) continue;
+    layout.slab[1] = static_cast<std::int32_t>(rows);
+    layout.slab[2] = static_cast<std::int32_t>(levels);
+  }
 }
 
 }  // namespace tidewright::field::netcdf

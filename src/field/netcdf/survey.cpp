@@ -62,6 +62,7 @@ class Surveyor {
                        : meaning.starts_with("downward_") ? "down"
                                                           : boost::to_lower_copy(array_.text("positive"));
     survey_.layout = choose_layout(array_, dimension_);
+    survey_.compressed = array_.filtered();
     return std::move(survey_);
   }
 

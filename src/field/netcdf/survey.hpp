@@ -23,9 +23,12 @@ struct Survey {
   Calendar calendar = Calendar::standard;
   std::vector<double> times;  // seconds since 1970, in the file's order
   Layout layout;
+  bool compressed = false;
 
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const;
-  void serialize(auto& archive) { archive(path, name, units, positive, axes, calendar, times, layout); }
+  void serialize(auto& archive) {
+    archive(path, name, units, positive, axes, calendar, times, layout, compressed);
+  }
 };
 
 // Refuses, by name, the kinds of grid that we cannot trace on.
