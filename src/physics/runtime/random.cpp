@@ -88,8 +88,12 @@ struct Product {
 
 // Boost's ziggurat takes 97 numbers in 100 from one word, in this way. Called for those, it is twice as slow.
 double Random::normal() {
-  if (bunch_) *this = bunch_->random(lane_);
-  if (drawn_ == made_) refill();
+  // Every call is the last thing done, so that the common case saves no registers.
+  const auto after_refill = [](Random& random) __attribute__((noinline)) {
+    random.refill();
+    return random.normal();
+  };
+  if (drawn_ == made_) return after_refill(*this);
   const std::uint64_t word = words_[drawn_ % 4], layer = word >> 1 & 127;
   const double* const widths = boost::random::detail::normal_table<double>::table_x;
   const double x = static_cast<double>(word >> 8 & ~std::uint64_t{8}) * 0x1p-56 * widths[layer];
