@@ -109,14 +109,18 @@ class Elf {
   Elf64_Ehdr header_;
 };
 
-void thaw_at_exit(std::span<std::byte> pages) {
-  using Pages = std::span<std::byte>;
+void close_at_exit(void* handle, std::span<std::byte> globals) {
+  struct Frozen {
+    void* handle;
+    std::span<std::byte> globals;
+  };
   on_exit(
       [](int, void* kept) {
-        const std::unique_ptr<Pages> frozen(static_cast<Pages*>(kept));
-        mprotect(frozen->data(), frozen->size(), PROT_READ | PROT_WRITE);
+        const std::unique_ptr<Frozen> frozen(static_cast<Frozen*>(kept));
+        if (mprotect(frozen->globals.data(), frozen->globals.size(), PROT_READ | PROT_WRITE) == 0)
+          dlclose(frozen->handle);
       },
-      new Pages(pages));
+      new Frozen{handle, globals});
 }
 
 }  // namespace
@@ -179,9 +183,9 @@ bool Library::place_thread_locals(const ThreadLocalPlaces& places) {
 }
 
 Library::~Library() {
-  // Closing it writes to its globals. If they cannot be thawed, it stays until the process closes it.
+  // Closing it writes to its globals. If they cannot be thawed, that must wait.
   if (is_frozen_ && !set_heap_mode(HeapMode::whole)) {
-    thaw_at_exit(globals_);
+    close_at_exit(handle_, globals_);
     return;
   }
   if (handle_) {
