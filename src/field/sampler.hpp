@@ -52,8 +52,13 @@ class Sampler {
   bool try_advect(const Scheme& scheme, Vec& position, double time, double dt) {
     return kernels_.advect_one(focus_, scheme, position, time, dt);
   }
-  float try_scalar(std::size_t variable, const Vec& position, double time) const {  // or NaN
+  // What these leave undone is not finite.
+  float try_scalar(std::size_t variable, const Vec& position, double time) const {
     return kernels_.scalar_of_one(focus_, variable, position, time);
+  }
+  void try_scalar(std::size_t variable, int count, const Vecs& at, const Lanes<double>& times,
+                  Lanes<double>& values) {
+    kernels_.scalar(focus_, variable, count, at, times, values);
   }
   // These return the lanes left undone.
   LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {

@@ -24,22 +24,29 @@ void FieldView::for_batch_steps(const detail::Bunch& bunch) {
   use_ = Use::batch_steps;
   bunch_ = &bunch;
   missing_ = 0;
+  scalars_.forget();
 }
 
 void FieldView::for_single_steps(const detail::Bunch& bunch, double dt) {
   use_ = Use::single_steps;
   lookahead_.begin(bunch, dt);
+  scalars_.begin(bunch, cue.lane, dt);
 }
 
 void FieldView::for_turns(detail::Round& round) {
   use_ = Use::single_steps;
   lookahead_.forget();
+  scalars_.forget();
   cue.turn.round = &round;
 }
 
-void FieldView::for_records() {
+void FieldView::for_records(const detail::Bunch& bunch, field::LaneMask lanes, const int& lane) {
   use_ = Use::records;
   lookahead_.forget();
+  if (3 * std::popcount(lanes) > bunch.size)
+    scalars_.begin(bunch, lane, 0);
+  else
+    scalars_.forget();
 }
 
 [[gnu::noinline]] Vec FieldView::read(const Vec& position, double time, auto sample) const {
@@ -110,7 +117,15 @@ void FieldView::advect(detail::Question named, Vecs& positions, const Lanes<doub
 }
 
 double FieldView::scalar(std::string_view name, const Vec& position, double time) const {
+  const double* guessed = scalars_.find(name, position, time);
+  if (guessed && std::isfinite(*guessed)) return *guessed;
+  return work_out_scalar(name, position, time, guessed != nullptr);
+}
+
+[[gnu::noinline]] double FieldView::work_out_scalar(std::string_view name, const Vec& position, double time,
+                                                    bool was_guessed) const {
   const std::size_t variable = variable_named(name);
+  if (!was_guessed) scalars_.consider(variable, position, time, lookahead_.last_given());
   if (const float value = sampler_.try_scalar(variable, position, time); std::isfinite(value)) return value;
   return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
 }

@@ -15,13 +15,15 @@ class FieldView final : public Field {
         field_(field),
         sampler_(sampler),
         complaint_(complaint),
-        lookahead_(sampler, cue) {}
+        lookahead_(sampler, cue),
+        scalars_(field, sampler) {}
 
   // What the coming calls are for.
   void for_batch_steps(const detail::Bunch& bunch);
   void for_single_steps(const detail::Bunch& bunch, double dt);
   void for_turns(detail::Round& round);
-  void for_records();
+  void for_records(const detail::Bunch& bunch, field::LaneMask lanes,
+                   const int& lane);  // which is set for each
   std::uint64_t surprises() const { return lookahead_.surprises(); }
   // Lanes for which a whole-batch read met a fill value. Any other read raises a complaint instead.
   field::LaneMask missing() const { return missing_; }
@@ -44,6 +46,7 @@ class FieldView final : public Field {
   Vec work_out(detail::Question question, double x, double y, double z, double time,
                double dt) const override;
   Vec moved_on_sphere(double x, double y, double z, double east, double north, double up) const override;
+  double work_out_scalar(std::string_view name, const Vec& position, double time, bool was_guessed) const;
   Vec read(const Vec& position, double time, auto sample) const;
   void read_undone(field::LaneMask undone, const Vecs& positions, const Lanes<double>& times, Vecs& results,
                    auto sample) const;
@@ -61,6 +64,7 @@ class FieldView final : public Field {
   const detail::Bunch* bunch_ = nullptr;
   mutable field::LaneMask missing_ = 0;
   mutable Lookahead lookahead_;
+  mutable ScalarLookahead scalars_;
   alignas(64) mutable Vecs results_{};
 };
 

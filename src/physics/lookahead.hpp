@@ -10,6 +10,7 @@
 
 #include "field/sampler.hpp"
 #include "physics/bunch.hpp"
+#include "physics/same_name.hpp"
 
 namespace tidewright::physics {
 
@@ -25,6 +26,8 @@ class Lookahead {
   void consider(detail::Question question, const Vec& position, double time, double dt);
   // How many questions have come with arguments that could not be guessed.
   std::uint64_t surprises() const { return surprises_; }
+  // The last answers that the current particle was given, if there are any.
+  const detail::Answers* last_given() const { return cue_.next == cue_.first ? nullptr : cue_.next - 1; }
 
  private:
   static constexpr int questions_max = 8;
@@ -41,6 +44,41 @@ class Lookahead {
   std::array<detail::Answers, questions_max + 1> answers_{};  // those from `answered_` on know nothing
   int answered_ = 0;
   int origin_ = 0;  // the last whose arguments were not a stage, and from which stages look ahead
+};
+
+// The same for scalars. Most are read where the particle is, or where a scheme has just taken it.
+class ScalarLookahead {
+ public:
+  ScalarLookahead(const field::Description& field, field::Sampler& sampler)
+      : field_(field), sampler_(sampler) {}
+
+  // `lane` will say which particle asks. The time is guessed to be its own, or `dt` later.
+  void begin(const detail::Bunch& bunch, const int& lane, double dt) {
+    bunch_ = &bunch, lane_ = &lane, dt_ = dt, answered_ = 0;
+  }
+  void forget() { bunch_ = nullptr, answered_ = 0; }
+  // Null, if it was not guessed. Not finite, if the kernels left it undone.
+  const double* find(std::string_view name, const Vec& position, double time) const {
+    for (int i = 0; i < answered_; ++i) {
+      if (same_name(names_[i], name) && answers_[i].has(*lane_, detail::Question::wind, position, time, 0))
+        return &answers_[i].values[0][*lane_];
+    }
+    return nullptr;
+  }
+  // For one that was not found. If the others may ask the like, works it out for them all.
+  void consider(std::size_t variable, const Vec& position, double time, const detail::Answers* last_given);
+
+ private:
+  static constexpr int questions_max = 6;
+
+  const field::Description& field_;
+  field::Sampler& sampler_;
+  const detail::Bunch* bunch_ = nullptr;
+  const int* lane_ = nullptr;
+  double dt_ = 0;
+  int answered_ = 0;
+  std::array<std::string_view, questions_max> names_;
+  std::array<detail::Answers, questions_max> answers_{};  // each as the first component of a wind
 };
 
 }  // namespace tidewright::physics

@@ -126,7 +126,7 @@ Result<> Runner::seed(Bunch& bunch) {
 }
 
 Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
-  field_.for_records();
+  field_.for_records(bunch, lanes, recording_);
   const auto write = [&](LaneMask rest) {
     return call(recording_, [&] {
       for (writer_.clear(); rest != 0 && !complaint_.raised(); rest &= rest - 1) {

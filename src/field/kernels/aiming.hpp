@@ -82,6 +82,33 @@ void keep_within(const std::array<double, 2>& latitudes, const Vecs& at, int lan
     places.astray |= where(polar);
 }
 
+// Locates `width` lanes along every axis. Writes their parts along y and z, and returns those along x.
+template <bool is_simple, bool has_levels>
+Floats locate_all(Focus& focus, const Vecs& at, int lane, unsigned live,
+                  const std::array<double, 2>& latitudes, std::array<Lanes<float>, 3>& parts,
+                  Places& places) {
+  if (!is_simple && focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
+  const Floats x = locate<is_simple, 0>(focus, at, lane, live, places);
+  write(&parts[1][lane], locate<is_simple, 1>(focus, at, lane, live, places));
+  if constexpr (has_levels) {
+    write(&parts[2][lane], locate<is_simple, 2>(focus, at, lane, live, places));
+  } else {
+    const auto numbers = [&](int i) { return at_most(read<Doubles>(&at[2][i]), read<Doubles>(&at[2][i])); };
+    places.astray |= where(~(numbers(lane) | numbers(lane + doubles) << doubles));
+  }
+  return x;
+}
+
+// The weights of the later snapshot, for `width` lanes.
+Floats weigh(const Focus& focus, const Lanes<double>& times, double ahead, int lane, Places& places) {
+  const auto weight_of = [&](int i) {
+    return (read<Doubles>(&times[i]) + ahead - focus.earlier_time) * focus.per_duration;
+  };
+  const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
+  places.astray |= Words(~((weight >= -time_weight_slack) & (weight <= 1 + time_weight_slack)));
+  return weight;
+}
+
 // Aims the stencils at `at`, and at `times` + `ahead`; or at their last times, if `times` is null.
 // On a sphere, lanes beyond `latitudes` are left undone. Returns the lanes whose cells must be loaded.
 template <bool is_simple, bool has_levels>
@@ -93,23 +120,12 @@ LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times
   for (int lane = 0; lane < count; lane += width) {
     const unsigned live = all_live >> lane & all_lanes;
     Places places;
-    if (!is_simple && focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
-    const Floats x = locate<is_simple, 0>(focus, at, lane, live, places);
-    write(&stencils.parts[1][lane], locate<is_simple, 1>(focus, at, lane, live, places));
-    if constexpr (has_levels) {
-      write(&stencils.parts[2][lane], locate<is_simple, 2>(focus, at, lane, live, places));
-    } else {
-      const auto numbers = [&](int i) { return at_most(read<Doubles>(&at[2][i]), read<Doubles>(&at[2][i])); };
-      places.astray |= where(~(numbers(lane) | numbers(lane + doubles) << doubles));
-    }
+    const Floats x =
+        locate_all<is_simple, has_levels>(focus, at, lane, live, latitudes, stencils.parts, places);
     Words change = places.offset ^ read<Words>(&stencils.offsets[lane]);
     write(&stencils.offsets[lane], places.offset);
     if (times) {
-      const auto weight_of = [&](int i) {
-        return (read<Doubles>(&(*times)[i]) + ahead - focus.earlier_time) * focus.per_duration;
-      };
-      const Floats weight = narrowed(weight_of(lane), weight_of(lane + doubles));
-      places.astray |= Words(~((weight >= -time_weight_slack) & (weight <= 1 + time_weight_slack)));
+      const Floats weight = weigh(focus, *times, ahead, lane, places);
       change |= Words(weight) ^ read<Words>(&stencils.later_weights[lane]);
       write(&stencils.later_weights[lane], live == all_lanes ? Words(weight) : Words(weight) | where(~live));
     }

@@ -29,6 +29,8 @@ const Kernels plain_kernels = {
     .wind = [](Focus&, int count, const Vecs&, const Lanes<double>&, Vecs&) { return first_lanes(count); },
     .advect = [](Focus&, const Scheme&, int count, Vecs&, const Lanes<double>&,
                  double) { return first_lanes(count); },
+    .scalar = [](Focus&, std::size_t, int, const Vecs&, const Lanes<double>&,
+                 Lanes<double>& values) { values.fill(std::numeric_limits<double>::quiet_NaN()); },
     .outside = [](int count, const Vecs&, const Vec&, const Vec&) { return first_lanes(count); },
 };
 

@@ -100,6 +100,9 @@ struct Kernels {
   LaneMask (*wind)(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds);
   LaneMask (*advect)(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
                      const Lanes<double>& times, double dt);
+  // A lane left undone is not finite.
+  void (*scalar)(Focus& focus, std::size_t variable, int count, const Vecs& at, const Lanes<double>& times,
+                 Lanes<double>& values);
   // The lanes that are not from low to high on every axis.
   LaneMask (*outside)(int count, const Vecs& at, const Vec& low, const Vec& high);
 };

@@ -8,17 +8,23 @@
 namespace tidewright::field {
 namespace {
 
-[[gnu::always_inline]] inline __m128 blend_of(const float* earlier, const float* later, const Index& strides,
-                                              float x, float y, float z, float later_weight) {
-  const std::ptrdiff_t dx = strides[0], dy = strides[1], dz = strides[2];
+// Of the four corners at one x.
+[[gnu::always_inline]] inline __m128 face_of(const float* earlier, const float* later, const Index& strides,
+                                             float y, float z, float later_weight) {
+  const std::ptrdiff_t dy = strides[1], dz = strides[2];
   const auto now = [&](std::ptrdiff_t at) {
     return lerp(_mm_loadu_ps(earlier + at), _mm_loadu_ps(later + at), _mm_set1_ps(later_weight));
   };
   const auto line = [&](std::ptrdiff_t at) { return lerp(now(at), now(at + dy), _mm_set1_ps(y)); };
+  return dz == 0 ? line(0) : lerp(line(0), line(dz), _mm_set1_ps(z));
+}
+
+[[gnu::always_inline]] inline __m128 blend_of(const float* earlier, const float* later, const Index& strides,
+                                              float x, float y, float z, float later_weight) {
   const auto face = [&](std::ptrdiff_t at) {
-    return dz == 0 ? line(at) : lerp(line(at), line(at + dz), _mm_set1_ps(z));
+    return face_of(earlier + at, later + at, strides, y, z, later_weight);
   };
-  return lerp(face(0), face(dx), _mm_set1_ps(x));
+  return lerp(face(0), face(strides[0]), _mm_set1_ps(x));
 }
 
 [[gnu::flatten]] Blend blend(const Corners& c) {
@@ -119,15 +125,29 @@ namespace {
   }
 }
 
+// In the cell whose first corner is this point of the box. NaN, if the Sampler must see to a fill value.
+[[gnu::always_inline]] inline float scalar_at(const Focus& focus, std::size_t variable, std::size_t point,
+                                              float x, float y, float z, float later_weight) {
+  if (variable >= static_cast<std::size_t>(focus.components)) {  // its two faces lie side by side
+    const std::size_t at = variable * focus.points + point;
+    const __m128 faces =
+        face_of(focus.earlier + at, focus.later + at, focus.scalar_strides, y, z, later_weight);
+    return lerp(faces, focus.scalar_strides[0] == 0 ? faces : _mm_movehdup_ps(faces), _mm_set1_ps(x))[0];
+  }
+  const std::size_t at = point * focus.components;
+  const __m128 wind = blend_of(focus.earlier + at, focus.later + at, focus.strides, x, y, z, later_weight);
+  const float sum = wind[0] + wind[1] + (focus.components == 3 ? wind[2] : 0);
+  if (!__builtin_isfinite(sum)) return __builtin_nanf("");
+  return _mm_permutevar_ps(wind, _mm_cvtsi32_si128(static_cast<int>(variable)))[0];
+}
+
 // Each call is for another particle, so the recent cells are of no use, and are left alone.
 [[gnu::flatten]] float scalar_of_one(const Focus& focus, std::size_t variable, const Vec& at, double time) {
   constexpr float undone = __builtin_nanf("");
   const auto weight = static_cast<float>((time - focus.earlier_time) * focus.per_duration);
   if (!is_within(focus, weight, at[1], focus.grid_latitudes) || !__builtin_isfinite(at[0] + at[1] + at[2]))
     return undone;
-  const bool is_wind = variable < static_cast<std::size_t>(focus.components);
-  const Index& strides = is_wind ? focus.strides : focus.scalar_strides;
-  std::size_t offset = is_wind ? 0 : variable * focus.points;
+  std::size_t point = 0;
   float parts[3];
 #pragma GCC unroll 3
   for (int a = 0; a < 3; ++a) {
@@ -139,15 +159,10 @@ namespace {
       if (ruler.periodic) cell += place.cell < focus.first[a] ? ruler.cells : -ruler.cells;
       if (cell >= cells) return undone;
     }
-    offset += std::size_t{cell} * strides[a];
+    point += std::size_t{cell} * focus.scalar_strides[a];
     parts[a] = place.part;
   }
-  const __m128 values =
-      blend_of(focus.earlier + offset, focus.later + offset, strides, parts[0], parts[1], parts[2], weight);
-  if (!is_wind) return values[0];
-  // A fill value in any component makes the Sampler blend them all again.
-  if (__builtin_isnan(double{values[0]} + values[1] + (focus.components == 3 ? values[2] : 0))) return undone;
-  return _mm_permutevar_ps(values, _mm_cvtsi32_si128(static_cast<int>(variable)))[0];
+  return scalar_at(focus, variable, point, parts[0], parts[1], parts[2], weight);
 }
 
 }  // namespace

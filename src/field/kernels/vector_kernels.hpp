@@ -139,6 +139,27 @@ template <bool is_simple, int components, bool has_levels>
   return first_lanes(count) & undone;
 }
 
+template <bool is_simple, int components, bool has_levels>
+[[gnu::flatten]] void scalar_in(Focus& focus, std::size_t variable, int count, const Vecs& at,
+                                const Lanes<double>& times, Lanes<double>& values) {
+  alignas(64) std::array<Lanes<float>, 3> parts;
+  alignas(64) Lanes<float> weights;
+  alignas(64) Lanes<std::uint32_t> offsets;
+  for (int lane = 0; lane < count; lane += width) {
+    const unsigned live = first_lanes(count) >> lane & all_lanes;
+    Places places;
+    const Floats x =
+        locate_all<is_simple, has_levels>(focus, at, lane, live, focus.grid_latitudes, parts, places);
+    write(&weights[lane], weigh(focus, times, 0, lane, places));
+    write(&parts[0][lane], Words(x) | Words(places.astray != 0));
+    write(&offsets[lane], places.offset);
+  }
+  for (int lane = 0; lane < count; ++lane) {
+    values[lane] = scalar_at(focus, variable, offsets[lane] / components, parts[0][lane], parts[1][lane],
+                             has_levels ? parts[2][lane] : 0, weights[lane]);
+  }
+}
+
 // Runs the form of a kernel that is made for the focus's grid.
 LaneMask for_grid(const Focus& focus, int count, auto kernel) {
   const auto with = [&]<int components, bool has_levels> {
@@ -170,6 +191,15 @@ LaneMask advect(Focus& focus, const Scheme& scheme, int count, Vecs& positions, 
   });
 }
 
+void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const Lanes<double>& times,
+            Lanes<double>& values) {
+  const LaneMask undone = for_grid(focus, count, [&]<bool is_simple, int components, bool has_levels> {
+    scalar_in<is_simple, components, has_levels>(focus, variable, count, at, times, values);
+    return LaneMask{0};
+  });
+  for (int lane = 0; undone != 0 && lane < count; ++lane) values[lane] = __builtin_nan("");
+}
+
 LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
   LaneMask inside = 0;
   for (int lane = 0; lane < count; lane += doubles) {
@@ -184,7 +214,8 @@ LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
   return first_lanes(count) & ~inside;
 }
 
-constexpr Kernels vector_kernels = {blend, wind_of_one, advect_one, scalar_of_one, wind, advect, outside};
+constexpr Kernels vector_kernels = {blend, wind_of_one, advect_one, scalar_of_one,
+                                    wind,  advect,      scalar,     outside};
 
 }  // namespace
 }  // namespace tidewright::field

@@ -139,8 +139,11 @@ TEST(Bits, OfScalars) {
     test.use_physics(R"(
       struct State { double sum; };
       void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random&) const {
+        p.state.sum += field.scalar(p.id % 5 ? "t" : "v", p.position, p.time);
         tw::rk4(p, field, dt);
-        p.state.sum += field.scalar("t", p.position, p.time + dt);
+        p.state.sum += field.scalar("t", p.position, p.time + dt) + field.scalar("u", p.position, p.time);
+        if (p.id % 7 == 0) p.position[1] *= 0.99;
+        p.state.sum += field.scalar("t", p.position, p.time + (p.id % 2 ? dt : dt / 2));
       }
       void record(const tw::Particle<State>& p, const tw::Field& field, tw::Recorder& out) const {
         const tw::Vec on_a_line = {p.position[0] + 360, 10 * tw::round(p.position[1] / 10), 1000};
