@@ -23,9 +23,11 @@ bool is_harmless(std::string_view import) {
       "free", "realloc", "_Znwm",
       // What a compiler, or the C++ library's headers, call of their own accord.
       "memchr", "memcmp", "memcpy", "memmove", "memset", "strcmp", "strlen", "abort", "__stack_chk_fail",
-      "__cxa_guard_acquire", "__cxa_guard_release", "__cxa_guard_abort",
+      "__cxa_guard_acquire", "__cxa_guard_release", "__cxa_guard_abort", "__libc_single_threaded",
+      "__popcountdi2", "__udivti3", "__umodti3", "__muldc3", "__divdc3",
       // To print.
-      "printf", "fprintf", "puts", "fputs", "putchar", "fputc", "fwrite", "fflush", "stdout", "stderr",
+      "printf", "fprintf", "vsnprintf", "puts", "fputs", "putchar", "fputc", "fwrite", "fflush", "stdout",
+      "stderr",
       // To throw and to catch.
       "__cxa_begin_catch", "__cxa_end_catch", "__cxa_rethrow", "_ZSt9terminatev", "__cxa_allocate_exception",
       "__cxa_free_exception", "__cxa_throw", "__cxa_throw_bad_array_new_length", "_Unwind_Resume",

@@ -79,6 +79,8 @@ TEST(Turns, AreTakenByStepsThatShareNothingWritable) {
   expect_plain_results(
       {{},
        {"", "if (dt < 0) throw std::runtime_error(\"backward\")"},
+       {"", "if (dt < 0) throw std::runtime_error(\"dt is \" + std::to_string(dt))"},
+       {"std::shared_ptr<double> one = std::make_shared<double>(1)", "p.position[1] *= *one"},
        {"", "if (dt < 0) std::fprintf(stderr, \"%g\", dt)"},
        {"std::vector<double> table = std::vector<double>(99999, 1.0)", "p.position[1] *= table[p.id]"},
        {"std::string name = std::string(99, 'a')", "p.position[1] *= name[p.id % 99] == 'a'"},
