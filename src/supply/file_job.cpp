@@ -11,6 +11,8 @@ FileJob::FileJob(job::SharedJob job)
       direction_(job_->timeline.dt < 0 ? -1 : 1) {
   const job::Windows windows(*job_);
   last_snapshot_ = windows.snapshots(windows.count() - 1)[1];
+  const std::int64_t spanned = progress(last_snapshot_) - progress(windows.snapshots(0)[0]);
+  snapshots_per_window_ = std::max<std::int64_t>(divide_up(spanned, windows.count()), 1);
 }
 
 std::optional<std::uint32_t> FileJob::after(std::uint32_t snapshot) const {

@@ -32,11 +32,14 @@ class FileJob {
   // that is not `usable` are dealt to the rest of the team. no_node if none is left.
   NodeId reader_of(field::SlabKey slab, std::size_t nodes, std::size_t hand_bytes_max,
                    const std::function<bool(NodeId)>& usable) const;
+  // More than 1 only if steps are longer than the time between snapshots.
+  std::int64_t snapshots_per_window() const { return snapshots_per_window_; }
 
  private:
   job::SharedJob job_;
   field::Bricks bricks_;
   std::int64_t direction_;
+  std::int64_t snapshots_per_window_ = 1;
   std::uint32_t last_snapshot_;  // in the order traced
 };
 

@@ -83,14 +83,17 @@ void SlabServer::stop(JobId id) {
 
 SlabServer::Reach SlabServer::reach(JobId id) const {
   const field::Description& field = jobs_.at(id).job->field();
-  const std::int64_t held =
-      std::min(nodes_ * cache_.bytes_max() / field.members / field.snapshot_bytes(), std::size_t{1} << 24);
+  std::size_t snapshot_bytes = 0;  // of every member of every job, since they share the cache
+  for (const auto& [other, served] : jobs_)
+    snapshot_bytes += served.job->field().members * served.job->field().snapshot_bytes();
+  const std::int64_t held = std::min(nodes_ * cache_.bytes_max() / snapshot_bytes, std::size_t{1} << 24);
   // A window has two snapshots, and one more is set aside because slabs are not dealt quite evenly.
   const std::int64_t spare = held - 3;
   const std::int64_t kept = std::clamp<std::int64_t>(spare, 1, field.files.slab_snapshots_max());
   const std::int64_t read_ahead = std::max<std::int64_t>(kept - 1, 1);
   return {static_cast<std::uint32_t>(kept),
-          static_cast<std::uint32_t>(std::max<std::int64_t>(spare - read_ahead, 1))};
+          static_cast<std::uint32_t>(
+              std::max<std::int64_t>((spare - read_ahead) / jobs_.at(id).job->snapshots_per_window(), 1))};
 }
 
 std::uint64_t SlabServer::bytes_read(JobId id) const {

@@ -164,6 +164,28 @@ TEST_F(FileSupplyTest, ChunksOfManySnapshotsAreGivenMoreOfTheMemory) {
   EXPECT_EQ(times_read(), 1);
 }
 
+TEST_F(FileSupplyTest, JobsShareTheLead) {
+  const WindFiles files(1, {});
+  start(files, 4, 4.1);
+  FileSupply& supply = nodes_[0]->supply;
+  EXPECT_EQ(supply.lead_max(job_id), 12);
+  supply.start(job_id + 1, job_);
+  EXPECT_EQ(supply.lead_max(job_id), 4);
+  supply.stop(job_id + 1);
+  EXPECT_EQ(supply.lead_max(job_id), 12);
+}
+
+TEST_F(FileSupplyTest, StepsThatSpanSeveralSnapshotsLeadByFewerWindows) {
+  const WindFiles files(1, {});
+  start(files, 4, 4.1);
+  const auto striding = std::make_shared<job::Job>(*job_);
+  striding->timeline = {0, 3, 5};
+  FileSupply& supply = nodes_[0]->supply;
+  supply.stop(job_id);
+  supply.start(job_id, striding);
+  EXPECT_EQ(supply.lead_max(job_id), 4);
+}
+
 TEST_F(FileSupplyTest, WithTooLittleMemoryItReadsAgain) {
   const WindFiles files(3, {4, 6, 19, 36});
   start(files, 2, 0.01);
