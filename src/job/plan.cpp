@@ -16,6 +16,8 @@ constexpr std::uint64_t brick_cells_max = 64 * 32 * 32;
 // Below this, halos and hops cost more than finer balance gains.
 constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
 constexpr std::uint64_t bricks_per_node = 8;
+// Unless that leaves some of this many nodes with no brick: replicas spread a single one over only a few.
+constexpr std::uint64_t bricks_min = 32;
 
 // Fewer nodes than this gain little by fewer peers, and cannot make up for a slow one among them.
 constexpr std::uint32_t crew_size_min = 25;
@@ -71,7 +73,9 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
     if (volume <= brick_cells_max) {
       const field::Bricks bricks(job.field, with_halo(job, cells));
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
-      if (fits && (bricks.count() >= bricks_per_node * crew || volume <= brick_cells_min)) break;
+      const std::uint64_t wanted =
+          volume > brick_cells_min ? bricks_per_node * crew : std::min(crew, bricks_min);
+      if (fits && bricks.count() >= wanted) break;
     }
     // Of equal sides the last, so that rows along x stay long.
     std::int32_t& longest = *std::max_element(cells.rbegin(), cells.rend());

@@ -144,6 +144,12 @@ TEST(Plan, MakesCrewsOnlyWhereTheFieldIsCheapToLoadAgainAndFits) {
   EXPECT_EQ(crews("12288000", 48, 4096 * MiB), 1);
 }
 
+TEST(Plan, GivesEachNodeOfASmallClusterABrickOfASmallField) {
+  Job job = job_of({});
+  ASSERT_TRUE(complete_plan(job, {16, 16}));
+  EXPECT_EQ(field::Bricks(job.field, job.plan.bricks).count(), 16);
+}
+
 // A job is durable before any node sees it, so one that crashed the nodes would do so after every restart.
 TEST(Plan, ThatWouldOverwhelmANodeIsRefused) {
   const auto refusal = [](const std::string& setting) {
