@@ -3,9 +3,18 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/bytes.hpp"
-
 namespace tidewright::physics {
+namespace {
+
+// The one that spans most slabs, so that few bricks need each slab. Of equals, the longest.
+int axis_to_halve(const field::Index& cells, const field::Files& files) {
+  const auto worth = [&](int a) {
+    return std::pair(files.layouts.empty() ? 0 : (cells[a] - 1) / files.layouts.front().slab[a], cells[a]);
+  };
+  return std::ranges::max({0, 1, 2}, {}, worth);
+}
+
+}  // namespace
 
 LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes)
     : bricks_(bricks),
@@ -51,9 +60,9 @@ field::BrickShape local_shape(const field::Description& field, double dt, std::u
     const auto bytes = [&] {
       return 4 * field.variables.size() * shape.cells[0] * shape.cells[1] * shape.cells[2];
     };
-    while (bytes() > 40 * MiB) {
-      std::int32_t& longest = *std::ranges::max_element(shape.cells);
-      longest = (longest + 1) / 2;
+    while (bytes() > local_brick_bytes_max) {
+      std::int32_t& cut = shape.cells[axis_to_halve(shape.cells, field.files)];
+      cut = (cut + 1) / 2;
     }
   }
   for (int a = 0; a < 3; ++a) {

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 
+#include "base/bytes.hpp"
 #include "field/source.hpp"
 
 namespace tidewright::physics {
@@ -32,6 +33,8 @@ class LocalBricks final : public field::BrickProvider {
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;
   std::vector<std::shared_ptr<float[]>> spare_;
 };
+
+constexpr std::size_t local_brick_bytes_max = 40 * MiB;  // without its halo
 
 // Bricks that suit a single machine, which traces this many particles together.
 field::BrickShape local_shape(const field::Description& field, double dt, std::uint64_t particles);
