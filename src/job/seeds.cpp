@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 #include <limits>
+#include <unordered_map>
 
 #define CSV_IO_NO_THREAD
 #pragma GCC diagnostic push
@@ -102,8 +103,12 @@ void read_release(const Section& particles, Job& job) {
   }
 }
 
+// By the text of a time. Reading a date takes ten times as long as the rest of its row, and most repeat.
+using Releases = std::unordered_map<std::string, Step>;
+constexpr std::size_t releases_max = 1 << 18;
+
 // The columns are x, y, z and time, and are null if the file lacks them.
-Result<Seed> seed_of(const std::array<const char*, 4>& row, const Job& job) {
+Result<Seed> seed_of(const std::array<const char*, 4>& row, const Job& job, Releases& known) {
   Seed seed;
   for (int a = 0; a < 3; ++a) {
     double& x = seed.position[a] = job.field.axes[a].points.front();
@@ -119,6 +124,7 @@ Result<Seed> seed_of(const std::array<const char*, 4>& row, const Job& job) {
     }
   }
   if (!row[3] || row[3][0] == '\0') return seed;
+  if (const auto found = known.find(row[3]); found != known.end()) return Seed{seed.position, found->second};
   const std::optional<double> time = moment_of(row[3], job.field);
   if (!time) {
     return bad_input(fmt::format("the time '{}' cannot be read; write it like {}", row[3],
@@ -130,6 +136,7 @@ Result<Seed> seed_of(const std::array<const char*, 4>& row, const Job& job) {
         fmt::format("the time {} is outside {}; change or remove that seed", row[3], run_text(job)));
   }
   seed.release = *release;
+  if (known.size() < releases_max) known.emplace(row[3], *release);
   return seed;
 }
 
@@ -153,8 +160,9 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     if (reader.has_column("time") && job.seeding.release) {
       particles.refuse("release", fmt::format("{} gives times too; remove one or the other", path));
     }
+    Releases known;
     for (std::array<char*, 4> row{}; reader.read_row(row[0], row[1], row[2], row[3]);) {
-      const Result<Seed> seed = seed_of({row[0], row[1], row[2], row[3]}, job);
+      const Result<Seed> seed = seed_of({row[0], row[1], row[2], row[3]}, job, known);
       if (!seed) {
         particles.refuse("file",
                          fmt::format("{}, line {}: {}", path, reader.get_file_line(), seed.error().message));
