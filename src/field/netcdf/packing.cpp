@@ -75,7 +75,8 @@ Packing::Packing(const Array& array, double factor)
 
 // Each pass is a plain loop over a block that stays in cache, so that the compiler can vectorise it.
 template <class Raw>
-void Packing::unpack_as(const std::byte* raw, std::size_t count, float* to) const {
+[[gnu::always_inline]] inline void Packing::unpack_as(const std::byte* raw, std::size_t count,
+                                                      float* to) const {
   using Wide = std::conditional_t<sizeof(Raw) <= 2 || std::is_same_v<Raw, float>, float, double>;
   constexpr float nan = std::numeric_limits<float>::quiet_NaN(), largest = std::numeric_limits<float>::max();
   const Wide least = std::max<Wide>(valid_min_, -largest), most = std::min<Wide>(valid_max_, largest);
@@ -102,7 +103,8 @@ void Packing::unpack_as(const std::byte* raw, std::size_t count, float* to) cons
   }
 }
 
-void Packing::unpack(const std::byte* raw, std::size_t count, float* to) const {
+[[gnu::target_clones("avx2", "default")]] void Packing::unpack(const std::byte* raw, std::size_t count,
+                                                               float* to) const {
   switch (type_) {
     case NC_BYTE: return unpack_as<std::int8_t>(raw, count, to);
     case NC_UBYTE: return unpack_as<std::uint8_t>(raw, count, to);
