@@ -16,6 +16,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The stepping kernel: batches of 32 that keep their cells](stepping-kernel.md)
 - [Stepping in a cluster: a sixth off, from four small things](stepping-in-a-cluster.md)
 - [One-particle physics is answered from a batch](one-particle-steps.md)
+- [What a user's physics pays beyond the built-in](what-users-physics-pays.md)
 - [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)
 - [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
 - [Reading each wind file once](reading-files-once.md)

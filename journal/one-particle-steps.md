@@ -118,4 +118,5 @@ Whole jobs were timed only with the restarts, to time 6: `jet` 4.38-4.49 s, `jet
 The batch form's stepping was 1.02-1.03 of the built-in's. The rest, about 0.4 s, is what compiling takes.
 
 **What is missed.** The 3/8 rule is at the limit, not safely within it: by best tenths it is 2.9-3.2, there and on the Intel machine.
-A step that cannot be guessed, and cannot take turns because it writes to a `mutable` member or has a `thread_local`, still takes about five times the built-in's.
+A step that cannot be guessed, and cannot take turns because it writes to a `mutable` member or has a `thread_local`, took about five times the built-in's.
+[That was mended later](what-users-physics-pays.md), and the precompiled header was taken after all.
