@@ -16,7 +16,8 @@ We suspected flags, copies, records and seeding. None differs. `perf` on 32 node
 | The step function itself | 0.4 | 0.4 |
 | All that the run did | 184 | 182 |
 
-So the guards cost about 1.3% of a job's processor time, and we keep them. The rest of the 7% was compiling, and noise.
+So the guards cost about 1.3% of a job's processor time, and we keep them. Compiling was another 2%, and the rest was probably noise.
+With a fresh compile each time, three whole runs of the jet on a quiet machine now took 1.04, 1.01 and 1.00 of the built-in's (16.9-18.4 s).
 The "1.2 in the kernel" was another physics: RK4 written out by hand, whose sums the built-in fuses into its kernel.
 
 Tried and dropped: saving the positions with AVX-512, in the hope that the guard's stores were waiting behind that copy. The copy halved, which is
@@ -45,18 +46,22 @@ The gold linker would save 0.03 s more. It was left out: the fences and the free
 
 We wrote fifteen from the interface's sketch. `bench/kernel/everyday` keeps six. Three kinds were beyond three times the built-in, all by our fault.
 
-On the vortices, before and after, in three alternate runs on a busy machine. The built-in took 28-31.
+On the vortices, on a quiet AMD EPYC; e86e8c7 and 37baaba ran alternately. Each is the median of three runs' medians.
 
-| | Before | After |
-|---|---|---|
-| `decay`, as in the sketch | 38-42 | 39, 39, 85 |
-| `walk`, with three normal numbers | 60-83 | 62-64 |
-| `scalar`, one at every step | 132-140 | 55-57 |
-| `history`, a State of 392 bytes | 85-100 | 60-79 |
-| `scratch`, in a `mutable` member | 132-135 | 48-54 |
-| `thread_local` | 138-146 | 61-79 |
-| Settling, then RK4 by hand | 72-102 | 70-79 |
-| Two half steps of RK4 by hand, so twice the work | 119-129 | 121-138 |
+| | Before | After | of the built-in |
+|---|---|---|---|
+| The built-in | 36.4 | 36.2 | |
+| The batch form, `tw::rk4` | 37.4 | 37.9 | 1.05 (1.02-1.06) |
+| The batch form, RK4 by hand | 45 | 43 | 1.2 |
+| `decay`, as in the sketch | 50 | 50 | 1.4 |
+| `walk`, with three normal numbers | 75 | 75 | 2.1 |
+| `scalar`, one at every step | 139 | 65 | 1.8 |
+| `history`, a State of 392 bytes | 94 | 75 | 2.1 |
+| `scratch`, in a `mutable` member | 155 | 62 | 1.7 |
+| `thread_local` | 166 | 73 | 2.0 |
+
+`history` was over three times only on the Intel machine: 85-100 against 28-31, and now 60-79. There, two half steps of RK4 by hand take 121-138, for twice the work.
+Sparing `normal()` its saving of registers gained nothing that we could measure.
 
 - **A scalar** went by the Sampler's general path, and cost more than three steps of RK4. On wind files, `tw::rk4` and one scalar took 157.
   A kernel for one sample made that 93. Guessing the batch's arguments, as for the wind, made it 53. After a move that cannot be guessed it is 86.
