@@ -127,15 +127,20 @@ void Leg::begin_heap() {
 }
 
 void Leg::sort_heaps() {
-  values_.resize(accounts_.size() * places_ * record_bytes_);
   if (heaps_.empty()) return;
+  if (!values_)
+    values_ = std::make_unique_for_overwrite<std::byte[]>(accounts_.size() * places_ * record_bytes_);
   constexpr std::size_t index_bytes = sizeof(std::uint32_t);
-  const std::size_t bytes = heap_bytes();
+  const std::size_t bytes = heap_bytes(), size = index_bytes + record_bytes_, ahead = 16 * size;
   for (const auto& heap : heaps_) {
     const std::size_t used = heap == heaps_.back() ? bytes - heap_room_.size() : bytes;
-    for (std::size_t at = 0; at < used; at += index_bytes + record_bytes_)
-      copy_small({&heap[at + index_bytes], record_bytes_},
-                 &values_[load<std::uint32_t>(&heap[at]) * record_bytes_]);
+    const auto place_of = [&](std::size_t at) {
+      return &values_[load<std::uint32_t>(&heap[at]) * record_bytes_];
+    };
+    for (std::size_t at = 0; at < used; at += size) {
+      if (at + ahead < used) __builtin_prefetch(place_of(at + ahead), 1);
+      copy_small({&heap[at + index_bytes], record_bytes_}, place_of(at));
+    }
   }
   heaps_.clear();
   heap_room_ = {};
@@ -180,7 +185,7 @@ void Leg::arrive(std::size_t i, ByteView particle) {
 Result<SharedBytes> Leg::seal(store::Tally& tally) {
   TW_CHECK(complete());
   sort_heaps();
-  store::ChunkBuilder chunk(job_, key_);
+  store::ChunkBuilder chunk(job_, key_, *ends_, records_);
   tally.finished = 0;
   for (std::size_t i = 0; i < accounts_.size(); ++i) {
     const Account& account = accounts_[i];
@@ -196,12 +201,12 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) {
       if (step < account.first_step || step > end.step || (only_as_ending && step != end.step) ||
           ++records > account.records_due)
         return tl::unexpected(differing_results(job_, end.trajectory, end.step));
-      const ByteView values = ByteView(values_).subspan(index_of(i, place) * record_bytes_, record_bytes_);
+      const ByteView values(&values_[index_of(i, place) * record_bytes_], record_bytes_);
       chunk.add(end.trajectory, step, values);
       tally.digest.add(end.trajectory, job_.timeline.time_at(step), values);
     }
   }
-  return std::move(chunk).seal({tally, *ends_});
+  return std::move(chunk).seal(tally);
 }
 
 Error differing_results(const job::Job& job, Trajectory trajectory, Step step) {

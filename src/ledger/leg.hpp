@@ -85,8 +85,8 @@ class Leg {
   // are heaped up, and sorted only to seal the leg or to compare a second copy.
   std::vector<std::unique_ptr<std::byte[]>> heaps_;  // each record follows its index_of
   std::span<std::byte> heap_room_;                   // at the end of the last
-  Bytes values_;
-  std::vector<std::uint64_t> filled_;  // a bit for each index_of
+  std::unique_ptr<std::byte[]> values_;  // by index_of; only those that are filled and sorted mean anything
+  std::vector<std::uint64_t> filled_;    // a bit for each index_of
   std::size_t entered_ = 0, arrived_ = 0;
   std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
 };

@@ -21,12 +21,7 @@ std::size_t memory_for_field(const Settings& settings) {
 }
 
 // Nor should it grow with the particles at home. Up to this much, they fit beside the field memory.
-std::size_t homes_excess_bytes(const job::Job& job, const Settings& settings, std::size_t nodes) {
-  constexpr std::size_t allowed_bytes = 48 * MiB;
-  const std::size_t bytes =
-      std::min(ledger::Ledger::usual_memory_bytes(job) / nodes, settings.particle_memory_bytes);
-  return bytes - std::min(bytes, allowed_bytes);
-}
+constexpr std::size_t homes_bytes_allowed = 48 * MiB;
 
 }  // namespace
 
@@ -69,10 +64,13 @@ void Tracing::start(JobId id, job::SharedJob job) {
   Run run{.particles = job->trajectories(), .frames_before = platform_.network.frames_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
-    const std::size_t excess_bytes = homes_excess_bytes(*job, settings_, view_->members.size());
+    const std::size_t homes_bytes = std::min(ledger::Ledger::usual_memory_bytes(*job) / view_->members.size(),
+                                             settings_.particle_memory_bytes);
+    const std::size_t excess_bytes = homes_bytes - std::min(homes_bytes, homes_bytes_allowed);
     run.traversal = std::make_unique<traversal::Traversal>(
         traversal::Surroundings{platform_, exchange_, cache_, files_, keeper_, settings_.threads,
-                                settings_.visit_time_max, excess_bytes},
+                                settings_.visit_time_max, excess_bytes,
+                                homes_bytes > homes_bytes_allowed / 2},
         std::make_shared<traversal::Kit>(id, std::move(job), std::move(*program)), self_);
     run.traversal->set_view(view_);
   } else {

@@ -145,77 +145,83 @@ SliceFormat SliceFormat::of(const job::Job& job) {
       .state_bytes = job.physics.state_bytes};
 }
 
-ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key) {
+ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles,
+                           std::size_t records_expected)
+    : particles_(particles) {
   const job::TrajectoryRange range = job.trajectories_of(key.shard);
+  TW_CHECK(particles.size() == range.size() * job.particle_bytes());
   header_.key = key;
   header_.first = range.first;
   header_.trajectories = static_cast<std::uint32_t>(range.size());
   header_.format = SliceFormat::of(job);
   header_.slices = static_cast<std::uint32_t>(slices_for(range.size(), header_.format));
 
-  counts_.resize(range.size());
-  const Step leg_steps = job.leg_end(key.leg) - job.leg_begin(key.leg);
-  const std::size_t likely_records =
-      std::min<std::size_t>(range.size() * (leg_steps / job.timeline.record_every + 1),
-                            job::chunk_bytes_max / (job.record_bytes() + 1));
-  steps_.reserve(likely_records);
-  values_.resize(likely_records * job.record_bytes());
+  chunk_.reserve(front_bytes(header_) + records_expected * job.record_bytes() + particles.size());
+  chunk_.resize(front_bytes(header_));
+  offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
 }
 
 void ChunkBuilder::add(Trajectory trajectory, Step step, ByteView values) {
-  TW_CHECK(trajectory - header_.first < counts_.size() && values.size() == header_.format.record_bytes);
-  TW_CHECK(steps_.empty() || trajectory > latest_ || (trajectory == latest_ && step > steps_.back()));
-  latest_ = trajectory;
-  ++counts_[trajectory - header_.first];
+  const std::uint64_t row = trajectory - header_.first;
+  TW_CHECK(row < header_.trajectories && row >= rows_ && values.size() == header_.format.record_bytes);
+  while (rows_ < row) end_row();
+  TW_CHECK(steps_.empty() || step > steps_.back());
   const std::size_t used = steps_.size() * values.size();
-  if (used + values.size() > values_.size()) values_.resize(used + used / 4 + values.size());
+  if (used + values.size() > values_.size()) values_.resize(2 * used + values.size());
   copy_small(values, values_.data() + used);
   steps_.push_back(step);
 }
 
-SharedBytes ChunkBuilder::seal(const Checkpoint& checkpoint) && {
+// A row at a time, so that records pass through no large buffer on their way.
+void ChunkBuilder::end_row() {
   const SliceFormat& format = header_.format;
-  const std::size_t particle_bytes = sizeof(job::ParticleHeader) + format.state_bytes;
-  TW_CHECK(checkpoint.particles.size() == counts_.size() * particle_bytes);
-
-  Bytes chunk(front_bytes(header_));
-  chunk.reserve(chunk.size() + steps_.size() * format.record_bytes + checkpoint.particles.size());
-  std::vector<std::uint32_t> offsets = {static_cast<std::uint32_t>(chunk.size())};
-  std::size_t index = 0, record = 0;
-  for (std::uint32_t number = 0; number < header_.slices; ++number) {
-    const std::size_t begin = chunk.size();
-    chunk.resize(begin + checksum_bytes);
-    Row before;
-    for (std::size_t i = 0; i < format.trajectories && index < counts_.size(); ++i, ++index) {
-      const ByteView particle =
-          ByteView(checkpoint.particles).subspan(index * particle_bytes, particle_bytes);
-      const auto head = load<job::ParticleHeader>(particle.data());
-      TW_CHECK(head.trajectory == header_.first + index);
-      const std::size_t count = counts_[index];
-      const Row row = {
-          .shape = {head.step, counts_[index], head.ending, head.flags},
-          .steps = std::as_bytes(std::span(steps_).subspan(record, count)),
-          .values = ByteView(values_).subspan(record * format.record_bytes, count * format.record_bytes),
-          .position = particle.subspan(offsetof(job::ParticleHeader, position), position_bytes)};
-      write_row(chunk, row, i == 0 ? nullptr : &before, format.record_bytes);
-      before = row;
-      record += count;
-    }
-    const std::uint64_t checksum = slice_checksum(header_.key, number, ByteView(chunk).subspan(begin));
-    std::memcpy(chunk.data() + begin, &checksum, sizeof checksum);
-    offsets.push_back(static_cast<std::uint32_t>(chunk.size()));
+  const auto row_of = [&](std::size_t index, const std::vector<Step>& steps) {
+    const ByteView particle = particles_.subspan(index * (sizeof(job::ParticleHeader) + format.state_bytes));
+    const auto head = load<job::ParticleHeader>(particle.data());
+    TW_CHECK(head.trajectory == header_.first + index);
+    return Row{.shape = {head.step, static_cast<std::uint32_t>(steps.size()), head.ending, head.flags},
+               .steps = std::as_bytes(std::span(steps)),
+               .position = particle.subspan(offsetof(job::ParticleHeader, position), position_bytes)};
+  };
+  Row row = row_of(rows_, steps_);
+  row.values = ByteView(values_).first(steps_.size() * format.record_bytes);
+  if (rows_in_slice_ == 0) {
+    chunk_.resize(chunk_.size() + checksum_bytes);
+    write_row(chunk_, row, nullptr, format.record_bytes);
+  } else {
+    const Row before = row_of(rows_ - 1, steps_before_);
+    write_row(chunk_, row, &before, format.record_bytes);
   }
-  for (std::size_t at = 0; format.state_bytes > 0 && at < checkpoint.particles.size(); at += particle_bytes)
-    append(chunk, ByteView(checkpoint.particles).subspan(at, particle_bytes).last(format.state_bytes));
-  TW_CHECK(chunk.size() <= job::chunk_bytes_max);
+  steps_before_.swap(steps_);
+  steps_.clear();
 
-  header_.tally = checkpoint.tally;
-  header_.bytes = static_cast<std::uint32_t>(chunk.size());
-  header_.fingerprint = fingerprint(header_, chunk, offsets);
+  ++rows_;
+  if (++rows_in_slice_ < format.trajectories && rows_ < header_.trajectories) return;
+  const auto number = static_cast<std::uint32_t>(offsets_.size() - 1);
+  const std::uint64_t checksum =
+      slice_checksum(header_.key, number, ByteView(chunk_).subspan(offsets_.back()));
+  std::memcpy(chunk_.data() + offsets_.back(), &checksum, sizeof checksum);
+  offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
+  rows_in_slice_ = 0;
+}
+
+SharedBytes ChunkBuilder::seal(const Tally& tally) && {
+  while (rows_ < header_.trajectories) end_row();
+  const std::size_t state_bytes = header_.format.state_bytes;
+  const std::size_t particle_bytes = sizeof(job::ParticleHeader) + state_bytes;
+  chunk_.resize(chunk_.size() + header_.states_bytes());
+  for (std::size_t i = 0; i < rows_; ++i)
+    copy_small(particles_.subspan(i * particle_bytes, particle_bytes).last(state_bytes),
+               chunk_.data() + offsets_.back() + i * state_bytes);
+  TW_CHECK(chunk_.size() <= job::chunk_bytes_max);
+
+  header_.tally = tally;
+  header_.bytes = static_cast<std::uint32_t>(chunk_.size());
+  header_.fingerprint = fingerprint(header_, chunk_, offsets_);
   header_.checksum = header_checksum(header_);
-  std::memcpy(chunk.data(), &header_, sizeof header_);
-  std::memcpy(chunk.data() + sizeof header_, offsets.data() + 1, header_.slices * sizeof(std::uint32_t));
-  return std::make_shared<const Bytes>(std::move(chunk));
+  std::memcpy(chunk_.data(), &header_, sizeof header_);
+  std::memcpy(chunk_.data() + sizeof header_, offsets_.data() + 1, header_.slices * sizeof(std::uint32_t));
+  return std::make_shared<const Bytes>(std::move(chunk_));
 }
 
 std::optional<ChunkHeader> read_header(ByteView bytes) {

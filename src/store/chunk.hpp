@@ -69,18 +69,23 @@ static_assert(std::has_unique_object_representations_v<ChunkHeader>);
 // It is smallest when legs end at records, and records begin with the position as three doubles.
 class ChunkBuilder {
  public:
-  ChunkBuilder(const job::Job& job, ChunkKey key);
+  // `particles` are as in Checkpoint, but their `home` is ignored. They must outlive the builder.
+  ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles, std::size_t records_expected = 0);
   // In order of trajectory, and then of step.
   void add(Trajectory trajectory, Step step, ByteView values);
-  // The particles' `home` is ignored.
-  SharedBytes seal(const Checkpoint& checkpoint) &&;
+  SharedBytes seal(const Tally& tally) &&;
 
  private:
+  void end_row();
+
   ChunkHeader header_;
-  std::vector<std::uint32_t> counts_;  // of records, by trajectory
-  std::vector<Step> steps_;
+  ByteView particles_;
+  Bytes chunk_;
+  std::vector<std::uint32_t> offsets_;          // of the slices begun
+  std::uint32_t rows_ = 0, rows_in_slice_ = 0;  // written
+  // The records of the next row.
+  std::vector<Step> steps_, steps_before_;
   Bytes values_;  // longer than the records, since growing a vector by one is slow
-  Trajectory latest_ = 0;
 };
 
 // Everything below is safe on any bytes.

@@ -26,7 +26,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
     : around_(around),
       kit_(std::move(kit)),
       self_(self),
-      ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self, around.homes_excess_bytes > 0),
+      ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self, around.homes_are_large),
       placement_(kit_->bricks, kit_->job->trajectories(), kit_->job->plan.crew_size, around.exchange),
       fetcher_(*kit_, around.cache, around.files, around.platform.clock),
       scheduler_(*kit_, around.cache, around.exchange, fetcher_) {
@@ -155,22 +155,31 @@ void Traversal::mark_crowds(std::span<std::byte> particles) {
 
 void Traversal::send_out_released() {
   const Kit& kit = *kit_;
+  const std::uint64_t count = kit.job->seeding.count;
   Bytes& released = ledger_.released();
   while (!released.empty() && !around_.exchange.crowded()) {
     const std::size_t taken = std::min(released.size(), (MiB / kit.particle_bytes) * kit.particle_bytes);
     const std::span<std::byte> particles = std::span(released).last(taken);
     mark_crowds(particles);
     std::map<std::uint32_t, Bins> by_member;
+    // Most are of the same member and window as the one before.
+    Bins* bins = nullptr;
+    Trajectory first_of_member = 0;
+    std::uint32_t window = 0;
     for (std::size_t at = 0; at < taken; at += kit.particle_bytes) {
       const ByteView particle = particles.subspan(at, kit.particle_bytes);
       const auto header = load<ParticleHeader>(particle.data());
-      const auto to = Departure::of(kit.windows.containing(header.step),
-                                    kit.bricks.containing(header.position), particle);
-      by_member[header.trajectory / kit.job->seeding.count].add(to.key(), particle);
+      if (bins == nullptr || header.trajectory - first_of_member >= count) {
+        first_of_member = header.trajectory - header.trajectory % count;
+        bins = &by_member[header.trajectory / count];
+      }
+      if (header.step < kit.windows.begin(window) || header.step >= kit.windows.end(window))
+        window = kit.windows.containing(header.step);
+      bins->add(Departure::of(window, kit.bricks.containing(header.position), particle).key(), particle);
     }
     released.resize(released.size() - taken);
-    for (auto& [member, bins] : by_member)
-      for (Bins::Bin& bin : bins) dispatch(member, bin, std::nullopt);
+    for (auto& [member, its_bins] : by_member)
+      for (Bins::Bin& bin : its_bins) dispatch(member, bin, std::nullopt);
   }
   if (released.empty() && released.capacity() > released_room_bytes_kept) released = Bytes();
 }

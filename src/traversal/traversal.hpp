@@ -18,6 +18,7 @@ struct Surroundings {
   std::uint16_t threads;
   platform::Duration visit_time_max;
   std::size_t homes_excess_bytes = 0;  // what the job's homes should take from the field memory
+  bool homes_are_large = false;        // so the ledger is short of memory
 };
 
 class Traversal {

@@ -72,7 +72,7 @@ class PretendTracer final : public Tracer {
     checkpoint.tally.digest = {key.shard + 1U, leg};
     checkpoint.tally.finished = leg + 1 == job.legs() ? size : 0;
     work.steps += size * job.plan.leg_steps;
-    store_.keep(key, store::ChunkBuilder(job, key).seal(checkpoint), [this, key, end = order.end_leg] {
+    store_.keep(key, store::sample::without_records(job, key, checkpoint), [this, key, end = order.end_leg] {
       auto& homes = jobs_.at(key.job).homes;
       if (key.leg + 1 == end) homes.erase(key.shard);
       if (homes.contains(key.shard)) homes.at(key.shard)->set(leg_time);

@@ -42,7 +42,6 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
     job::Job job = sample::make_job(1 + random() % 300, 300);
     job.physics.state_bytes = round % 10 == 0 ? 9000 : 8 * (random() % 4);
     job.physics.columns.resize(random() % 6);
-    ChunkBuilder builder(job, key);
     Checkpoint checkpoint{.tally = {{random(), random()}, random(), random()}};
     std::vector<job::Track> tracks(job.seeding.count);
     std::size_t bound = 4 * KiB;
@@ -50,7 +49,6 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
       job::Track& track = tracks[trajectory];
       for (Step step = 31 + random() % 40; step <= 60; step += 1 + random() % 20) {
         const Bytes values = noise(job.record_bytes());
-        builder.add(trajectory, step, values);
         track.steps.push_back(step);
         append(track.values, values);
       }
@@ -63,7 +61,13 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
       append(checkpoint.particles, noise(job.physics.state_bytes));
       bound += track.steps.size() * (job.record_bytes() + 4) + job.particle_bytes() + 16;
     }
-    const SharedBytes chunk = std::move(builder).seal(checkpoint);
+    ChunkBuilder builder(job, key, checkpoint.particles);
+    for (Trajectory trajectory = 0; trajectory < tracks.size(); ++trajectory)
+      for (ByteView rest = tracks[trajectory].values; const Step step : tracks[trajectory].steps) {
+        builder.add(trajectory, step, rest.first(job.record_bytes()));
+        rest = rest.subspan(job.record_bytes());
+      }
+    const SharedBytes chunk = std::move(builder).seal(checkpoint.tally);
     EXPECT_LE(chunk->size(), bound);
     EXPECT_EQ(tracks_in(*chunk), tracks);
     EXPECT_EQ(read_checkpoint(*chunk)->particles, checkpoint.particles);
@@ -75,8 +79,8 @@ TEST(Chunk, DoesNotDependOnTheHome) {
   const job::Job job = sample::make_job(1, 1);
   Checkpoint elsewhere = sample::checkpoint(job, key);
   elsewhere.particles[offsetof(job::ParticleHeader, home)] = std::byte{3};
-  EXPECT_EQ(*ChunkBuilder(job, key).seal(elsewhere),
-            *ChunkBuilder(job, key).seal(sample::checkpoint(job, key)));
+  EXPECT_EQ(*sample::without_records(job, key, elsewhere),
+            *sample::without_records(job, key, sample::checkpoint(job, key)));
 }
 
 TEST(Chunk, AnyFlippedBitOrMissingByteIsFound) {
@@ -99,7 +103,7 @@ TEST(Chunk, StatesLieOutsideTheSlicesAndAreCheckedToo) {
     append(checkpoint.particles, bytes_of(job::ParticleHeader{.trajectory = trajectory, .step = 60}));
     append(checkpoint.particles, Bytes(200));
   }
-  const Bytes chunk = *ChunkBuilder(job, key).seal(checkpoint);
+  const Bytes chunk = *sample::without_records(job, key, checkpoint);
   ASSERT_EQ(chunk.size() - slice_offsets(chunk).back(), 10 * 200);
   for (std::size_t at = slice_offsets(chunk).back(); at < chunk.size(); ++at) {
     Bytes damaged = chunk;
@@ -107,7 +111,8 @@ TEST(Chunk, StatesLieOutsideTheSlicesAndAreCheckedToo) {
     ASSERT_FALSE(check_chunk(damaged)) << at;
   }
   checkpoint.particles[4 * job.particle_bytes() - 1] = std::byte{1};
-  EXPECT_EQ(describe_difference(chunk, *ChunkBuilder(job, key).seal(checkpoint)), "trajectory 3 by step 60");
+  EXPECT_EQ(describe_difference(chunk, *sample::without_records(job, key, checkpoint)),
+            "trajectory 3 by step 60");
 }
 
 TEST(Chunk, ASliceIsGoodOnlyInItsOwnPlace) {

@@ -49,8 +49,13 @@ inline Checkpoint checkpoint(const job::Job& job, ChunkKey key, int variant = 0)
   return checkpoint;
 }
 
+inline SharedBytes without_records(const job::Job& job, ChunkKey key, const Checkpoint& end) {
+  return ChunkBuilder(job, key, end.particles).seal(end.tally);
+}
+
 inline SharedBytes chunk(const job::Job& job, ChunkKey key, int variant = 0) {
-  ChunkBuilder builder(job, key);
+  const Checkpoint end = checkpoint(job, key, variant);
+  ChunkBuilder builder(job, key, end.particles);
   const job::TrajectoryRange range = job.trajectories_of(key.shard);
   const Step every = job.timeline.record_every;
   for (Trajectory trajectory = range.first; trajectory < range.end; ++trajectory) {
@@ -59,7 +64,7 @@ inline SharedBytes chunk(const job::Job& job, ChunkKey key, int variant = 0) {
       builder.add(trajectory, step, bytes_of(position(trajectory, step, variant)));
     }
   }
-  return std::move(builder).seal(checkpoint(job, key, variant));
+  return std::move(builder).seal(end.tally);
 }
 
 }  // namespace tidewright::store::sample
