@@ -98,9 +98,9 @@ Edges::Vicinity Edges::vicinity(BrickIndex brick, const Vec& cells) const {
 
 bool Edges::includes(const Vicinity& vicinity, const Vec& settled) const {
   for (int a = 0; a < 3; ++a) {
-    double x = settled[a];
-    if (period_[a] > 0) x -= period_[a] * std::floor((x - vicinity.low[a]) / period_[a]);
-    if (x < vicinity.low[a] || x > vicinity.high[a]) return false;
+    const auto is_within = [&](double x) { return x >= vicinity.low[a] && x <= vicinity.high[a]; };
+    const double x = settled[a];
+    if (!is_within(x) && !is_within(x + period_[a]) && !is_within(x - period_[a])) return false;
   }
   return true;
 }
