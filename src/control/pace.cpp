@@ -33,8 +33,9 @@ void LatenessMeter::add(Duration late, Duration nap) {
 
 Lateness LatenessMeter::read() const {
   const Duration sum = std::accumulate(beyond_naps_.begin(), beyond_naps_.end(), Duration{});
+  const auto back = [&](std::size_t rings) { return beyond_naps_[(next_ - rings) % rings_.size()]; };
   return {(sum - std::ranges::max(beyond_naps_)) / static_cast<int>(rings_.size() - 1),
-          std::ranges::max(rings_)};
+          std::ranges::max(rings_), std::min(back(1), back(2))};
 }
 
 }  // namespace tidewright::control

@@ -11,11 +11,15 @@ namespace tidewright::control {
 using platform::Duration;
 using namespace std::chrono_literals;
 
+constexpr Duration stutter_min = 30ms;
+
 // Set by the coordinator, and the same on every node that hears it.
 struct Pace {
   std::uint32_t nodes = 0;
   bool busy = false;  // some job needs attention
   Duration slack{};   // added to timeouts while the whole cluster runs late
+  // A node is slow as soon as two alarms in a row ring this late, which is far beyond most nodes' worst.
+  Duration stutter = stutter_min;
 
   // Grows with sqrt(N), as the coordinator's fan-out does: 0.1 s at 32 nodes, 0.5 s at 1,000.
   Duration beat() const;
@@ -28,7 +32,7 @@ struct Pace {
   // Long enough for the effects of an event to have been reported by everyone.
   Duration patience() const { return 3 * beat() + slack / 2; }
 
-  void serialize(auto& archive) { archive(nodes, busy, slack); }
+  void serialize(auto& archive) { archive(nodes, busy, slack, stutter); }
 };
 
 // Time that this node was awake to see. A pause or a leap of the clock counts as one stride, so a node
@@ -52,8 +56,9 @@ class Watch {
 struct Lateness {
   Duration usual{};  // the mean without the worst or naps, so that neither makes the node seem slow
   Duration worst{};
+  Duration last_two{};  // the lesser, without naps
 
-  void serialize(auto& archive) { archive(usual, worst); }
+  void serialize(auto& archive) { archive(usual, worst, last_two); }
 };
 
 class LatenessMeter {

@@ -35,6 +35,7 @@ class Detector {
   Duration late_for(NodeId node) const;
   // For Pace, as of the last judgement.
   Duration slack() const { return slack_; }
+  Duration stutter() const { return stutter_; }
 
  private:
   // Each offence within a minute of the last doubles the time to be served.
@@ -53,11 +54,13 @@ class Detector {
     Lateness lateness;
     std::optional<Duration> stranded_since;
     std::map<NodeId, Duration> witnesses;
-    Duration late_since{}, late_at{};
-    Record absences, slownesses;
+    Duration late_since{}, late_at{}, slow_at{};
+    std::uint32_t relapses = 0;  // into slowness, in a row
+    bool late_without_work = false, was_stranded = false;
+    Record absences;
   };
   struct Climate {
-    std::size_t alive = 0;
+    std::size_t alive = 0, slow = 0;
     Duration silence{};  // the limit
     Duration usual{};    // lateness that most nodes stay below
   };
@@ -65,9 +68,12 @@ class Detector {
   Climate survey(NodeId self, Duration now, const Pace& pace);
   const char* reason_for_absence(NodeId id, const Climate& climate, Duration now) const;
   bool may_return(Node& node, const Climate& climate, Duration now, const Pace& pace) const;
+  static bool is_late(const Node& node, const Climate& climate, const Pace& pace);
+  static void note_lateness(Node& node, bool stranded, Duration now, const Pace& pace);
+  static Duration hold(const Node& node, const Climate& climate);
 
   std::vector<Node> nodes_;
-  Duration slack_{};
+  Duration slack_{}, stutter_ = stutter_min;
 };
 
 }  // namespace tidewright::control

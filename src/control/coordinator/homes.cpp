@@ -12,6 +12,8 @@ namespace {
 constexpr std::uint32_t shards_per_node_max = 1024;
 constexpr Duration settled_after =
     10s;  // a home that turns slow later than this was not made so by a new shard
+// Moved shards fall behind, and all the others wait for them. A slow home costs less than that in this time.
+constexpr Duration passing_slowness = 2s;
 
 }  // namespace
 
@@ -129,7 +131,8 @@ bool Homes::is_tended(std::uint32_t index, const Census& census) const {
 
 bool Homes::needs_home(const Shard& shard, const Census& census, bool anyone_present) const {
   const auto serves = [&](NodeId node) {
-    const bool passing = shard.slow_since && census.now - *shard.slow_since < leg_time_;
+    const bool passing =
+        shard.slow_since && census.now - *shard.slow_since < std::max(leg_time_, passing_slowness);
     const bool borne =
         (passing || census.now - shard.chosen_at < shard.slowness_borne) && !census.nodes[node].cannot_store;
     return anyone_present && !borne ? census.view.present(node) : census.view.alive(node);
