@@ -48,7 +48,7 @@ def judged(trial):
     verdict = trial.verdict()
     print(verdict)
     assert not verdict.broken, verdict.broken[0]
-    assert not trial.rig.stopped_by_themselves(), "a node crashed"
+    assert not trial.rig.stopped_by_themselves(), f"{trial.rig.stopped_by_themselves()} crashed"
     assert not verdict.missed, "the faults missed the job"
     assert verdict.counts["fault"] > 0
     assert verdict.counts["proper prefixes"] > 0, "nothing was read while a job ran"

@@ -10,6 +10,7 @@ import functools
 import json
 import os
 import random
+import re
 import shutil
 import struct
 import subprocess
@@ -20,6 +21,7 @@ from clients import ANYWHERE, HUB
 from product import BINARY, tidewright, until
 from rig import Rig, frozen, is_running, kill, shell
 
+ETCD_STOPPED = re.compile(r"etcd member, process (\d+), has stopped")
 PORT = 7000
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING_THE_LOG = 0x8004587D, 2
 
@@ -44,6 +46,7 @@ class Disk:
 
     def __init__(self, image, folder):
         self.image, self.folder = image, folder
+        self.was_harmed = False  # under processes that ran on
         shell("truncate", "--size=512M", image)
         shell("mkfs.ext4", "-q", "-m0", image)
         self.mount()
@@ -66,6 +69,10 @@ class Disk:
         self.mount()
 
     def die(self):
+        self.was_harmed = True
+        self.lose_power()
+
+    def lose_power(self):
         """Drops what was not synced, and fails every call from now on."""
         folder = os.open(self.folder, os.O_RDONLY)
         try:
@@ -75,6 +82,7 @@ class Disk:
 
     def fill(self):
         """To the last block, as another program might."""
+        self.was_harmed = True
         with open(self.folder / "ballast", "ab") as ballast:
             for size in (2**power for power in range(29, 11, -1)):
                 with contextlib.suppress(OSError):
@@ -161,12 +169,21 @@ class Machines(Rig):
                     pids.append(pid)
         return pids
 
+    def etcd_processes(self):
+        """The members that their nodes have seen stop, by pid. On a dead or a full disk, etcd is right to."""
+        return {
+            int(pid): member
+            for member, node in enumerate(self.etcd_nodes)
+            if not (node in self.disks and self.disks[node].was_harmed)
+            for pid in ETCD_STOPPED.findall(self.data(node).with_name("log").read_text())
+        }
+
     def cut_power(self, nodes):
         """The machines stay off, with their disks as they will find them."""
         pids = self.pids(nodes)
         with frozen(pids):
             for node in nodes:
-                self.disks[node].die()
+                self.disks[node].lose_power()
             kill(pids)
         for node in nodes:
             self.disks[node].restart()

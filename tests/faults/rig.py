@@ -41,6 +41,10 @@ def is_running(pid):
     return "\nState:\tZ" not in status or "\nThreads:\t1\n" not in status
 
 
+def ended_unasked(names_by_pid):
+    return [name for pid, name in names_by_pid.items() if pid not in _told_to_end and not is_running(pid)]
+
+
 def kill(pids):
     send(pids, signal.SIGKILL)
     until(lambda: not any(map(is_running, pids)), "the killed processes are gone")
@@ -133,8 +137,11 @@ class Rig:
         return (self.orders / f"{self.pid(node)}.hit").exists()
 
     def stopped_by_themselves(self):
-        """The nodes that have crashed, even if they were started again. Recovery would hide them from the judge."""
-        return [node for pid, node in self._started.items() if pid not in _told_to_end and not is_running(pid)]
+        """The nodes and members of etcd that have crashed, even if they were started again.
+
+        Recovery would hide them from the judge.
+        """
+        return ended_unasked(self._started) + [f"etcd {member}" for member in ended_unasked(self.etcd_processes())]
 
     def status(self):
         """The cluster's status, with each entry's `node` added; None without an answer."""
@@ -205,17 +212,26 @@ class Rig:
 class LocalRig(Rig):
     """Made by `up`. Its etcd members are processes of their own."""
 
+    def __init__(self, folder, nodes):
+        super().__init__(folder, nodes)
+        self._etcd_started = {}
+
+    def etcd_processes(self):
+        """Members, by pid."""
+        return self._etcd_started
+
     def up(self, nodes=None):
         """Starts whatever is not running."""
         self.nodes = list(range(nodes or len(self.nodes)))
         tidewright("up", "--dir", self.folder, "--nodes", len(self.nodes), "--threads", 1, env=self.node_environment)
+        self._etcd_started |= {pid: member for member, pid in enumerate(self.etcd_pids(range(3)))}
         for node in self.nodes:
             self._started[self.pid(node)] = node
             line = Path(f"/proc/{self.pid(node)}/cmdline").read_text().split("\0")
             self.addresses[node] = line[line.index("--listen") + 1]
 
     def down(self):
-        _told_to_end.update(filter(is_running, self._started))
+        _told_to_end.update(filter(is_running, self._started | self._etcd_started))
         if self.file.exists():
             tidewright("down", "--dir", self.folder)
 

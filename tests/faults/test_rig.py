@@ -6,6 +6,7 @@ import threading
 
 import pytest
 from clients import Clients
+from machines import Machines
 from product import until
 from rig import LocalRig, is_running, kill, repeating
 
@@ -18,6 +19,26 @@ def test_a_crash_is_noticed_though_the_node_is_then_killed_and_started_again(beg
     rig.up()
     rig.down()
     assert rig.stopped_by_themselves() == [1]
+
+
+def test_a_crash_of_etcd_is_noticed_though_up_starts_it_again(begin, tmp_path):
+    rig = begin(LocalRig(tmp_path, 2)).rig
+    os.kill(crashed := rig.etcd_pids([1])[0], signal.SIGKILL)
+    until(lambda: not is_running(crashed), "it has gone")
+    rig.up()
+    kill(rig.etcd_pids([2]))
+    rig.down()
+    assert rig.stopped_by_themselves() == ["etcd 1"]
+
+
+def test_a_crash_of_etcd_is_noticed_though_its_node_starts_it_again(root, begin, tmp_path):
+    rig = begin(Machines(tmp_path, 3)).rig
+    until(lambda: "votes in a quorum" in rig.data(1).with_name("log").read_text(), "its node has seen it well")
+    _, crashed = rig.pids([1])
+    os.kill(crashed, signal.SIGKILL)
+    until(lambda: not is_running(crashed), "it has gone")
+    rig.await_etcd()
+    assert rig.stopped_by_themselves() == ["etcd 1"]
 
 
 def test_a_reader_that_raises():

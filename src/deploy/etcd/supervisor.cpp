@@ -66,7 +66,12 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
         loop_, cluster_, {&member_, 1}, [this] { return survey(); }, log_);
     bool well = false;
     while (!loop_.stopped()) {
-      if (!well || !member_.process().running()) well = report(warden.tend());
+      const pid_t pid = member_.process().pid();
+      if (well && !member_.process().running()) {
+        log_.warn("our etcd member, process {}, has stopped: see {}", pid, member_.process().log().string());
+        well = false;
+      }
+      if (!well) well = report(warden.tend());
       loop_.run_until([this] { return loop_.stopped(); }, 250ms);
     }
     if (const auto ended = Process::end({&member_.process(), 1}, SIGKILL); !ended) report(ended);
