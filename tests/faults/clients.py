@@ -73,13 +73,13 @@ class Clients:
         began, _, result = self._call("wait", job.id)
         return self.history.add("wait", began, job=job.id, **result)
 
-    def verify(self, job, must_pass):
-        began, out, result = self._call("verify", job.id)
+    def verify(self, job, must_pass, place=HUB):
+        began, out, result = self._call("verify", job.id, place=place)
         return self.history.add("verify", began, job=job.id, must_pass=must_pass, report=out[-400:], **result)
 
-    def end(self, job, how):
+    def end(self, job, how, place=HUB):
         """`how` is cancel or delete."""
-        began, _, result = self._call(how, job.id)
+        began, _, result = self._call(how, job.id, place=place)
         return self.history.add(how, began, job=job.id, **result)
 
     def count_copies(self, job, folders, settled):

@@ -126,6 +126,20 @@ def test_a_reader_is_cut_from_most_holders(separate, coordinator_is):
         assert rig.packets_blocked() > 0
 
 
+def test_a_client_that_reaches_one_node_verifies_and_deletes(separate):
+    with separate(6) as trial:
+        rig, job = trial.rig, trial.trace()
+        (coordinator,) = rig.in_role("coordinator")
+        place = rest(rig, [coordinator, *rig.etcd_nodes])[0]
+        near = next(node for node in rig.etcd_nodes if node != coordinator)
+        with trial.fault(f"cut {place} from all but {near}", after_done=True):
+            rig.block(apart([place], rest(rig, [place, near])))
+        trial.clients.verify(job, must_pass=True, place=place)
+        answer = trial.clients.end(job, "delete", place=place)
+        assert answer["exit"] == 0, answer["error"]
+        assert rig.packets_blocked() > 0
+
+
 def test_a_readers_go_betweens_are_killed_and_paused(separate):
     with separate(9) as trial:
         rig, job = trial.rig, trial.trace()

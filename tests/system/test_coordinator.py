@@ -71,6 +71,20 @@ def test_wait_takes_no_word_but_a_coordinators_that_a_job_is_done(start_cluster,
     cluster("verify", job_id)
 
 
+def test_without_a_coordinator_status_counts_the_copies_of_a_done_job(start_cluster, tmp_path):
+    cluster, file = start_cluster(2), write_job(tmp_path)
+    job_id, coordinator = cluster.trace(file), coordinator_pid(cluster)
+    for pid in [*cluster.etcd_pids(), coordinator]:
+        os.kill(pid, signal.SIGKILL)
+
+    until(lambda: cluster.status(job_id)["digest"], "the other node tells that it has been done")
+    for status in (cluster.status(job_id), *cluster.status()["jobs"]):
+        assert status["state"] == "repairing" and "etcd" in status["reason"]
+    assert cluster.read(job_id) == Reference(file).csv
+    cluster.up()
+    until(lambda: cluster.status(job_id)["state"] == "done", "both copies are back")
+
+
 @pytest.mark.parametrize("end", [signal.SIGINT, signal.SIGKILL], ids=["interrupted", "killed"])
 def test_run_leaves_nothing_behind(tmp_path, end):
     (scratch := tmp_path / "scratch").mkdir()
