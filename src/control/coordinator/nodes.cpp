@@ -34,8 +34,10 @@ Nodes::Nodes(platform::Platform platform, Watch& watch, Links& links, Listener& 
     const bool known = node < inherited.members.size() && inherited.members[node].address == addresses[node];
     membership::Member member =
         known ? inherited.members[node] : membership::Member{.address = addresses[node]};
-    // It was replaced for a reason. If it is well, it will soon be heard.
-    if (node == inherited.coordinator) member.standing = Standing::absent;
+    // It was replaced for a reason. If it is well, it will soon be heard. But one that was slow gave way,
+    // and calling it absent would roll legs back and leave its copies out of the count.
+    if (node == inherited.coordinator && member.standing != Standing::slow)
+      member.standing = Standing::absent;
     if (node == self_) member.standing = Standing::present;
     detector_.admit(node, member.standing, watch.now());
     post(node, std::move(member));

@@ -288,6 +288,25 @@ TEST(Election, ACoordinatorGivesWayIfItIsSlowOrCannotReachTheRegistry) {
   EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 5s));
 }
 
+TEST(Election, ACoordinatorThatGaveWayForSlownessIsNotCalledAbsent) {
+  Cluster cluster(9);
+  cluster.world.run_for(1s);
+  const NodeId first = cluster.view().coordinator;
+  bool was_absent = false;
+  const auto watch = [&] {
+    was_absent |= !cluster.view().alive(first);
+    return false;
+  };
+  for (int stop = 0; stop < 30; ++stop) {
+    cluster.nodes[first].process().loop.pause();
+    cluster.world.run_until(watch, 90ms);
+    cluster.nodes[first].process().loop.resume();
+    cluster.world.run_until(watch, 10ms);
+  }
+  EXPECT_NE(cluster.view().coordinator, first);
+  EXPECT_FALSE(was_absent);
+}
+
 TEST(Election, TheLargerSideOfAPartitionEndsUpWithTheLead) {
   Cluster cluster(9);
   cluster.submit(1, 9, 20);
