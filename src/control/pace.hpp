@@ -56,7 +56,7 @@ class Watch {
 struct Lateness {
   Duration usual{};  // the mean without the worst or naps, so that neither makes the node seem slow
   Duration worst{};
-  Duration last_two{};  // the lesser, without naps
+  Duration last_two{};  // the lesser; nothing on a node that naps
 
   void serialize(auto& archive) { archive(usual, worst, last_two); }
 };
@@ -68,6 +68,7 @@ class LatenessMeter {
 
  private:
   std::array<Duration, 8> rings_{}, beyond_naps_{};
+  std::array<Duration, 2> last_two_{};
   std::size_t next_ = 0;
 };
 
