@@ -11,6 +11,8 @@ using membership::Standing;
 constexpr Duration slack_max = 10s;
 constexpr Duration slow_lateness_min = 20ms;
 constexpr int slow_lateness_factor = 6;
+// Among more nodes than this, some always have two late alarms by chance.
+constexpr std::size_t stutter_nodes_max = 64;
 constexpr Duration stranded_max = 3s;
 constexpr Duration slow_hold = 2s;
 constexpr std::uint32_t relapses_max = 4;
@@ -89,7 +91,8 @@ Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) 
   // A round trip passes four event loops, each of which may be that late.
   const Duration lag = std::max(typical(worst), nodes_.at(self).lateness.usual);
   slack_ = std::min(6 * lag, slack_max);
-  stutter_ = std::max(stutter_min, 3 * typical(worst_of_present));
+  stutter_ = nodes_.size() > stutter_nodes_max ? Duration::max()
+                                               : std::max(stutter_min, 3 * typical(worst_of_present));
   // When many fall quiet at once, overload is likelier than death.
   if (quiet >= 3 && quiet * 4 > climate.alive) climate.silence *= 2;
   return climate;
