@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import ROOT, Job
 
-KINDS = ("kill", "pause", "kill-and-pause", "slow", "wandering", "short-pauses", "readers", "readers-apart", "small-job")
+KINDS = ("kill", "pause", "kill-and-pause", "slow", "wandering", "short-pauses", "readers", "readers-apart", "small-job", "rivals")
 READERS = 100
 
 
@@ -88,7 +88,14 @@ def short_pauses(pids, cluster, _job, over):
         signal_all(victims, signal.SIGCONT)
 
 
+def rivals(_pids, cluster, job, _over):
+    """Two more of the same job run beside it."""
+    for _ in range(2):
+        cluster.call("submit", *job.arguments())
+
+
 HARMS = {
+    "rivals": rivals,
     "kill": kill,
     "pause": pause,
     "kill-and-pause": kill_and_pause,
