@@ -23,6 +23,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
 - [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)
 - [A small job does not wait for a large one](small-jobs.md)
+- [Hunting for cliffs](hunting-for-cliffs.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
 - [Tiny chunks cost a walk and a cache flush each](tiny-chunks.md)
 - [Clients read straight from the holders](reading.md)

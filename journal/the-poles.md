@@ -17,3 +17,5 @@ A grid with no row at the pole is interpolated across it, between opposite longi
 with particles that start on the poles. Two days forward and two back return within a metre.
 
 **What is missed.** A user's own scheme that adds up degrees is not helped. `field.moved` is there for that.
+
+**What it costs.** About ten times a plain step, even though a batch now [takes its stages together](hunting-for-cliffs.md).
