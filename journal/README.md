@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Deciding who is alive](who-is-alive.md)
 - [After a failure, short legs roll back and long ones are resent](recovering-from-a-failure.md)
 - [A node that turns slow hands on its particles](a-slow-node.md)
+- [Slowness that wanders must not leave a trail](wandering-slowness.md)
 - [A detour must be far from both ends](going-round-a-cut.md)
 - [A node remembers the way that worked, and a reader borrows one](living-with-a-cut.md)
 - [When a job is done](when-a-job-is-done.md)

@@ -40,3 +40,5 @@ To time 12 on the shared machine, slowness that began in the middle added 0.6 s,
 
 **Another wrong guess.** The verdict takes 0.5 to 1.3 s, and we thought that the other nodes' own lateness at the start of a job raised the threshold.
 It stayed under 6 ms. The slow node's reports are simply late, so we left the detector alone.
+
+[Later](wandering-slowness.md) we did make the verdict quicker, and a slow home now keeps its shards for 2 s at least.

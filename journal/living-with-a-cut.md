@@ -56,3 +56,18 @@ At 72 real nodes, three clients that were cut from the coordinator and 48 others
 
 **A wrong guess.** Our first test on real processes left the client only the coordinator, and failed at once. A client knows no addresses but those in the cluster file,
 so it must reach one of those. The test now leaves it one.
+
+## Later: every command goes round
+
+Prefix reads, `verify`, `submit`, `cancel` and `delete` still needed a direct link. Three stories failed on that.
+
+We looked again at relaying all of a client's frames below the protocols. Every node would need a layer between its network and its protocols, on the path of all letters, for a rare fault.
+The two detours that we had were nearly general already, so we widened them (b2c0f4e). Neither was timed against the other.
+
+- **To the coordinator.** "Pass this on" is now a flag of any request. After 0.7 s of silence the client sets it, and asks a node that has just answered. Every request could already be repeated, so a
+  question that arrives by both ways does no harm. The client keeps to a way that has worked, or each piece of a seed file would wait anew.
+- **To a holder.** A go-between passes on `Verify` as it does a read, and the reader and the verifier share the code that chooses one. The first that they try is the node that answered last.
+
+A read of prefixes waits no longer than it did: 3 s for a leg with two copies, which is time for two or three ways. A leg with one copy is still given up after half a second, so that a paused home does not hold up every reader.
+
+One story had cut a client from the coordinator to see what `status` then blames. The client now went round, so the story drops every request to the coordinator instead, and demands the same.

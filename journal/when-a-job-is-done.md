@@ -28,3 +28,16 @@ that run the catalog and the choice of homes were under 1% of the samples.
 
 **A wrong guess.** We expected that homes need move only when their node fails. But if most nodes are away for a while, every
 shard ends up on the few that stayed, and remains there. Shards are now dealt again once the cluster has grown by half.
+
+## What `status` says without a coordinator
+
+A node remembers that a job was done, but only a coordinator counts its copies. So `status` could say `done` of a job whose second copy had died with the coordinator.
+
+| Options | |
+|---|---|
+| Say `paused` | That tells a script that the job is unfinished, and it is not. |
+| Always say `repairing` | Honest, but a sound job would look harmed for as long as etcd is down. |
+| **Chosen** (b2c0f4e): the client asks every node what it holds, and counts | `done` if every leg is there twice, and otherwise `repairing`. It costs a question to each node, and only when there is no coordinator. |
+
+Only the last was built. To count, the client must know how the job is cut, and a node forgets that when it restarts. It then says `repairing`, and that it could not count.
+Reads and exports go by the digest, which stays, so they are as before. `wait` still takes only a coordinator's word.
