@@ -45,7 +45,7 @@ So wandering slowness still adds 40 to 70% on real processes, and 13% in the sim
   That is why the two kinds are told apart.
 - **The quick verdict was wrong 386 times** in one job on 1,000 nodes and 32 cores, where there had been 4 verdicts. The simulator has no scheduler, and showed nothing.
   It is now used only up to 64 nodes, and not for a node that naps because it shares its core.
-  With the second rule alone, four runs on a shared machine took 17-21 s with 5 to 24 verdicts; three of the old code took 15, 15 and 26 s with 3 to 35. We did not repeat them with both rules.
+  With the second rule alone, four runs on a shared machine took 17-21 s with 5 to 24 verdicts; three of the old code took 15, 15 and 26 s with 3 to 35. With both rules, side by side and once each, it took 22.9 s with 26 verdicts, and the old code 24.4 s with 22.
 - **One real run printed no result,** and our script had dropped the message. Looping a small job then failed `verify` in 3 runs of 62, each just after a slow coordinator had given way.
   Its successor called it absent until it was heard, a beat later. Meanwhile its copies did not count, and a running job rolled back. No copy was lost. That rule was old, and we take it for the cause of the first failure too.
   A coordinator that was slow now stays slow under its successor (55b7897). The same loop then passed 44 times out of 44; the coordinator changed in 9 of them.
