@@ -89,7 +89,7 @@ struct Product {
 // Boost's ziggurat takes 97 numbers in 100 from one word, in this way. Called for those, it is twice as slow.
 double Random::normal() {
   // Every call is the last thing done, so that the common case saves no registers.
-  const auto after_refill = [](Random& random) __attribute__((noinline)) {
+  const auto after_refill = [](Random & random) __attribute__((noinline)) {
     random.refill();
     return random.normal();
   };
