@@ -15,9 +15,9 @@ READERS = 100
 
 
 def wait_for_progress(cluster, job, over):
-    """Returns once a third of the run is stored. The public workloads run to time 30."""
+    """Returns once a third of the run is traced."""
     while not over.wait(0.25):
-        if job.id and (cluster.status(job)["stored_until"] or 0) >= 10:
+        if job.id and cluster.status(job)["share_done"] >= 1 / 3:
             return
     raise SystemExit("the fault missed the job")
 
@@ -110,10 +110,11 @@ def read(cluster, job, over, apart):
 
     Linux may share the cores out by session. Clients that are not `apart` then have one node's share between them.
     """
-    took = []
+    took, trajectories = [], None
     while not over.wait(random.uniform(0.5, 1.5)):
         if job.id:
-            first, began = random.randrange(393216), time.monotonic()
+            trajectories = trajectories or cluster.status(job)["trajectories"]
+            first, began = random.randrange(trajectories), time.monotonic()
             cluster.call("read", job.id, "--ids", f"{first}:{first + 1}", start_new_session=apart)
             took.append(time.monotonic() - began)
     return took

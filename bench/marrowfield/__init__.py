@@ -11,6 +11,7 @@ import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from string import Template
 
 from cluster import ROOT, tidewright
 
@@ -23,7 +24,9 @@ LAYOUTS = {
     "marrowfield-levels": "--compress --chunk 1 1 181 360",
     "marrowfield-times": "--compress --chunk 4 8 46 90 --snapshots-per-file 12",
     "marrowfield-days": "--compress --snapshots-per-file 24",  # the library puts many times in a chunk
+    "marrowfield-forty": "--members 40 --shape 12 91 180",  # more members than nodes
 }
+PARTICLES = 1_200_000  # in all members
 BLOCK_BYTES = 4 << 20
 
 
@@ -54,7 +57,10 @@ class Marrowfield:
             [python, EXAMPLE / "winds.py", self.folder, *f"{SIZE} {LAYOUTS[name]}".split()], check=True
         )
         shutil.copy(EXAMPLE / "co2.cpp", self.folder)
-        self.job_file = Path(shutil.copy(Path(__file__).with_name("job.toml"), self.folder))
+        members = [f"{member.name}/*.nc" for member in sorted(self.folder.glob("m*/"))]
+        job = Template(Path(__file__).with_name("job.toml").read_text())
+        self.job_file = self.folder / "job.toml"
+        self.job_file.write_text(job.substitute(files=members, count=PARTICLES // len(members)))
         self.files = sorted(self.folder.glob("m*/*.nc"))
         self.read_before = self.stored_bytes = self.scratch = None
 

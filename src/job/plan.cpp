@@ -18,6 +18,7 @@ constexpr std::uint64_t brick_cells_min = 16 * 16 * 16;
 constexpr std::uint64_t bricks_per_node = 8;
 // Unless that leaves some of this many nodes with no brick: replicas spread a single one over only a few.
 constexpr std::uint64_t bricks_min = 32;
+constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split finely between two nodes
 
 // Fewer nodes than this gain little by fewer peers, and cannot make up for a slow one among them.
 constexpr std::uint32_t crew_size_min = 25;
@@ -66,6 +67,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   }
   const std::uint64_t team = divide_up(cluster.nodes, job.field.members);
   const std::uint64_t crew = team / std::max<std::uint64_t>(team / job.plan.crew_size, 1);
+  const std::uint64_t bricks_wanted = std::max(bricks_per_node * crew, job.field.members > 1 ? bricks_to_share : 0);
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
@@ -74,7 +76,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
       const field::Bricks bricks(job.field, with_halo(job, cells));
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
       const std::uint64_t wanted =
-          volume > brick_cells_min ? bricks_per_node * crew : std::min(crew, bricks_min);
+          volume > brick_cells_min ? bricks_wanted : std::min(crew, bricks_min);
       if (fits && bricks.count() >= wanted) break;
     }
     // Of equal sides the last, so that rows along x stay long.

@@ -10,7 +10,7 @@ namespace tidewright::placement {
 
 // A block holds bricks in proportion to the product of these.
 struct Share {
-  std::uint32_t threads = 1;
+  std::uint32_t threads = 1;  // in any unit
   std::uint32_t size = 1;
 
   auto operator<=>(const Share&) const = default;

@@ -28,11 +28,12 @@ const Owners::Servers& Owners::group_of(std::uint32_t member) {
       std::min<std::size_t>(team.first + team.size, groups.node(group, 0) + groups.size_of(group));
   const Team part{first, static_cast<NodeId>(end - first)};
   // The sizes fit the crew's blocks, and a group's lie elsewhere.
-  return part == team ? servers_of(member) : servers_in(part, {});
+  return part == team ? servers_of(member) : servers_in(member, part, {});
 }
 
-const Owners::Servers& Owners::servers_in(Team team, const job::BlockSizes& sizes) {
-  const auto [found, fresh] = servers_.try_emplace(team);
+const Owners::Servers& Owners::servers_in(std::uint32_t member, Team team, const job::BlockSizes& sizes) {
+  const Allotment allotment = allotment_of(member);
+  const auto [found, fresh] = servers_.try_emplace({allotment, team});
   Servers& servers = found->second;
   if (!fresh) return servers;
 
@@ -40,7 +41,7 @@ const Owners::Servers& Owners::servers_in(Team team, const job::BlockSizes& size
   std::vector<Share> shares;
   for (std::size_t place = 0; place < team.size; ++place) {
     const NodeId node = team[place];
-    shares.push_back({std::max<std::uint32_t>(view_->members[node].threads, 1),
+    shares.push_back({std::max<std::uint32_t>(view_->members[node].threads, 1) * allotment.part_of(node),
                       node < sizes.size() ? std::max<std::uint32_t>(sizes[node], 1) : job::even_block_size});
     if (view_->present(node)) servers.present.push_back(node);
   }

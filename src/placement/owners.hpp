@@ -30,27 +30,28 @@ class Owners {
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   void set_block_sizes(const job::BlockSizes& sizes);
   // These last until either is set again.
-  const Servers& servers_of(std::uint32_t member) { return servers_in(crew_of(member), sizes_); }
+  const Servers& servers_of(std::uint32_t member) { return servers_in(member, crew_of(member), sizes_); }
   // The part of the team that is in this node's group, as if it were all of it.
   const Servers& group_of(std::uint32_t member);
-  Team team_of(std::uint32_t member) const {
-    return placement::team_of(member, bricks_.field().members, view_->members.size());
-  }
+  Team team_of(std::uint32_t member) const { return allotment_of(member).team(); }
   NodeId owner(const Servers& servers, std::uint32_t member, field::BrickIndex brick) const;
   bool relies_on(std::uint32_t member, NodeId node);
 
  private:
+  Allotment allotment_of(std::uint32_t member) const {
+    return placement::allotment_of(member, bricks_.field().members, view_->members.size());
+  }
   Team crew_of(std::uint32_t member) const {
     return placement::crew_of(self_, team_of(member), crews_in(team_of(member), crew_size_));
   }
-  const Servers& servers_in(Team team, const job::BlockSizes& sizes);
+  const Servers& servers_in(std::uint32_t member, Team team, const job::BlockSizes& sizes);
 
   const field::Bricks& bricks_;
   std::uint32_t crew_size_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
   job::BlockSizes sizes_;
-  std::map<Team, Servers> servers_;
+  std::map<std::pair<Allotment, Team>, Servers> servers_;
   // By the team's threads and sizes. Cutting is dear, and most new views change only who is present.
   std::map<std::vector<Share>, std::vector<std::uint16_t>> blocks_;
 };

@@ -1,4 +1,5 @@
 // Each member of an ensemble has nodes of its own, so that members do not wait for each other.
+// Where whole nodes would be far from even, neighbouring teams share one. journal/sharing-nodes.md says why.
 // A large team works as several crews, each with its own copy of the field, so that a particle hops
 // among few nodes. It stays in the crew that its home sends it to. journal/crews.md has the numbers.
 #pragma once
@@ -12,16 +13,25 @@ namespace tidewright::placement {
 // Living or not: a failure moves only the work of the node that failed.
 using Team = membership::Nodes;
 
-// With more members than nodes, members share nodes.
-inline Team team_of(std::uint32_t member, std::uint32_t members, std::size_t nodes) {
-  const std::size_t first = member * nodes / members, end = (member + std::size_t{1}) * nodes / members;
-  return {static_cast<NodeId>(first), static_cast<NodeId>(std::max<std::size_t>(end - first, 1))};
-}
+// The nodes lie in a row, and each member is allotted a stretch of it, in parts of a node.
+struct Allotment {
+  static constexpr std::uint32_t whole = 1024;
 
-// The last member whose team includes `node`.
-inline std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::size_t nodes) {
-  return static_cast<std::uint32_t>(((node + std::size_t{1}) * members - 1) / nodes);
-}
+  std::uint32_t begin = 0, end = 0;
+
+  Team team() const;
+  bool is_whole() const { return begin % whole == 0 && end % whole == 0; }
+  std::uint32_t part_of(NodeId node) const;
+  // The nodes whose middle lies in it. No node is in two of these, unless members outnumber them by far.
+  Team core() const;
+  // Deals things out in proportion to the parts: `share` is from 0 up to, but not including, 1.
+  NodeId node_at(double share) const;
+  auto operator<=>(const Allotment&) const = default;
+};
+
+Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes);
+// A member whose team includes `node`.
+std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::size_t nodes);
 
 inline std::uint32_t crews_in(Team team, std::uint32_t crew_size) {
   return std::max<std::uint32_t>(team.size / std::max<std::uint32_t>(crew_size, 1), 1);

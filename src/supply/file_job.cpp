@@ -1,5 +1,7 @@
 #include "supply/file_job.hpp"
 
+#include <cmath>
+
 #include "job/windows.hpp"
 #include "placement/teams.hpp"
 
@@ -37,7 +39,8 @@ bool FileJob::has(field::SlabKey slab, const field::Box& box) const {
 
 NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes, std::size_t hand_bytes_max,
                           const std::function<bool(NodeId)>& usable) const {
-  const placement::Team team = placement::team_of(slab.member, field().members, nodes);
+  const placement::Allotment allotment = placement::allotment_of(slab.member, field().members, nodes);
+  const placement::Team team = allotment.team();
   const field::Slabs slabs(field(), slab);
   const std::uint64_t per_snapshot = field().variables.size() * slabs.count();
   const std::size_t slab_bytes = slabs.box(0).points() * sizeof(float) * slabs.layout().slab_snapshots;
@@ -50,7 +53,11 @@ NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes, std::size_t ha
   const std::uint64_t turn =
       slabs.generation() * stride +
       (std::uint64_t{slab.variable} * slabs.count() + slab.slab) * hands / per_snapshot;
-  if (const auto dealt = static_cast<NodeId>(team.first + turn % team.size); usable(dealt)) return dealt;
+  // Multiples of the golden ratio spread any run of turns evenly over unequal parts.
+  const NodeId dealt = allotment.is_whole()
+                           ? team[turn % team.size]
+                           : allotment.node_at(std::ldexp(static_cast<std::uint32_t>(turn * 0x9e3779b9), -32));
+  if (usable(dealt)) return dealt;
 
   std::vector<NodeId> rest;
   for (NodeId node = team.first; team.includes(node); ++node)

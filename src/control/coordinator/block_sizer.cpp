@@ -39,7 +39,7 @@ void BlockSizer::review(const membership::View& view) {
   if (sizes_.size() != nodes) sizes_.clear();  // the teams have changed
   if (members_ < nodes)
     for (std::uint32_t member = 0; member < members_; ++member)
-      review(placement::team_of(member, members_, nodes), view);
+      review(placement::allotment_of(member, members_, nodes).core(), view);
   for (Node& node : nodes_) node = {.excess = node.excess};
 }
 

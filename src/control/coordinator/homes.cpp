@@ -40,9 +40,18 @@ class Homes::Chooser {
       if (shards_[holder] < share || std::get<double>(*entry) <= std::get<double>(*pick)) pick = entry;
     }
     const NodeId node = std::get<NodeId>(*pick);
-    queue.erase(pick);
-    ++shards_[node];
-    queue.insert(place_of(node));
+    add(node, 1);
+    return node;
+  }
+
+  // Teams that share nodes cannot each fill their least loaded one, or the last would be left with too much.
+  NodeId choose_first(std::uint32_t shard) {
+    const placement::Allotment allotment = allotment_of(shard);
+    const std::uint32_t shards = homes_.outline_.shards_per_member();
+    const NodeId node = allotment.node_at((shard % shards + 0.5) / shards);
+    if (allotment.is_whole() || !view_.present(node) || shards_[node] >= shards_per_node_max)
+      return choose(shard, {}, no_node);
+    add(node, 1);
     return node;
   }
 
@@ -55,9 +64,7 @@ class Homes::Chooser {
     Queue& queue = queue_of(shard);
     const double load = static_cast<double>(shards_[home]) / std::max<int>(view_.members[home].threads, 1);
     if (std::get<double>(*queue.begin()) >= load) return false;
-    const bool queued = queue.erase(place_of(home)) > 0;
-    --shards_[home];
-    if (queued) queue.insert(place_of(home));
+    add(home, -1);
     return true;
   }
 
@@ -70,15 +77,29 @@ class Homes::Chooser {
     return {load, (node + homes_.id_ % shards_.size()) % shards_.size(), node};
   }
 
-  Queue& queue_of(std::uint32_t shard) {
+  void add(NodeId node, int shards) {
+    const Queue::value_type before = place_of(node);
+    shards_[node] += shards;
+    for (Queue* queue : queued_in_[node]) {
+      queue->erase(before);
+      queue->insert(place_of(node));
+    }
+  }
+
+  placement::Allotment allotment_of(std::uint32_t shard) const {
     const job::Job& outline = homes_.outline_;
-    const auto team =
-        placement::team_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
-    Queue& queue = queues_[team.first];
+    return placement::allotment_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
+  }
+
+  Queue& queue_of(std::uint32_t shard) {
+    const placement::Team team = allotment_of(shard).team();
+    Queue& queue = queues_[team];
     const auto fill = [&](std::size_t first, std::size_t end, membership::Standing standing) {
       if (!queue.empty()) return;
       for (auto node = static_cast<NodeId>(first); node < end; ++node) {
-        if (view_.members[node].standing == standing) queue.insert(place_of(node));
+        if (view_.members[node].standing != standing) continue;
+        queue.insert(place_of(node));
+        queued_in_[node].push_back(&queue);
       }
     };
     fill(team.first, team.first + team.size, membership::Standing::present);
@@ -91,7 +112,8 @@ class Homes::Chooser {
   const Homes& homes_;
   const membership::View& view_;
   std::vector<std::uint32_t> shards_;  // by NodeId
-  std::map<NodeId, Queue> queues_;     // by a team's first node
+  std::map<placement::Team, Queue> queues_;
+  std::map<NodeId, std::vector<Queue*>> queued_in_;
 };
 
 Homes::Homes(JobId id, const job::Job& outline) : id_(id), outline_(outline), shards_(outline.shards()) {}
@@ -255,7 +277,9 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);
     if (!order) continue;
     if (homeless) bear_slowness_longer(shard, census);
-    shard.chosen = chooser->choose(index, order->holders, homeless ? shard.chosen : shard.homes.front());
+    const NodeId last = homeless ? shard.chosen : shard.homes.front();
+    shard.chosen = last == no_node && first_leg == 0 ? chooser->choose_first(index)
+                                                     : chooser->choose(index, order->holders, last);
     shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got
     shard.chosen_at = census.now;
     shard.ordered = true;

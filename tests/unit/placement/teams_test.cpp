@@ -31,7 +31,7 @@ TEST(Crews, ThatAreSmallHaveNoTwoNeighbours) { EXPECT_EQ(crew_of(9, {0, 1000}, 4
 TEST(Teams, IncludeTheNodeThatServesThem) {
   for (const std::uint32_t members : {1, 3, 10, 40})
     for (NodeId node = 0; node < 10; ++node)
-      EXPECT_TRUE(team_of(member_served_by(node, members, 10), members, 10).includes(node));
+      EXPECT_TRUE(allotment_of(member_served_by(node, members, 10), members, 10).team().includes(node));
 }
 
 }  // namespace
