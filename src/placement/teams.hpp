@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "job/activity.hpp"
 #include "membership/nodes.hpp"
 
 namespace tidewright::placement {
@@ -29,7 +30,9 @@ struct Allotment {
   auto operator<=>(const Allotment&) const = default;
 };
 
-Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes);
+// Even, unless `borders` fit the job and the cluster.
+Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes,
+                       const job::TeamBorders& borders = {});
 // A member whose team includes `node`.
 std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::size_t nodes);
 
