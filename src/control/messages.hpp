@@ -73,9 +73,8 @@ struct Traced {
   job::Frontier frontier;
   std::uint64_t spare_steps = 0;  // as in job::Pulse
   job::BlockSizes block_sizes;
-  job::TeamBorders team_borders;
 
-  void serialize(auto& archive) { archive(status, frontier, spare_steps, block_sizes, team_borders); }
+  void serialize(auto& archive) { archive(status, frontier, spare_steps, block_sizes); }
 };
 
 // The part of a pulse that is the same for every node.

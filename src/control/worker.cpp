@@ -28,7 +28,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
   }
   for (const Traced& traced : pulse.beat.traced) {
     if (started_.contains(traced.status.id))
-      tracer_.hear({traced.status.id, traced.frontier, traced.spare_steps, traced.block_sizes, traced.team_borders});
+      tracer_.hear({traced.status.id, traced.frontier, traced.spare_steps, traced.block_sizes});
   }
 }
 

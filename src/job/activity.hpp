@@ -43,8 +43,6 @@ using Frontier = std::map<std::uint32_t, Step>;
 // By node: the size of its block, for each of its threads. Empty while all are even.
 using BlockSizes = std::vector<std::uint8_t>;
 inline constexpr std::uint8_t even_block_size = 64;
-// Where each member's placement::Allotment begins, and the last one ends. Empty while all are even.
-using TeamBorders = std::vector<std::uint32_t>;
 
 struct Activity {
   JobId job = 0;
@@ -66,7 +64,6 @@ struct Pulse {
   Frontier frontier;
   std::uint64_t spare_steps = 0;  // that idle threads could have taken since the last pulse
   BlockSizes block_sizes;
-  TeamBorders team_borders;
 };
 
 }  // namespace tidewright::job

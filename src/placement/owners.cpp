@@ -11,9 +11,8 @@ void Owners::set_view(std::shared_ptr<const membership::View> view, NodeId self)
   if (blocks_.size() > 8) blocks_.clear();
 }
 
-void Owners::set_sizes(const job::TeamBorders& borders, const job::BlockSizes& sizes) {
-  if (borders == borders_ && sizes == sizes_) return;
-  borders_ = borders;
+void Owners::set_block_sizes(const job::BlockSizes& sizes) {
+  if (sizes == sizes_) return;
   sizes_ = sizes;
   servers_.clear();
   blocks_.clear();
@@ -39,22 +38,18 @@ const Owners::Servers& Owners::servers_in(std::uint32_t member, Team team, const
   if (!fresh) return servers;
 
   servers.team = team;
-  for (std::size_t place = 0; place < team.size; ++place)
-    if (view_->present(team[place])) servers.present.push_back(team[place]);
-  // Borders that have moved make up for the nodes that a team lacks.
-  const bool closes_ranks = !borders_.empty() && !servers.present.empty();
   std::vector<Share> shares;
   for (std::size_t place = 0; place < team.size; ++place) {
     const NodeId node = team[place];
-    const std::uint32_t part = closes_ranks && !view_->present(node) ? 0 : allotment.part_of(node);
-    shares.push_back({std::max<std::uint32_t>(view_->members[node].threads, 1) * part,
+    shares.push_back({std::max<std::uint32_t>(view_->members[node].threads, 1) * allotment.part_of(node),
                       node < sizes.size() ? std::max<std::uint32_t>(sizes[node], 1) : job::even_block_size});
+    if (view_->present(node)) servers.present.push_back(node);
   }
   std::vector<std::uint16_t>& blocks = blocks_[shares];
   if (blocks.empty()) blocks = cut_into_blocks(bricks_, shares);
   servers.blocks = blocks;
 
-  servers.depleted = !closes_ranks && 4 * servers.present.size() <= 3 * std::size_t{team.size};
+  servers.depleted = 4 * servers.present.size() <= 3 * std::size_t{team.size};
   if (servers.depleted) {
     servers.present.clear();
     for (NodeId node = 0; node < view_->members.size(); ++node)

@@ -28,7 +28,7 @@ class Owners {
   Owners(const field::Bricks& bricks, std::uint32_t crew_size) : bricks_(bricks), crew_size_(crew_size) {}
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
-  void set_sizes(const job::TeamBorders& borders, const job::BlockSizes& sizes);
+  void set_block_sizes(const job::BlockSizes& sizes);
   // These last until either is set again.
   const Servers& servers_of(std::uint32_t member) { return servers_in(member, crew_of(member), sizes_); }
   // The part of the team that is in this node's group, as if it were all of it.
@@ -39,11 +39,10 @@ class Owners {
 
  private:
   Allotment allotment_of(std::uint32_t member) const {
-    return placement::allotment_of(member, bricks_.field().members, view_->members.size(), borders_);
+    return placement::allotment_of(member, bricks_.field().members, view_->members.size());
   }
   Team crew_of(std::uint32_t member) const {
-    const Team team = team_of(member);
-    return borders_.empty() ? placement::crew_of(self_, team, crews_in(team, crew_size_)) : team;
+    return placement::crew_of(self_, team_of(member), crews_in(team_of(member), crew_size_));
   }
   const Servers& servers_in(std::uint32_t member, Team team, const job::BlockSizes& sizes);
 
@@ -51,7 +50,6 @@ class Owners {
   std::uint32_t crew_size_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
-  job::TeamBorders borders_;
   job::BlockSizes sizes_;
   std::map<std::pair<Allotment, Team>, Servers> servers_;
   // By the team's threads and sizes. Cutting is dear, and most new views change only who is present.

@@ -36,7 +36,7 @@ class Placement {
             const exchange::Exchange& exchange);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
-  void hear(const job::Pulse& pulse) { owners_.set_sizes(pulse.team_borders, pulse.block_sizes); }
+  void set_block_sizes(const job::BlockSizes& sizes) { owners_.set_block_sizes(sizes); }
   NodeId choose(const Parcel& parcel, const Here& here);
   bool owns(std::uint32_t member, field::BrickIndex brick) {
     return owners_.owner(owners_.servers_of(member), member, brick) == self_;

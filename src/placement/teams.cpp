@@ -45,11 +45,7 @@ NodeId Allotment::node_at(double share) const {
   return static_cast<NodeId>((begin + static_cast<std::uint32_t>(share * (end - begin))) / whole);
 }
 
-Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes,
-                       const job::TeamBorders& borders) {
-  if (borders.size() == members + std::size_t{1} && borders[member] < borders[member + 1] &&
-      borders[member + 1] <= nodes * whole)
-    return {borders[member], borders[member + 1]};
+Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes) {
   if (whole_nodes_will_do(members, nodes)) {
     const Team team = whole_nodes_of(member, members, nodes);
     return {team.first * whole, (team.first + team.size) * whole};

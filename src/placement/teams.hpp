@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "job/activity.hpp"
 #include "membership/nodes.hpp"
 
 namespace tidewright::placement {
@@ -30,9 +29,7 @@ struct Allotment {
   auto operator<=>(const Allotment&) const = default;
 };
 
-// Even, unless `borders` fit the job and the cluster.
-Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes,
-                       const job::TeamBorders& borders = {});
+Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes);
 // A member whose team includes `node`.
 std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::size_t nodes);
 

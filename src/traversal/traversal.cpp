@@ -54,7 +54,7 @@ void Traversal::set_view(std::shared_ptr<const membership::View> view) {
 bool Traversal::is_slow() const { return view_->members[self_].standing == membership::Standing::slow; }
 
 void Traversal::hear(const job::Pulse& pulse) {
-  placement_.hear(pulse);
+  placement_.set_block_sizes(pulse.block_sizes);
   ledger_.hear(pulse, around_.exchange.delivery_time());
 }
 

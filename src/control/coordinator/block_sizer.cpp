@@ -33,13 +33,13 @@ void BlockSizer::add(NodeId node, job::Effort before, job::Effort after, double 
   nodes_[node].passed_s += passed_s;
 }
 
-void BlockSizer::review(const membership::View& view, const job::TeamBorders& borders) {
+void BlockSizer::review(const membership::View& view) {
   const std::size_t nodes = view.members.size();
   nodes_.resize(nodes);
   if (sizes_.size() != nodes) sizes_.clear();  // the teams have changed
   if (members_ < nodes)
     for (std::uint32_t member = 0; member < members_; ++member)
-      review(placement::allotment_of(member, members_, nodes, borders).core(), view);
+      review(placement::allotment_of(member, members_, nodes).core(), view);
   for (Node& node : nodes_) node = {.excess = node.excess};
 }
 

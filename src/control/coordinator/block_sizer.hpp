@@ -18,7 +18,7 @@ class BlockSizer {
   // Two reports of the node, and the seconds of its threads that passed between them.
   void add(NodeId node, job::Effort before, job::Effort after, double passed_s);
   // Ends a period. Only what it has in common with the one before is acted on.
-  void review(const membership::View& view, const job::TeamBorders& borders = {});
+  void review(const membership::View& view);
   const job::BlockSizes& sizes() const { return sizes_; }
 
  private:

@@ -149,7 +149,7 @@ void Coordinator::pulse() {
   for (auto& [id, supervisor] : supervisors_) {
     if (!supervisor.is_traced()) continue;
     beat.traced.push_back({supervisor.status(), supervisor.frontier(nodes_->view()),
-                           supervisor.take_spare_steps(), supervisor.block_sizes(), supervisor.team_borders()});
+                           supervisor.take_spare_steps(), supervisor.block_sizes()});
     if (supervisor.nodes_started() >= nodes_->view().members.size()) continue;
     if (SharedBytes bytes = book_.definition(id)) {
       const Supervisor* job = &supervisor;

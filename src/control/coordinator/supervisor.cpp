@@ -30,7 +30,6 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       catalog_(outline_.shards(), outline_.legs()),
       homes_(recorded_.id, outline_),
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
-      team_sizer_(outline_.field.members),
       block_sizer_(outline_.field.members),
       state_(recorded_.state),
       reason_(recorded_.reason) {}
@@ -168,34 +167,13 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   }
 }
 
-// Crews get their particles from their own homes, and would get no more by growing.
-void Supervisor::size_teams(const Census& census) {
-  const std::uint32_t members = outline_.field.members, shards = outline_.shards_per_member();
-  const std::size_t nodes = census.view.members.size();
-  if (members == 1 || members > 2 * nodes || divide_up(nodes, members) >= 2ULL * outline_.plan.crew_size) return;
-  const job::Frontier oldest = frontier(census.view);
-  std::vector<double> progress(members);
-  for (std::uint32_t member = 0; member < members; ++member) {
-    double legs = 0;
-    for (std::uint32_t shard = 0; shard < shards; ++shard) legs += catalog_.cover(member * shards + shard).legs_traced;
-    const double stored = legs / shards / outline_.legs();
-    // The frontier is finer and fresher, but misses shards that wait for room.
-    const double stepped = oldest.contains(member) ? 1.0 * oldest.at(member) / outline_.timeline.steps : 0;
-    progress[member] = std::clamp(stepped, stored, stored + 3.0 / outline_.legs());
-  }
-  const job::TeamBorders before = team_borders();
-  team_sizer_.review(progress, census.view, census.now, census.pace.patience());
-  if (team_borders() != before)
-    log_.info("job {}: members are {:.2f} done, so teams now begin at {}", job_id_text(recorded_.id), fmt::join(progress, " "), fmt::join(team_borders(), " "));
-}
-
 // Within less than a leg, nodes that have run ahead and wait would seem to have no work at all.
 void Supervisor::size_blocks(const Census& census) {
   const std::uint64_t legs = catalog_.totals().legs_traced;
   if (legs < sized_at_legs_ + outline_.shards() || census.now - sized_at_ < census.pace.patience()) return;
   sized_at_ = census.now;
   sized_at_legs_ = legs;
-  block_sizer_.review(census.view, team_borders());
+  block_sizer_.review(census.view);
 }
 
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
@@ -218,7 +196,6 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   }
   if (!leave.informed || !traced_) return;
   place_homes(census, seeds, orders);
-  size_teams(census);
   size_blocks(census);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);

@@ -6,7 +6,6 @@
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/spare_time.hpp"
-#include "control/coordinator/team_sizer.hpp"
 
 namespace tidewright::control {
 
@@ -53,7 +52,6 @@ class Supervisor {
   job::Frontier frontier(const membership::View& view) const;
   std::uint64_t take_spare_steps() { return spare_time_.take_steps(); }
   const job::BlockSizes& block_sizes() const { return block_sizer_.sizes(); }
-  const job::TeamBorders& team_borders() const { return team_sizer_.borders(); }
 
  private:
   struct Node {
@@ -70,7 +68,6 @@ class Supervisor {
                       OrdersByNode& orders);
   bool retrace_stuck_shards(const Census& census, const Leave& leave);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
-  void size_teams(const Census& census);
   void size_blocks(const Census& census);
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
   std::optional<std::string> reason_to_fail() const;
@@ -88,7 +85,6 @@ class Supervisor {
   Homes homes_;
   Copies copies_;
   SpareTime spare_time_;
-  TeamSizer team_sizer_;
   BlockSizer block_sizer_;
   Duration sized_at_{};
   std::uint64_t sized_at_legs_ = 0;  // of all shards
