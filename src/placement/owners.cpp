@@ -49,7 +49,7 @@ const Owners::Servers& Owners::servers_in(std::uint32_t member, Team team, const
   if (blocks.empty()) blocks = cut_into_blocks(bricks_, shares);
   servers.blocks = blocks;
 
-  servers.depleted = 4 * servers.present.size() <= 3 * std::size_t{team.size};
+  servers.depleted = is_depleted(team, servers.present.size());
   if (servers.depleted) {
     servers.present.clear();
     for (NodeId node = 0; node < view_->members.size(); ++node)

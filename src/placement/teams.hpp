@@ -33,6 +33,9 @@ Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t 
 // A member whose team includes `node`.
 std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::size_t nodes);
 
+// The work of such a team's missing nodes goes to the whole cluster: their bricks, homes and reading.
+inline bool is_depleted(Team team, std::size_t present) { return 4 * present <= 3 * std::size_t{team.size}; }
+
 inline std::uint32_t crews_in(Team team, std::uint32_t crew_size) {
   return std::max<std::uint32_t>(team.size / std::max<std::uint32_t>(crew_size, 1), 1);
 }

@@ -3,7 +3,7 @@
 #include <cmath>
 
 #include "job/windows.hpp"
-#include "placement/teams.hpp"
+#include "placement/owners.hpp"
 
 namespace tidewright::supply {
 
@@ -54,15 +54,19 @@ NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes, std::size_t ha
       slabs.generation() * stride +
       (std::uint64_t{slab.variable} * slabs.count() + slab.slab) * hands / per_snapshot;
   // Multiples of the golden ratio spread any run of turns evenly over unequal parts.
-  const NodeId dealt = allotment.is_whole()
-                           ? team[turn % team.size]
-                           : allotment.node_at(std::ldexp(static_cast<std::uint32_t>(turn * 0x9e3779b9), -32));
+  const auto spread = static_cast<std::uint32_t>(turn * 0x9e3779b9);
+  const NodeId dealt = allotment.is_whole() ? team[turn % team.size] : allotment.node_at(std::ldexp(spread, -32));
   if (usable(dealt)) return dealt;
 
   std::vector<NodeId> rest;
   for (NodeId node = team.first; team.includes(node); ++node)
     if (usable(node)) rest.push_back(node);
-  return rest.empty() ? no_node : rest[turn / team.size % rest.size()];
+  if (placement::is_depleted(team, rest.size())) {
+    rest.clear();
+    for (NodeId node = 0; node < nodes; ++node)
+      if (usable(node)) rest.push_back(node);
+  }
+  return rest.empty() ? no_node : rest[placement::scatter(slab.member, turn) % rest.size()];
 }
 
 }  // namespace tidewright::supply

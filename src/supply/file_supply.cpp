@@ -331,7 +331,8 @@ void FileSupply::set_view(std::shared_ptr<const membership::View> view, NodeId s
     const auto least = std::ranges::min_element(members, {}, &membership::Member::field_memory_bytes);
     parts_->hand_bytes_max = SlabServer::read_bytes_with(least->field_memory_bytes);
   }
-  parts_->server.set_cluster_size(std::max<std::size_t>(parts_->view->members.size(), 1));
+  parts_->server.set_cluster_size(std::max<std::size_t>(
+      std::ranges::count(parts_->view->members, membership::Standing::present, &membership::Member::standing), 1));
   parts_->leave_unusable_readers();
 }
 

@@ -102,7 +102,11 @@ class Homes::Chooser {
         queued_in_[node].push_back(&queue);
       }
     };
-    fill(team.first, team.first + team.size, membership::Standing::present);
+    if (!queue.empty()) return queue;
+    std::size_t present = 0;
+    for (std::size_t place = 0; place < team.size; ++place) present += view_.present(team[place]);
+    if (!placement::is_depleted(team, present))
+      fill(team.first, team.first + team.size, membership::Standing::present);
     fill(0, shards_.size(), membership::Standing::present);
     fill(0, shards_.size(), membership::Standing::slow);
     TW_CHECK(!queue.empty());  // the coordinator is alive
