@@ -2,6 +2,7 @@
 
 #include "base/seal.hpp"
 #include "base/wire.hpp"
+#include "job/stored.hpp"
 
 namespace tidewright::control {
 
@@ -14,7 +15,7 @@ Bytes encode_definition(const job::Job& job) { return sealed(wire::encode(job));
 
 job::SharedJob decode_definition(ByteView bytes) {
   const auto intact = unsealed(bytes);
-  auto job = intact ? wire::decode<job::Job>(*intact) : std::nullopt;
+  auto job = intact ? job::decode_stored<job::Job>(*intact) : std::nullopt;
   return job ? std::make_shared<const job::Job>(std::move(*job)) : nullptr;
 }
 

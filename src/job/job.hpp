@@ -72,8 +72,9 @@ struct Plan {
   std::uint32_t shard_size = 0;  // trajectories; a member's last shard may have fewer
   Step leg_steps = 0;
   std::uint32_t crew_size = 0;  // the fewest nodes that share one copy of a member's field
+  std::uint32_t teams = 0;      // the members that are traced at once; each team then goes on to another
 
-  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size); }
+  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size, teams); }
 };
 
 struct TrajectoryRange {
@@ -94,6 +95,9 @@ struct Job {
   Plan plan;
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
+  std::uint32_t teams() const { return plan.teams > 0 ? std::min(plan.teams, field.members) : field.members; }
+  std::uint64_t trajectories_at_once() const { return seeding.count * teams(); }
+  std::uint32_t shards_at_once() const { return shards_per_member() * teams(); }
   std::size_t particle_bytes() const { return sizeof(ParticleHeader) + physics.state_bytes; }
   std::size_t record_bytes() const {
     std::size_t bytes = 0;

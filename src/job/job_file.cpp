@@ -194,6 +194,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   read_sizes("halo", plan.bricks.halo);
   if (tuning.has("shard_size")) plan.shard_size = tuning.whole("shard_size", 0, 1'000'000'000);
   if (tuning.has("leg_steps")) plan.leg_steps = tuning.whole("leg_steps", 0, 1'000'000'000);
+  if (tuning.has("teams")) plan.teams = tuning.whole("teams", 0, 1'000'000);
   if (tuning.has("crew_size")) plan.crew_size = tuning.whole("crew_size", 0, 1'000'000);
   return plan;
 }
@@ -206,7 +207,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   time.allow_only({"start", "end", "step", "record_every"});
   particles.allow_only({"count", "seed", "region", "file", "release"});
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
-  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "crew_size"});
+  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "crew_size"});
 
   Submission submission;
   Job& job = submission.job;

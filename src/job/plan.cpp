@@ -20,6 +20,9 @@ constexpr std::uint64_t bricks_per_node = 8;
 constexpr std::uint64_t bricks_min = 32;
 constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split finely between two nodes
 
+// The least that a team's field memory should hold. With files, part of it is the readers'.
+constexpr std::uint64_t team_snapshots_generated = 4, team_snapshots_read = 8;
+
 // Fewer nodes than this gain little by fewer peers, and cannot make up for a slow one among them.
 constexpr std::uint32_t crew_size_min = 25;
 constexpr double snapshots_held = 8;        // two windows, with their halos and replicas
@@ -44,9 +47,21 @@ field::BrickShape with_halo(const Job& job, field::Index cells) {
   return shape;
 }
 
+// A team that cannot hold its member's window loads each brick many times. Fewer and larger teams can, and
+// then take the members in waves. The last wave should leave few of them idle.
+std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
+  const std::uint64_t snapshots =
+      job.field.flow == field::Flow::files ? team_snapshots_read : team_snapshots_generated;
+  const std::uint64_t members = job.field.members;
+  std::uint64_t teams = std::clamp<std::uint64_t>(
+      cluster.nodes * cluster.field_memory_bytes / snapshots / job.field.snapshot_bytes(), 1, members);
+  while (100 * divide_up(members, teams) * teams > 115 * members) --teams;
+  return divide_up(members, divide_up(members, teams));
+}
+
 // A crew is as small as the field allows: it must hold the field, and load it in a small part of its time.
 std::uint32_t choose_crew_size(const Job& job, const ClusterShape& cluster) {
-  const std::uint64_t team = divide_up(cluster.nodes, job.field.members);
+  const std::uint64_t team = divide_up(cluster.nodes, job.teams());
   const auto snapshot_bytes = static_cast<double>(job.field.snapshot_bytes());
   const double to_hold = snapshots_held * snapshot_bytes / static_cast<double>(cluster.field_memory_bytes);
   const double loading_ns = snapshot_bytes * static_cast<double>(Windows(job).count() + 1) *
@@ -65,9 +80,9 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
     const std::int32_t whole = std::max(job.field.axes[axis].cells(), 1);
     cells[axis] = cells[axis] > 0 ? std::min(cells[axis], whole) : whole;
   }
-  const std::uint64_t team = divide_up(cluster.nodes, job.field.members);
+  const std::uint64_t team = divide_up(cluster.nodes, job.teams());
   const std::uint64_t crew = team / std::max<std::uint64_t>(team / job.plan.crew_size, 1);
-  const std::uint64_t bricks_wanted = std::max(bricks_per_node * crew, job.field.members > 1 ? bricks_to_share : 0);
+  const std::uint64_t bricks_wanted = std::max(bricks_per_node * crew, job.teams() > 1 ? bricks_to_share : 0);
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
@@ -75,8 +90,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
     if (volume <= brick_cells_max) {
       const field::Bricks bricks(job.field, with_halo(job, cells));
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
-      const std::uint64_t wanted =
-          volume > brick_cells_min ? bricks_wanted : std::min(crew, bricks_min);
+      const std::uint64_t wanted = volume > brick_cells_min ? bricks_wanted : std::min(crew, bricks_min);
       if (fits && bricks.count() >= wanted) break;
     }
     // Of equal sides the last, so that rows along x stay long.
@@ -90,7 +104,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
 bool readers_lack_room(const Job& job, const ClusterShape& cluster) {
   return job.field.flow == field::Flow::files &&
          cluster.nodes * cluster.field_memory_bytes <
-             snapshots_for_levels * job.field.members * job.field.snapshot_bytes();
+             snapshots_for_levels * job.teams() * job.field.snapshot_bytes();
 }
 
 // An upper bound, for one trajectory.
@@ -101,16 +115,17 @@ std::uint64_t leg_bytes(const Job& job, std::uint64_t leg_steps) {
 
 Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t steps = job.timeline.steps, every = job.timeline.record_every;
-  const double by_time = leg_steps_per_thread * cluster.threads / static_cast<double>(job.trajectories());
+  const double by_time =
+      leg_steps_per_thread * cluster.threads / static_cast<double>(job.trajectories_at_once());
   // Enough legs for prefixes to be worth reading, but not so many that going home is the main cost.
   // Going home takes a message on every link, so it is done less often where few particles share each.
   const std::uint64_t legs_wanted =
-      cluster.nodes > 128 && job.trajectories() < 2048ULL * cluster.nodes ? 6 : 16;
+      cluster.nodes > 128 && job.trajectories_at_once() < 2048ULL * cluster.nodes ? 6 : 16;
   std::uint64_t leg = std::min<double>(by_time, divide_up(steps, legs_wanted));
   leg = std::max(leg, std::min<std::uint64_t>(200, divide_up(steps, 4)));
 
   const std::uint64_t per_node =
-      std::min<std::uint64_t>(divide_up(job.trajectories(), cluster.nodes), 1 << 15);
+      std::min<std::uint64_t>(divide_up(job.trajectories_at_once(), cluster.nodes), 1 << 15);
   const std::uint64_t bytes = std::min(leg_bytes_per_node / per_node, chunk_bytes_wanted / 16);
   leg = std::min(leg, std::max<std::uint64_t>(bytes / (job.record_bytes() + 4), 4) * every);
   return std::max<std::uint64_t>(leg >= every ? leg / every * every : leg, 1);
@@ -119,7 +134,7 @@ Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
 // A few shards for each node, so that those of a lost node go to several others.
 std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t shards = cluster.nodes * (cluster.nodes <= 128 ? 4 : 1);
-  std::uint64_t even = divide_up(job.seeding.count, std::max<std::uint64_t>(shards / job.field.members, 1));
+  std::uint64_t even = divide_up(job.seeding.count, std::max<std::uint64_t>(shards / job.teams(), 1));
   const std::uint64_t fits = chunk_bytes_wanted / leg_bytes(job, job.plan.leg_steps);
   // With so few, one shard more would double a home's work, so each gets the same number.
   if (cluster.nodes > 128 && fits > 0) even = divide_up(even, divide_up(even, fits));
@@ -147,6 +162,7 @@ Result<> check_bricks(const Job& job) {
 
 Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   Plan& plan = job.plan;
+  if (plan.teams == 0) plan.teams = choose_teams(job, cluster);
   if (plan.crew_size == 0) plan.crew_size = choose_crew_size(job, cluster);
   plan.bricks = choose_bricks(job, cluster);
   if (readers_lack_room(job, cluster)) field::netcdf::cut_into_bands(job.field);

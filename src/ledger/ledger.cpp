@@ -209,7 +209,7 @@ void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
   // What was released before has not even left yet, and this bounds it.
   if (failure_ || !released_.empty()) return;
   const platform::Instant now = platform_.clock.now();
-  const double spare_steps_each = static_cast<double>(pulse.spare_steps) / job_.shards();
+  const double spare_steps_each = static_cast<double>(pulse.spare_steps) / job_.shards_at_once();
   std::size_t resent = 0, doubted = 0;
   for (auto& [number, shard] : shards_) {
     if (!shard.home) continue;

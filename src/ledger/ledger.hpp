@@ -35,7 +35,7 @@ class Ledger {
 
   // Of all the job's homes together. `admit` allows for more, in case legs and disks fall behind.
   static std::size_t usual_memory_bytes(const job::Job& job) {
-    return 3 * Leg::memory_bytes(job, 0) * job.shards();
+    return 3 * Leg::memory_bytes(job, 0) * job.shards_at_once();
   }
 
   // If the shard is here already the order is ignored, unless it names a leg that the shard has left behind.

@@ -61,7 +61,7 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
 
 void Tracing::start(JobId id, job::SharedJob job) {
   if (runs_.contains(id)) return;
-  Run run{.particles = job->trajectories(), .frames_before = platform_.network.frames_sent()};
+  Run run{.particles = job->trajectories_at_once(), .frames_before = platform_.network.frames_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
     const std::size_t homes_bytes = std::min(ledger::Ledger::usual_memory_bytes(*job) / view_->members.size(),

@@ -25,7 +25,8 @@ class Owners {
     bool depleted = false;
   };
 
-  Owners(const field::Bricks& bricks, std::uint32_t crew_size) : bricks_(bricks), crew_size_(crew_size) {}
+  Owners(const field::Bricks& bricks, std::uint32_t teams, std::uint32_t crew_size)
+      : bricks_(bricks), teams_(teams), crew_size_(crew_size) {}
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   void set_block_sizes(const job::BlockSizes& sizes);
@@ -39,7 +40,7 @@ class Owners {
 
  private:
   Allotment allotment_of(std::uint32_t member) const {
-    return placement::allotment_of(member, bricks_.field().members, view_->members.size());
+    return placement::allotment_of(member, teams_, view_->members.size());
   }
   Team crew_of(std::uint32_t member) const {
     return placement::crew_of(self_, team_of(member), crews_in(team_of(member), crew_size_));
@@ -47,7 +48,7 @@ class Owners {
   const Servers& servers_in(std::uint32_t member, Team team, const job::BlockSizes& sizes);
 
   const field::Bricks& bricks_;
-  std::uint32_t crew_size_;
+  std::uint32_t teams_, crew_size_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
   job::BlockSizes sizes_;

@@ -35,24 +35,23 @@ double lasting_us(exchange::Exchange::Backlog backlog) { return (backlog.now_us 
 
 }  // namespace
 
-Placement::Placement(const field::Bricks& bricks, std::uint64_t particles, std::uint32_t crew_size,
-                     const exchange::Exchange& exchange)
-    : bricks_(bricks), owners_(bricks, crew_size), particles_(particles), exchange_(exchange) {}
+Placement::Placement(const field::Bricks& bricks, const job::Job& job, const exchange::Exchange& exchange)
+    : bricks_(bricks), owners_(bricks, job.teams(), job.plan.crew_size), job_(job), exchange_(exchange) {}
 
 void Placement::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   double threads = 0;
   for (NodeId node = 0; node < view->members.size(); ++node)
     if (view->present(node) || node == self) threads += std::max<int>(view->members[node].threads, 1);
-  particles_per_thread_ = static_cast<double>(particles_) / threads;
+  particles_per_thread_ = static_cast<double>(job_.trajectories_at_once()) / threads;
   self_ = self;
   owners_.set_view(view, self);
-  crew_ = owners_.servers_of(member_served_by(self, bricks_.field().members, view->members.size())).team;
+  crew_ = owners_.servers_of(member_served_by(self, job_.teams(), view->members.size())).team;
   share_ = std::max<int>(view->members[self].threads, 1) / threads;
 }
 
 Crowds* Placement::crowds_of(std::uint32_t member) {
   const Team team = owners_.servers_of(member).team;
-  const std::uint64_t per_home = particles_ / bricks_.field().members / owners_.team_of(member).size;
+  const std::uint64_t per_home = job_.seeding.count / owners_.team_of(member).size;
   if (team.size <= small_team_max || !team.includes(self_) || per_home < bricks_.count()) return nullptr;
   return &crowds_.try_emplace(member, bricks_.count(), static_cast<double>(per_home)).first->second;
 }

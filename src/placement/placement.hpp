@@ -9,12 +9,13 @@
 #include <unordered_map>
 
 #include "exchange/exchange.hpp"
+#include "job/job.hpp"
 #include "placement/crowds.hpp"
 #include "placement/owners.hpp"
 
 namespace tidewright::placement {
 
-// One job's, on one node. The bricks and the exchange must outlive it.
+// One job's, on one node. The bricks, the job and the exchange must outlive it.
 class Placement {
  public:
   struct Parcel {
@@ -32,8 +33,7 @@ class Placement {
     double visit_ns = 0;  // of a typical particle
   };
 
-  Placement(const field::Bricks& bricks, std::uint64_t particles, std::uint32_t crew_size,
-            const exchange::Exchange& exchange);
+  Placement(const field::Bricks& bricks, const job::Job& job, const exchange::Exchange& exchange);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
   void set_block_sizes(const job::BlockSizes& sizes) { owners_.set_block_sizes(sizes); }
@@ -76,7 +76,7 @@ class Placement {
 
   const field::Bricks& bricks_;
   Owners owners_;
-  std::uint64_t particles_;
+  const job::Job& job_;
   const exchange::Exchange& exchange_;
   NodeId self_ = no_node;
   Team crew_;

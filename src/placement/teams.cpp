@@ -10,10 +10,10 @@ constexpr std::uint32_t whole = Allotment::whole;
 // Sharing a node costs letters, so it must save more than this.
 constexpr double excess_borne = 1.06;
 
-bool whole_nodes_will_do(std::uint32_t members, std::size_t nodes) {
-  const double busiest = members <= nodes ? 1 / static_cast<double>(std::size_t{nodes / members})
-                                          : static_cast<double>(divide_up(members, nodes));
-  return busiest * static_cast<double>(nodes) <= excess_borne * members;
+bool whole_nodes_will_do(std::uint32_t teams, std::size_t nodes) {
+  const double busiest = teams <= nodes ? 1 / static_cast<double>(std::size_t{nodes / teams})
+                                        : static_cast<double>(divide_up(teams, nodes));
+  return busiest * static_cast<double>(nodes) <= excess_borne * teams;
 }
 
 // With more parts than nodes, parts share nodes.
@@ -45,18 +45,20 @@ NodeId Allotment::node_at(double share) const {
   return static_cast<NodeId>((begin + static_cast<std::uint32_t>(share * (end - begin))) / whole);
 }
 
-Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes) {
-  if (whole_nodes_will_do(members, nodes)) {
-    const Team team = whole_nodes_of(member, members, nodes);
+Allotment allotment_of(std::uint32_t member, std::uint32_t teams, std::size_t nodes) {
+  if (whole_nodes_will_do(teams, nodes)) {
+    const Team team = whole_nodes_of(member % teams, teams, nodes);
     return {team.first * whole, (team.first + team.size) * whole};
   }
-  const auto border = [&](std::uint64_t at) { return static_cast<std::uint32_t>(at * nodes * whole / members); };
-  return {border(member), border(member + 1)};
+  const auto border = [&](std::uint64_t at) {
+    return static_cast<std::uint32_t>(at * nodes * whole / teams);
+  };
+  return {border(member % teams), border(member % teams + 1)};
 }
 
-std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::size_t nodes) {
-  if (whole_nodes_will_do(members, nodes)) return last_part_with(node, members, nodes);
-  return static_cast<std::uint32_t>((2 * std::size_t{node} + 1) * members / (2 * nodes));
+std::uint32_t member_served_by(NodeId node, std::uint32_t teams, std::size_t nodes) {
+  if (whole_nodes_will_do(teams, nodes)) return last_part_with(node, teams, nodes);
+  return static_cast<std::uint32_t>((2 * std::size_t{node} + 1) * teams / (2 * nodes));
 }
 
 // Small crews are dealt in turn, so that a slow or lost machine costs each of them one node at most.

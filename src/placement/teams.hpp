@@ -29,9 +29,10 @@ struct Allotment {
   auto operator<=>(const Allotment&) const = default;
 };
 
-Allotment allotment_of(std::uint32_t member, std::uint32_t members, std::size_t nodes);
+// With fewer teams than members, they take the members in turn.
+Allotment allotment_of(std::uint32_t member, std::uint32_t teams, std::size_t nodes);
 // A member whose team includes `node`.
-std::uint32_t member_served_by(NodeId node, std::uint32_t members, std::size_t nodes);
+std::uint32_t member_served_by(NodeId node, std::uint32_t teams, std::size_t nodes);
 
 // The work of such a team's missing nodes goes to the whole cluster: their bricks, homes and reading.
 inline bool is_depleted(Team team, std::size_t present) { return 4 * present <= 3 * std::size_t{team.size}; }

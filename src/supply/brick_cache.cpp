@@ -48,6 +48,13 @@ void BrickCache::close(JobId job) {
   fit_capacity();
 }
 
+void BrickCache::drop(JobId job, std::uint32_t member) {
+  const std::lock_guard lock(mutex_);
+  auto entry = entries_.lower_bound({job, member, earliest, 0});
+  while (entry != entries_.end() && entry->first.job == job && entry->first.member == member)
+    entry = erase(entry);
+}
+
 void BrickCache::set_frontier(JobId job, std::uint32_t member, std::uint32_t snapshot) {
   const std::lock_guard lock(mutex_);
   Shelf& shelf = shelves_.at(job);

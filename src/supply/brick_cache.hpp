@@ -42,6 +42,7 @@ class BrickCache {
   void open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes,
             std::size_t homes_bytes = 0);
   void close(JobId job);
+  void drop(JobId job, std::uint32_t member);
   // No particle nearby needs a snapshot that comes before this one in the order traced.
   void set_frontier(JobId job, std::uint32_t member, std::uint32_t snapshot);
 

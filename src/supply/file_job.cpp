@@ -39,7 +39,7 @@ bool FileJob::has(field::SlabKey slab, const field::Box& box) const {
 
 NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes, std::size_t hand_bytes_max,
                           const std::function<bool(NodeId)>& usable) const {
-  const placement::Allotment allotment = placement::allotment_of(slab.member, field().members, nodes);
+  const placement::Allotment allotment = placement::allotment_of(slab.member, job_->teams(), nodes);
   const placement::Team team = allotment.team();
   const field::Slabs slabs(field(), slab);
   const std::uint64_t per_snapshot = field().variables.size() * slabs.count();
@@ -55,7 +55,8 @@ NodeId FileJob::reader_of(field::SlabKey slab, std::size_t nodes, std::size_t ha
       (std::uint64_t{slab.variable} * slabs.count() + slab.slab) * hands / per_snapshot;
   // Multiples of the golden ratio spread any run of turns evenly over unequal parts.
   const auto spread = static_cast<std::uint32_t>(turn * 0x9e3779b9);
-  const NodeId dealt = allotment.is_whole() ? team[turn % team.size] : allotment.node_at(std::ldexp(spread, -32));
+  const NodeId dealt =
+      allotment.is_whole() ? team[turn % team.size] : allotment.node_at(std::ldexp(spread, -32));
   if (usable(dealt)) return dealt;
 
   std::vector<NodeId> rest;

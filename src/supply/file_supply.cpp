@@ -332,7 +332,8 @@ void FileSupply::set_view(std::shared_ptr<const membership::View> view, NodeId s
     parts_->hand_bytes_max = SlabServer::read_bytes_with(least->field_memory_bytes);
   }
   parts_->server.set_cluster_size(std::max<std::size_t>(
-      std::ranges::count(parts_->view->members, membership::Standing::present, &membership::Member::standing), 1));
+      std::ranges::count(parts_->view->members, membership::Standing::present, &membership::Member::standing),
+      1));
   parts_->leave_unusable_readers();
 }
 

@@ -63,7 +63,7 @@ void SlabServer::start(JobId id, std::shared_ptr<const FileJob> job, std::size_t
   // With these, by reach(), tracing can still spread over three windows.
   const std::size_t snapshots_needed = 4 + 2 * field.files.slab_snapshots_max();
   const std::size_t needed = std::max<std::size_t>(
-      divide_up(snapshots_needed * field.members * field.snapshot_bytes(), nodes_), unspared_bytes);
+      divide_up(snapshots_needed * job->job()->teams() * field.snapshot_bytes(), nodes_), unspared_bytes);
   jobs_[id] = {std::move(job), share - std::min(homes_bytes, share - std::min(share, needed))};
   fit_cache();
   for (auto& [from, ask] : std::exchange(early_, {})) on_ask(from, std::move(ask));
@@ -85,7 +85,7 @@ SlabServer::Reach SlabServer::reach(JobId id) const {
   const field::Description& field = jobs_.at(id).job->field();
   std::size_t snapshot_bytes = 0;  // of every member of every job, since they share the cache
   for (const auto& [other, served] : jobs_)
-    snapshot_bytes += served.job->field().members * served.job->field().snapshot_bytes();
+    snapshot_bytes += served.job->job()->teams() * served.job->field().snapshot_bytes();
   const std::int64_t held = std::min(nodes_ * cache_.bytes_max() / snapshot_bytes, std::size_t{1} << 24);
   // A window has two snapshots, and one more is set aside because slabs are not dealt quite evenly.
   const std::int64_t spare = held - 3;

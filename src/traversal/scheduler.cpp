@@ -37,6 +37,9 @@ void Scheduler::survey() {
   for (auto& [member, window] : frontier_) {
     window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
     cache_.set_frontier(kit_.id, member, kit_.windows.snapshots(window)[0]);
+    // The last bricks of the team's member before never fall behind a frontier.
+    if (const std::uint32_t teams = kit_.job->teams(); member >= teams && !frontier_.contains(member - teams))
+      cache_.drop(kit_.id, member - teams);
   }
   const bool room_ahead = cache_.has_room_ahead();
   std::ptrdiff_t pins_left = fetcher_.pins_max();

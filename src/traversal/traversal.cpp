@@ -27,7 +27,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       kit_(std::move(kit)),
       self_(self),
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self, around.homes_are_large),
-      placement_(kit_->bricks, kit_->job->trajectories(), kit_->job->plan.crew_size, around.exchange),
+      placement_(kit_->bricks, *kit_->job, around.exchange),
       fetcher_(*kit_, around.cache, around.files, around.platform.clock),
       scheduler_(*kit_, around.cache, around.exchange, fetcher_) {
   around_.cache.open(kit_->id, kit_->brick_bytes(), kit_->job->timeline.dt < 0,

@@ -56,6 +56,15 @@ def test_in_crews_which_each_load_the_field(start_cluster, jobs):
     check_all_at_once(cluster, jobs, "--set", "tuning.crew_size=2")
 
 
+def test_with_members_that_share_nodes_or_wait_their_turn(start_cluster, tmp_path):
+    cluster = start_cluster(4, 1)
+    file = write_job(tmp_path, "vortices", field={"members": 5})
+    reference = Reference(file)
+    statuses = {teams: check(cluster, cluster.submit(file, f"--set=tuning.teams={teams}"), reference) for teams in (5, 4, 1)}
+    assert statuses[4]["hops"] == 0, "each member had one node to itself"
+    assert 0 < statuses[5]["hops"] < statuses[1]["hops"]
+
+
 def test_when_bricks_are_evicted(start_cluster, jobs):
     cluster = start_cluster(2, threads=2, field_memory="1MiB")
     statuses = check_all_at_once(cluster, jobs)

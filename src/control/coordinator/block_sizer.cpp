@@ -37,9 +37,9 @@ void BlockSizer::review(const membership::View& view) {
   const std::size_t nodes = view.members.size();
   nodes_.resize(nodes);
   if (sizes_.size() != nodes) sizes_.clear();  // the teams have changed
-  if (members_ < nodes)
-    for (std::uint32_t member = 0; member < members_; ++member)
-      review(placement::allotment_of(member, members_, nodes).core(), view);
+  if (teams_ < nodes)
+    for (std::uint32_t member = 0; member < teams_; ++member)
+      review(placement::allotment_of(member, teams_, nodes).core(), view);
   for (Node& node : nodes_) node = {.excess = node.excess};
 }
 

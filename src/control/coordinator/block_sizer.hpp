@@ -13,7 +13,7 @@ namespace tidewright::control {
 
 class BlockSizer {
  public:
-  explicit BlockSizer(std::uint32_t members) : members_(members) {}
+  explicit BlockSizer(std::uint32_t teams) : teams_(teams) {}
 
   // Two reports of the node, and the seconds of its threads that passed between them.
   void add(NodeId node, job::Effort before, job::Effort after, double passed_s);
@@ -29,7 +29,7 @@ class BlockSizer {
   void review(placement::Team team, const membership::View& view);
   void even_out(placement::Team team);
 
-  std::uint32_t members_;
+  std::uint32_t teams_;
   std::vector<Node> nodes_;
   job::BlockSizes sizes_;
 };

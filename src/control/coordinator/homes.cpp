@@ -44,12 +44,13 @@ class Homes::Chooser {
     return node;
   }
 
-  // Teams that share nodes cannot each fill their least loaded one, or the last would be left with too much.
+  // Loads mislead where teams share nodes, or where the homes of the member before have yet to leave.
   NodeId choose_first(std::uint32_t shard) {
     const placement::Allotment allotment = allotment_of(shard);
     const std::uint32_t shards = homes_.outline_.shards_per_member();
     const NodeId node = allotment.node_at((shard % shards + 0.5) / shards);
-    if (allotment.is_whole() || !view_.present(node) || shards_[node] >= shards_per_node_max)
+    const bool loads_tell = allotment.is_whole() && shard < homes_.outline_.shards_at_once();
+    if (loads_tell || !view_.present(node) || shards_[node] >= shards_per_node_max)
       return choose(shard, {}, no_node);
     add(node, 1);
     return node;
@@ -88,7 +89,7 @@ class Homes::Chooser {
 
   placement::Allotment allotment_of(std::uint32_t shard) const {
     const job::Job& outline = homes_.outline_;
-    return placement::allotment_of(outline.member_of_shard(shard), outline.field.members, shards_.size());
+    return placement::allotment_of(outline.member_of_shard(shard), outline.teams(), shards_.size());
   }
 
   Queue& queue_of(std::uint32_t shard) {
@@ -216,6 +217,15 @@ std::uint32_t Homes::first_to_trace(std::uint32_t index, const Catalog& catalog)
   return shards_[index].afresh ? 0 : catalog.cover(index).first_missing;
 }
 
+// A team begins a member once it has reached the end of the one before.
+std::vector<bool> Homes::members_that_wait(const Catalog& catalog) const {
+  std::vector<bool> waits(outline_.field.members);
+  for (std::uint32_t index = 0; index + outline_.shards_at_once() < shards_.size(); ++index)
+    if (catalog.cover(index).reached < outline_.legs())
+      waits[outline_.member_of_shard(index) + outline_.teams()] = true;
+  return waits;
+}
+
 // Traces the shard's first run of missing legs. Nothing if its seeds cannot be had just now.
 std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Catalog& catalog,
                                                    const Census& census, const SeedSource& seeds) const {
@@ -259,6 +269,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
       std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
   const bool spread = cluster_has_grown(present, census.now);
   const std::uint32_t legs = outline_.legs();
+  const std::vector<bool> waits = members_that_wait(catalog);
   std::optional<Chooser> chooser;
   std::size_t placed = 0;
   has_holes_ = false;
@@ -268,7 +279,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     Shard& shard = shards_[index];
     if (catalog.cover(index).first_single == legs) shard.afresh = false;
     const std::uint32_t first_leg = first_to_trace(index, catalog);
-    if (first_leg == legs) continue;
+    if (first_leg == legs || (first_leg == 0 && waits[outline_.member_of_shard(index)])) continue;
     const bool slow = std::ranges::any_of(
         shard.homes, [&](NodeId home) { return census.view.alive(home) && !census.view.present(home); });
     shard.slow_since = slow ? std::optional(shard.slow_since.value_or(census.now)) : std::nullopt;

@@ -4,6 +4,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/wire.hpp"
+#include "job/stored.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -79,7 +80,7 @@ void JobBook::load_records() {
 }
 
 void JobBook::take(const platform::Registry::Entry& stored) {
-  auto record = wire::decode<JobRecord>(stored.value);
+  auto record = job::decode_stored<JobRecord>(stored.value);
   if (!record) return platform_.log.error("ignoring {} in etcd, which another version wrote", stored.key);
   Entry& entry = entries_[record->status.id];
   if (entry.revision == stored.revision) return;

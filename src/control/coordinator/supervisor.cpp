@@ -30,7 +30,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       catalog_(outline_.shards(), outline_.legs()),
       homes_(recorded_.id, outline_),
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
-      block_sizer_(outline_.field.members),
+      block_sizer_(outline_.teams()),
       state_(recorded_.state),
       reason_(recorded_.reason) {}
 
@@ -159,7 +159,7 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   if (!traced_ || std::ssize(census.view.members) - absent < 2) return;
   // The job's age may include a wait, hence the bound.
   const Duration age = clock_.now() - submitted_at_;
-  const auto legs = static_cast<std::int64_t>(catalog_.totals().legs_traced / outline_.shards());
+  const auto legs = static_cast<std::int64_t>(catalog_.totals().legs_traced / outline_.shards_at_once());
   homes_.set_leg_time(std::min<Duration>(age / std::max<std::int64_t>(legs, 1), 1min));
   if (const std::size_t placed = homes_.reconcile(catalog_, census, seeds, orders); placed > 0) {
     log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
@@ -170,7 +170,8 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
 // Within less than a leg, nodes that have run ahead and wait would seem to have no work at all.
 void Supervisor::size_blocks(const Census& census) {
   const std::uint64_t legs = catalog_.totals().legs_traced;
-  if (legs < sized_at_legs_ + outline_.shards() || census.now - sized_at_ < census.pace.patience()) return;
+  if (legs < sized_at_legs_ + outline_.shards_at_once() || census.now - sized_at_ < census.pace.patience())
+    return;
   sized_at_ = census.now;
   sized_at_legs_ = legs;
   block_sizer_.review(census.view);

@@ -106,6 +106,7 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
   set("time.step", std::abs(full.timeline.dt) * shrinkage.steps);
   set("tuning.leg_steps", divide_up(full.plan.leg_steps, shrinkage.steps));
   set("tuning.shard_size", shard_size);
+  set("tuning.teams", full.plan.teams);
   set("tuning.crew_size", full.plan.crew_size);
   set("particles.count", divide_up(full.seeding.count * shard_size, full.plan.shard_size));
 

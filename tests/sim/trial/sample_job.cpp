@@ -82,6 +82,7 @@ class JobText {
     set("physics.name", dice.one_of({"'rk4'", "'midpoint'", "'euler'"}));
     if (dice.chance(0.9)) set("tuning.shard_size", dice.between(count / 12 + 1, count / 2 + 1));
     if (dice.chance(0.9)) set("tuning.leg_steps", dice.between(steps_ / 16 + 1, steps_ / 2 + 1));
+    if (steps_ % 3 == 0) set("tuning.teams", 1 + count % 2);
     if (count % 3 == 0) set("tuning.crew_size", 1 + steps_ % 4);
   }
   const std::string& text() const { return text_; }

@@ -52,6 +52,41 @@ TEST(Jobs, ADeadHomesShardsResumeFromTheirLastChunksOnSeveralNodes) {
   EXPECT_GE(cluster.least_copies(1, 32, 8), 2);
 }
 
+TEST(Jobs, ATeamBeginsItsNextMemberOnlyWhenItHasEndedTheLast) {
+  Cluster cluster(4);
+  job::Job job = Cluster::make_job(4, 3);
+  job.field.members = 5;
+  job.plan.teams = 2;
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  cluster.world.run_for(500ms);
+  for (const auto& node : cluster.nodes) EXPECT_EQ(node.tracer->orders.size(), 2U);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 10s));
+  std::multiset<std::size_t> orders;
+  for (const auto& node : cluster.nodes) orders.insert(node.tracer->orders.size());
+  EXPECT_EQ(orders, (std::multiset<std::size_t>{4, 4, 6, 6}));
+}
+
+TEST(Jobs, MembersThatShareNodesGiveEachAsManyHomes) {
+  Cluster cluster(4);
+  job::Job job = Cluster::make_job(4, 3);
+  job.field.members = 5;
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  cluster.world.run_for(200ms);
+  for (const auto& node : cluster.nodes) EXPECT_EQ(node.tracer->orders.size(), 5U);
+}
+
+TEST(Jobs, ADepletedTeamsHomesGoToTheWholeCluster) {
+  Cluster cluster(8);
+  job::Job job = Cluster::make_job(14, 8);
+  job.field.members = 4;
+  ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));
+  cluster.world.run_for(1100ms);
+  cluster.nodes[cluster.other(2)].machine->kill();
+  cluster.world.run_for(400ms);
+  for (const auto& node : cluster.nodes)
+    EXPECT_TRUE(node.machine->running() == nullptr || node.tracer->orders.size() == 8);
+}
+
 // Ordered all at once, a million shards made a pulse larger than a frame, and each coordinator aborted in
 // turn.
 TEST(Jobs, ShardsBeyondWhatNodesMayHaveInHandWaitForAHome) {

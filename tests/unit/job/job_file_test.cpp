@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "job/plan.hpp"
+#include "job/stored.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
 
@@ -142,6 +143,25 @@ TEST(Plan, MakesCrewsOnlyWhereTheFieldIsCheapToLoadAgainAndFits) {
   EXPECT_EQ(crews("12288000", 1000, 8 * MiB), 5);
   EXPECT_EQ(crews("393216", 1000, 64 * MiB), 1);
   EXPECT_EQ(crews("12288000", 48, 4096 * MiB), 1);
+}
+
+TEST(Plan, TakesMembersInWavesOnlyIfTheFieldMemoryCannotHoldThemAll) {
+  const auto teams = [](const std::string& members, std::uint32_t nodes) {
+    Job job = job_of({"field.cells=[128,128,128]", "field.members=" + members});
+    EXPECT_TRUE(complete_plan(job, {nodes, nodes, 64 * MiB}));
+    return job.teams();
+  };
+  EXPECT_EQ(teams("40", 64), 40);
+  EXPECT_EQ(teams("40", 32), 20);
+  EXPECT_EQ(teams("3", 4), 1);  // and not two, of which one would then be idle
+}
+
+TEST(Plan, ThatWasStoredWithoutTeamsTracesAllMembersAtOnce) {
+  Job job = job_of({"field.members=6", "tuning.teams=2"});
+  Bytes stored = wire::encode(job);
+  EXPECT_EQ(decode_stored<Job>(stored).value().teams(), 2);
+  stored.resize(stored.size() - sizeof job.plan.teams);
+  EXPECT_EQ(decode_stored<Job>(stored).value().teams(), 6);
 }
 
 TEST(Plan, GivesEachNodeOfASmallClusterABrickOfASmallField) {

@@ -28,6 +28,32 @@ TEST(Crews, ShareOutTheTeamEvenlyAndEveryMemberAgrees) {
 
 TEST(Crews, ThatAreSmallHaveNoTwoNeighbours) { EXPECT_EQ(crew_of(9, {0, 1000}, 40), (Team{9, 25, 40})); }
 
+TEST(Teams, GiveNoNodeMuchMoreThanItsShare) {
+  for (const std::size_t nodes : {2, 4, 7, 32, 100, 1000})
+    for (const std::uint32_t teams : {1, 3, 5, 12, 20, 31, 33, 40, 500, 5000}) {
+      std::vector<double> loads(nodes);
+      for (std::uint32_t member = 0; member < teams; ++member) {
+        const Allotment allotment = allotment_of(member, teams, nodes);
+        ASSERT_EQ(allotment, allotment_of(member + teams, teams, nodes));
+        for (NodeId node = allotment.team().first; allotment.team().includes(node); ++node) {
+          ASSERT_GT(allotment.part_of(node), 0);
+          loads.at(node) += 1.0 * allotment.part_of(node) / (allotment.end - allotment.begin);
+        }
+        ASSERT_TRUE(allotment.team().includes(allotment.node_at(0)));
+        ASSERT_TRUE(allotment.team().includes(allotment.node_at(0.9999999)));
+      }
+      EXPECT_LT(std::ranges::max(loads), 1.065 * teams / static_cast<double>(nodes))
+          << teams << " on " << nodes;
+    }
+}
+
+TEST(Teams, ShareNoNodeForASmallGain) {
+  for (std::uint32_t member = 0; member < 40; ++member) {
+    EXPECT_TRUE(allotment_of(member, 31, 32).is_whole());
+    EXPECT_TRUE(allotment_of(member, 40, 4096).is_whole());
+  }
+}
+
 TEST(Teams, IncludeTheNodeThatServesThem) {
   for (const std::uint32_t members : {1, 3, 10, 40})
     for (NodeId node = 0; node < 10; ++node)
