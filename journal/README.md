@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Reading each wind file once](reading-files-once.md)
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
 - [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)
+- [Eight threads on files waited for stragglers, and for the ends of legs](eight-threads-on-files.md)
 - [A small job does not wait for a large one](small-jobs.md)
 - [Hunting for cliffs](hunting-for-cliffs.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)

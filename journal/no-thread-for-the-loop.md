@@ -38,7 +38,7 @@ With one heap the peak was 623 MiB, but threads queued for its lock, until the b
 on `marrowfield` but raised the peak and tripled the page faults; we left it. The last step is a trade and no saving: each further thread takes 4 MiB from the field memory, up to a sixteenth. The peak is now 591 MiB.
 
 **Left alone.** The loop is still serial, and four fifths busy on `marrowfield`, two fifths of it in the homes. Such a job peaks at 692 MiB (it was 1,000), since a node is home to 300,000 particles.
-A machine with more than 8 cores should run several nodes.
+A machine with more than 8 cores should run several nodes. [A later look](eight-threads-on-files.md) lightened the loop, and found another cause.
 
 ## When 31 nodes share a core
 
