@@ -56,8 +56,8 @@ def judged(trial):
 
 @pytest.fixture
 def local(begin, tmp_path):
-    """`with local(nodes) as trial`: a cluster made by `up`."""
-    return contextlib.contextmanager(lambda nodes: judged(begin(LocalRig(tmp_path, nodes))))
+    """`with local(nodes, threads=) as trial`: a cluster made by `up`."""
+    return contextlib.contextmanager(lambda nodes, threads=1: judged(begin(LocalRig(tmp_path, nodes, threads))))
 
 
 @pytest.fixture

@@ -55,25 +55,25 @@ def synthetic(folder, name, threads, *, flow="jet", physics="plain", members=1, 
     return Job(file, trajectories)
 
 
-def on_files(folder, name, threads, *, leg_s=0.5, crawl=True):
-    """The same on a sphere, with two members that are read from NetCDF files."""
-    count, leg_steps, leg = 1200, 20, timedelta(minutes=40)
+def on_files(folder, name, threads, *, members=2, leg_s=0.5, crawl=True):
+    """The same on a sphere, with members that are read from NetCDF files."""
+    count, leg_steps, leg = 2400 // members, 20, timedelta(minutes=40)
     start = datetime(2020, 1, 1, tzinfo=UTC)
     file = folder / f"{name}.toml"
     write_winds(file.with_suffix(".nc"))
     file.with_suffix(".cpp").write_text(_code("plain"))
-    step_us = 1e6 * leg_s * threads / (2 * count * leg_steps)
+    step_us = 1e6 * leg_s * threads / (members * count * leg_steps)
     crawl_after = start + leg * LEGS * (5 / 6 if crawl else 1)
     job = {
         "name": name,
-        "field": {"source": "netcdf", "files": [f"{name}.nc"] * 2, "wind": ["u", "v", "w"]},
+        "field": {"source": "netcdf", "files": [f"{name}.nc"] * members, "wind": ["u", "v", "w"]},
         "time": {"start": start, "end": start + LEGS * leg, "step": "2min", "record_every": "40min"},
         "particles": {"count": count, "seed": 3, "region": [[-180, 180], [-85, 85], [300, 900]]},
         "physics": {"source": f"{name}.cpp", "parameters": _pace(file, step_us, crawl_after.timestamp())},
         "tuning": {"leg_steps": leg_steps},
     }
     file.write_text(tomli_w.dumps(job))
-    return Job(file, 2 * count, start.timestamp(), leg.total_seconds())
+    return Job(file, members * count, start.timestamp(), leg.total_seconds())
 
 
 def flat_out(folder, name, flow, count):

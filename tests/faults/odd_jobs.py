@@ -27,9 +27,9 @@ def draw_physics(dice, choices):
     match dice.choice(choices):
         case "builtin":
             return {"name": dice.choice(["rk4", "rk4", "midpoint", "euler"])}
-        case "scripted":
+        case "scripted" | "probes" as name:
             script = dice.randrange(1, 10 ** dice.choice([2, 4, 8, 15]))
-            return {"source": str(PHYSICS / "scripted.cpp"), "parameters": {"script": script}}
+            return {"source": str(PHYSICS / f"{name}.cpp"), "parameters": {"script": script}}
         case name:
             return {"source": str(PHYSICS / f"{name}.cpp")}
 
@@ -57,10 +57,10 @@ def draw_synthetic(folder, name, dice):
 
 
 def draw_on_files(folder, name, dice):
-    file = varied.sondes(folder, name, dice.choice([1, 40, 700]), dice.randint(1, 3), dice.random() < 0.5).file
+    file = varied.sondes(folder, name, dice.choice([1, 40, 700]), dice.choice([1, 2, 3, 7]), dice.random() < 0.5).file
     job = tomllib.loads(file.read_text())
     job["time"]["step"] = dice.choice([120, 900, 7200])
-    job["physics"] = draw_physics(dice, ["builtin", "scripted", "sonde"])
+    job["physics"] = draw_physics(dice, ["builtin", "scripted", "sonde", "probes", "probes"])
     latitudes = dice.choice([[-90, 90], [30, 50], [80, 90], [-90, -84]])
     job["particles"] |= {"seed": dice.randrange(99), "region": [[150, 210], latitudes, [200, 1000]]}
     file.write_text(tomli_w.dumps(job))
@@ -70,11 +70,11 @@ def draw_on_files(folder, name, dice):
 def differs(cluster, reference, folder, seed):
     """In words; None if the digests agree."""
     dice, name = random.Random(seed), f"job{seed}"
-    file = (draw_on_files if dice.random() < 0.3 else draw_synthetic)(folder, name, dice)
+    file = (draw_on_files if dice.random() < 0.4 else draw_synthetic)(folder, name, dice)
     alone = subprocess.run([reference, "reference", file], capture_output=True, text=True, check=False)
     assert alone.returncode == 0, alone.stderr
     tuning = [*varied.draw_tuning(dice), f"tuning.brick={[dice.choice([3, 8, 21, 200]) for _ in range(3)]}"]
-    settings = [f"--set={each}" for each in dice.sample(tuning, 4)]
+    settings = [f"--set={each}" for each in dice.sample(tuning, 5)]
     job = cluster.submit(file, *settings)
     waited = cluster("wait", job, "--timeout", PATIENCE_S - 10, expect=None)
     same = waited.returncode == 0 and cluster.read(job) == alone.stdout
@@ -92,7 +92,7 @@ def main():
     options = parser.parse_args()
     folder = options.folder.resolve()
     folder.mkdir(parents=True)
-    varied.write_ensemble(folder, members=3)
+    varied.write_ensemble(folder)
     cluster = Cluster(folder / "cluster").up(nodes=6, threads=3, field_memory="32MiB")
     try:
         with ThreadPoolExecutor(JOBS_AT_ONCE) as pool:

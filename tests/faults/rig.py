@@ -212,8 +212,9 @@ class Rig:
 class LocalRig(Rig):
     """Made by `up`. Its etcd members are processes of their own."""
 
-    def __init__(self, folder, nodes):
+    def __init__(self, folder, nodes, threads=1):
         super().__init__(folder, nodes)
+        self.threads = threads
         self._etcd_started = {}
 
     def etcd_processes(self):
@@ -223,7 +224,8 @@ class LocalRig(Rig):
     def up(self, nodes=None):
         """Starts whatever is not running."""
         self.nodes = list(range(nodes or len(self.nodes)))
-        tidewright("up", "--dir", self.folder, "--nodes", len(self.nodes), "--threads", 1, env=self.node_environment)
+        options = ("--nodes", len(self.nodes), "--threads", self.threads)
+        tidewright("up", "--dir", self.folder, *options, env=self.node_environment)
         self._etcd_started |= {pid: member for member, pid in enumerate(self.etcd_pids(range(3)))}
         for node in self.nodes:
             self._started[self.pid(node)] = node

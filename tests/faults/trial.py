@@ -39,11 +39,14 @@ class Trial:
         self.clients.watched.append(job)
         return job
 
+    def begin_waiting(self, job):
+        answers = self._waiters[job.id] = []
+        self.clients.in_background(lambda: answers.append(self.clients.wait(job)))
+
     def start(self, kind=jobs.synthetic, **options):
         """Returns a job that is well under way, with one `wait` that must last until it is done."""
         job = self.submit(self.write(kind, **options))
-        answers = self._waiters[job.id] = []
-        self.clients.in_background(lambda: answers.append(self.clients.wait(job)))
+        self.begin_waiting(job)
         self.advance(job)
         assert self.clients.read(job, (0, 8))["runs"], "nothing can be read of a job that has stored legs"
         return job

@@ -8,6 +8,8 @@ import tomli_w
 from jobs import PHYSICS, Job, crowded, lopsided
 from product import Winds, write_job, write_wind_file
 
+WIND_MEMBERS = 3  # a larger ensemble uses their files again
+
 
 def laden(folder, name, count, backward):
     start, end = (6.0, 0.0) if backward else (0.0, 6.0)
@@ -38,7 +40,15 @@ def wide_field(folder, name, count):
     return Job(write_job(folder, "jet", name=name, field=field, time=time, particles={"count": count}), count)
 
 
-def write_ensemble(folder, members):
+def many_members(folder, name, count, members):
+    """Unless its tuning says otherwise, teams share nodes or take the members in waves."""
+    time = {"end": 3.0, "step": 0.0025, "record_every": 0.25}
+    field = {"members": members, "cells": [72, 64, 56]}
+    file = write_job(folder, "vortices", name=name, field=field, time=time, particles={"count": count})
+    return Job(file, members * count)
+
+
+def write_ensemble(folder):
     """Random winds with holes, in three files for each member. Odd members' are compressed."""
     axes = {
         "time": 3600.0 * np.array([0, 3, 6, 12, 15, 18, 24, 30, 33, 36, 42, 48]),
@@ -49,7 +59,7 @@ def write_ensemble(folder, members):
     units = {"level": "hPa", "lat": "degrees_north", "lon": "degrees_east", "heat": "K"}
     units |= {"u": "m s-1", "v": "m s-1", "w": "Pa s-1"}
     shape = [len(points) for points in axes.values()]
-    for member in range(members):
+    for member in range(WIND_MEMBERS):
         dice = np.random.default_rng(member)
         scales = {"u": 90, "v": 60, "w": 0.3, "heat": 10}
         values = {name: (scale * dice.uniform(-0.6, 1, shape)).astype("f4") for name, scale in scales.items()}
@@ -60,24 +70,25 @@ def write_ensemble(folder, members):
             write_wind_file(file, winds, records=slice(4 * part, 4 * part + 4), flip=["lat"], zlib=member % 2 == 1)
 
 
-def sondes(folder, name, count, members, backward):
+def sondes(folder, name, count, members, backward, script=None):
+    """With a `script`, its physics is probes.cpp."""
     first = datetime(2020, 1, 1, tzinfo=UTC)
     start, end = [first, first + timedelta(days=2)][:: -1 if backward else 1]
-    files = [f"member{member}-*.nc" for member in range(members)]
+    files = [f"member{member % WIND_MEMBERS}-*.nc" for member in range(members)]
     job = {
         "name": name,
         "field": {"source": "netcdf", "files": files, "wind": ["u", "v", "w"], "scalars": ["heat"]},
         "time": {"start": start, "end": end, "step": "3min", "record_every": "2h"},
         "particles": {"count": count, "seed": 11, "release": [start, start + (end - start) / 3]},
-        "physics": {"source": f"{name}.cpp"},
+        "physics": {"source": f"{name}.cpp"} | ({"parameters": {"script": script}} if script else {}),
     }
-    shutil.copy(PHYSICS / "sonde.cpp", folder / f"{name}.cpp")
+    shutil.copy(PHYSICS / ("probes.cpp" if script else "sonde.cpp"), folder / f"{name}.cpp")
     (folder / f"{name}.toml").write_text(tomli_w.dumps(job))
     return Job(folder / f"{name}.toml", members * count)
 
 
 def kinds(folder, nodes):
-    write_ensemble(folder, members=3)
+    write_ensemble(folder)
     return [
         laden(folder, "laden", 120 * nodes, backward=False),
         laden(folder, "laden-back", 60 * nodes, backward=True),
@@ -85,6 +96,8 @@ def kinds(folder, nodes):
         wide_field(folder, "wide-field", 1000 * nodes),
         sondes(folder, "sondes", 200 * nodes, members=3, backward=False),
         sondes(folder, "sondes-back", 500 * nodes, members=1, backward=True),
+        sondes(folder, "probes", 60 * nodes, members=7, backward=False, script=7413053),
+        many_members(folder, "many-members", 800, members=nodes + 3),
         crowded(folder, "crowd", 200 * nodes),
         lopsided(folder, "lopsided", 2000 * nodes),
     ]
@@ -96,6 +109,7 @@ def draw_tuning(dice):
         f"tuning.crew_size={dice.choice([0, 1, 2, 2, 3, 3, 4])}",
         f"tuning.leg_steps={dice.choice([0, 0, 23, 60, 170])}",
         f"tuning.shard_size={dice.choice([0, 0, 37, 500])}",
+        f"tuning.teams={dice.choice([0, 0, 1, 2, 4, 5, 99])}",
         f"tuning.halo={[dice.choice([0, 0, 1, 3])] * 3}",
     )
 

@@ -1,0 +1,86 @@
+"""Members of an ensemble share nodes, or wait for a team to take them in a later wave."""
+
+import jobs
+import pytest
+from rig import empty_folder, frozen, kill
+
+NODES, MEMBERS = 5, 6
+# Two teams share the middle node, and have three waves. Six teams each have parts of one node or two.
+TEAMS = {"waves": 2, "shared": MEMBERS}
+KINDS = {"walkers": {"physics": "walkers", "flow": "gyre"}, "files": {"kind": jobs.on_files}}
+
+
+def start(trial, teams, kind):
+    job = trial.write(members=MEMBERS, leg_s=0.4, **KINDS[kind])
+    job.settings = (f"tuning.teams={teams}",)
+    trial.submit(job)
+    trial.begin_waiting(job)
+    return job
+
+
+def trace_until(trial, job, share):
+    """`stored_until` says nothing while a member waits."""
+    return trial.await_status(job, lambda status: status["share_done"] > share, f"{share:.2f} of it is traced")
+
+
+def trace_more(trial, job):
+    trace_until(trial, job, trace_until(trial, job, 0)["share_done"] + 0.03)
+
+
+def wipe(rig, nodes):
+    kill(rig.pids(nodes))
+    for node in nodes:
+        empty_folder(rig.data(node))
+    rig.up()
+
+
+@pytest.mark.parametrize("kind", KINDS)
+@pytest.mark.parametrize("teams", TEAMS)
+def test_nodes_sleep_and_are_killed_one_by_one(local, teams, kind):
+    """Those that are killed stay dead, so the rest must take their homes and their reading."""
+    with local(NODES, threads=3) as trial:
+        rig, job = trial.rig, start(trial, TEAMS[teams], kind)
+        trace_more(trial, job)
+        ids = {entry["id"]: entry["node"] for entry in rig.status()["nodes"]}
+        with trial.fault("pause the middle node"), frozen(rig.pids([ids[NODES // 2]])):
+            trace_more(trial, job)
+        for role in ("coordinator", "home"):
+            nodes = rig.in_role(role)
+            with trial.fault(f"kill the {role}"):
+                kill(rig.pids(nodes))
+            trace_more(trial, job)
+        trial.finish(job)
+
+
+@pytest.mark.parametrize("kind", KINDS)
+def test_the_first_wave_is_lost_during_the_second(local, kind):
+    with local(NODES, threads=3) as trial:
+        rig, job = trial.rig, start(trial, TEAMS["waves"], kind)
+        trace_more(trial, job)
+        assert not trial.clients.read(job, (job.trajectories - 8, job.trajectories))["runs"], "no member waits"
+        before = trace_until(trial, job, 0.36)["share_done"]
+        with trial.fault("wipe all nodes but one"):
+            wipe(rig, rig.nodes[1:])
+        trial.await_status(job, lambda status: 0 < status["share_done"] < before, "results are missed")
+        trial.finish(job)
+
+
+def test_all_nodes_restart_between_waves_and_more_join(local):
+    with local(NODES, threads=3) as trial:
+        rig, job = trial.rig, start(trial, TEAMS["waves"], "files")
+        trace_until(trial, job, 0.32)
+        with trial.fault("kill all, and start three more"):
+            kill(rig.pids(rig.nodes))
+            rig.up(NODES + 3)
+        trace_more(trial, job)
+        trial.finish(job)
+
+
+def test_a_done_job_is_traced_again_in_waves(local):
+    with local(NODES) as trial:
+        rig, job = trial.rig, start(trial, TEAMS["waves"], "walkers")
+        trace_more(trial, job)
+        trial.finish(job)
+        with trial.fault("wipe every node", after_done=True):
+            wipe(rig, rig.nodes)
+        trial.await_mended(job)
