@@ -76,6 +76,23 @@ def on_files(folder, name, threads, *, members=2, leg_s=0.5, crawl=True):
     return Job(file, members * count, start.timestamp(), leg.total_seconds())
 
 
+def thinned(folder, name, nodes, *, legs=LEGS, leg_s=0.25, crawl=True):
+    """Its homes come to 36 MiB a node. Above 24 MiB they keep two legs open, and not three."""
+    count, leg_steps, end = 6000 * nodes, 20, legs * Job.leg_time
+    step, step_us = Job.leg_time / leg_steps, 1e6 * leg_s * nodes / (count / 400 * leg_steps)
+    file = write_job(
+        folder,
+        "gyre",
+        name=name,
+        code=_code("thinned"),
+        time={"end": end, "step": step, "record_every": step},
+        particles={"count": count},
+        physics={"parameters": _pace(folder / f"{name}.toml", step_us, end * 5 / 6 if crawl else end)},
+        tuning={"leg_steps": leg_steps},
+    )
+    return Job(file, count)
+
+
 def flat_out(folder, name, flow, count):
     """A public workload with the built-in physics and the cluster's own plan. It keeps every core busy."""
     time = {"end": 30.0, "step": 0.0025, "record_every": 2.0}

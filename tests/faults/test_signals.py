@@ -130,3 +130,15 @@ def test_other_kinds_of_job(local, options):
             rig.up()
         trial.advance(job)
         trial.finish(job)
+
+
+def test_homes_that_are_short_of_memory_sleep_and_are_killed(local):
+    with local(4) as trial:
+        rig, job = trial.rig, trial.start(jobs.thinned)
+        with trial.fault("pause a home"), frozen(rig.pids(rig.in_role("home"))):
+            trial.advance(job)
+        trial.advance(job)
+        with trial.fault("kill a home"):
+            kill(rig.pids(rig.in_role("home")))
+        trial.advance(job)
+        trial.finish(job)

@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import tomli_w
-from jobs import PHYSICS, Job, crowded, lopsided
+from jobs import PHYSICS, Job, crowded, lopsided, thinned
 from product import Winds, write_job, write_wind_file
 
 WIND_MEMBERS = 3  # a larger ensemble uses their files again
@@ -98,6 +98,7 @@ def kinds(folder, nodes):
         sondes(folder, "sondes-back", 500 * nodes, members=1, backward=True),
         sondes(folder, "probes", 60 * nodes, members=7, backward=False, script=7413053),
         many_members(folder, "many-members", 800, members=nodes + 3),
+        thinned(folder, "thinned", nodes, legs=20, leg_s=0, crawl=False),
         crowded(folder, "crowd", 200 * nodes),
         lopsided(folder, "lopsided", 2000 * nodes),
     ]
