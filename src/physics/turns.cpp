@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <ctime>
 
 #include "physics/float_mode.hpp"
@@ -80,11 +81,18 @@ bool Turns::place_thread_locals() {
   return copy_->place_thread_locals({stacks_.bottom(), batch_size_max, of_lanes, block_bytes, of_the_rest});
 }
 
+// What a constructor has put there, no lane would see.
+bool Turns::thread_locals_are_as_the_lanes() const {
+  return !thread_locals_ ||
+         std::memcmp(thread_locals_->data(), lanes_thread_locals_->data(), copy_->thread_locals().bytes) == 0;
+}
+
 bool Turns::get_ready(Bunch& sample) {
   if (!place_thread_locals() || !copy_->set_heap_mode(HeapMode::whole)) return false;
   const double began_s = processor_s();
   copy_->entry().create(physics_.place(), setting_.parameters);
   if (lanes_physics_ && processor_s() - began_s > constructor_s_max) return false;
+  if (!thread_locals_are_as_the_lanes()) return false;
   setting_.field.for_single_steps(sample, setting_.dt);
   step_(physics_.place(), sample, setting_.field, setting_.dt);
   return copy_->set_heap_mode(HeapMode::frozen) && physics_.freeze() &&

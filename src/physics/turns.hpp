@@ -54,6 +54,7 @@ class Turns {
 
  private:
   bool place_thread_locals();
+  bool thread_locals_are_as_the_lanes() const;
   void* instance_for(std::size_t lane);
   [[noreturn]] void serve(std::size_t lane);
   std::uint32_t answer();

@@ -136,6 +136,17 @@ TEST(Turns, AreNotTakenByStepsThatShareScratchMemory) {
   expect_plain_results({scratch("static inline std::string kept = std::string(99, ' ')")}, false);
 }
 
+// No lane would have the value.
+TEST(Turns, AreNotTakenIfTheConstructorSetsAThreadLocalVariable) {
+  expect_plain_results(
+      {{"static inline thread_local int one; int set = one = 1", "p.position[1] *= one"},
+       {"static inline thread_local int one = 2; int set = one = 1", "p.position[1] *= one"},
+       {"static inline thread_local int one; static int once() { static int set = one = 1; return set; }"
+        "mutable int set = once()",
+        "set = 1; p.position[1] *= one"}},
+      false);
+}
+
 TEST(Turns, EndWithoutHarmIfAStepNeedsMoreThanTheyAllow) {
   expect_plain_results(
       {{"mutable int written = 0", "", "if (is_due) written = 1"},
