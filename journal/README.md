@@ -10,6 +10,8 @@ One file for each key decision: the problem, the options and their numbers, what
 **Speed**
 - [Hot bricks are replicated by backlog, with no plan](replicas-by-backlog.md)
 - [A steady excess moves the borders of blocks](moving-borders.md)
+- [Teams share nodes, but their borders stay put](sharing-nodes.md)
+- [An ensemble that does not fit is taken in waves](members-in-waves.md)
 - [Scouts gain nothing over reaction](scouts.md)
 - [What the two tiers buy](two-tiers.md)
 - [Stepping threads run the event loop](no-thread-for-the-loop.md)

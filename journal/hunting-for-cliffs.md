@@ -53,7 +53,7 @@ off a run of `reference` that used it.
 | Job | What happens | Why it was left |
 |---|---|---|
 | A seed file of a million rows | `submit` takes 2.3 to 3.1 s, most of it not in parsing. With four members the job then took 7.9 s against 6.2, and loaded 5.8 against 2.8 | It grows in proportion. Rows go through etcd a piece at a time, and out at 65,536 a pulse |
-| Several members on a node that has room for one | 16 members on 8 nodes loaded 8.0, and now 3.6 to 4.9 | A node steps all its members window by window |
+| Several members on a node that has room for one | 16 members on 8 nodes loaded 8.0, and now 3.6 to 4.9 | A node steps all its members window by window. [Waves](members-in-waves.md) came later |
 | A synthetic field with room for under three snapshots | The jet loaded 2.4 with room for 3.3, 3.1 with 2.6, and 6.5 with 2 | Processor time did not rise. With room for 0.7 (512³) it loaded 9, and half the time was loading |
 | Steps of 10 cells or more | The vortices loaded 52, and took 5.7 s for a fifth of the steps that take 2.3 s | Such steps are not accurate. Halos of 1 would halve it, but load 19 in place of 2.5 where steps are of 5 cells |
 | Steps of two snapshots each | About 500 ns a step | The kernels know one window |

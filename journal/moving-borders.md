@@ -41,4 +41,4 @@ Four members took 8.5-9.4 s with (8.9), and 7.9-10.6 s without (9.7). No pair wa
 
 **On the cloud machines it gained nothing that we could show.** Six runs without took 11.6-14.6 s, and seven with it 11.1-14.2 s. The tunnels between
 the machines and the kernel took the cores that had seemed idle. And the job ends with its slowest team, which was on a slow host.
-Teams do not help each other, unless one has lost a quarter of its nodes. That is what is left.
+Teams do not help each other, unless one has lost a quarter of its nodes. [Moving their borders too](sharing-nodes.md) did not pay.
