@@ -53,8 +53,11 @@ class Turns {
   }
 
  private:
+  using Words = std::vector<std::uint64_t>;
+
   bool place_thread_locals();
-  bool thread_locals_are_as_the_lanes() const;
+  Words words_of(const std::optional<FencedMemory>& thread_locals) const;  // of the first block
+  bool step_sample(Bunch& sample);
   void* instance_for(std::size_t lane);
   [[noreturn]] void serve(std::size_t lane);
   std::uint32_t answer();
@@ -66,6 +69,9 @@ class Turns {
   PhysicsMemory physics_;
   std::optional<PhysicsMemory> lanes_physics_;
   std::optional<FencedMemory> thread_locals_, lanes_thread_locals_;
+  // Not locals of step_sample(), since the guard may leave it by a jump.
+  std::optional<Bunch> sample_before_;
+  Words left_by_sample_;
   LaneStacks stacks_;
   bool is_under_way_ = false, has_failed_ = false;
   field::LaneMask missing_ = 0;

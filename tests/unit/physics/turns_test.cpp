@@ -137,13 +137,17 @@ TEST(Turns, AreNotTakenByStepsThatShareScratchMemory) {
 }
 
 // No lane would have the value.
-TEST(Turns, AreNotTakenIfTheConstructorSetsAThreadLocalVariable) {
+TEST(Turns, AreNotTakenIfAThreadLocalVariableIsSetOnlyOnce) {
   expect_plain_results(
       {{"static inline thread_local int one; int set = one = 1", "p.position[1] *= one"},
        {"static inline thread_local int one = 2; int set = one = 1", "p.position[1] *= one"},
        {"static inline thread_local int one; static int once() { static int set = one = 1; return set; }"
         "mutable int set = once()",
-        "set = 1; p.position[1] *= one"}},
+        "set = 1; p.position[1] *= one"},
+       {"static inline thread_local int one",
+        "[[maybe_unused]] static int set = one = 1; p.position[1] *= one"},
+       {"static inline thread_local std::vector<int> ones; static inline bool set",
+        "if (!set) set = true, ones.push_back(1); p.position[1] *= ones.size()"}},
       false);
 }
 
