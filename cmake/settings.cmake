@@ -20,6 +20,10 @@ if(TIDEWRIGHT_SANITIZE)
   # Instrumented code draws false warnings, and takes far longer to optimise fully.
   add_compile_options(-w -O1 -fsanitize=${TIDEWRIGHT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
   add_link_options(-fsanitize=${TIDEWRIGHT_SANITIZE})
+  if(TIDEWRIGHT_SANITIZE STREQUAL thread)
+    # The choice among a function's clones is made before this sanitizer has started, and would crash.
+    add_compile_options("-Dtarget_clones(...)=used")
+  endif()
 endif()
 
 find_package(Threads REQUIRED)
