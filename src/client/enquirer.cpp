@@ -136,7 +136,9 @@ class Enquirer::Enquiry {
       if (!from_coordinator && !reply.coordinator.empty()) within_reach_ = sent.address;
       if (!sent.in_earnest) continue;
       if (from_coordinator) {
-        owner_.go_between_ = reply.passed_back ? sent.address : "";
+        // One on the small side of a partition leads only to a coordinator that has been replaced.
+        owner_.go_between_ =
+            reply.passed_back && reply.coordinator == owner_.coordinator_ ? sent.address : "";
         coordinator_due_ = now() + retry_after;
         go_round_due_ = now() + go_round_after;
         heard_coordinator_ = true;

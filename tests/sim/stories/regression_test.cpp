@@ -15,6 +15,8 @@ TEST(Regression, AJobOfSeveralLegsEndsWithNoFaultAtAll) {
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), {}));
 }
 
+TEST(Regression, AClientLeavesAGoBetweenWhoseCoordinatorWasDeposed) { EXPECT_SOUND(run_trial(1820480210)); }
+
 TEST(Regression, TheCoordinatorMissesItsOwnFirstPulse) {
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), [](const Stage& stage) {
     drop_frames(stage, [dropped = false](std::size_t from, std::size_t to, auto, auto) mutable {
