@@ -42,4 +42,6 @@ bool FencedMemory::map(std::size_t bytes) {
 
 bool FencedMemory::freeze() { return usable_bytes_ > 0 && mprotect(data_, usable_bytes_, PROT_READ) == 0; }
 
+bool FencedMemory::hide() { return usable_bytes_ > 0 && mprotect(data_, usable_bytes_, PROT_NONE) == 0; }
+
 }  // namespace tidewright::physics

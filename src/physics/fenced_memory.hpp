@@ -22,6 +22,8 @@ class FencedMemory {
   std::byte* data() const { return data_; }  // at the start of a page, for more than one byte
   // Makes it read-only. Says whether it could.
   bool freeze();
+  // Makes any access crash. Likewise.
+  bool hide();
 
  private:
   bool map(std::size_t bytes);

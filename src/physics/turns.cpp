@@ -7,7 +7,6 @@
 #include <cstring>
 #include <ctime>
 
-#include "base/arithmetic.hpp"
 #include "physics/float_mode.hpp"
 
 namespace tidewright::physics {
@@ -26,8 +25,6 @@ double processor_s() {
   clock_gettime(CLOCK_THREAD_CPUTIME_ID, &clock);
   return static_cast<double>(clock.tv_sec) + 1e-9 * static_cast<double>(clock.tv_nsec);
 }
-
-bool is_address(std::uint64_t word) { return word >> 40 != 0 && word >> 47 == 0; }
 
 std::uint32_t lanes_asking(const Round& round, Question question) {
   const auto half = [&](int first) -> std::uint32_t {
@@ -84,35 +81,13 @@ bool Turns::place_thread_locals() {
   return copy_->place_thread_locals({stacks_.bottom(), batch_size_max, of_lanes, block_bytes, of_the_rest});
 }
 
-Turns::Words Turns::words_of(const std::optional<FencedMemory>& thread_locals) const {
-  const std::size_t bytes = copy_->thread_locals().bytes;
-  Words words(divide_up(bytes, sizeof(Words::value_type)));
-  if (thread_locals) std::memcpy(words.data(), thread_locals->data(), bytes);
-  return words;
-}
-
-// The first step initialises static variables. If that also sets a thread-local one, no lane would have the
-// value. So the step is taken again as a lane would take it, and must leave the same.
-bool Turns::step_sample(Bunch& sample) {
-  const auto step = [&] {
-    setting_.field.for_single_steps(sample, setting_.dt);
-    step_(physics_.place(), sample, setting_.field, setting_.dt);
-  };
-  if (!thread_locals_ || !lanes_thread_locals_) {
-    step();
-    return true;
-  }
-  Bunch& before = sample_before_.emplace(sample.state_size(), 1);
-  before.copy_outcome(sample, 0, 0);
-  step();
-  left_by_sample_ = words_of(thread_locals_);
-  std::memcpy(thread_locals_->data(), lanes_thread_locals_->data(), copy_->thread_locals().bytes);
-  sample.copy_outcome(before, 0, 0);
-  step();
-  return std::ranges::equal(left_by_sample_, words_of(thread_locals_),
-                            [](std::uint64_t one, std::uint64_t other) {
-                              return one == other || (is_address(one) && is_address(other));
-                            });
+// No lane would see what was put in the thread-local variables before, or find its own by a pointer kept from
+// then. So they must be untouched, and such a pointer must crash.
+bool Turns::retire_first_thread_locals() {
+  return lanes_thread_locals_ && thread_locals_ &&
+         std::memcmp(thread_locals_->data(), lanes_thread_locals_->data(), copy_->thread_locals().bytes) ==
+             0 &&
+         thread_locals_->hide();
 }
 
 bool Turns::get_ready(Bunch& sample) {
@@ -120,9 +95,14 @@ bool Turns::get_ready(Bunch& sample) {
   const double began_s = processor_s();
   copy_->entry().create(physics_.place(), setting_.parameters);
   if (lanes_physics_ && processor_s() - began_s > constructor_s_max) return false;
-  if (words_of(thread_locals_) != words_of(lanes_thread_locals_)) return false;  // no lane would see that
-  return step_sample(sample) && copy_->set_heap_mode(HeapMode::frozen) && physics_.freeze() &&
-         (!thread_locals_ || thread_locals_->freeze());
+  if (thread_locals_) {
+    // A static variable's initialiser could set one too. Without a sample step, it ends the turns instead.
+    if (!retire_first_thread_locals()) return false;
+  } else {
+    setting_.field.for_single_steps(sample, setting_.dt);
+    step_(physics_.place(), sample, setting_.field, setting_.dt);
+  }
+  return copy_->set_heap_mode(HeapMode::frozen) && physics_.freeze();
 }
 
 // A lane constructs its own, so that any thread-local variable that it refers to is the lane's too.

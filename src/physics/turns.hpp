@@ -40,7 +40,8 @@ class Turns {
   Turns(std::unique_ptr<Library> copy, std::unique_ptr<FencedMemory> stacks, const Setting& setting,
         Instances instances);
 
-  // Constructs the physics, and lets it step `sample` so that its static variables are initialised.
+  // Constructs the physics, and lets it step `sample` so that its static variables are initialised, unless
+  // it has thread-local ones.
   // Says whether its memory could then be made read-only, and whether any more instances would be quick to
   // make.
   bool get_ready(Bunch& sample);
@@ -53,11 +54,8 @@ class Turns {
   }
 
  private:
-  using Words = std::vector<std::uint64_t>;
-
   bool place_thread_locals();
-  Words words_of(const std::optional<FencedMemory>& thread_locals) const;  // of the first block
-  bool step_sample(Bunch& sample);
+  bool retire_first_thread_locals();
   void* instance_for(std::size_t lane);
   [[noreturn]] void serve(std::size_t lane);
   std::uint32_t answer();
@@ -69,9 +67,6 @@ class Turns {
   PhysicsMemory physics_;
   std::optional<PhysicsMemory> lanes_physics_;
   std::optional<FencedMemory> thread_locals_, lanes_thread_locals_;
-  // Not locals of step_sample(), since the guard may leave it by a jump.
-  std::optional<Bunch> sample_before_;
-  Words left_by_sample_;
   LaneStacks stacks_;
   bool is_under_way_ = false, has_failed_ = false;
   field::LaneMask missing_ = 0;

@@ -107,6 +107,8 @@ TEST(Turns, AreTakenByStepsWhoseScratchMemoryEachLaneCanHave) {
        scratch("static inline thread_local int kept[1]"),
        scratch("static inline thread_local std::vector<int> kept = std::vector<int>(9)"),
        scratch("static inline thread_local int room[1]; int* kept = room"),
+       {"static inline thread_local int room; int* volatile kept = &room", "room = p.id % 100",
+        "p.position[1] += *kept - int(p.id % 100)"},
        scratch("static inline std::vector<int> table = {1}; static inline thread_local int kept[1]"),
        {R"(alignas(256) static inline thread_local const char* volatile text = "\1")",
         "p.position[1] *= text[0]; assert(std::uintptr_t(&text) % 256 == 0)"}},
@@ -147,7 +149,10 @@ TEST(Turns, AreNotTakenIfAThreadLocalVariableIsSetOnlyOnce) {
        {"static inline thread_local int one",
         "[[maybe_unused]] static int set = one = 1; p.position[1] *= one"},
        {"static inline thread_local std::vector<int> ones; static inline bool set",
-        "if (!set) set = true, ones.push_back(1); p.position[1] *= ones.size()"}},
+        "if (!set) set = true, ones.push_back(1); p.position[1] *= ones.size()"},
+       {"static inline thread_local const int* one; static constexpr int values[2] = {1, 2}",
+        "[[maybe_unused]] static auto set = one = values; if (!one) one = values + 1; p.position[1] *= "
+        "*one"}},
       false);
 }
 
