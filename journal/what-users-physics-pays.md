@@ -75,6 +75,18 @@ Sparing `normal()` its saving of registers gained nothing that we could measure.
 
 Two hundred odd jobs (`tests/faults/odd_jobs.py`) gave the old program's results. For those, `scripted.cpp` was given a `mutable` member and scalars, or a thread-local vector.
 
+## Thread-locals gave wrong bits, and took three tries to mend
+
+An independent review wrote a physics whose constructor sets a `thread_local`. The lanes had the initial value instead, and nothing noticed.
+Such a file was right only on one thread, but there it had been right.
+
+1. No turns if the constructor changes one (805b3e5). But a static variable's initialiser could do the same, in the sample step.
+2. Take the sample step twice, and compare what it leaves, allowing addresses to differ (8c21b9f). The review beat that with a pointer, and with a member that points at a thread-local.
+3. **Do not guess** (8de3833). With thread-locals there is no sample step, so any write to a static variable crashes the copy and ends the turns. The constructor's own
+   thread-locals are made unreadable, so a pointer to them crashes too. That is less code than the second try. All twelve of the review's files give the old bits.
+
+A file with both a `thread_local` and a function's `static` table now does without turns.
+
 ## When the system refuses memory
 
 A refused `mmap` or `mprotect` aborted the node. Now there are no turns, or no fences, and the job goes on. A test refuses each call of `mprotect` in turn.
