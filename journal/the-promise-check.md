@@ -229,6 +229,48 @@ slow nodes handed on particles, and reads went through other nodes. New seeds ca
 This review added two tests to `test_partitions.py`, which nobody else has read. The one of go-betweens fails on be759f3, and the one of a sleeping coordinator
 fails if the coordinator confirms every answer. That a shared check with etcd serves only those who asked before it began, we checked by reading.
 
+## The sixth review
+
+An independent review read and attacked what had changed since 2f88311, and then repeated the check. It wrote none of the system. It added `test_teams.py`, for waves and
+shared nodes, and a test of homes that keep two legs open. The varied soak and the odd jobs now draw `tuning.teams`, larger ensembles, and a physics that reads scalars
+and keeps `mutable` and `thread_local` scratch. Everything shared one machine of 32 cores, at load averages of 20 to 600. The seeds of the long runs came from `/dev/urandom`.
+
+| Commit | What ran | Result |
+|---|---|---|
+| Just before bc57e6f | 300 odd jobs; 30 physics that read scalars beside NaN and huge positions; about 480 wind files with odd axes and layouts, on nodes of 8 MiB; a varied soak of 6 minutes | All had the bits of 0.2.0, but for one job that was at 31% after 200 s. Its snapshots did not fit, and 0.2.0 was slower still. |
+| b6107be | 120 such wind files, under the address and undefined-behaviour sanitizers | No report |
+| 805b3e5 | About 150,000 seeds from 1820474749 | **3 failed**: below |
+| 805b3e5 | The fault suite; two soaks, stopped after 11 minutes for the fixes | 157 of 157 passed; nothing false in either history |
+| 6695967 | Soak, 30 minutes, `--uneven`, seed 543664, 9 nodes: 561 faults, of which 24 missed; 173 jobs, 4,343 reads, 46.9 million records | Passed |
+| 8de3833 | Soak, 30 minutes, `--varied`, seed 214179, 10 nodes: 562 faults, of which 73 missed; 307 jobs, at least 47 of them in waves; 4,513 reads, 482 exports, 39.0 million records | Passed |
+| 8de3833 | 200,000 seeds from 138436263 | None failed |
+| 8de3833 | The fault suite; `large_clusters.py` | 157 of 157 passed; 30 of 30 |
+| 8de3833 | 300 odd jobs from seed 412977; 200 odd wind files; 12 physics with thread-local variables | All had the bits of 0.2.0 |
+| 8de3833 | Under ThreadSanitizer: 40 odd jobs, and the four tests of `test_teams.py` that read files | No report |
+| 8de3833 | A cluster's folder that 0.2.0 had written | Its four done jobs were read, verified and exported, also after a disk was emptied. Its unfinished one was paused. |
+
+8de3833 differs from 6695967 only in when steps take turns. A varied soak and a sweep of seeds on 6695967 were stopped after five minutes, to start again on it, and that soak was not judged.
+
+| Found | Outcome |
+|---|---|
+| **A wrong answer, labelled done, from the reference and the cluster alike.** A constructor set a `thread_local`, and once steps took turns no lane saw the value. 0.2.0 was right on one thread, and could fail such a job on several. | Fixed in 805b3e5. A static initialiser, or a member that points to the variable, still did the same. [All are closed](what-users-physics-pays.md) in 8de3833. |
+| **A client never left a deposed coordinator.** In a lasting partition it kept a go-between on the small side, though it knew of the successor. Seeds 1820480210, 1820613510 and 1820624780. | Fixed in 6695967. The review proposed that line, so it is not independent of it. |
+| A build with ThreadSanitizer crashed as it started. | Fixed in 4a15003 |
+
+**Changes to tests,** from 2f88311 to 8de3833. None was loosened.
+
+| Change | Verdict |
+|---|---|
+| `EtcdIsNotBlamedWhileItAnswers` drops every question to the coordinator, where it cut one link | As strict. A client now goes round that link; the assertions are the same. |
+| Five cases of `AreNotTakenByStepsThatShareScratchMemory` moved to a test that expects turns | As strict. Both compare results, and both check whether turns were taken. |
+| `test_many_nodes_leave_room_for_the_session_that_started_them` compares the whole of `/proc/self/autogroup` | A little stricter |
+| A third of the simulator's jobs set `tuning.teams` | Wider. It draws no dice, but an old seed may now tell another story. |
+| The physics harness lets a lingering particle that is put off depart for the brick that it lingers by | As strict: the old runs do not linger, and keep the old check. |
+| The rig notices a member of etcd that crashes | Stricter |
+| The rest | New tests, and new signatures with the same assertions. |
+
+Nobody else has read this review's own tests. Its new draws mean that an old seed of the varied soak, or of the odd jobs, now gives other jobs.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
