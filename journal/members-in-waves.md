@@ -34,7 +34,8 @@ One run each on a quiet machine, with 64 MiB a node. Room is the snapshots that 
 - **The last case is a fifth slower.** Its files were in the page cache and half the cores were spare, so reading them four times was nearly free. On a shared file system reading is the floor.
 - Each wave ends with a pause, while its last chunks are written and the next member is seeded. Too few teams also leave each node few particles. That is why one team loses.
 - A member of a later wave has no prefix until its turn, and `stored_until` stays at the start until the last wave.
-- The choice counts the whole field. An ensemble of small plumes would have fitted without waves.
+- The choice counts the whole field. An ensemble of small plumes would have fitted without waves. One in a test read under 0.6 of its files, in bands of rows,
+  and now reads them whole, since its team has room for whole levels.
 
 ## On the way
 
