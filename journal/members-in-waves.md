@@ -34,11 +34,12 @@ One run each on a quiet machine, with 64 MiB a node. Room is the snapshots that 
 - **The last case is a fifth slower.** Its files were in the page cache and half the cores were spare, so reading them four times was nearly free. On a shared file system reading is the floor.
 - Each wave ends with a pause, while its last chunks are written and the next member is seeded. Too few teams also leave each node few particles. That is why one team loses.
 - A member of a later wave has no prefix until its turn, and `stored_until` stays at the start until the last wave.
-- The choice counts the whole field. An ensemble of small plumes would have fitted without waves. One in a test read under 0.6 of its files, in bands of rows,
-  and now reads them whole, since its team has room for whole levels.
+- The choice counts the whole field. An ensemble of small plumes would have fitted without waves.
 
 ## On the way
 
+- **Waves made room for whole levels, and so turned [bands of rows](hunting-for-cliffs.md) off.** A narrow release in a test then read all of its files, and not under 0.6 of them.
+  We first changed the test, and an independent review found that it had been right. Bands again count the whole ensemble. The rows for 16 nodes above were taken before that.
 - **A finished member's last bricks never fell behind a frontier**, so they would have stayed in the cache for good. They are dropped when the next member arrives.
 - **A unit test found the next wave's homes dealt 5 to 7**, most likely because one node still reported the homes of the wave before. They are now dealt by place, not by load.
 - **The new field would have made stored jobs unreadable.** Our first cure let any job end four bytes early, and the test that refuses every truncation caught it.

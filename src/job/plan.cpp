@@ -104,7 +104,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
 bool readers_lack_room(const Job& job, const ClusterShape& cluster) {
   return job.field.flow == field::Flow::files &&
          cluster.nodes * cluster.field_memory_bytes <
-             snapshots_for_levels * job.teams() * job.field.snapshot_bytes();
+             snapshots_for_levels * job.field.members * job.field.snapshot_bytes();
 }
 
 // An upper bound, for one trajectory.

@@ -75,15 +75,13 @@ def test_the_cluster_reads_the_files_about_once(start_cluster, tmp_path, storage
 
 
 @pytest.mark.parametrize("storage", ["", "--format NETCDF3_64BIT_OFFSET"])
-@pytest.mark.parametrize(("memory", "teams"), [("96MiB", 3), ("32MiB", 0)])
-def test_with_little_memory_only_the_rows_near_particles_are_read(start_cluster, tmp_path, storage, memory, teams):
-    """Either way a team has room for four snapshots. Left to choose, the first would take its members in waves."""
+def test_with_little_memory_only_the_rows_near_particles_are_read(start_cluster, tmp_path, storage):
     job = ensemble(tmp_path, f"--shape 8 361 720 --interval-h 36 {storage}")
     job += ["--set=particles.region=[[-180, 180], [70, 71], [200, 950]]"]
-    cluster = start_cluster(3, field_memory=memory)
+    cluster = start_cluster(3, field_memory="96MiB")
 
     before = bytes_read(cluster)
-    assert cluster.wait(cluster.submit(*job, f"--set=tuning.teams={teams}"))["digest"] == Reference(*job).digest
+    assert cluster.wait(cluster.submit(*job))["digest"] == Reference(*job).digest
     size = sum(path.stat().st_size for path in tmp_path.glob("winds/*/*.nc"))
     assert (bytes_read(cluster) - before) / size < 0.6
     shutil.rmtree(tmp_path / "winds")
