@@ -251,6 +251,10 @@ and keeps `mutable` and `thread_local` scratch. Everything shared one machine of
 
 8de3833 differs from 6695967 only in when steps take turns. A varied soak and a sweep of seeds on 6695967 were stopped after five minutes, to start again on it, and that soak was not judged.
 
+One line then changed, so that plain wind files are read in bands also in waves. Another independent review repeated part of the check on e08f9cb, and nothing failed: a soak of 18 minutes,
+`--varied`, seed 227082, 10 nodes (336 faults, of which 46 missed; 228 jobs, 3,138 reads, 364 exports, 31.8 million records); 10,000 seeds from 71681739; and four judged jobs in waves,
+with too little memory for whole levels, under a pause and then a kill or a wipe (`strace` confirmed the bands in one). It did not repeat the uneven soak, the large clusters or the odd jobs.
+
 | Found | Outcome |
 |---|---|
 | **A wrong answer, labelled done, from the reference and the cluster alike.** A constructor set a `thread_local`, and once steps took turns no lane saw the value. 0.2.0 was right on one thread, and could fail such a job on several. | Fixed in 805b3e5. A static initialiser, or a member that points to the variable, still did the same. [All are closed](what-users-physics-pays.md) in 8de3833. |
