@@ -1,34 +1,17 @@
 #include "supply/arena.hpp"
 
-#include <sys/mman.h>
-
 #include <algorithm>
-
-#include "base/bytes.hpp"
-#include "base/result.hpp"
 
 namespace tidewright::supply {
 namespace {
 
-constexpr std::size_t huge_page = 2 * MiB;
 constexpr std::size_t cache_line = 64;
 
 std::size_t round_up(std::size_t size, std::size_t unit) { return (size + unit - 1) / unit * unit; }
 
 }  // namespace
 
-Arena::Arena(std::size_t bytes)
-    : bytes_(bytes),
-      mapping_(mmap(nullptr, bytes + huge_page, PROT_READ | PROT_WRITE,
-                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)),
-      gaps_{{0, bytes}} {
-  TW_CHECK(mapping_ != MAP_FAILED);
-  const auto address = reinterpret_cast<std::uintptr_t>(mapping_);
-  base_ = static_cast<std::byte*>(mapping_) + (round_up(address, huge_page) - address);
-  madvise(base_, bytes / huge_page * huge_page, MADV_HUGEPAGE);
-}
-
-Arena::~Arena() { munmap(mapping_, bytes_ + huge_page); }
+Arena::Arena(std::size_t bytes) : memory_(SharedMemory::create(bytes)), gaps_{{0, bytes}} {}
 
 std::shared_ptr<float> Arena::allocate(std::size_t bytes) {
   bytes = round_up(bytes, cache_line);
@@ -38,7 +21,9 @@ std::shared_ptr<float> Arena::allocate(std::size_t bytes) {
   const auto [offset, size] = *gap;
   gaps_.erase(gap);
   if (size > bytes) gaps_[offset + bytes] = size - bytes;
-  return {reinterpret_cast<float*>(base_ + offset),
+  for (; populated_bytes_ < offset + bytes; populated_bytes_ += SharedMemory::huge_page_bytes)
+    memory_->populate_huge_page(populated_bytes_);
+  return {reinterpret_cast<float*>(memory_->data() + offset),
           [arena = shared_from_this(), at = offset, bytes](float*) { arena->release(at, bytes); }};
 }
 

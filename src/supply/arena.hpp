@@ -1,5 +1,6 @@
 // One stretch of memory on huge pages, handed out first fit. Reusing it spares a page fault for
 // every 4 KiB of every brick, and the huge pages spare most TLB misses while stepping.
+// Workers map it read-only, so a brick that lies here reaches them without a copy.
 #pragma once
 
 #include <cstddef>
@@ -7,14 +8,13 @@
 #include <memory>
 #include <mutex>
 
+#include "base/shared_memory.hpp"
+
 namespace tidewright::supply {
 
 class Arena : public std::enable_shared_from_this<Arena> {
  public:
   explicit Arena(std::size_t bytes);
-  ~Arena();
-  Arena(const Arena&) = delete;
-  Arena& operator=(const Arena&) = delete;
 
   // Null if no gap is large enough. The room is given back, on any thread, with the last pointer.
   std::shared_ptr<float> allocate(std::size_t bytes);
@@ -22,10 +22,9 @@ class Arena : public std::enable_shared_from_this<Arena> {
  private:
   void release(std::size_t offset, std::size_t bytes);
 
-  std::size_t bytes_;
-  void* mapping_;
-  std::byte* base_ = nullptr;
+  const std::shared_ptr<SharedMemory> memory_;
   std::mutex mutex_;
+  std::size_t populated_bytes_ = 0;
   std::map<std::size_t, std::size_t> gaps_;  // offset, size
 };
 
