@@ -16,6 +16,7 @@
 #include <utility>
 
 #include "base/bytes.hpp"
+#include "base/schema.hpp"
 
 namespace tidewright::wire {
 
@@ -96,6 +97,25 @@ inline void load(Reader& in, Bytes& bytes) {
   in(size);
   const ByteView taken = in.take(size);
   bytes.assign(taken.begin(), taken.end());
+}
+
+// A struct that has numbered fields and no `serialize` goes in the form in which it is stored.
+template <class T>
+concept OnlyNumbered = schema::Struct<T> && !requires(T value, Writer out) {
+  value.serialize(out);
+};
+
+template <OnlyNumbered T>
+void save(Writer& out, const T& value) {
+  out(schema::encode(value));
+}
+template <OnlyNumbered T>
+void load(Reader& in, T& value) {
+  std::uint32_t size = 0;
+  in(size);
+  Result<T> decoded = schema::decode<T>(in.take(size));
+  if (!decoded) throw cereal::Exception(decoded.error().message);
+  value = std::move(*decoded);
 }
 
 }  // namespace tidewright::wire

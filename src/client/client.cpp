@@ -5,11 +5,11 @@
 #include <ranges>
 #include <set>
 
+#include "base/stored.hpp"
 #include "base/wire.hpp"
 #include "client/enquirer.hpp"
 #include "client/roll_call.hpp"
 #include "control/keys.hpp"
-#include "job/stored.hpp"
 
 namespace tidewright::client {
 namespace {
@@ -228,7 +228,7 @@ std::optional<JobStatus> Client::recorded_status(JobId id) {
   if (!connection_->run_until([&] { return got->has_value(); }, std::chrono::seconds(5))) return std::nullopt;
   const Entries& entries = **got;
   if (!entries || entries->empty()) return std::nullopt;
-  const auto record = job::decode_stored<control::JobRecord>(entries->front().value);
+  const auto record = stored::decode<control::JobRecord>(entries->front().value);
   return record ? std::optional(record->status) : std::nullopt;
 }
 

@@ -34,7 +34,13 @@ struct JobRecord {
   job::Job outline;         // the engine, and what cuts the job into shards and legs
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
-  void serialize(auto& archive) { archive(status, uploading, seed_pieces, place, outline); }
+  void fields(auto& visit) {
+    visit(1, status);
+    visit(2, uploading);
+    visit(3, seed_pieces);
+    visit(4, place);
+    visit(5, outline);
+  }
 };
 
 namespace keys {

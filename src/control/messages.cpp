@@ -1,8 +1,7 @@
 #include "control/messages.hpp"
 
-#include "base/seal.hpp"
+#include "base/stored.hpp"
 #include "base/wire.hpp"
-#include "job/stored.hpp"
 
 namespace tidewright::control {
 
@@ -11,11 +10,10 @@ Bytes encode(const Message& message) { return wire::encode(message); }
 std::optional<Message> decode(ByteView frame) { return wire::decode<Message>(frame); }
 
 // Nodes take a definition on trust: it is native code, and shapes that they do not check again.
-Bytes encode_definition(const job::Job& job) { return sealed(wire::encode(job)); }
+Bytes encode_definition(const job::Job& job) { return stored::encode(job); }
 
 job::SharedJob decode_definition(ByteView bytes) {
-  const auto intact = unsealed(bytes);
-  auto job = intact ? job::decode_stored<job::Job>(*intact) : std::nullopt;
+  auto job = stored::decode<job::Job>(bytes);
   return job ? std::make_shared<const job::Job>(std::move(*job)) : nullptr;
 }
 

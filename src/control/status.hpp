@@ -38,9 +38,22 @@ struct JobStatus {
   std::uint64_t field_bytes = 0;
   std::optional<job::Digest> digest;  // once it has been done
 
-  void serialize(auto& archive) {
-    archive(id, name, state, reason, trajectories, finished, submitted_at, elapsed_s, stored_until,
-            share_done, steps, steps_repeated, counts, field_bytes, digest);
+  void fields(auto& visit) {
+    visit(1, id);
+    visit(2, name);
+    visit(3, state);
+    visit(4, reason);
+    visit(5, trajectories);
+    visit(6, finished);
+    visit(7, submitted_at);
+    visit(8, elapsed_s);
+    visit(9, stored_until);
+    visit(10, share_done);
+    visit(11, steps);
+    visit(12, steps_repeated);
+    visit(13, counts);
+    visit(14, field_bytes);
+    visit(15, digest);
   }
 };
 

@@ -34,7 +34,10 @@ struct BrickShape {
   Index cells{};  // the last brick of an axis may have fewer
   Index halo{};   // cells beyond each face, so that a step that begins inside rarely reads another brick
 
-  void serialize(auto& archive) { archive(cells, halo); }
+  void fields(auto& visit) {
+    visit(1, cells);
+    visit(2, halo);
+  }
 };
 
 // How a grid is cut into bricks. It refers to the description, which must outlive it. Making one

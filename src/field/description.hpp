@@ -20,7 +20,12 @@ struct Axis {
   std::string units;
 
   std::int32_t cells() const { return static_cast<std::int32_t>(points.size()) - (period > 0 ? 0 : 1); }
-  void serialize(auto& archive) { archive(points, period, reversed, units); }
+  void fields(auto& visit) {
+    visit(1, points);
+    visit(2, period);
+    visit(3, reversed);
+    visit(4, units);
+  }
 };
 
 struct Variable {
@@ -30,7 +35,11 @@ struct Variable {
   // units a second, or m/s along the surface of a sphere.
   double to_grid_units = 1;
 
-  void serialize(auto& archive) { archive(name, units, to_grid_units); }
+  void fields(auto& visit) {
+    visit(1, name);
+    visit(2, units);
+    visit(3, to_grid_units);
+  }
 };
 
 enum class Flow : std::uint8_t { files, double_gyre, jet, vortices };
@@ -53,9 +62,19 @@ struct Description {
   std::uint64_t snapshot_bytes() const {
     return 4 * variables.size() * axes[0].points.size() * axes[1].points.size() * axes[2].points.size();
   }
-  void serialize(auto& archive) {
-    archive(flow, axes, radius, leave_at_top_and_bottom, z_positive, times, calendar, members,
-            wind_components, variables, speed_max, files);
+  void fields(auto& visit) {
+    visit(1, flow);
+    visit(2, axes);
+    visit(3, radius);
+    visit(4, leave_at_top_and_bottom);
+    visit(5, z_positive);
+    visit(6, times);
+    visit(7, calendar);
+    visit(8, members);
+    visit(9, wind_components);
+    visit(10, variables);
+    visit(11, speed_max);
+    visit.compressed(12, files);  // a job may name 100,000 files, and they are much alike
   }
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <zstd.h>
 
 #include <algorithm>
 #include <system_error>
@@ -46,28 +45,6 @@ const Stretch& Files::stretch(std::uint32_t member, std::uint32_t variable, std:
 
 std::uint32_t Files::slab_snapshots_max() const {
   return std::ranges::max(layouts, {}, &Layout::slab_snapshots).slab_snapshots;
-}
-
-void Files::save(wire::Writer& out) const {
-  Bytes plain, packed;
-  wire::Writer{plain}(members, layouts);
-  packed.resize(ZSTD_compressBound(plain.size()));
-  const std::size_t size =
-      ZSTD_compress(packed.data(), packed.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT);
-  TW_CHECK(!ZSTD_isError(size));
-  packed.resize(size);
-  out(packed);
-}
-
-void Files::load(wire::Reader& in) {
-  Bytes packed;
-  in(packed);
-  const auto size = ZSTD_getFrameContentSize(packed.data(), packed.size());  // errors are huge
-  if (size > GiB) throw cereal::Exception("not a list of files");
-  Bytes plain(size);
-  if (ZSTD_decompress(plain.data(), size, packed.data(), packed.size()) != size)
-    throw cereal::Exception("a damaged list of files");
-  wire::Reader{plain}(members, layouts);
 }
 
 }  // namespace tidewright::field

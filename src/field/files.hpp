@@ -20,7 +20,11 @@ struct File {
   static Result<File> pin(const std::string& path);
   // `unavailable` if it cannot be found just now, and `failure` if it has changed.
   Result<> check() const;
-  void serialize(auto& archive) { archive(path, bytes, modified_ns); }
+  void fields(auto& visit) {
+    visit(1, path);
+    visit(2, bytes);
+    visit(3, modified_ns);
+  }
 };
 
 // How a variable lies in a file, and the slabs in which it is best read.
@@ -31,7 +35,12 @@ struct Layout {
   double to_common_units = 1;                            // to those of the variable's first file
 
   bool operator==(const Layout&) const = default;
-  void serialize(auto& archive) { archive(dimension, slab, slab_snapshots, to_common_units); }
+  void fields(auto& visit) {
+    visit(1, dimension);
+    visit(2, slab);
+    visit(3, slab_snapshots);
+    visit(4, to_common_units);
+  }
 };
 
 // Successive snapshots of a variable that are neighbours in one file. It ends where the next begins.
@@ -46,7 +55,13 @@ struct Stretch {
     return descending ? first_record - (snapshot - first_snapshot)
                       : first_record + (snapshot - first_snapshot);
   }
-  void serialize(auto& archive) { archive(first_snapshot, file, layout, first_record, descending); }
+  void fields(auto& visit) {
+    visit(1, first_snapshot);
+    visit(2, file);
+    visit(3, layout);
+    visit(4, first_record);
+    visit(5, descending);
+  }
 };
 
 struct Files {
@@ -54,7 +69,10 @@ struct Files {
     std::vector<File> files;
     std::vector<std::vector<Stretch>> stretches;  // by variable, then by snapshot
 
-    void serialize(auto& archive) { archive(files, stretches); }
+    void fields(auto& visit) {
+      visit(1, files);
+      visit(2, stretches);
+    }
   };
   std::vector<Member> members;
   std::vector<Layout> layouts;
@@ -63,9 +81,10 @@ struct Files {
   const Stretch& stretch(std::uint32_t member, std::uint32_t variable, std::uint32_t snapshot) const;
   std::uint32_t slab_snapshots_max() const;
 
-  // Compressed, because a job may name 100,000 files, and they are much alike.
-  void save(wire::Writer& out) const;
-  void load(wire::Reader& in);
+  void fields(auto& visit) {
+    visit(1, members);
+    visit(2, layouts);
+  }
 };
 
 }  // namespace tidewright::field

@@ -17,7 +17,12 @@ struct Counts {
   std::uint64_t messages = 0;
   std::uint64_t field_bytes_loaded = 0;
 
-  void serialize(auto& archive) { archive(steps, hops, messages, field_bytes_loaded); }
+  void fields(auto& visit) {
+    visit(100, steps);
+    visit(101, hops);
+    visit(102, messages);
+    visit(103, field_bytes_loaded);
+  }
 };
 
 // Seconds of a node's stepping threads, since it started.

@@ -17,6 +17,10 @@ struct Digest {
 
   bool operator==(const Digest&) const = default;
   void serialize(auto& archive) { archive(low, high); }
+  void fields(auto& visit) {
+    visit(1, low);
+    visit(2, high);
+  }
 };
 
 }  // namespace tidewright::job

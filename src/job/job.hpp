@@ -22,7 +22,12 @@ struct Timeline {
   double time_at(Step step) const { return start + step * dt; }
   // The first step at or after the time, in the order traced. Nothing, if that is outside the run.
   std::optional<Step> release_step(double time) const;
-  void serialize(auto& archive) { archive(start, dt, steps, record_every); }
+  void fields(auto& visit) {
+    visit(1, start);
+    visit(2, dt);
+    visit(3, steps);
+    visit(4, record_every);
+  }
 };
 
 struct Seeding {
@@ -33,7 +38,13 @@ struct Seeding {
   // Particle `id` is released at from + (until - from) * id / count. Otherwise all are at the start.
   std::optional<std::array<double, 2>> release;
 
-  void serialize(auto& archive) { archive(count, seed, region, listed, release); }
+  void fields(auto& visit) {
+    visit(1, count);
+    visit(2, seed);
+    visit(3, region);
+    visit(4, listed);
+    visit(5, release);
+  }
 };
 
 // One recorded variable. A record is its columns' values, in order and unpadded.
@@ -44,7 +55,11 @@ struct Column {
   std::string units;
 
   std::size_t bytes() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }
-  void serialize(auto& archive) { archive(name, type, units); }
+  void fields(auto& visit) {
+    visit(1, name);
+    visit(2, type);
+    visit(3, units);
+  }
 };
 
 struct Physics {
@@ -60,8 +75,16 @@ struct Physics {
   std::optional<std::uint64_t> fingerprint;  // of a user's physics, as the client ran it
   double step_seconds_max = 10;  // a step that takes more processor time than this is an endless loop
 
-  void serialize(auto& archive) {
-    archive(builtin, path, source, library, parameters, state_bytes, columns, fingerprint, step_seconds_max);
+  void fields(auto& visit) {
+    visit(1, builtin);
+    visit(2, path);
+    visit(3, source);
+    visit(4, library);
+    visit(5, parameters);
+    visit(6, state_bytes);
+    visit(7, columns);
+    visit(8, fingerprint);
+    visit(9, step_seconds_max);
   }
 };
 
@@ -74,7 +97,13 @@ struct Plan {
   std::uint32_t crew_size = 0;  // the fewest nodes that share one copy of a member's field
   std::uint32_t teams = 0;      // the members that are traced at once; each team then goes on to another
 
-  void serialize(auto& archive) { archive(bricks, shard_size, leg_steps, crew_size, teams); }
+  void fields(auto& visit) {
+    visit(1, bricks);
+    visit(2, shard_size);
+    visit(3, leg_steps);
+    visit(4, crew_size);
+    visit(5, teams);
+  }
 };
 
 struct TrajectoryRange {
@@ -129,7 +158,16 @@ struct Job {
     return std::min<std::uint64_t>((leg + std::uint64_t{1}) * plan.leg_steps, timeline.steps);
   }
 
-  void serialize(auto& archive) { archive(name, engine, text, field, timeline, seeding, physics, plan); }
+  void fields(auto& visit) {
+    visit(1, name);
+    visit(2, engine);
+    visit(3, text);
+    visit(4, field);
+    visit(5, timeline);
+    visit(6, seeding);
+    visit(7, physics);
+    visit(8, plan);
+  }
 };
 
 using SharedJob = std::shared_ptr<const Job>;

@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include "base/arithmetic.hpp"
+#include "base/stored.hpp"
 #include "base/wire.hpp"
-#include "job/stored.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -80,8 +80,8 @@ void JobBook::load_records() {
 }
 
 void JobBook::take(const platform::Registry::Entry& stored) {
-  auto record = job::decode_stored<JobRecord>(stored.value);
-  if (!record) return platform_.log.error("ignoring {} in etcd, which another version wrote", stored.key);
+  auto record = stored::decode<JobRecord>(stored.value);
+  if (!record) return platform_.log.error("ignoring {} in etcd: {}", stored.key, record.error().message);
   Entry& entry = entries_[record->status.id];
   if (entry.revision == stored.revision) return;
   entry = {.record = std::move(*record), .revision = stored.revision, .written_at = watch_.now()};
@@ -108,7 +108,7 @@ void JobBook::shut_out_late_write(JobId id) {
   entry.busy = true;
   entry.record.status.id = id;
   const std::string key = keys::record(id);
-  tenure_.commit({.expect = {{key, entry.revision}}, .put = {{key, wire::encode(entry.record)}}},
+  tenure_.commit({.expect = {{key, entry.revision}}, .put = {{key, stored::encode(entry.record)}}},
                  [this, id](Result<Tenure::Revision> revision) {
                    Entry& written = entries_.at(id);
                    written.busy = false;
@@ -129,7 +129,7 @@ void JobBook::write(const JobRecord& record, Transaction transaction, Done done)
   if (entry.busy || entry.doubtful) return done(busy());
   entry.busy = true;
   entry.written_at = watch_.now();
-  platform::Registry::Entry stored{keys::record(id), wire::encode(record)};
+  platform::Registry::Entry stored{keys::record(id), stored::encode(record)};
   transaction.expect.emplace_back(stored.key, entry.revision);
   transaction.put.emplace_back(stored.key, stored.value);
   tenure_.commit(std::move(transaction), [this, id, stored, done](Result<Tenure::Revision> revision) mutable {

@@ -1,5 +1,6 @@
 #include "sim/cluster/onlooker.hpp"
 
+#include "base/stored.hpp"
 #include "base/wire.hpp"
 #include "control/keys.hpp"
 #include "control/messages.hpp"
@@ -24,7 +25,7 @@ void Onlooker::read_commit(const RegistryService::Transaction& transaction) {
       lead_ = wire::decode<control::Lead>(value).value().address;
       on_lead();
     } else if (key.starts_with(control::keys::jobs)) {
-      const control::JobRecord record = wire::decode<control::JobRecord>(value).value();
+      const control::JobRecord record = stored::decode<control::JobRecord>(value).value();
       const bool unchanged = std::exchange(records_[key], value) == value;
       if (record.uploading || unchanged) continue;
       on_record(record);

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "field/description.hpp"
 #include "field/netcdf/units.hpp"
 
 namespace tidewright::field {
@@ -25,13 +26,13 @@ TEST(Files, TheTargetEnsembleTravelsInLessThanHalfAMebibyte) {
       for (auto& stretches : member.stretches) stretches.push_back({hour, hour});
     }
   }
-  const Bytes bytes = wire::encode(files);
+  const Bytes bytes = wire::encode(Description{.files = files});
   EXPECT_LT(bytes.size(), 512 * KiB);
 
-  const Files back = wire::decode<Files>(bytes).value();
+  const Files back = wire::decode<Description>(bytes).value().files;
   EXPECT_EQ(back.members[39].files[back.stretch(39, 3, 719).file].path, files.members[39].files.back().path);
   EXPECT_EQ(back.members[39].files.back().modified_ns, modified_ns);
-  EXPECT_FALSE(wire::decode<Files>(wire::encode(Bytes(100, std::byte{7}))));
+  EXPECT_FALSE(wire::decode<Description>(wire::encode(Bytes(100, std::byte{7}))));
 }
 
 TEST(Units, AreConvertedInTheSpellingsThatCentresUse) {

@@ -5,7 +5,6 @@
 #include <fstream>
 
 #include "job/plan.hpp"
-#include "job/stored.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
 
@@ -154,14 +153,6 @@ TEST(Plan, TakesMembersInWavesOnlyIfTheFieldMemoryCannotHoldThemAll) {
   EXPECT_EQ(teams("40", 64), 40);
   EXPECT_EQ(teams("40", 32), 20);
   EXPECT_EQ(teams("3", 4), 1);  // and not two, of which one would then be idle
-}
-
-TEST(Plan, ThatWasStoredWithoutTeamsTracesAllMembersAtOnce) {
-  Job job = job_of({"field.members=6", "tuning.teams=2"});
-  Bytes stored = wire::encode(job);
-  EXPECT_EQ(decode_stored<Job>(stored).value().teams(), 2);
-  stored.resize(stored.size() - sizeof job.plan.teams);
-  EXPECT_EQ(decode_stored<Job>(stored).value().teams(), 6);
 }
 
 TEST(Plan, GivesEachNodeOfASmallClusterABrickOfASmallField) {
