@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "node/threads.hpp"
+#include "platform/real/objects/objects.hpp"
 #include "platform/real/services.hpp"
 
 namespace tidewright::node {
@@ -29,13 +30,14 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   const auto clock = platform::make_clock(loop);
   const auto registry = platform::make_registry(loop, cluster);
   const auto background = platform::make_background(loop);
+  const auto objects = platform::make_objects({std::chrono::seconds(30), std::chrono::seconds(3)});
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   std::mt19937_64 random(seed);
 
   settings.cores = std::thread::hardware_concurrency();
   settings.visit_time_max = std::chrono::milliseconds(10);
-  Node node({*clock, **network, **disk, *registry, *background, random, log}, settings);
+  Node node({*clock, **network, **disk, *registry, *background, *objects, random, log}, settings);
   const std::shared_ptr<void> lodging = lodger(**network);
   Threads(loop, *clock, node).run(settings.threads);
   return {};

@@ -9,6 +9,7 @@
 #include "platform/clock.hpp"
 #include "platform/disk.hpp"
 #include "platform/network.hpp"
+#include "platform/objects.hpp"
 #include "platform/registry.hpp"
 
 namespace tidewright::platform {
@@ -28,6 +29,7 @@ struct Platform {
   Disk& disk;
   Registry& registry;
   Background& background;
+  Objects& objects;
   std::mt19937_64& random;
   spdlog::logger& log;
 };

@@ -45,6 +45,10 @@ Process::Process(World& world, Machine& machine, unsigned threads, bool listens)
   log.set_level(log.sinks().empty() ? spdlog::level::off : spdlog::level::trace);
 }
 
+platform::Platform Process::platform() {
+  return {clock, network, disk, registry, *this, *world_.objects, random, log};
+}
+
 void Process::kill() {
   if (!alive()) return;
   loop.stop();

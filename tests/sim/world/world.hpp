@@ -10,6 +10,7 @@
 #pragma once
 
 #include "platform/platform.hpp"
+#include "platform/real/objects/objects.hpp"
 #include "sim/world/clock.hpp"
 #include "sim/world/disk.hpp"
 #include "sim/world/network.hpp"
@@ -25,7 +26,7 @@ class Process : private platform::Background {
  public:
   Process(World& world, Machine& machine, unsigned threads, bool listens);
 
-  platform::Platform platform() { return {clock, network, disk, registry, *this, random, log}; }
+  platform::Platform platform();
   // Makes an object that is destroyed when the process dies, in the reverse order of making.
   template <class T, class... Arguments>
   T& host(Arguments&&... arguments) {
@@ -100,6 +101,8 @@ class World {
   Scheduler scheduler;
   Fabric fabric;
   RegistryService registry;
+  // Real files, unless a test puts a store of its own here before it starts a process.
+  std::shared_ptr<platform::Objects> objects = platform::make_objects();
   Duration background_wait{};  // background work may set it, to be done that much later
 
  private:

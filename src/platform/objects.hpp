@@ -1,0 +1,49 @@
+// The stores in which winds lie: files, and http://, https:// and s3:// URLs. A store only finds objects and
+// reads ranges of them. Unlike the rest of platform/, it blocks, and is called from many threads at once.
+//
+// `unavailable` means that trying again later may work: the store is away or slow, or the object is missing
+// or being restored. `failure` means that the object is no longer the one that was pinned. Both name it.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+
+namespace tidewright::platform {
+
+// An object as it was when it was found.
+struct Object {
+  std::string path;  // a URL, or an absolute path that is the same on every machine
+  std::uint64_t bytes = 0;
+  std::int64_t stamp = 0;  // a file's modification time in nanoseconds, or a hash of an ETag
+
+  bool operator==(const Object&) const = default;
+  void serialize(auto& archive) { archive(path, bytes, stamp); }
+};
+
+inline bool is_url(std::string_view path) {
+  return path.starts_with("http://") || path.starts_with("https://") || path.starts_with("s3://");
+}
+
+class Objects {
+ public:
+  virtual ~Objects() = default;
+
+  // Nothing only if the store says for certain that there is no such object. A folder is not an object.
+  virtual Result<std::optional<Object>> stat(const std::string& path) = 0;
+  // All objects in the folder and in those below it, sorted by path. Empty if there is no such folder.
+  // `bad_input` if the store cannot list, as a plain web server may not: then stat each name.
+  virtual Result<std::vector<Object>> list(const std::string& folder) = 0;
+  // The paths of the objects and folders that match a shell pattern, with *, ?, [] and {}, sorted.
+  // A URL with no wildcard is returned as it is, whether it exists or not.
+  virtual Result<std::vector<std::string>> glob(const std::string& pattern) = 0;
+  // Fills all of `to` with the pinned object's bytes from `offset`, or fails. A range that ends beyond
+  // object.bytes is a `failure`. After an error `to` holds anything.
+  virtual Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) = 0;
+};
+
+}  // namespace tidewright::platform

@@ -1,0 +1,20 @@
+// The real stores. They need no event loop, and hold no thread or socket until they are used.
+#pragma once
+
+#include <chrono>
+#include <memory>
+
+#include "platform/objects.hpp"
+
+namespace tidewright::platform {
+
+// A file that differs from its pin may be on its way back, by `cp -p`. It is `unavailable`, and not changed,
+// until it has been left alone for this long.
+struct RestorePatience {
+  std::chrono::milliseconds while_short{}, for_its_time{};
+};
+
+// Files and URLs, each by its path.
+std::unique_ptr<Objects> make_objects(RestorePatience patience = {});
+
+}  // namespace tidewright::platform

@@ -1,0 +1,72 @@
+#include <fstream>
+#include <thread>
+
+#include "platform/real/objects/objects.hpp"
+#include "unit/platform/support.hpp"
+
+namespace tidewright::platform {
+namespace {
+
+namespace fs = std::filesystem;
+
+struct FileStore : testing::Test {
+  std::string write(const std::string& name, std::string_view text) const {
+    fs::create_directories((folder.path / name).parent_path());
+    std::ofstream(folder.path / name) << text;
+    return folder.path / name;
+  }
+  Object pin(const std::string& path) const { return objects->stat(path).value().value(); }
+  Result<Bytes> read(const Object& object, std::uint64_t offset, std::size_t size) const {
+    Bytes got(size);
+    TW_TRY(objects->read(object, offset, got));
+    return got;
+  }
+
+  TemporaryFolder folder;
+  std::unique_ptr<Objects> objects = make_objects();
+};
+
+TEST_F(FileStore, FindsAndReads) {
+  const std::string a = write("w/a.nc", "0123456789"), b = write("w/deep/b.nc", "b");
+  EXPECT_EQ(read(pin(a), 3, 4), bytes("3456"));
+  EXPECT_EQ(read(pin(a), 7, 4).error().kind, Error::Kind::failure);
+  EXPECT_EQ(objects->stat(a + "x").value(), std::nullopt);
+  EXPECT_EQ(objects->stat(folder.path).value(), std::nullopt);
+  EXPECT_EQ(objects->list(folder.path / "w").value(), std::vector({pin(a), pin(b)}));
+  EXPECT_TRUE(objects->list(folder.path / "none").value().empty());
+  EXPECT_EQ(objects->glob(folder.path / "w/{*.nc,*/?.nc}").value(), std::vector({a, b}));
+}
+
+TEST_F(FileStore, TellsAMissingFileFromAChangedOne) {
+  const Object pinned = pin(write("a", "0123"));
+  fs::remove(pinned.path);
+  EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::unavailable);
+  fs::last_write_time(write("a", "3210"), fs::file_time_type::clock::now() - 1h);
+  EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::failure);
+}
+
+TEST_F(FileStore, WaitsForAFileThatIsBeingRestored) {
+  objects = make_objects({1h, 1h});
+  const Object pinned = pin(write("a", "0123"));
+  const auto time = fs::last_write_time(pinned.path);
+  write("a", "01");
+  EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::unavailable);
+  fs::last_write_time(write("a", "0123"), time + 1h);
+  EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::unavailable);
+  fs::last_write_time(pinned.path, time);
+  EXPECT_EQ(read(pinned, 0, 4), bytes("0123"));
+  write("a", "01234");
+  EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::failure);
+}
+
+TEST_F(FileStore, AFileThatStaysShortHasChanged) {
+  objects = make_objects({1ms, 1ms});
+  const Object pinned = pin(write("a", "0123"));
+  write("a", "01");
+  EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::unavailable);
+  std::this_thread::sleep_for(2ms);
+  EXPECT_EQ(read(pinned, 0, 1).error().kind, Error::Kind::failure);
+}
+
+}  // namespace
+}  // namespace tidewright::platform
