@@ -21,10 +21,10 @@ double ns_since(Clock::time_point then) {
 }
 
 struct Queues final : physics::Outlet {
-  void record(const job::ParticleHeader&, ByteView) override {}
+  void record(std::span<const physics::RecordKey>, ByteView) override {}
   void arrive(ByteView) override {}
-  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override {
-    append(waiting[window % 2][brick], particle);
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
+    append(waiting[window % 2][brick], particles);
   }
   std::array<std::vector<Bytes>, 2> waiting;  // for this window and the next, by brick
 };
@@ -102,7 +102,10 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
           if (warm) touch(values->get(), bricks.box(brick).points() * job->field.wind_components);
         }
         const Clock::time_point began = Clock::now();
-        const Result<std::uint64_t> taken = stepper->advance({0, window, brick, particles}, provider, queues);
+        const physics::Visit visit{window, brick, particles};
+        const auto taken = stepper->advance({0, {&visit, 1}}, provider, queues).map([](const auto& visited) {
+          return visited[0].steps;
+        });
         TW_TRY(taken);
         laps.add(ns_since(began), static_cast<double>(*taken));
         steps += static_cast<double>(*taken);

@@ -1,7 +1,7 @@
 tidewright_library(physics tw_job ${CMAKE_DL_LIBS})
 target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
-set_source_files_properties(field_view.cpp stepper.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
+set_source_files_properties(field_view.cpp batch_visitor.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)
 
 # The kit (kit.hpp): what each user's physics is compiled with.
 set(include ${PROJECT_SOURCE_DIR}/include)

@@ -17,17 +17,17 @@ class LineUp {
   void begin(ByteView particles, const field::Edges::Interior& brick);
   std::size_t size() const { return order_.size() - taken_; }
   bool empty() const { return size() == 0; }
-  ByteView take() {
-    if (size() > prefetched_ahead) __builtin_prefetch(at(taken_ + prefetched_ahead).data());
-    return at(taken_++);
+  // Returns the next particle's number in the visit.
+  std::uint32_t take() {
+    if (size() > prefetched_ahead) __builtin_prefetch(particle(order_[taken_ + prefetched_ahead]).data());
+    return order_[taken_++];
+  }
+  ByteView particle(std::size_t number) const {
+    return {&particles_[number * particle_bytes_], particle_bytes_};
   }
 
  private:
   static constexpr std::size_t prefetched_ahead = 4;
-
-  ByteView at(std::size_t turn) const {
-    return {&particles_[order_[turn] * particle_bytes_], particle_bytes_};
-  }
 
   const std::size_t particle_bytes_;
   ByteView particles_;

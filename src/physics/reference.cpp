@@ -16,7 +16,7 @@ constexpr std::size_t field_bytes_max = 960 * MiB;   // two snapshots of 256^3 c
 // Some trajectories of one member, traced together from the first window to the last.
 class Cohort final : public Outlet {
  public:
-  Cohort(const job::Job& job, job::TrajectoryRange range) : range_(range), tracks_(range.size()) {
+  Cohort(const job::Job& job, job::TrajectoryRange range) : job_(job), range_(range), tracks_(range.size()) {
     for (std::size_t i = 0; i < tracks_.size(); ++i) tracks_[i].trajectory = range.first + i;
     member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
   }
@@ -43,7 +43,8 @@ class Cohort final : public Outlet {
         // In sweeps, so that a brick's particles gather before its next turn.
         for (auto next = waiting_.begin(); next != waiting_.end() && next->first.first == window;) {
           const auto taken = waiting_.extract(next);
-          TW_TRY(stepper.advance({member_, window, taken.key().second, taken.mapped()}, provider, *this));
+          const Visit visit{window, taken.key().second, taken.mapped()};
+          TW_TRY(stepper.advance({member_, {&visit, 1}}, provider, *this));
           next = waiting_.upper_bound(taken.key());
         }
       }
@@ -54,19 +55,25 @@ class Cohort final : public Outlet {
   std::span<const job::Track> tracks() const { return tracks_; }
 
  private:
-  void record(const job::ParticleHeader& particle, ByteView values) override {
-    job::Track& track = tracks_[particle.trajectory - range_.first];
-    track.steps.push_back(particle.step);
-    append(track.values, values);
+  void record(std::span<const RecordKey> keys, ByteView values) override {
+    const std::size_t bytes = values.size() / keys.size();
+    for (std::size_t i = 0; i < keys.size(); ++i) {
+      job::Track& track = tracks_[keys[i].trajectory - range_.first];
+      track.steps.push_back(keys[i].step);
+      append(track.values, values.subspan(i * bytes, bytes));
+    }
   }
-  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override {
-    append(waiting_[{window, brick}], particle);
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
+    append(waiting_[{window, brick}], particles);
   }
-  void arrive(ByteView particle) override {  // the run is a single leg, so it has ended
-    const auto header = load<job::ParticleHeader>(particle.data());
-    tracks_[header.trajectory - range_.first].ending = header.ending;
+  void arrive(ByteView particles) override {  // the run is a single leg, so they have ended
+    for (std::size_t at = 0; at < particles.size(); at += job_.particle_bytes()) {
+      const auto header = load<job::ParticleHeader>(&particles[at]);
+      tracks_[header.trajectory - range_.first].ending = header.ending;
+    }
   }
 
+  const job::Job& job_;
   job::TrajectoryRange range_;
   std::uint32_t member_;
   std::vector<job::Track> tracks_;

@@ -50,6 +50,7 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const Library& 
       sampler_(bricks, set,
                [this](field::BrickKey key) {
                  if (turns_) turns_->probe_stack();
+                 has_strayed_ |= key.brick != brick_;
                  const Guard::Shield shield(guard_);
                  Result<field::BrickValues> values = provider_->get(key);
                  if (!values) complaint_.raise({Kind::no_brick, values.error()});
@@ -99,6 +100,8 @@ Result<> Runner::construct() {
 Result<> Runner::focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
                           std::array<std::uint32_t, 2> snapshots) {
   provider_ = &provider;
+  brick_ = brick;
+  has_strayed_ = false;
   const auto trouble = call(no_progress, [&] { sampler_.focus_on(member, brick, snapshots); });
   if (trouble) return tl::unexpected(trouble->reason.error);
   return {};

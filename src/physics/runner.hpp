@@ -26,6 +26,7 @@ class Runner {
   Result<> focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
                     std::array<std::uint32_t, 2> snapshots);
   void expect(std::size_t particles) { sampler_.expect(particles); }
+  bool has_strayed() const { return has_strayed_; }  // since then, into another brick
   void let_go() { sampler_.let_go(); }
   // Always for the same Bunch.
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
@@ -77,6 +78,8 @@ class Runner {
   JobParameters parameters_;
   RecordWriter writer_;
   field::BrickProvider* provider_ = nullptr;
+  field::BrickIndex brick_ = 0;
+  bool has_strayed_ = false;
   field::Sampler sampler_;
   FieldView field_;
   PhysicsMemory memory_;

@@ -9,42 +9,63 @@
 
 namespace tidewright::physics {
 
-// Takes what a stepper produces. Views end with the call.
+// Whose record it is, and when it was made.
+struct RecordKey {
+  Trajectory trajectory = 0;
+  Step step = 0;
+  NodeId home = no_node;
+  std::uint8_t flags = 0;  // the particle's, of ParticleHeader::journey
+};
+
+// Takes what a stepper produces, in runs. It has all been checked. Views end with the call.
 class Outlet {
  public:
   virtual ~Outlet() = default;
-  virtual void record(const job::ParticleHeader& particle, ByteView values) = 0;  // made at particle.step
-  // Its next step begins in another brick or window, or the stepper ran out of time.
-  virtual void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) = 0;
-  // It has ended, or reached the end of its leg. A particle that has ended was last recorded at its
+  // Job::record_bytes() of values for each key. A particle's records come in order, and before it does.
+  virtual void record(std::span<const RecordKey> keys, ByteView values) = 0;
+  // Their next steps begin in another brick or window, or the stepper ran out of time.
+  virtual void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) = 0;
+  // They have ended, or reached the end of their leg. A particle that has ended was last recorded at its
   // `step`. If that is where its leg began (missing_data), an earlier leg may have made that record.
-  virtual void arrive(ByteView particle) = 0;
+  virtual void arrive(ByteView particles) = 0;
 };
 
-// Particles of one member whose next steps begin in one window and, as far as speed goes, one brick.
+// Particles whose next steps begin in one window and, as far as speed goes, one brick.
 struct Visit {
-  std::uint32_t member = 0;
   std::uint32_t window = 0;
   field::BrickIndex brick = 0;
   ByteView particles;
-  // Particles still here after about this much time depart for the same brick.
-  std::chrono::nanoseconds time_limit = std::chrono::nanoseconds::max();
   // Until its window ends, a particle stays for as long as the halo should serve its next step. One that
   // wanders along a face then does not hop to and fro, with the whole window waiting for it.
   bool may_linger = false;
 };
 
+// Visits of one member. A worker is given them all at once, so a millisecond's worth hides the hand-over.
+struct Task {
+  std::uint32_t member = 0;
+  std::span<const Visit> visits;
+  // Particles still in a visit after about this much time depart for the same brick.
+  std::chrono::nanoseconds visit_time_max = std::chrono::nanoseconds::max();
+};
+
+struct Visited {
+  std::uint64_t steps = 0;  // one that ends as missing_data does not count
+  bool strayed = false;     // it read another brick
+};
+
 // For one thread at a time. If the physics throws, crashes, hangs, yields NaN or differs between
 // runs, the error names the particle and the step. A provider's errors are passed on unchanged.
-// After an error, what the outlet was given must be thrown away.
+// An `unavailable` error is not the physics' fault. After any error, what the outlet was given must
+// be thrown away.
 class Stepper {
  public:
   virtual ~Stepper() = default;
   // Appends the particles, placed and seeded. `rows` are theirs, if the job has a seed file.
   virtual Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) = 0;
-  // Every particle departs or arrives, exactly once. Returns the number of steps taken; a step
-  // that ends as missing_data does not count. Holds no brick once it returns.
-  virtual Result<std::uint64_t> advance(const Visit& visit, field::BrickProvider& bricks, Outlet& outlet) = 0;
+  // Every particle departs or arrives, exactly once. Returns what came of each visit.
+  // It may hold the two bricks of every visit at once, and a few more. It holds none once it returns.
+  virtual Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
+                                               Outlet& outlet) = 0;
 };
 
 // A job's physics, loaded. Safe on any thread; it must outlive its steppers.
@@ -54,8 +75,10 @@ class Program {
   static Result<std::shared_ptr<const Program>> load(
       job::SharedJob job, field::InstructionSet set = field::best_instruction_set());
   virtual ~Program() = default;
-  // Each has its own instance of the physics, so keep one for each thread.
   virtual std::unique_ptr<Stepper> stepper() const = 0;
+  // For a job that has stopped. Calls to a user's physics, now and later, end at once as `unavailable`.
+  // One that is waiting in its provider ends when that returns.
+  virtual void interrupt() const {}
 };
 
 }  // namespace tidewright::physics

@@ -15,7 +15,7 @@ struct Kit {
   job::SharedJob job;
   std::shared_ptr<const physics::Program> program;
   field::Bricks bricks{job->field, job->plan.bricks};
-  // It reads files only for a step that reaches further than the supply can serve.
+  // It reads files only for a step that reaches beyond its visit's bricks.
   mutable field::Source source{bricks, 32 * MiB};
   job::Windows windows{*job};
   std::size_t particle_bytes = job->particle_bytes();

@@ -124,12 +124,11 @@ void Scheduler::finish(Work& work, platform::Duration took) {
     if (visit.strayed) strayed_from_[visit.queue.brick] = true;
   }
   if (work.error) {
-    for (std::size_t index = 0; index < work.visits.size(); ++index) {
-      Work::Visit& visit = work.visits[index];
-      Queue& queue = queues_.add(visit.queue, visit.particles.joined(work.bench->joined));
+    Bytes room;
+    for (Work::Visit& visit : work.visits) {
+      Queue& queue = queues_.add(visit.queue, visit.particles.joined(room));
       queue.pins.merge(visit.pins);
       queue.fetched = false;
-      if (work.miss && work.miss->visit == index) queue.pins[work.miss->brick];
     }
     return;
   }

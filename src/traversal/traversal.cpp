@@ -36,6 +36,7 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
 }
 
 Traversal::~Traversal() {
+  kit_->program->interrupt();
   if (kit_->from_files()) around_.files.stop(kit_->id);
   around_.cache.close(kit_->id);
 }
@@ -260,7 +261,6 @@ void Traversal::finish(Work& work, platform::Duration took) {
   count_effort(work, took);
   Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
   counts_.field_bytes_loaded += work.field_bytes_loaded;
-  if (work.miss) return;
   if (work.error) {
     if (work.error->kind == Error::Kind::unavailable)
       fetcher_.note_trouble(*work.error);

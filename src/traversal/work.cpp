@@ -18,46 +18,54 @@ Task::Effort Work::run() {
   bench->departures.clear();
   bench->arrivals.clear();
   bench->records.begin(visits.front().queue.member);
-  for (current_ = 0; current_ < visits.size() && !error; ++current_) {
-    Visit& visit = visits[current_];
-    const auto [window, member, brick] = visit.queue;
-    const auto steps = bench->stepper->advance(
-        {member, window, brick, visit.particles.joined(bench->joined), visit_time_max, visit.may_linger},
-        *this, *this);
-    if (!steps) error = steps.error();
-    visit.steps = steps.value_or(0);
-    effort.steps += visit.steps;
+  std::vector<physics::Visit> planned;
+  if (bench->joined.size() < visits.size()) bench->joined.resize(visits.size());
+  for (const Visit& visit : visits) {
+    planned.push_back({visit.queue.window, visit.queue.brick,
+                       visit.particles.joined(bench->joined[planned.size()]), visit.may_linger});
     effort.particles += visit.particles.bytes() / kit->particle_bytes;
+  }
+  const auto visited =
+      bench->stepper->advance({visits.front().queue.member, planned, visit_time_max}, *this, *this);
+  if (!visited) error = visited.error();
+  for (std::size_t i = 0; visited && i < visits.size(); ++i) {
+    visits[i].strayed = (*visited)[i].strayed;
+    effort.steps += visits[i].steps = (*visited)[i].steps;
   }
   bench->records.flush();
   effort.field_bytes_generated = field_bytes_loaded;
   return effort;
 }
 
-void Work::record(const ParticleHeader& particle, ByteView values) { bench->records.add(particle, values); }
-
-void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
-  bench->departures.add(Departure::of(window, brick, particle).key(), particle);
+void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
+  const std::size_t bytes = values.size() / keys.size();
+  for (std::size_t i = 0; i < keys.size(); ++i) {
+    const auto [trajectory, step, home, flags] = keys[i];
+    bench->records.add({.trajectory = trajectory, .step = step, .home = home, .flags = flags},
+                       values.subspan(i * bytes, bytes));
+  }
 }
 
-void Work::arrive(ByteView particle) {
-  bench->arrivals.add(load<NodeId>(&particle[offsetof(ParticleHeader, home)]), particle);
+void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) {
+  for (const std::size_t bytes = kit->particle_bytes; !particles.empty();
+       particles = particles.subspan(bytes))
+    bench->departures.add(Departure::of(window, brick, particles).key(), particles.first(bytes));
+}
+
+void Work::arrive(ByteView particles) {
+  for (const std::size_t bytes = kit->particle_bytes; !particles.empty();
+       particles = particles.subspan(bytes))
+    bench->arrivals.add(load<NodeId>(&particles[offsetof(ParticleHeader, home)]), particles.first(bytes));
 }
 
 Result<field::BrickValues> Work::get(field::BrickKey key) {
-  visits[current_].strayed |= key.brick != visits[current_].queue.brick;
-  const Pins& pins = visits[current_].pins;
-  const auto pinned = pins.find(key);
-  const auto slot = pinned != pins.end() ? pinned->second : cache_.claim(kit->id, key);
+  std::shared_ptr<supply::Slot> slot;
+  for (const Visit& visit : visits)
+    if (const auto pinned = visit.pins.find(key); pinned != visit.pins.end()) slot = pinned->second;
+  if (!slot) slot = cache_.claim(kit->id, key);
   if (!slot) return unavailable("the job has stopped");
 
   if (!slot->filled && kit->from_files()) {
-    // Fetching reads each part of a file once in the whole cluster, but the visit must be made again.
-    // A step that reaches further than the cache could hold reads the files itself.
-    if (pins.size() < std::min<std::size_t>(cache_.capacity_bytes() / 3 / kit->brick_bytes(), 48)) {
-      miss = {current_, key};
-      return unavailable("a brick has to be fetched");
-    }
     if (!slot->take_to_fill()) {
       const auto own = std::make_shared<std::vector<float>>(kit->bricks.floats_max());
       TW_TRY(fill(key, own->data()));

@@ -36,9 +36,9 @@ struct Workbench {
   explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()), records(*kit.job) {}
 
   std::unique_ptr<physics::Stepper> stepper;
-  Bytes joined;
-  Bins departures;  // by Departure::key
-  Bins arrivals;    // by home
+  std::vector<Bytes> joined;  // for each visit
+  Bins departures;            // by Departure::key
+  Bins arrivals;              // by home
   Bundler records;
 };
 
@@ -67,28 +67,21 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
   platform::Duration visit_time_max{};
   std::uint64_t rolled_back_at = 0;
 
-  // What came of it. After an error or a miss the bins mean nothing, and the visits are to be made again.
+  // What came of it. After an error the bins mean nothing, and the visits are to be made again.
   Bytes seeded;
   std::optional<Error> error;
-  // A visit read a brick of a wind file that was not here.
-  struct Miss {
-    std::size_t visit;
-    field::BrickKey brick;
-  };
-  std::optional<Miss> miss;
   std::uint64_t field_bytes_loaded = 0;
   platform::Duration time_loading{};
 
  private:
-  void record(const job::ParticleHeader& particle, ByteView values) override;
-  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override;
-  void arrive(ByteView particle) override;
+  void record(std::span<const physics::RecordKey> keys, ByteView values) override;
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override;
+  void arrive(ByteView particles) override;
   Result<field::BrickValues> get(field::BrickKey key) override;
   Result<> fill(field::BrickKey key, float* values);
 
   supply::BrickCache& cache_;
   const platform::Clock& clock_;
-  std::size_t current_ = 0;
 };
 
 }  // namespace tidewright::traversal

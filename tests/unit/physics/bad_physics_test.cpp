@@ -152,7 +152,7 @@ TEST(BadPhysics, AProvidersErrorIsPassedOnAndTheStepperCarriesOn) {
       if (--good < 0) return unavailable("the disk is away");
       return field::BrickValues(zeros, zeros.get());
     }
-    void record(const job::ParticleHeader&, ByteView) override {}
+    void record(std::span<const RecordKey>, ByteView) override {}
     void depart(std::uint32_t, field::BrickIndex, ByteView) override {}
     void arrive(ByteView) override {}
     int good = 2;  // the visit's own
@@ -165,11 +165,12 @@ TEST(BadPhysics, AProvidersErrorIsPassedOnAndTheStepperCarriesOn) {
   const auto stepper = program->stepper();
   Bytes particles;
   ASSERT_TRUE(stepper->seed({0, 100}, {}, particles));
-  const Error error = stepper->advance({.particles = particles}, fickle, fickle).error();
+  const Visit visit{.particles = particles};
+  const Error error = stepper->advance({0, {&visit, 1}}, fickle, fickle).error();
   EXPECT_EQ(error.kind, Error::Kind::unavailable);
   EXPECT_EQ(error.message, "the disk is away");
   fickle.good = 1e6;
-  EXPECT_TRUE(stepper->advance({.particles = particles}, fickle, fickle));
+  EXPECT_TRUE(stepper->advance({0, {&visit, 1}}, fickle, fickle));
   EXPECT_EQ(fickle.zeros.use_count(), 1);
 }
 

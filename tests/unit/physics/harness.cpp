@@ -54,25 +54,38 @@ struct Collector final : Outlet {
     outcome.last_forms.resize(job.trajectories());
   }
 
-  void record(const job::ParticleHeader& particle, ByteView values) override {
-    job::Track& track = outcome.tracks[particle.trajectory];
-    EXPECT_TRUE(track.steps.empty() || track.steps.back() < particle.step);
-    track.trajectory = particle.trajectory;
-    track.steps.push_back(particle.step);
-    append(track.values, values);
+  void record(std::span<const RecordKey> keys, ByteView values) override {
+    ASSERT_EQ(values.size(), keys.size() * job.record_bytes());
+    for (const RecordKey& key : keys) {
+      job::Track& track = outcome.tracks[key.trajectory];
+      EXPECT_TRUE(track.steps.empty() || track.steps.back() < key.step);
+      track.trajectory = key.trajectory;
+      track.steps.push_back(key.step);
+      append(track.values, values.first(job.record_bytes()));
+      values = values.subspan(job.record_bytes());
+    }
   }
-  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particle) override {
+  void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
+    for (std::size_t at = 0; at < particles.size(); at += job.particle_bytes())
+      depart_one(window, brick, particles.subspan(at, job.particle_bytes()));
+  }
+  void arrive(ByteView particles) override {
+    for (std::size_t at = 0; at < particles.size(); at += job.particle_bytes())
+      arrive_one(particles.subspan(at, job.particle_bytes()));
+  }
+
+  void depart_one(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
     const auto header = load<job::ParticleHeader>(particle.data());
     EXPECT_EQ(window, windows.containing(header.step));
     const bool put_off_while_lingering = visit.may_linger && window == visit.window && brick == visit.brick &&
-                                         visit.time_limit != std::chrono::nanoseconds::max();
+                                         time_limit != std::chrono::nanoseconds::max();
     if (!put_off_while_lingering) {
       EXPECT_EQ(brick, bricks.containing(header.position));
     }
     outcome.hops_within_windows += window == visit.window && !visit.particles.empty() ? 1 : 0;
     append(waiting[{header.trajectory / job.seeding.count, window, brick}], particle);
   }
-  void arrive(ByteView particle) override {
+  void arrive_one(ByteView particle) {
     const auto header = load<job::ParticleHeader>(particle.data());
     if (header.ending == job::Ending::not_yet) {
       EXPECT_EQ(header.step % job.plan.leg_steps, 0u);
@@ -93,6 +106,7 @@ struct Collector final : Outlet {
   const job::Windows windows{job};
   std::map<std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>, Bytes> waiting;
   Visit visit;  // the one being made
+  std::chrono::nanoseconds time_limit{};
   Outcome outcome;
 };
 
@@ -188,11 +202,13 @@ Result<Outcome> try_trace(Case test) {
     for (ByteView rest = taken.mapped(); !rest.empty();) {
       const ByteView some = rest.first(std::min(rest.size(), test.visit_size_max * bytes));
       rest = rest.subspan(some.size());
-      collector.visit = {member, window, brick, some, test.time_limit, test.may_linger};
+      collector.visit = {window, brick, some, test.may_linger};
+      collector.time_limit = test.time_limit;
       provider.visited = brick;
-      const auto steps = stepper->advance(collector.visit, provider, collector);
-      TW_TRY(steps);
-      collector.outcome.steps += *steps;
+      const auto visited =
+          stepper->advance({member, {&collector.visit, 1}, test.time_limit}, provider, collector);
+      TW_TRY(visited);
+      collector.outcome.steps += visited->front().steps;
     }
   }
   collector.outcome.reads_of_other_bricks = provider.reads_of_others;
