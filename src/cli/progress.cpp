@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "cli/amounts.hpp"
+#include "cli/status_formats.hpp"
 
 namespace tidewright::cli {
 
@@ -60,6 +61,17 @@ void Progress::show(const Result<control::JobStatus>& status) {
   std::fputs(text.c_str(), stderr);
 }
 
+void Progress::conclude(const control::JobStatus& status) {
+  fmt::print(stderr, "{}trajectories ended: {}\n", std::exchange(line_open_, false) ? "\n" : "",
+             endings_text(status));
+  if (status.endings[job::index_of(job::Ending::missing_data)] > 0) {
+    std::fputs(
+        "missing_data: a step met a fill value, as under the ground or on land, and the trajectory ends "
+        "there\n",
+        stderr);
+  }
+}
+
 Result<control::JobStatus> await_done(client::Client& client, JobId id, const std::function<bool()>& go_on) {
   Progress progress;
   bool gave_up = false;
@@ -73,6 +85,7 @@ Result<control::JobStatus> await_done(client::Client& client, JobId id, const st
   TW_TRY(status);
   if (status->state == JobState::done) {
     progress.show(status);
+    progress.conclude(*status);
     return status;
   }
   const std::string state = fmt::format("{}{}{}", control::name_of(status->state),

@@ -14,6 +14,8 @@ class Progress {
   ~Progress();  // ends the bar's line
 
   void show(const Result<control::JobStatus>& status);
+  // Says how the trajectories of a job that is done ended.
+  void conclude(const control::JobStatus& status);
 
  private:
   using Clock = std::chrono::steady_clock;

@@ -2,9 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <nlohmann/json.hpp>
 
 #include "cli/amounts.hpp"
+#include "field/calendar.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -27,6 +29,8 @@ std::vector<std::pair<const char*, std::uint64_t>> counts_of(const JobStatus& jo
           {"steps_repeated", job.steps_repeated},
           {"hops", job.counts.hops},
           {"messages", job.counts.messages},
+          {"wire_bytes", job.counts.wire_bytes},
+          {"stored_bytes", job.stored_bytes},
           {"field_bytes", job.field_bytes},
           {"field_bytes_loaded", job.counts.field_bytes_loaded}};
 }
@@ -37,6 +41,7 @@ Json json_of(const JobStatus& job) {
             {"submitted_at", job.submitted_at},     {"elapsed_s", job.elapsed_s},
             {"share_done", job.share_done},         {"stored_until", job.stored_until}};
   for (const auto& [key, count] : counts_of(job)) json[key] = count;
+  for (std::size_t i = 0; i < job::ending_count; ++i) json["endings"][job::ending_names[i]] = job.endings[i];
   json["digest"] = job.digest ? Json(job.digest->hex()) : Json();
   return json;
 }
@@ -74,6 +79,12 @@ std::string table(const std::vector<Row>& rows) {
 }
 
 std::string percent(double share) { return fmt::format("{}%", static_cast<int>(100 * share)); }
+
+// A date, unless the field is synthetic and has no calendar.
+std::string time_text(double time, const std::string& calendar_name) {
+  const auto calendar = calendar_name.empty() ? std::nullopt : field::calendar_named(calendar_name);
+  return calendar ? field::to_string(field::date_at(time, *calendar)) : fmt::format("{}", time);
+}
 
 std::string table_of_nodes(const ClusterStatus& cluster) {
   std::vector<Row> rows{{"NODE", "ADDRESS", "STANDING", "HOMES", "HELD", "FREE", "STEPPING", "LOADING",
@@ -170,17 +181,31 @@ std::string as_json(const ClusterStatus& cluster) {
   return text_of(json);
 }
 
+std::string endings_text(const JobStatus& job) {
+  std::vector<std::string> parts;
+  for (std::size_t i = 0; i < job::ending_count; ++i) {
+    if (job.endings[i] == 0) continue;
+    const double share = static_cast<double>(job.endings[i]) / static_cast<double>(job.trajectories);
+    parts.push_back(fmt::format("{} {} ({:.3g}%)", job.endings[i], job::ending_names[i], 100 * share));
+  }
+  return parts.empty() ? "none yet" : fmt::format("{}", fmt::join(parts, ", "));
+}
+
 std::string as_text(const JobStatus& job) {
   const auto count = [](std::uint64_t number) { return count_text(static_cast<double>(number)); };
   std::vector<Row> rows{
       {"job", control::job_id_text(job.id) + " " + job.name},
       {"state",
        fmt::format("{}{}{}", control::name_of(job.state), job.reason.empty() ? "" : ": ", job.reason)},
+      {"submitted", time_text(std::floor(job.submitted_at), "standard")},
       {"traced", fmt::format("{} in {}", percent(job.share_done), duration_text(job.elapsed_s))},
       {"trajectories", fmt::format("{} finished, of {}", job.finished, job.trajectories)},
-      {"stored until", fmt::format("{}", job.stored_until)},
+      {"endings", endings_text(job)},
+      {"stored", fmt::format("{}, until {}", bytes_text(static_cast<double>(job.stored_bytes)),
+                             time_text(job.stored_until, job.calendar))},
       {"steps", fmt::format("{} useful, {} repeated", count(job.steps), count(job.steps_repeated))},
-      {"traffic", fmt::format("{} hops, {} messages", count(job.counts.hops), count(job.counts.messages))},
+      {"traffic", fmt::format("{} hops, {} messages, {}", count(job.counts.hops), count(job.counts.messages),
+                              bytes_text(static_cast<double>(job.counts.wire_bytes)))},
       {"field", fmt::format("{}, of which nodes loaded {}", bytes_text(static_cast<double>(job.field_bytes)),
                             bytes_text(static_cast<double>(job.counts.field_bytes_loaded)))}};
   if (job.digest) rows.push_back({"digest", job.digest->hex()});
@@ -219,6 +244,10 @@ std::string as_metrics(const ClusterStatus& cluster) {
     metrics.add("job_elapsed_seconds", labels, job.elapsed_s);
     for (const auto& [key, count] : counts_of(job)) {
       metrics.add(std::string("job_") + key, labels, static_cast<double>(count));
+    }
+    for (std::size_t i = 0; i < job::ending_count; ++i) {
+      metrics.add("job_endings", fmt::format(R"({},ending="{}")", labels, job::ending_names[i]),
+                  static_cast<double>(job.endings[i]));
     }
   }
   return metrics.text();

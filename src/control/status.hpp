@@ -37,6 +37,9 @@ struct JobStatus {
   job::Counts counts;
   std::uint64_t field_bytes = 0;
   std::optional<job::Digest> digest;  // once it has been done
+  job::Endings endings{};             // of those that are finished
+  std::uint64_t stored_bytes = 0;     // one copy
+  std::string calendar;               // of `stored_until`; empty for a synthetic field
 
   void fields(auto& visit) {
     visit(1, id);
@@ -54,6 +57,9 @@ struct JobStatus {
     visit(13, counts);
     visit(14, field_bytes);
     visit(15, digest);
+    visit(100, endings);
+    visit(101, stored_bytes);
+    visit(102, calendar);
   }
 };
 

@@ -15,6 +15,7 @@ struct Counts {
   std::uint64_t steps = 0;  // all that it took, useful or not
   std::uint64_t hops = 0;
   std::uint64_t messages = 0;
+  std::uint64_t wire_bytes = 0;
   std::uint64_t field_bytes_loaded = 0;
 
   void fields(auto& visit) {
@@ -22,6 +23,7 @@ struct Counts {
     visit(101, hops);
     visit(102, messages);
     visit(103, field_bytes_loaded);
+    visit(104, wire_bytes);
   }
 };
 

@@ -9,6 +9,12 @@ namespace tidewright::job {
 // Why a trajectory ended: the `status` flag of an export.
 enum class Ending : std::uint8_t { not_yet, reached_end, stopped, left_domain, missing_data };
 
+// Trajectories that have ended are counted in arrays of this order.
+constexpr std::array ending_names{"reached_end", "stopped", "left_domain", "missing_data"};
+constexpr std::size_t ending_count = ending_names.size();
+constexpr std::size_t index_of(Ending ending) { return static_cast<std::size_t>(ending) - 1; }
+using Endings = std::array<std::uint64_t, ending_count>;
+
 // Followed by the physics' State, with its padding cleared.
 struct ParticleHeader {
   static constexpr std::uint8_t unrecorded = 1;       // the record at its release is still to be made

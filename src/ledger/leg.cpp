@@ -187,11 +187,15 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) {
   sort_heaps();
   store::ChunkBuilder chunk(job_, key_, *ends_, records_);
   tally.finished = 0;
+  tally.endings = {};
   for (std::size_t i = 0; i < accounts_.size(); ++i) {
     const Account& account = accounts_[i];
     const auto end = load<ParticleHeader>(at_end(i).data());
     tally.steps += end.step - account.first_step;
-    if (end.ending != Ending::not_yet && (end.flags & ParticleHeader::unrecorded) == 0) ++tally.finished;
+    if (end.ending != Ending::not_yet && (end.flags & ParticleHeader::unrecorded) == 0) {
+      ++tally.finished;
+      ++tally.endings.at(job::index_of(end.ending));
+    }
 
     std::uint32_t records = 0;  // if it has too few then another has too many, since the leg is complete
     for (std::size_t place = 0; place < places_; ++place) {
@@ -206,7 +210,9 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) {
       tally.digest.add(end.trajectory, job_.timeline.time_at(step), values);
     }
   }
-  return std::move(chunk).seal(tally);
+  SharedBytes sealed = std::move(chunk).seal(tally);
+  tally.bytes += sealed->size();
+  return sealed;
 }
 
 Error differing_results(const job::Job& job, Trajectory trajectory, Step step) {

@@ -61,7 +61,9 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
 
 void Tracing::start(JobId id, job::SharedJob job) {
   if (runs_.contains(id)) return;
-  Run run{.particles = job->trajectories_at_once(), .frames_before = platform_.network.frames_sent()};
+  Run run{.particles = job->trajectories_at_once(),
+          .frames_before = platform_.network.frames_sent(),
+          .bytes_before = platform_.network.bytes_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
     const std::size_t homes_bytes = std::min(ledger::Ledger::usual_memory_bytes(*job) / view_->members.size(),
@@ -228,6 +230,7 @@ std::vector<job::Activity> Tracing::activities() const {
     activities.push_back(run.traversal ? run.traversal->activity()
                                        : job::Activity{.job = id, .trouble = run.failure});
     activities.back().counts.messages = platform_.network.frames_sent() - run.frames_before;
+    activities.back().counts.wire_bytes = platform_.network.bytes_sent() - run.bytes_before;
   }
   return activities;
 }

@@ -36,7 +36,7 @@ class Tracing final : public control::Tracer {
     std::unique_ptr<traversal::Traversal> traversal;  // null if the physics would not load
     std::optional<Error> failure;
     std::uint64_t particles = 0;
-    std::uint64_t frames_before = 0;
+    std::uint64_t frames_before = 0, bytes_before = 0;
     platform::Duration served{};
   };
   struct Inbox final : exchange::Post::Reader {

@@ -50,8 +50,9 @@ class Network {
   virtual std::size_t queued_bytes(Peer to) const = 0;
   // Whether any bytes have come from it since the last call, be they only part of a frame.
   virtual bool heard_from(Peer from) = 0;
-  // Frames written to sockets since the process began.
+  // Frames and bytes written to sockets since the process began.
   virtual std::uint64_t frames_sent() const = 0;
+  virtual std::uint64_t bytes_sent() const = 0;
 };
 
 }  // namespace tidewright::platform

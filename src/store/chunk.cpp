@@ -216,6 +216,7 @@ SharedBytes ChunkBuilder::seal(const Tally& tally) && {
   TW_CHECK(chunk_.size() <= job::chunk_bytes_max);
 
   header_.tally = tally;
+  header_.tally.bytes += chunk_.size();
   header_.bytes = static_cast<std::uint32_t>(chunk_.size());
   header_.fingerprint = fingerprint(header_, chunk_, offsets_);
   header_.checksum = header_checksum(header_);

@@ -23,10 +23,12 @@ struct ChunkKey {
 struct Tally {
   job::Digest digest;
   std::uint64_t steps = 0;
-  std::uint64_t finished = 0;  // trajectories that have ended
+  std::uint64_t finished = 0;                              // trajectories that have ended
+  std::array<std::uint32_t, job::ending_count> endings{};  // the same ones, by job::index_of their ending
+  std::uint64_t bytes = 0;  // of the chunks. ChunkBuilder::seal adds the latest
 
   bool operator==(const Tally&) const = default;
-  void serialize(auto& archive) { archive(digest, steps, finished); }
+  void serialize(auto& archive) { archive(digest, steps, finished, endings, bytes); }
 };
 
 // All that a home needs to begin the next leg.

@@ -3,11 +3,26 @@
 import os
 import signal
 
+import numpy as np
 import pytest
+import wind_files
+import xarray
 from harness import GatedJob, Reference, tidewright, tracks, until, write_job
 
 STATUS_KEYS = """state reason trajectories finished elapsed_s stored_until steps steps_repeated hops messages
-    field_bytes field_bytes_loaded digest""".split()
+    field_bytes field_bytes_loaded digest endings wire_bytes stored_bytes""".split()
+
+STOPS_EVERY_SEVENTH = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Stops {
+  void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {
+    tw::rk4(p, field, dt);
+    if (p.id % 7 == 6) p.stop();
+  }
+};
+TIDEWRIGHT_PHYSICS(Stops)
+"""
 
 
 def bytes_stored(cluster):
@@ -34,6 +49,32 @@ def test_a_finished_job(cluster, tmp_path):
     assert job_id in cluster("status").stdout
     assert cluster.read(job_id, "--ids", "17:420") == Reference(file, "--ids", "17:420").csv
     cluster("verify", job_id)
+
+
+def test_endings_are_counted_and_told(cluster, tmp_path):
+    winds = wind_files.flat_winds()
+    winds.values["u"][:, :, 3, 4] = np.nan
+    winds.seeds[:5, 0] = 399e3
+    wind_files.write(tmp_path / "a.nc", winds)
+    file = wind_files.write_job(tmp_path, winds, physics=STOPS_EVERY_SEVENTH)
+    tidewright("reference", file, "-o", tmp_path / "truth.zarr")
+    flags = xarray.open_zarr(tmp_path / "truth.zarr")["status"]
+    truth = {name: int((flags == i).sum()) for i, name in enumerate(flags.flag_meanings.split()) if i > 0}
+    assert len(truth) == 4 and all(truth.values())
+
+    job_id = cluster.submit(file, "--set", "tuning.leg_steps=12", "--set", "tuning.shard_size=16")
+    for told in (
+        cluster("wait", job_id).stderr,
+        cluster("status", job_id).stdout,
+        tidewright("run", file, "--nodes", 2, "-o", tmp_path / "run.zarr").stderr,
+    ):
+        assert all(f"{count} {name}" in told for name, count in truth.items()), told
+    status = cluster.status(job_id)
+    assert status["endings"] == truth
+    assert "until 2020-02-28T08:00:00" in cluster("status", job_id).stdout
+    logged = sum(path.stat().st_size for path in cluster.folder.glob(f"nodes/*/data/{job_id}-*"))
+    assert 0 < 2 * status["stored_bytes"] <= logged < 4 * status["stored_bytes"]
+    assert status["wire_bytes"] > status["stored_bytes"]
 
 
 def test_reads_of_a_running_job_are_prefixes(cluster, tmp_path):

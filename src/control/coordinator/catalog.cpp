@@ -66,6 +66,9 @@ void Catalog::touch(std::uint32_t shard) {
 void Catalog::count(const Cover& cover, int sign) {
   totals_.legs_traced += sign * std::int64_t{cover.legs_traced};
   totals_.steps += sign * cover.tally.steps;
+  totals_.bytes += sign * cover.tally.bytes;
+  for (std::size_t i = 0; i < job::ending_count; ++i)
+    totals_.endings[i] += sign * std::int64_t{cover.tally.endings[i]};
   Totals::Reach& reach = totals_.by_reached[cover.reached];
   reach = {reach.shards + sign, reach.finished + sign * cover.tally.finished};
   if (reach.shards == 0) totals_.by_reached.erase(cover.reached);

@@ -34,7 +34,8 @@ class Catalog {
     struct Reach {
       std::uint64_t shards = 0, finished = 0;
     };
-    std::uint64_t legs_traced = 0, steps = 0;
+    std::uint64_t legs_traced = 0, steps = 0, bytes = 0;
+    job::Endings endings{};
     std::map<std::uint32_t, Reach> by_reached;
     std::map<std::uint32_t, std::uint32_t> shards_by_legs_stored;  // twice, from the first leg on
   };

@@ -185,7 +185,8 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
                    .trajectories = job.trajectories(),
                    .submitted_at = platform_.clock.calendar_seconds(),
                    .stored_until = job.timeline.start,
-                   .field_bytes = job.field_bytes()};
+                   .field_bytes = job.field_bytes(),
+                   .calendar = job.field.calendar};
   record.place = ++last_place_;
   record.outline = outline_of(job);
   write_definition(record, std::move(definition), 0, std::move(done));

@@ -9,6 +9,7 @@ void add(job::Counts& to, const job::Counts& more) {
   to.steps += more.steps;
   to.hops += more.hops;
   to.messages += more.messages;
+  to.wire_bytes += more.wire_bytes;
   to.field_bytes_loaded += more.field_bytes_loaded;
 }
 
@@ -241,6 +242,8 @@ JobStatus Supervisor::progress() const {
   const Catalog::Totals& totals = catalog_.totals();
   std::uint64_t steps_left_at_most = 0;
   status.steps = totals.steps;
+  status.endings = totals.endings;
+  status.stored_bytes = totals.bytes;
   status.finished = 0;
   for (const auto& [reached, reach] : totals.by_reached) {
     status.finished += reach.finished;

@@ -102,6 +102,9 @@ void Judge::judge_totals(const control::JobStatus& status, const Job& job) {
            fmt::format("done after {} steps of {} trajectories, not {} of {}", status.steps, status.finished,
                        sample.steps, sample.tracks.size()));
   }
+  job::Endings endings{};
+  for (const job::Track& track : sample.tracks) ++endings.at(job::index_of(track.ending));
+  if (status.endings != endings) breach(Promise::exact_trajectories, status.id, "the endings are miscounted");
 }
 
 void Judge::on_acknowledged(JobId id) {

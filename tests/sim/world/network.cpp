@@ -261,6 +261,10 @@ bool Network::heard_from(Peer from) {
   return std::exchange(theirs.heard, false) || arriving;
 }
 
+std::uint64_t Network::bytes_sent() const {
+  return std::accumulate(traffic_.bytes_sent.begin(), traffic_.bytes_sent.end(), std::uint64_t{});
+}
+
 std::uint64_t Network::frames_sent() const {
   return std::accumulate(traffic_.frames_sent.begin(), traffic_.frames_sent.end(), std::uint64_t{});
 }

@@ -69,6 +69,7 @@ class Network : public platform::Network {
   std::size_t queued_bytes(Peer to) const override;
   bool heard_from(Peer from) override;
   std::uint64_t frames_sent() const override;
+  std::uint64_t bytes_sent() const override;
 
   // Breaks each connection with this chance, and loses what is in it.
   void reset_connections(double chance = 1);

@@ -22,6 +22,7 @@ struct Wires final : platform::Clock {
     std::size_t queued_bytes(Peer) const override { return 0; }
     bool heard_from(Peer) override { return false; }
     std::uint64_t frames_sent() const override { return 0; }
+    std::uint64_t bytes_sent() const override { return 0; }
 
     Wires& wires;
     Peer self;

@@ -71,6 +71,7 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
     EXPECT_LE(chunk->size(), bound);
     EXPECT_EQ(tracks_in(*chunk), tracks);
     EXPECT_EQ(read_checkpoint(*chunk)->particles, checkpoint.particles);
+    checkpoint.tally.bytes += chunk->size();
     EXPECT_EQ(read_checkpoint(*chunk)->tally, checkpoint.tally);
   }
 }

@@ -18,7 +18,8 @@ TEST(Keep, IsDoneOnlyWhenSyncedOnTwoHosts) {
   ASSERT_TRUE(cluster.keep(1, first));
   EXPECT_EQ(cluster.durable_on(first), (Nodes{1, 5}));
   ASSERT_TRUE(cluster.keep(1, second));
-  const Tally tally = sample::checkpoint(cluster.job, second).tally;
+  Tally tally = sample::checkpoint(cluster.job, second).tally;
+  tally.bytes = sample::chunk(cluster.job, second)->size();
   EXPECT_EQ(cluster[5].holdings(), (std::vector<Holding>{{sample::id, 0, 0, 2, tally}}));
 }
 

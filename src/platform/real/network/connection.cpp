@@ -208,6 +208,7 @@ std::optional<std::size_t> Connection::send(ByteView bytes) {
       ::send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
   if (sent < 0) return would_block() ? std::optional<std::size_t>(0) : std::nullopt;
   if (stage_ >= Stage::open) quiet_ticks = 0;
+  commons_.bytes_sent += sent;
   return sent;
 }
 

@@ -20,7 +20,7 @@ struct Commons {
 
   TlsContext tls;
   Hello hello;
-  std::uint64_t frames_sent = 0;
+  std::uint64_t frames_sent = 0, bytes_sent = 0;
   Bytes record, sealed;
   using Buffer = std::array<std::byte, batch_bytes>;
   std::unique_ptr<Buffer> received = std::make_unique_for_overwrite<Buffer>();

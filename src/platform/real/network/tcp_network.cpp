@@ -102,6 +102,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   }
 
   std::uint64_t frames_sent() const override { return commons_.frames_sent; }
+  std::uint64_t bytes_sent() const override { return commons_.bytes_sent; }
 
  private:
   std::shared_ptr<Connection> adopt(Connection::Tcp::socket socket) {
