@@ -6,7 +6,7 @@ execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${NETCDF_LIBRARY} OUTPUT_VARIABLE he
 string(REGEX MATCH "SONAME +([^\n]+)" soname "${headers}")
 set_source_files_properties(netcdf/library.cpp PROPERTIES COMPILE_DEFINITIONS TIDEWRIGHT_NETCDF_SONAME="${CMAKE_MATCH_1}")
 
-fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_ sin cos atan2)
+fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_ sin cos atan2 exp log)
 target_sources(tw_field PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/maths.o)
 
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.

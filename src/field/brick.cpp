@@ -9,6 +9,7 @@ Bricks::Bricks(const Description& field, BrickShape shape)
       shape_(shape),
       rulers_{Ruler(field.axes[0], field.radius > 0), Ruler(field.axes[1], false),
               Ruler(field.axes[2], false)} {
+  if (field.vertical.is_hybrid()) shape.cells[2] = rulers_[2].cells;
   for (int a = 0; a < 3; ++a) {
     const std::int32_t cells = rulers_[a].cells;
     TW_CHECK(shape.halo[a] >= 0 && (shape.cells[a] > 0 || cells == 0));
@@ -46,14 +47,20 @@ Box Bricks::box(BrickIndex brick) const {
   return box;
 }
 
+std::size_t Bricks::start_of(std::size_t variable, const Box& box) const {
+  std::size_t levels = 0;
+  for (std::size_t v = 0; v < variable; ++v) levels += field_->variables[v].on_surface ? 1 : box.size[2];
+  return levels * box.size[0] * box.size[1];
+}
+
 std::size_t Bricks::floats_max() const {
   constexpr std::size_t slack = 32;
-  std::size_t floats = field_->variables.size();
+  std::array<std::size_t, 3> points{};
   for (int a = 0; a < 3; ++a) {
     const std::int32_t cells = shape_.cells[a] + 2 * shape_.halo[a];
-    floats *= (rulers_[a].periodic ? cells : std::min(cells, rulers_[a].cells)) + 1;
+    points[a] = (rulers_[a].periodic ? cells : std::min(cells, rulers_[a].cells)) + 1;
   }
-  return floats + slack;
+  return points[0] * points[1] * field_->values_in_column(points[2]) + slack;
 }
 
 }  // namespace tidewright::field

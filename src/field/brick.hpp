@@ -44,7 +44,11 @@ struct BrickShape {
 // takes a pass over the axes, so keep it.
 //
 // A brick's values are floats, with fill values as NaN. First comes the wind: for each point of
-// box(), x fastest, its 2 or 3 components together. Then each scalar in turn, x fastest.
+// box(), x fastest, its 2 or 3 components together. Then each scalar in turn, x fastest; one that
+// is on the surface has a single level, in every brick of its column.
+//
+// On hybrid levels a brick is whole columns, whatever the shape says. Which brick holds a position
+// then does not depend on the ground.
 class Bricks {
  public:
   Bricks(const Description& field, BrickShape shape);
@@ -65,6 +69,8 @@ class Bricks {
     return shares_[0][cell[0]] + shares_[1][cell[1]] + shares_[2][cell[2]];
   }
   Box box(BrickIndex brick) const;  // with its halo, which ends at a wall
+  // Where a scalar begins among a brick's values. For one past the last variable, where they end.
+  std::size_t start_of(std::size_t variable, const Box& box) const;
   // Room for the values of any brick, and for a wide load of the last of them.
   std::size_t floats_max() const;
 

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -33,12 +34,42 @@ struct Variable {
   std::string units;  // as the files give them
   // A brick holds unpacked values in the files' units. For the wind, this factor makes them axis
   // units a second, or m/s along the surface of a sphere.
-  double to_grid_units = 1;
+  double to_grid_units = 1;  // for the surface pressure, it gives z's units
+  bool on_surface = false;   // it has no levels
+  bool logarithmic = false;  // the files hold its logarithm, and bricks hold the value
 
   void fields(auto& visit) {
     visit(1, name);
     visit(2, units);
     visit(3, to_grid_units);
+    visit(4, on_surface);
+    visit(5, logarithmic);
+  }
+};
+
+// What becomes of a particle that ends a step above the top or below the bottom.
+enum class Boundary : std::uint8_t { hold, leave, reflect };
+
+// What z means, beyond its axis.
+struct Vertical {
+  static constexpr double standard_surface_pressure = 101'325;  // Pa
+
+  Boundary top_and_bottom = Boundary::hold;
+  double pascals_per_unit = 0;  // of z; 0 unless it is a pressure
+  // Among the variables. If there is a surface pressure, it is the bottom wall.
+  std::optional<std::uint32_t> surface_pressure, temperature;
+  // Empty unless the levels are hybrid. Then point k of the axis is at ap[k] + b[k] * surface pressure,
+  // and the axis itself holds the levels over the standard surface pressure.
+  std::vector<double> ap, b;
+
+  bool is_hybrid() const { return !b.empty(); }
+  void fields(auto& visit) {
+    visit(1, top_and_bottom);
+    visit(2, pascals_per_unit);
+    visit(3, surface_pressure);
+    visit(4, temperature);
+    visit(5, ap);
+    visit(6, b);
   }
 };
 
@@ -48,7 +79,7 @@ struct Description {
   Flow flow = Flow::files;
   std::array<Axis, 3> axes;  // on a sphere: degrees east, degrees north, and the level
   double radius = 0;         // of the sphere in metres; 0 for a Cartesian grid
-  bool leave_at_top_and_bottom = false;
+  Vertical vertical;
   std::string z_positive;     // "up", "down" or empty, for exports
   std::vector<double> times;  // of the snapshots, ascending, the same for every member
   std::string calendar;       // CF's name; empty for a synthetic field
@@ -60,13 +91,19 @@ struct Description {
 
   // At 4 bytes a value.
   std::uint64_t snapshot_bytes() const {
-    return 4 * variables.size() * axes[0].points.size() * axes[1].points.size() * axes[2].points.size();
+    return 4 * values_in_column(axes[2].points.size()) * axes[0].points.size() * axes[1].points.size();
+  }
+  // Of all variables together, over so many levels.
+  std::uint64_t values_in_column(std::uint64_t levels) const {
+    std::uint64_t values = 0;
+    for (const Variable& variable : variables) values += variable.on_surface ? 1 : levels;
+    return values;
   }
   void fields(auto& visit) {
     visit(1, flow);
     visit(2, axes);
     visit(3, radius);
-    visit(4, leave_at_top_and_bottom);
+    visit(4, vertical);
     visit(5, z_positive);
     visit(6, times);
     visit(7, calendar);

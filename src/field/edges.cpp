@@ -4,6 +4,7 @@
 #include <cmath>
 #include <limits>
 
+#include "field/levels.hpp"
 #include "field/sphere.hpp"
 
 namespace tidewright::field {
@@ -27,7 +28,8 @@ Edges::Edges(const Bricks& bricks) : bricks_(bricks), on_sphere_(bricks.field().
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks.ruler(a);
     const bool open = ruler.periodic || (a == 0 && circles_the_globe(field)) ||
-                      (a == 2 && ruler.cells == 0 && field.wind_components == 2);
+                      (a == 2 && ruler.cells == 0 && field.wind_components == 2) ||
+                      (a == 2 && field.vertical.surface_pressure);
     wrap_low_[a] = ruler.low;
     period_[a] = field.axes[a].period;
     wall_low_[a] = open ? -far : ruler.low;
@@ -56,8 +58,7 @@ void Edges::wrap(Vec& position) const {
 
 bool Edges::settle_at_edge(Vec& position) const {
   wrap(position);
-  if (!bricks_.field().leave_at_top_and_bottom)
-    position[2] = std::clamp(position[2], wall_low_[2], wall_high_[2]);
+  position[2] = confined(position[2], {wall_low_[2], wall_high_[2]}, bricks_.field().vertical.top_and_bottom);
   Vec on_grid = position;
   if (on_sphere_) on_grid[0] = bricks_.ruler(0).centred(position[0]);
   bool inside = true;

@@ -1,4 +1,5 @@
-// What becomes of a position at the edges of the domain.
+// What becomes of a position at the edges of the domain. Where there is a ground, the top and bottom
+// depend on the field's values, and Sampler::meet_ground() sees to them.
 #pragma once
 
 #include "field/brick.hpp"
@@ -11,7 +12,7 @@ class Edges {
 
   // Wraps a finite position round periodic axes and over the poles.
   void wrap(Vec& position) const;
-  // For the end of a step: wraps it, and holds it at the top and bottom. False if it has left the domain.
+  // For the end of a step: wraps it, and confines it to the top and bottom. False if it has left.
   bool settle(Vec& position) const {
     bool settled = true;
     for (int a = 0; a < 3; ++a)

@@ -10,6 +10,8 @@
 namespace tidewright::field {
 namespace {
 
+constexpr double nan = std::numeric_limits<double>::quiet_NaN();
+
 bool has_nan(const Vec& v) { return std::isnan(v[0] + v[1] + v[2]); }
 bool is_finite(const Vec& v) { return std::isfinite(v[0] + v[1] + v[2]); }
 
@@ -64,14 +66,26 @@ std::optional<Vec> take_stages(const Scheme& scheme, const Vec& from, double tim
 }  // namespace
 
 Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
-    : bricks_(bricks), field_(bricks.field()), kernels_(kernels_for(set)), fetch_(std::move(fetch)) {
+    : bricks_(bricks),
+      field_(bricks.field()),
+      kernels_(kernels_for(set)),
+      levels_(bricks),
+      fetch_(std::move(fetch)),
+      slots_(field_.variables.size()) {
+  focus_.slots = slots_.data();
+  focus_.hybrid = field_.vertical.is_hybrid() ? &levels_ : nullptr;
+  if (focus_.hybrid) focus_.columns.begin(levels_);
+  if (const auto ground = field_.vertical.surface_pressure) {
+    focus_.ground_variable = *ground;
+    focus_.ground_to_z = field_.variables[*ground].to_grid_units;
+  }
   focus_.rulers = &bricks.ruler(0);
   focus_.components = static_cast<int>(field_.wind_components);
   focus_.to_grid_units = {1, 1, 1};
   for (int a = 0; a < focus_.components; ++a) focus_.to_grid_units[a] = field_.variables[a].to_grid_units;
   const auto is_simple = [](const Ruler& ruler) { return ruler.even && ruler.turn == 0; };
-  focus_.is_simple =
-      std::all_of(focus_.rulers, focus_.rulers + 3, is_simple) && focus_.to_grid_units == Vec{1, 1, 1};
+  focus_.is_simple = std::all_of(focus_.rulers, focus_.rulers + 3, is_simple) &&
+                     focus_.to_grid_units == Vec{1, 1, 1} && !focus_.hybrid;
   if (field_.radius == 0) return;
   focus_.is_simple = false;
   focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
@@ -98,7 +112,9 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   focus_.first = box_.first;
   focus_.strides = strides_of(box_, focus_.components);
   focus_.scalar_strides = strides_of(box_, 1);
-  focus_.points = box_.points();
+  for (std::size_t v = 0; v < slots_.size(); ++v)
+    slots_[v] = {bricks_.start_of(v, box_), field_.variables[v].on_surface};
+  if (field_.vertical.surface_pressure) focus_.columns.offsets.fill(Columns::nowhere);
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks_.ruler(a);
     focus_.cells[a] = box_.size[a] - 1;
@@ -141,7 +157,9 @@ const float* Sampler::values_of(BrickIndex brick, std::uint32_t snapshot) {
   return held->values.get();
 }
 
-Sampler::Spot Sampler::spot_of(std::size_t variable, const Index& cell) const {
+Sampler::Spot Sampler::spot_of(std::size_t variable, Index cell) const {
+  const bool on_surface = field_.variables[variable].on_surface;
+  if (on_surface) cell[2] = box_.first[2];  // any brick of the column has it
   BrickIndex brick = brick_;
   Box box = box_;
   Index local;
@@ -158,17 +176,19 @@ Sampler::Spot Sampler::spot_of(std::size_t variable, const Index& cell) const {
     box = bricks_.box(brick);
     for (int a = 0; a < 3; ++a) local[a] = cell[a] - box.first[a];
   }
-  const Index strides = strides_of(box, variable == the_wind ? focus_.components : 1);
-  std::size_t offset = variable * box.points();
+  Index strides = strides_of(box, variable == the_wind ? focus_.components : 1);
+  if (on_surface) strides[2] = 0;
+  std::size_t offset = bricks_.start_of(variable, box);
   for (int a = 0; a < 3; ++a) offset += static_cast<std::size_t>(local[a]) * strides[a];
   return {brick, offset, strides};
 }
 
-[[gnu::flatten]] Vec Sampler::sample_grid(std::size_t variable, const Vec& position, double time) {
+[[gnu::flatten]] Vec Sampler::sample_grid(std::size_t variable, const Vec& position, Place level,
+                                          double time) {
   Corners corners;
   Index cell;
   for (int a = 0; a < 3; ++a) {
-    const Place place = bricks_.ruler(a).locate(position[a]);
+    const Place place = a == 2 ? level : bricks_.ruler(a).locate(position[a]);
     cell[a] = place.cell;
     corners.parts[a] = place.part;
   }
@@ -188,34 +208,47 @@ Sampler::Spot Sampler::spot_of(std::size_t variable, const Index& cell) const {
   corners.earlier = values_of(spot.brick, snapshots[0]) + spot.offset;
   corners.later = values_of(spot.brick, snapshots[1]) + spot.offset;
 
+  const Vec values = blend(variable, corners);
+  const bool may_be_buried =
+      field_.vertical.surface_pressure && !focus_.hybrid && !field_.variables[variable].on_surface;
+  return has_nan(values) && may_be_buried ? blend_above_ground(variable, cell, snapshots, corners) : values;
+}
+
+Vec Sampler::blend(std::size_t variable, const Corners& corners) const {
   const int count = variable == the_wind ? focus_.components : 1;
-  const auto blend = [&](const Corners& these) {
+  const auto of = [&](const Corners& these) {
     const Blend values = kernels_.blend(these);
     return Vec{values[0], count > 1 ? values[1] : 0, count > 2 ? values[2] : 0};
   };
-  const Vec values = blend(corners);
-  return has_nan(values) ? blend(without_weightless(corners)) : values;
+  const Vec values = of(corners);
+  return has_nan(values) ? of(without_weightless(corners)) : values;
 }
 
 // East and north vary smoothly along a meridian, right up to the pole. Across it they change sign.
-Vec Sampler::sample_near_pole(std::size_t variable, Vec position, double time) {
+Vec Sampler::sample_near_pole(std::size_t variable, Vec position, Place level, double time) {
   const auto turned = [&](const Vec& v) { return variable == the_wind ? Vec{-v[0], -v[1], v[2]} : v; };
   const auto covered = [&](double latitude) { return std::abs(latitudes_covered_[latitude > 0]) == 90; };
   const bool folded = covered(position[1]) && fold_over_pole(position);
-  Vec values = sample_grid(variable, position, time);
+  Vec values = sample_grid(variable, position, level, time);
   const Ruler& rows = bricks_.ruler(1);
   const double row = std::clamp(position[1], rows.low, rows.high), pole = std::copysign(90, position[1]);
   if (row != position[1] && row != pole && covered(position[1] - row)) {
-    const Vec across = turned(sample_grid(variable, {position[0] + 180, row, position[2]}, time));
+    const Vec across = turned(sample_grid(variable, {position[0] + 180, row, position[2]}, level, time));
     const double weight = (position[1] - row) / (2 * (pole - row));
     for (int a = 0; a < 3; ++a) values[a] += weight * (across[a] - values[a]);
   }
   return folded ? turned(values) : values;
 }
 
+Vec Sampler::sample_level(std::size_t variable, const Vec& position, Place level, double time) {
+  if (field_.radius > 0 && !is_plain(position[1])) return sample_near_pole(variable, position, level, time);
+  return sample_grid(variable, position, level, time);
+}
+
 Vec Sampler::sample(std::size_t variable, const Vec& position, double time) {
-  if (field_.radius > 0 && !is_plain(position[1])) return sample_near_pole(variable, position, time);
-  return sample_grid(variable, position, time);
+  if (field_.variables[variable].on_surface) return sample_level(variable, position, {}, time);
+  const std::optional<Place> level = levels_.locate(position[2], focus_.hybrid ? ground(position, time) : 0);
+  return level ? sample_level(variable, position, *level, time) : Vec{nan, nan, nan};
 }
 
 Vec Sampler::wind(const Vec& position, double time) {

@@ -35,6 +35,9 @@ class Sampler {
 
   Vec wind(const Vec& position, double time);                             // in grid units
   double scalar(std::size_t variable, const Vec& position, double time);  // any variable, in its own units
+  // The surface pressure in z's units, which the field must have. The position's z does not matter.
+  double ground(const Vec& position, double time);
+  const Levels& levels() const { return levels_; }
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
   Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
   // On a sphere, by metres east and north.
@@ -44,6 +47,14 @@ class Sampler {
     to_degrees(east, north, from[1], focus_.degrees_per_metre);
     return stored_together(from[0] + east, from[1] + north, from[2] + distance[2]);
   }
+
+  // For the end of a step, if the field has a ground: applies top_and_bottom to these lanes.
+  // A position that is not finite is left alone.
+  struct Grounded {
+    LaneMask left = 0;     // the domain
+    LaneMask missing = 0;  // the ground there is a fill value
+  };
+  Grounded meet_ground(int count, LaneMask lanes, Vecs& positions, const Lanes<double>& times);
 
   // The same, as far as the kernels can. These fetch nothing, and take any position or time.
   bool try_wind(const Vec& position, double time, Vec& wind) {
@@ -59,6 +70,9 @@ class Sampler {
   void try_scalar(std::size_t variable, int count, const Vecs& at, const Lanes<double>& times,
                   Lanes<double>& values) {
     kernels_.scalar(focus_, variable, count, at, times, values);
+  }
+  void try_ground(int count, const Vecs& at, const Lanes<double>& times, Lanes<double>& grounds) {
+    kernels_.ground(focus_, levels_, count, at, times, grounds);
   }
   // These return the lanes left undone.
   LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
@@ -86,12 +100,16 @@ class Sampler {
   };
 
   Vec sample(std::size_t variable, const Vec& position, double time);
-  Vec sample_near_pole(std::size_t variable, Vec position, double time);
-  Vec sample_grid(std::size_t variable, const Vec& position, double time);
+  Vec sample_level(std::size_t variable, const Vec& position, Place level, double time);
+  Vec sample_near_pole(std::size_t variable, Vec position, Place level, double time);
+  Vec sample_grid(std::size_t variable, const Vec& position, Place level, double time);
+  Vec blend(std::size_t variable, const Corners& corners) const;
+  Vec blend_above_ground(std::size_t variable, const Index& cell, std::array<std::uint32_t, 2> snapshots,
+                         Corners corners);
   LaneMask advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs& positions,
                              const Lanes<double>& times, double dt);
   Vec moved_near_pole(double x, double y, double z, double east, double north, double up) const;
-  Spot spot_of(std::size_t variable, const Index& cell) const;
+  Spot spot_of(std::size_t variable, Index cell) const;
   const float* values_of(BrickIndex brick, std::uint32_t snapshot);
   bool is_plain(double latitude) const {
     return latitude >= focus_.plain_latitudes[0] && latitude <= focus_.plain_latitudes[1];
@@ -100,10 +118,12 @@ class Sampler {
   const Bricks& bricks_;
   const Description& field_;
   const Kernels& kernels_;
+  const Levels levels_;
   Fetch fetch_;
   std::array<double, 2> latitudes_covered_{};
 
   Focus focus_;
+  std::vector<ScalarSlot> slots_;  // by variable
   std::uint32_t member_ = 0;
   BrickIndex brick_ = 0;
   Box box_;

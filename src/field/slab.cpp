@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "field/maths.hpp"
+
 namespace tidewright::field {
 namespace {
 
@@ -50,6 +52,7 @@ template <std::size_t components>
 Slabs::Slabs(const Description& field, SlabKey any)
     : field_(field), key_(any), stretch_(field.files.stretch(any.member, any.variable, any.snapshot)) {
   for (int a = 0; a < 3; ++a) counts_[a] = (length(field.axes[a]) - 1) / layout().slab[a] + 1;
+  if (field.variables[any.variable].on_surface) counts_[2] = 1;
 }
 
 Box Slabs::box_in_file(std::uint32_t slab) const {
@@ -58,6 +61,7 @@ Box Slabs::box_in_file(std::uint32_t slab) const {
     box.first[a] = static_cast<std::int32_t>(slab % counts_[a]) * layout().slab[a];
     box.size[a] = std::min(layout().slab[a], length(field_.axes[a]) - box.first[a]);
   }
+  if (field_.variables[key_.variable].on_surface) box.size[2] = 1;
   return box;
 }
 
@@ -65,6 +69,7 @@ Box Slabs::box(std::uint32_t slab) const {
   Box box = box_in_file(slab);
   for (int a = 0; a < 3; ++a)
     if (field_.axes[a].reversed) box.first[a] = length(field_.axes[a]) - box.first[a] - box.size[a];
+  if (field_.variables[key_.variable].on_surface) box.first[2] = 0;
   return box;
 }
 
@@ -125,6 +130,7 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
       spans[a] = spans_of(field.axes[a], box.first[a], box.size[a], slabs.layout().slab[a], room);
       room /= std::ranges::max(spans[a], {}, &Span::size).size;
     }
+    if (field.variables[variable].on_surface) spans[2] = {{.size = 1}};
     for (const Span& z : spans[2])
       for (const Span& y : spans[1])
         for (const Span& x : spans[0])
@@ -140,7 +146,7 @@ Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& p
   const std::size_t level = std::size_t{1} * whole.size[0] * whole.size[1];
   const std::size_t components = bricks.field().wind_components, variable = part.slab.variable;
   const bool is_wind = variable < components;
-  values += variable * (is_wind ? level : whole.points()) + part.place[0];
+  values += (is_wind ? variable * level : bricks.start_of(variable, whole)) + part.place[0];
   Destination target{reinterpret_cast<std::byte*>(values), whole.size[0] * sizeof(float),
                      (is_wind ? components : 1) * level * sizeof(float)};
   target.first = target.at(part.place[1], part.place[2]);
@@ -158,6 +164,11 @@ void paste(const Box& part, const std::byte* from, Destination target) {
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
   const Box box = bricks.box(brick);
   const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
+  for (std::size_t v = 0; v < bricks.field().variables.size(); ++v) {
+    if (!bricks.field().variables[v].logarithmic) continue;
+    float *first = values + bricks.start_of(v, box), *end = values + bricks.start_of(v + 1, box);
+    std::transform(first, end, first, [](float value) { return static_cast<float>(maths::exp(value)); });
+  }
   std::vector<float> apart(bricks.field().wind_components * points);
   for (std::int32_t z = 0; z < box.size[2]; ++z, values += apart.size()) {
     std::copy_n(values, apart.size(), apart.begin());

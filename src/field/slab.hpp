@@ -81,7 +81,7 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key);
 Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& part, float* values);
 // `from` is what Slab::cut wrote for that box.
 void paste(const Box& part, const std::byte* from, Destination target);
-// Once all parts are in place, brings each point's wind together, as Bricks says.
+// Once all parts are in place, brings each point's wind together, as Bricks says, and undoes logarithms.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
 
 }  // namespace tidewright::field

@@ -143,8 +143,10 @@ void read_field_and_time(const Section& field, const Section& time, const fs::pa
     read_synthetic(field, time, flow->second, job);
   }
   const std::string rule = field.has("top_and_bottom") ? field.text("top_and_bottom", "\"leave\"") : "hold";
-  if (rule != "hold" && rule != "leave") field.refuse("top_and_bottom", R"(must be "hold" or "leave")");
-  job.field.leave_at_top_and_bottom = rule == "leave";
+  if (rule != "hold" && rule != "leave" && rule != "reflect")
+    field.refuse("top_and_bottom", R"(must be "hold", "leave" or "reflect")");
+  using enum field::Boundary;
+  job.field.vertical.top_and_bottom = rule == "leave" ? leave : rule == "reflect" ? reflect : hold;
 }
 
 Physics::Parameter parameter_in(const Section& parameters, const std::string& name) {

@@ -75,7 +75,8 @@ std::uint32_t choose_crew_size(const Job& job, const ClusterShape& cluster) {
 // Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   field::Index cells = job.plan.bricks.cells;
-  const bool given = cells[0] > 0;
+  const bool given = cells[0] > 0, whole_columns = job.field.vertical.is_hybrid();
+  if (whole_columns) cells[2] = 0;
   for (int axis = 0; axis < 3; ++axis) {
     const std::int32_t whole = std::max(job.field.axes[axis].cells(), 1);
     cells[axis] = cells[axis] > 0 ? std::min(cells[axis], whole) : whole;
@@ -86,7 +87,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
-    if (volume <= 4 * 4 * 4) break;
+    if (volume <= 4 * 4 * 4 || (whole_columns && cells[0] * cells[1] <= 4 * 4)) break;
     if (volume <= brick_cells_max) {
       const field::Bricks bricks(job.field, with_halo(job, cells));
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
@@ -94,7 +95,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
       if (fits && bricks.count() >= wanted) break;
     }
     // Of equal sides the last, so that rows along x stay long.
-    std::int32_t& longest = *std::max_element(cells.rbegin(), cells.rend());
+    std::int32_t& longest = *std::max_element(cells.rbegin() + (whole_columns ? 1 : 0), cells.rend());
     longest = (longest + 1) / 2;
   }
   return with_halo(job, cells);

@@ -180,8 +180,11 @@ class BatchVisitor final : public Visitor {
       const Result<LaneMask> missing = runner_.step(bunch_);
       TW_TRY(missing);
       steps += bunch_.size - (*missing != 0 ? std::popcount(*missing) : 0);
+      const LaneMask timed = tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
+      if (job_.field.vertical.surface_pressure)
+        TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
       const LaneMask outside = kernels_.outside(bunch_.size, bunch_.position, low, high);
-      const LaneMask due = *missing | outside | tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
+      const LaneMask due = *missing | outside | timed | grounded_.left | grounded_.missing;
       if (due != 0) TW_TRY(attend(due, *missing, outside));
       if (stint.is_over()) put_off_the_rest();
     }
@@ -297,17 +300,18 @@ class BatchVisitor final : public Visitor {
 
   // Finds whether the particle has ended. Says whether it is to be recorded.
   bool settle(int lane, bool outside) {
-    bool in_domain = true;
+    bool in_domain = (grounded_.left >> lane & 1) == 0;
     if (outside) {
       Vec position = lane_of(bunch_.position, lane);
-      in_domain = stage_.edges.settle(position);
+      in_domain &= stage_.edges.settle(position);
       set_lane(bunch_.position, lane, position);
     }
     const Step step = bunch_.step[lane];
-    endings_[lane] = !in_domain                    ? Ending::left_domain
-                     : bunch_.stopped[lane]        ? Ending::stopped
-                     : step == job_.timeline.steps ? Ending::reached_end
-                                                   : Ending::not_yet;
+    endings_[lane] = !in_domain                      ? Ending::left_domain
+                     : bunch_.stopped[lane]          ? Ending::stopped
+                     : step == job_.timeline.steps   ? Ending::reached_end
+                     : grounded_.missing >> lane & 1 ? Ending::missing_data
+                                                     : Ending::not_yet;
     if (endings_[lane] == Ending::not_yet && step != tickets_[lane].next_record) return false;
     tickets_[lane].next_record += job_.timeline.record_every;
     plan_ahead(lane);
@@ -422,6 +426,7 @@ class BatchVisitor final : public Visitor {
   const std::size_t particle_bytes_;
   const Vec leeway_;
 
+  field::Sampler::Grounded grounded_;  // by the last step
   Visit visit_;
   field::Edges::Interior interior_{};
   field::Edges::Vicinity vicinity_{};

@@ -7,11 +7,13 @@ namespace tidewright::physics {
 namespace {
 
 // The one that spans most slabs, so that few bricks need each slab. Of equals, the longest.
-int axis_to_halve(const field::Index& cells, const field::Files& files) {
+int axis_to_halve(const field::Index& cells, const field::Description& field) {
+  const field::Files& files = field.files;
   const auto worth = [&](int a) {
     return std::pair(files.layouts.empty() ? 0 : (cells[a] - 1) / files.layouts.front().slab[a], cells[a]);
   };
-  return std::ranges::max({0, 1, 2}, {}, worth);
+  return field.vertical.is_hybrid() ? std::ranges::max({0, 1}, {}, worth)
+                                    : std::ranges::max({0, 1, 2}, {}, worth);
 }
 
 }  // namespace
@@ -58,10 +60,10 @@ field::BrickShape local_shape(const field::Description& field, double dt, std::u
   if (field.flow == field::Flow::files) {
     for (int a = 0; a < 3; ++a) shape.cells[a] = std::max(field.axes[a].cells(), 1);
     const auto bytes = [&] {
-      return 4 * field.variables.size() * shape.cells[0] * shape.cells[1] * shape.cells[2];
+      return 4 * field.values_in_column(shape.cells[2]) * shape.cells[0] * shape.cells[1];
     };
     while (bytes() > local_brick_bytes_max) {
-      std::int32_t& cut = shape.cells[axis_to_halve(shape.cells, field.files)];
+      std::int32_t& cut = shape.cells[axis_to_halve(shape.cells, field)];
       cut = (cut + 1) / 2;
     }
   }

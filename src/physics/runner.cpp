@@ -107,6 +107,14 @@ Result<> Runner::focus_on(field::BrickProvider& provider, std::uint32_t member, 
   return {};
 }
 
+Result<field::Sampler::Grounded> Runner::meet_ground(Bunch& bunch, LaneMask lanes) {
+  field::Sampler::Grounded grounded;
+  const auto trouble = call(
+      no_progress, [&] { grounded = sampler_.meet_ground(bunch.size, lanes, bunch.position, bunch.time); });
+  if (trouble) return tl::unexpected(trouble->reason.error);
+  return grounded;
+}
+
 bool Runner::same_outcome(Bunch& bunch, int lane) {
   clear_padding(bunch, lane);
   clear_padding(alone_, 0);

@@ -27,6 +27,7 @@ class Runner {
                     std::array<std::uint32_t, 2> snapshots);
   void expect(std::size_t particles) { sampler_.expect(particles); }
   bool has_strayed() const { return has_strayed_; }  // since then, into another brick
+  Result<field::Sampler::Grounded> meet_ground(Bunch& bunch, field::LaneMask lanes);
   void let_go() { sampler_.let_go(); }
   // Always for the same Bunch.
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.

@@ -90,7 +90,7 @@ Result<> Work::fill(field::BrickKey key, float* values) {
   TW_TRY(kit->source.fill(key, values));
   time_loading += clock_.now() - began;
   field_bytes_loaded +=
-      kit->bricks.box(key.brick).points() * kit->job->field.variables.size() * sizeof(float);
+      kit->bricks.start_of(kit->job->field.variables.size(), kit->bricks.box(key.brick)) * sizeof(float);
   return {};
 }
 

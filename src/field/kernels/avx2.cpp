@@ -14,9 +14,7 @@ struct WordsOfDoubles {
 
 Doubles all_of(double x) { return _mm256_set1_pd(x); }
 // In this order, a NaN stays one.
-Doubles clamped(Doubles x, double low, double high) {
-  return _mm256_min_pd(all_of(high), _mm256_max_pd(all_of(low), x));
-}
+Doubles clamped(Doubles x, Doubles low, Doubles high) { return _mm256_min_pd(high, _mm256_max_pd(low, x)); }
 unsigned less(Doubles a, Doubles b) { return _mm256_movemask_pd(Doubles(a < b)); }
 unsigned at_most(Doubles a, Doubles b) { return _mm256_movemask_pd(Doubles(a <= b)); }
 unsigned differing(Words a, Words b) { return _mm256_movemask_ps(Floats(a == b)) ^ 0xff; }
@@ -60,6 +58,7 @@ Floats narrowed(Doubles a, Doubles b) { return _mm256_set_m128(_mm256_cvtpd_ps(b
 Doubles widened(__m256 values, int half) {
   return _mm256_cvtps_pd(half == 0 ? _mm256_castps256_ps128(values) : _mm256_extractf128_ps(values, 1));
 }
+Doubles half_of(Floats values, int half) { return widened(values, half); }
 
 // Within each half of the registers.
 [[gnu::always_inline]] inline void transpose(__m256 (&rows)[4]) {

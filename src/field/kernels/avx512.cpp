@@ -14,9 +14,7 @@ struct WordsOfDoubles {
 
 Doubles all_of(double x) { return _mm512_set1_pd(x); }
 // In this order, a NaN stays one.
-Doubles clamped(Doubles x, double low, double high) {
-  return _mm512_min_pd(all_of(high), _mm512_max_pd(all_of(low), x));
-}
+Doubles clamped(Doubles x, Doubles low, Doubles high) { return _mm512_min_pd(high, _mm512_max_pd(low, x)); }
 unsigned less(Doubles a, Doubles b) { return _mm512_cmp_pd_mask(a, b, _CMP_LT_OQ); }
 unsigned at_most(Doubles a, Doubles b) { return _mm512_cmp_pd_mask(a, b, _CMP_LE_OQ); }
 unsigned differing(Words a, Words b) { return _mm512_cmpneq_epu32_mask(__m512i(a), __m512i(b)); }
@@ -49,6 +47,9 @@ Floats narrowed(Doubles a, Doubles b) {
   return _mm512_insertf32x8(_mm512_castps256_ps512(_mm512_cvtpd_ps(a)), _mm512_cvtpd_ps(b), 1);
 }
 Doubles widened(__m256 values, int) { return _mm512_cvtps_pd(values); }
+Doubles half_of(Floats values, int half) {
+  return _mm512_cvtps_pd(half == 0 ? _mm512_castps512_ps256(values) : _mm512_extractf32x8_ps(values, 1));
+}
 
 Floats lerp(Floats a, Floats b, Floats weight) { return _mm512_fmadd_ps(weight, b - a, a); }
 

@@ -31,6 +31,11 @@ const Kernels plain_kernels = {
                  double) { return first_lanes(count); },
     .scalar = [](Focus&, std::size_t, int, const Vecs&, const Lanes<double>&,
                  Lanes<double>& values) { values.fill(std::numeric_limits<double>::quiet_NaN()); },
+    .ground =
+        [](Focus&, const Levels&, int count, const Vecs&, const Lanes<double>&, Lanes<double>& grounds) {
+          grounds.fill(std::numeric_limits<double>::quiet_NaN());
+          return first_lanes(count);
+        },
     .outside = [](int count, const Vecs&, const Vec&, const Vec&) { return first_lanes(count); },
 };
 
@@ -42,6 +47,21 @@ void RecentCells::find(const Ruler& ruler, int lane, double x) {
   low[lane] = ruler.points[found];
   high[lane] = found + 1 < ruler.cells ? ruler.points[found + 1] : std::numeric_limits<double>::infinity();
   per_width[lane] = ruler.per_width(found);
+}
+
+void Columns::begin(const Levels& levels) {
+  for (int side = 0; side < 2 && levels.cells > 0; ++side) {
+    ap[side].fill(levels.ap[side]);
+    b[side].fill(levels.b[side]);
+  }
+}
+
+void Columns::find_level(const Levels& levels, int lane, double z, double ground) {
+  const std::int32_t found = cell[lane] = levels.search(z, ground, cell[lane]);
+  for (int side = 0; side < 2; ++side) {
+    ap[side][lane] = levels.ap[found + side];
+    b[side][lane] = levels.b[found + side];
+  }
 }
 
 InstructionSet best_instruction_set() {

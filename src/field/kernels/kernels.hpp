@@ -5,6 +5,7 @@
 // value, or needs a pole's care. So no result depends on bricks, batches or the processor.
 #pragma once
 
+#include "field/levels.hpp"
 #include "field/ruler.hpp"
 #include "field/scheme.hpp"
 
@@ -24,6 +25,26 @@ struct alignas(64) RecentCells {
   Lanes<std::int32_t> cell{};
 
   void find(const Ruler& ruler, int lane, double x);
+};
+
+// The column in which each lane was last seen, and on hybrid levels its cell there.
+struct alignas(64) Columns {
+  static constexpr std::uint32_t nowhere = ~0u;
+  Lanes<std::uint32_t> offsets{};  // of the column's first corner, within a level of the brick
+  // The surface pressure, by snapshot and then by corner, with x fastest.
+  std::array<std::array<Lanes<float>, 4>, 2> grounds{};
+  std::array<Lanes<double>, 2> ap{}, b{};  // of the cell's two levels
+  Lanes<std::int32_t> cell{};
+
+  // Lanes begin in the first cell.
+  void begin(const Levels& levels);
+  void find_level(const Levels& levels, int lane, double z, double ground);
+};
+
+// Where a variable that is not the wind lies in a brick.
+struct ScalarSlot {
+  std::size_t start;
+  bool on_surface;
 };
 
 // Each lane's last sample. RK4's second and third stages are at one time and nearly one place, and so
@@ -64,18 +85,23 @@ struct Focus {
   double degrees_per_metre = 0;             // 0 unless on a sphere
   std::array<double, 2> plain_latitudes{};  // beyond these, a step is taken on the polar plane
   std::array<double, 2> grid_latitudes{};   // beyond these, a sample reaches across the pole
+  const Levels* hybrid = nullptr;           // if the levels follow the ground
+  std::size_t ground_variable = 0;
+  double ground_to_z = 0;  // 0 if there is no ground
 
   const float *earlier = nullptr, *later = nullptr;
   double earlier_time = 0, per_duration = 0;
-  Index first{}, cells{};  // of the box
-  Index strides{};         // in floats; 0 along an axis with a single point
-  Index scalar_strides{};  // the same, for a variable that is not the wind
-  std::size_t points = 0;  // of the box
+  Index first{}, cells{};             // of the box
+  Index strides{};                    // in floats; 0 along an axis with a single point
+  Index scalar_strides{};             // the same, for a variable that is not the wind
+  const ScalarSlot* slots = nullptr;  // by variable
   std::array<bool, 3> at_wall{};
   Warming warming;
   std::array<Span, 3> spans;
   std::array<RecentCells, 3> recent;
   Stencils stencils;
+  Columns columns;
+  std::int32_t last_level = 0;  // a guess for a single particle's cell on hybrid levels
 };
 
 // The corners of one cell at two snapshots, and a place among them.
@@ -103,6 +129,10 @@ struct Kernels {
   // A lane left undone is not finite.
   void (*scalar)(Focus& focus, std::size_t variable, int count, const Vecs& at, const Lanes<double>& times,
                  Lanes<double>& values);
+  // The surface pressure in z's units, or NaN for a lane left undone. Returns those lanes, and the ones that
+  // are not between the top and the ground.
+  LaneMask (*ground)(Focus& focus, const Levels& levels, int count, const Vecs& at,
+                     const Lanes<double>& times, Lanes<double>& grounds);
   // The lanes that are not from low to high on every axis.
   LaneMask (*outside)(int count, const Vecs& at, const Vec& low, const Vec& high);
 };

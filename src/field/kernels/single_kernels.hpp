@@ -69,6 +69,31 @@ namespace {
   return !(focus.degrees_per_metre > 0) || (y >= latitudes[0] && y <= latitudes[1]);
 }
 
+// In the cell whose first corner is this point of the box.
+[[gnu::always_inline]] inline float plain_scalar_at(const Focus& focus, std::size_t variable,
+                                                    std::size_t point, float x, float y, float z,
+                                                    float later_weight) {
+  const auto [start, on_surface] = focus.slots[variable];
+  const Index strides = {focus.scalar_strides[0], focus.scalar_strides[1],
+                         on_surface ? 0 : focus.scalar_strides[2]};
+  // Its two faces lie side by side.
+  const __m128 faces =
+      face_of(focus.earlier + start + point, focus.later + start + point, strides, y, z, later_weight);
+  return lerp(faces, strides[0] == 0 ? faces : _mm_movehdup_ps(faces), _mm_set1_ps(x))[0];
+}
+
+// Levels::locate on hybrid levels, in the column whose first corner is this point of the box.
+[[gnu::always_inline]] inline bool locate_in_column(const Focus& focus, std::size_t point, float x, float y,
+                                                    double z, float later_weight, std::int32_t guess,
+                                                    Place& place) {
+  const Levels& levels = *focus.hybrid;
+  const double ground =
+      plain_scalar_at(focus, focus.ground_variable, point, x, y, 0, later_weight) * focus.ground_to_z;
+  if (!levels.can_stand_on(ground) || __builtin_isnan(z)) return false;
+  place = levels.locate_hybrid(z, ground, guess);
+  return true;
+}
+
 // The wind in grid units, and a zero. It may hold a fill value.
 [[gnu::always_inline]] inline bool sample_one(Focus& focus, double x, double y, double z, double time,
                                               const std::array<double, 2>& latitudes, __m256d& wind) {
@@ -76,8 +101,15 @@ namespace {
   if (!is_within(focus, weight, y, latitudes)) return false;
   std::size_t offset = 0;
   float x_part = 0, y_part = 0, z_part = 0;
-  if (!locate_one(focus, 0, x, offset, x_part) || !locate_one(focus, 1, y, offset, y_part) ||
-      !locate_one(focus, 2, z, offset, z_part)) {
+  if (!locate_one(focus, 0, x, offset, x_part) || !locate_one(focus, 1, y, offset, y_part)) return false;
+  if (focus.hybrid) {
+    const std::size_t point = focus.components == 3 ? offset / 3 : offset / 2;
+    Place place;
+    if (!locate_in_column(focus, point, x_part, y_part, z, weight, focus.last_level, place)) return false;
+    focus.last_level = place.cell;
+    offset += std::size_t(place.cell) * focus.strides[2];
+    z_part = place.part;
+  } else if (!locate_one(focus, 2, z, offset, z_part)) {
     return false;
   }
   const __m128 values =
@@ -128,12 +160,8 @@ namespace {
 // In the cell whose first corner is this point of the box. NaN, if the Sampler must see to a fill value.
 [[gnu::always_inline]] inline float scalar_at(const Focus& focus, std::size_t variable, std::size_t point,
                                               float x, float y, float z, float later_weight) {
-  if (variable >= static_cast<std::size_t>(focus.components)) {  // its two faces lie side by side
-    const std::size_t at = variable * focus.points + point;
-    const __m128 faces =
-        face_of(focus.earlier + at, focus.later + at, focus.scalar_strides, y, z, later_weight);
-    return lerp(faces, focus.scalar_strides[0] == 0 ? faces : _mm_movehdup_ps(faces), _mm_set1_ps(x))[0];
-  }
+  if (variable >= static_cast<std::size_t>(focus.components))
+    return plain_scalar_at(focus, variable, point, x, y, z, later_weight);
   const std::size_t at = point * focus.components;
   const __m128 wind = blend_of(focus.earlier + at, focus.later + at, focus.strides, x, y, z, later_weight);
   const float sum = wind[0] + wind[1] + (focus.components == 3 ? wind[2] : 0);
@@ -148,11 +176,16 @@ namespace {
   if (!is_within(focus, weight, at[1], focus.grid_latitudes) || !__builtin_isfinite(at[0] + at[1] + at[2]))
     return undone;
   std::size_t point = 0;
-  float parts[3];
+  float parts[3] = {};
 #pragma GCC unroll 3
   for (int a = 0; a < 3; ++a) {
+    if (a == 2 && focus.slots[variable].on_surface) break;
     const Ruler& ruler = focus.rulers[a];
-    const Place place = ruler.locate(at[a]);
+    Place place;
+    if (a < 2 || !focus.hybrid)
+      place = ruler.locate(at[a]);
+    else if (!locate_in_column(focus, point, parts[0], parts[1], at[2], weight, focus.last_level, place))
+      return undone;
     const auto cells = static_cast<std::uint32_t>(focus.cells[a]);
     auto cell = static_cast<std::uint32_t>(place.cell - focus.first[a]);
     if (cell >= cells && ruler.cells > 0) [[unlikely]] {

@@ -68,22 +68,22 @@ LaneMask not_finite(const Doubles (&values)[3], int lane) {
   return LaneMask{~at_most(zero, zero) & ((1u << doubles) - 1)} << lane;
 }
 
-template <bool is_simple, int components, bool has_levels>
+template <bool is_simple, int components, Z kind>
 [[gnu::flatten]] LaneMask wind_in(Focus& focus, int count, const Vecs& at, const Lanes<double>& times,
                                   Vecs& winds) {
-  const LaneMask moved = aim<is_simple, has_levels>(focus, count, at, &times, 0, focus.grid_latitudes);
+  const LaneMask moved = aim<is_simple, kind>(focus, count, at, &times, 0, focus.grid_latitudes);
   LaneMask undone = 0;
   const auto put = [&](int lane, const Doubles(&wind)[3]) {
     for (int a = 0; a < 3; ++a) write(&winds[a][lane], wind[a]);
     undone |= not_finite(wind, lane);
   };
-  sample<components, has_levels>(focus, count, moved, [&](int lane, const __m256(&values)[3]) {
+  sample<components, kind != Z::single>(focus, count, moved, [&](int lane, const __m256(&values)[3]) {
     widen<is_simple, components>(focus, lane, values, put);
   });
   return first_lanes(count) & undone;
 }
 
-template <bool is_simple, int components, bool has_levels>
+template <bool is_simple, int components, Z kind>
 [[gnu::flatten]] LaneMask advect_in(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
                                     const Lanes<double>& times, double dt) {
   const double degrees_per_metre = focus.degrees_per_metre;
@@ -97,8 +97,8 @@ template <bool is_simple, int components, bool has_levels>
     const bool first = stage == 0, last = stage + 1 == scheme.stages;
     const bool later = first || scheme.when[stage] != scheme.when[stage - 1];
     const Vecs &probes = first ? positions : ahead, &sums_before = first ? no_sums : sums;
-    const LaneMask moved = aim<is_simple, has_levels>(focus, count, probes, later ? &times : nullptr,
-                                                      dt * scheme.when[stage], focus.plain_latitudes);
+    const LaneMask moved = aim<is_simple, kind>(focus, count, probes, later ? &times : nullptr,
+                                                dt * scheme.when[stage], focus.plain_latitudes);
     const Doubles weight = all_of(scheme.weight[stage]);
     const double reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1];
     const auto sum_up = [&](int lane, Doubles(&slope)[3], Doubles(&sum)[3]) {
@@ -126,9 +126,9 @@ template <bool is_simple, int components, bool has_levels>
       for (int a = 0; a < 3; ++a) write(&positions[a][lane], to[a]);
     };
     const auto take_stage = [&](auto take) {
-      sample<components, has_levels>(focus, count, moved, [&](int lane, const __m256(&values)[3]) {
+      sample<components, kind != Z::single>(focus, count, moved, [&](int lane, const __m256(&values)[3]) {
         if (foresees) {  // two lanes of eight in each stage, so that the reads are spread out
-          for (int i = 0; i < 2; ++i) warm_foreseen<has_levels>(focus, lane + 2 * stage + i);
+          for (int i = 0; i < 2; ++i) warm_foreseen<kind != Z::single>(focus, lane + 2 * stage + i);
           if (last) foresee<components>(focus, lane, values, dt);
         }
         widen<is_simple, components>(focus, lane, values, take);
@@ -139,7 +139,7 @@ template <bool is_simple, int components, bool has_levels>
   return first_lanes(count) & undone;
 }
 
-template <bool is_simple, int components, bool has_levels>
+template <bool is_simple, int components, Z kind>
 [[gnu::flatten]] void scalar_in(Focus& focus, std::size_t variable, int count, const Vecs& at,
                                 const Lanes<double>& times, Lanes<double>& values) {
   alignas(64) std::array<Lanes<float>, 3> parts;
@@ -148,33 +148,37 @@ template <bool is_simple, int components, bool has_levels>
   for (int lane = 0; lane < count; lane += width) {
     const unsigned live = first_lanes(count) >> lane & all_lanes;
     Places places;
+    const Floats weight = weigh(focus, times, 0, lane, places);
     const Floats x =
-        locate_all<is_simple, has_levels>(focus, at, lane, live, focus.grid_latitudes, parts, places);
-    write(&weights[lane], weigh(focus, times, 0, lane, places));
+        locate_all<is_simple, kind>(focus, at, lane, live, weight, focus.grid_latitudes, parts, places);
+    write(&weights[lane], weight);
     write(&parts[0][lane], Words(x) | Words(places.astray != 0));
     write(&offsets[lane], places.offset);
   }
   for (int lane = 0; lane < count; ++lane) {
     values[lane] = scalar_at(focus, variable, offsets[lane] / components, parts[0][lane], parts[1][lane],
-                             has_levels ? parts[2][lane] : 0, weights[lane]);
+                             kind != Z::single ? parts[2][lane] : 0, weights[lane]);
   }
 }
 
 // Runs the form of a kernel that is made for the focus's grid.
 LaneMask for_grid(const Focus& focus, int count, auto kernel) {
-  const auto with = [&]<int components, bool has_levels> {
-    return focus.is_simple ? kernel.template operator()<true, components, has_levels>()
-                           : kernel.template operator()<false, components, has_levels>();
+  const auto with = [&]<int components, Z kind> {
+    return focus.is_simple ? kernel.template operator()<kind != Z::hybrid, components, kind>()
+                           : kernel.template operator()<false, components, kind>();
   };
   if (focus.strides[0] == 0 || focus.strides[1] == 0) return first_lanes(count);
+  const bool two = focus.components == 2;
   if (focus.strides[2] == 0)
-    return focus.components == 2 ? with.template operator()<2, false>() : first_lanes(count);
-  return focus.components == 2 ? with.template operator()<2, true>() : with.template operator()<3, true>();
+    return two && !focus.hybrid ? with.template operator()<2, Z::single>() : first_lanes(count);
+  if (focus.hybrid)
+    return two ? with.template operator()<2, Z::hybrid>() : with.template operator()<3, Z::hybrid>();
+  return two ? with.template operator()<2, Z::fixed>() : with.template operator()<3, Z::fixed>();
 }
 
 LaneMask wind(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
-  return for_grid(focus, count, [&]<bool is_simple, int components, bool has_levels> {
-    return wind_in<is_simple, components, has_levels>(focus, count, at, times, winds);
+  return for_grid(focus, count, [&]<bool is_simple, int components, Z kind> {
+    return wind_in<is_simple, components, kind>(focus, count, at, times, winds);
   });
 }
 
@@ -186,18 +190,47 @@ LaneMask advect(Focus& focus, const Scheme& scheme, int count, Vecs& positions, 
     for (int a = 0; a < 3; ++a) positions[a][0] = position[a];
     return 0;
   }
-  return for_grid(focus, count, [&]<bool is_simple, int components, bool has_levels> {
-    return advect_in<is_simple, components, has_levels>(focus, scheme, count, positions, times, dt);
+  return for_grid(focus, count, [&]<bool is_simple, int components, Z kind> {
+    return advect_in<is_simple, components, kind>(focus, scheme, count, positions, times, dt);
   });
 }
 
 void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const Lanes<double>& times,
             Lanes<double>& values) {
-  const LaneMask undone = for_grid(focus, count, [&]<bool is_simple, int components, bool has_levels> {
-    scalar_in<is_simple, components, has_levels>(focus, variable, count, at, times, values);
+  const LaneMask undone = for_grid(focus, count, [&]<bool is_simple, int components, Z kind> {
+    if (focus.slots[variable].on_surface)
+      scalar_in<false, components, Z::single>(focus, variable, count, at, times, values);
+    else
+      scalar_in<is_simple, components, kind>(focus, variable, count, at, times, values);
     return LaneMask{0};
   });
   for (int lane = 0; undone != 0 && lane < count; ++lane) values[lane] = __builtin_nan("");
+}
+
+[[gnu::flatten]] LaneMask ground(Focus& focus, const Levels& levels, int count, const Vecs& at,
+                                 const Lanes<double>& times, Lanes<double>& grounds) {
+  const bool has_cells = focus.strides[0] != 0 && focus.strides[1] != 0;
+  for (int lane = 0; !has_cells && lane < count; ++lane) grounds[lane] = __builtin_nan("");
+  LaneMask inside = 0;
+  for (int lane = 0; has_cells && lane < count; lane += width) {
+    const unsigned live = first_lanes(count) >> lane & all_lanes;
+    Places places;
+    if (focus.degrees_per_metre > 0) keep_within(focus.grid_latitudes, at, lane, places);
+    const Floats weight = weigh(focus, times, 0, lane, places);
+    const Floats x = locate<false, 0>(focus, at, lane, live, places);
+    const Floats y = locate<false, 1>(focus, at, lane, live, places);
+    const Floats values = ground_at(focus, lane, live, places.offset, x, y, weight);
+#pragma GCC unroll 2
+    for (int h = 0; h < 2; ++h) {
+      const int i = lane + h * doubles;
+      const Doubles value = half_of(Floats(Words(values) | Words(places.astray != 0)), h) * focus.ground_to_z;
+      const Doubles here = chosen(can_stand_on(levels, value), value, all_of(__builtin_nan("")));
+      const Doubles z = read<Doubles>(&at[2][i]);
+      write(&grounds[i], here);
+      inside |= LaneMask{at_most(levels.top(here), z) & at_most(z, here)} << i;
+    }
+  }
+  return first_lanes(count) & ~inside;
 }
 
 LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
@@ -214,8 +247,8 @@ LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
   return first_lanes(count) & ~inside;
 }
 
-constexpr Kernels vector_kernels = {blend, wind_of_one, advect_one, scalar_of_one,
-                                    wind,  advect,      scalar,     outside};
+constexpr Kernels vector_kernels = {blend,  wind_of_one, advect_one, scalar_of_one, wind,
+                                    advect, scalar,      ground,     outside};
 
 }  // namespace
 }  // namespace tidewright::field

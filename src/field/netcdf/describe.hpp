@@ -24,7 +24,7 @@ struct Request {
 };
 
 // The description has every snapshot of the files, not only the run's, and its calendar is one that
-// calendar_named() knows. `leave_at_top_and_bottom` is left to the caller.
+// calendar_named() knows. `top_and_bottom` is left to the caller.
 // Errors are bad_input, and name the data file, the variable and the remedy.
 Result<Description> describe_files(const Request& request);
 

@@ -36,8 +36,9 @@ class Provider final : public field::BrickProvider {
       const Vec position = field::test::position_of(field, box, point);
       const auto given = formula_(position, field.times[key.snapshot]);
       for (std::size_t v = 0; v < field.variables.size(); ++v) {
+        const std::size_t start = bricks_.start_of(v, box), size = bricks_.start_of(v + 1, box) - start;
         const std::size_t at =
-            v < field.wind_components ? point * field.wind_components + v : v * box.points() + point;
+            v < field.wind_components ? point * field.wind_components + v : start + point % size;
         values[at] = static_cast<float>(given[v]);
       }
     }

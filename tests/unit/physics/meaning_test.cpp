@@ -62,7 +62,7 @@ TEST(Edges, ASideWallEndsAParticleAndTheTopHoldsIt) {
   EXPECT_EQ(outcome.tracks[1].ending, Ending::reached_end);
   EXPECT_EQ(outcome.last(1), (std::vector<double>{35, 5, 100}));
 
-  test.job().field.leave_at_top_and_bottom = true;
+  test.job().field.vertical.top_and_bottom = field::Boundary::leave;
   outcome = trace(test);
   EXPECT_EQ(outcome.tracks[1].ending, Ending::left_domain);
   EXPECT_EQ(outcome.last(1), (std::vector<double>{14, 5, 101}));
