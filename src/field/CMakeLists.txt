@@ -6,7 +6,9 @@ execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${NETCDF_LIBRARY} OUTPUT_VARIABLE he
 string(REGEX MATCH "SONAME +([^\n]+)" soname "${headers}")
 set_source_files_properties(netcdf/library.cpp PROPERTIES COMPILE_DEFINITIONS TIDEWRIGHT_NETCDF_SONAME="${CMAKE_MATCH_1}")
 
-fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_ sin cos atan2 exp log)
+fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_
+                   acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp2 expm1 hypot lgamma_r
+                   log log10 log1p log2 pow sin sinh tan tanh tgamma)
 target_sources(tw_field PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/maths.o)
 
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.

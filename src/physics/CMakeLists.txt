@@ -31,6 +31,14 @@ foreach(name runtime heap random thread_locals)
   list(APPEND runtime_objects ${here}/${name}.o)
 endforeach()
 
+# The engine's own physics draw from the same object, which then takes its exp from field/maths.hpp.
+add_custom_command(
+  OUTPUT ${here}/engine_random.o
+  COMMAND ${CMAKE_OBJCOPY} --redefine-sym exp=tidewright_exp ${here}/random.o ${here}/engine_random.o
+  DEPENDS ${here}/random.o
+  VERBATIM)
+target_sources(tw_physics PRIVATE ${here}/engine_random.o)
+
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
 set_source_files_properties(kit.cpp PROPERTIES
   COMPILE_OPTIONS "-Wa,-I${include},-I${here},-I${CMAKE_CURRENT_SOURCE_DIR}"
