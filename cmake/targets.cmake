@@ -11,3 +11,12 @@ function(tidewright_library name)
     target_link_libraries(tw_${name} INTERFACE ${ARGN})
   endif()
 endfunction()
+
+# loaded_library(NAME SOURCE LIBRARY): for a library that SOURCE loads when it is first needed. It defines
+# TIDEWRIGHT_NAME_SONAME there. tools/bundle reads NAME_LIBRARY from the cache.
+function(loaded_library name source library)
+  find_library(${name}_LIBRARY ${library} REQUIRED)
+  execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${${name}_LIBRARY} OUTPUT_VARIABLE headers COMMAND_ERROR_IS_FATAL ANY)
+  string(REGEX MATCH "SONAME +([^\n]+)" soname "${headers}")
+  set_property(SOURCE ${source} APPEND PROPERTY COMPILE_DEFINITIONS TIDEWRIGHT_${name}_SONAME="${CMAKE_MATCH_1}")
+endfunction()

@@ -6,20 +6,19 @@
 #include <utility>
 
 #include "export/draft.hpp"
-#include "field/netcdf/dataset.hpp"
-#include "field/netcdf/library.hpp"
+#include "export/netcdf_library.hpp"
 
 namespace tidewright::exports {
 
-TW_DEFER(H5Eset_auto2);
+TW_DEFER(find_in_netcdf, H5Eset_auto2);
 
 NetcdfFile::~NetcdfFile() {
-  const auto lock = field::netcdf::lock_library();
+  const auto lock = lock_netcdf();
   if (file_ >= 0) nc_close(file_);
 }
 
 Result<> NetcdfFile::create() {
-  const auto lock = field::netcdf::lock_library();
+  const auto lock = lock_netcdf();
   TW_TRY(checked(nc_create(path_.c_str(), NC_NETCDF4 | NC_NOCLOBBER, &file_)));
   TW_TRY(checked(nc_set_fill(file_, NC_NOFILL, nullptr)));  // bands bring their own padding
   int dimensions[2];
@@ -31,7 +30,7 @@ Result<> NetcdfFile::create() {
 }
 
 Result<> NetcdfFile::write(const Band& band) {
-  const auto lock = field::netcdf::lock_library();
+  const auto lock = lock_netcdf();
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // netCDF silences HDF5 only on the thread that began it
   const std::size_t start[] = {band.index * layout_.band_rows, 0}, count[] = {band.rows, layout_.obs};
   for (std::size_t v = 0; v < band.arrays.size(); ++v) {  // variables are numbered as they are defined
@@ -41,7 +40,7 @@ Result<> NetcdfFile::write(const Band& band) {
 }
 
 Result<> NetcdfFile::finish(const Attributes& global) {
-  const auto lock = field::netcdf::lock_library();
+  const auto lock = lock_netcdf();
   TW_TRY(describe(NC_GLOBAL, global));
   TW_TRY(checked(nc_close(std::exchange(file_, -1))));
   return sync(path_);

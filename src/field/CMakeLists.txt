@@ -1,10 +1,4 @@
-tidewright_library(field tw_base libudunits2.a libexpat.a libzstd.a ${CMAKE_DL_LIBS})
-
-# netCDF is loaded when it is first needed: see netcdf/library.hpp. tools/bundle reads NETCDF_LIBRARY from the cache.
-find_library(NETCDF_LIBRARY netcdf REQUIRED)
-execute_process(COMMAND ${CMAKE_OBJDUMP} -p ${NETCDF_LIBRARY} OUTPUT_VARIABLE headers COMMAND_ERROR_IS_FATAL ANY)
-string(REGEX MATCH "SONAME +([^\n]+)" soname "${headers}")
-set_source_files_properties(netcdf/library.cpp PROPERTIES COMPILE_DEFINITIONS TIDEWRIGHT_NETCDF_SONAME="${CMAKE_MATCH_1}")
+tidewright_library(field tw_base)
 
 fixed_maths_object(${CMAKE_CURRENT_BINARY_DIR}/maths.o tidewright_
                    acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp2 expm1 hypot lgamma_r

@@ -60,17 +60,24 @@ std::optional<Calendar> calendar_named(std::string_view name) {
 std::string name_of(Calendar calendar) { return std::string(names[static_cast<int>(calendar)].first); }
 
 std::optional<Date> parse_date(std::string_view text) {
-  static const std::regex form(R"(\s*(-?\d{1,6})-(\d\d?)-(\d\d?))"
-                               R"((?:(?:T|\s+)(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)?)"
-                               R"((?:\s*(?:Z|UTC|GMT)|(?:\s*([+-])|\s+)(\d\d?)(?::?(\d\d))?)?\s*)",
+  // As in UDUNITS, a date or a time of day may lack its separators, and a number is a zone only after a time.
+  static const std::regex form(R"(\s*(?:(-?\d{1,6})-(\d\d?)-(\d\d?)|(\d{4})(\d\d)(\d\d)))"
+                               R"((?:(?:T|\s+)(?:(\d\d?)(?::(\d\d?)(?::(\d\d?(?:\.\d*)?))?)?)"
+                               R"(|(\d\d)(\d\d)(\d\d(?:\.\d*)?)?))"
+                               R"((?:(?:\s*([+-])|\s+)(\d\d?)(?::?(\d\d))?)?|\s*[+-]00?(?::?00)?)?)"
+                               R"(\s*(Z|UTC|GMT)?\s*)",
                                std::regex::icase);
   std::match_results<std::string_view::const_iterator> match;
   if (text.size() > 100 || !std::regex_match(text.begin(), text.end(), match, form)) return std::nullopt;
   const auto part = [&](int i) { return match[i].matched ? std::stod(match[i]) : 0.0; };
-  if (part(2) < 1 || part(2) > 12 || part(3) < 1 || part(3) > 31) return std::nullopt;
-  if (part(4) > 24 || part(5) >= 60 || part(6) >= 61) return std::nullopt;
-  const double zone = (match[7] == "-" ? -1 : 1) * (part(8) * 3600 + part(9) * 60);
-  return Date{int(part(1)), int(part(2)), int(part(3)), part(4) * 3600 + part(5) * 60 + part(6) - zone};
+  const auto either = [&](int i) { return part(i) + part(i + 3); };
+  const double month = either(2), day = either(3), hour = either(7), minute = either(8), second = either(9);
+  const double clock = hour * 3600 + minute * 60 + second;
+  const double zone = (match[13] == "-" ? -1 : 1) * (part(14) * 3600 + part(15) * 60);
+  if (month < 1 || month > 12 || day < 1 || day > 31) return std::nullopt;
+  if (clock > day_seconds || minute >= 60 || second >= 61) return std::nullopt;
+  if (part(14) > 14 || part(15) >= 60 || (zone != 0 && match[16].matched)) return std::nullopt;
+  return Date{int(either(1)), int(month), int(day), clock - zone};
 }
 
 std::string to_string(const Date& date) {

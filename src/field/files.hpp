@@ -3,36 +3,40 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <string>
 #include <vector>
 
-#include "base/result.hpp"
 #include "base/wire.hpp"
+#include "platform/objects.hpp"
 
 namespace tidewright::field {
 
-// A file as the job pinned it.
-struct File {
-  std::string path;  // absolute, and the same on every machine
-  std::uint64_t bytes = 0;
-  std::int64_t modified_ns = 0;
+enum class Format : std::uint8_t { netcdf, zarr, grib };
 
-  static Result<File> pin(const std::string& path);
-  // `unavailable` if it cannot be found just now, and `failure` if it has changed.
-  Result<> check() const;
+// A file or a Zarr store, as the job pinned it.
+struct File {
+  platform::Object object;            // a store's stamp is a hash of its pins
+  std::map<std::string, Bytes> pins;  // by variable: how a store tells that its chunks have not changed
+
   void fields(auto& visit) {
-    visit(1, path);
-    visit(2, bytes);
-    visit(3, modified_ns);
+    visit(1, object.path);
+    visit(2, object.bytes);
+    visit(3, object.stamp);
+    visit(4, pins);
   }
 };
 
 // How a variable lies in a file, and the slabs in which it is best read.
 struct Layout {
-  std::array<std::int8_t, 4> dimension{-1, -1, -1, -1};  // which of its own are x, y, z and time; -1 if none
-  std::array<std::int32_t, 3> slab{};                    // points along x, y and z
-  std::uint32_t slab_snapshots = 1;                      // how many are compressed together
-  double to_common_units = 1;                            // to those of the variable's first file
+  // Which of its own dimensions are x, y, z, time and the member; -1 if none.
+  std::array<std::int8_t, 5> dimension{-1, -1, -1, -1, -1};
+  std::array<std::int32_t, 3> slab{};  // points along x, y and z
+  // How many slabs along x, y and z, snapshots and members are decoded together.
+  std::array<std::int32_t, 3> piece_slabs{1, 1, 1};
+  std::uint32_t slab_snapshots = 1, slab_members = 1;
+  std::uint64_t scratch_bytes = 0;  // to decode them all at once
+  double to_common_units = 1;       // to the units and the direction of the variable's first file
 
   bool operator==(const Layout&) const = default;
   void fields(auto& visit) {
@@ -40,16 +44,20 @@ struct Layout {
     visit(2, slab);
     visit(3, slab_snapshots);
     visit(4, to_common_units);
+    visit(5, piece_slabs);
+    visit(6, slab_members);
+    visit(7, scratch_bytes);
   }
 };
 
 // Successive snapshots of a variable that are neighbours in one file. It ends where the next begins.
 struct Stretch {
   std::uint32_t first_snapshot = 0;
-  std::uint32_t file = 0;  // among its member's
+  std::uint32_t file = 0;
   std::uint32_t layout = 0;
   std::uint32_t first_record = 0;  // along the file's time dimension
   bool descending = false;
+  std::uint32_t member_in_file = 0;  // along the file's dimension of members
 
   std::uint32_t record_of(std::uint32_t snapshot) const {
     return descending ? first_record - (snapshot - first_snapshot)
@@ -61,22 +69,17 @@ struct Stretch {
     visit(3, layout);
     visit(4, first_record);
     visit(5, descending);
+    visit(6, member_in_file);
   }
 };
 
 struct Files {
-  struct Member {
-    std::vector<File> files;
-    std::vector<std::vector<Stretch>> stretches;  // by variable, then by snapshot
+  using Member = std::vector<std::vector<Stretch>>;  // by variable, then by snapshot
 
-    void fields(auto& visit) {
-      visit(1, files);
-      visit(2, stretches);
-    }
-  };
+  Format format = Format::netcdf;
+  std::vector<File> files;
   std::vector<Member> members;
   std::vector<Layout> layouts;
-  bool compressed = false;  // any of them. Only the plan asks, so it is not sent
 
   const Stretch& stretch(std::uint32_t member, std::uint32_t variable, std::uint32_t snapshot) const;
   std::uint32_t slab_snapshots_max() const;
@@ -84,6 +87,8 @@ struct Files {
   void fields(auto& visit) {
     visit(1, members);
     visit(2, layouts);
+    visit(3, format);
+    visit(4, files);
   }
 };
 

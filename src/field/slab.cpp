@@ -87,6 +87,42 @@ std::array<std::uint32_t, 2> Slabs::inflated_together() const {
   return {first, last};
 }
 
+bool Slabs::shares_pieces_with(std::uint32_t member) const {
+  const std::uint32_t together = layout().slab_members;
+  if (member == key_.member || together == 1) return member == key_.member;
+  const Stretch& other = field_.files.stretch(member, key_.variable, key_.snapshot);
+  return other.file == stretch_.file && other.member_in_file / together == stretch_.member_in_file / together;
+}
+
+Index Slabs::first_of_piece() const {
+  Index place{};
+  std::uint32_t slab = key_.slab;
+  for (int a = 0; a < 3; slab /= counts_[a++])
+    place[a] =
+        static_cast<std::int32_t>(slab % counts_[a]) / layout().piece_slabs[a] * layout().piece_slabs[a];
+  return place;
+}
+
+SlabKey Slabs::leader() const {
+  std::uint32_t member = layout().slab_members == 1 ? key_.member : 0;
+  while (!shares_pieces_with(member)) ++member;
+  return {member, inflated_together()[0], key_.variable, at(first_of_piece())};
+}
+
+std::vector<SlabKey> Slabs::together() const {
+  const Index first = first_of_piece();
+  const auto end = [&](int a) { return std::min(first[a] + layout().piece_slabs[a], counts_[a]); };
+  const auto [earliest, latest] = inflated_together();
+  std::vector<SlabKey> keys;
+  for (std::uint32_t member = 0; member < field_.members; ++member)
+    for (std::uint32_t snapshot = earliest; snapshot <= latest && shares_pieces_with(member); ++snapshot)
+      for (std::int32_t z = first[2]; z < end(2); ++z)
+        for (std::int32_t y = first[1]; y < end(1); ++y)
+          for (std::int32_t x = first[0]; x < end(0); ++x)
+            keys.push_back({member, snapshot, key_.variable, at({x, y, z})});
+  return keys;
+}
+
 std::uint32_t Slabs::generation() const {
   const std::uint32_t together = layout().slab_snapshots, in_chunk = record() % together;
   const std::uint32_t later = stretch_.descending ? in_chunk : together - 1 - in_chunk;

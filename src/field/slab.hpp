@@ -1,5 +1,5 @@
-// Slabs: the boxes in which files are read. A slab is whole chunks of one compressed variable, or a
-// range of a plain one, so reading each slab once reads each byte once. Bricks are cut out of slabs.
+// Slabs: the boxes in which files are read. A slab is whole pieces of one compressed variable, a part of a
+// very large piece, or a band of a plain variable. Bricks are cut out of slabs.
 #pragma once
 
 #include "field/brick.hpp"
@@ -21,19 +21,27 @@ class Slabs {
  public:
   Slabs(const Description& field, SlabKey any);
 
-  const File& file() const { return field_.files.members[key_.member].files[stretch_.file]; }
+  const Stretch& stretch() const { return stretch_; }
+  const platform::Object& file() const { return field_.files.files[stretch_.file].object; }
   const Layout& layout() const { return field_.files.layouts[stretch_.layout]; }
   std::uint32_t record() const { return stretch_.record_of(key_.snapshot); }
   std::uint32_t count() const { return counts_[0] * counts_[1] * counts_[2]; }
   std::uint32_t at(Index place) const { return place[0] + counts_[0] * (place[1] + counts_[1] * place[2]); }
   Box box(std::uint32_t slab) const;
   Box box_in_file(std::uint32_t slab) const;  // differs along the axes that the file has reversed
+  std::size_t bytes() const { return box(key_.slab).points() * sizeof(float); }
+  // The slabs of all members, snapshots and boxes that are decoded along with this one, itself among them.
+  std::vector<SlabKey> together() const;
+  SlabKey leader() const;  // the first of those
   // The first and last of the snapshots that are inflated along with this one.
   std::array<std::uint32_t, 2> inflated_together() const;
   // Is the same for those snapshots, and grows by one from each such set to the next.
   std::uint32_t generation() const;
 
  private:
+  bool shares_pieces_with(std::uint32_t member) const;
+  Index first_of_piece() const;
+
   const Description& field_;
   SlabKey key_;
   const Stretch& stretch_;

@@ -1,1 +1,1 @@
-tidewright_library(job tw_field)
+tidewright_library(job tw_dataset)

@@ -6,11 +6,12 @@
 #include <fstream>
 #include <sstream>
 
+#include "dataset/describe.hpp"
 #include "field/flows.hpp"
-#include "field/netcdf/describe.hpp"
 #include "job/seeds.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
+#include "platform/real/objects/objects.hpp"
 
 namespace tidewright::job {
 namespace {
@@ -97,19 +98,26 @@ void read_synthetic(const Section& field, const Section& time, field::Flow flow,
   for (double k = first; k <= last; ++k) job.field.times.push_back(k * interval);
 }
 
-void read_netcdf(const Section& field, const Section& time, const fs::path& folder, Job& job) {
-  field.allow_only(
-      {"source", "files", "wind", "scalars", "units", "calendar", "radius", "members", "top_and_bottom"});
-  field::netcdf::Request request{.folder = folder,
-                                 .patterns = field.texts("files", R"(["winds/*.nc"])"),
-                                 .wind = field.texts("wind", R"(["u", "v", "w"])"),
-                                 .start = date_in(time, "start"),
-                                 .end = date_in(time, "end")};
+// Whether the key is there. It can have only that value.
+bool says(const Section& field, const char* key, const std::string& value) {
+  if (field.has(key) && field.text(key, "\"" + value + "\"") != value)
+    field.refuse(key, fmt::format("must be \"{}\", or left out", value));
+  return field.has(key);
+}
+
+void read_files(const Section& field, const Section& time, field::Format format, const fs::path& folder,
+                Job& job) {
+  field.allow_only({"source", "files", "wind", "scalars", "units", "calendar", "radius", "members",
+                    "top_and_bottom", "projection", "levels"});
+  dataset::Request request{.folder = folder,
+                           .patterns = field.texts("files", R"(["winds/*.nc"])"),
+                           .wind = field.texts("wind", R"(["u", "v", "w"])"),
+                           .start = date_in(time, "start"),
+                           .end = date_in(time, "end"),
+                           .format = format,
+                           .ignore_projection = says(field, "projection", "ignore"),
+                           .levels_as_labelled = says(field, "levels", "as labelled")};
   if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
-  if (field.has("members") &&
-      std::cmp_not_equal(field.whole("members", 1, members_max), request.patterns.size())) {
-    field.refuse("members", "differs from the number of patterns in field.files; leave it out");
-  }
   if (request.wind.size() != 2 && request.wind.size() != 3) {
     field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");
   }
@@ -119,9 +127,13 @@ void read_netcdf(const Section& field, const Section& time, const fs::path& fold
   const Section units = field.section("units");
   for (const std::string& name : units.keys()) request.units[name] = units.text(name, "\"m/s\"");
 
-  Result<field::Description> described = field::netcdf::describe_files(request);
+  Result<field::Description> described = dataset::describe(*platform::make_objects(), request);
   if (!described) throw Mistake{described.error().message};
   job.field = std::move(*described);
+  if (field.has("members") && field.whole("members", 1, members_max) != job.field.members) {
+    field.refuse("members",
+                 fmt::format("differs from the {} in field.files; leave it out", job.field.members));
+  }
   for (const field::Axis& axis : job.field.axes) {
     if (axis.cells() <= field::cells_max) continue;
     field.refuse("files",
@@ -131,16 +143,18 @@ void read_netcdf(const Section& field, const Section& time, const fs::path& fold
 }
 
 void read_field_and_time(const Section& field, const Section& time, const fs::path& folder, Job& job) {
-  static const std::map<std::string, field::Flow> flows = {{"netcdf", field::Flow::files},
-                                                           {"double-gyre", field::Flow::double_gyre},
+  static const std::map<std::string, field::Format> formats = {
+      {"netcdf", field::Format::netcdf}, {"zarr", field::Format::zarr}, {"grib", field::Format::grib}};
+  static const std::map<std::string, field::Flow> flows = {{"double-gyre", field::Flow::double_gyre},
                                                            {"jet", field::Flow::jet},
                                                            {"vortices", field::Flow::vortices}};
-  const auto flow = flows.find(field.text("source", "\"netcdf\""));
-  if (flow == flows.end()) field.refuse("source", R"(must be "netcdf", "double-gyre", "jet" or "vortices")");
-  if (flow->second == field::Flow::files) {
-    read_netcdf(field, time, folder, job);
+  const std::string source = field.text("source", "\"netcdf\"");
+  if (formats.contains(source)) {
+    read_files(field, time, formats.at(source), folder, job);
+  } else if (flows.contains(source)) {
+    read_synthetic(field, time, flows.at(source), job);
   } else {
-    read_synthetic(field, time, flow->second, job);
+    field.refuse("source", R"(must be "netcdf", "zarr", "grib", "double-gyre", "jet" or "vortices")");
   }
   const std::string rule = field.has("top_and_bottom") ? field.text("top_and_bottom", "\"leave\"") : "hold";
   if (rule != "hold" && rule != "leave" && rule != "reflect")

@@ -5,7 +5,6 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
-#include "field/netcdf/layout.hpp"
 #include "job/windows.hpp"
 
 namespace tidewright::job {
@@ -28,9 +27,6 @@ constexpr std::uint32_t crew_size_min = 25;
 constexpr double snapshots_held = 8;        // two windows, with their halos and replicas
 constexpr double loading_share_max = 0.02;  // for each copy; halos and replicas then triple it
 constexpr double step_ns = 50, generate_byte_ns = 0.3, fetch_byte_ns = 2;
-
-// Of field memory, for each member. Readers have two fifths of it, and need room for a window.
-constexpr std::uint64_t snapshots_for_levels = 5;
 
 // A leg is about half a second of a thread's work: what a failure makes us repeat.
 constexpr double leg_steps_per_thread = 16e6;
@@ -101,13 +97,6 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   return with_halo(job, cells);
 }
 
-// A slab of whole levels is wanted by every brick, so one that the readers cannot keep is read many times.
-bool readers_lack_room(const Job& job, const ClusterShape& cluster) {
-  return job.field.flow == field::Flow::files &&
-         cluster.nodes * cluster.field_memory_bytes <
-             snapshots_for_levels * job.field.members * job.field.snapshot_bytes();
-}
-
 // An upper bound, for one trajectory.
 std::uint64_t leg_bytes(const Job& job, std::uint64_t leg_steps) {
   const std::uint64_t records = leg_steps / job.timeline.record_every + 3;
@@ -166,7 +155,6 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   if (plan.teams == 0) plan.teams = choose_teams(job, cluster);
   if (plan.crew_size == 0) plan.crew_size = choose_crew_size(job, cluster);
   plan.bricks = choose_bricks(job, cluster);
-  if (readers_lack_room(job, cluster)) field::netcdf::cut_into_bands(job.field);
   if (plan.leg_steps == 0) plan.leg_steps = choose_leg_steps(job, cluster);
   plan.leg_steps = std::min(plan.leg_steps, std::max<Step>(job.timeline.steps, 1));
   if (plan.shard_size == 0) plan.shard_size = choose_shard_size(job, cluster);

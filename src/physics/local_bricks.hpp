@@ -5,7 +5,7 @@
 #include <map>
 
 #include "base/bytes.hpp"
-#include "field/source.hpp"
+#include "dataset/source.hpp"
 
 namespace tidewright::physics {
 
@@ -27,7 +27,7 @@ class LocalBricks final : public field::BrickProvider {
   void drop(std::list<Entry>::iterator entry);
 
   const field::Bricks& bricks_;
-  field::Source source_;
+  dataset::Source source_;
   std::size_t bricks_max_;
   std::list<Entry> by_use_;  // the latest first
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;

@@ -2,7 +2,6 @@
 
 #include <map>
 
-#include "field/netcdf/layout.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
 #include "physics/stepper.hpp"
@@ -95,7 +94,6 @@ Result<job::TrackSource> reference(job::Submission submission) {
     TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());
     const auto job = std::make_shared<job::Job>(given->job);
     const std::uint64_t together = std::min({range.size(), job->seeding.count, cohort_size(*job)});
-    if (job->field.snapshot_bytes() > local_brick_bytes_max) field::netcdf::cut_into_bands(job->field);
     job->plan = {.bricks = local_shape(job->field, job->timeline.dt, together),
                  .shard_size = 1,
                  .leg_steps = job->timeline.steps};

@@ -28,7 +28,7 @@ class FileSupply {
   // Fills `values`, which has room for Bricks::floats_max(), whatever happens to other nodes.
   // Nothing is written there once `done` has been called, even with an error.
   // field::interleave_wind is left to the caller, who can do it off the event loop.
-  // The errors are those of field::Source. Callers bound what is outstanding.
+  // The errors are those of dataset::Source. Callers bound what is outstanding.
   void fetch(JobId id, field::BrickKey key, std::shared_ptr<float> values,
              std::function<void(Result<>)> done);
   // Each slab is read once if no fetch is more than this many windows ahead of its member's frontier.

@@ -1,7 +1,5 @@
 #include "supply/slab_server.hpp"
 
-#include "field/netcdf/reader.hpp"
-
 namespace tidewright::supply {
 namespace {
 
@@ -27,7 +25,8 @@ std::size_t read_bytes_within(std::size_t cache_bytes) { return std::min(cache_b
 struct SlabServer::Read {
   JobId id;
   job::SharedJob job;
-  std::vector<field::netcdf::SlabRun> runs;
+  std::shared_ptr<const dataset::Dataset> dataset;
+  std::vector<field::SlabKey> keys;
   std::size_t bytes = 0;
   Result<std::vector<field::SharedSlab>> slabs;
 };
@@ -65,6 +64,8 @@ void SlabServer::start(JobId id, std::shared_ptr<const FileJob> job, std::size_t
   const std::size_t needed = std::max<std::size_t>(
       divide_up(snapshots_needed * job->job()->teams() * field.snapshot_bytes(), nodes_), unspared_bytes);
   jobs_[id] = {std::move(job), share - std::min(homes_bytes, share - std::min(share, needed))};
+  jobs_[id].dataset =
+      std::make_shared<dataset::Dataset>(std::shared_ptr<const field::Description>(jobs_[id].job, &field));
   fit_cache();
   for (auto& [from, ask] : std::exchange(early_, {})) on_ask(from, std::move(ask));
 }
@@ -73,7 +74,7 @@ void SlabServer::stop(JobId id) {
   jobs_.erase(id);
   cache_.drop(id);
   fit_cache();
-  pages_ = std::make_shared<field::netcdf::Pages>();  // frees the spare ones
+  pages_ = std::make_shared<dataset::Pages>();  // frees the spare ones
   std::erase_if(soon_, [&](const SlabName& name) { return name.job == id; });
   std::erase_if(waiting_, [&](const auto& entry) {
     if (entry.first.job == id) wants_held_ -= entry.second.wants.size();
@@ -219,16 +220,17 @@ bool SlabServer::add_run(Read& read, const SlabName& name, bool ahead) {
   }
 
   const std::size_t bytes = read.bytes + kept * slabs.box(name.key.slab).points() * sizeof(float);
-  if (!read.runs.empty() && bytes > read_bytes_within(cache_.bytes_max())) return false;
+  if (!read.keys.empty() && bytes > read_bytes_within(cache_.bytes_max())) return false;
   if (!(ahead ? cache_.make_spare_room(bytes, name) : cache_.make_room(bytes))) return false;
-  const auto [first, last] = std::minmax(name.key.snapshot, end.snapshot);
-  read.runs.push_back({name.key, first, last});
+  const auto [first, last] = std::minmax({name.key.snapshot, end.snapshot});
+  for (end.snapshot = first; end.snapshot <= last; ++end.snapshot) read.keys.push_back(end);
   read.bytes = bytes;
   return true;
 }
 
 bool SlabServer::begin_read(const SlabName& name, bool ahead) {
-  const auto read = std::make_shared<Read>(name.job, jobs_.at(name.job).job->job());
+  const auto read =
+      std::make_shared<Read>(name.job, jobs_.at(name.job).job->job(), jobs_.at(name.job).dataset);
   if (!add_run(*read, name, ahead)) return false;
 
   // Opening a file takes as long as reading a slab, so others of the same file and snapshot come too.
@@ -246,8 +248,8 @@ bool SlabServer::begin_read(const SlabName& name, bool ahead) {
 
   reading_since_ = platform_.clock.now();
   platform_.background.run(
-      [read, pages = pages_] {
-        read->slabs = field::netcdf::read_slabs(read->job->field, read->runs, *pages);
+      [read, pages = pages_, &objects = platform_.objects] {
+        read->slabs = read->dataset->read(objects, read->keys, *pages);
       },
       [read, alive = std::weak_ptr(alive_)] {
         if (const auto server = alive.lock()) (*server)->finish_read(*read);
@@ -262,22 +264,21 @@ void SlabServer::finish_read(const Read& read) {
   const auto found = jobs_.find(read.id);
   if (found == jobs_.end()) return;
   std::size_t next = 0;
-  for (auto [key, first, last] : read.runs)
-    for (key.snapshot = first; key.snapshot <= last; ++key.snapshot) {
-      const SlabName name = found->second.name(read.id, key);
-      const auto waiting = waiting_.extract(name);
-      if (waiting) wants_held_ -= waiting.mapped().wants.size();
-      if (!read.slabs) {
-        if (waiting) refuse(waiting.mapped(), read.slabs.error());
-        continue;
-      }
-      const field::SharedSlab& slab = (*read.slabs)[next++];
-      found->second.bytes_read += slab->bytes;
-      cache_.add(name, slab);
-      if (!waiting) continue;
-      for (const auto& [who, box] : waiting.mapped().wants)
-        queue_answer(read.id, who.first, who.second, box, slab);
+  for (const field::SlabKey key : read.keys) {
+    const SlabName name = found->second.name(read.id, key);
+    const auto waiting = waiting_.extract(name);
+    if (waiting) wants_held_ -= waiting.mapped().wants.size();
+    if (!read.slabs) {
+      if (waiting) refuse(waiting.mapped(), read.slabs.error());
+      continue;
     }
+    const field::SharedSlab& slab = (*read.slabs)[next++];
+    found->second.bytes_read += slab->bytes;
+    cache_.add(name, slab);
+    if (!waiting) continue;
+    for (const auto& [who, box] : waiting.mapped().wants)
+      queue_answer(read.id, who.first, who.second, box, slab);
+  }
 }
 
 void SlabServer::refuse(const Waiting& waiting, const Error& error) {

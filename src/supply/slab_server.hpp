@@ -5,8 +5,8 @@
 #include <deque>
 #include <set>
 
+#include "dataset/dataset.hpp"
 #include "exchange/post.hpp"
-#include "field/netcdf/pages.hpp"
 #include "platform/platform.hpp"
 #include "supply/file_job.hpp"
 #include "supply/file_letters.hpp"
@@ -52,6 +52,7 @@ class SlabServer {
     std::shared_ptr<const FileJob> job;
     std::size_t cache_bytes = 0;
     std::uint64_t bytes_read = 0;
+    std::shared_ptr<const dataset::Dataset> dataset;
 
     SlabName name(JobId id, field::SlabKey key) const {
       return {id, key.member, job->progress(key.snapshot), key};
@@ -93,7 +94,7 @@ class SlabServer {
   std::size_t nodes_ = 1;
   std::map<JobId, Served> jobs_;
   std::deque<std::pair<NodeId, Ask>> early_;  // for jobs that this node has not heard of yet
-  std::shared_ptr<field::netcdf::Pages> pages_ = std::make_shared<field::netcdf::Pages>();
+  std::shared_ptr<dataset::Pages> pages_ = std::make_shared<dataset::Pages>();
   SlabCache cache_;
   std::map<SlabName, Waiting> waiting_;
   std::uint64_t arrivals_ = 0;

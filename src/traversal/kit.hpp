@@ -1,7 +1,7 @@
 // What stepping a job takes. It never changes, and tasks share it, so it outlives a job that stops.
 #pragma once
 
-#include "field/source.hpp"
+#include "dataset/source.hpp"
 #include "job/windows.hpp"
 #include "physics/stepper.hpp"
 
@@ -16,7 +16,7 @@ struct Kit {
   std::shared_ptr<const physics::Program> program;
   field::Bricks bricks{job->field, job->plan.bricks};
   // It reads files only for a step that reaches beyond its visit's bricks.
-  mutable field::Source source{bricks, 32 * MiB};
+  mutable dataset::Source source{bricks, 32 * MiB};
   job::Windows windows{*job};
   std::size_t particle_bytes = job->particle_bytes();
 

@@ -289,7 +289,7 @@ def test_a_region_across_the_date_line_on_a_smaller_planet(tmp_path):
 def test_era5_agrees_with_mptrac_within_5_cm():
     folder = shared_path("data/era5_utm32")
     rows, theirs = (
-        traced(folder / "job.toml"),
+        traced(folder / "job.toml", "--set", "field.projection=ignore"),
         np.loadtxt(folder / "mptrac_rk4.csv", delimiter=",", skiprows=1),
     )
     np.testing.assert_array_equal(rows[:, :2] - [0, rows[0, 1]], theirs[:, :2])

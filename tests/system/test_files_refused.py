@@ -167,8 +167,9 @@ def test_a_curvilinear_grid(tmp_path, rotated_pole):
     refused(write_job(tmp_path, winds), "a.nc", '"u"', "curvilinear", "regrid")
 
 
-def test_members_along_a_dimension(tmp_path):
+@pytest.mark.parametrize(("name", "remedy"), [("expver", "select one of its"), ("step", "one forecast")])
+def test_a_dimension_that_is_neither_an_axis_nor_members(tmp_path, name, remedy):
     with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
-        file.createDimension("number", 2)
-        file.createVariable("all", "f4", ("number", "time", "y", "x")).units = "m/s"
-    refused(write_job(tmp_path, winds, wind=["all", "v"]), "a.nc", '"number"', "each member")
+        file.createDimension(name, 2)
+        file.createVariable("all", "f4", ("time", name, "y", "x")).units = "m/s"
+    refused(write_job(tmp_path, winds, wind=["all", "v"]), "a.nc", f'"{name}"', remedy)

@@ -34,8 +34,8 @@ field::Description Archive::describe() const {
   const std::int32_t strips = divide_up(points(job_.full.field, 2), points(files, 2));
   const std::int32_t rows = std::max<std::int32_t>(divide_up(points(files, 1), strips), rows_min);
   files.files.layouts = {{.slab = {points(files, 0), rows, 1}}};
-  const field::Files::Member member{{{"archive"}},
-                                    std::vector(files.variables.size(), std::vector<field::Stretch>(1))};
+  files.files.files = {{{"archive"}}};
+  const field::Files::Member member(files.variables.size(), std::vector<field::Stretch>(1));
   files.files.members.assign(files.members, member);
   return files;
 }
@@ -68,27 +68,27 @@ field::SharedSlab Archive::slab(const field::Description& files, field::SlabKey 
 }
 
 std::vector<field::SharedSlab> Archive::read(const field::Description& files,
-                                             const std::vector<field::netcdf::SlabRun>& runs) {
+                                             std::span<const field::SlabKey> keys) {
   const double before = bytes_read_;
   std::vector<field::SharedSlab> slabs;
-  for (const auto& run : runs) slabs.push_back(slab(files, run.key));  // no snapshots are compressed together
+  for (const field::SlabKey key : keys) slabs.push_back(slab(files, key));
   const double bytes = bytes_read_ - before;
   free_at_ = std::max(free_at_, world_.now()) + scaled(1s, bytes / speed_.bytes_per_second);
   world_.background_wait =
-      free_at_ - world_.now() + std::ssize(runs) * seek_time + scaled(1ns, bytes * speed_.inflate_byte_ns);
+      free_at_ - world_.now() + std::ssize(keys) * seek_time + scaled(1ns, bytes * speed_.inflate_byte_ns);
   return slabs;
 }
 
 using SlabsRead = Result<std::vector<field::SharedSlab>>;
-using Runs = std::vector<field::netcdf::SlabRun>;
-using field::netcdf::Pages;
+using Keys = std::span<const field::SlabKey>;
+using dataset::Dataset, dataset::Pages, platform::Objects;
 
-SlabsRead shipped_read_slabs(const field::Description&, const Runs&, Pages&) asm("__real_" READ_SLABS);
-SlabsRead read_slabs(const field::Description&, const Runs&, Pages&) asm("__wrap_" READ_SLABS);
+SlabsRead shipped_read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__real_" READ_SLABS);
+SlabsRead read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__wrap_" READ_SLABS);
 
-SlabsRead read_slabs(const field::Description& files, const Runs& runs, Pages& pages) {
-  if (open_archive == nullptr) return shipped_read_slabs(files, runs, pages);
-  return open_archive->read(files, runs);
+SlabsRead read_slabs(const Dataset& dataset, Objects& objects, Keys keys, Pages& pages) {
+  if (open_archive == nullptr) return shipped_read_slabs(dataset, objects, keys, pages);
+  return open_archive->read(dataset.field(), keys);
 }
 
 }  // namespace tidewright::sim

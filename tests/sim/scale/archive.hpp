@@ -1,10 +1,10 @@
 // A shared filesystem of wind files that do not exist. Their values are a synthetic flow's, and reading
-// them takes virtual time. The linker sends field::netcdf::read_slabs here, so all else is as shipped.
+// them takes virtual time. The linker sends Dataset::read here, so all else is as shipped.
 #pragma once
 
 #include <map>
 
-#include "field/netcdf/reader.hpp"
+#include "dataset/dataset.hpp"
 #include "sim/scale/miniature.hpp"
 #include "sim/world/world.hpp"
 
@@ -24,8 +24,7 @@ class Archive {
 
   // The small job's field as files, with its levels cut into strips, since it has so few of them.
   field::Description describe() const;
-  std::vector<field::SharedSlab> read(const field::Description& files,
-                                      const std::vector<field::netcdf::SlabRun>& runs);
+  std::vector<field::SharedSlab> read(const field::Description& files, std::span<const field::SlabKey> keys);
   double bytes_read() const { return bytes_read_; }  // at full size
 
  private:

@@ -1,6 +1,6 @@
 #include "supply/file_supply.hpp"
 
-#include "field/source.hpp"
+#include "dataset/source.hpp"
 #include "sim/world/world.hpp"
 #include "supply/file_letters.hpp"
 #include "wind_files.hpp"
@@ -148,7 +148,7 @@ TEST_F(FileSupplyTest, ReadingStraightFromTheFilesGivesTheSameBricks) {
   start(files, 1, 1);
   std::vector<float> values(bricks_->floats_max());
   for (const std::size_t room_bytes : {std::size_t{0}, MiB}) {
-    field::Source source(*bricks_, room_bytes);
+    dataset::Source source(*bricks_, room_bytes);
     for (field::BrickKey key{0, 7, 0}; key.brick < bricks_->count(); ++key.brick) {
       ASSERT_TRUE(source.fill(key, values.data()));
       EXPECT_TRUE(WindFiles::is_right(*bricks_, key, values.data()));

@@ -7,8 +7,9 @@
 #include <filesystem>
 #include <numeric>
 
-#include "field/netcdf/describe.hpp"
+#include "dataset/describe.hpp"
 #include "job/job.hpp"
+#include "platform/real/objects/objects.hpp"
 
 namespace tidewright::supply {
 
@@ -35,9 +36,9 @@ class WindFiles {
   job::SharedJob job(bool backward = false) const {
     job::Job job;
     const field::Date start, end{.seconds = snapshots - 1};
-    job.field =
-        field::netcdf::describe_files({folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, 1, start, end})
-            .value();
+    job.field = dataset::describe(*platform::make_objects(),
+                                  {folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, 1, start, end})
+                    .value();
     job.timeline = {backward ? end.seconds : 0, backward ? -1.0 : 1.0, snapshots - 1};
     job.plan.bricks = {{8, 8, 3}, {2, 1, 1}};
     return std::make_shared<job::Job>(std::move(job));

@@ -1,0 +1,159 @@
+#include "dataset/cf/grid.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <boost/algorithm/string/predicate.hpp>
+#include <cmath>
+
+#include "dataset/cf/units.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+constexpr double turn = 360;
+constexpr double cell_slack = 0.01;  // coordinates are often floats, or rounded to a few digits
+
+bool in_degrees(const Coordinate& coordinate) { return boost::istarts_with(coordinate.units, "deg"); }
+
+// Carries longitudes on across a jump such as 179, -180, and drops columns that repeat the first ones.
+// They are dropped from the end, so the others keep their indices in the file.
+void unwrap(std::vector<double>& points) {
+  int rising = 0;
+  for (std::size_t i = 1; i < points.size(); ++i) rising += points[i] > points[i - 1] ? 1 : -1;
+  const double sign = rising >= 0 ? 1 : -1;
+  double shift = 0;
+  for (std::size_t i = 1; i < points.size(); ++i) {
+    if (sign * (points[i] + shift - points[i - 1]) < -turn / 2) shift += sign * turn;
+    points[i] += shift;
+  }
+  const double slack = cell_slack * std::abs(points[1] - points[0]);
+  while (points.size() > 2 && std::abs(points.back() - points.front()) > turn - slack) points.pop_back();
+}
+
+bool goes_round(const std::vector<double>& ascending) {
+  double widest = 0;
+  for (std::size_t i = 1; i < ascending.size(); ++i)
+    widest = std::max(widest, ascending[i] - ascending[i - 1]);
+  const double gap = ascending.front() + turn - ascending.back();
+  return gap > 0 && gap <= widest * (1 + cell_slack);
+}
+
+bool same_points(const Coordinate& a, const Coordinate& b) {
+  const double scale = std::max(std::abs(a.points.front()), std::abs(a.points.back()));
+  constexpr double float_slack = 2.5e-7;  // one file may have floats where another has doubles
+  return std::ranges::equal(a.points, b.points, [&](double p, double q) {
+    // GRIB 1 says -5 where GRIB 2 says 355.
+    return std::abs(in_degrees(a) ? std::remainder(p - q, turn) : p - q) <= float_slack * scale;
+  });
+}
+
+bool same_level(const Coordinate& a, Coordinate b) {
+  b.points[0] *= conversion(b.units, a.units).value_or(NAN);
+  return same_points(a, b);
+}
+
+// Shifted by half a cell, as velocities on the faces of cells are.
+bool is_staggered(const std::vector<double>& a, const std::vector<double>& b) {
+  if (a.size() < 2 || b.size() < 2 || std::abs(std::ssize(a) - std::ssize(b)) > 1) return false;
+  const auto midway = [](double point, const std::vector<double>& of) {
+    return std::abs(2 * point - of[0] - of[1]) <= 2 * cell_slack * std::abs(of[1] - of[0]);
+  };
+  return midway(a[0], b) || midway(b[0], a);
+}
+
+std::string summary(const Coordinate& coordinate) {
+  if (coordinate.name.empty()) return "no levels";
+  return fmt::format("{} values of \"{}\" from {} to {} {}", coordinate.points.size(), coordinate.name,
+                     coordinate.points.front(), coordinate.points.back(), coordinate.units);
+}
+
+}  // namespace
+
+Result<> describe_grid(const Survey& first, double radius, field::Description& field) {
+  const bool sphere = in_degrees(first.axes[0]);
+  if (sphere != in_degrees(first.axes[1]))
+    return first.refuse(
+        fmt::format("only one of \"{}\" and \"{}\" is in degrees; correct them under [field.units]",
+                    first.axes[0].name, first.axes[1].name));
+  for (int a = 0; a < 3; ++a) {
+    const Coordinate& coordinate = first.axes[a];
+    field::Axis axis{.points = coordinate.points, .units = coordinate.units};
+    if (axis.points.size() < (a < 2 ? 2u : 1u))
+      return first.refuse(fmt::format("\"{}\" has too few values; supply a larger grid", coordinate.name));
+    if (sphere && a == 0) unwrap(axis.points);
+    axis.reversed = axis.points.front() > axis.points.back();
+    if (axis.reversed) std::ranges::reverse(axis.points);
+    if (std::ranges::adjacent_find(axis.points, std::greater_equal{}) != axis.points.end())
+      return first.refuse(
+          fmt::format("\"{}\" neither rises nor falls throughout; sort the file along it", coordinate.name));
+    if (sphere && a == 0 && goes_round(axis.points)) axis.period = turn;
+    if (sphere && a == 1) {
+      constexpr double pole = 90, rounding = 1e-4;
+      if (axis.points.front() < -pole - rounding || axis.points.back() > pole + rounding)
+        return first.refuse(fmt::format("\"{}\" goes beyond a pole; correct its values", coordinate.name));
+      for (double* end : {&axis.points.front(), &axis.points.back()})
+        if (std::abs(*end) >= pole - rounding) *end = std::copysign(pole, *end);
+    }
+    if (sphere && a < 2) axis.units = a == 0 ? "degrees_east" : "degrees_north";
+    field.axes[a] = std::move(axis);
+  }
+  field.radius = sphere ? radius : 0;
+  field.z_positive = first.axes[2].positive;
+  return {};
+}
+
+Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar) {
+  for (int a = 0; a < 3; ++a) {
+    const Coordinate &ours = first.axes[a], &theirs = other.axes[a];
+    if (a == 2 && is_scalar && theirs.points.size() == 1) continue;
+    const bool same_units =
+        (in_degrees(ours) && in_degrees(theirs)) || conversion(theirs.units, ours.units) == 1;
+    if (a == 2 && ours.positive != theirs.positive && !conversion(ours.units, "Pa") && same_units)
+      return other.refuse(fmt::format("\"{}\" is positive {}, but {} in {}; correct its `positive`",
+                                      theirs.name, theirs.positive, ours.positive, first.path));
+    if (same_units && same_points(ours, theirs)) continue;
+    const std::string both = fmt::format("it has {}, but \"{}\" in {} has {}", summary(theirs), first.name,
+                                         first.path, summary(ours));
+    if (other.name != first.name && is_staggered(ours.points, theirs.points))
+      return other.refuse(fmt::format(
+          "it is on a staggered grid, which is not supported yet: {}; interpolate them to the same points",
+          both));
+    return other.refuse(fmt::format("the grids disagree: {}; regrid the files to one grid", both));
+  }
+  if (!is_scalar && first.lone_level && other.lone_level && !same_level(*first.lone_level, *other.lone_level))
+    return other.refuse(
+        fmt::format("it is at {} {}, but \"{}\" in {} is at {} {}; join the levels in one file",
+                    other.lone_level->points[0], other.lone_level->units, first.name, first.path,
+                    first.lone_level->points[0], first.lone_level->units));
+  return {};
+}
+
+Result<double> wind_to_grid_units(const Survey& wind, int axis, const field::Description& field) {
+  const std::string target = field.radius > 0 && axis < 2 ? "m" : field.axes[axis].units;
+  const std::optional<double> factor = conversion_to_rate(wind.units, target);
+  if (!factor)
+    return wind.refuse(fmt::format(
+        "its units \"{}\" cannot be converted to \"{}\" a second, which \"{}\" needs; name another "
+        "variable in [field] wind, or correct the units under [field.units]",
+        wind.units, target, wind.axes[axis].name));
+  return *factor;
+}
+
+Result<double> direction_of(const Survey& wind, int axis) {
+  const std::string& toward = wind.toward;
+  // A pressure tendency always runs along its axis.
+  if (axis == 2) {
+    const std::string& positive = wind.axes[2].positive;
+    const bool opposed = (toward == "up" && positive == "down") || (toward == "down" && positive == "up");
+    return opposed && conversion(wind.axes[2].units, "m") ? -1 : 1;
+  }
+  const bool along_x = toward == "east" || toward == "west", along_y = toward == "north" || toward == "south";
+  if (axis == 0 ? along_y : along_x)
+    return wind.refuse(fmt::format(
+        "it blows {}ward, but is named as the wind along \"{}\"; put [field] wind in the order x, y, z",
+        toward, wind.axes[axis].name));
+  return toward == "west" || toward == "south" ? -1 : 1;
+}
+
+}  // namespace tidewright::dataset::cf

@@ -1,0 +1,21 @@
+// From the coordinates of a variable to the field's grid, and whether others lie on that same grid.
+#pragma once
+
+#include "dataset/cf/survey.hpp"
+#include "field/description.hpp"
+
+namespace tidewright::dataset::cf {
+
+// Sets the axes, the radius and z_positive.
+Result<> describe_grid(const Survey& first, double radius, field::Description& field);
+
+// A scalar may have a single level where the wind has many.
+Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar);
+
+// 1 if the wind runs along its axis, and -1 if against it, as an upward wind does against depths.
+Result<double> direction_of(const Survey& wind, int axis);
+
+// Variable::to_grid_units, for the wind along one axis, but for its direction.
+Result<double> wind_to_grid_units(const Survey& wind, int axis, const field::Description& field);
+
+}  // namespace tidewright::dataset::cf

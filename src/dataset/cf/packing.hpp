@@ -1,0 +1,36 @@
+// From the numbers in a file to values, by CF's attributes: scale, offset, fill values and valid range.
+#pragma once
+
+#include "base/result.hpp"
+#include "dataset/array.hpp"
+
+namespace tidewright::dataset::cf {
+
+class Packing {
+ public:
+  // Unpacked values are multiplied by `factor`. The error says what is wrong, and the remedy.
+  static Result<Packing> of(const Array& array, double factor = 1);
+
+  // Whatever is missing or infinite becomes one and the same NaN. Values of 4 bytes may be unpacked in place.
+  void unpack(const std::byte* raw, std::size_t count, float* to) const;
+  // For a coordinate, which needs doubles. `stored` is as the array's own type has it.
+  double unpack(double stored) const;
+
+ private:
+  Result<> read_sign(const Array& array);
+  Result<> read_scale(const Array& array);
+  Result<> read_missing(const Array& array);
+  Result<> read_range(const Array& array);
+  double in_own_type(double stored) const;
+  template <class Raw>
+  void unpack_as(const std::byte* raw, std::size_t count, float* to) const;
+
+  Type type_ = Type::other;
+  bool sign_differs_ = false;  // from the array's own type, by _Unsigned
+  double scale_ = 1, offset_ = 0;
+  std::vector<double> missing_;  // these three are in packed units
+  double valid_min_ = 0, valid_max_ = 0;
+  bool missing_is_float_ = false;  // in an array of doubles, so it matches whatever rounds to it
+};
+
+}  // namespace tidewright::dataset::cf

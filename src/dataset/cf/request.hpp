@@ -1,0 +1,26 @@
+// The job file's [field] table, and the span of its run.
+#pragma once
+
+#include <filesystem>
+#include <map>
+
+#include "field/calendar.hpp"
+#include "field/files.hpp"
+
+namespace tidewright::dataset {
+
+struct Request {
+  std::filesystem::path folder;       // patterns that are not URLs are relative to this
+  std::vector<std::string> patterns;  // `files`: shell patterns, each for one member or several
+  std::vector<std::string> wind;      // two or three names
+  std::vector<std::string> scalars;
+  std::map<std::string, std::string> units;  // [field.units]: by variable or coordinate; overrules the files
+  std::string calendar;                      // if not empty, overrules the files
+  double radius = 6'371'229;                 // used if the grid is in longitude and latitude
+  field::Date start, end;                    // in either order
+  field::Format format = field::Format::netcdf;
+  bool ignore_projection = false;
+  bool levels_as_labelled = false;  // they are pressures or heights, whatever hints at hybrid ones
+};
+
+}  // namespace tidewright::dataset

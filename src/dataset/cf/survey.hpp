@@ -1,0 +1,33 @@
+// What one file says about one variable: its coordinates, its times, its members and its units.
+#pragma once
+
+#include "dataset/cf/times.hpp"
+
+namespace tidewright::dataset::cf {
+
+struct Coordinate {
+  std::string name;            // empty if the variable has no such dimension
+  std::string units;           // may be empty for a single level
+  std::vector<double> points;  // in the file's order
+  std::string positive;        // "up", "down" or empty
+};
+
+struct Survey {
+  std::string path, name;
+  std::string units;   // may be empty
+  std::string toward;  // where a positive wind blows, such as "up" or "east", if the file says
+  std::array<Coordinate, 3> axes;
+  std::optional<Coordinate> lone_level;  // a level that is given as a single number, with no dimension
+  Times times;
+  std::vector<double> members;              // their numbers, in the file's order; empty if it gives none
+  std::array<std::int8_t, 5> dimensions{};  // as in Layout
+
+  tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {
+    return refusal(path, name, problem_and_remedy);
+  }
+};
+
+// Refuses, by name, the kinds of grid that we cannot trace on.
+Result<Survey> survey(Variable variable);
+
+}  // namespace tidewright::dataset::cf

@@ -1,0 +1,181 @@
+#include "dataset/cf/times.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <cfloat>
+#include <cmath>
+
+#include "dataset/cf/units.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+using field::Calendar;
+
+constexpr double seconds_max = 1e14;  // either side of 1970
+
+bool is_start(const Array& coordinate) {
+  const std::string meaning = coordinate.text("standard_name");
+  if (!meaning.empty()) return meaning == "forecast_reference_time";
+  return has_any_of(coordinate.name,
+                    {"reftime", "ref_time", "reference_time", "init_time", "initial_time"}) ||
+         has_any_of(coordinate.text("long_name"), {"reference time", "initial time", "initialization time"});
+}
+
+bool is_surely_valid_time(const Array& coordinate) {
+  return coordinate.text("standard_name") == "time" || coordinate.name == "valid_time";
+}
+
+// The coordinates that bear on a variable's time.
+class Candidates {
+ public:
+  explicit Candidates(const Variable& variable) : variable_(variable) {
+    std::vector<const Array*> all = variable.attached();
+    // Tools often drop the `coordinates` attribute, and keep what it named.
+    for (const Array& other : variable.container().arrays())
+      if (is_any_of(other.name, {"time", "valid_time", "step", "forecast_period"}) || is_start(other))
+        all.push_back(&other);
+    for (const Array* other : all)
+      if (other->type != Type::other && fits(*other)) consider(*other);
+  }
+
+  // Has a value for each snapshot.
+  bool is_full(const Array* coordinate) const {
+    const Dimension* along = variable_.dimension(time);
+    return coordinate != nullptr && values_in(coordinate->shape()) == (along ? along->length : 1);
+  }
+
+  const Array *valid = nullptr, *start = nullptr, *period = nullptr, *unmarked = nullptr;
+
+ private:
+  // It varies along the variable's dimension of time, or not at all.
+  bool fits(const Array& coordinate) const {
+    const Dimension* along = variable_.dimension(time);
+    return std::ranges::all_of(coordinate.dimensions,
+                               [&](const Dimension& d) { return d.length == 1 || (along && d == *along); }) &&
+           (is_full(&coordinate) || values_in(coordinate.shape()) == 1);
+  }
+
+  void consider(const Array& coordinate) {
+    const bool is_own = &coordinate == variable_.coordinate(time);
+    if (!is_own && variable_.role_of(coordinate) != time) return;
+    const bool dated = has_any_of(variable_.units_of(coordinate), {" since "});
+    if (!is_own && !dated && !variable_.is_forecast_period(coordinate) && coordinate.name != "time") return;
+    const Array*& kind = !dated && variable_.is_forecast_period(coordinate) ? period
+                         : is_start(coordinate)                             ? start
+                         : is_surely_valid_time(coordinate)                 ? valid
+                                                                            : unmarked;
+    const bool preferred = is_full(&coordinate) && (!is_full(kind) || coordinate.name == "valid_time" ||
+                                                    (is_own && kind->name != "valid_time"));
+    if (kind == nullptr || preferred) kind = &coordinate;
+  }
+
+  const Variable& variable_;
+};
+
+const Array* choose(const Candidates& found) {
+  if (found.is_full(found.valid)) return found.valid;
+  if (found.is_full(found.unmarked)) return found.unmarked;
+  return found.start      ? found.start
+         : found.unmarked ? found.unmarked
+         : found.valid    ? found.valid
+                          : found.period;
+}
+
+// An hour is no exact number of days. Undoes the rounding, so that files and jobs agree on times.
+Result<std::vector<double>> seconds_in(const Variable& variable, const Array& coordinate, double unit_s,
+                                       double epoch) {
+  Result<std::vector<double>> values = variable.values_of(coordinate);
+  TW_TRY(values);
+  for (double& value : *values) {
+    const double seconds = epoch + value * unit_s, whole = std::round(seconds);
+    if (!(std::abs(seconds) < seconds_max))
+      return variable.refuse(
+          fmt::format("{} {} is millions of years away; correct the units of \"{}\" under [field.units]",
+                      value, variable.units_of(coordinate), coordinate.name));
+    const double slack =
+        std::abs(value * unit_s) * (coordinate.type == Type::f32 ? FLT_EPSILON : 4 * DBL_EPSILON);
+    value = std::abs(seconds - whole) <= std::max(slack, 1e-4) ? whole : seconds;
+  }
+  return values;
+}
+
+Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
+  const std::string& given = variable.request().calendar;
+  const std::string name = given.empty() ? coordinate.text("calendar") : given;
+  const auto calendar = name.empty() ? Calendar::standard : field::calendar_named(name);
+  if (!calendar || (given.empty() && coordinate.has("month_lengths")))
+    return variable.refuse(fmt::format(
+        "\"{}\" is not a CF calendar; set [field] calendar to \"standard\", \"noleap\" or \"360_day\"",
+        name));
+
+  const std::string units = variable.units_of(coordinate);
+  const auto since = boost::ifind_first(units, " since ");
+  const auto unit_s = conversion(boost::trim_copy(std::string(units.begin(), since.begin())), "s");
+  const auto date = field::parse_date(std::string(since.end(), units.end()));
+  // Programs disagree on whether these two calendars have a year 0.
+  const bool doubtful =
+      date && date->year < 1 && (calendar == Calendar::standard || calendar == Calendar::julian);
+  const auto epoch = date && !doubtful ? seconds_since_1970(*date, *calendar) : std::nullopt;
+  if (!unit_s || !epoch)
+    return variable.refuse(fmt::format(
+        "the units \"{}\" of \"{}\" are not seconds, minutes, hours or days since a date; give them "
+        "under [field.units], such as {} = \"hours since 2020-01-01\"",
+        units, coordinate.name, coordinate.name));
+  Result<std::vector<double>> seconds = seconds_in(variable, coordinate, *unit_s, *epoch);
+  TW_TRY(seconds);
+  return Times{*calendar, std::move(*seconds)};
+}
+
+Result<std::vector<double>> read_periods(const Variable& variable, const Array& period) {
+  if (const std::optional<double> unit_s = conversion(variable.units_of(period), "s"))
+    return seconds_in(variable, period, *unit_s, 0);
+  return variable.refuse(fmt::format(
+      "the units of \"{0}\" are not a time; give them under [field.units], such as {0} = \"hours\"",
+      period.name));
+}
+
+bool says_forecast(const Array& array) {
+  const std::vector<double> lead = array.numbers("forecast_time");
+  return is_any_of(array.text("GRIB_dataType"), {"fc", "cf", "pf"}) || (!lead.empty() && lead[0] != 0);
+}
+
+}  // namespace
+
+const Array* time_coordinate(const Variable& variable) { return choose(Candidates(variable)); }
+
+Result<Times> read_times(const Variable& variable) {
+  const Candidates found(variable);
+  const Array* coordinate = choose(found);
+  Result<Times> times = read_dates(variable, *coordinate);
+  TW_TRY(times);
+  const bool is_full = found.is_full(coordinate);
+  if (is_full && (coordinate == found.valid || (coordinate == found.unmarked && found.start))) return times;
+
+  const auto unsure = [&] {
+    return variable.refuse(
+        fmt::format("it is a forecast, and \"{}\" may be its start or the time at which it is valid; add a "
+                    "coordinate of valid times, with the standard_name \"time\"",
+                    coordinate->name));
+  };
+  if (found.period == nullptr) {
+    if (!is_full || (coordinate == found.start && says_forecast(variable.array()))) return unsure();
+    return times;
+  }
+  const Result<std::vector<double>> periods = read_periods(variable, *found.period);
+  TW_TRY(periods);
+  if (!is_full && !found.is_full(found.period)) return unsure();
+  const bool along_a_dimension =
+      std::ranges::any_of(variable.array().dimensions,
+                          [&](const Dimension& dimension) { return spans(*found.period, &dimension); });
+  const bool is_a_start = coordinate == found.start || !is_full ||
+                          (along_a_dimension && coordinate->dimensions != found.period->dimensions);
+  if (!is_a_start && std::ranges::any_of(*periods, std::identity{})) return unsure();
+  std::vector<double>& seconds = times->seconds;
+  if (!is_full) seconds.assign(periods->size(), double{seconds.front()});
+  for (std::size_t i = 0; i < seconds.size(); ++i) seconds[i] += (*periods)[i % periods->size()];
+  return times;
+}
+
+}  // namespace tidewright::dataset::cf

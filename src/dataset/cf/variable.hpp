@@ -1,0 +1,66 @@
+// An array with what CF attaches to it: its coordinates, and the part that each dimension plays.
+#pragma once
+
+#include "dataset/cf/request.hpp"
+#include "dataset/container.hpp"
+
+namespace tidewright::dataset::cf {
+
+enum Role { x, y, z, time, member, unknown };  // in the order of Layout::dimension
+
+using Words = std::initializer_list<const char*>;
+
+// The words are in lower case, and the text in any.
+bool is_any_of(const std::string& text, Words words);
+bool has_any_of(const std::string& text, Words words);
+
+tl::unexpected<Error> refusal(const std::string& path, const std::string& variable,
+                              const std::string& problem_and_remedy);
+
+// It refers to all that it is given.
+class Variable {
+ public:
+  Variable(Means means, const Container& container, const Array& array, const std::string& path,
+           const Request& request);
+
+  // Finds the part of each dimension. Call it first.
+  Result<> find_roles();
+
+  const Container& container() const { return container_; }
+  const Array& array() const { return array_; }
+  const std::string& path() const { return path_; }
+  const Request& request() const { return request_; }
+  const std::array<std::int8_t, 5>& dimensions() const { return dimensions_; }
+  const Dimension* dimension(Role role) const;                             // null if it has none
+  const Array* coordinate(Role role) const { return coordinates_[role]; }  // likewise
+  // What its `coordinates` attribute names, and the coordinates of its dimensions.
+  const std::vector<const Array*>& attached() const { return attached_; }
+
+  std::string units_of(const Array& array) const;
+  Role role_of(const Array& coordinate) const;
+  bool is_forecast_period(const Array& coordinate) const;
+  // Unpacked. It refuses missing values.
+  Result<std::vector<double>> values_of(const Array& coordinate) const;
+  tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {
+    return refusal(path_, array_.name, problem_and_remedy);
+  }
+
+ private:
+  const Array* coordinate_of(const Dimension& dimension) const;
+  Role role_of(const Dimension& dimension) const;
+  void assign(Role role, int d);
+
+  Means means_;
+  const Container& container_;
+  const Array& array_;
+  const std::string& path_;
+  const Request& request_;
+  std::vector<const Array*> attached_;
+  std::array<std::int8_t, 5> dimensions_{-1, -1, -1, -1, -1};
+  std::array<const Array*, 5> coordinates_{};
+};
+
+// Whether it has this dimension.
+bool spans(const Array& array, const Dimension* dimension);
+
+}  // namespace tidewright::dataset::cf

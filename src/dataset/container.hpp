@@ -1,0 +1,64 @@
+// One NetCDF file, GRIB file or Zarr store, opened: its arrays, and a way to read them. This is all that a
+// format provides. It keeps no store, and is safe on any thread.
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "dataset/array.hpp"
+#include "dataset/pages.hpp"
+#include "field/files.hpp"
+#include "platform/objects.hpp"
+
+namespace tidewright::dataset {
+
+// What a read may use.
+struct Means {
+  platform::Objects& objects;
+  Pages& pages;
+  std::size_t scratch_bytes_max = 32 * MiB;  // a piece that would need more is decoded a part at a time
+};
+
+// What a container is opened for.
+struct Purpose {
+  std::vector<std::string> variables;
+  bool with_others = false;  // coordinates and whatever else there is, which only `submit` needs
+};
+
+// The records of an array that a run needs.
+struct Needed {
+  int dimension = -1;  // or none, for all
+  std::uint64_t first = 0, last = 0;
+  std::size_t pin_bytes_max = 0;
+};
+
+class Container {
+ public:
+  virtual ~Container() = default;
+
+  const std::vector<Array>& arrays() const { return arrays_; }
+  const Array* find(const std::string& name) const;
+
+  // `array` is one of arrays(), of numbers and with no refusal, and the selections lie within it.
+  // `unavailable` if an object cannot be read just now, and `failure` if it has changed or is damaged.
+  virtual Result<> read(Means means, const Array& array, std::span<const Selection> selections) const = 0;
+  // For File::pins, where the array's pieces are objects of their own.
+  virtual Result<Bytes> pin(platform::Objects&, const Array&, const Needed&) const { return Bytes{}; }
+  // The most that it will come to hold.
+  virtual std::size_t memory_bytes() const;
+
+ protected:
+  std::size_t index_of(const Array& array) const { return &array - arrays_.data(); }
+
+  std::vector<Array> arrays_;
+};
+
+using OpenContainer = Result<std::shared_ptr<const Container>>;
+
+// The error for bytes that make no sense.
+tl::unexpected<Error> damaged(const std::string& path, const std::string& what);
+
+// All the values of a small array, as stored. cf::values_of() unpacks them too.
+Result<std::vector<double>> stored_values(Means means, const Container& container, const Array& array);
+
+}  // namespace tidewright::dataset

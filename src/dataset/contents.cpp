@@ -1,0 +1,80 @@
+#include "dataset/contents.hpp"
+
+#include <xxhash.h>
+
+#include "base/wire.hpp"
+#include "dataset/buffered.hpp"
+#include "dataset/formats.hpp"
+#include "dataset/layout.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+constexpr std::size_t pin_bytes_max = 2 * MiB;  // of the job's 6
+
+// From the last snapshot before the run to the first after it.
+Needed records_needed(const cf::Survey& survey, const Request& request) {
+  const std::vector<double>& times = survey.times.seconds;
+  const auto start = seconds_since_1970(request.start, survey.times.calendar),
+             end = seconds_since_1970(request.end, survey.times.calendar);
+  if (times.empty() || survey.dimensions[cf::time] < 0) return {};
+  auto [early, late] = std::ranges::minmax(times);
+  for (const double time : times) {
+    if (start && end && time < std::min(*start, *end)) early = std::max(early, time);
+    if (start && end && time > std::max(*start, *end)) late = std::min(late, time);
+  }
+  Needed needed{survey.dimensions[cf::time], times.size(), 0};
+  for (std::uint64_t record = 0; record < times.size(); ++record)
+    if (times[record] >= early && times[record] <= late)
+      needed.first = std::min(needed.first, record), needed.last = record;
+  return needed;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> expand(platform::Objects& objects, const Request& request,
+                                        const std::string& pattern) {
+  std::string whole;
+  if (!pattern.starts_with('/') && !platform::is_url(pattern))
+    for (const char c :
+         (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
+      if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';
+      whole += c;
+    }
+  return objects.glob(whole + pattern);
+}
+
+Result<Contents> look_into(platform::Objects& objects, const std::string& path,
+                           const std::vector<std::string>& names, const Request& request, std::size_t files) {
+  Buffered buffered(objects, request.format);
+  Result<field::File> file = find_file(buffered, request.format, path);
+  TW_TRY(file);
+  const OpenContainer container = open_container(buffered, request.format, *file, {names, true});
+  TW_TRY(container);
+
+  Contents contents{std::move(*file)};
+  Pages pages;
+  for (const std::string& name : names) {
+    std::optional<Contents::Variable>& variable = contents.variables.emplace_back();
+    const Array* array = (*container)->find(name);
+    if (array == nullptr) continue;
+    Result<cf::Survey> found = cf::survey({{buffered, pages}, **container, *array, path, request});
+    TW_TRY(found);
+    Needed needed = records_needed(*found, request);
+    needed.pin_bytes_max = pin_bytes_max / files / names.size();
+    Result<Bytes> pin = (*container)->pin(objects, *array, needed);
+    TW_TRY(pin);
+    if (!pin->empty()) contents.file.pins[name] = std::move(*pin);
+    const field::Layout layout = choose_layout(*array, found->dimensions, platform::is_url(path));
+    variable = {std::move(*found), layout};
+  }
+  if (!contents.file.pins.empty()) {
+    const Bytes pins = wire::encode(contents.file.pins);
+    contents.file.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));
+  }
+  for (const Array& array : (*container)->arrays())
+    if (array.dimensions.size() >= 2 || !array.refusal.empty()) contents.others.push_back(array.name);
+  return contents;
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,158 @@
+#include "dataset/dataset.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include "base/wire.hpp"
+#include "dataset/buffered.hpp"
+#include "dataset/cf/packing.hpp"
+#include "dataset/formats.hpp"
+#include "dataset/pieces/codecs.hpp"
+#include "dataset/recent.hpp"
+
+namespace tidewright::dataset {
+
+class OpenContainers : public Recent<std::uint32_t, Container> {
+  using Recent::Recent;
+};
+
+namespace {
+
+using field::SlabKey;
+
+constexpr std::size_t containers_bytes_max = 32 * MiB;
+
+Identity hash_of(const auto&... parts) {
+  Bytes bytes;
+  wire::Writer{bytes}(parts...);
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.low64, hash.high64};
+}
+
+// Nothing if the array is not as the job found it.
+std::optional<Selection> selection_of(const field::Slabs& slabs, SlabKey key, const Array& array) {
+  const auto& dimension = slabs.layout().dimension;
+  const field::Box box = slabs.box_in_file(key.slab);
+  const std::size_t rank = array.dimensions.size();
+  if (std::ranges::max(dimension) >= std::ssize(array.dimensions)) return std::nullopt;
+  Selection selection{Shape(rank, 0), Shape(rank, 1)};
+  for (int a = 0; a < 3; ++a) {
+    if (dimension[a] < 0) continue;
+    selection.start[dimension[a]] = box.first[a];
+    selection.count[dimension[a]] = box.size[a];
+  }
+  if (dimension[3] >= 0) selection.start[dimension[3]] = slabs.record();
+  if (dimension[4] >= 0) selection.start[dimension[4]] = slabs.stretch().member_in_file;
+  for (std::size_t d = 0; d < rank; ++d)
+    if (selection.start[d] + selection.count[d] > array.dimensions[d].length) return std::nullopt;
+  return selection;
+}
+
+std::shared_ptr<field::Slab> make_slab(const field::Description& field, const field::Slabs& slabs,
+                                       SlabKey key, const Shape& count, Pages& pages) {
+  auto slab = std::make_shared<field::Slab>(slabs.box(key.slab));
+  std::size_t values = 1;
+  for (std::size_t d = count.size(); d-- > 0; values *= count[d])
+    for (int a = 0; a < 3; ++a) {
+      if (slabs.layout().dimension[a] != static_cast<int>(d)) continue;
+      const auto stride = static_cast<std::ptrdiff_t>(values);
+      slab->strides[a] = field.axes[a].reversed ? -stride : stride;
+      if (field.axes[a].reversed) slab->origin += stride * (slab->box.size[a] - 1);
+    }
+  slab->values = pages.allocate(values);
+  slab->bytes = values * sizeof(float);
+  return slab;
+}
+
+// Of one variable of one file. Each is read to where it belongs, and unpacked there, except that values
+// of 8 bytes need more room than their floats.
+Result<std::vector<field::SharedSlab>> read_slabs(const field::Description& field, Means means,
+                                                  const Container& container, std::span<const SlabKey> keys) {
+  const field::Slabs any(field, keys.front());
+  const auto changed = [&] {
+    return failure(any.file().path + " has changed since the job was submitted; submit it again");
+  };
+  const Array* array = container.find(field.variables[keys.front().variable].name);
+  if (array == nullptr) return changed();
+  if (!array->refusal.empty())
+    return failure(fmt::format("{}: variable \"{}\": {}", any.file().path, array->name, array->refusal));
+  const Result<cf::Packing> packing = cf::Packing::of(*array, any.layout().to_common_units);
+  if (!packing) return changed();
+
+  const std::size_t value_bytes = size_of(array->type);
+  std::vector<field::SharedSlab> slabs;
+  std::vector<Selection> selections;
+  std::vector<Scratch> wide;
+  for (const SlabKey key : keys) {
+    const field::Slabs geometry(field, key);
+    std::optional<Selection> selection = selection_of(geometry, key, *array);
+    if (!selection) return changed();
+    const field::Slab& slab =
+        *slabs.emplace_back(make_slab(field, geometry, key, selection->count, means.pages));
+    const std::size_t raw_bytes = values_in(selection->count) * value_bytes;
+    // Narrow values lie at the end, so unpacking never overtakes them.
+    selection->to = raw_bytes > slab.bytes
+                        ? wide.emplace_back(means.pages, raw_bytes).bytes().data()
+                        : reinterpret_cast<std::byte*>(slab.values.get()) + (slab.bytes - raw_bytes);
+    selections.push_back(std::move(*selection));
+  }
+  TW_TRY(container.read(means, *array, selections));
+  for (std::size_t s = 0; s < slabs.size(); ++s)
+    packing->unpack(selections[s].to, slabs[s]->bytes / sizeof(float), slabs[s]->values.get());
+  return slabs;
+}
+
+}  // namespace
+
+Identity identity_of(const field::Description& field) {
+  return hash_of(field.files, field.variables, field.axes, field.times);
+}
+
+Identity identity_of(const field::Description& field, SlabKey slab) {
+  const field::Slabs slabs(field, slab);
+  const field::Layout& layout = slabs.layout();
+  const field::Box in_file = slabs.box_in_file(slab.slab), box = slabs.box(slab.slab);
+  return hash_of(slabs.file(), field.variables[slab.variable].name, slabs.record(),
+                 slabs.stretch().member_in_file, in_file.first, box.first, box.size, layout.dimension,
+                 layout.to_common_units);
+}
+
+Dataset::Dataset(std::shared_ptr<const field::Description> field, std::size_t scratch_bytes_max)
+    : field_(std::move(field)),
+      scratch_bytes_max_(scratch_bytes_max),
+      open_(std::make_unique<OpenContainers>(containers_bytes_max)) {}
+
+Dataset::~Dataset() = default;
+
+std::size_t Dataset::scratch_bytes(SlabKey slab) const {
+  return std::min(field::Slabs(*field_, slab).layout().scratch_bytes, scratch_bytes_max_);
+}
+
+Result<std::vector<field::SharedSlab>> Dataset::read(platform::Objects& objects,
+                                                     std::span<const SlabKey> slabs, Pages& pages) const {
+  const field::Files& files = field_->files;
+  std::map<std::array<std::uint32_t, 2>, std::vector<std::size_t>> by_file_and_variable;
+  for (std::size_t s = 0; s < slabs.size(); ++s)
+    by_file_and_variable[{field::Slabs(*field_, slabs[s]).stretch().file, slabs[s].variable}].push_back(s);
+
+  std::vector<field::SharedSlab> all(slabs.size());
+  for (const auto& [where, places] : by_file_and_variable) {
+    const std::uint32_t file = where[0];
+    const auto open = [&] {
+      Purpose purpose;
+      for (const field::Variable& variable : field_->variables) purpose.variables.push_back(variable.name);
+      Buffered buffered(objects, files.format);
+      return open_container(buffered, files.format, files.files[file], purpose);
+    };
+    const OpenContainer container = open_->get(file, open, std::mem_fn(&Container::memory_bytes));
+    TW_TRY(container);
+    std::vector<SlabKey> keys;
+    for (const std::size_t s : places) keys.push_back(slabs[s]);
+    const auto read = read_slabs(*field_, {objects, pages, scratch_bytes_max_}, **container, keys);
+    TW_TRY(read);
+    for (std::size_t k = 0; k < keys.size(); ++k) all[places[k]] = (*read)[k];
+  }
+  return all;
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,292 @@
+#include "dataset/describe.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <set>
+
+#include "dataset/cf/grid.hpp"
+#include "dataset/cf/units.hpp"
+#include "dataset/contents.hpp"
+#include "dataset/parallel.hpp"
+#include "dataset/speed.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using cf::Survey;
+using field::Calendar;
+
+constexpr std::size_t files_at_once = 512;  // whose coordinates are held until they are compared
+constexpr std::size_t local_threads = 16, remote_threads = 32;
+constexpr std::size_t members_max = 65'536;
+
+// One snapshot of one variable.
+struct Record {
+  double time;
+  std::uint32_t file, layout, index, member_in_file;
+};
+
+// Of one variable, by the member's number. What has no number belongs to all of a pattern's members.
+using Records = std::map<std::optional<double>, std::vector<Record>>;
+
+class Describer {
+ public:
+  Describer(platform::Objects& objects, const Request& request)
+      : objects_(objects), request_(request), names_(request.wind) {
+    names_.insert(names_.end(), request.scalars.begin(), request.scalars.end());
+    field_.files.format = request.format;
+    field_.wind_components = static_cast<std::uint32_t>(request.wind.size());
+    firsts_.resize(names_.size());
+  }
+
+  Result<field::Description> run() {
+    std::vector<std::size_t> ends;  // of each pattern's paths
+    for (const std::string& pattern : request_.patterns) {
+      Result<std::vector<std::string>> paths = expand(objects_, request_, pattern);
+      TW_TRY(paths);
+      if (paths->empty())
+        return bad_input(
+            fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
+                        shown(pattern), ends.size()));
+      std::ranges::move(*paths, std::back_inserter(paths_));
+      ends.push_back(paths_.size());
+    }
+    for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
+    field_.members = static_cast<std::uint32_t>(field_.files.members.size());
+    TW_TRY(describe_variables());
+    const Result<std::uint32_t> first_snapshot = check_run();
+    TW_TRY(first_snapshot);
+    const Result<field::Vec> speed = estimate_speed_max(objects_, field_, *first_snapshot);
+    TW_TRY(speed);
+    field_.speed_max = *speed;
+    return std::move(field_);
+  }
+
+ private:
+  Calendar calendar() const { return first_->times.calendar; }
+  std::string date_of(double time) const { return to_string(date_at(time, calendar())); }
+  const std::string& path_of(std::uint32_t file) const { return paths_[file]; }
+  const std::string& first_path_at(std::size_t snapshot) const {
+    return path_of(field_.files.stretch(0, 0, snapshot).file);
+  }
+  std::string shown(const std::string& pattern) const {
+    return platform::is_url(pattern) ? pattern : (request_.folder / pattern).string();
+  }
+
+  Result<Contents> next_file() {
+    const std::size_t file = field_.files.files.size();
+    if (file % files_at_once == 0) {
+      looked_into_.assign(std::min(files_at_once, paths_.size() - file), {});
+      in_parallel(looked_into_.size(), platform::is_url(paths_[file]) ? remote_threads : local_threads,
+                  [&](std::size_t i) {
+                    looked_into_[i] = look_into(objects_, paths_[file + i], names_, request_, paths_.size());
+                  });
+    }
+    return std::move(looked_into_[file % files_at_once]);
+  }
+
+  Result<> add_pattern(const std::string& pattern, std::size_t end_file) {
+    const auto first_file = static_cast<std::uint32_t>(field_.files.files.size());
+    std::vector<Records> records(names_.size());
+    std::vector<std::string> others;
+    while (field_.files.files.size() < end_file) {
+      Result<Contents> contents = next_file();
+      TW_TRY(contents);
+      if (field_.files.files.size() == first_file) others = contents->others;
+      TW_TRY(add_file(std::move(*contents), records));
+    }
+    for (std::size_t v = 0; v < names_.size(); ++v)
+      if (records[v].empty())
+        return bad_input(
+            fmt::format("{}: variable \"{}\" is missing from this and every file that matches \"{}\"; "
+                        "correct [field] files, or name one of: {}",
+                        path_of(first_file), names_[v], pattern, fmt::join(others, ", ")));
+    std::set<std::optional<double>> numbers;
+    for (std::size_t v = 0; v < request_.wind.size(); ++v)
+      for (const auto& [number, its_records] : records[v])
+        if (number) numbers.insert(number);
+    if (numbers.empty()) numbers.emplace();
+    if (field_.files.members.size() + numbers.size() > members_max)
+      return bad_input(fmt::format("{} makes over {} members; split the job", shown(pattern), members_max));
+    for (const std::optional<double> number : numbers) TW_TRY(add_member(pattern, number, records));
+    return {};
+  }
+
+  Result<> add_member(const std::string& pattern, std::optional<double> number,
+                      const std::vector<Records>& all) {
+    field_.files.members.emplace_back();
+    for (std::size_t v = 0; v < names_.size(); ++v) {
+      // A scalar that has one number throughout, such as the control's, serves all members.
+      const bool is_shared = all[v].size() == 1 && v >= request_.wind.size();
+      std::vector<Record> records;
+      for (const auto& [its_number, some] : all[v])
+        if (its_number == number || !its_number || !number || is_shared)
+          records.insert(records.end(), some.begin(), some.end());
+      if (records.empty())
+        return bad_input(
+            fmt::format("{}: variable \"{}\" lacks the member with number {}; add the missing file",
+                        shown(pattern), names_[v], *number));
+      std::ranges::stable_sort(records, {}, &Record::time);
+      TW_TRY(check_times(v, records, pattern));
+      add_stretches(records);
+    }
+    return {};
+  }
+
+  Result<> add_file(Contents contents, std::vector<Records>& records) {
+    const auto file = static_cast<std::uint32_t>(field_.files.files.size());
+    field_.files.files.push_back(std::move(contents.file));
+    for (std::size_t v = 0; v < names_.size(); ++v) {
+      if (!contents.variables[v]) continue;
+      const Survey& found = contents.variables[v]->survey;
+      const Result<std::uint32_t> layout = admit(v, found, contents.variables[v]->layout);
+      TW_TRY(layout);
+      for (std::uint32_t m = 0; m < std::max<std::size_t>(found.members.size(), 1); ++m)
+        for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
+          records[v][found.members.empty() ? std::nullopt : std::optional(found.members[m])].push_back(
+              {found.times.seconds[i], file, *layout, i, m});
+    }
+    return {};
+  }
+
+  // Checks a variable of one file against what came before, and returns its layout's number.
+  Result<std::uint32_t> admit(std::size_t v, const Survey& found, field::Layout layout) {
+    const bool is_scalar = v >= request_.wind.size();
+    if (!is_scalar && found.units.empty()) {
+      std::vector<std::string> lines;
+      for (const std::string& name : request_.wind) lines.push_back(name + " = \"m/s\"");
+      return found.refuse(fmt::format("it has no units; give them under [field.units], such as {}",
+                                      fmt::join(lines.begin(), lines.begin() + 2, ", ")));
+    }
+    if (!firsts_[v]) firsts_[v] = found;
+    if (!first_) first_ = found;
+    // A variable's files are held to its first one, and the first ones to each other later.
+    TW_TRY(cf::check_same_grid(*firsts_[v], found, false));
+    if (!firsts_[v]->lone_level) firsts_[v]->lone_level = found.lone_level;
+    TW_TRY(check_calendar(found));
+
+    const std::optional<double> factor = cf::conversion(found.units, firsts_[v]->units);
+    if (!factor)
+      return found.refuse(
+          fmt::format("its units are \"{}\", but \"{}\" in {}; correct them under [field.units]", found.units,
+                      firsts_[v]->units, firsts_[v]->path));
+    const Result<double> direction = is_scalar ? 1 : cf::direction_of(found, static_cast<int>(v));
+    TW_TRY(direction);
+    layout.to_common_units = *factor * *direction * first_direction(v);
+    std::vector<field::Layout>& layouts = field_.files.layouts;
+    const auto number = static_cast<std::uint32_t>(std::ranges::find(layouts, layout) - layouts.begin());
+    if (number == layouts.size()) layouts.push_back(layout);
+    return number;
+  }
+
+  double first_direction(std::size_t v) const {
+    return v < request_.wind.size() ? *cf::direction_of(*firsts_[v], static_cast<int>(v)) : 1;
+  }
+
+  Result<> check_calendar(const Survey& found) const {
+    // Their seconds since 1970 are the same seconds, and only the names of early days differ.
+    const auto is_civil = [](Calendar c) {
+      return c == Calendar::standard || c == Calendar::proleptic_gregorian;
+    };
+    if (found.times.calendar == calendar() || (is_civil(found.times.calendar) && is_civil(calendar())))
+      return {};
+    return found.refuse(
+        fmt::format("its calendar is {}, but {} in {}; if one is mislabelled, set [field] calendar",
+                    name_of(found.times.calendar), name_of(calendar()), first_->path));
+  }
+
+  Result<> check_times(std::size_t v, const std::vector<Record>& records, const std::string& pattern) {
+    if (const auto twin = std::ranges::adjacent_find(records, {}, &Record::time); twin != records.end())
+      return bad_input(
+          fmt::format("{}: variable \"{}\": its snapshot at {} is also in {}; remove one, or narrow "
+                      "the pattern in [field] files",
+                      path_of(twin[1].file), names_[v], date_of(twin->time), path_of(twin->file)));
+    if (field_.times.empty())
+      for (const Record& record : records) field_.times.push_back(record.time);
+
+    const auto [ours, theirs] = std::ranges::mismatch(records, field_.times, {}, &Record::time);
+    if (ours == records.end() && theirs == field_.times.end()) return {};
+    const auto lacks = [&](const std::string& where, const std::string& name, double time,
+                           const std::string& has, const std::string& in) {
+      return bad_input(
+          fmt::format("{}: variable \"{}\" has no snapshot at {}, though \"{}\" in {} has; add the missing "
+                      "file, or narrow "
+                      "the patterns in [field] files to the times that all have",
+                      shown(where), name, date_of(time), has, in));
+    };
+    if (theirs == field_.times.end() || (ours != records.end() && ours->time < *theirs))
+      return lacks(request_.patterns[0], names_[0], ours->time, names_[v], path_of(ours->file));
+    return lacks(pattern, names_[v], *theirs, names_[0], first_path_at(theirs - field_.times.begin()));
+  }
+
+  void add_stretches(const std::vector<Record>& records) {
+    std::vector<field::Stretch>& stretches = field_.files.members.back().emplace_back();
+    for (std::uint32_t snapshot = 0; snapshot < records.size(); ++snapshot) {
+      const Record& record = records[snapshot];
+      if (!stretches.empty() && stretches.back().file == record.file) {
+        field::Stretch& last = stretches.back();
+        if (snapshot == last.first_snapshot + 1) last.descending = record.index < last.first_record;
+        if (last.record_of(snapshot) == record.index) continue;
+      }
+      stretches.push_back({snapshot, record.file, record.layout, record.index, false, record.member_in_file});
+    }
+  }
+
+  Result<> describe_variables() {
+    TW_TRY(cf::describe_grid(*firsts_[0], request_.radius, field_));
+    field_.calendar = name_of(calendar());
+    for (std::size_t v = 0; v < names_.size(); ++v) {
+      const bool is_scalar = v >= request_.wind.size();
+      TW_TRY(cf::check_same_grid(*firsts_[0], *firsts_[v], is_scalar));
+      if (v == 2 && !is_scalar && field_.axes[2].points.size() == 1)
+        return firsts_[v]->refuse("it has a single level; leave it out of [field] wind");
+      const Result<double> factor =
+          is_scalar ? 1 : cf::wind_to_grid_units(*firsts_[v], static_cast<int>(v), field_);
+      TW_TRY(factor);
+      field_.variables.push_back({names_[v], firsts_[v]->units, *factor * first_direction(v)});
+    }
+    return {};
+  }
+
+  // Returns a snapshot at the start of the run.
+  Result<std::uint32_t> check_run() const {
+    const std::vector<double>& times = field_.times;
+    std::uint32_t snapshot = 0;
+    for (const auto& [key, date] : {std::pair{"end", request_.end}, {"start", request_.start}}) {
+      const std::optional<double> time = seconds_since_1970(date, calendar());
+      if (!time)
+        return firsts_[0]->refuse(fmt::format("its {} calendar has no {}; choose another day for [time] {}",
+                                              field_.calendar, to_string(date), key));
+      if (*time < times.front() || *time > times.back())
+        return bad_input(
+            fmt::format("{}: variable \"{}\": the data runs from {} to {}, but [time] {} is {}; shorten the "
+                        "run, or add files",
+                        first_path_at(*time < times.front() ? 0 : times.size() - 1), names_[0],
+                        date_of(times.front()), date_of(times.back()), key, date_of(*time)));
+      snapshot = static_cast<std::uint32_t>(std::ranges::lower_bound(times, *time) - times.begin());
+    }
+    return snapshot;
+  }
+
+  platform::Objects& objects_;
+  const Request& request_;
+  std::vector<std::string> names_;             // the wind, then the scalars
+  std::vector<std::string> paths_;             // of all patterns
+  std::vector<Result<Contents>> looked_into_;  // the latest of them
+  std::vector<std::optional<Survey>> firsts_;  // each variable, as its first file has it
+  std::optional<Survey> first_;                // the first of them all, which sets the calendar
+  field::Description field_;
+};
+
+}  // namespace
+
+Result<field::Description> describe(platform::Objects& objects, const Request& request) {
+  TW_CHECK(!request.patterns.empty() && (request.wind.size() == 2 || request.wind.size() == 3));
+  Result<field::Description> field = Describer(objects, request).run();
+  if (!field) return bad_input(field.error().message);
+  return field;
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,73 @@
+#include "dataset/formats.hpp"
+
+#include <fmt/format.h>
+
+#include "dataset/grib/grib.hpp"
+#include "dataset/netcdf/classic.hpp"
+#include "dataset/netcdf/hdf5.hpp"
+#include "dataset/zarr/zarr.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using field::Format;
+
+enum class Signature { none, classic, hdf5, grib };
+
+Result<Signature> signature_of(platform::Objects& objects, const platform::Object& object) {
+  constexpr std::string_view hdf5 = "\x89HDF\r\n\x1a\n";
+  std::string head(std::min<std::uint64_t>(object.bytes, 4 * KiB), '\0');
+  if (!head.empty()) TW_TRY(objects.read(object, 0, std::as_writable_bytes(std::span(head))));
+  if (head.starts_with("CDF")) return Signature::classic;
+  // HDF5 may follow a block of the user's, and GRIB the heading of a bulletin.
+  for (const std::size_t offset : {0, 512, 1024, 2048})
+    if (offset < head.size() && head.compare(offset, hdf5.size(), hdf5) == 0) return Signature::hdf5;
+  return head.find("GRIB") == head.npos ? Signature::none : Signature::grib;
+}
+
+auto wrong_format(const std::string& path, const char* what, const char* source) {
+  return bad_input(fmt::format(
+      "{} is {}; set [field] source = \"{}\", or narrow the pattern in [field] files", path, what, source));
+}
+
+}  // namespace
+
+Result<field::File> find_file(platform::Objects& objects, Format format, const std::string& path) {
+  const std::string bare = path.substr(0, path.find_last_not_of('/') + 1);
+  if (format == Format::zarr) {
+    const Result<bool> is_store = zarr::is_store(objects, bare);
+    TW_TRY(is_store);
+    if (*is_store) return field::File{{bare}};
+  }
+  const auto object = objects.stat(path);
+  if (format != Format::zarr && (!object || !*object) && zarr::is_store(objects, bare).value_or(false))
+    return wrong_format(path, "a Zarr store", "zarr");
+  TW_TRY(object);
+  if (!*object)
+    return bad_input(
+        fmt::format("{} is missing, or is not {}; restore it, or narrow the pattern in [field] files", path,
+                    format == Format::zarr ? "a Zarr group" : "a file"));
+  const Result<Signature> signature = signature_of(objects, **object);
+  TW_TRY(signature);
+  if (*signature == Signature::none)
+    return bad_input(fmt::format(
+        "{} is not NetCDF, GRIB or Zarr; if it is truncated or damaged, fetch it again, or else narrow the "
+        "pattern in [field] files",
+        path));
+  if (*signature == Signature::grib && format != Format::grib) return wrong_format(path, "GRIB", "grib");
+  if (*signature != Signature::grib && format != Format::netcdf)
+    return wrong_format(path, "NetCDF", "netcdf");
+  return field::File{**object};
+}
+
+OpenContainer open_container(platform::Objects& objects, Format format, const field::File& file,
+                             const Purpose& purpose) {
+  if (format == Format::zarr) return zarr::open(objects, file, purpose);
+  if (format == Format::grib) return grib::open(objects, file.object, purpose);
+  const Result<Signature> signature = signature_of(objects, file.object);
+  TW_TRY(signature);
+  if (*signature == Signature::classic) return netcdf::open_classic(objects, file.object);
+  return netcdf::open_hdf5(objects, file.object, purpose);
+}
+
+}  // namespace tidewright::dataset

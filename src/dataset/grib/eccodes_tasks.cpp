@@ -1,0 +1,249 @@
+#include "dataset/grib/eccodes_tasks.hpp"
+
+#include <eccodes.h>
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+#include <cmath>
+#include <filesystem>
+
+#include "base/deferred.hpp"
+#include "dataset/helper.hpp"
+
+namespace tidewright::dataset::grib {
+namespace {
+
+constexpr long points_max = 1 << 16;  // along an axis
+constexpr std::size_t labels_kept_max = 50'000;
+
+void* find_in_eccodes(const char* name) {
+  // The bundle brings the library's tables along.
+  static const bool once = [] {
+    std::error_code ignored;
+    const auto tables = std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path().parent_path() /
+                        "share/tidewright/eccodes";
+    return std::filesystem::exists(tables, ignored) &&
+           ::setenv("ECCODES_DEFINITION_PATH", tables.c_str(), 0) == 0;
+  }();
+  static_cast<void>(once);
+  return helper::find_symbol(TIDEWRIGHT_ECCODES_SONAME, name);
+}
+
+TW_DEFER(find_in_eccodes, codes_get_double);
+TW_DEFER(find_in_eccodes, codes_get_double_array);
+TW_DEFER(find_in_eccodes, codes_get_gaussian_latitudes);
+TW_DEFER(find_in_eccodes, codes_get_size);
+TW_DEFER(find_in_eccodes, codes_get_string);
+TW_DEFER(find_in_eccodes, codes_handle_delete);
+TW_DEFER(find_in_eccodes, codes_handle_new_from_message);
+TW_DEFER(find_in_eccodes, codes_handle_new_from_partial_message);
+TW_DEFER(find_in_eccodes, codes_is_missing);
+TW_DEFER(find_in_eccodes, codes_set_double);
+
+void demand(bool holds, const std::string& what) {
+  if (!holds) throw std::runtime_error(fmt::format("ecCodes cannot make out a message's {}", what));
+}
+
+// It refers to the bytes.
+class Message {
+ public:
+  explicit Message(codes_handle* handle) : handle_(handle) { demand(handle != nullptr, "header"); }
+  Message(const Message&) = delete;
+  ~Message() { codes_handle_delete(handle_); }
+
+  std::optional<double> find(const char* key) const {
+    double value = 0;
+    int error = 0;
+    if (codes_get_double(handle_, key, &value) != 0 || codes_is_missing(handle_, key, &error) == 1) return {};
+    return value;
+  }
+  double number(const char* key) const {
+    const std::optional<double> value = find(key);
+    demand(value && std::isfinite(*value), key);
+    return *value;
+  }
+  std::string text(const char* key) const {
+    char text[1024] = "";
+    std::size_t size = sizeof text;
+    return codes_get_string(handle_, key, text, &size) == 0 ? text : "";
+  }
+  std::vector<double> numbers(const char* key) const {
+    std::size_t size = 0;
+    if (codes_get_size(handle_, key, &size) != 0 || size == 0) return {};
+    std::vector<double> values(size);
+    demand(codes_get_double_array(handle_, key, values.data(), &size) == 0 && size == values.size(), key);
+    return values;
+  }
+  void set(const char* key, double value) { demand(codes_set_double(handle_, key, value) == 0, key); }
+
+ private:
+  codes_handle* handle_;
+};
+
+Message open_header(ByteView header) {
+  return Message(codes_handle_new_from_partial_message(nullptr, header.data(), header.size()));
+}
+
+// The header's own date is not the field's, so a step in months or years would come out wrong.
+double step_of(const Message& message, bool is_edition_2) {
+  static const std::map<int, double> common{{0, 60},        {1, 3600},      {2, 86400},
+                                            {10, 3 * 3600}, {11, 6 * 3600}, {12, 12 * 3600}};
+  const auto seconds = [&](double count, double unit) {
+    const int code = static_cast<int>(unit);
+    if (count == 0 || code == (is_edition_2 ? 13 : 254)) return count;
+    if (!is_edition_2 && (code == 13 || code == 14)) return count * (code == 13 ? 900 : 1800);
+    return common.contains(code) ? count * common.at(code) : NAN;
+  };
+  const double unit = message.find("indicatorOfUnitOfTimeRange").value_or(-1);
+  if (is_edition_2)
+    return seconds(message.find("forecastTime").value_or(0), unit) +
+           seconds(message.find("lengthOfTimeRange").value_or(0),
+                   message.find("indicatorOfUnitForTimeRange").value_or(-1));
+  const double first = message.find("P1").value_or(255), second = message.find("P2").value_or(255);
+  switch (static_cast<int>(message.number("timeRangeIndicator"))) {
+    case 0: return seconds(first, unit);
+    case 1:
+    case 113:
+    case 123: return 0;
+    case 2:
+    case 3:
+    case 4:
+    case 5: return seconds(second, unit);
+    case 10: return seconds(first * 256 + second, unit);
+    default: return NAN;
+  }
+}
+
+Label label_of(ByteView header) {
+  const Message message = open_header(header);
+  const bool is_edition_2 = message.number("edition") == 2;
+  Label label{message.text("shortName"), message.text("name"), message.text("cfName"), message.text("units"),
+              message.text("typeOfLevel")};
+  label.level = message.find("level").value_or(0);
+  // ecCodes cuts the fraction off a level of this edition.
+  const std::optional<double> scaled =
+      is_edition_2 ? message.find("scaledValueOfFirstFixedSurface") : std::nullopt;
+  if (scaled)
+    label.level = *scaled / std::pow(10, message.find("scaleFactorOfFirstFixedSurface").value_or(0));
+  if (label.level_kind.starts_with("isobaricIn")) {
+    if (scaled || label.level_kind == "isobaricInPa") label.level /= 100;
+    label.level_kind = "isobaricInhPa";
+  }
+  label.step = step_of(message, is_edition_2);
+  label.member = message.find("perturbationNumber");
+  if (!label.member) label.member = message.find("number");
+  const std::vector<double> coefficients = message.numbers("pv");
+  label.coefficients_hash = XXH3_64bits(coefficients.data(), std::span(coefficients).size_bytes());
+  return label;
+}
+
+// Most grids lie on whole millionths of a degree, and then have the same doubles as in any other format.
+std::vector<double> evenly(double first, double last, long count) {
+  std::vector<double> points;
+  for (long i = 0; i < count; ++i) {
+    const double point = first + (last - first) * i / std::max(count - 1, 1L),
+                 round = std::round(point * 1e6) / 1e6;
+    points.push_back(std::abs(point - round) < 1e-9 ? round : point);
+  }
+  return points;
+}
+
+std::vector<double> longitudes_of(const Message& message, long count) {
+  double first = message.number("longitudeOfFirstGridPointInDegrees");
+  double last = message.number("longitudeOfLastGridPointInDegrees");
+  const bool westward = message.number("iScansNegatively") != 0;
+  double &west = westward ? last : first, &east = westward ? first : last;
+  if (west >= east && count > 1) (west >= 180 ? west : east) += west >= 180 ? -360 : 360;
+  // GRIB 1 has only thousandths of a degree, so a global grid's last longitude may be rounded.
+  if (const double global = 360 - 360.0 / count; std::abs(east - west - global) < 1e-3) east = west + global;
+  const std::optional<double> step = message.find("iDirectionIncrementInDegrees");
+  demand(!step || *step <= 0 || count == 1 || std::abs((east - west) / (count - 1) - *step) < 2e-3,
+         "longitudes");
+  return evenly(first, last, count);
+}
+
+std::vector<double> latitudes_of(const Message& message, long count, bool is_gaussian) {
+  const double first = message.number("latitudeOfFirstGridPointInDegrees");
+  const double last = message.number("latitudeOfLastGridPointInDegrees");
+  demand(count == 1 || (first < last) == (message.number("jScansPositively") != 0), "order of latitudes");
+  if (!is_gaussian) {
+    const std::optional<double> step = message.find("jDirectionIncrementInDegrees");
+    demand(!step || *step <= 0 || count == 1 || std::abs(std::abs(last - first) / (count - 1) - *step) < 2e-3,
+           "latitudes");
+    return evenly(first, last, count);
+  }
+  const double half = message.number("N");
+  demand(half >= 1 && half <= 8000, "Gaussian number");
+  std::vector<double> all(2 * static_cast<std::size_t>(half));
+  demand(codes_get_gaussian_latitudes(static_cast<long>(half), all.data()) == 0, "latitudes");
+  const double slack = 20 / half;
+  std::erase_if(all, [&](double at) {
+    return at < std::min(first, last) - slack || at > std::max(first, last) + slack;
+  });
+  if (first < last) std::ranges::reverse(all);
+  demand(std::ssize(all) == count, "latitudes");
+  return all;
+}
+
+// In GRIB 1, ecCodes names the grid only once it has seen the data.
+std::string kind_of_grid(const Message& message) {
+  if (message.number("edition") == 2) return message.text("gridType");
+  const double type = message.find("dataRepresentationType").value_or(255);
+  if (type != 0 && type != 4) return fmt::format("of type {}", type);
+  return fmt::format("{}_{}", message.find("Ni") ? "regular" : "reduced", type == 0 ? "ll" : "gg");
+}
+
+}  // namespace
+
+Bytes label_fields(ByteView headers) {
+  // ecCodes takes half a millisecond for each, and a job's files repeat the same ones.
+  static std::map<std::pair<std::uint64_t, std::uint64_t>, Label> known;
+  if (known.size() > labels_kept_max) known.clear();
+  std::vector<Label> labels;
+  const std::vector<Bytes> all = wire::decode<std::vector<Bytes>>(headers).value();
+  for (const Bytes& header : all) {
+    const XXH128_hash_t hash = XXH3_128bits(header.data(), header.size());
+    const auto [found, is_new] = known.try_emplace({hash.low64, hash.high64});
+    if (is_new) found->second = label_of(header);
+    labels.push_back(found->second);
+  }
+  return wire::encode(labels);
+}
+
+Bytes read_grid(ByteView question) {
+  const Bytes header = wire::decode<Bytes>(question).value();
+  const Message message = open_header(header);
+  const std::string kind = kind_of_grid(message);
+  Grid grid;
+  if ((kind != "regular_ll" && kind != "regular_gg") ||
+      message.find("alternativeRowScanning").value_or(0) != 0) {
+    grid.refusal = fmt::format(
+        "its grid ({}) is a map projection, or is not in even rows, which is not supported yet; regrid it to "
+        "longitude and latitude, as `cdo remapbil` does",
+        kind);
+    return wire::encode(grid);
+  }
+  const double columns = message.number("Ni"), rows = message.number("Nj");
+  demand(columns >= 1 && columns <= points_max && rows >= 1 && rows <= points_max, "size");
+  grid.longitudes = longitudes_of(message, static_cast<long>(columns));
+  grid.latitudes = latitudes_of(message, static_cast<long>(rows), kind == "regular_gg");
+  grid.by_columns = message.number("jPointsAreConsecutive") != 0;
+  grid.coefficients = message.numbers("pv");
+  return wire::encode(grid);
+}
+
+Bytes decode_field(ByteView bytes) {
+  constexpr double missing = 0x1p126;  // the library's own choice, 9999, can be a real value
+  Message message(codes_handle_new_from_message(nullptr, bytes.data(), bytes.size()));
+  message.set("missingValue", missing);
+  const std::vector<double> values = message.numbers("values");
+  Bytes floats(values.size() * sizeof(float));
+  for (std::size_t i = 0; i < values.size(); ++i) {
+    const float value = std::abs(values[i]) < missing ? static_cast<float>(values[i]) : NAN;
+    std::memcpy(&floats[i * sizeof value], &value, sizeof value);
+  }
+  return floats;
+}
+
+}  // namespace tidewright::dataset::grib

@@ -1,0 +1,40 @@
+// What a helper process is asked about GRIB, and what it answers by ecCodes.
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/bytes.hpp"
+
+namespace tidewright::dataset::grib {
+
+// What a field is.
+struct Label {
+  std::string name, long_name, standard_name, units;
+  std::string level_kind;  // ecCodes's typeOfLevel, but all pressure levels are "isobaricInhPa"
+  double level = 0;
+  double step = 0;  // seconds from the reference time to the valid time
+  std::optional<double> member;
+  std::uint64_t coefficients_hash = 0;
+
+  void serialize(auto& archive) {
+    archive(name, long_name, standard_name, units, level_kind, level, step, member, coefficients_hash);
+  }
+};
+
+struct Grid {
+  std::vector<double> longitudes, latitudes;  // in the order stored
+  bool by_columns = false;                    // latitude varies fastest
+  std::vector<double> coefficients;           // of hybrid levels: GRIB's "pv"
+  std::string refusal;
+
+  bool operator==(const Grid&) const = default;
+  void serialize(auto& archive) { archive(longitudes, latitudes, by_columns, coefficients, refusal); }
+};
+
+// Each is a helper::Task.
+Bytes label_fields(ByteView headers);  // from a vector of Field::header, a vector of Label
+Bytes read_grid(ByteView header);      // from one Field::header, its Grid
+Bytes decode_field(ByteView message);  // its values, as bare floats with NaN where they are missing
+
+}  // namespace tidewright::dataset::grib

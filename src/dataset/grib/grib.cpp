@@ -1,0 +1,270 @@
+#include "dataset/grib/grib.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <cmath>
+#include <semaphore>
+#include <set>
+#include <thread>
+
+#include "dataset/grib/eccodes_tasks.hpp"
+#include "dataset/grib/scan.hpp"
+#include "dataset/helper.hpp"
+#include "dataset/pieces/pieces.hpp"
+#include "field/calendar.hpp"
+
+namespace tidewright::dataset::grib {
+namespace {
+
+constexpr std::size_t headers_at_once = 256;
+
+// A helper with ecCodes's tables takes some 30 MiB and never waits, so more of them than cores is a waste.
+class Turn {
+ public:
+  Turn() { turns().acquire(); }
+  Turn(const Turn&) = delete;
+  ~Turn() { turns().release(); }
+
+ private:
+  static std::counting_semaphore<>& turns() {
+    static std::counting_semaphore<> free(std::clamp(std::thread::hardware_concurrency(), 2u, 16u));
+    return free;
+  }
+};
+
+struct Entry {
+  double member, time, level;
+  std::vector<Range> ranges;
+};
+
+// The fields of one parameter on one kind of level.
+struct Group {
+  Label label;  // of the first
+  std::vector<Entry> entries;
+  std::set<std::pair<std::uint64_t, std::uint64_t>> grids;
+};
+
+// A grid with its coefficients, by their hashes.
+using Grids = std::map<std::pair<std::uint64_t, std::uint64_t>, Grid>;
+
+std::map<std::string, Attribute> texts(std::initializer_list<std::pair<const char*, std::string>> all) {
+  std::map<std::string, Attribute> attributes;
+  for (const auto& [name, text] : all)
+    if (!text.empty() && text != "unknown") attributes[name] = Attribute::of(text);
+  return attributes;
+}
+
+// Nothing for a surface, such as the ground.
+std::optional<std::map<std::string, Attribute>> level_attributes(const std::string& kind, bool many) {
+  const auto level = [](const char* meaning, const char* units, const char* positive) {
+    return texts({{"axis", "Z"}, {"standard_name", meaning}, {"units", units}, {"positive", positive}});
+  };
+  if (kind == "isobaricInhPa") return level("air_pressure", "hPa", "down");
+  if (kind == "heightAboveGround") return level("height", "m", "up");
+  if (kind == "heightAboveSea") return level("altitude", "m", "up");
+  if (kind == "depthBelowSea") return level("depth", "m", "down");
+  if (kind == "theta") return level("air_potential_temperature", "K", "up");
+  if (kind == "hybrid") return level("atmosphere_hybrid_sigma_pressure_coordinate", "1", "down");
+  return many ? std::optional(level("", "1", "")) : std::nullopt;
+}
+
+class Messages final : public Container {
+ public:
+  explicit Messages(platform::Object object) : object_(std::move(object)) {}
+
+  Result<> make_index(platform::Objects& objects, const Purpose& purpose) {
+    std::map<std::string, std::map<std::string, Group>> groups;  // by name, then by kind of level
+    Grids grids;
+    std::vector<Field> batch;
+    const auto take = [&](Field field) {
+      batch.push_back(std::move(field));
+      return batch.size() < headers_at_once ? Result<>()
+                                            : sort_in(std::exchange(batch, {}), purpose, groups, grids);
+    };
+    TW_TRY(scan(objects, object_, take));
+    TW_TRY(sort_in(std::move(batch), purpose, groups, grids));
+    for (const auto& [name, kinds] : groups) add_parameter(name, kinds, grids, purpose);
+    return {};
+  }
+
+  Result<> read(Means means, const Array& array, std::span<const Selection> selections) const override {
+    const Data& data = data_[index_of(array)];
+    const Shape places = places_of(array);
+    const auto locate = [&](const Shape& place) {
+      return Piece{.object = object_, .decoded = [&, number = number_of(place, places)]() -> Result<Bytes> {
+                     if (data.fields.empty()) return data.values;
+                     const Result<Bytes> message = read_message(means.objects, object_, data.fields[number]);
+                     TW_TRY(message);
+                     const Turn turn;
+                     return helper::run(decode_field, *message, object_.path);
+                   }};
+    };
+    return read_pieces(means, array, std::endian::native, locate, selections);
+  }
+
+  std::size_t memory_bytes() const override {
+    std::size_t bytes = Container::memory_bytes();
+    for (const Data& data : data_) bytes += data.values.size() + 64 * data.fields.size();
+    return bytes;
+  }
+
+ private:
+  struct Data {
+    Bytes values;                            // of a coordinate
+    std::vector<std::vector<Range>> fields;  // of a parameter, in the array's order
+  };
+
+  Result<> sort_in(std::vector<Field> fields, const Purpose& purpose, auto& groups, Grids& grids) const {
+    if (fields.empty()) return {};
+    std::vector<Bytes> headers;
+    for (Field& field : fields) headers.push_back(std::move(field.header));
+    const Turn turn;
+    const auto labels = helper::ask<std::vector<Label>>(label_fields, headers, object_.path);
+    TW_TRY(labels);
+    if (labels->size() != fields.size()) return damaged(object_.path, "its messages cannot be made out");
+    for (std::size_t f = 0; f < fields.size(); ++f) {
+      const Label& label = (*labels)[f];
+      const auto names_it = [&](const std::string& name) {
+        return name.substr(0, name.find('@')) == label.name;
+      };
+      if (!purpose.with_others && std::ranges::none_of(purpose.variables, names_it)) continue;
+      Group& group = groups[label.name].try_emplace(label.level_kind, Group{label}).first->second;
+      group.entries.push_back({label.member.value_or(0), fields[f].reference_time + label.step, label.level,
+                               std::move(fields[f].ranges)});
+      const auto [grid, is_new] = grids.try_emplace({fields[f].grid_hash, label.coefficients_hash});
+      group.grids.insert(grid->first);
+      if (!is_new) continue;
+      Result<Grid> made = helper::ask<Grid>(read_grid, headers[f], object_.path);
+      if (!made && made.error().kind == Error::Kind::unavailable) TW_TRY(made);
+      // It may be the grid of a parameter that nobody wants.
+      grid->second = made ? std::move(*made) : Grid{.refusal = made.error().message};
+    }
+    return {};
+  }
+
+  void add_parameter(const std::string& name, const std::map<std::string, Group>& kinds, const Grids& grids,
+                     const Purpose& purpose) {
+    std::vector<std::string> full_names, meant;
+    for (const auto& [kind, group] : kinds) {
+      full_names.push_back(name + "@" + kind);
+      if (std::ranges::count(purpose.variables, full_names.back()) > 0)
+        add_array(full_names.back(), group, grids);
+      if (kinds.size() == 1 || kind == "isobaricInhPa" || (kind == "hybrid" && spans_levels(group)))
+        meant.push_back(kind);
+    }
+    if (meant.size() == 1) return add_array(name, kinds.at(meant[0]), grids);
+    add({.name = name,
+         .refusal =
+             fmt::format("it is on several kinds of level; name one of: {}", fmt::join(full_names, ", "))});
+  }
+
+  static bool spans_levels(const Group& group) {
+    return std::ranges::any_of(group.entries,
+                               [&](const Entry& entry) { return entry.level != group.label.level; });
+  }
+
+  void add(Array array, Data data = {}) {
+    arrays_.push_back(std::move(array));
+    data_.push_back(std::move(data));
+  }
+
+  // Each array has coordinates of its own, since parameters differ in their levels and times.
+  void add_dimension(Array& array, const std::string& what, const std::vector<double>& points,
+                     std::map<std::string, Attribute> attributes, bool in_each_field) {
+    const Dimension dimension{fmt::format("{} of {}", what, array.name), points.size()};
+    array.dimensions.push_back(dimension);
+    array.piece.push_back(in_each_field ? points.size() : 1);
+    const ByteView values = std::as_bytes(std::span(points));
+    add({dimension.name, Type::f64, {dimension}, std::move(attributes), {points.size()}, Access::whole},
+        {Bytes(values.begin(), values.end())});
+  }
+
+  void add_array(const std::string& name, Group group, const Grids& grids) {
+    const Label& label = group.label;
+    const Grid& grid = grids.at(*group.grids.begin());
+    const auto refuse = [&](std::string why) { add({.name = name, .refusal = std::move(why)}); };
+    if (!grid.refusal.empty()) return refuse(grid.refusal);
+    const auto differs = [&](const auto& key) {
+      Grid other = grids.at(key);
+      if (label.level_kind != "hybrid") other.coefficients = grid.coefficients;
+      return other != grid;
+    };
+    if (std::ranges::any_of(group.grids, differs))
+      return refuse("its messages are on different grids or levels; keep one, as `grib_copy -w` can");
+    if (std::ranges::any_of(group.entries,
+                            [](auto& e) { return !std::isfinite(e.member + e.time + e.level); }))
+      return refuse("its forecast steps are in months or years, or of an unusual kind; give them in hours");
+
+    // Pressures descend, as in other tools.
+    const double sense = label.level_kind == "isobaricInhPa" ? -1 : 1;
+    std::ranges::sort(group.entries, {},
+                      [&](auto& e) { return std::tuple(e.member, e.time, sense * e.level); });
+    const auto distinct = [&](double Entry::*part, double sign) {
+      std::set<double> all;
+      for (const Entry& entry : group.entries) all.insert(entry.*part);
+      return sign > 0 ? std::vector(all.begin(), all.end()) : std::vector(all.rbegin(), all.rend());
+    };
+    const std::vector<double> members = distinct(&Entry::member, 1), times = distinct(&Entry::time, 1),
+                              levels = distinct(&Entry::level, sense);
+    if (std::string why = find_flaw(group.entries, members, times, levels); !why.empty()) return refuse(why);
+
+    Array array{.name = name, .type = Type::f32, .access = Access::whole};
+    array.attributes = texts({{"units", label.units},
+                              {"standard_name", label.standard_name},
+                              {"long_name", label.long_name},
+                              {"GRIB_typeOfLevel", label.level_kind}});
+    if (label.member || members.size() > 1)
+      add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
+    add_dimension(array, "time", times,
+                  texts({{"standard_name", "time"},
+                         {"units", "seconds since 1970-01-01"},
+                         {"calendar", "proleptic_gregorian"}}),
+                  false);
+    if (auto attributes = level_attributes(label.level_kind, levels.size() > 1)) {
+      if (label.level_kind == "hybrid") (*attributes)["GRIB_pv"] = {{}, grid.coefficients, Type::f64};
+      add_dimension(array, label.level_kind, levels, std::move(*attributes), false);
+    }
+    for (const bool is_x : {grid.by_columns, !grid.by_columns})
+      add_dimension(array, is_x ? "longitude" : "latitude", is_x ? grid.longitudes : grid.latitudes,
+                    texts({{"axis", is_x ? "X" : "Y"}, {"units", is_x ? "degrees_east" : "degrees_north"}}),
+                    true);
+    Data data;
+    for (Entry& entry : group.entries) data.fields.push_back(std::move(entry.ranges));
+    add(std::move(array), std::move(data));
+  }
+
+  // The sorted entries must be each member at each time and level, once.
+  static std::string find_flaw(const std::vector<Entry>& entries, const std::vector<double>& members,
+                               const std::vector<double>& times, const std::vector<double>& levels) {
+    const auto key = [](const Entry& entry) { return std::tuple(entry.member, entry.time, entry.level); };
+    const auto describe = [](const Entry& entry) {
+      return fmt::format("level {} of member {} at {}", entry.level, entry.member,
+                         to_string(date_at(entry.time, field::Calendar::proleptic_gregorian)));
+    };
+    if (const auto twin = std::ranges::adjacent_find(entries, {}, key); twin != entries.end())
+      return fmt::format("it has {} twice; keep one forecast, as `grib_copy -w` can", describe(*twin));
+    const Shape places{members.size(), times.size(), levels.size()};
+    for (std::uint64_t number = 0; number < values_in(places); ++number) {
+      const Shape at = place_of(number, places);
+      const Entry wanted{members[at[0]], times[at[1]], levels[at[2]]};
+      if (number == entries.size() || key(entries[number]) != key(wanted))
+        return fmt::format("it lacks {}; if the file is truncated, fetch it again", describe(wanted));
+    }
+    return {};
+  }
+
+  platform::Object object_;
+  std::vector<Data> data_;
+};
+
+}  // namespace
+
+OpenContainer open(platform::Objects& objects, const platform::Object& object, const Purpose& purpose) {
+  const auto messages = std::make_shared<Messages>(object);
+  TW_TRY(messages->make_index(objects, purpose));
+  return messages;
+}
+
+}  // namespace tidewright::dataset::grib

@@ -1,0 +1,202 @@
+#include "dataset/grib/scan.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <algorithm>
+
+#include "dataset/container.hpp"
+#include "field/calendar.hpp"
+
+namespace tidewright::dataset::grib {
+namespace {
+
+constexpr std::uint64_t message_bytes_max = 1 * GiB, section_bytes_max = 1 * MiB;
+constexpr std::uint64_t heading_bytes_max = 128;  // of a bulletin. Zeros between messages do not count
+constexpr std::uint64_t end_bytes = 4;
+
+std::uint64_t number_in(ByteView bytes, std::size_t offset, std::size_t size) {
+  std::uint64_t value = 0;
+  for (const std::byte byte : bytes.subspan(offset, size)) value = value << 8 | std::to_integer<int>(byte);
+  return value;
+}
+
+void put_number(std::span<std::byte> bytes, std::size_t offset, std::size_t size, std::uint64_t value) {
+  for (std::size_t i = size; i-- > 0; value >>= 8) bytes[offset + i] = static_cast<std::byte>(value);
+}
+
+bool spells(ByteView bytes, std::string_view word) {
+  return bytes.size() >= word.size() &&
+         std::ranges::equal(bytes.first(word.size()), std::as_bytes(std::span(word)));
+}
+
+class Scanner {
+ public:
+  Scanner(platform::Objects& objects, const platform::Object& object,
+          const std::function<Result<>(Field)>& take)
+      : objects_(objects), object_(object), take_(take) {}
+
+  Result<> run() {
+    try {
+      while (find_message()) {
+        const Bytes head = bytes_at(start_, 16);
+        demand(head[7] == std::byte{1} || head[7] == std::byte{2}, "is of no edition that we know");
+        start_ = head[7] == std::byte{1} ? scan_edition_1(head) : scan_edition_2(head);
+      }
+      return {};
+    } catch (const Error& error) {
+      return tl::unexpected(error);
+    }
+  }
+
+ private:
+  static void pass_on(const Result<>& result) {
+    if (!result) throw result.error();
+  }
+  void demand(bool holds, const char* otherwise) const {
+    if (!holds) pass_on(damaged(object_.path, fmt::format("the message at byte {} {}", start_, otherwise)));
+  }
+
+  Bytes bytes_at(std::uint64_t offset, std::uint64_t size) const {
+    demand(size <= section_bytes_max, "has an absurd section");
+    demand(offset + size <= object_.bytes, "is truncated");
+    Bytes bytes(size);
+    if (size > 0) pass_on(objects_.read(object_, offset, bytes));
+    return bytes;
+  }
+
+  bool find_message() {
+    for (std::uint64_t skipped = 0; start_ < object_.bytes;) {
+      const Bytes window = bytes_at(start_, std::min<std::uint64_t>(object_.bytes - start_, 64));
+      const std::size_t starts = window.size() < 64 ? window.size() : 60;
+      for (std::size_t i = 0; i < starts; ++i, ++start_) {
+        if (spells(ByteView(window).subspan(i), "GRIB")) return true;
+        skipped += window[i] != std::byte{0};
+        demand(skipped <= heading_bytes_max, "has lost its start");
+      }
+    }
+    return false;
+  }
+
+  std::uint64_t checked_end(std::uint64_t length) const {
+    demand(length > 16 && length <= message_bytes_max, "has an absurd length");
+    return start_ + length;
+  }
+  void check_end_mark(std::uint64_t end) const {
+    demand(spells(bytes_at(end - end_bytes, end_bytes), "7777"), "does not end where it says");
+  }
+
+  double time_of(std::uint64_t year, ByteView from_month, std::uint64_t second) const {
+    const auto part = [&](int i) { return std::to_integer<int>(from_month[i]); };
+    const field::Date date{static_cast<int>(year), part(0), part(1),
+                           part(2) * 3600.0 + part(3) * 60 + second};
+    const std::optional<double> time = seconds_since_1970(date, field::Calendar::proleptic_gregorian);
+    demand(time && part(2) <= 24 && part(3) < 60, "has an impossible date");
+    return *time;
+  }
+
+  std::uint64_t scan_edition_1(const Bytes& head) {
+    constexpr std::size_t product = 8, year = product + 12, century = product + 24;
+    const auto length_at = [&](std::uint64_t offset) {
+      return number_in(bytes_at(start_ + offset, 3), 0, 3);
+    };
+    const std::uint64_t grid = product + number_in(head, product, 3), flags = number_in(head, product + 7, 1);
+    demand(grid >= product + 28, "has too short a section");
+    const std::uint64_t bitmap = grid + ((flags & 0x80) != 0 ? length_at(grid) : 0);
+    std::uint64_t length = number_in(head, 4, 3);
+    // ECMWF gives a length of over 8 MiB in units of 120 bytes, less what its data section then says.
+    if (constexpr std::uint64_t large = 0x800000; length >= large)
+      if (const std::uint64_t less = length_at(bitmap + ((flags & 0x40) != 0 ? length_at(bitmap) : 0));
+          less < 120)
+        length = (length - large) * 120 - less + end_bytes;
+    const std::uint64_t end = checked_end(length);
+    demand(bitmap < length, "has too long a section");
+
+    Field field{{{start_, length}}, bytes_at(start_, bitmap)};
+    check_end_mark(end);
+    Bytes& header = field.header;
+    field.grid_hash = XXH3_64bits(header.data() + grid, bitmap - grid);
+    field.reference_time =
+        time_of((number_in(header, century, 1) * 100 + number_in(header, year, 1) - 100) & 0xffff,
+                ByteView(header).subspan(year + 1), 0);
+    put_number(header, 4, 3, header.size());
+    put_number(header, year, 5, 0x64'01'01'00'00);  // the start of 2000
+    put_number(header, century, 1, 20);
+    pass_on(take_(std::move(field)));
+    return end;
+  }
+
+  std::uint64_t scan_edition_2(const Bytes& head) {
+    const std::uint64_t end = checked_end(number_in(head, 8, 8));
+    std::array<Range, 8> sections{{{start_, 16}}};
+    Range last_bitmap;
+    std::uint64_t previous = 0;
+    for (std::uint64_t at = start_ + 16; at != end - end_bytes;) {
+      const Bytes section = bytes_at(at, 6);
+      const std::uint64_t length = number_in(section, 0, 4), number = number_in(section, 4, 1);
+      const bool in_order = number == previous + 1 || (previous == 1 && number == 3) ||
+                            (previous == 7 && number >= 2 && number <= 4);
+      demand(in_order && number <= 7 && length >= (number == 1 ? 21 : 5) && at + length <= end - end_bytes,
+             "has a section that makes no sense");
+      sections[previous = number] = {at, length};
+      constexpr std::byte here{0}, as_before{254};
+      if (number == 6 && section[5] == here) last_bitmap = sections[6];
+      if (number == 6 && section[5] == as_before) sections[6] = last_bitmap;
+      at += length;
+      if (number == 7) take_field(sections);
+    }
+    demand(previous == 7, "has no data");
+    check_end_mark(end);
+    return end;
+  }
+
+  void take_field(const std::array<Range, 8>& sections) {
+    constexpr std::size_t year = 16 + 12;
+    demand(sections[6].bytes > 0, "lacks its bitmap");
+    Field field;
+    for (std::size_t s = 0; s < sections.size(); ++s) {
+      const auto [offset, bytes] = sections[s];
+      if (bytes == 0) continue;
+      if (field.ranges.empty() || field.ranges.back().offset + field.ranges.back().bytes != offset)
+        field.ranges.push_back({offset, 0});
+      field.ranges.back().bytes += bytes;
+      if (s > 4) continue;
+      const Bytes section = bytes_at(offset, bytes);
+      if (s == 3) field.grid_hash = XXH3_64bits(section.data(), section.size());
+      append(field.header, section);
+    }
+    field.ranges.back().bytes += end_bytes;  // which read_message() overwrites
+    Bytes& header = field.header;
+    field.reference_time = time_of(number_in(header, year, 2), ByteView(header).subspan(year + 2),
+                                   number_in(header, year + 6, 1));
+    put_number(header, 8, 8, header.size());
+    put_number(header, year, 7, 0x07d0'01'01'00'00'00);  // the start of 2000
+    pass_on(take_(std::move(field)));
+  }
+
+  platform::Objects& objects_;
+  const platform::Object& object_;
+  const std::function<Result<>(Field)>& take_;
+  std::uint64_t start_ = 0;  // of the message
+};
+
+}  // namespace
+
+Result<> scan(platform::Objects& objects, const platform::Object& object,
+              const std::function<Result<>(Field)>& take) {
+  return Scanner(objects, object, take).run();
+}
+
+Result<Bytes> read_message(platform::Objects& objects, const platform::Object& object,
+                           const std::vector<Range>& ranges) {
+  Bytes message;
+  for (const auto [offset, bytes] : ranges) {
+    message.resize(message.size() + bytes);
+    TW_TRY(objects.read(object, offset, std::span(message).last(bytes)));
+  }
+  if (message[7] == std::byte{2}) put_number(message, 8, 8, message.size());
+  std::ranges::fill(std::span(message).last(end_bytes), std::byte{'7'});
+  return message;
+}
+
+}  // namespace tidewright::dataset::grib

@@ -1,0 +1,30 @@
+// Finds the fields of a GRIB file by the lengths of its sections, without reading their data.
+// What the sections mean is left to ecCodes.
+#pragma once
+
+#include <functional>
+
+#include "platform/objects.hpp"
+
+namespace tidewright::dataset::grib {
+
+struct Range {
+  std::uint64_t offset = 0, bytes = 0;
+};
+
+// A message of GRIB 2 may hold several fields, which share its earlier sections.
+struct Field {
+  std::vector<Range> ranges;  // that make a message of this field alone
+  // The sections before the data, dated 2000-01-01, so that those of different days are the same.
+  Bytes header;
+  std::uint64_t grid_hash = 0;
+  double reference_time = 0;  // in seconds since 1970
+};
+
+Result<> scan(platform::Objects& objects, const platform::Object& object,
+              const std::function<Result<>(Field)>& take);
+
+Result<Bytes> read_message(platform::Objects& objects, const platform::Object& object,
+                           const std::vector<Range>& ranges);
+
+}  // namespace tidewright::dataset::grib

@@ -1,0 +1,97 @@
+#include "dataset/layout.hpp"
+
+#include <algorithm>
+
+#include "base/arithmetic.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+// Below these sizes, a request costs more than its bytes. A slab of a file is a few requests.
+constexpr std::uint64_t file_request_bytes = 64 * KiB, file_slab_bytes = 256 * KiB;
+constexpr std::uint64_t remote_request_bytes = 2 * MiB;
+// A blosc block on the border between two parts is read for both, so a part should hold many.
+constexpr std::uint64_t blocks_part_bytes = 8 * MiB;
+// A larger piece is cut into slabs of half this size, so that a cache can hold some of it.
+constexpr std::uint64_t slab_bytes_max = 8 * MiB;
+// A variable without levels is the same at all of them.
+constexpr std::int32_t every_level = 1 << 30;
+
+// The size of equal parts of `whole`, if none may be larger than `most`.
+std::uint64_t even_share(std::uint64_t whole, std::uint64_t most) {
+  return divide_up(whole, divide_up(whole, most));
+}
+
+// Parts must not straddle pieces, so their size divides the piece's, unless that spans the dimension.
+std::uint64_t part_of(std::uint64_t piece, std::uint64_t length, std::uint64_t most) {
+  if (piece >= length || piece <= most) return even_share(piece, most);
+  std::uint64_t size = most;
+  while (piece % size != 0) --size;
+  if (size > most / 8) return size;
+  for (size = most; piece % size != 0;) ++size;
+  return size;
+}
+
+// Cuts the slowest dimensions first, which leaves one range of the piece.
+Shape cut(Shape shape, const Shape& lengths, std::uint64_t values_max) {
+  for (std::size_t d = 0; d < shape.size(); ++d) {
+    const std::uint64_t inner = values_in({shape.begin() + d + 1, shape.end()});
+    const bool is_last_cut = inner <= values_max;
+    shape[d] = is_last_cut ? part_of(shape[d], lengths[d], values_max / inner) : 1;
+    if (is_last_cut) break;
+  }
+  return shape;
+}
+
+}  // namespace
+
+field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimension, bool is_remote) {
+  Shape lengths = array.shape(), piece = array.piece;
+  for (std::size_t d = 0; d < piece.size(); ++d) {
+    lengths[d] = std::max<std::uint64_t>(lengths[d], 1);
+    piece[d] = std::min(piece[d], lengths[d]);
+  }
+  const auto is_space = [&](std::size_t d) { return std::count(&dimension[0], &dimension[3], int(d)) > 0; };
+  const std::uint64_t value_bytes = size_of(array.type);
+
+  // What is read and decoded together.
+  Shape unit = piece;
+  if (array.access == Access::ranges) {
+    for (std::size_t d = 0; d < unit.size() && !is_space(d); ++d) unit[d] = 1;
+    unit = cut(unit, lengths, (is_remote ? remote_request_bytes : file_request_bytes) / value_bytes);
+  } else if (array.access == Access::blocks && values_in(piece) * value_bytes > 2 * blocks_part_bytes) {
+    unit = cut(unit, lengths, blocks_part_bytes / value_bytes);
+  }
+  // Small ones are joined to their neighbours in the file. A band of rows is joined to those of other levels.
+  const std::uint64_t values_wanted = (is_remote ? remote_request_bytes : file_slab_bytes) / value_bytes;
+  const std::size_t slowest =
+      std::ranges::min(std::span(dimension).first(3), {}, [](std::uint8_t d) { return d; });
+  for (std::size_t d = unit.size(); d-- > 0;) {
+    if (!is_space(d) || (unit[d] < piece[d] && d != slowest)) continue;
+    const std::uint64_t room = std::max<std::uint64_t>(values_wanted / values_in(unit), 1);
+    unit[d] = std::min(unit[d] * even_share(divide_up(lengths[d], unit[d]), room), lengths[d]);
+  }
+
+  Shape slab = unit;
+  for (std::size_t d = 0; d < slab.size(); ++d)
+    if (!is_space(d)) slab[d] = 1;
+  if (values_in(slab) > slab_bytes_max / sizeof(float))
+    slab = cut(slab, lengths, slab_bytes_max / 2 / sizeof(float));
+
+  field::Layout layout{dimension};
+  for (int a = 0; a < 3; ++a) {
+    const int d = dimension[a];
+    const bool spans = d >= 0 && lengths[d] > 1;
+    layout.slab[a] = spans ? static_cast<std::int32_t>(slab[d]) : every_level;
+    layout.piece_slabs[a] = spans ? static_cast<std::int32_t>(divide_up(unit[d], slab[d])) : 1;
+    if (!spans) layout.dimension[a] = -1;
+  }
+  if (dimension[3] >= 0) layout.slab_snapshots = static_cast<std::uint32_t>(unit[dimension[3]]);
+  if (dimension[4] >= 0) layout.slab_members = static_cast<std::uint32_t>(unit[dimension[4]]);
+  // The stored bytes, and the decoded ones.
+  const std::uint64_t decoded = array.access == Access::whole ? values_in(array.piece) : 0;
+  layout.scratch_bytes = 2 * std::max(values_in(unit), decoded) * value_bytes;
+  return layout;
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,45 @@
+#include "dataset/pages.hpp"
+
+#include <sys/mman.h>
+
+#include "base/bytes.hpp"
+
+namespace tidewright::dataset {
+
+void Pages::Unmap::operator()(float* values) const { ::munmap(values, bytes); }
+
+// If none has the right size, it frees as much as the new mapping will take.
+Pages::Mapping Pages::take_spare(std::size_t bytes) {
+  const std::lock_guard lock(spares_->mutex);
+  auto& spares = spares_->by_bytes;
+  if (auto spare = spares.extract(bytes)) return std::move(spare.mapped());
+  for (std::size_t freed = 0; freed < bytes && !spares.empty(); spares.erase(spares.begin()))
+    freed += spares.begin()->first;
+  return {nullptr, Unmap{bytes}};
+}
+
+void Pages::free_spares() {
+  const std::lock_guard lock(spares_->mutex);
+  spares_->by_bytes.clear();
+}
+
+std::shared_ptr<float> Pages::allocate(std::size_t floats) {
+  const std::size_t bytes = floats * sizeof(float);
+  if (bytes < 128 * KiB) return {new float[floats], std::default_delete<float[]>()};
+  Mapping mapping = take_spare(bytes);
+  if (!mapping) {
+    void* pages =
+        ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+    if (pages == MAP_FAILED) throw std::bad_alloc();
+    mapping.reset(static_cast<float*>(pages));
+  }
+  return {mapping.release(), [bytes, kept = std::weak_ptr(spares_)](float* values) {
+            Mapping returned(values, Unmap{bytes});
+            if (const auto spares = kept.lock()) {
+              const std::lock_guard lock(spares->mutex);
+              spares->by_bytes.emplace(bytes, std::move(returned));
+            }
+          }};
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,35 @@
+// Memory for slabs and for decoding. Large blocks get pages of their own: on the heap, small blocks settle
+// in the holes that evicted slabs leave, and the heap grows beyond what is cached. The pages are used
+// again, since the kernel takes longer to clear new ones than to copy a slab into them.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+namespace tidewright::dataset {
+
+// Safe on any thread. What is in use and what is kept are together no more than was once in use.
+class Pages {
+ public:
+  // The pointer may outlive this.
+  std::shared_ptr<float> allocate(std::size_t floats);
+  void free_spares();
+
+ private:
+  struct Unmap {
+    std::size_t bytes;
+    void operator()(float* values) const;
+  };
+  using Mapping = std::unique_ptr<float, Unmap>;
+  struct Spares {
+    std::mutex mutex;
+    std::multimap<std::size_t, Mapping> by_bytes;
+  };
+
+  Mapping take_spare(std::size_t bytes);
+
+  std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
+};
+
+}  // namespace tidewright::dataset

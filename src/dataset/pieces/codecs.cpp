@@ -1,0 +1,140 @@
+#include "dataset/pieces/codecs.hpp"
+
+#include <blosc.h>
+#include <libdeflate.h>
+#include <lz4.h>
+#include <zstd.h>
+
+#include <algorithm>
+#include <boost/crc.hpp>
+
+#include "base/arithmetic.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+constexpr std::size_t checksum_bytes = 4;
+
+// As HDF5 has it: over big-endian words, in ones' complement.
+std::uint32_t fletcher32(ByteView bytes) {
+  const auto fold = [](std::uint64_t sum) { return sum == 0 ? 0 : (sum - 1) % 65535 + 1; };
+  std::uint64_t low = 0, high = 0;
+  for (std::size_t i = 0; i < bytes.size(); i += 2) {
+    low += std::to_integer<unsigned>(bytes[i]) << 8 |
+           (i + 1 < bytes.size() ? std::to_integer<unsigned>(bytes[i + 1]) : 0);
+    high += low;
+    if (i % MiB == 0) low = fold(low), high = fold(high);
+  }
+  return static_cast<std::uint32_t>(fold(high) << 16 | fold(low));
+}
+
+std::uint32_t crc32c(ByteView bytes) {
+  return boost::crc<32, 0x1EDC6F41, 0xFFFFFFFF, 0xFFFFFFFF, true, true>(bytes.data(), bytes.size());
+}
+
+// Returns the size of the result.
+std::optional<std::size_t> decompress(Codec codec, ByteView from, std::span<std::byte> to) {
+  std::size_t size = 0;
+  if (codec == Codec::zlib || codec == Codec::gzip) {
+    const std::unique_ptr<libdeflate_decompressor, decltype(&libdeflate_free_decompressor)> inflater(
+        libdeflate_alloc_decompressor(), libdeflate_free_decompressor);
+    const auto inflate = codec == Codec::zlib ? libdeflate_zlib_decompress : libdeflate_gzip_decompress;
+    if (inflate(inflater.get(), from.data(), from.size(), to.data(), to.size(), &size) != LIBDEFLATE_SUCCESS)
+      return std::nullopt;
+    return size;
+  }
+  if (codec == Codec::zstd) {
+    size = ZSTD_decompress(to.data(), to.size(), from.data(), from.size());
+    return ZSTD_isError(size) ? std::nullopt : std::optional(size);
+  }
+  int made = -1;
+  if (codec == Codec::blosc && blosc_cbuffer_validate(from.data(), from.size(), &size) == 0)
+    made = blosc_decompress_ctx(from.data(), to.data(), to.size(), 1);
+  if (codec == Codec::lz4 && from.size() > 4)  // numcodecs puts the size first
+    made = LZ4_decompress_safe(reinterpret_cast<const char*>(&from[4]), reinterpret_cast<char*>(to.data()),
+                               static_cast<int>(from.size() - 4), static_cast<int>(to.size()));
+  return made < 0 ? std::nullopt : std::optional<std::size_t>(made);
+}
+
+template <class Word>
+[[gnu::always_inline]] inline void unshuffle_as(const std::byte* __restrict from, std::size_t plane_bytes,
+                                                std::size_t count, std::byte* __restrict to) {
+  for (std::size_t i = 0; i < count; ++i)
+#pragma GCC unroll 8
+    for (std::size_t b = 0; b < sizeof(Word); ++b) to[i * sizeof(Word) + b] = from[b * plane_bytes + i];
+}
+
+template <class Word>
+[[gnu::always_inline]] inline void swap_as(std::byte* values, std::size_t count, Word swapped(Word)) {
+  for (std::size_t i = 0; i < count; ++i) {
+    const Word word = swapped(load<Word>(values + i * sizeof(Word)));
+    std::memcpy(values + i * sizeof(Word), &word, sizeof word);
+  }
+}
+
+}  // namespace
+
+Access access_with(const Codecs& codecs) {
+  return codecs.empty() ? Access::ranges : codecs == Codecs{Codec::blosc} ? Access::blocks : Access::whole;
+}
+
+// Sizes are rounded up to a few classes, since Pages only uses again what has the same size.
+Scratch::Scratch(Pages& pages, std::size_t bytes) : size_(bytes) {
+  const std::size_t step = std::max(std::bit_floor(bytes) / 4, sizeof(float));
+  const std::size_t floats = divide_up(bytes, step) * step / sizeof(float);
+  if (bytes <= 16 * MiB)
+    memory_ = pages.allocate(floats);
+  else
+    memory_.reset(new float[floats], std::default_delete<float[]>());
+}
+
+Result<ByteView> decode(std::span<const Codec> codecs, ByteView bytes, std::size_t decoded_bytes,
+                        std::size_t value_bytes, Pages& pages, Scratch& room) {
+  for (; !codecs.empty(); codecs = codecs.first(codecs.size() - 1)) {
+    const Codec codec = codecs.back();
+    if (codec == Codec::fletcher32 || codec == Codec::crc32c) {
+      if (bytes.size() < checksum_bytes) return failure("is too short");
+      const auto stored = load<std::uint32_t>(bytes.last(checksum_bytes).data());
+      bytes = bytes.first(bytes.size() - checksum_bytes);
+      if (stored != (codec == Codec::crc32c ? crc32c(bytes) : fletcher32(bytes)))
+        return failure("fails its checksum");
+      continue;
+    }
+    // What is left to undo may have added a checksum, or failed to compress.
+    const std::size_t slack = codecs.size() == 1 ? 0 : decoded_bytes / 64 + 1 * KiB;
+    Scratch next(pages, codec == Codec::shuffle ? bytes.size() : decoded_bytes + slack);
+    if (codec == Codec::shuffle) {
+      const std::size_t count = bytes.size() / value_bytes;
+      unshuffle(bytes.data(), count, value_bytes, count, next.bytes().data());
+      std::ranges::copy(bytes.subspan(count * value_bytes), next.bytes().begin() + count * value_bytes);
+      bytes = next.bytes();
+    } else {
+      const std::optional<std::size_t> size = decompress(codec, bytes, next.bytes());
+      if (!size) return failure("will not decompress");
+      bytes = next.bytes().first(*size);
+    }
+    room = std::move(next);
+  }
+  if (bytes.size() != decoded_bytes) return failure("has the wrong size");
+  return bytes;
+}
+
+[[gnu::target_clones("avx2", "default")]] void unshuffle(const std::byte* from, std::size_t plane_bytes,
+                                                         std::size_t value_bytes, std::size_t count,
+                                                         std::byte* to) {
+  switch (value_bytes) {
+    case 2: return unshuffle_as<std::uint16_t>(from, plane_bytes, count, to);
+    case 4: return unshuffle_as<std::uint32_t>(from, plane_bytes, count, to);
+    case 8: return unshuffle_as<std::uint64_t>(from, plane_bytes, count, to);
+    default: std::copy_n(from, count, to);
+  }
+}
+
+[[gnu::target_clones("avx2", "default")]] void swap_bytes(std::byte* values, std::size_t value_bytes,
+                                                          std::size_t count) {
+  if (value_bytes == 2) swap_as<std::uint16_t>(values, count, [](auto w) { return __builtin_bswap16(w); });
+  if (value_bytes == 4) swap_as<std::uint32_t>(values, count, [](auto w) { return __builtin_bswap32(w); });
+  if (value_bytes == 8) swap_as<std::uint64_t>(values, count, [](auto w) { return __builtin_bswap64(w); });
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,240 @@
+#include "dataset/pieces/pieces.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "base/arithmetic.hpp"
+#include "dataset/pieces/runs.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+constexpr std::uint64_t whole_bytes_max = 1 * GiB;   // of a piece that can only be decoded all at once
+constexpr std::uint64_t joined_bytes_max = 4 * MiB;  // of neighbours in one request
+constexpr std::uint64_t gap_bytes_max = 4 * KiB;     // HDF5 puts parts of its index between chunks
+
+// Steps `at` through the box [first, end) along its first `rank` dimensions. False once it is through.
+bool advance(Shape& at, const Shape& first, const Shape& end, std::size_t rank) {
+  for (std::size_t d = rank; d-- > 0; at[d] = first[d])
+    if (++at[d] < end[d]) return true;
+  return false;
+}
+
+Bytes value_of(double number, Type type, std::endian order) {
+  Bytes bytes = with_type(type, [&]<class Raw>(Raw) {
+    using Limits = std::numeric_limits<Raw>;
+    Raw raw = Limits::max();
+    if (number < static_cast<double>(Limits::max()))
+      raw = static_cast<Raw>(std::max<double>(number, Limits::lowest()));
+    if (!std::isfinite(number) && !Limits::is_integer) raw = Limits::quiet_NaN();
+    return Bytes(bytes_of(raw).begin(), bytes_of(raw).end());
+  });
+  if (order != std::endian::native) std::ranges::reverse(bytes);
+  return bytes;
+}
+
+class PieceReader {
+ public:
+  PieceReader(Means means, const Array& array, std::endian order)
+      : means_(means),
+        array_(array),
+        order_(order),
+        value_bytes_(size_of(array.type)),
+        piece_bytes_(values_in(array.piece) * value_bytes_) {}
+
+  Result<> run(const Locate& locate, std::span<const Selection> selections) {
+    for (auto& [place, touching] : places_touched(selections)) {
+      Result<Piece> piece = locate(place);
+      TW_TRY(piece);
+      TW_TRY(take({std::move(*piece), place, std::move(touching)}));
+    }
+    TW_TRY(read_plain());
+    TW_TRY(read_compressed());
+    if (order_ != std::endian::native)
+      for (const Selection& selection : selections)
+        swap_bytes(selection.to, value_bytes_, values_in(selection.count));
+    return {};
+  }
+
+ private:
+  using Touching = std::vector<const Selection*>;
+  struct Wanted {
+    Piece piece;
+    Shape place;
+    Touching selections;
+  };
+
+  std::map<Shape, Touching> places_touched(std::span<const Selection> selections) const {
+    std::map<Shape, Touching> touched;
+    for (const Selection& selection : selections) {
+      Shape first, end;
+      for (std::size_t d = 0; d < array_.piece.size(); ++d) {
+        first.push_back(selection.start[d] / array_.piece[d]);
+        end.push_back((selection.start[d] + selection.count[d] - 1) / array_.piece[d] + 1);
+      }
+      Shape place = first;
+      do touched[place].push_back(&selection);
+      while (advance(place, first, end, place.size()));
+    }
+    return touched;
+  }
+
+  void for_each_run(const Wanted& wanted, const auto& visit) const {
+    const std::size_t rank = array_.piece.size();
+    for (const Selection* selection : wanted.selections) {
+      Shape origin(rank), first(rank), end(rank);
+      for (std::size_t d = 0; d < rank; ++d) {
+        origin[d] = wanted.place[d] * array_.piece[d];
+        first[d] = std::max(origin[d], selection->start[d]);
+        end[d] = std::min(origin[d] + array_.piece[d], selection->start[d] + selection->count[d]);
+      }
+      // A run spans the last dimension, and the one before each that is whole on both sides.
+      std::size_t outer = rank, values = 1;
+      for (bool whole = true; outer > 0 && whole;) {
+        const std::uint64_t size = end[outer - 1] - first[outer - 1];
+        values *= size;
+        --outer;
+        whole = size == array_.piece[outer] && size == selection->count[outer];
+      }
+      Shape at = first;
+      do {
+        std::uint64_t from = 0, to = 0;
+        for (std::size_t d = 0; d < rank; ++d) {
+          from = from * array_.piece[d] + (at[d] - origin[d]);
+          to = to * selection->count[d] + (at[d] - selection->start[d]);
+        }
+        visit(Run{from * value_bytes_, values * value_bytes_, selection->to + to * value_bytes_});
+      } while (advance(at, first, end, outer));
+    }
+  }
+
+  std::vector<Run> runs_of(const Wanted& wanted) const {
+    std::vector<Run> runs;
+    for_each_run(wanted, [&](Run run) { runs.push_back(run); });
+    std::ranges::sort(runs, {}, &Run::first);
+    return runs;
+  }
+
+  tl::unexpected<Error> bad(const Wanted& wanted, const std::string& what) const {
+    return damaged(wanted.piece.object.path, fmt::format("a piece of \"{}\" {}", array_.name, what));
+  }
+
+  // Deals with it now, or leaves it to be read along with its neighbours.
+  Result<> take(Wanted wanted) {
+    const Piece& piece = wanted.piece;
+    if (piece.fill) {
+      const Bytes value = value_of(*piece.fill, array_.type, order_);
+      for_each_run(wanted, [&](Run run) {
+        for (std::size_t at = 0; at < run.bytes; at += value_bytes_) std::ranges::copy(value, run.to + at);
+      });
+      return {};
+    }
+    if (piece.offset > piece.object.bytes || piece.bytes > piece.object.bytes - piece.offset)
+      return bad(wanted, "lies beyond its end, so it may be truncated");
+    if (piece.codecs.empty() && !piece.decoded) {
+      if (piece.bytes != piece_bytes_) return bad(wanted, "has the wrong size");
+      if (piece.object != plain_object_) TW_TRY(read_plain());
+      plain_object_ = piece.object;
+      for_each_run(wanted, [&](Run run) { plain_.push_back({piece.offset + run.first, run.bytes, run.to}); });
+      return {};
+    }
+    const bool too_large = piece.bytes + piece_bytes_ > means_.scratch_bytes_max;
+    if (access_with(piece.codecs) == Access::blocks && (too_large || piece_bytes_ > 8 * MiB))
+      return read_blosc_runs(means_, piece, piece_bytes_, runs_of(wanted));
+    if (too_large && can_stream(piece.codecs))
+      return read_streamed_runs(means_, piece, piece_bytes_, value_bytes_, runs_of(wanted));
+    if (std::max(piece_bytes_, piece.bytes) > whole_bytes_max)
+      return failure(fmt::format("{}: variable \"{}\" has pieces of over 1 GiB; write it in smaller ones",
+                                 piece.object.path, array_.name));
+    if (!piece.decoded) {
+      compressed_.push_back(std::move(wanted));
+      return {};
+    }
+    const Result<Bytes> decoded = piece.decoded();
+    TW_TRY(decoded);
+    return decode_and_copy(wanted, *decoded);
+  }
+
+  Result<> read_plain() {
+    std::ranges::sort(plain_, {}, &Run::first);
+    return read_plain_runs(means_, plain_object_, std::exchange(plain_, {}));
+  }
+
+  Result<> read_compressed() {
+    std::ranges::sort(compressed_, {}, [](auto& w) { return std::tie(w.piece.object.path, w.piece.offset); });
+    for (auto wanted = compressed_.begin(); wanted != compressed_.end();) {
+      const Piece& first = wanted->piece;
+      std::uint64_t end = first.offset + first.bytes;
+      auto last = wanted + 1;
+      for (; last != compressed_.end() && last->piece.object == first.object; ++last) {
+        const Piece& next = last->piece;
+        if (next.offset < end) return bad(*last, "overlaps another");
+        if (next.offset > end + gap_bytes_max || next.offset + next.bytes > first.offset + joined_bytes_max)
+          break;
+        end = next.offset + next.bytes;
+      }
+      const Scratch stored(means_.pages, end - first.offset);
+      if (end > first.offset) TW_TRY(means_.objects.read(first.object, first.offset, stored.bytes()));
+      for (; wanted != last; ++wanted)
+        TW_TRY(decode_and_copy(
+            *wanted, stored.bytes().subspan(wanted->piece.offset - first.offset, wanted->piece.bytes)));
+    }
+    return {};
+  }
+
+  // A last shuffle is undone on the way to the selections, which saves a copy.
+  Result<> decode_and_copy(const Wanted& wanted, ByteView stored) const {
+    const std::span codecs(wanted.piece.codecs);
+    const bool shuffled = !codecs.empty() && codecs.front() == Codec::shuffle;
+    Scratch room;
+    const Result<ByteView> bytes =
+        decode(codecs.subspan(shuffled), stored, piece_bytes_, value_bytes_, means_.pages, room);
+    if (!bytes) return bad(wanted, bytes.error().message);
+    for_each_run(wanted, [&](Run run) {
+      if (shuffled)
+        unshuffle(bytes->data() + run.first / value_bytes_, piece_bytes_ / value_bytes_, value_bytes_,
+                  run.bytes / value_bytes_, run.to);
+      else
+        std::memcpy(run.to, bytes->data() + run.first, run.bytes);
+    });
+    return {};
+  }
+
+  Means means_;
+  const Array& array_;
+  const std::endian order_;
+  const std::size_t value_bytes_;
+  const std::uint64_t piece_bytes_;
+  platform::Object plain_object_;
+  std::vector<Run> plain_;
+  std::vector<Wanted> compressed_;
+};
+
+}  // namespace
+
+Result<> read_pieces(Means means, const Array& array, std::endian order, const Locate& locate,
+                     std::span<const Selection> selections) {
+  return PieceReader(means, array, order).run(locate, selections);
+}
+
+Shape places_of(const Array& array) {
+  Shape places = array.shape();
+  for (std::size_t d = 0; d < places.size(); ++d) places[d] = divide_up(places[d], array.piece[d]);
+  return places;
+}
+
+std::uint64_t number_of(const Shape& place, const Shape& places) {
+  std::uint64_t number = 0;
+  for (std::size_t d = 0; d < place.size(); ++d) number = number * places[d] + place[d];
+  return number;
+}
+
+Shape place_of(std::uint64_t number, const Shape& places) {
+  Shape place(places.size());
+  for (std::size_t d = places.size(); d-- > 0; number /= places[d]) place[d] = number % places[d];
+  return place;
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,74 @@
+#include "dataset/source.hpp"
+
+#include <algorithm>
+
+#include "field/flows.hpp"
+#include "platform/real/objects/objects.hpp"
+
+namespace tidewright::dataset {
+
+using field::BrickKey, field::Flow, field::Part, field::SharedSlab, field::SlabKey;
+
+Source::Source(const field::Bricks& bricks, std::size_t slab_bytes_max)
+    : bricks_(bricks),
+      bytes_max_(slab_bytes_max),
+      objects_(platform::make_objects()),
+      dataset_({std::shared_ptr<void>(), &bricks.field()}) {}
+
+Result<> Source::fill(BrickKey key, float* values) {
+  if (bricks_.field().flow != Flow::files) {
+    generate_brick(bricks_, key, values);
+    return {};
+  }
+  for (const Part& part : parts_of(bricks_, key)) {
+    const Result<SharedSlab> slab = slab_of(part.slab);
+    TW_TRY(slab);
+    (*slab)->cut(part.box, destination_of(bricks_, key.brick, part, values));
+  }
+  interleave_wind(bricks_, key.brick, values);
+  return {};
+}
+
+Result<SharedSlab> Source::slab_of(SlabKey key) {
+  const std::lock_guard lock(mutex_);
+  if (const auto found = by_key_.find(key); found != by_key_.end()) {
+    by_age_.splice(by_age_.end(), by_age_, found->second);
+    return found->second->second;
+  }
+  const std::vector<SlabKey> keys = worth_reading_with(key);
+  const auto read = dataset_.read(*objects_, keys, pages_);
+  TW_TRY(read);
+  for (std::size_t k = keys.size(); k-- > 0;) keep(keys[k], (*read)[k]);
+  return read->front();
+}
+
+// Of the member's slabs that are decoded anyway, the nearest that half fill the cache. `key` comes first.
+std::vector<SlabKey> Source::worth_reading_with(SlabKey key) const {
+  const field::Description& field = bricks_.field();
+  const field::Slabs slabs(field, key);
+  const auto snapshots =
+      static_cast<std::uint32_t>(std::max<std::uint64_t>(bytes_max_ / 2 / field.snapshot_bytes(), 1));
+  const std::uint32_t first = key.snapshot - (key.snapshot - slabs.inflated_together()[0]) % snapshots;
+  std::vector<SlabKey> keys = slabs.together();
+  std::erase_if(keys, [&](SlabKey other) {
+    return other.member != key.member || other.snapshot - first >= snapshots || by_key_.contains(other);
+  });
+  std::ranges::sort(keys, {}, [&](SlabKey other) {
+    return std::tuple(std::abs(std::int64_t{other.slab} - key.slab), other.snapshot != key.snapshot, other);
+  });
+  keys.resize(
+      std::clamp<std::size_t>(bytes_max_ / 2 / field.variables.size() / slabs.bytes(), 1, keys.size()));
+  return keys;
+}
+
+void Source::keep(SlabKey key, SharedSlab slab) {
+  if (by_key_.contains(key)) return;
+  bytes_ += slab->bytes;
+  by_key_[key] = by_age_.emplace(by_age_.end(), key, std::move(slab));
+  for (; bytes_ > bytes_max_ && by_age_.size() > 1; by_age_.pop_front()) {
+    bytes_ -= by_age_.front().second->bytes;
+    by_key_.erase(by_age_.front().first);
+  }
+}
+
+}  // namespace tidewright::dataset

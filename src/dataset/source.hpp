@@ -1,0 +1,39 @@
+// Fills bricks on one machine, with no cluster: from a formula, or straight from the files.
+#pragma once
+
+#include <list>
+#include <map>
+#include <mutex>
+
+#include "dataset/dataset.hpp"
+
+namespace tidewright::dataset {
+
+// Safe on any thread. The bricks must outlive it.
+class Source {
+ public:
+  // Neighbouring bricks need the same slabs, so it keeps the last `slab_bytes_max` of them, or one slab.
+  Source(const field::Bricks& bricks, std::size_t slab_bytes_max);
+
+  // `values` has room for Bricks::floats_max(). The errors are those of Dataset::read().
+  Result<> fill(field::BrickKey key, float* values);
+
+ private:
+  using Kept = std::list<std::pair<field::SlabKey, field::SharedSlab>>;
+
+  Result<field::SharedSlab> slab_of(field::SlabKey key);
+  std::vector<field::SlabKey> worth_reading_with(field::SlabKey key) const;
+  void keep(field::SlabKey key, field::SharedSlab slab);
+
+  const field::Bricks& bricks_;
+  const std::size_t bytes_max_;
+  const std::unique_ptr<platform::Objects> objects_;
+  const Dataset dataset_;
+  std::mutex mutex_;
+  Pages pages_;
+  Kept by_age_;
+  std::map<field::SlabKey, Kept::iterator> by_key_;
+  std::size_t bytes_ = 0;
+};
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,75 @@
+#include "dataset/speed.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "dataset/dataset.hpp"
+#include "field/maths.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using field::Axis, field::Description, field::Index, field::Slab, field::SlabKey;
+namespace maths = field::maths;
+
+constexpr std::uint32_t slabs_sampled_max = 32;  // for each component
+constexpr std::uint64_t bytes_sampled_max = 8 * MiB;
+// Cells narrow to nothing at a pole, and a halo wide enough for them would be wasted everywhere else.
+constexpr double latitude_max = 70;
+
+double cell_width(const Axis& axis, std::size_t point) {
+  const std::size_t cell = std::min(point, axis.points.size() - 2);
+  return axis.points[cell + 1] - axis.points[cell];
+}
+
+double speed_max_in(const Slab& slab, const Description& field, int axis) {
+  const bool on_sphere = field.radius > 0 && axis < 2;
+  std::vector<float> row(slab.box.size[0]);
+  double fastest = 0;
+  Index point = slab.box.first;
+  const auto end = [&](int a) { return slab.box.first[a] + slab.box.size[a]; };
+  for (point[2] = slab.box.first[2]; point[2] < end(2); ++point[2])
+    for (point[1] = slab.box.first[1]; point[1] < end(1); ++point[1]) {
+      double to_axis_units = std::abs(field.variables[axis].to_grid_units);
+      if (on_sphere) to_axis_units /= field.radius * maths::degree;
+      if (on_sphere && axis == 0) {
+        const double latitude = std::abs(field.axes[1].points[point[1]]);
+        if (latitude > latitude_max && field.axes[0].period > 0) continue;
+        to_axis_units /= std::cos(std::min(latitude, latitude_max) * maths::degree);
+      }
+      point[0] = slab.box.first[0];
+      slab.cut({point, {slab.box.size[0], 1, 1}}, reinterpret_cast<std::byte*>(row.data()));
+      for (const float wind : row) {
+        const double speed = std::abs(wind) * to_axis_units / cell_width(field.axes[axis], point[axis]);
+        if (speed > fastest) fastest = speed;  // false for NaN
+        ++point[0];
+      }
+    }
+  return fastest;
+}
+
+}  // namespace
+
+Result<field::Vec> estimate_speed_max(platform::Objects& objects, const Description& field,
+                                      std::uint32_t snapshot) {
+  const Dataset dataset({std::shared_ptr<void>(), &field});
+  field::Vec fastest{};
+  Pages pages;
+  for (std::uint32_t axis = 0; axis < field.wind_components; ++axis) {
+    if (field.axes[axis].points.size() < 2) continue;
+    const field::Slabs slabs(field, {0, snapshot, axis});
+    const std::uint64_t count = slabs.count(), affordable = bytes_sampled_max / slabs.bytes();
+    const std::uint64_t sampled =
+        std::min(count, std::clamp<std::uint64_t>(affordable, 2, slabs_sampled_max));
+    std::vector<SlabKey> keys;
+    for (std::uint64_t i = 0; i < sampled; ++i)
+      keys.push_back({0, snapshot, axis, static_cast<std::uint32_t>((2 * i + 1) * count / (2 * sampled))});
+    const auto read = dataset.read(objects, keys, pages);
+    TW_TRY(read);
+    for (const field::SharedSlab& slab : *read)
+      fastest[axis] = std::max(fastest[axis], speed_max_in(*slab, field, static_cast<int>(axis)));
+  }
+  return fastest;
+}
+
+}  // namespace tidewright::dataset

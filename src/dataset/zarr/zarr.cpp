@@ -1,0 +1,270 @@
+#include "dataset/zarr/zarr.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <boost/algorithm/string.hpp>
+#include <nlohmann/json.hpp>
+#include <set>
+
+#include "base/arithmetic.hpp"
+#include "base/schema.hpp"
+#include "dataset/pieces/pieces.hpp"
+#include "dataset/recent.hpp"
+#include "dataset/zarr/pin.hpp"
+
+namespace tidewright::dataset::zarr {
+namespace {
+
+constexpr std::uint64_t document_bytes_max = 64 * MiB, shards_bytes_max = 4 * MiB;
+constexpr std::size_t arrays_max = 4096;
+
+// A name comes from the store's own metadata, and must not lead out of the store.
+bool is_plain_name(const std::string& name) {
+  return !name.empty() && name.size() < 256 && !name.starts_with('.') &&
+         name.find_first_of(std::string_view("/\\?#%\0", 6)) == name.npos;
+}
+
+struct Shard {
+  std::optional<platform::Object> object;
+  std::vector<std::array<std::uint64_t, 2>> index;  // each chunk's offset and size
+};
+
+class Store final : public Container {
+ public:
+  explicit Store(std::string path) : path_(std::move(path)) {}
+
+  Result<> read_metadata(platform::Objects& objects, const field::File& file, const Purpose& purpose) {
+    const auto root = objects.stat(path_ + "/zarr.json");
+    TW_TRY(root);
+    is_version_3_ = root->has_value();
+    for (const std::string& name : purpose.variables) TW_TRY(add_array(objects, name));
+    if (purpose.with_others) TW_TRY(add_others(objects));
+    for (const auto& [name, bytes] : file.pins) TW_TRY(hold_to_pin(name, bytes, purpose));
+    return {};
+  }
+
+  Result<Bytes> pin(platform::Objects& objects, const Array& array, const Needed& records) const override {
+    const Stored& stored = stored_[index_of(array)];
+    Needed needed = records;
+    if (const int d = needed.dimension; d >= 0)
+      for (std::uint64_t* record : {&needed.first, &needed.last})
+        *record /= array.piece[d] * stored.storage.object_chunks[d];
+    return Pin::make(objects, grid_of(array), needed, stored.metadata_hash).map(schema::encode<Pin>);
+  }
+
+  Result<> read(Means means, const Array& array, std::span<const Selection> selections) const override {
+    const auto locate = [&](const Shape& place) { return locate_chunk(means, array, place); };
+    return read_pieces(means, array, stored_[index_of(array)].storage.byte_order, locate, selections);
+  }
+
+  std::size_t memory_bytes() const override {
+    std::size_t index_bytes = 0;
+    for (const Array& array : arrays_)
+      if (stored_[index_of(array)].storage.sharded)
+        index_bytes += 16 * std::min(values_in(places_of(array)), shards_bytes_max);
+    return Container::memory_bytes() + pin_bytes_ + std::min(index_bytes, shards_bytes_max);
+  }
+
+ private:
+  struct Stored {
+    Storage storage;
+    std::uint64_t metadata_hash = 0;
+    std::optional<Pin> pin;
+  };
+
+  Result<std::optional<std::string>> read_document(platform::Objects& objects, const std::string& key) const {
+    const auto object = objects.stat(path_ + "/" + key);
+    TW_TRY(object);
+    if (!*object) return std::nullopt;
+    if ((*object)->bytes > document_bytes_max) return damaged((*object)->path, "it is absurdly large");
+    std::string text((*object)->bytes, '\0');
+    if (!text.empty()) TW_TRY(objects.read(**object, 0, std::as_writable_bytes(std::span(text))));
+    return text;
+  }
+
+  Result<> interpreting(const std::string& key, const auto& work) const {
+    try {
+      work();
+      return {};
+    } catch (const std::exception& error) {
+      return damaged(path_ + "/" + key, error.what());
+    }
+  }
+
+  void add(Metadata metadata, std::uint64_t hash) {
+    arrays_.push_back(std::move(metadata.array));
+    stored_.push_back({std::move(metadata.storage), hash});
+  }
+
+  // From the array's own documents, if it exists.
+  Result<> add_array(platform::Objects& objects, const std::string& name) {
+    if (!is_plain_name(name) || tried_.size() >= arrays_max || !tried_.insert(name).second) return {};
+    const std::string key = name + (is_version_3_ ? "/zarr.json" : "/.zarray");
+    const auto text = read_document(objects, key);
+    TW_TRY(text);
+    if (!*text) return {};
+    const auto more = is_version_3_ ? std::nullopt : read_document(objects, name + "/.zattrs");
+    TW_TRY(more);
+    Json attributes;
+    TW_TRY(interpreting(name + "/.zattrs", [&] { attributes = parse_json(more->value_or("{}")); }));
+    const std::string both = **text + more->value_or("");
+    const std::uint64_t hash = XXH3_64bits(both.data(), both.size());
+    return interpreting(key, [&] {
+      const Json array = parse_json(**text);
+      if (!is_version_3_) return add(read_version_2(name, array, attributes), hash);
+      if (array.at("node_type") != "group") add(read_version_3(name, array), hash);
+    });
+  }
+
+  // The consolidated copy of the metadata may be stale, so it serves only for arrays that nothing names.
+  Result<> add_others(platform::Objects& objects) {
+    const std::string key = is_version_3_ ? "zarr.json" : ".zmetadata";
+    const auto text = read_document(objects, key);
+    TW_TRY(text);
+    Json all;
+    bool is_group = true;
+    TW_TRY(interpreting(key, [&] {
+      Json root = parse_json(text->value_or("{}"));
+      is_group = root.value("node_type", "group") == "group";
+      all = std::move(is_version_3_ ? root["consolidated_metadata"]["metadata"] : root["metadata"]);
+    }));
+    if (!is_group) return bad_input(path_ + " is one array; name its group in [field] files");
+    if (!all.is_object()) TW_TRY(add_by_listing(objects));
+    for (const char* usual : {"time", "valid_time", "step", "lon", "longitude"})
+      if (!all.is_object() || all.contains(is_version_3_ ? usual : fmt::format("{}/.zarray", usual)))
+        TW_TRY(add_array(objects, usual));
+    for (std::size_t a = 0; a < arrays_.size(); ++a)
+      for (const std::string& name : names_in(arrays_[a])) TW_TRY(add_array(objects, name));
+    return interpreting(key, [&] {
+      for (const auto& [item, metadata] : all.items()) {
+        const std::string name = item.substr(0, item.find('/'));
+        if (!is_plain_name(name) || tried_.contains(name) || arrays_.size() >= arrays_max) continue;
+        if (item == name + "/.zarray" && !is_version_3_)
+          add(read_version_2(name, metadata, all.value(name + "/.zattrs", Json::object())), 0);
+        if (item == name && is_version_3_ && metadata.at("node_type") == "array")
+          add(read_version_3(name, metadata), 0);
+      }
+    });
+  }
+
+  Result<> add_by_listing(platform::Objects& objects) {
+    if (path_.find_first_of("*?[]{}\\") != path_.npos) return {};
+    const Result<std::vector<std::string>> paths = objects.glob(path_ + "/*");
+    if (!paths && paths.error().kind == Error::Kind::bad_input) return {};
+    TW_TRY(paths);
+    for (const std::string& path : *paths) TW_TRY(add_array(objects, path.substr(path.rfind('/') + 1)));
+    return {};
+  }
+
+  static std::vector<std::string> names_in(const Array& array) {
+    std::string text;
+    for (const char* attribute : {"coordinates", "bounds", "grid_mapping", "formula_terms"})
+      text += array.text(attribute) + " ";
+    std::vector<std::string> names;
+    boost::split(names, text, boost::is_any_of(" \t\n,:"));
+    for (const Dimension& dimension : array.dimensions) names.push_back(dimension.name);
+    return names;
+  }
+
+  Result<> hold_to_pin(const std::string& name, const Bytes& bytes, const Purpose& purpose) {
+    if (std::ranges::count(purpose.variables, name) == 0) return {};
+    Result<Pin> pin = schema::decode<Pin>(bytes);
+    TW_TRY(pin);
+    const Array* array = find(name);
+    if (array == nullptr)
+      return unavailable(fmt::format("{}/{} cannot be read: its metadata has gone", path_, name));
+    Stored& stored = stored_[index_of(*array)];
+    if (pin->metadata_hash() != stored.metadata_hash)
+      return failure(
+          fmt::format("{}/{} has changed since the job was submitted (its metadata differs); submit again "
+                      "once it is final",
+                      path_, name));
+    stored.pin = std::move(*pin);
+    pin_bytes_ += bytes.size();
+    return {};
+  }
+
+  ObjectGrid grid_of(const Array& array) const {
+    ObjectGrid grid{path_ + "/" + array.name, stored_[index_of(array)].storage, places_of(array)};
+    for (std::size_t d = 0; d < grid.places.size(); ++d)
+      grid.places[d] = divide_up(grid.places[d], grid.storage.object_chunks[d]);
+    return grid;
+  }
+
+  Result<Shard> open_object(Means means, const Array& array, const Shape& place) const {
+    const auto& [storage, hash, pin] = stored_[index_of(array)];
+    const ObjectGrid grid = grid_of(array);
+    const auto object = pin ? pin->find(means.objects, grid, place) : means.objects.stat(grid.path_of(place));
+    TW_TRY(object);
+    Shard shard{*object};
+    if (!shard.object || !storage.sharded) return shard;
+
+    shard.index.resize(values_in(storage.object_chunks));
+    const std::span index = std::as_writable_bytes(std::span(shard.index));
+    Bytes encoded(index.size() + 4 * storage.index_codecs.size());
+    if (encoded.size() > shard.object->bytes)
+      return damaged(shard.object->path, "it is too short for its index");
+    TW_TRY(means.objects.read(*shard.object,
+                              storage.index_at_start ? 0 : shard.object->bytes - encoded.size(), encoded));
+    Scratch room;
+    const Result<ByteView> decoded =
+        decode(storage.index_codecs, encoded, index.size(), 8, means.pages, room);
+    if (!decoded) return damaged(shard.object->path, "its index " + decoded.error().message);
+    std::ranges::copy(*decoded, index.begin());
+    return shard;
+  }
+
+  Result<Piece> locate_chunk(Means means, const Array& array, const Shape& place) const {
+    const Storage& storage = stored_[index_of(array)].storage;
+    Shape outer = place, inner = place;
+    for (std::size_t d = 0; d < place.size(); ++d)
+      outer[d] /= storage.object_chunks[d], inner[d] %= storage.object_chunks[d];
+    const auto open = [&] {
+      return open_object(means, array, outer).map([](Shard s) {
+        return std::make_shared<const Shard>(std::move(s));
+      });
+    };
+    const auto bytes_of = [](const Shard& shard) { return 512 + std::span(shard.index).size_bytes(); };
+    const auto shard = storage.sharded ? shards_.get({index_of(array), outer}, open, bytes_of) : open();
+    TW_TRY(shard);
+
+    constexpr std::array<std::uint64_t, 2> absent{UINT64_MAX, UINT64_MAX};
+    std::array<std::uint64_t, 2> range = absent;
+    const auto& [object, index] = **shard;
+    if (object && !storage.sharded) range = {0, object->bytes};
+    if (object && storage.sharded)
+      range = index[number_of(storage.in_metadata_order(inner),
+                              storage.in_metadata_order(storage.object_chunks))];
+    if (range != absent) return Piece{*object, range[0], range[1], storage.codecs};
+    if (storage.fill) return Piece{.fill = storage.fill};
+    return failure(grid_of(array).path_of(outer) +
+                   " is missing, and its array has no fill value; fetch it again");
+  }
+
+  const std::string path_;
+  bool is_version_3_ = false;
+  std::set<std::string> tried_;
+  std::vector<Stored> stored_;
+  std::size_t pin_bytes_ = 0;
+  mutable Recent<std::pair<std::size_t, Shape>, Shard> shards_{shards_bytes_max};
+};
+
+}  // namespace
+
+Result<bool> is_store(platform::Objects& objects, const std::string& path) {
+  for (const char* key : {"/zarr.json", "/.zgroup", "/.zmetadata"}) {
+    const auto object = objects.stat(path + key);
+    TW_TRY(object);
+    if (*object) return true;
+  }
+  return false;
+}
+
+OpenContainer open(platform::Objects& objects, const field::File& file, const Purpose& purpose) {
+  const auto store = std::make_shared<Store>(file.object.path);
+  TW_TRY(store->read_metadata(objects, file, purpose));
+  return store;
+}
+
+}  // namespace tidewright::dataset::zarr

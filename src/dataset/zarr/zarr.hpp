@@ -1,0 +1,13 @@
+// Zarr 2 and 3: a group whose arrays name their dimensions, as xarray writes it.
+#pragma once
+
+#include "dataset/container.hpp"
+
+namespace tidewright::dataset::zarr {
+
+Result<bool> is_store(platform::Objects& objects, const std::string& path);
+
+// An array that `file` pins is held to its pin. Any other is read as it is just now.
+OpenContainer open(platform::Objects& objects, const field::File& file, const Purpose& purpose);
+
+}  // namespace tidewright::dataset::zarr
