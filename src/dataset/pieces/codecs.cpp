@@ -74,6 +74,24 @@ template <class Word>
 
 }  // namespace
 
+[[gnu::target_clones("avx2", "default")]] void unshuffle(const std::byte* from, std::size_t plane_bytes,
+                                                         std::size_t value_bytes, std::size_t count,
+                                                         std::byte* to) {
+  switch (value_bytes) {
+    case 2: return unshuffle_as<std::uint16_t>(from, plane_bytes, count, to);
+    case 4: return unshuffle_as<std::uint32_t>(from, plane_bytes, count, to);
+    case 8: return unshuffle_as<std::uint64_t>(from, plane_bytes, count, to);
+    default: std::copy_n(from, count, to);
+  }
+}
+
+[[gnu::target_clones("avx2", "default")]] void swap_bytes(std::byte* values, std::size_t value_bytes,
+                                                          std::size_t count) {
+  if (value_bytes == 2) swap_as<std::uint16_t>(values, count, [](auto w) { return __builtin_bswap16(w); });
+  if (value_bytes == 4) swap_as<std::uint32_t>(values, count, [](auto w) { return __builtin_bswap32(w); });
+  if (value_bytes == 8) swap_as<std::uint64_t>(values, count, [](auto w) { return __builtin_bswap64(w); });
+}
+
 Access access_with(const Codecs& codecs) {
   return codecs.empty() ? Access::ranges : codecs == Codecs{Codec::blosc} ? Access::blocks : Access::whole;
 }
@@ -117,24 +135,6 @@ Result<ByteView> decode(std::span<const Codec> codecs, ByteView bytes, std::size
   }
   if (bytes.size() != decoded_bytes) return failure("has the wrong size");
   return bytes;
-}
-
-[[gnu::target_clones("avx2", "default")]] void unshuffle(const std::byte* from, std::size_t plane_bytes,
-                                                         std::size_t value_bytes, std::size_t count,
-                                                         std::byte* to) {
-  switch (value_bytes) {
-    case 2: return unshuffle_as<std::uint16_t>(from, plane_bytes, count, to);
-    case 4: return unshuffle_as<std::uint32_t>(from, plane_bytes, count, to);
-    case 8: return unshuffle_as<std::uint64_t>(from, plane_bytes, count, to);
-    default: std::copy_n(from, count, to);
-  }
-}
-
-[[gnu::target_clones("avx2", "default")]] void swap_bytes(std::byte* values, std::size_t value_bytes,
-                                                          std::size_t count) {
-  if (value_bytes == 2) swap_as<std::uint16_t>(values, count, [](auto w) { return __builtin_bswap16(w); });
-  if (value_bytes == 4) swap_as<std::uint32_t>(values, count, [](auto w) { return __builtin_bswap32(w); });
-  if (value_bytes == 8) swap_as<std::uint64_t>(values, count, [](auto w) { return __builtin_bswap64(w); });
 }
 
 }  // namespace tidewright::dataset
