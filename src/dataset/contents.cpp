@@ -72,6 +72,7 @@ Result<Contents> look_into(platform::Objects& objects, const std::string& path,
     const Bytes pins = wire::encode(contents.file.pins);
     contents.file.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));
   }
+  contents.surface_pressure = cf::find_surface_pressure(**container);
   for (const Array& array : (*container)->arrays())
     if (array.dimensions.size() >= 2 || !array.refusal.empty()) contents.others.push_back(array.name);
   return contents;

@@ -13,6 +13,7 @@ struct Contents {
 
   field::File file;
   std::vector<std::optional<Variable>> variables;  // those that were asked for, in that order
+  std::string surface_pressure;                    // a variable that looks like it, if any does
   std::vector<std::string> others;                 // that might have been meant
 };
 

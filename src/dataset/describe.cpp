@@ -11,6 +11,7 @@
 #include "dataset/contents.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/speed.hpp"
+#include "dataset/vertical.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -38,7 +39,6 @@ class Describer {
     names_.insert(names_.end(), request.scalars.begin(), request.scalars.end());
     field_.files.format = request.format;
     field_.wind_components = static_cast<std::uint32_t>(request.wind.size());
-    firsts_.resize(names_.size());
   }
 
   Result<field::Description> run() {
@@ -53,6 +53,12 @@ class Describer {
       std::ranges::move(*paths, std::back_inserter(paths_));
       ends.push_back(paths_.size());
     }
+    const Result<std::string> ground =
+        name_surface_pressure(objects_, request_, std::span(paths_).first(ends[0]));
+    TW_TRY(ground);
+    field_.vertical.temperature = add_name(request_.temperature);
+    field_.vertical.surface_pressure = add_name(*ground);
+    firsts_.resize(names_.size());
     for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
     TW_TRY(describe_variables());
@@ -73,6 +79,14 @@ class Describer {
   }
   std::string shown(const std::string& pattern) const {
     return platform::is_url(pattern) ? pattern : (request_.folder / pattern).string();
+  }
+
+  std::optional<std::uint32_t> add_name(const std::string& name) {
+    if (name.empty()) return std::nullopt;
+    const auto scalar =
+        std::find(names_.begin() + std::ssize(request_.wind), names_.end(), name) - names_.begin();
+    if (scalar == std::ssize(names_)) names_.push_back(name);
+    return scalar;
   }
 
   Result<Contents> next_file() {
@@ -119,7 +133,8 @@ class Describer {
     field_.files.members.emplace_back();
     for (std::size_t v = 0; v < names_.size(); ++v) {
       // A scalar that has one number throughout, such as the control's, serves all members.
-      const bool is_shared = all[v].size() == 1 && v >= request_.wind.size();
+      const bool is_ground = v == field_.vertical.surface_pressure;
+      const bool is_shared = all[v].size() == 1 && v >= request_.wind.size() && !is_ground;
       std::vector<Record> records;
       for (const auto& [its_number, some] : all[v])
         if (its_number == number || !its_number || !number || is_shared)
@@ -129,10 +144,20 @@ class Describer {
             fmt::format("{}: variable \"{}\" lacks the member with number {}; add the missing file",
                         shown(pattern), names_[v], *number));
       std::ranges::stable_sort(records, {}, &Record::time);
+      if (is_ground) keep_those_of_the_wind(records);
       TW_TRY(check_times(v, records, pattern));
       add_stretches(records);
     }
     return {};
+  }
+
+  // CMIP repeats the surface pressure in every variable's files, and an archive may have it more often.
+  void keep_those_of_the_wind(std::vector<Record>& records) const {
+    const auto repeats = std::ranges::unique(records, {}, &Record::time);
+    records.erase(repeats.begin(), repeats.end());
+    std::erase_if(records, [&](const Record& record) {
+      return !std::ranges::binary_search(field_.times, record.time);
+    });
   }
 
   Result<> add_file(Contents contents, std::vector<Records>& records) {
@@ -242,12 +267,17 @@ class Describer {
       TW_TRY(cf::check_same_grid(*firsts_[0], *firsts_[v], is_scalar));
       if (v == 2 && !is_scalar && field_.axes[2].points.size() == 1)
         return firsts_[v]->refuse("it has a single level; leave it out of [field] wind");
+      if (v == 2 && !is_scalar && firsts_[0]->hybrid && cf::has_any_of(names_[v], {"etadot", "eta_dot"}))
+        return firsts_[v]->refuse(
+            "it is the speed through the levels, but the third wind must be omega; name that in [field] "
+            "wind, or only two");
       const Result<double> factor =
           is_scalar ? 1 : cf::wind_to_grid_units(*firsts_[v], static_cast<int>(v), field_);
       TW_TRY(factor);
       field_.variables.push_back({names_[v], firsts_[v]->units, *factor * first_direction(v)});
+      field_.variables[v].on_surface = firsts_[v]->axes[2].points.size() < field_.axes[2].points.size();
     }
-    return {};
+    return describe_vertical(firsts_, field_);
   }
 
   // Returns a snapshot at the start of the run.

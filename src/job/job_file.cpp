@@ -8,6 +8,7 @@
 
 #include "dataset/describe.hpp"
 #include "field/flows.hpp"
+#include "job/levels.hpp"
 #include "job/seeds.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
@@ -108,15 +109,16 @@ bool says(const Section& field, const char* key, const std::string& value) {
 void read_files(const Section& field, const Section& time, field::Format format, const fs::path& folder,
                 Job& job) {
   field.allow_only({"source", "files", "wind", "scalars", "units", "calendar", "radius", "members",
-                    "top_and_bottom", "projection", "levels"});
+                    "top_and_bottom", "projection", "levels", "half_levels", "surface_pressure",
+                    "temperature"});
   dataset::Request request{.folder = folder,
                            .patterns = field.texts("files", R"(["winds/*.nc"])"),
                            .wind = field.texts("wind", R"(["u", "v", "w"])"),
                            .start = date_in(time, "start"),
                            .end = date_in(time, "end"),
                            .format = format,
-                           .ignore_projection = says(field, "projection", "ignore"),
-                           .levels_as_labelled = says(field, "levels", "as labelled")};
+                           .ignore_projection = says(field, "projection", "ignore")};
+  read_levels(field, request);
   if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
   if (request.wind.size() != 2 && request.wind.size() != 3) {
     field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");

@@ -27,6 +27,11 @@ using Span = std::array<double, 2>;
 Span extent_of(const field::Description& field, int a) {
   const field::Axis& axis = field.axes[a];
   if (a == 1 && field.radius > 0) return field::latitudes_covered(field);
+  if (const field::Vertical& vertical = field.vertical; a == 2 && vertical.surface_pressure) {
+    constexpr double deepest_ground_pa = 115'000;
+    return {vertical.is_hybrid() ? vertical.ap[0] : axis.points.front(),
+            std::max(1.1 * axis.points.back(), deepest_ground_pa / vertical.pascals_per_unit)};
+  }
   return {axis.points.front(), axis.period > 0 ? axis.points.front() + axis.period : axis.points.back()};
 }
 

@@ -125,7 +125,7 @@ def test_a_file_that_is_not_netcdf(tmp_path, content):
 def test_hybrid_levels(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
         file["level"].standard_name = "atmosphere_hybrid_sigma_pressure_coordinate"
-    refused(write_job(tmp_path, winds), "a.nc", '"u"', "hybrid", "interpolate")
+    refused(write_job(tmp_path, winds), "a.nc", '"u"', "hybrid", "half_levels")
 
 
 def test_an_axis_with_no_values(tmp_path):

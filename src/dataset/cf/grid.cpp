@@ -48,6 +48,12 @@ bool same_points(const Coordinate& a, const Coordinate& b) {
   });
 }
 
+// Levels can agree over the standard surface pressure, and over no other.
+bool same_coefficients(const Survey& a, const Survey& b) {
+  return !a.hybrid || std::ranges::equal(a.hybrid->b, b.hybrid->b,
+                                         [](double p, double q) { return std::abs(p - q) < 1e-6; });
+}
+
 bool same_level(const Coordinate& a, Coordinate b) {
   b.points[0] *= conversion(b.units, a.units).value_or(NAN);
   return same_points(a, b);
@@ -112,7 +118,11 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
     if (a == 2 && ours.positive != theirs.positive && !conversion(ours.units, "Pa") && same_units)
       return other.refuse(fmt::format("\"{}\" is positive {}, but {} in {}; correct its `positive`",
                                       theirs.name, theirs.positive, ours.positive, first.path));
-    if (same_units && same_points(ours, theirs)) continue;
+    if (a == 2 && first.hybrid.has_value() != other.hybrid.has_value())
+      return other.refuse(
+          fmt::format("only one of it and \"{}\" in {} is on hybrid levels; supply both on the same levels",
+                      first.name, first.path));
+    if (same_units && same_points(ours, theirs) && (a < 2 || same_coefficients(first, other))) continue;
     const std::string both = fmt::format("it has {}, but \"{}\" in {} has {}", summary(theirs), first.name,
                                          first.path, summary(ours));
     if (other.name != first.name && is_staggered(ours.points, theirs.points))

@@ -9,6 +9,11 @@
 
 namespace tidewright::dataset {
 
+// A model's half levels, from the top: ap in Pa, and b.
+struct HalfLevels {
+  std::vector<double> ap, b;
+};
+
 struct Request {
   std::filesystem::path folder;       // patterns that are not URLs are relative to this
   std::vector<std::string> patterns;  // `files`: shell patterns, each for one member or several
@@ -20,7 +25,10 @@ struct Request {
   field::Date start, end;                    // in either order
   field::Format format = field::Format::netcdf;
   bool ignore_projection = false;
-  bool levels_as_labelled = false;  // they are pressures or heights, whatever hints at hybrid ones
+  bool levels_as_labelled = false;            // they are pressures or heights, whatever hints at hybrid ones
+  bool levels_are_hybrid = false;             // whether or not anything hints at that
+  HalfLevels half_levels;                     // if not empty, overrules the files
+  std::string surface_pressure, temperature;  // variables; on hybrid levels the first is found if it is empty
 };
 
 }  // namespace tidewright::dataset

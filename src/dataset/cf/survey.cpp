@@ -76,13 +76,13 @@ Result<> refuse_maps(const Variable& variable) {
       rotated ? " (a rotated pole)" : ""));
 }
 
-Result<> require_coordinates(const Variable& variable) {
+Result<> require_coordinates(const Variable& variable, const Survey& found) {
   std::vector<std::string> lines;
   for (const Role role : {x, y, z, time}) {
     constexpr std::array examples{"degrees_east", "degrees_north", "hPa", "hours since 2020-01-01"};
     const Dimension* dimension = variable.dimension(role);
     const Array* coordinate = role == time ? time_coordinate(variable) : variable.coordinate(role);
-    if (role == z && (!dimension || dimension->length == 1)) continue;
+    if (role == z && (!dimension || dimension->length == 1 || !found.axes[z].units.empty())) continue;
     if (!coordinate && !dimension) return variable.refuse("it has no time; add a time coordinate");
     if (!coordinate)
       return variable.refuse(
@@ -125,15 +125,28 @@ Result<Coordinate> read_axis(const Variable& variable, const Array* coordinate, 
   return axis;
 }
 
-Result<> refuse_model_levels(const Variable& variable, const Coordinate& level) {
-  if (level.name.empty() || variable.request().levels_as_labelled) return {};
-  const std::string hint = hint_of_model_levels(variable, level.points);
+// Puts pressures in place of the labels of levels that follow the ground.
+Result<> resolve_levels(const Variable& variable, Survey& found) {
+  Coordinate& level = found.axes[z];
+  const Request& request = variable.request();
+  if (level.name.empty() || request.levels_as_labelled) return {};
+  const std::string hint =
+      request.levels_are_hybrid ? "the job says so" : hint_of_model_levels(variable, level.points);
   if (hint.empty()) return {};
-  return variable.refuse(
-      fmt::format("\"{}\" may hold hybrid, sigma or model levels ({}), which are not supported yet; "
-                  "interpolate to pressure "
-                  "or height levels, or if they are that already, set [field] levels = \"as labelled\"",
-                  level.name, hint));
+  // Asked for with the winds, ECMWF's lnsp gets all their levels, and has values only on the first.
+  if (found.is_logarithm && level.points[0] == 1) {
+    level.points.resize(1);
+    found.dimensions[z] = -1;
+  }
+  if (level.points.size() == 1) {  // it stands for any z, and its label must not pass for a pressure
+    level.units = std::string("1");
+    return {};
+  }
+  Result<Hybrid> hybrid = find_hybrid(variable, level.points, hint);
+  TW_TRY(hybrid);
+  level = {level.name, "Pa", hybrid->pressures(), "down"};
+  found.hybrid = std::move(*hybrid);
+  return {};
 }
 
 // A coordinate with that part which is a single number.
@@ -189,9 +202,10 @@ Result<Survey> survey(Variable variable) {
   };
   for (const Role role : {x, y, z})
     TW_TRY(keep(read_axis(variable, variable.coordinate(role), role), found.axes[role]));
-  TW_TRY(refuse_model_levels(variable, found.axes[z]));
+  found.is_logarithm = is_logarithm_of_pressure(array);
+  TW_TRY(resolve_levels(variable, found));
   TW_TRY(check_lengths(variable));
-  TW_TRY(require_coordinates(variable));
+  TW_TRY(require_coordinates(variable, found));
   if (const Array* level = find_lone(variable, z))
     TW_TRY(keep(read_axis(variable, level, z), found.lone_level));
   TW_TRY(keep(read_times(variable), found.times));

@@ -1,6 +1,7 @@
 // What one file says about one variable: its coordinates, its times, its members and its units.
 #pragma once
 
+#include "dataset/cf/hybrid.hpp"
 #include "dataset/cf/times.hpp"
 
 namespace tidewright::dataset::cf {
@@ -18,6 +19,8 @@ struct Survey {
   std::string toward;  // where a positive wind blows, such as "up" or "east", if the file says
   std::array<Coordinate, 3> axes;
   std::optional<Coordinate> lone_level;  // a level that is given as a single number, with no dimension
+  std::optional<Hybrid> hybrid;          // then z's points are its pressures()
+  bool is_logarithm = false;             // as far as its names tell
   Times times;
   std::vector<double> members;              // their numbers, in the file's order; empty if it gives none
   std::array<std::int8_t, 5> dimensions{};  // as in Layout

@@ -1,0 +1,322 @@
+#include "dataset/cf/hybrid.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string.hpp>
+#include <cmath>
+#include <sstream>
+
+#include "dataset/cf/units.hpp"
+#include "field/description.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+using Values = std::vector<double>;
+using Terms = std::map<std::string, std::string>;  // the arrays' names, by CF's name for the term
+
+constexpr double standard_ground = field::Vertical::standard_surface_pressure;
+
+// Why one way of finding the coefficients does not work.
+struct Doubt {
+  std::string why;
+};
+
+bool is_monotonic(const Values& values) {
+  return std::ranges::adjacent_find(values, std::greater_equal()) == values.end() ||
+         std::ranges::adjacent_find(values, std::less_equal()) == values.end();
+}
+
+Terms terms_of(const Array& array) {
+  Terms terms;
+  std::istringstream words(boost::replace_all_copy(array.text("formula_terms"), ":", " "));
+  for (std::string term, name; words >> term >> name;) terms[boost::to_lower_copy(term)] = name;
+  for (const std::string term : {"A", "B", "P0", "PS"})  // as NCAR wrote them before CF
+    if (array.has(term + "_var")) terms.emplace(boost::to_lower_copy(term), array.text(term + "_var"));
+  return terms;
+}
+
+class Finder {
+ public:
+  Finder(const Variable& variable, const Values& labels)
+      : variable_(variable),
+        container_(variable.container()),
+        level_(*variable.coordinate(z)),
+        labels_(labels),
+        to_pascals_(conversion(variable.units_of(level_), "Pa")) {}
+
+  Hybrid find() {
+    const Terms terms = declared_terms();
+    Hybrid hybrid = coefficients(terms);
+    if (terms.contains("ps")) hybrid.surface_pressure = terms.at("ps");
+    check(hybrid);
+    return hybrid;
+  }
+
+ private:
+  Terms declared_terms() const {
+    Terms terms = terms_of(level_);
+    const Array* bounds = container_.find(level_.text("bounds"));
+    if (!terms.empty() || !bounds) return terms;
+    // The bounds' own terms give the half levels. The full levels usually lie beside them.
+    terms = terms_of(*bounds);
+    for (auto& [term, name] : terms)
+      for (const std::string suffix : {"_bnds", "_bounds"})
+        if (name.ends_with(suffix) && container_.find(name.substr(0, name.size() - suffix.size())))
+          name.resize(name.size() - suffix.size());
+    return terms;
+  }
+
+  Hybrid coefficients(const Terms& terms) const {
+    const HalfLevels& table = variable_.request().half_levels;
+    if (!terms.empty() && !terms.contains("ps") && !terms.contains("ap") && !terms.contains("p0"))
+      throw Doubt{"its formula has no surface pressure, and levels of other kinds are not supported"};
+    if (!table.b.empty()) return {between(table.ap, table.ap, table.b), between(table.b, table.ap, table.b)};
+    if (!terms.empty()) return by_terms(terms);
+    for (const Array* holder : {&level_, &variable_.array()})
+      if (const Values pv = holder->numbers("GRIB_pv"); !pv.empty()) return by_grib(pv);
+    if (level_.text("standard_name") == "air_pressure" && !variable_.request().levels_are_hybrid)
+      throw Doubt{
+          "it also says that it is air_pressure; if the levels are hybrid, set [field] levels = \"hybrid\""};
+    using Names = std::pair<const char*, const char*>;
+    for (const auto& [a, b] : {Names{"hyam", "hybm"}, {"ap", "b"}, {"a", "b"}, {"akm", "bkm"}})
+      if (container_.find(a) && container_.find(b))
+        return {at_levels(pressures_in(a), a), at_levels(values_in(b), b)};
+    for (const auto& [a, b] : {Names{"pk", "bk"}, {"ak", "bk"}, {"hyai", "hybi"}, {"vct_a", "vct_b"}}) {
+      if (!container_.find(a) || !container_.find(b)) continue;
+      const Values ap = pressures_in(a), bs = values_in(b);
+      return {between(ap, ap, bs, container_.find(b)), between(bs, ap, bs, container_.find(b))};
+    }
+    throw Doubt{"the file lacks their coefficients"};
+  }
+
+  Hybrid by_terms(const Terms& terms) const {
+    const auto name_of = [&](const std::string& term) {
+      if (!terms.contains(term)) throw Doubt{fmt::format("its formula lacks the term {}", term)};
+      return terms.at(term);
+    };
+    if (terms.contains("sigma")) {
+      const double top = terms.contains("ptop") ? pressure_in(name_of("ptop")) : 0;
+      Hybrid hybrid{.b = at_levels(values_in(name_of("sigma")), name_of("sigma"))};
+      for (const double sigma : hybrid.b) hybrid.ap.push_back(top * (1 - sigma));
+      return hybrid;
+    }
+    const std::string a = name_of(terms.contains("ap") ? "ap" : "a"), b = name_of("b");
+    Values ap;
+    if (terms.contains("ap")) {
+      const Array* ground = terms.contains("ps") ? container_.find(terms.at("ps")) : nullptr;
+      const std::optional<double> own = unit_of(array_named(a));
+      ap = scaled(values_in(a), own.value_or(ground ? unit_of(*ground).value_or(1) : 1));
+      if (!own && std::ranges::max(ap) > 0 && std::ranges::max(ap) < 1000)
+        throw Doubt{fmt::format("\"{}\" should be a pressure, but has no such units", a)};
+    } else {
+      ap = terms.contains("p0") ? scaled(values_in(a), pressure_in(name_of("p0"))) : pressures_in(a);
+    }
+    return {at_levels(ap, a), at_levels(values_in(b), b)};
+  }
+
+  Hybrid by_grib(const Values& pv) const {
+    const std::string kind = variable_.array().text("GRIB_typeOfLevel");
+    if (pv.size() % 2 != 0 || !(kind.empty() || kind == "hybrid" || kind == "hybridPressure"))
+      throw Doubt{fmt::format("{} levels are not supported", kind)};
+    const Values ap(pv.begin(), pv.begin() + pv.size() / 2), b(pv.begin() + pv.size() / 2, pv.end());
+    if (!are_numbers_up_to(ap.size() - 1)) throw Doubt{"its pv does not reach all of them"};
+    return {between(ap, ap, b), between(b, ap, b)};
+  }
+
+  const Array& array_named(const std::string& name) const {
+    const Array* array = container_.find(name);
+    if (!array || array->type == Type::other || !array->refusal.empty())
+      throw Doubt{fmt::format("the file lacks \"{}\"", name)};
+    if (spans(*array, variable_.dimension(x)) || spans(*array, variable_.dimension(y)))
+      throw Doubt{fmt::format("\"{}\" varies from place to place", name)};
+    return *array;
+  }
+
+  // Tools that join files may repeat an array for each time or member.
+  Values values_in(const std::string& name) const {
+    const Array& array = array_named(name);
+    Result<Values> values = variable_.values_of(array);
+    if (!values) throw values.error();
+    std::size_t size = values->size();
+    for (const Dimension& dimension : array.dimensions) {
+      if (dimension.length == 0) throw Doubt{fmt::format("\"{}\" is empty", name)};
+      if (!is_repetition(dimension)) break;
+      size /= dimension.length;
+    }
+    if (!std::equal(values->begin() + size, values->end(), values->begin()))
+      throw Doubt{fmt::format("\"{}\" varies in time", name)};
+    values->resize(size);
+    return std::move(*values);
+  }
+
+  bool is_repetition(const Dimension& dimension) const {
+    return std::ranges::any_of(std::array{time, member}, [&](Role role) {
+      return variable_.dimension(role) && variable_.dimension(role)->name == dimension.name;
+    });
+  }
+
+  static Values scaled(Values values, double factor) {
+    for (double& value : values) value *= factor;
+    return values;
+  }
+
+  std::optional<double> unit_of(const Array& array) const {
+    return conversion(variable_.units_of(array), "Pa");
+  }
+
+  double pressure_in(const std::string& name) const {
+    const Values values = values_in(name);
+    const std::optional<double> unit = unit_of(array_named(name));
+    if (values.size() != 1) throw Doubt{fmt::format("\"{}\" is not a single number", name)};
+    if (unit || values[0] == 0 || values[0] > 50'000) return values[0] * unit.value_or(1);
+    throw Doubt{fmt::format("\"{}\" has no units of pressure; give them under [field.units]", name)};
+  }
+
+  // With no term to go by, the units say whether it is a pressure or a share of p0.
+  Values pressures_in(const std::string& name) const {
+    if (const std::optional<double> unit = unit_of(array_named(name))) return scaled(values_in(name), *unit);
+    for (const char* reference : {"P0", "p0"})
+      if (container_.find(reference) && std::ranges::max(values_in(name)) <= 1)
+        return scaled(values_in(name), pressure_in(reference));
+    throw Doubt{fmt::format(
+        "\"{}\" has no units of pressure, and there is no p0; give them under [field.units]", name)};
+  }
+
+  bool are_numbers_up_to(std::size_t last) const {
+    return !to_pascals_ &&
+           std::ranges::all_of(labels_, [&](double n) { return n >= 1 && n <= last && n == std::floor(n); });
+  }
+
+  // From an array of full levels: the variable's own, their bounds, or all of the model's.
+  Values at_levels(const Values& values, const std::string& name) const {
+    const Array& array = array_named(name);
+    const std::size_t count = labels_.size();
+    Values chosen;
+    if (spans(array, variable_.dimension(z)) && values.size() == count) return values;
+    if (spans(array, variable_.dimension(z)) && values.size() == 2 * count) {
+      const bool pairs = array.dimensions.back().name != variable_.dimension(z)->name;
+      for (std::size_t k = 0; k < count; ++k)
+        chosen.push_back(pairs ? (values[2 * k] + values[2 * k + 1]) / 2
+                               : (values[k] + values[count + k]) / 2);
+    } else if (are_numbers_up_to(values.size())) {
+      for (const double number : labels_) chosen.push_back(values[static_cast<std::size_t>(number) - 1]);
+    } else if (values.size() == count && to_pascals_) {  // check() holds them to the labels
+      return values;
+    } else {
+      throw Doubt{
+          fmt::format("\"{}\" has {} values, which do not fit its {} levels", name, values.size(), count)};
+    }
+    return chosen;
+  }
+
+  // From half levels. `values` is `ap` or `b`. Level n, from 1, is the mean of half levels n - 1 and n.
+  Values between(const Values& values, const Values& ap, const Values& b,
+                 const Array* source = nullptr) const {
+    if (ap.size() != b.size() || b.size() < 2) throw Doubt{"the half levels' coefficients differ in number"};
+    Values means;
+    for (const std::size_t k : layers_among(Hybrid{ap, b}.pressures(), source))
+      means.push_back((values[k] + values[k + 1]) / 2);
+    return means;
+  }
+
+  std::vector<std::size_t> layers_among(const Values& halves, const Array* source) const {
+    std::vector<std::size_t> layers;
+    const std::size_t count = labels_.size();
+    if (are_numbers_up_to(halves.size() - 1)) {
+      for (const double number : labels_) layers.push_back(static_cast<std::size_t>(number) - 1);
+      return layers;
+    }
+    // Labels that are nominal pressures, or shares of one, tell which way up the levels are.
+    const bool are_nominal =
+        to_pascals_ || std::ranges::any_of(labels_, [](double n) { return n != std::floor(n); });
+    if (are_nominal && halves.size() == count + 1) {
+      const bool opposed = (std::abs(labels_[0]) < std::abs(labels_.back())) != (halves[0] < halves.back());
+      for (std::size_t k = 0; k < count; ++k) layers.push_back(opposed ? count - 1 - k : k);
+      return layers;
+    }
+    const Array* edges = source ? container_.find(source->dimensions.back().name) : nullptr;
+    const Values around =
+        edges && to_pascals_ && unit_of(*edges) == to_pascals_ ? values_in(edges->name) : Values();
+    for (const double label : labels_)
+      for (std::size_t k = 0; k + 1 < around.size() && around.size() == halves.size(); ++k)
+        if ((around[k] - label) * (around[k + 1] - label) < 0) layers.push_back(k);
+    if (layers.size() == count) return layers;
+    throw Doubt{fmt::format("its {} levels cannot be placed among the {} half levels; number them from 1",
+                            count, halves.size())};
+  }
+
+  void check(const Hybrid& hybrid) const {
+    const Values pressures = hybrid.pressures();
+    const auto [top, bottom] = std::ranges::minmax(pressures);
+    const auto [b_min, b_max] = std::ranges::minmax(hybrid.b);
+    if (!is_monotonic(pressures) || !(top >= 0) || !(bottom < 1.01 * standard_ground) || b_min < -0.01 ||
+        b_max > 1.01) {
+      throw Doubt{fmt::format(
+          "the coefficients make no sense: over {} Pa they give levels from {:.6g} to {:.6g} Pa{}",
+          standard_ground, top, bottom, is_monotonic(pressures) ? "" : ", out of order")};
+    }
+    // A nominal pressure is only roughly ours, and high up some models define it otherwise.
+    for (std::size_t k = 0; to_pascals_ && k < labels_.size(); ++k) {
+      const double nominal = std::abs(labels_[k]) * *to_pascals_;
+      if (std::abs(nominal - pressures[k]) <= 0.1 * nominal + 1500) continue;
+      throw Doubt{
+          fmt::format("the coefficients put the level labelled {} at {:.6g} Pa", labels_[k], pressures[k])};
+    }
+  }
+
+  const Variable& variable_;
+  const Container& container_;
+  const Array& level_;
+  const Values& labels_;
+  const std::optional<double> to_pascals_;  // if the labels look like pressures
+};
+
+}  // namespace
+
+std::vector<double> Hybrid::pressures() const {
+  Values pressures;
+  for (std::size_t k = 0; k < b.size(); ++k) pressures.push_back(ap[k] + b[k] * standard_ground);
+  return pressures;
+}
+
+Result<Hybrid> find_hybrid(const Variable& variable, const std::vector<double>& labels,
+                           const std::string& hint) {
+  try {
+    return Finder(variable, labels).find();
+  } catch (const Error& error) {
+    return tl::unexpected(error);
+  } catch (const Doubt& doubt) {
+    return variable.refuse(fmt::format(
+        "\"{}\" may hold hybrid, sigma or model levels ({}), but {}; name a table of their half levels in "
+        "[field] "
+        "half_levels, or if they are plain pressures or heights, set [field] levels = \"as labelled\"",
+        variable.coordinate(z)->name, hint, doubt.why));
+  }
+}
+
+bool is_logarithm_of_pressure(const Array& array) {
+  const std::string words = array.name + " " + array.text("long_name");
+  return has_any_of(array.name, {"lnsp", "lnps"}) ||
+         (has_any_of(words, {"logarithm", "log surface", "log of"}) && has_any_of(words, {"pressure"}));
+}
+
+std::string find_surface_pressure(const Container& container) {
+  std::string logarithm;
+  for (const Array& array : container.arrays()) {
+    const std::string meaning = array.text("standard_name");
+    // Some tools give the pressure at sea level that standard name too.
+    const bool is_plain =
+        is_any_of(array.name, {"sp", "ps", "aps", "psfc", "surface_pressure", "surface_air_pressure"}) ||
+        (meaning == "surface_air_pressure" &&
+         !has_any_of(array.name + array.text("long_name"), {"msl", "slp", "sea"}));
+    if (array.dimensions.size() < 2) continue;
+    if (is_any_of(array.name, {"lnsp", "lnps", "logarithm_of_surface_pressure"}))
+      logarithm = array.name;
+    else if (is_plain)
+      return array.name;
+  }
+  return logarithm;
+}
+
+}  // namespace tidewright::dataset::cf

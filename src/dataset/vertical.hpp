@@ -1,0 +1,20 @@
+// The ground, hybrid levels and the temperature, as a description has them.
+#pragma once
+
+#include <span>
+
+#include "dataset/cf/survey.hpp"
+#include "field/description.hpp"
+
+namespace tidewright::dataset {
+
+// The variable that the request names; or on hybrid levels, the one that the files offer; or else empty.
+// `paths` are one member's, and it looks into as few as it can.
+Result<std::string> name_surface_pressure(platform::Objects& objects, const Request& request,
+                                          std::span<const std::string> paths);
+
+// The field has its axes and variables, and knows which are the surface pressure and the temperature.
+// `surveys` are of each variable's first file.
+Result<> describe_vertical(std::span<const std::optional<cf::Survey>> surveys, field::Description& field);
+
+}  // namespace tidewright::dataset

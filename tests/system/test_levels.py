@@ -1,0 +1,153 @@
+"""Hybrid levels in the forms that models write them, and the ground."""
+
+import functools
+import io
+
+import model_levels as model
+import numpy as np
+import pandas as pd
+import pytest
+from harness import Reference, shared_path, tidewright
+from model_levels import AP, B, HALF_AP, HALF_B, NOMINAL_HPA, VALUES, write, write_job
+
+NUMBERS, UP = np.arange(1, 9), slice(None, None, -1)
+CAM = [("hyam", ["lev"], AP / 1e5, None), ("hybm", ["lev"], B, None), ("P0", [], 1e5, "Pa")]
+GFDL = [("pk", ["phalf"], HALF_AP, "pascal"), ("bk", ["phalf"], HALF_B, "none")]
+ECHAM = [("hyam", ["nhym"], AP, "Pa"), ("hybm", ["nhym"], B, "1"), ("aps", ["time", "lat", "lon"], VALUES["ps"], "Pa")]
+TERMS = "a: hyam b: hybm p0: P0 ps: ps"
+
+
+def records(job, *arguments):
+    return pd.read_csv(io.StringIO(tidewright("reference", job, *arguments).stdout))
+
+
+@functools.cache
+def truth():
+    return np.array([model.trace(np.array(seed)) for seed in model.SEEDS])
+
+
+def assert_true(job, *arguments):
+    ends = records(job, *arguments).groupby("trajectory").last()[["lon", "lat", "z"]].values
+    assert (np.abs(ends - truth()).max(axis=0) < [1e-5, 1e-5, 0.1]).all()
+
+
+def refused(job, *words):
+    message = tidewright("reference", job, expect=2).stderr
+    assert all(word in message for word in words), message
+
+
+def cesm(path):
+    def bounds(half):
+        return np.column_stack([half[1:], half[:-1]])[UP]
+
+    arrays = [("a_bnds", ["lev", "nb"], bounds(HALF_AP / 1e5), None), ("b_bnds", ["lev", "nb"], bounds(HALF_B), None)]
+    arrays += [("p0", [], 1e5, "Pa"), ("lev_bnds", ["lev", "nb"], -bounds(HALF_AP / 100 + HALF_B * 1000), "hPa")]
+    write(path, -NOMINAL_HPA, levels=UP, arrays=arrays, units="hPa", standard_name="alevel", bounds="lev_bnds")
+    with model.netCDF4.Dataset(path, "a") as file:
+        file["lev_bnds"].formula_terms = "p0: p0 a: a_bnds b: b_bnds ps: ps"
+
+
+def cmip(path):
+    for name in "uvw":
+        model.write_cf(path.with_stem(name), names=(name, "ps"))
+
+
+def gfdl_in_part(path):
+    halves = ("phalf", ["phalf"], HALF_AP / 100 + HALF_B * 1000, "hPa")
+    write(path, NOMINAL_HPA, levels=slice(1, None), arrays=[*GFDL, halves], units="hPa", long_name="ref full pressure level")
+
+
+FORMS = {
+    "cf": model.write_cf,
+    "cmip": cmip,
+    "cesm": cesm,
+    "cam": lambda path: write(path, NOMINAL_HPA, arrays=CAM, units="hPa", formula_terms=TERMS),
+    "cam without terms": lambda path: write(path, NOMINAL_HPA, arrays=CAM, units="hPa"),
+    "ncar": lambda path: write(path, NOMINAL_HPA, arrays=CAM, A_var="hyam", B_var="hybm", P0_var="P0", PS_var="ps"),
+    "echam": lambda path: write(path, NUMBERS, "uvw", slice(1, None), ECHAM, formula_terms="ap: hyam b: hybm ps: aps"),
+    "gfdl": lambda path: write(path, NOMINAL_HPA, levels=UP, arrays=GFDL, units="hPa", long_name="ref full pressure level"),
+    "gfdl in part": gfdl_in_part,
+    "cfgrib": lambda path: write(path, NUMBERS, long_name="hybrid level", GRIB_pv=np.append(HALF_AP, HALF_B)),
+}
+
+
+@pytest.mark.parametrize("form", FORMS)
+def test_coefficients_are_found(tmp_path, form):
+    FORMS[form](tmp_path / "a.nc")
+    assert_true(write_job(tmp_path))
+
+
+def test_level_numbers_need_a_table(tmp_path):
+    write(tmp_path / "a.nc", NUMBERS, "uvw", slice(1, None), long_name="model_level_number")
+    job = write_job(tmp_path)
+    refused(job, "a.nc", "half_levels")
+    rows = [f"{n},{a},{b}\n" for n, (a, b) in enumerate(zip(HALF_AP, HALF_B, strict=True))]
+    job = write_job(tmp_path, field={"half_levels": "half.csv"})
+    for wrong in (rows[1:], rows[:-1]):
+        (tmp_path / "half.csv").write_text("n,a [Pa],b\n" + "".join(wrong))
+        refused(job, "field.half_levels", "half.csv")
+    (tmp_path / "half.csv").write_text("n,a [Pa],b\n" + "".join(rows))
+    refused(job, "a.nc", "surface_pressure")
+    lnsp = np.log(VALUES["ps"].astype("f8"))[:, None]
+    write(tmp_path / "b.nc", [1], ["lnsp"], values={"lnsp": lnsp}, long_name="model_level_number")
+    assert_true(job)
+
+
+@pytest.mark.parametrize(
+    ("arrays", "attributes", "word"),
+    [
+        (CAM[:2], {"formula_terms": TERMS}, "P0"),
+        (CAM, {"formula_terms": "ap: hyam b: hybm ps: ps"}, "should be a pressure"),
+        (CAM, {"formula_terms": "a: hyam b: hybm orog: ps"}, "no surface pressure"),
+        ([(name, along, np.flip(value), units) for name, along, value, units in CAM], {"formula_terms": TERMS}, "labelled"),
+        (CAM, {"standard_name": "air_pressure"}, 'levels = "hybrid"'),
+        ([], {"standard_name": "alevel"}, "lacks their coefficients"),
+    ],
+)
+def test_levels_in_doubt_are_refused(tmp_path, arrays, attributes, word):
+    write(tmp_path / "a.nc", NOMINAL_HPA, arrays=arrays, units="hPa", **attributes)
+    refused(write_job(tmp_path), "a.nc", word, "half_levels")
+
+
+def test_a_cluster_has_the_same_bits(cluster, tmp_path):
+    cmip(tmp_path / "a.nc")
+    particles = {"file": None, "count": 500, "region": [[2, 18], [42, 52], [30e3, 69e3]]}
+    job = write_job(tmp_path, particles=particles, field={"top_and_bottom": "reflect"}, tuning={"brick": [4, 4, 2]})
+    assert cluster.status(cluster.trace(job))["digest"] == Reference(job).digest
+
+
+def test_pressure_levels_have_a_ground_if_the_job_names_one(tmp_path):
+    write(tmp_path / "a.nc", np.linspace(300, 1000, 8), units="hPa", values={"w": 0 * VALUES["w"] + 2})
+    seeds = [(2, 47, 990), (6, 47, 800)]
+    ends = records(write_job(tmp_path, seeds, field={"surface_pressure": "ps"})).groupby("trajectory").last()
+    assert ends.z.values == pytest.approx([model.column("ps", x, y, 21600) / 100 for x, y in ends[["lon", "lat"]].values])
+    assert (records(write_job(tmp_path, seeds)).groupby("trajectory").last().z == 1000).all()
+
+
+CDS = ['field.files=["cds/*.nc"]', 'field.wind=["u", "v", "w"]', "field.half_levels=cds/l137.csv"]
+
+
+@pytest.mark.parametrize(
+    ("case", "answer", "settings"),
+    [
+        ("era5_alps_hybrid", "reference_rk4", []),
+        ("era5_alps_hybrid", "reference_rk4", CDS),
+        ("era5_alps_hybrid", "mptrac_midpoint", ["physics.name=midpoint"]),
+        ("era5_grib_flexpart", "reference_rk4", []),
+        ("era5_grib_flexpart", "mptrac_midpoint", ["physics.name=midpoint"]),
+    ],
+)
+def test_real_model_levels(case, answer, settings):
+    folder = shared_path(f"data/atmosphere/{case}")
+    ours = records(folder / "job.toml", *(f"--set={setting}" for setting in settings))
+    theirs = pd.read_csv(folder / f"{answer}.csv")
+    assert (ours.time == theirs.time).all()
+    metres = 111_200 * np.hypot((ours.lon - theirs.lon) * np.cos(np.radians(ours.lat)), ours.lat - theirs.lat)
+    assert metres.max() < 2
+    assert np.abs(ours.z - theirs.z).max() < (0.2 if "alps" in case else 0.01)
+
+
+def test_etadot_is_refused_whatever_its_units():
+    job = shared_path("data/atmosphere/era5_grib_flexpart/job.toml")
+    settings = ["--set", 'field.wind=["u", "v", "etadot"]', "--set", "field.units.etadot=Pa/s"]
+    assert "omega" in tidewright("reference", job, *settings, expect=2).stderr
