@@ -20,7 +20,6 @@ if(TIDEWRIGHT_TESTS)
 endif()
 
 install(TARGETS tidewright)
-install(DIRECTORY ${PROJECT_BINARY_DIR}/lib/tidewright DESTINATION lib OPTIONAL)
 install(DIRECTORY include/tidewright TYPE INCLUDE)
 install(DIRECTORY deploy DESTINATION share/tidewright USE_SOURCE_PERMISSIONS)
 install(DIRECTORY docs/ DESTINATION share/doc/tidewright PATTERN research EXCLUDE)

@@ -69,7 +69,7 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
   plan.leg_steps = submission.job.timeline.steps;
   if (plan.bricks.cells[0] == 0) return bad_input("give tuning.brick and tuning.halo");
   const auto job = std::make_shared<const job::Job>(submission.job);
-  const auto program = physics::Program::load(job, set);
+  const auto program = physics::Program::load(job, {set});
   TW_TRY(program);
   const auto stepper = (*program)->stepper();
   const field::Bricks bricks(job->field, plan.bricks);

@@ -21,6 +21,8 @@
 #include <string_view>
 #include <type_traits>
 
+#include "detail/forward.hpp"
+
 namespace tidewright {
 
 // In a physics file these have the same bits on every machine, under either name.
@@ -37,6 +39,7 @@ constexpr int batch_size_max = 32;
 template <class T>
 using Lanes = std::array<T, batch_size_max>;  // a value for each particle of a batch
 using Vecs = std::array<Lanes<double>, 3>;    // [axis][particle]
+using LaneMask = std::uint32_t;               // a bit for each particle
 
 // The job file's `parameters`. One that is missing, or of another type, is refused at submission.
 class Parameters {
@@ -53,10 +56,6 @@ class Parameters {
  protected:
   ~Parameters() = default;
 };
-
-namespace detail {
-struct Bunch;
-}  // namespace detail
 
 // In step(), the numbers depend on the job's seed, the trajectory and the step alone.
 // In seed(), on the job's seed and the particle's id, so that members start alike.
@@ -100,93 +99,6 @@ struct Particle {
   void stop() { stopped = true; }  // the end of this step is its last record
 };
 
-namespace detail {
-// What may be asked at a position and a time: the wind, or where a scheme takes a particle from there.
-enum class Question : std::uint8_t { wind, euler, midpoint, rk4, none };
-
-// One question, worked out for a whole batch on behalf of a one-particle step().
-struct alignas(64) Answers {
-  Vecs position;
-  Lanes<double> time;
-  Vecs values;
-  double dt;
-  std::array<std::uint32_t, 4> known;  // a bit for each lane, by Question
-
-  bool has(int lane, Question question, const Vec& at, double when, double step) const {
-    const auto differs = [](double a, double b) {
-      return __builtin_bit_cast(std::uint64_t, a) != __builtin_bit_cast(std::uint64_t, b);
-    };
-    return (known[static_cast<int>(question)] >> lane & 1) != 0 && !differs(position[0][lane], at[0]) &&
-           !differs(position[1][lane], at[1]) && !differs(position[2][lane], at[2]) &&
-           !differs(time[lane], when) && (question == Question::wind || !differs(dt, step));
-  }
-  Vec of(int lane) const { return {values[0][lane], values[1][lane], values[2][lane]}; }
-};
-
-// The particles of a batch taking turns, each on a stack of its own. One runs until it has a question
-// or has finished its step, and passes to the next. The last passes to the engine, which answers them.
-struct alignas(64) Round {
-  Vecs position;
-  Lanes<double> time, dt;
-  Vecs values;
-  Lanes<Question> question;  // the engine makes it `none` if it has no answer
-
-  // It is handed on in registers. Read from memory, each turn would wait for several loads of the last.
-  struct Turn {
-    Round* round;
-    std::size_t lane;
-  };
-  Turn (*pass)(Turn);  // returns when this lane's turn has come again
-};
-
-// Where a one-particle step() looks for its answers.
-struct Cue {
-  Round::Turn turn;             // it has a round if the particles take turns; or else:
-  const Answers *first, *next;  // they lie in the order that they are expected
-  int lane;
-
-  [[gnu::always_inline]] Round::Turn pass() {
-    const auto [round, its_lane] = turn.round->pass({turn.round, turn.lane});
-    turn.round = round, turn.lane = its_lane;
-    if (!round) __builtin_unreachable();
-    return {round, its_lane};
-  }
-};
-
-// A batch as the engine holds it.
-struct alignas(64) Bunch {
-  Vecs position;
-  Lanes<double> time;
-  Lanes<std::uint64_t> id;
-  Lanes<std::uint32_t> step;
-  Lanes<bool> stopped;
-  void* states;
-  const bool* interrupted;  // the engine threw, even if the physics caught it
-  std::uint64_t seed, first_trajectory;
-  std::uint32_t member;
-  int size;
-  int current;  // the particle that a one-particle step() has, or begins with; the watchdog reads it too
-
-  // When one particle draws a number, they all get their first four: side by side, that is much quicker.
-  bool has_randoms;
-  Lanes<Random> randoms;
-  void make_randoms();
-
-  Random& random(int i) {
-    if (!has_randoms) make_randoms();
-    return randoms[i];
-  }
-  // For a step that may never draw. If they have not been made, `promise` makes them when it is used.
-  Random& random(int i, Random& promise) {
-    if (has_randoms) return randoms[i];
-    promise.drawn_ = promise.made_ = 0;
-    promise.bunch_ = this;
-    promise.lane_ = i;
-    return promise;
-  }
-};
-}  // namespace detail
-
 // Particles 0 to size - 1, all of one member, each at its own time.
 // What happens to one of them must not depend on the others, nor on its place among them.
 template <class State = NoState>
@@ -203,27 +115,21 @@ class Batch {
   void set_position(int i, const Vec& to) {
     for (int axis = 0; axis < 3; ++axis) position[axis][i] = to[axis];
   }
-  void stop(int i) { bunch_.stopped[i] = true; }
-  Random& random(int i) { return bunch_.random(i); }  // the same numbers as a one-particle step() would get
-
-  explicit Batch(detail::Bunch& bunch)
-      : size(bunch.size),
-        position(bunch.position),
-        time(bunch.time),
-        id(bunch.id),
-        member(bunch.member),
-        state(static_cast<State*>(bunch.states)),
-        bunch_(bunch) {}
+  void stop(int i);
+  Random& random(int i);  // the same numbers as a one-particle step() would get
   Batch(const Batch&) = delete;
 
  private:
+  friend detail::Engine;
+  explicit Batch(detail::Bunch& bunch);
+
   detail::Bunch& bunch_;
 };
 
 // The particle's own member of the field. It may be read anywhere, at any time.
 //
-// If step() samples a fill value, that step is undone, and the particle ends as missing_data.
-// In record(), such a sample is NaN.
+// A sample of a fill value is NaN, and a scheme that meets one leaves the position as it was. If that
+// happens in step(), the step is undone once it returns, and the particle ends as missing_data.
 class Field {
  public:
   // In axis units a second. On a sphere the first two are in m/s, east and north.
@@ -231,7 +137,9 @@ class Field {
     return ask(detail::Question::wind, position, time, 0);
   }
   // For every particle of the batch at once, which is several times faster.
-  virtual void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;
+  void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const {
+    wind(~LaneMask{0}, positions, times, winds);
+  }
   virtual double scalar(std::string_view name, const Vec& position, double time) const = 0;
   // `distance` is in axis units. On a sphere its first two are in metres, and it may cross a pole.
   [[gnu::always_inline]] Vec moved(const Vec& position, const Vec& distance) const {
@@ -252,12 +160,21 @@ class Field {
   virtual double snapshot_time(std::int64_t snapshot) const = 0;
   double radius() const { return radius_; }  // in metres; 0 unless the grid is on a sphere
 
-  // The rest is for rk4() and its like, and for the engine.
+  // For some particles of a batch. The others cannot meet a fill value, and their results mean nothing.
+  virtual void wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;
+  virtual void scalar(LaneMask lanes, std::string_view name, const Vecs& positions,
+                      const Lanes<double>& times, Lanes<double>& values) const = 0;
+  virtual LaneMask missing() const = 0;  // those for which a read of the batch has met one, in this step
+
+  // What rk4() and its like call.
   [[gnu::always_inline]] void advect(detail::Question scheme, Vec& position, double time, double dt) const {
     position = ask(scheme, position, time, dt);
   }
-  virtual void advect(detail::Question, Vecs& positions, const Lanes<double>& times, double dt) const = 0;
-  mutable detail::Cue cue{};
+  void advect(detail::Question scheme, Vecs& positions, const Lanes<double>& times, double dt) const {
+    advect(~LaneMask{0}, scheme, positions, times, dt);
+  }
+  virtual void advect(LaneMask lanes, detail::Question scheme, Vecs& positions, const Lanes<double>& times,
+                      double dt) const = 0;
 
  protected:
   explicit Field(double radius) : radius_(radius) {}
@@ -267,29 +184,12 @@ class Field {
   virtual Vec moved_on_sphere(double x, double y, double z, double east, double north, double up) const = 0;
 
  private:
-  const double radius_;
+  friend detail::Engine;
+  [[gnu::always_inline]] inline Vec ask(detail::Question question, const Vec& at, double time,
+                                        double dt) const;
 
-  [[gnu::always_inline]] Vec ask(detail::Question question, const Vec& at, double time, double dt) const {
-    if (cue.turn.round) {
-      {
-        const auto [round, i] = cue.turn;
-        round->position[0][i] = at[0], round->position[1][i] = at[1], round->position[2][i] = at[2];
-        round->time[i] = time;
-        if (question != detail::Question::wind) round->dt[i] = dt;
-        round->question[i] = question;
-      }
-      const auto [round, i] = cue.pass();
-      if (round->question[i] == question) [[likely]]
-        return {round->values[0][i], round->values[1][i], round->values[2][i]};
-      const Vecs& asked = round->position;
-      const Vec answer = work_out(question, asked[0][i], asked[1][i], asked[2][i], round->time[i], dt);
-      return {answer[0], answer[1], answer[2]};
-    }
-    if (cue.next->has(cue.lane, question, at, time, dt)) [[likely]]
-      return cue.next++->of(cue.lane);
-    const Vec answer = work_out(question, at[0], at[1], at[2], time, dt);
-    return {answer[0], answer[1], answer[2]};
-  }
+  const double radius_;
+  mutable detail::Cue cue_{};
 };
 
 // Each moves a Particle or a Batch with the wind for dt, and leaves its time alone.
@@ -335,6 +235,7 @@ class Recorder {
 
 }  // namespace tidewright
 
+#include "detail/bunch.hpp"
 #include "detail/entry.hpp"
 
 #define TIDEWRIGHT_PHYSICS(...)                                                                       \

@@ -30,6 +30,5 @@ void add_cancel(CLI::App& app, Action& action);
 void add_delete(CLI::App& app, Action& action);
 void add_export(CLI::App& app, Action& action);
 void add_plot(CLI::App& app, Action& action);
-void add_precompile(CLI::App& app, Action& action);
 
 }  // namespace tidewright::cli

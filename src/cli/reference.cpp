@@ -14,6 +14,7 @@ namespace {
 struct Options {
   std::string job_file, ids, out;
   std::vector<std::string> settings;
+  bool fast = false;
 };
 
 Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, job::TrajectoryRange range) {
@@ -35,12 +36,14 @@ Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, j
 }
 
 Result<> reference(const Options& options) {
-  Result<job::Submission> submission = physics::read_and_prepare(options.job_file, options.settings);
+  Result<job::Submission> submission =
+      physics::read_and_prepare(options.job_file, options.settings, physics::Confinement::none);
   TW_TRY(submission);
   const job::Job job = submission->job;
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);
   TW_TRY(range);
-  const Result<job::TrackSource> source = physics::reference(std::move(*submission));
+  const Result<job::TrackSource> source =
+      physics::reference(std::move(*submission), options.fast ? physics::Pace::fast : physics::Pace::plain);
   TW_TRY(source);
   const Result<job::Digest> digest =
       options.out.empty() ? print(job, *source, *range) : exports::write(job, *source, {options.out, *range});
@@ -58,6 +61,8 @@ void add_reference(CLI::App& app, Action& action) {
   add_job_options(command, options->job_file, options->settings);
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
+  command.add_flag("--fast", options->fast,
+                   "Step in batches, as the nodes do, and not one particle at a time");
   command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");
   when_chosen(command, action, [options] { return reference(*options); });
 }

@@ -72,7 +72,7 @@ struct Physics {
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;
-  std::optional<std::uint64_t> fingerprint;  // of a user's physics, as the client ran it
+  Bytes trial;                   // one step of a user's physics, as the client took it: see physics/probe.hpp
   double step_seconds_max = 10;  // a step that takes more processor time than this is an endless loop
 
   void fields(auto& visit) {
@@ -83,8 +83,8 @@ struct Physics {
     visit(5, parameters);
     visit(6, state_bytes);
     visit(7, columns);
-    visit(8, fingerprint);
     visit(9, step_seconds_max);
+    visit(10, trial);
   }
 };
 

@@ -5,7 +5,7 @@ set_source_files_properties(field_view.cpp batch_visitor.cpp PROPERTIES COMPILE_
 
 # The kit (kit.hpp): what each user's physics is compiled with.
 set(include ${PROJECT_SOURCE_DIR}/include)
-set(headers ${include}/tidewright/physics.hpp ${include}/tidewright/detail/entry.hpp)
+file(GLOB_RECURSE headers CONFIGURE_DEPENDS ${include}/*.hpp)
 set(here ${CMAKE_CURRENT_BINARY_DIR})
 
 set(inexact acos acosh asin asinh atan atan2 atanh cbrt cos cosh erf erfc exp exp10 exp2 expm1 hypot lgamma log log10
@@ -19,17 +19,13 @@ list(TRANSFORM exact APPEND l OUTPUT_VARIABLE exact_long)
 fixed_maths_object(${here}/maths.o "" ${inexact} ${inexact_float} ${exact} ${exact_float} ${exact_long})
 
 # A section for each function, so that a physics links only those that it uses.
-foreach(name runtime heap random thread_locals)
-  set_source_files_properties(runtime/${name}.cpp PROPERTIES HEADER_FILE_ONLY ON)
-  add_custom_command(
-    OUTPUT ${here}/${name}.o
-    COMMAND g++ -std=c++20 -O2 -fno-tree-slp-vectorize -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
-            -mtls-dialect=gnu -ffunction-sections -fdata-sections -I${include} -I${PROJECT_SOURCE_DIR}/src
-            -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/${name}.cpp -o ${here}/${name}.o
-    DEPENDS runtime/${name}.cpp runtime/heap.hpp runtime/give_up.hpp runtime/thread_locals.hpp ${headers}
-    VERBATIM)
-  list(APPEND runtime_objects ${here}/${name}.o)
-endforeach()
+set_source_files_properties(runtime/random.cpp PROPERTIES HEADER_FILE_ONLY ON)
+add_custom_command(
+  OUTPUT ${here}/random.o
+  COMMAND g++ -std=c++20 -O2 -fno-tree-slp-vectorize -DNDEBUG -ffp-contract=off -fPIC -fvisibility=hidden -fno-gnu-unique
+          -ffunction-sections -fdata-sections -I${include} -c ${CMAKE_CURRENT_SOURCE_DIR}/runtime/random.cpp -o ${here}/random.o
+  DEPENDS runtime/random.cpp ${headers}
+  VERBATIM)
 
 # The engine's own physics draw from the same object, which then takes its exp from field/maths.hpp.
 add_custom_command(
@@ -41,6 +37,6 @@ target_sources(tw_physics PRIVATE ${here}/engine_random.o)
 
 string(JOIN " " inexact_names ${inexact} ${inexact_float})
 set_source_files_properties(kit.cpp PROPERTIES
-  COMPILE_OPTIONS "-Wa,-I${include},-I${here},-I${CMAKE_CURRENT_SOURCE_DIR}"
+  COMPILE_OPTIONS "-Wa,-I${include},-I${here}"
   COMPILE_DEFINITIONS "TIDEWRIGHT_INEXACT_FUNCTIONS=\"${inexact_names}\""
-  OBJECT_DEPENDS "${headers};${runtime_objects};${CMAKE_CURRENT_SOURCE_DIR}/runtime/new_allocator.h;${here}/maths.o")
+  OBJECT_DEPENDS "${headers};${here}/random.o;${here}/maths.o")

@@ -3,15 +3,12 @@
 
 #include <bit>
 
-#include "physics/fingerprint.hpp"
 #include "physics/line_up.hpp"
-#include "physics/seeding.hpp"
 #include "physics/visitor.hpp"
 
 namespace tidewright::physics {
 namespace {
 
-using field::LaneMask;
 using job::Ending;
 using job::ParticleHeader;
 
@@ -88,37 +85,20 @@ class Stint {
 // particle leaves, the next one takes its place. Most steps need nothing done for a single lane.
 class BatchVisitor final : public Visitor {
  public:
-  BatchVisitor(const Stage& stage, const Library& library)
+  BatchVisitor(const Stage& stage, Runner& runner)
       : stage_(stage),
-        library_(library),
         job_(*stage.job),
         kernels_(field::kernels_for(stage.set)),
-        runner_(job_, stage.bricks, library, stage.set),
-        bunch_(library.entry().state_size, batch_size_max),
+        runner_(runner),
+        bunch_(runner.state_size(), batch_size_max),
         particle_bytes_(job_.particle_bytes()),
         leeway_(leeway_of(job_, stage.bricks)),
         waiting_(particle_bytes_) {}
-
-  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
-    TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
-    TW_TRY(start());
-    for (std::uint64_t i = 0; i < range.size(); ++i) {
-      const job::Seed* row = rows.empty() ? nullptr : &rows[i];
-      const Result<ParticleHeader> header =
-          seed_particle(job_, range.first + i, row, stage_.edges, runner_, bunch_);
-      TW_TRY(header);
-      particles.resize(particles.size() + particle_bytes_);
-      clear_padding(0);
-      pack(*header, 0, &particles[particles.size() - particle_bytes_]);
-    }
-    return {};
-  }
 
   Result<Visited> visit(const Task& task, const Visit& visit, field::BrickProvider& bricks,
                         const Outcomes& outcomes) override {
     TW_CHECK(visit.window < stage_.windows.count() && visit.brick < stage_.bricks.count() &&
              task.member < job_.field.members && visit.particles.size() % particle_bytes_ == 0);
-    TW_TRY(start());
     visit_ = visit;
     outcomes_ = &outcomes;
     window_begin_ = stage_.windows.begin(visit.window);
@@ -149,19 +129,6 @@ class BatchVisitor final : public Visitor {
     Step after, leg_end, next_record;
   };
   static constexpr Step never = ~Step{0};
-
-  Result<> start() {
-    if (started_) return {};
-    const std::optional<std::uint64_t> submitted = job_.physics.fingerprint;
-    if (submitted && fingerprint(job_, library_).value_or(*submitted) != *submitted) {
-      return failure(
-          "particle 0, step 0: the physics is not deterministic: its results differ between processes. "
-          "Use tw::Random, and nothing from the clock or the machine");
-    }
-    TW_TRY(runner_.construct());
-    started_ = true;
-    return {};
-  }
 
   Result<std::uint64_t> step_until_empty(Stint stint) {
     interior_ = stage_.edges.interior(visit_.brick);
@@ -292,10 +259,7 @@ class BatchVisitor final : public Visitor {
 
   Result<> blame_position(int lane) {
     --bunch_.step[lane];
-    const Vec position = lane_of(bunch_.position, lane);
-    return tl::unexpected(
-        runner_.blame(bunch_, lane, "step",
-                      fmt::format("gave a NaN or infinite position: ({})", fmt::join(position, ", "))));
+    return tl::unexpected(runner_.blame_position(bunch_, lane, Function::step));
   }
 
   // Finds whether the particle has ended. Says whether it is to be recorded.
@@ -414,11 +378,9 @@ class BatchVisitor final : public Visitor {
   }
 
   const Stage& stage_;
-  const Library& library_;
   const job::Job& job_;
   const field::Kernels& kernels_;
-  Runner runner_;
-  bool started_ = false;
+  Runner& runner_;
   Bunch bunch_;
   alignas(64) Lanes<Step> until_{};  // the next step at which a lane needs attention, wherever it is
   Lanes<Ticket> tickets_{};
@@ -438,8 +400,8 @@ class BatchVisitor final : public Visitor {
 
 }  // namespace
 
-std::unique_ptr<Visitor> make_batch_visitor(const Stage& stage, const Library& library) {
-  return std::make_unique<BatchVisitor>(stage, library);
+std::unique_ptr<Visitor> make_batch_visitor(const Stage& stage, Runner& runner) {
+  return std::make_unique<BatchVisitor>(stage, runner);
 }
 
 }  // namespace tidewright::physics

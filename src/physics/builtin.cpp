@@ -1,7 +1,7 @@
 // The built-in physics use nothing that a user's file could not.
-#include <tidewright/physics.hpp>
+#include "physics/builtin.hpp"
 
-#include "physics/library.hpp"
+#include <fmt/format.h>
 
 namespace tidewright::physics {
 namespace {
@@ -21,12 +21,18 @@ struct Euler {
 template <class Physics>
 constexpr detail::Entry entry = detail::entry_of<Physics>();
 
-}  // namespace
-
 const detail::Entry* builtin_named(std::string_view name) {
   if (name == "rk4") return &entry<Rk4>;
   if (name == "midpoint") return &entry<Midpoint>;
   return name == "euler" ? &entry<Euler> : nullptr;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Physics& physics) {
+  const detail::Entry* const found = builtin_named(physics.builtin);
+  if (!found) return failure(fmt::format("there is no built-in physics '{}'", physics.builtin));
+  return std::make_shared<const detail::Entry>(*found);
 }
 
 }  // namespace tidewright::physics

@@ -5,7 +5,7 @@
 #include <tidewright/physics.hpp>
 
 #include "field/kernels/kernels.hpp"
-#include "physics/fenced_memory.hpp"
+#include "physics/aligned_bytes.hpp"
 
 namespace tidewright::physics {
 
@@ -26,7 +26,7 @@ inline void copy_lanes(const Vecs& from, Vecs& to) {
 class Bunch : public detail::Bunch {
  public:
   Bunch(std::size_t state_size, int lanes)
-      : detail::Bunch{}, state_size_(state_size), memory_(state_size * lanes) {
+      : detail::Bunch{}, state_size_(state_size), memory_(state_size * lanes, 64) {
     states = memory_.data();
   }
   Bunch(const Bunch&) = delete;
@@ -52,7 +52,7 @@ class Bunch : public detail::Bunch {
 
  private:
   std::size_t state_size_;
-  FencedMemory memory_;
+  AlignedBytes memory_;
 };
 
 }  // namespace tidewright::physics

@@ -56,24 +56,17 @@ template <class T> constexpr T tidewright_hidden(T x) {
   return x;
 }
 )";
-constexpr std::string_view include_line = "#include <tidewright/physics.hpp>";
-
-// Those that runtime/ takes over.
-constexpr std::string_view wrapped_functions =
-    "malloc calloc realloc free aligned_alloc posix_memalign _Znwm _Znam _ZdlPv _ZdaPv _ZdlPvm _ZdaPvm "
-    "_ZnwmSt11align_val_t _ZnamSt11align_val_t _ZdlPvSt11align_val_t _ZdaPvSt11align_val_t "
-    "_ZdlPvmSt11align_val_t _ZdaPvmSt11align_val_t __cxa_begin_catch __tls_get_addr";
 
 std::vector<std::string> compiling_options() {
   std::vector<std::string> words = split(
-      "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -MMD -w -fmax-errors=3 -fdiagnostics-color=never "
+      "-std=c++20 -O2 -fvect-cost-model=dynamic -pipe -w -fmax-errors=3 -fdiagnostics-color=never "
       // A State or a batch's positions would be copied by `rep movs`, which is slow to start.
       "-mstringop-strategy=libcall "
       // The same bits everywhere.
       "-march=x86-64 -ffp-contract=off -fno-math-errno -fno-trapping-math "
-      // A mistake must show itself to the guard, and not be optimised into something else.
+      // A mistake must show itself as a fault, and not be optimised into something else.
       "-fno-finite-loops -fstack-clash-protection -fno-delete-null-pointer-checks "
-      "-fPIC -fvisibility=hidden -fno-gnu-unique -mtls-dialect=gnu",
+      "-fPIC -fvisibility=hidden -fno-gnu-unique",
       " ");
   // The compiler would work out sin(1.0) itself, to other bits than the same call gives at run time.
   // <cmath> names the built-in form for floats and whole numbers, so that one gets a hidden argument.
@@ -87,13 +80,11 @@ std::vector<std::string> compiling_options() {
 
 // These follow the objects.
 std::vector<std::string> linking_options() {
-  std::vector<std::string> words = split(
+  return split(
       "-shared -s -Wl,--gc-sections,--build-id=none "
       // Without libm, any maths function that the kit lacks is an undefined symbol.
       "-nodefaultlibs -Wl,-z,defs -lstdc++ -lgcc_s -lgcc -lc",
       " ");
-  for (const std::string& function : split(wrapped_functions, " ")) words.push_back("-Wl,--wrap=" + function);
-  return words;
 }
 
 class ScratchFolder {
@@ -160,65 +151,33 @@ std::string summary_of(const std::string& log, const std::string& scratch) {
   return summary.empty() ? fmt::format("\n{:.1000}", log) : summary;
 }
 
-// `rule` is the compiler's list of what it read, in the form of a makefile.
-bool read_only_from(const fs::path& folder, const std::string& rule) {
-  const auto is_ours = [&](const std::string& word) {
-    return word.empty() || word.starts_with(folder.string());
-  };
-  return !rule.empty() && std::ranges::all_of(split(rule, " \\\n"), is_ours);
-}
-
-// Puts the kit in the folder, with `text` as physics.cpp. What the compiler says is left there as log.
-Result<pid_t> start_compiler(const fs::path& compiler, const fs::path& folder, std::string_view text,
-                             const std::vector<std::string>& arguments) {
+bool write_kit(const fs::path& folder, std::string_view text) {
   bool written = !folder.empty() && write_file(folder / "physics.cpp", text) &&
-                 write_file(folder / "exports",
-                            "{ global: tidewright_physics; tidewright_set_heap_mode; "
-                            "tidewright_place_thread_locals; local: *; };");
+                 write_file(folder / "exports", "{ global: tidewright_physics; local: *; };");
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
-  if (!written) return failure("cannot write to the temporary folder; free some space, or set TMPDIR");
-
-  std::vector<std::string> command = {compiler, "-I", folder, "-MF", folder / "rule"};
-  std::ranges::copy(compiling_options(), std::back_inserter(command));
-  std::ranges::copy(arguments, std::back_inserter(command));
-  if (const std::optional<pid_t> child = spawn(command, folder / "log")) return *child;
-  return failure(fmt::format("cannot start {}; check that it runs", compiler.string()));
+  return written;
 }
 
 // All that we bring to a compilation.
 std::string recipe() {
   std::string all =
-      fmt::format("{} {}{}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "), prelude);
+      fmt::format("{} {}", fmt::join(compiling_options(), " "), fmt::join(linking_options(), " "));
   for (const kit::File& file : kit::files()) all += hash_of(file.contents);
   return all;
 }
 
-// The compiler itself refuses one that another compiler made.
-fs::path precompiled_header() {
-  std::error_code ignored;
-  const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
-  return program.parent_path().parent_path() / "lib/tidewright" / (hash_of(recipe()) + ".gch");
-}
-
-// The precompiled header comes before all else, so the file must not define or set anything before it.
-bool begins_with_includes(std::string_view source) {
-  const std::size_t ours = source.find(include_line);
-  if (ours == source.npos) return false;
-  for (std::size_t at = source.find('#'); at < ours; at = source.find('#', at + 1)) {
-    if (!source.substr(at).starts_with("#include <")) return false;
-  }
-  return true;
-}
-
-std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string& source) {
+// It is named after the preprocessor's output, so after every header too, wherever that was found.
+std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string& source,
+                                    const std::string& preprocessed) {
   const char *cache = std::getenv("XDG_CACHE_HOME"), *home = std::getenv("HOME");
   const bool has_cache = cache && cache[0] == '/';
-  if (!has_cache && !home) return std::nullopt;
+  const bool assembler_reads_files = preprocessed.find(".incbin") != preprocessed.npos;
+  if ((!has_cache && !home) || assembler_reads_files) return std::nullopt;
   std::error_code ignored;
-  const std::string all =
-      fmt::format("{} {} {}{}", fs::canonical(compiler, ignored).string(),
-                  fs::last_write_time(compiler, ignored).time_since_epoch().count(), recipe(), source);
+  const std::string all = fmt::format("{} {} {}{}{}", fs::canonical(compiler, ignored).string(),
+                                      fs::last_write_time(compiler, ignored).time_since_epoch().count(),
+                                      recipe(), hash_of(source), hash_of(preprocessed));
   return (has_cache ? fs::path(cache) : fs::path(home) / ".cache") / "tidewright" / hash_of(all);
 }
 
@@ -238,61 +197,64 @@ Bytes bytes_in(std::string_view text) {
 
 struct Compilation::Run {
   fs::path compiler;
-  std::string source, path;
-  std::optional<fs::path> entry;
-  std::optional<fs::path> header;  // precompiled
+  std::string path;
   ScratchFolder scratch;
+  std::optional<fs::path> entry;
   pid_t child = 0;
 
-  // It leaves physics.so in the folder.
-  Result<> start() {
+  // What the compiler says is left in the folder, as log.
+  Result<> start(const std::vector<std::string>& arguments) {
     const fs::path& folder = scratch.path();
-    const std::string text =
-        (std::ostringstream() << (header ? "" : prelude) << "#line 1 " << fs::path(path) << '\n'
-                              << source << '\n')
-            .str();
-    std::vector<std::string> arguments = {"-iquote",
-                                          fs::absolute(path).parent_path(),
-                                          "-o",
-                                          folder / "physics.so",
-                                          "-Wl,--version-script",
-                                          folder / "exports"};
-    if (header) arguments.insert(arguments.end(), {"-include", fs::path(*header).replace_extension()});
-    for (const char* input : {"physics.cpp", "runtime.o", "heap.o", "random.o", "thread_locals.o", "maths.o"})
-      arguments.push_back(folder / input);
-    std::ranges::copy(linking_options(), std::back_inserter(arguments));
-    return start_compiler(compiler, folder, text, arguments).map([&](pid_t started) { child = started; });
+    std::vector<std::string> command = {compiler, "-I", folder, "-iquote", fs::absolute(path).parent_path()};
+    std::ranges::copy(compiling_options(), std::back_inserter(command));
+    command.push_back(folder / "physics.cpp");
+    std::ranges::copy(arguments, std::back_inserter(command));
+    const std::optional<pid_t> started = spawn(command, folder / "log");
+    if (!started) return failure(fmt::format("cannot start {}; check that it runs", compiler.string()));
+    child = *started;
+    return {};
   }
 
-  Result<> finish() {
+  Result<> finish() const {
     if (succeeds(child)) return {};
-    if (std::exchange(header, std::nullopt))  // which may be at fault, and whose messages name other paths
-      return start().and_then([&] { return finish(); });
     return bad_input(fmt::format("{} does not compile; correct this:{}", path,
                                  summary_of(read_file(scratch.path() / "log"), scratch.path())));
+  }
+
+  Result<std::string> preprocess() {
+    const fs::path output = scratch.path() / "physics.ii";
+    TW_TRY(start({"-E", "-P", "-o", output}));
+    return finish().map([&] { return read_file(output); });
+  }
+
+  // It leaves physics.so in the folder.
+  Result<> start_compiling() {
+    const fs::path& folder = scratch.path();
+    std::vector<std::string> arguments = {folder / "random.o",   folder / "maths.o",     "-o",
+                                          folder / "physics.so", "-Wl,--version-script", folder / "exports"};
+    std::ranges::copy(linking_options(), std::back_inserter(arguments));
+    return start(arguments);
   }
 };
 
 Compilation::Compilation(const std::string& source, const std::string& path) {
-  const Result<fs::path> compiler = find_compiler();
-  if (!compiler) {
-    library_ = tl::unexpected(compiler.error());
-    return;
-  }
-  const std::optional<fs::path> entry = cache_entry(*compiler, source);
-  if (const std::optional<std::string> library = entry ? recall(*entry) : std::nullopt) {
-    library_ = bytes_in(*library);
-    return;
-  }
-  std::unique_ptr<Run> run(new Run{*compiler, source, path, entry});
-  if (const fs::path header = precompiled_header();
-      access(header.c_str(), R_OK) == 0 && begins_with_includes(source))
-    run->header = header;
-  if (const Result<> started = run->start(); !started) {
-    library_ = tl::unexpected(started.error());
-    return;
-  }
-  run_ = std::move(run);
+  const Result<> started = find_compiler().and_then([&](const fs::path& compiler) -> Result<> {
+    std::unique_ptr<Run> run(new Run{compiler, path});
+    const std::string text = (std::ostringstream() << prelude << "#line 1 " << fs::path(path) << '\n'
+                                                   << source << '\n')
+                                 .str();
+    if (!write_kit(run->scratch.path(), text))
+      return failure("cannot write to the temporary folder; free some space, or set TMPDIR");
+    const Result<std::string> preprocessed = run->preprocess();
+    TW_TRY(preprocessed);
+    run->entry = cache_entry(compiler, source, *preprocessed);
+    if (const std::optional<std::string> library = run->entry ? recall(*run->entry) : std::nullopt) {
+      library_ = bytes_in(*library);
+      return {};
+    }
+    return run->start_compiling().map([&] { run_ = std::move(run); });
+  });
+  if (!started) library_ = tl::unexpected(started.error());
 }
 
 // Even if the job was refused meanwhile: the folder is in use, and the next try will find the library made.
@@ -304,29 +266,8 @@ const Result<Bytes>& Compilation::library() {
   const fs::path& folder = run->scratch.path();
   if (const Result<> finished = run->finish(); !finished) return library_ = tl::unexpected(finished.error());
   const std::string library = read_file(folder / "physics.so");
-  // A header of the user's own may have changed by the next time.
-  if (run->entry && read_only_from(folder, read_file(folder / "rule")))
-    write_file(*run->entry, hash_of(library) + library);
+  if (run->entry) write_file(*run->entry, hash_of(library) + library);
   return library_ = bytes_in(library);
-}
-
-Result<> precompile_header() {
-  const Result<fs::path> compiler = find_compiler();
-  TW_TRY(compiler);
-  const fs::path header = precompiled_header(), unfinished = fs::path(header).replace_extension("part");
-  std::error_code error;
-  fs::create_directories(header.parent_path(), error);
-  for (const fs::directory_entry& old : fs::directory_iterator(header.parent_path(), error)) {
-    if (old.path().extension() == ".gch") fs::remove(old, error);
-  }
-  const ScratchFolder scratch;
-  const Result<pid_t> child =
-      start_compiler(*compiler, scratch.path(), fmt::format("{}{}\n", prelude, include_line),
-                     {"-x", "c++-header", scratch.path() / "physics.cpp", "-o", unfinished});
-  TW_TRY(child);
-  if (succeeds(*child) && std::rename(unfinished.c_str(), header.c_str()) == 0) return {};
-  return failure(fmt::format("cannot make {}:{}", header.string(),
-                             summary_of(read_file(scratch.path() / "log"), scratch.path())));
 }
 
 }  // namespace tidewright::physics

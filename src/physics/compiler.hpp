@@ -27,8 +27,4 @@ class Compilation {
   Result<Bytes> library_;
 };
 
-// Halves the time of most later compilations, by leaving 23 MB in lib/tidewright, beside this program's
-// folder. The build does it. If that file is missing, or another compiler made it, they only take longer.
-Result<> precompile_header();
-
 }  // namespace tidewright::physics

@@ -1,40 +1,36 @@
 // How the engine ends a call to the physics from inside it.
 #pragma once
 
-#include <string>
-#include <utility>
-
-#include "base/result.hpp"
+#include "physics/progress.hpp"
 
 namespace tidewright::physics {
 
-// The reason is kept here and not in the exception, since the physics might catch that.
+// Nothing is ever thrown through a user's code: its worker ends instead. The engine's own is unwound.
 class Complaint {
  public:
-  struct Reason {
-    enum class Kind { misuse, fill_value, no_brick };
-    Kind kind;
-    Error error;  // for a misuse, the message is what the physics did
+  struct Misuse {
+    std::string what;  // the physics did
+  };
+  struct NoBrick {
+    Error error;
   };
 
-  [[noreturn]] void raise(Reason reason) {
-    if (!std::exchange(raised_, true)) reason_ = std::move(reason);
-    throw Unwind{};
-  }
-  [[noreturn]] void misuse(std::string what) { raise({Reason::Kind::misuse, {.message = std::move(what)}}); }
+  explicit Complaint(Progress* of_worker) : of_worker_(of_worker) {}
 
-  const bool& raised() const { return raised_; }
-  // Says whether one of that kind had been raised. It no longer is.
-  bool dismiss(Reason::Kind kind) { return reason_.kind == kind && std::exchange(raised_, false); }
-  Reason take() {
-    raised_ = false;
-    return std::move(reason_);
+  [[noreturn]] void misuse(std::string what) const {
+    if (of_worker_) of_worker_->give_up(what);
+    throw Misuse{std::move(what)};
+  }
+  [[noreturn]] void no_brick(Error error) const {
+    if (of_worker_) of_worker_->give_up(error.message);
+    throw NoBrick{std::move(error)};
   }
 
  private:
-  struct Unwind {};
-  bool raised_ = false;
-  Reason reason_{};
+  Progress* of_worker_;
 };
+
+// In a handler: what a physics did by throwing that.
+std::string describe_exception();
 
 }  // namespace tidewright::physics

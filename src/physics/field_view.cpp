@@ -6,16 +6,24 @@
 #include <limits>
 
 #include "physics/bunch.hpp"
+#include "physics/float_mode.hpp"
 #include "physics/same_name.hpp"
 
 namespace tidewright::physics {
 namespace {
 
 constexpr double nan = std::numeric_limits<double>::quiet_NaN();
+constexpr int reads_of_nan_max = 100'000;
 
 std::string bad_place(const Vec& position, double time) {
   return fmt::format("read the field at a NaN or infinite position or time: ({}) at {}",
                      fmt::join(position, ", "), time);
+}
+
+// So few are quicker one at a time.
+bool has_at_most(int count, LaneMask lanes) {
+  for (; count > 0; --count) lanes &= lanes - 1;
+  return lanes == 0;
 }
 
 }  // namespace
@@ -23,71 +31,78 @@ std::string bad_place(const Vec& position, double time) {
 void FieldView::for_batch_steps(const detail::Bunch& bunch) {
   use_ = Use::batch_steps;
   bunch_ = &bunch;
-  missing_ = 0;
+  reads_of_nan_ = 0;
   scalars_.forget();
 }
 
 void FieldView::for_single_steps(const detail::Bunch& bunch, double dt) {
   use_ = Use::single_steps;
+  reads_of_nan_ = 0;
   lookahead_.begin(bunch, dt);
-  scalars_.begin(bunch, cue.lane, dt);
+  scalars_.begin(bunch, progress_.lane, dt);
 }
 
-void FieldView::for_turns(detail::Round& round) {
-  use_ = Use::single_steps;
-  lookahead_.forget();
-  scalars_.forget();
-  cue.turn.round = &round;
-}
-
-void FieldView::for_records(const detail::Bunch& bunch, field::LaneMask lanes, const int& lane) {
+void FieldView::for_records(const detail::Bunch& bunch, LaneMask lanes) {
   use_ = Use::records;
   lookahead_.forget();
   if (3 * std::popcount(lanes) > bunch.size)
-    scalars_.begin(bunch, lane, 0);
+    scalars_.begin(bunch, progress_.lane, 0);
   else
     scalars_.forget();
 }
 
+// An adaptive scheme may try for ever to get rid of a NaN. Its step is to be undone, so it need not finish.
+void FieldView::note_fill_value() const {
+  if (use_ == Use::records) return;
+  if (progress_.lane == Progress::whole_batch)
+    progress_.one_is_missing = 1;
+  else
+    progress_.missing |= LaneMask{1} << progress_.lane;
+  if (++reads_of_nan_ > reads_of_nan_max) complaint_.misuse("kept reading the field after a fill value");
+}
+
 [[gnu::noinline]] Vec FieldView::read(const Vec& position, double time, auto sample) const {
-  if (!is_finite(position) || !std::isfinite(time)) {
-    if (use_ != Use::records) complaint_.misuse(bad_place(position, time));
-    return {nan, nan, nan};
+  if (is_finite(position) && std::isfinite(time)) {
+    if (const Vec values = sample(); is_finite(values)) return values;
+  } else if (use_ != Use::records && !progress_.met_fill_value()) {
+    complaint_.misuse(bad_place(position, time));
   }
-  const Vec values = sample();
-  if (is_finite(values)) return values;
-  if (use_ != Use::records) complaint_.raise({Complaint::Reason::Kind::fill_value});
+  note_fill_value();
   return {nan, nan, nan};
 }
 
-// A lane that meets a fill value is given zeros, so that the rest of the batch can finish the step.
-void FieldView::read_undone(field::LaneMask undone, const Vecs& positions, const Lanes<double>& times,
-                            Vecs& results, auto sample) const {
+void FieldView::read_undone(LaneMask undone, const Vecs& positions, const Lanes<double>& times, auto sample,
+                            auto keep) const {
   for (; undone != 0; undone &= undone - 1) {
     const int lane = std::countr_zero(undone);
-    const field::LaneMask bit = field::LaneMask{1} << lane;
-    Vec values{};
-    if ((missing_ & bit) == 0) {
-      const Vec position = lane_of(positions, lane);
-      if (!is_finite(position) || !std::isfinite(times[lane]))
-        complaint_.misuse(bad_place(position, times[lane]));
+    const Vec position = lane_of(positions, lane);
+    Vec values{nan, nan, nan};
+    if (is_finite(position) && std::isfinite(times[lane])) {
       values = sample(position, times[lane]);
-      if (!is_finite(values)) missing_ |= bit;
+    } else if ((progress_.missing >> lane & 1) == 0 && progress_.one_is_missing == 0) {
+      complaint_.misuse(bad_place(position, times[lane]));
     }
-    set_lane(results, lane, missing_ & bit ? Vec{} : values);
+    if (!is_finite(values)) {
+      progress_.missing |= LaneMask{1} << lane;
+      if (++reads_of_nan_ > reads_of_nan_max) note_fill_value();
+      values = {nan, nan, nan};
+    }
+    keep(lane, values);
   }
 }
 
-int FieldView::batch_size() const {
+LaneMask FieldView::in_batch(LaneMask lanes) const {
   if (use_ != Use::batch_steps) complaint_.misuse("read the field for a batch, but was given one particle");
-  return bunch_->size;
+  return lanes & field::first_lanes(bunch_->size);
 }
 
 Vec FieldView::work_out(detail::Question question, double x, double y, double z, double time,
                         double dt) const {
+  if (!FloatMode::is_usual())
+    return in_usual_mode([=, this] { return work_out(question, x, y, z, time, dt); });
   const Vec position = field::stored_together(x, y, z);
   lookahead_.consider(question, position, time, dt);
-  if (cue.next->has(cue.lane, question, position, time, dt)) return cue.next++->of(cue.lane);
+  if (cue().next->has(cue().lane, question, position, time, dt)) return cue().next++->of(cue().lane);
 
   Vec value = position;
   if (question == detail::Question::wind) {
@@ -96,24 +111,57 @@ Vec FieldView::work_out(detail::Question question, double x, double y, double z,
   }
   const field::Scheme& scheme = scheme_of(question);
   if (sampler_.try_advect(scheme, value, time, dt)) return value;
-  return read(position, std::isfinite(dt) ? time : dt,
-              [&] { return sampler_.advect(scheme, position, time, dt); });
+  value = read(position, std::isfinite(dt) ? time : dt,
+               [&] { return sampler_.advect(scheme, position, time, dt); });
+  return is_finite(value) || use_ == Use::records ? value : position;
 }
 
-void FieldView::wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const {
-  const int size = batch_size();
+void FieldView::wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const {
+  if (!FloatMode::is_usual()) return in_usual_mode([&] { wind(lanes, positions, times, winds); });
+  lanes = in_batch(lanes);
   Vecs& results = &winds == &positions ? results_ : winds;
-  read_undone(sampler_.try_wind(size, positions, times, results), positions, times, results,
-              [&](const Vec& position, double time) { return sampler_.wind(position, time); });
+  const bool few = has_at_most(2, lanes);
+  read_undone(
+      few ? lanes : lanes & sampler_.try_wind(std::bit_width(lanes), positions, times, results), positions,
+      times, [&](const Vec& position, double time) { return sampler_.wind(position, time); },
+      [&](int lane, const Vec& value) { set_lane(results, lane, value); });
   if (&results != &winds) copy_lanes(results, winds);
 }
 
-void FieldView::advect(detail::Question named, Vecs& positions, const Lanes<double>& times, double dt) const {
+void FieldView::advect(LaneMask lanes, detail::Question named, Vecs& positions, const Lanes<double>& times,
+                       double dt) const {
+  if (!FloatMode::is_usual()) return in_usual_mode([&] { advect(lanes, named, positions, times, dt); });
   const field::Scheme& scheme = scheme_of(named);
-  const int size = batch_size();
+  lanes = in_batch(lanes);
+  if (lanes == 0) return;
   if (!std::isfinite(dt)) complaint_.misuse("asked for a step whose length is NaN or infinite");
-  read_undone(sampler_.try_advect(scheme, size, positions, times, dt), positions, times, positions,
-              [&](const Vec& position, double time) { return sampler_.advect(scheme, position, time, dt); });
+  read_undone(
+      lanes & sampler_.try_advect(scheme, std::bit_width(lanes), positions, times, dt), positions, times,
+      [&](const Vec& position, double time) { return sampler_.advect(scheme, position, time, dt); },
+      [&](int lane, const Vec& to) {
+        if (is_finite(to)) set_lane(positions, lane, to);
+      });
+}
+
+void FieldView::scalar(LaneMask lanes, std::string_view name, const Vecs& positions,
+                       const Lanes<double>& times, Lanes<double>& values) const {
+  if (!FloatMode::is_usual()) return in_usual_mode([&] { scalar(lanes, name, positions, times, values); });
+  const std::size_t variable = variable_named(name);
+  lanes = in_batch(lanes);
+  Lanes<double>& results = results_[0];  // `values` may be among the arguments
+  const bool few = has_at_most(4, lanes);
+  if (!few) sampler_.try_scalar(variable, std::bit_width(lanes), positions, times, results);
+  LaneMask undone = 0;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    if (few) results[lane] = sampler_.try_scalar(variable, lane_of(positions, lane), times[lane]);
+    undone |= LaneMask{!std::isfinite(results[lane])} << lane;
+  }
+  read_undone(
+      undone, positions, times,
+      [&](const Vec& position, double time) { return Vec{sampler_.scalar(variable, position, time)}; },
+      [&](int lane, const Vec& value) { results[lane] = value[0]; });
+  values = results;
 }
 
 double FieldView::scalar(std::string_view name, const Vec& position, double time) const {
@@ -124,6 +172,8 @@ double FieldView::scalar(std::string_view name, const Vec& position, double time
 
 [[gnu::noinline]] double FieldView::work_out_scalar(std::string_view name, const Vec& position, double time,
                                                     bool was_guessed) const {
+  if (!FloatMode::is_usual())
+    return in_usual_mode([&] { return work_out_scalar(name, position, time, was_guessed); });
   const std::size_t variable = variable_named(name);
   if (!was_guessed) scalars_.consider(variable, position, time, lookahead_.last_given());
   if (const float value = sampler_.try_scalar(variable, position, time); std::isfinite(value)) return value;
@@ -152,6 +202,10 @@ void FieldView::complain_of_variable(std::string_view name) const {
 std::int32_t FieldView::checked(std::string_view what, std::int64_t index, std::size_t count) const {
   if (index >= 0 && std::cmp_less(index, count)) return static_cast<std::int32_t>(index);
   if (forgives_indices_) return 0;
+  if (progress_.met_fill_value()) {  // the index may have come from the NaN
+    note_fill_value();
+    return 0;
+  }
   complaint_.misuse(fmt::format("used the {} index {}, which is out of range: it runs from 0 to {}", what,
                                 index, count - 1));
 }

@@ -8,29 +8,32 @@
 
 namespace tidewright::physics {
 
+// A read that meets a fill value gives NaN, and notes it in `progress`.
 class FieldView final : public Field {
  public:
-  FieldView(const field::Description& field, field::Sampler& sampler, Complaint& complaint)
+  FieldView(const field::Description& field, field::Sampler& sampler, Complaint& complaint,
+            Progress& progress)
       : Field(field.radius),
         field_(field),
         sampler_(sampler),
         complaint_(complaint),
-        lookahead_(sampler, cue),
+        progress_(progress),
+        lookahead_(sampler, cue()),
         scalars_(field, sampler) {}
 
   // What the coming calls are for.
   void for_batch_steps(const detail::Bunch& bunch);
   void for_single_steps(const detail::Bunch& bunch, double dt);
-  void for_turns(detail::Round& round);
-  void for_records(const detail::Bunch& bunch, field::LaneMask lanes,
-                   const int& lane);  // which is set for each
-  std::uint64_t surprises() const { return lookahead_.surprises(); }
-  // Lanes for which a whole-batch read met a fill value. Any other read raises a complaint instead.
-  field::LaneMask missing() const { return missing_; }
+  void for_records(const detail::Bunch& bunch, LaneMask lanes);
   // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
   void forgive_indices() { forgives_indices_ = true; }
 
-  void wind(const Vecs& positions, const Lanes<double>& times, Vecs& winds) const override;
+  void wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const override;
+  void advect(LaneMask lanes, detail::Question scheme, Vecs& positions, const Lanes<double>& times,
+              double dt) const override;
+  void scalar(LaneMask lanes, std::string_view name, const Vecs& positions, const Lanes<double>& times,
+              Lanes<double>& values) const override;
+  LaneMask missing() const override { return progress_.missing; }
   double scalar(std::string_view name, const Vec& position, double time) const override;
   double at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
             std::int64_t snapshot) const override;
@@ -38,19 +41,20 @@ class FieldView final : public Field {
   double coordinate(int axis, std::int64_t index) const override;
   int snapshots() const override { return static_cast<int>(field_.times.size()); }
   double snapshot_time(std::int64_t snapshot) const override;
-  void advect(detail::Question scheme, Vecs& positions, const Lanes<double>& times, double dt) const override;
 
  private:
   enum class Use { records, single_steps, batch_steps };
 
+  detail::Cue& cue() const { return detail::Engine::cue_of(*this); }
   Vec work_out(detail::Question question, double x, double y, double z, double time,
                double dt) const override;
   Vec moved_on_sphere(double x, double y, double z, double east, double north, double up) const override;
   double work_out_scalar(std::string_view name, const Vec& position, double time, bool was_guessed) const;
   Vec read(const Vec& position, double time, auto sample) const;
-  void read_undone(field::LaneMask undone, const Vecs& positions, const Lanes<double>& times, Vecs& results,
-                   auto sample) const;
-  int batch_size() const;
+  void read_undone(LaneMask undone, const Vecs& positions, const Lanes<double>& times, auto sample,
+                   auto keep) const;
+  void note_fill_value() const;
+  LaneMask in_batch(LaneMask lanes) const;
   std::size_t variable_named(std::string_view name) const;
   [[noreturn]] void complain_of_variable(std::string_view name) const;
   std::int32_t checked(std::string_view what, std::int64_t index, std::size_t count) const;
@@ -59,10 +63,11 @@ class FieldView final : public Field {
   const field::Description& field_;
   field::Sampler& sampler_;
   Complaint& complaint_;
+  Progress& progress_;
   Use use_ = Use::records;
   bool forgives_indices_ = false;
   const detail::Bunch* bunch_ = nullptr;
-  mutable field::LaneMask missing_ = 0;
+  mutable int reads_of_nan_ = 0;  // in this call, for particles that had met a fill value
   mutable Lookahead lookahead_;
   mutable ScalarLookahead scalars_;
   alignas(64) mutable Vecs results_{};

@@ -1,5 +1,5 @@
-// How the processor rounds, and whether it flushes tiny numbers to zero. That belongs to a thread, which
-// serves every job, so a physics that left it changed would change the others' bits.
+// How the processor rounds, and whether it flushes tiny numbers to zero. A physics may change that for its
+// own sums, but no bit of the engine's may depend on it.
 #pragma once
 
 #include <xmmintrin.h>
@@ -18,6 +18,8 @@ class FloatMode {
     asm volatile("fnstcw %0" : "=m"(mode.x87_));
     return mode;
   }
+  // As far as the engine's own arithmetic goes. This is quick.
+  static bool is_usual() { return (_mm_getcsr() & ~sticky_flags) == usual().sse_; }
   // Returns the mode that it replaces.
   FloatMode adopt() const {
     const FloatMode before = current();
@@ -38,5 +40,13 @@ class FloatMode {
 
 // Puts the usual mode back, and says whether that was needed.
 inline bool restore_float_mode() { return FloatMode::usual().adopt() != FloatMode::usual(); }
+
+[[gnu::noinline, gnu::cold]] auto in_usual_mode(auto code) {
+  struct Restorer {
+    FloatMode mode;
+    ~Restorer() { mode.adopt(); }
+  } const restorer{FloatMode::usual().adopt()};
+  return code();
+}
 
 }  // namespace tidewright::physics

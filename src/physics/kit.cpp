@@ -7,11 +7,9 @@
 
 EMBED(kit_header, "tidewright/physics.hpp");
 EMBED(kit_entry, "tidewright/detail/entry.hpp");
-EMBED(kit_runtime, "runtime.o");
-EMBED(kit_heap, "heap.o");
+EMBED(kit_bunch, "tidewright/detail/bunch.hpp");
+EMBED(kit_forward, "tidewright/detail/forward.hpp");
 EMBED(kit_random, "random.o");
-EMBED(kit_thread_locals, "thread_locals.o");
-EMBED(kit_allocator, "runtime/new_allocator.h");
 EMBED(kit_maths, "maths.o");
 
 namespace tidewright::physics::kit {
@@ -19,11 +17,9 @@ namespace tidewright::physics::kit {
 std::span<const File> files() {
   static const File all[] = {{"tidewright/physics.hpp", {kit_header, kit_header_end}},
                              {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
-                             {"runtime.o", {kit_runtime, kit_runtime_end}},
-                             {"heap.o", {kit_heap, kit_heap_end}},
+                             {"tidewright/detail/bunch.hpp", {kit_bunch, kit_bunch_end}},
+                             {"tidewright/detail/forward.hpp", {kit_forward, kit_forward_end}},
                              {"random.o", {kit_random, kit_random_end}},
-                             {"thread_locals.o", {kit_thread_locals, kit_thread_locals_end}},
-                             {"bits/new_allocator.h", {kit_allocator, kit_allocator_end}},
                              {"maths.o", {kit_maths, kit_maths_end}}};
   return all;
 }

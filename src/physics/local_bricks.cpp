@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/arithmetic.hpp"
+
 namespace tidewright::physics {
 namespace {
 
@@ -23,8 +25,28 @@ LocalBricks::LocalBricks(const field::Bricks& bricks, std::size_t memory_bytes)
       source_(bricks, memory_bytes / 4),
       bricks_max_(std::max<std::size_t>(memory_bytes / sizeof(float) / bricks.floats_max(), 4)) {}
 
+std::shared_ptr<float> LocalBricks::make_room() {
+  const auto spare = std::ranges::find(dropped_, 1, &std::shared_ptr<float>::use_count);
+  if (spare != dropped_.end()) {
+    std::shared_ptr<float> values = std::move(*spare);
+    dropped_.erase(spare);
+    return values;
+  }
+  const std::size_t bytes = 64 * divide_up(bricks_.floats_max() * sizeof(float), 64);
+  if (!memory_ || bytes_used_ + bytes > memory_->size()) {
+    memory_ = SharedMemory::create(bricks_max_ * bytes);
+    bytes_used_ = 0;
+    bytes_populated_ = SharedMemory::huge_page_bytes;  // a small run should not wait for a huge page
+  }
+  auto* const values = reinterpret_cast<float*>(memory_->data() + bytes_used_);
+  for (bytes_used_ += bytes; bytes_populated_ < bytes_used_;
+       bytes_populated_ += SharedMemory::huge_page_bytes)
+    memory_->populate_huge_page(bytes_populated_);
+  return {values, [memory = memory_](float*) {}};
+}
+
 void LocalBricks::drop(std::list<Entry>::iterator entry) {
-  if (entry->values.use_count() == 1) spare_.push_back(std::move(entry->values));
+  dropped_.push_front(std::move(entry->values));
   by_key_.erase(entry->key);
   by_use_.erase(entry);
 }
@@ -34,13 +56,12 @@ Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
     by_use_.splice(by_use_.begin(), by_use_, found->second);
   } else {
     if (by_use_.size() == bricks_max_) drop(std::prev(by_use_.end()));
-    if (spare_.empty()) spare_.push_back(std::make_shared<float[]>(bricks_.floats_max()));
-    TW_TRY(source_.fill(key, spare_.back().get()));
-    by_use_.push_front({key, std::move(spare_.back())});
-    spare_.pop_back();
+    std::shared_ptr<float> values = make_room();
+    TW_TRY(source_.fill(key, values.get()));
+    by_use_.push_front({key, std::move(values)});
     by_key_[key] = by_use_.begin();
   }
-  return field::BrickValues(by_use_.front().values, by_use_.front().values.get());
+  return by_use_.front().values;
 }
 
 void LocalBricks::keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots) {

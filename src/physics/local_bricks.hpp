@@ -4,7 +4,7 @@
 #include <list>
 #include <map>
 
-#include "base/bytes.hpp"
+#include "base/shared_memory.hpp"
 #include "dataset/source.hpp"
 
 namespace tidewright::physics {
@@ -22,8 +22,9 @@ class LocalBricks final : public field::BrickProvider {
  private:
   struct Entry {
     field::BrickKey key;
-    std::shared_ptr<float[]> values;
+    std::shared_ptr<float> values;
   };
+  std::shared_ptr<float> make_room();
   void drop(std::list<Entry>::iterator entry);
 
   const field::Bricks& bricks_;
@@ -31,7 +32,9 @@ class LocalBricks final : public field::BrickProvider {
   std::size_t bricks_max_;
   std::list<Entry> by_use_;  // the latest first
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;
-  std::vector<std::shared_ptr<float[]>> spare_;
+  std::list<std::shared_ptr<float>> dropped_;  // some may still be in use
+  std::shared_ptr<SharedMemory> memory_;       // so that a worker needs no copies
+  std::size_t bytes_used_ = 0, bytes_populated_ = 0;
 };
 
 constexpr std::size_t local_brick_bytes_max = 40 * MiB;  // without its halo

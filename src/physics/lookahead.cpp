@@ -30,7 +30,7 @@ void Lookahead::forget() {
 
 void Lookahead::begin(const detail::Bunch& bunch, double dt) {
   forget();
-  bunch_ = &bunch;
+  if (bunch.size > 1) bunch_ = &bunch;
   dt_ = dt;
 }
 
@@ -38,10 +38,7 @@ void Lookahead::consider(Question question, const Vec& position, double time, do
   Answers& next = answers_[answered_];
   if (!bunch_ || cue_.next != &next) return;
   next.dt = dt;
-  if (answered_ < questions_max && guess(position, time))
-    work_out(question);
-  else
-    ++surprises_;
+  if (answered_ < questions_max && guess(position, time)) work_out(question);
 }
 
 // If this particle asks where one of the guesses says, takes it that the others will too.

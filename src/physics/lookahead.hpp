@@ -2,7 +2,7 @@
 //
 // Alone, a particle waits on each load in turn. So when one particle of a batch asks something of the
 // field, the answer is worked out for them all. The others' arguments are guessed: most physics ask
-// from where the step began, or at the textbook stages after that. For the rest there is turns.hpp.
+// from where the step began, or at the textbook stages after that. The rest are taken alone.
 //
 // An answer is used only for exactly the arguments that it was worked out for, and has the Sampler's
 // own bits. So a wrong guess costs time and nothing else.
@@ -24,8 +24,6 @@ class Lookahead {
   void forget();
   // For a question that the cue has no answer to. If it is a new one, this may give the cue its answer.
   void consider(detail::Question question, const Vec& position, double time, double dt);
-  // How many questions have come with arguments that could not be guessed.
-  std::uint64_t surprises() const { return surprises_; }
   // The last answers that the current particle was given, if there are any.
   const detail::Answers* last_given() const { return cue_.next == cue_.first ? nullptr : cue_.next - 1; }
 
@@ -39,7 +37,6 @@ class Lookahead {
   detail::Cue& cue_;
   const detail::Bunch* bunch_ = nullptr;
   double dt_ = 0;
-  std::uint64_t surprises_ = 0;
 
   std::array<detail::Answers, questions_max + 1> answers_{};  // those from `answered_` on know nothing
   int answered_ = 0;

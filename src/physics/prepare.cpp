@@ -1,169 +1,143 @@
 #include "physics/prepare.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
-#include <poll.h>
-#include <sys/prctl.h>
-#include <sys/wait.h>
-#include <unistd.h>
 
 #include "base/wire.hpp"
 #include "job/job_file.hpp"
-#include "job/windows.hpp"
+#include "physics/builtin.hpp"
 #include "physics/compiler.hpp"
-#include "physics/fingerprint.hpp"
 #include "physics/local_bricks.hpp"
-#include "physics/seeding.hpp"
+#include "physics/worker/pool.hpp"
 
 namespace tidewright::physics {
 namespace {
 
 constexpr std::uint64_t tries_max = 3;  // a fault of one particle is left for the job to report
+// A physics that needs more goes without a trial.
+constexpr double trial_seconds_max = 0.5;
+constexpr std::size_t trial_bytes_max = 512 * KiB;
 
-struct Findings {
-  std::uint32_t state_bytes = 0;
-  std::vector<job::Column> columns;
-  std::optional<std::uint64_t> fingerprint;
-  std::vector<std::string> unread_parameters;
-  std::optional<Error> error;
+std::optional<job::Seed> row_of(const job::Submission& submission, Trajectory trajectory) {
+  return submission.job.seeding.listed ? std::optional(submission.seeds.at(trajectory)) : std::nullopt;
+}
 
-  void serialize(auto& archive) { archive(state_bytes, columns, fingerprint, unread_parameters, error); }
+// Keeps a copy of each brick that is read.
+class TrialRecorder final : public field::BrickProvider {
+ public:
+  TrialRecorder(const field::Bricks& bricks, field::BrickProvider& source, Trial& trial)
+      : floats_(bricks.floats_max()), source_(source), trial_(trial) {}
+
+  Result<field::BrickValues> get(field::BrickKey key) override {
+    Result<field::BrickValues> values = source_.get(key);
+    TW_TRY(values);
+    const ByteView bytes = std::as_bytes(std::span(values->get(), floats_));
+    trial_.bricks[key].assign(bytes.begin(), bytes.end());
+    if (trial_.bricks.size() * bytes.size() > trial_bytes_max) return failure("the trial is too large");
+    return values;
+  }
+
+ private:
+  const std::size_t floats_;
+  field::BrickProvider& source_;
+  Trial& trial_;
 };
 
-// Seeds and records a particle, to see what the columns are.
-Result<> probe(const job::Submission& submission, Findings& findings) {
+// Asks a fresh worker, and shows what it printed if `echoes`.
+Result<worker::Done> ask_worker(job::Job job, Confinement confinement, const worker::Request& request,
+                                field::BrickProvider& bricks, bool echoes) {
+  job.plan.bricks = probe_bricks;
+  worker::Pool pool(std::make_shared<const job::Job>(std::move(job)), {.confinement = confinement});
+  worker::Done done;
+  const Result<> used = pool.use([&](worker::Worker& worker, const Precautions&) {
+    return worker.carry_out(request, &bricks).map([&](worker::Done answer) { done = std::move(answer); });
+  });
+  if (echoes) fmt::print(stderr, "{}", pool.printed());
+  return used.map([&] { return std::move(done); });
+}
+
+// Nothing, if the physics fails in it: the job itself will show that.
+Bytes trial_of(const job::Submission& submission, Confinement confinement, const field::Bricks& bricks,
+               field::BrickProvider& source) {
+  job::Job job = submission.job;
+  job.physics.step_seconds_max = std::min(job.physics.step_seconds_max, trial_seconds_max);
+  Trial trial{row_of(submission, 0)};
+  TrialRecorder recorder(bricks, source, trial);
+  const Result<worker::Done> done =
+      ask_worker(job, confinement, worker::ProbeStep{trial.row}, recorder, false);
+  if (!done) return {};
+  trial.hash = done->hash;
+  return wire::encode(trial);
+}
+
+Result<Findings> probe(const job::Submission& submission, Confinement confinement,
+                       const field::Bricks& bricks, field::BrickProvider& source) {
   const job::Job& job = submission.job;
-  const Result<std::unique_ptr<Library>> library = Library::open(job.physics);
-  TW_TRY(library);
-  const field::Bricks bricks(job.field, {.cells = {4, 4, 4}});
-  const field::Edges edges(bricks);
-  const job::Windows windows(job);
-  LocalBricks provider(bricks, 1 * MiB);
-  Runner runner(job, bricks, **library, field::best_instruction_set());
-  Bunch bunch((*library)->entry().state_size, 1);
-  runner.forgive_indices();
-  TW_TRY(runner.construct());
-
-  const auto record_one = [&](Trajectory trajectory) -> Result<> {
-    const job::Seed* row = job.seeding.listed ? &submission.seeds.at(trajectory) : nullptr;
-    const Result<job::ParticleHeader> particle = seed_particle(job, trajectory, row, edges, runner, bunch);
-    TW_TRY(particle);
-    bunch.step[0] = particle->step;
-    bunch.time[0] = job.timeline.time_at(particle->step);
-    set_lane(bunch.position, 0, particle->position);
-    if (job.physics.builtin.empty()) {  // a built-in record does not read the field
-      TW_TRY(runner.focus_on(provider, 0, bricks.containing(particle->position),
-                             windows.snapshots(windows.containing(particle->step))));
+  const auto record = [&](Trajectory trajectory) -> Result<Findings> {
+    const std::optional<job::Seed> row = row_of(submission, trajectory);
+    if (is_native(job.physics)) {
+      return ask_worker(job, confinement, worker::ProbeRecord{trajectory, row}, source, trajectory == 0)
+          .map([](const worker::Done& done) { return done.findings; });
     }
-    TW_TRY(runner.record(bunch, field::first_lanes(1)));
-    return {};
+    const Result<std::shared_ptr<const detail::Entry>> entry = own_entry(job.physics);
+    TW_TRY(entry);
+    Runner runner(job, bricks, **entry, field::best_instruction_set());
+    TW_TRY(runner.construct());
+    return Probe(job, bricks, runner, source).record(trajectory, row);
   };
-  const Result<> first = record_one(0);
-  bool recorded = first.has_value();
-  for (Trajectory next = 1; !recorded && next < std::min(tries_max, job.seeding.count); ++next) {
-    recorded = record_one(next).has_value();
+  Result<Findings> first = record(0);
+  if (first || !first.error().message.starts_with("particle")) return first;
+  for (Trajectory next = 1; next < std::min(tries_max, job.seeding.count); ++next) {
+    if (Result<Findings> findings = record(next)) return findings;
   }
-  if (!recorded) return first;
-
-  findings.state_bytes = (*library)->state_bytes();
-  findings.columns = runner.columns();
-  if (job.physics.builtin.empty()) findings.fingerprint = fingerprint(job, **library);
-  for (const auto& [name, value] : job.physics.parameters) {
-    if (!runner.parameters_asked().contains(name)) findings.unread_parameters.push_back(name);
-  }
-  return {};
-}
-
-Findings findings_of(const job::Submission& submission) {
-  Findings findings;
-  if (const Result<> probed = probe(submission, findings); !probed) findings.error = probed.error();
-  return findings;
-}
-
-// Nothing, if the writer stays silent for too long. Time is counted in polls, so a pause does not count.
-std::optional<Bytes> read_to_end(int file, double seconds_max) {
-  Bytes bytes;
-  for (double waited_s = 0; waited_s < seconds_max;) {
-    pollfd ready{.fd = file, .events = POLLIN};
-    if (poll(&ready, 1, 250) <= 0) {
-      waited_s += 0.25;
-      continue;
-    }
-    std::byte part[4096];
-    const ssize_t size = read(file, part, sizeof part);
-    if (size <= 0) return bytes;
-    append(bytes, {part, static_cast<std::size_t>(size)});
-  }
-  return std::nullopt;
-}
-
-// The guard catches most faults. The child is for the rest, such as a crash while the library loads.
-Result<Findings> findings_from_child(const job::Submission& submission) {
-  int ends[2];
-  if (pipe2(ends, O_CLOEXEC) != 0)
-    return failure(fmt::format("cannot try the physics: {}", std::strerror(errno)));
-  std::fflush(nullptr);
-  const pid_t child = fork();
-  if (child == 0) {
-    prctl(PR_SET_PDEATHSIG, SIGKILL);
-    dup2(STDERR_FILENO, STDOUT_FILENO);  // submit prints a job's id there, and nothing else
-    const Bytes answer = wire::encode(findings_of(submission));
-    _exit(write(ends[1], answer.data(), answer.size()) < 0 ? 1 : 0);
-  }
-  close(ends[1]);
-  const std::optional<Bytes> answer = read_to_end(ends[0], 5 + 4 * submission.job.physics.step_seconds_max);
-  close(ends[0]);
-  if (child < 0) return failure("cannot try the physics: there is no room for another process");
-  kill(child, SIGKILL);
-  waitpid(child, nullptr, 0);
-  if (!answer) return bad_input("it never finished loading or seeding; look for an endless loop");
-  std::optional<Findings> findings = wire::decode<Findings>(*answer);
-  if (!findings) return bad_input("it crashed as it was loaded; look at how its globals are initialised");
-  return std::move(*findings);
+  return first;
 }
 
 // None, for a built-in physics.
 std::unique_ptr<Compilation> begin_compiling(const job::Physics& physics) {
-  if (!physics.builtin.empty()) return nullptr;
+  if (!is_native(physics)) return nullptr;
   return std::make_unique<Compilation>(physics.source, physics.path.empty() ? "physics.cpp" : physics.path);
 }
 
-Result<> finish_preparing(job::Submission& submission, Compilation* compilation) {
+Result<> finish_preparing(job::Submission& submission, Compilation* compilation, Confinement confinement) {
   job::Physics& physics = submission.job.physics;
   physics.columns.clear();
+  physics.trial.clear();
   if (compilation) {
     const Result<Bytes>& library = compilation->library();
     if (!library)
       return tl::unexpected(Error{library.error().kind, "physics.source: " + library.error().message});
     physics.library = *library;
   }
-  const Result<Findings> findings = compilation ? findings_from_child(submission) : findings_of(submission);
-  if (const std::optional<Error> error = findings ? findings->error : findings.error()) {
-    if (error->kind == Error::Kind::unavailable) return tl::unexpected(*error);
-    return bad_input(fmt::format("physics.source: {}: {}", physics.path, error->message));
+  const field::Bricks bricks(submission.job.field, probe_bricks);
+  LocalBricks source(bricks, 16 * MiB);
+  const Result<Findings> findings = probe(submission, confinement, bricks, source);
+  if (!findings) {
+    if (findings.error().kind == Error::Kind::unavailable) return tl::unexpected(findings.error());
+    return bad_input(fmt::format("physics.source: {}: {}", physics.path, findings.error().message));
   }
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
-  physics.fingerprint = findings->fingerprint;
-  for (const std::string& name : findings->unread_parameters) {
-    fmt::print(stderr, "tidewright: warning: the physics did not ask for physics.parameters.{}\n", name);
+  if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
+  for (const auto& [name, value] : physics.parameters) {
+    if (std::ranges::count(findings->parameters_asked, name) == 0)
+      fmt::print(stderr, "tidewright: warning: the physics did not ask for physics.parameters.{}\n", name);
   }
   return {};
 }
 
 }  // namespace
 
-Result<> prepare(job::Submission& submission) {
-  return finish_preparing(submission, begin_compiling(submission.job.physics).get());
+Result<> prepare(job::Submission& submission, Confinement confinement) {
+  return finish_preparing(submission, begin_compiling(submission.job.physics).get(), confinement);
 }
 
 Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
-                                         const std::vector<std::string>& settings) {
+                                         const std::vector<std::string>& settings, Confinement confinement) {
   std::unique_ptr<Compilation> compilation;
   Result<job::Submission> submission = job::read_job_file(
       job_file, settings, [&](const job::Physics& physics) { compilation = begin_compiling(physics); });
   TW_TRY(submission);
-  TW_TRY(finish_preparing(*submission, compilation.get()));
+  TW_TRY(finish_preparing(*submission, compilation.get(), confinement));
   return submission;
 }
 

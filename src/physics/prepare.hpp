@@ -3,17 +3,18 @@
 
 #include <filesystem>
 
-#include "job/job.hpp"
+#include "physics/stepper.hpp"
 
 namespace tidewright::physics {
 
-// Compiles the user's file, if there is one, and fills in job.physics' library, state_bytes and
-// columns. To learn the columns it tries one particle, in a child process, so that no
-// physics can crash or hang the caller. It needs no plan. A fault in the physics is bad_input.
-Result<> prepare(job::Submission& submission);
+// Compiles the user's file, if there is one, and fills in job.physics' library, state_bytes, columns and
+// trial. For those it tries one particle, in a worker, so that no physics can crash or hang the caller.
+// It needs no plan. A fault in the physics is bad_input.
+Result<> prepare(job::Submission& submission, Confinement confinement = Confinement::strict);
 
 // job::read_job_file() and then prepare(), but the physics is compiled while the wind files are surveyed.
 Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
-                                         const std::vector<std::string>& settings);
+                                         const std::vector<std::string>& settings,
+                                         Confinement confinement = Confinement::strict);
 
 }  // namespace tidewright::physics

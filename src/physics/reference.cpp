@@ -4,7 +4,6 @@
 
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
-#include "physics/stepper.hpp"
 
 namespace tidewright::physics {
 namespace {
@@ -88,16 +87,17 @@ std::uint64_t cohort_size(const job::Job& job) {
 
 }  // namespace
 
-Result<job::TrackSource> reference(job::Submission submission) {
+Result<job::TrackSource> reference(job::Submission submission, Pace pace) {
   const auto given = std::make_shared<const job::Submission>(std::move(submission));
-  return [given](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
+  return [given, pace](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
     TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());
     const auto job = std::make_shared<job::Job>(given->job);
     const std::uint64_t together = std::min({range.size(), job->seeding.count, cohort_size(*job)});
     job->plan = {.bricks = local_shape(job->field, job->timeline.dt, together),
                  .shard_size = 1,
                  .leg_steps = job->timeline.steps};
-    const Result<std::shared_ptr<const Program>> program = Program::load(job);
+    const Result<std::shared_ptr<const Program>> program =
+        Program::load(job, {.pace = pace, .confinement = Confinement::none});
     TW_TRY(program);
     const std::unique_ptr<Stepper> stepper = (*program)->stepper();
     for (Trajectory first = range.first; first < range.end;) {

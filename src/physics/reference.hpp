@@ -1,12 +1,12 @@
-// The single-machine run: a plain loop on one thread, in bounded memory. It shares the physics and
-// the interpolation with the cluster, and none of its distribution code.
+// The single-machine run, on one thread and in bounded memory. It has none of the cluster's distribution
+// code. At the plain pace it has none of its kernels or batches either.
 #pragma once
 
-#include "job/track.hpp"
+#include "physics/stepper.hpp"
 
 namespace tidewright::physics {
 
 // The submission is prepared, and needs no plan.
-Result<job::TrackSource> reference(job::Submission submission);
+Result<job::TrackSource> reference(job::Submission submission, Pace pace = Pace::plain);
 
 }  // namespace tidewright::physics

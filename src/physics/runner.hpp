@@ -1,53 +1,64 @@
-// Calls one instance of a physics, under guard, and turns whatever goes wrong into an error that
-// names the particle and the step. Now and then it makes a call twice, and compares the results.
+// Calls one instance of a physics, and turns what it throws into an error that names the particle and the
+// step. In a worker, it now and then makes a call twice, and compares the results.
 #pragma once
 
 #include "physics/bunch.hpp"
 #include "physics/field_view.hpp"
-#include "physics/library.hpp"
 #include "physics/parameters.hpp"
 #include "physics/record_writer.hpp"
-#include "physics/turns.hpp"
 
 namespace tidewright::physics {
 
-// For one thread at a time. The job, its bricks and the library must outlive it.
+// How to redo a task in which a worker died.
+struct Precautions {
+  bool one_at_a_time = false;  // so that a batch's fault has a particle
+  // The ids and steps that are known to sample a fill value, and are not to be taken. It needs one_at_a_time.
+  std::vector<std::pair<std::uint64_t, Step>> missing;
+
+  void serialize(auto& archive) { archive(one_at_a_time, missing); }
+};
+
+// For one thread at a time. All that it is given must outlive it.
 class Runner {
  public:
-  Runner(const job::Job& job, const field::Bricks& bricks, const Library& library, field::InstructionSet set);
+  // `of_worker` is for a user's physics. The engine's own is trusted.
+  Runner(const job::Job& job, const field::Bricks& bricks, const detail::Entry& entry,
+         field::InstructionSet set, Progress* of_worker = nullptr);
   ~Runner();
 
-  // The first thing to call, until it succeeds.
+  // The first thing to call. Once it has succeeded, it does nothing.
   Result<> construct();
   // Seeds the particle in lane 0, which is placed and has its release time.
   Result<> seed(Bunch& bunch);
 
+  void use(const field::Bricks& bricks);  // from the next focus on
   // Steps and records are for the brick and the snapshots in focus, until let_go().
   Result<> focus_on(field::BrickProvider& provider, std::uint32_t member, field::BrickIndex brick,
                     std::array<std::uint32_t, 2> snapshots);
-  void expect(std::size_t particles) { sampler_.expect(particles); }
+  void expect(std::size_t particles) { sampler_->expect(particles); }
   bool has_strayed() const { return has_strayed_; }  // since then, into another brick
-  Result<field::Sampler::Grounded> meet_ground(Bunch& bunch, field::LaneMask lanes);
-  void let_go() { sampler_.let_go(); }
-  // Always for the same Bunch.
+  Result<field::Sampler::Grounded> meet_ground(Bunch& bunch, LaneMask lanes);
+  void let_go() { sampler_->let_go(); }
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
-  Result<field::LaneMask> step(Bunch& bunch);
+  Result<LaneMask> step(Bunch& bunch);
   // Returns a record for each of these lanes, from the first up. The view lasts until the next call.
-  Result<ByteView> record(const Bunch& bunch, field::LaneMask lanes);
+  Result<ByteView> record(const Bunch& bunch, LaneMask lanes);
   void clear_padding(Bunch& bunch, int lane) const { entry_.clear_padding(bunch.state(lane)); }
+  std::size_t state_size() const { return entry_.state_size; }
 
-  Error blame(const Bunch& bunch, int lane, std::string_view function, std::string_view what) const;
+  Error blame(const Bunch& bunch, int lane, Function function, std::string_view what) const;
+  Error blame_position(const Bunch& bunch, int lane, Function function) const;  // which is not finite
+  void take(Precautions precautions) { precautions_ = std::move(precautions); }
 
   // For a job that is being prepared.
-  void set_patience(double part) { guard_.set_patience(patience_ = part); }
   void forgive_indices() { field_.forgive_indices(); }
   const std::vector<job::Column>& columns() const { return writer_.columns(); }
   const std::set<std::string>& parameters_asked() const { return parameters_.asked(); }
 
  private:
   struct Trouble {
-    Complaint::Reason reason;
-    bool endless = false;
+    Error error;  // if it is the physics' fault, the message is what it did
+    bool is_the_physics = true;
   };
   // When to repeat a call: often at first, so that small jobs are checked too, and then rarely.
   class Schedule {
@@ -58,15 +69,16 @@ class Runner {
     int gap_ = 0, left_ = 0;
   };
 
-  std::optional<Trouble> call(const int& progress, auto&& code);
-  Error error_of(const Trouble& trouble, const Bunch& bunch, int lane, std::string_view function) const;
-  std::optional<Trouble> try_step(Bunch& bunch, field::LaneMask& missing);
-  void begin_step(Bunch& bunch) const;
-  void consider_turns(Bunch& bunch);
-  std::optional<Trouble> try_step_in_turns(Bunch& bunch, field::LaneMask& missing);
+  void announce(Function function, const Bunch& bunch, int lane);
+  std::optional<Trouble> call(auto&& code);
+  Error error_of(const Trouble& trouble, const Bunch& bunch) const;
+  std::optional<Trouble> write_records(const Bunch& bunch, LaneMask lanes);
+  std::optional<Trouble> try_step(Bunch& bunch);
   Result<bool> step_alone(const Bunch& bunch, int lane);
-  Result<field::LaneMask> step_each_alone(Bunch& bunch, const Trouble& together);
-  Result<> check_step(Bunch& bunch, int lane, bool was_missing);
+  Result<LaneMask> step_each_alone(Bunch& bunch);
+  Result<LaneMask> step_together(Bunch& bunch);
+  Result<> check_step(Bunch& bunch, int lane);
+  Result<> check_missing(const Bunch& bunch, LaneMask missing);
   bool same_outcome(Bunch& bunch, int lane);
 
   const job::Job& job_;
@@ -74,30 +86,25 @@ class Runner {
   const field::InstructionSet set_;
   const detail::Entry::Step step_;
   const bool trusted_;
-  Guard guard_;
+  Progress own_progress_{};
+  Progress& progress_;
   Complaint complaint_;
   JobParameters parameters_;
   RecordWriter writer_;
   field::BrickProvider* provider_ = nullptr;
   field::BrickIndex brick_ = 0;
   bool has_strayed_ = false;
-  field::Sampler sampler_;
+  std::optional<field::Sampler> sampler_;  // always there, and always at one address
   FieldView field_;
-  PhysicsMemory memory_;
+  AlignedBytes memory_;
   void* physics_ = nullptr;  // once it is constructed
+  Precautions precautions_;
 
-  bool may_begin_turns_;
-  std::uint64_t steps_without_turns_ = 0;
-  Turns::Instances instances_ = Turns::Instances::one_for_all;
-  std::unique_ptr<Turns> turns_;
-
-  Bunch before_;       // the outcomes as the step began
-  Bunch alone_;        // one particle, for a call that is repeated
-  int recording_ = 0;  // the lane; the watchdog reads it too
+  Bunch before_;  // the outcomes as the step began
+  Bunch alone_;   // one particle, for a call that is repeated
   Bytes first_records_;
   Schedule seed_checks_, step_checks_, record_checks_;
   unsigned steps_checked_ = 0;
-  double patience_ = 1;
 };
 
 }  // namespace tidewright::physics

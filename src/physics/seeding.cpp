@@ -46,23 +46,37 @@ Result<job::ParticleHeader> seed_particle(const job::Job& job, Trajectory trajec
   std::memset(bunch.state(0), 0, bunch.state_size());
   TW_TRY(runner.seed(bunch));
 
-  const auto refuse = [&](const std::string& what) {
-    return tl::unexpected(runner.blame(bunch, 0, "seed", what));
-  };
   job::ParticleHeader header{.position = lane_of(bunch.position, 0), .trajectory = trajectory};
-  if (!is_finite(header.position)) {
-    return refuse(fmt::format("gave a NaN or infinite position: ({})", fmt::join(header.position, ", ")));
-  }
+  if (!is_finite(header.position)) return tl::unexpected(runner.blame_position(bunch, 0, Function::seed));
   const std::optional<Step> release = job.timeline.release_step(bunch.time[0]);
   if (!release) {
-    return refuse(fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
-                              job.timeline.start, job.timeline.time_at(job.timeline.steps)));
+    return tl::unexpected(
+        runner.blame(bunch, 0, Function::seed,
+                     fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
+                                 job.timeline.start, job.timeline.time_at(job.timeline.steps))));
   }
   edges.wrap(header.position);
   header.step = *release;
   header.flags = job::ParticleHeader::unrecorded | job::ParticleHeader::at_release |
                  (bunch.stopped[0] ? job::ParticleHeader::stopped_by_seed : 0);
   return header;
+}
+
+Result<> seed_particles(const Stage& stage, Runner& runner, job::TrajectoryRange range,
+                        std::span<const job::Seed> rows, std::byte* particles) {
+  const job::Job& job = *stage.job;
+  TW_CHECK(rows.size() == (job.seeding.listed ? range.size() : 0));
+  Bunch one(runner.state_size(), 1);
+  std::memset(particles, 0, range.size() * job.particle_bytes());
+  for (std::uint64_t i = 0; i < range.size(); ++i, particles += job.particle_bytes()) {
+    const Result<job::ParticleHeader> header =
+        seed_particle(job, range.first + i, rows.empty() ? nullptr : &rows[i], stage.edges, runner, one);
+    TW_TRY(header);
+    runner.clear_padding(one, 0);
+    std::memcpy(particles, &*header, sizeof *header);
+    copy_small({one.state(0), one.state_size()}, particles + sizeof *header);
+  }
+  return {};
 }
 
 }  // namespace tidewright::physics

@@ -2,22 +2,33 @@
 
 #include <fmt/format.h>
 
-#include "physics/visitor.hpp"
+#include "physics/builtin.hpp"
+#include "physics/seeding.hpp"
+#include "physics/worker/program.hpp"
 
 namespace tidewright::physics {
 namespace {
 
+// For the engine's own physics, which runs on the caller's thread.
 class LocalStepper final : public Stepper {
  public:
-  LocalStepper(std::unique_ptr<Visitor> visitor, std::size_t particle_bytes)
-      : visitor_(std::move(visitor)), particle_bytes_(particle_bytes), delivery_(particle_bytes) {}
+  LocalStepper(const Stage& stage, const detail::Entry& entry)
+      : stage_(stage),
+        runner_(*stage.job, stage.bricks, entry, stage.set),
+        visitor_(make_visitor(stage, runner_)),
+        particle_bytes_(stage.job->particle_bytes()),
+        delivery_(particle_bytes_) {}
 
   Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
-    return visitor_->seed(range, rows, particles);
+    TW_TRY(runner_.construct());
+    const std::size_t before = particles.size();
+    particles.resize(before + range.size() * particle_bytes_);
+    return seed_particles(stage_, runner_, range, rows, particles.data() + before);
   }
 
   Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
                                        Outlet& outlet) override {
+    TW_TRY(runner_.construct());
     std::vector<Visited> visited;
     for (const Visit& visit : task.visits) {
       const std::span particles = room_in(particles_, visit.particles.size());
@@ -33,6 +44,8 @@ class LocalStepper final : public Stepper {
   }
 
  private:
+  const Stage& stage_;
+  Runner runner_;
   const std::unique_ptr<Visitor> visitor_;
   const std::size_t particle_bytes_;
   Bytes particles_;
@@ -43,32 +56,32 @@ class LocalStepper final : public Stepper {
 
 class LocalProgram final : public Program {
  public:
-  LocalProgram(job::SharedJob job, std::unique_ptr<Library> library, field::InstructionSet set)
-      : stage_{std::move(job), set}, library_(std::move(library)) {}
+  LocalProgram(job::SharedJob job, Manner manner, std::shared_ptr<const detail::Entry> entry)
+      : stage_{std::move(job), manner}, entry_(std::move(entry)) {}
 
   std::unique_ptr<Stepper> stepper() const override {
-    return std::make_unique<LocalStepper>(make_batch_visitor(stage_, *library_),
-                                          stage_.job->particle_bytes());
+    return std::make_unique<LocalStepper>(stage_, *entry_);
   }
 
  private:
-  Stage stage_;
-  std::unique_ptr<Library> library_;
+  const Stage stage_;
+  const std::shared_ptr<const detail::Entry> entry_;
 };
 
 }  // namespace
 
-Result<std::shared_ptr<const Program>> Program::load(job::SharedJob job, field::InstructionSet set) {
+Result<std::shared_ptr<const Program>> Program::load(job::SharedJob job, Manner manner) {
   if (job->engine != TIDEWRIGHT_VERSION) {
     return failure(fmt::format("the job is for version {} and this is {}; submit it again", job->engine,
                                TIDEWRIGHT_VERSION));
   }
-  Result<std::unique_ptr<Library>> library = Library::open(job->physics);
-  TW_TRY(library);
-  if ((*library)->state_bytes() != job->physics.state_bytes || job->physics.columns.empty()) {
-    return failure("the job's physics was not prepared");
-  }
-  return std::make_shared<LocalProgram>(std::move(job), std::move(*library), set);
+  const auto unprepared = failure("the job's physics was not prepared");
+  if (job->physics.columns.empty()) return unprepared;
+  if (is_native(job->physics)) return worker::make_program(std::move(job), manner);
+  Result<std::shared_ptr<const detail::Entry>> entry = own_entry(job->physics);
+  TW_TRY(entry);
+  if (8 * divide_up((*entry)->state_size, 8) != job->physics.state_bytes) return unprepared;
+  return std::make_shared<LocalProgram>(std::move(job), manner, std::move(*entry));
 }
 
 }  // namespace tidewright::physics

@@ -51,6 +51,8 @@ struct Task {
 struct Visited {
   std::uint64_t steps = 0;  // one that ends as missing_data does not count
   bool strayed = false;     // it read another brick
+
+  void serialize(auto& archive) { archive(steps, strayed); }
 };
 
 // For one thread at a time. If the physics throws, crashes, hangs, yields NaN or differs between
@@ -68,17 +70,36 @@ class Stepper {
                                                Outlet& outlet) = 0;
 };
 
+enum class Pace : std::uint8_t {
+  fast,
+  plain  // one particle at a time, through the scalar sampler
+};
+// Of the worker processes in which a user's physics runs.
+enum class Confinement : std::uint8_t {
+  strict,  // as docs/security.md says
+  none     // and what it prints goes to standard error
+};
+// How a physics is run. No result depends on it.
+struct Manner {
+  field::InstructionSet set = field::best_instruction_set();
+  Pace pace = Pace::fast;
+  Confinement confinement = Confinement::strict;
+
+  void serialize(auto& archive) { archive(set, pace, confinement); }
+};
+
 // A job's physics, loaded. Safe on any thread; it must outlive its steppers.
 class Program {
  public:
-  // The job is prepared, and has its plan. No result depends on the instruction set.
-  static Result<std::shared_ptr<const Program>> load(
-      job::SharedJob job, field::InstructionSet set = field::best_instruction_set());
+  // The job is prepared, and has its plan. None of a user's code runs in this process, now or later.
+  static Result<std::shared_ptr<const Program>> load(job::SharedJob job, Manner manner = {});
   virtual ~Program() = default;
   virtual std::unique_ptr<Stepper> stepper() const = 0;
   // For a job that has stopped. Calls to a user's physics, now and later, end at once as `unavailable`.
   // One that is waiting in its provider ends when that returns.
   virtual void interrupt() const {}
+  // A few KiB of what the physics has printed: the beginning, and what came just before a fault.
+  virtual std::string printed() const { return {}; }
 };
 
 }  // namespace tidewright::physics

@@ -110,8 +110,12 @@ def test_a_changed_rounding_mode_reaches_no_other_job(start_cluster, tmp_path, r
     assert cluster.status(cluster.trace(plain))["digest"] == Reference(plain).digest
 
 
-@pytest.mark.parametrize("include", ['#include "rate.hpp"', '#include\t"rate.hpp"', "#include <{}/rate.hpp>"])
-def test_a_changed_header_is_compiled_again(tmp_path, include):
+@pytest.mark.parametrize(
+    "include", ['#include "rate.hpp"', '#include\t"rate.hpp"', "#include <{}/rate.hpp>", "#include <rate.hpp>"]
+)
+def test_a_changed_header_is_compiled_again(tmp_path, monkeypatch, include):
+    if include == "#include <rate.hpp>":  # the compiler takes it for one of the system's
+        monkeypatch.setenv("CPLUS_INCLUDE_PATH", str(tmp_path))
     code = f"""
         #include <tidewright/physics.hpp>
         {include.format(tmp_path)}

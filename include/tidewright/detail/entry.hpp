@@ -4,9 +4,10 @@
 namespace tidewright::detail {
 
 struct Entry {
-  using Step = void (*)(const void* physics, Bunch&, const Field&, double dt);
+  using Step = void (*)(const void* physics, Bunch&, Cursor&, const Field&, double dt);
 
   std::uint32_t state_size;  // sizeof(State), or 0 if it is empty
+  bool state_is_plain;       // every byte but its padding has a meaning
   bool takes_batches;
   std::size_t size, alignment;  // of the physics
   void (*create)(void* physics, const Parameters&);
@@ -22,6 +23,13 @@ struct StateOf : std::type_identity<NoState> {};
 template <class P>
 requires requires { typename P::State; }
 struct StateOf<P> : std::type_identity<typename P::State> {};
+
+// The compiler refuses this cast of a type that holds a union, as std::optional does, or a pointer.
+template <class State>
+constexpr bool is_plain = requires {
+  typename std::bool_constant<(
+      static_cast<void>(__builtin_bit_cast(State, std::array<unsigned char, sizeof(State)>{})), true)>;
+};
 
 // A name that a physics has too is ambiguous here, whatever its signature.
 struct OptionalNames {
@@ -88,15 +96,16 @@ struct Adapter {
     }
   }
 
-  static void step(const void* physics, Bunch& bunch, const Field& field, double dt) {
+  static void step(const void* physics, Bunch& bunch, Cursor& cursor, const Field& field, double dt) {
     if constexpr (steps_batch) {
-      Batch<State> batch(bunch);
+      Batch<State> batch = Engine::batch_of<State>(bunch);
       static_cast<const P*>(physics)->step(batch, field, dt);
     } else if constexpr (steps_one) {
-      // From the current particle to the last. Or, in a Round, one lane's particles for ever.
-      Cue& cue = field.cue;
-      cue.next = cue.first;
-      for (int i = cue.lane = cue.turn.round ? static_cast<int>(cue.turn.lane) : bunch.current;;) {
+      Cue& cue = Engine::cue_of(field);
+      for (int i = cursor.lane; i < bunch.size; ++i) {
+        cursor.move_to(i);
+        cue.next = cue.first;
+        cue.lane = i;
         One one = take(bunch, i);
         if constexpr (sizeof(State) >= sizeof(Random)) {  // it might be kept, and a promise is for one step
           Random own(bunch.seed, bunch.first_trajectory + bunch.id[i], bunch.step[i]);
@@ -105,26 +114,15 @@ struct Adapter {
           Random promise;
           static_cast<const P*>(physics)->step(one, field, dt, bunch.random(i, promise));
         }
-        if (*bunch.interrupted) return;
-        const auto [round, lane] = cue.turn;
-        put_back(one, bunch, i);
-        if (round) {
-          round->question[lane] = Question::none;
-          i = static_cast<int>(cue.pass().lane);
-          continue;
-        }
-        if (++i == bunch.size) return;
-        __atomic_store_n(&bunch.current, i, __ATOMIC_RELAXED);
-        asm volatile("" ::: "memory");  // nothing of the next particle's step may come before that store
-        cue.next = cue.first;
-        cue.lane = i;
+        if ((cursor.missing >> i & 1) == 0) put_back(one, bunch, i);
       }
     }
   }
   // Wider loops and the same bits, since this target has no fused multiply-add.
   [[gnu::target("avx2"), gnu::flatten]] static void step_with_avx2(const void* physics, Bunch& bunch,
-                                                                   const Field& field, double dt) {
-    step(physics, bunch, field, dt);
+                                                                   Cursor& cursor, const Field& field,
+                                                                   double dt) {
+    step(physics, bunch, cursor, field, dt);
   }
 
   static void record(const void* physics, const Bunch& bunch, int i, const Field& field, Recorder& out) {
@@ -163,6 +161,7 @@ constexpr Entry entry_of() {
       A::records || !A::names_record,
       "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const`");
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
+          is_plain<State>,
           A::steps_batch,
           sizeof(P),
           alignof(P),

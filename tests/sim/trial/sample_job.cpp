@@ -50,7 +50,7 @@ job::Physics compile_wanderer(std::size_t ballast_bytes) {
       physics.name = "rk4")"));
   submission.job.physics = {.source = fmt::format("#define BALLAST {}\n{}", ballast_bytes, wanderer)};
   must(physics::prepare(submission));
-  submission.job.physics.fingerprint.reset();  // it holds for this job alone
+  submission.job.physics.trial.clear();  // it holds for this job alone
   return submission.job.physics;
 }
 

@@ -1,8 +1,4 @@
 // Whatever a physics does, there is an error that names the particle, and this process carries on.
-#include <sanitizer/lsan_interface.h>
-#include <signal.h>
-#include <sys/wait.h>
-
 #include <thread>
 
 #include "physics/prepare.hpp"
@@ -79,16 +75,6 @@ Case misbehaving(const char* step, std::string where, std::string what) {
   return test;
 }
 
-// A call that is ended leaks what it had allocated, as guard.hpp says. Only one misdeed allocates.
-std::string error_from(const Case& test) {
-#ifdef __SANITIZE_ADDRESS__
-  std::optional<__lsan::ScopedDisabler> leaks_allowed;
-  if (std::get<std::string>(test.submission.job.physics.parameters.at("what")) == "allocate")
-    leaks_allowed.emplace();
-#endif
-  return error_of(test);
-}
-
 const std::pair<const char*, const char*> crashes[] = {
     {"throw", "too hot"},     {"segfault", "segmentation"}, {"overflow", "stack overflow"},
     {"divide", "by zero"},    {"abort", "aborted"},         {"exit", "exit()"},
@@ -99,21 +85,20 @@ TEST(BadPhysics, InAStep) {
   for (const char* form : {one_at_a_time, in_batches}) {
     for (const auto& [what, words] : crashes) {
       EXPECT_TRUE(
-          mentions(error_from(misbehaving(form, "step", what)), {"particle 17, step 30", "step()", words}));
+          mentions(error_of(misbehaving(form, "step", what)), {"particle 17, step 30", "step()", words}));
     }
-    EXPECT_TRUE(mentions(error_from(misbehaving(form, "step", "nan")), {"particle 17, step 30", "NaN"}));
-    EXPECT_TRUE(mentions(error_from(misbehaving(form, "step", "vary")), {"step()", "not deterministic"}));
-    EXPECT_TRUE(mentions(error_from(misbehaving(form, "step", "process")), {"differ between processes"}));
-    EXPECT_EQ(error_from(misbehaving(form, "nowhere", "throw")), "no error");
+    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "nan")), {"particle 17, step 30", "NaN"}));
+    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "vary")), {"step()", "not deterministic"}));
+    EXPECT_TRUE(mentions(error_of(misbehaving(form, "step", "process")), {"differ between processes"}));
+    EXPECT_EQ(error_of(misbehaving(form, "nowhere", "throw")), "no error");
   }
-  EXPECT_TRUE(
-      mentions(error_from(misbehaving(in_batches, "step", "lean")), {"must not depend on each other"}));
+  EXPECT_TRUE(mentions(error_of(misbehaving(in_batches, "step", "lean")), {"must not depend on each other"}));
 }
 
 TEST(BadPhysics, ElsewhereAndOnAnotherThread) {
   std::jthread([] {
     const auto error = [](const char* where, const char* what) {
-      return error_from(misbehaving(one_at_a_time, where, what));
+      return error_of(misbehaving(one_at_a_time, where, what));
     };
     for (const auto& [what, words] : crashes) {
       EXPECT_TRUE(mentions(error("constructor", what), {"mine.cpp", "constructor", words}));
@@ -128,22 +113,6 @@ TEST(BadPhysics, ElsewhereAndOnAnotherThread) {
       EXPECT_TRUE(mentions(error("record", what), {"particle 17, step 30", "same columns"}));
     }
   });
-}
-
-TEST(BadPhysics, APauseIsNotAHang) {
-  Case test = synthetic("jet", {"field.members=1", "particles.count=2", "time.end=0.01"});
-  test.job().physics.step_seconds_max = 0.5;
-  test.use_physics(R"(void step(tw::Particle<>& p, const tw::Field&, double, tw::Random&) const {
-    if (p.id == 0) return;  // which is also tried at submission
-    usleep(60000);  // so that the watchdog has seen this call
-    std::system("kill -STOP $PPID; sleep 2; kill -CONT $PPID");
-    usleep(60000);
-  })");
-  const pid_t child = fork();
-  if (child == 0) _exit(error_of(test) == "no error" ? 0 : 1);
-  int status = -1;
-  waitpid(child, &status, 0);
-  EXPECT_EQ(status, 0);
 }
 
 TEST(BadPhysics, AProvidersErrorIsPassedOnAndTheStepperCarriesOn) {
@@ -204,7 +173,8 @@ TEST(Submission, RefusesMistakesInFewWords) {
                        {"physics.parameters.rate", "missing"}));
   EXPECT_TRUE(mentions(refusal_of(step + "void seed(tw::Particle<>& p, tw::Random&) const { p.time = 9; }"),
                        {"particle 0", "outside the run"}));
-  EXPECT_TRUE(mentions(refusal_of(step, "int global = (std::abort(), 1);"), {"crashed as it was loaded"}));
+  EXPECT_TRUE(
+      mentions(refusal_of(step, "int global = (std::abort(), 1);"), {"globals were initialised", "aborted"}));
 }
 
 TEST(Submission, AllowsAParameterCalledSeed) {

@@ -185,7 +185,7 @@ std::vector<double> Outcome::row(std::size_t trajectory, std::size_t record) con
 Result<Outcome> try_trace(Case test) {
   TW_TRY(prepare_without_files(test.submission));
   const auto job = std::make_shared<const job::Job>(test.job());
-  const auto program = Program::load(job, test.set);
+  const auto program = Program::load(job, {test.set, test.pace});
   TW_TRY(program);
   const auto stepper = (*program)->stepper();
   const field::Bricks bricks(job->field, job->plan.bricks);
@@ -206,6 +206,7 @@ Result<Outcome> try_trace(Case test) {
       collector.visit = {window, brick, some, test.may_linger};
       collector.time_limit = test.time_limit;
       provider.visited = brick;
+      if (test.before_each_visit) test.before_each_visit(**program);
       const auto visited =
           stepper->advance({member, {&collector.visit, 1}, test.time_limit}, provider, collector);
       TW_TRY(visited);
@@ -229,7 +230,7 @@ std::string error_of(const Case& test) {
 
 void expect_same_bits_however_traced(const Case& test) {
   Case plain = test;
-  plain.set = field::InstructionSet::plain;
+  plain.pace = Pace::plain;
   const Outcome expected = trace(plain);
   for (const job::Track& track : expected.tracks) ASSERT_NE(track.ending, job::Ending::not_yet);
 
@@ -237,6 +238,9 @@ void expect_same_bits_however_traced(const Case& test) {
                                       {{1000, 1000, 1000}, {2, 2, 2}},
                                       {{5, 3, 2}, {0, 0, 0}},
                                       {{16, 7, 4}, {3, 1, 2}}};
+  plain = test;
+  plain.set = field::InstructionSet::plain;
+  EXPECT_TRUE(trace(plain) == expected) << "in batches, with no kernels";
   for (const field::InstructionSet set : {field::InstructionSet::avx2, field::InstructionSet::avx512}) {
     Case other = test;
     other.set = std::min(set, field::best_instruction_set());

@@ -18,9 +18,11 @@ struct Case {
   job::Submission submission;
   Formula formula;  // none, for a synthetic flow
   field::InstructionSet set = field::best_instruction_set();
+  Pace pace = Pace::fast;
   std::size_t visit_size_max = 1000;
   std::chrono::nanoseconds time_limit = std::chrono::nanoseconds::max();
   bool may_linger = false;
+  std::function<void(const Program&)> before_each_visit;
 
   job::Job& job() { return submission.job; }
   void start_at(const std::vector<Vec>& positions);

@@ -1,0 +1,105 @@
+// Particles and answers as the engine lays them out. physics.hpp includes this.
+#pragma once
+
+namespace tidewright {
+namespace detail {
+
+// One question, worked out for a whole batch on behalf of a one-particle step().
+struct alignas(64) Answers {
+  Vecs position;
+  Lanes<double> time;
+  Vecs values;
+  double dt;
+  std::array<LaneMask, 4> known;  // by Question
+
+  bool has(int lane, Question question, const Vec& at, double when, double step) const {
+    const auto differs = [](double a, double b) {
+      return __builtin_bit_cast(std::uint64_t, a) != __builtin_bit_cast(std::uint64_t, b);
+    };
+    return (known[static_cast<int>(question)] >> lane & 1) != 0 && !differs(position[0][lane], at[0]) &&
+           !differs(position[1][lane], at[1]) && !differs(position[2][lane], at[2]) &&
+           !differs(time[lane], when) && (question == Question::wind || !differs(dt, step));
+  }
+  Vec of(int lane) const { return {values[0][lane], values[1][lane], values[2][lane]}; }
+};
+
+// How far a call has got. Another process may be watching.
+struct Cursor {
+  int lane;          // the particle that a one-particle function has, or begins with
+  LaneMask missing;  // those whose step has sampled a fill value
+
+  void move_to(int next) {
+    __atomic_store_n(&lane, next, __ATOMIC_RELAXED);
+    asm volatile("" ::: "memory");  // nothing of that particle's call may come before the store
+  }
+};
+
+struct alignas(64) Bunch {
+  Vecs position;
+  Lanes<double> time;
+  Lanes<std::uint64_t> id;
+  Lanes<std::uint32_t> step;
+  Lanes<bool> stopped;
+  void* states;
+  std::uint64_t seed, first_trajectory;
+  std::uint32_t member;
+  int size;
+
+  // When one particle draws a number, they all get their first four: side by side, that is much quicker.
+  bool has_randoms;
+  Lanes<Random> randoms;
+  void make_randoms();
+
+  Random& random(int i) {
+    if (!has_randoms) make_randoms();
+    return randoms[i];
+  }
+  // For a step that may never draw. If they have not been made, `promise` makes them when it is used.
+  Random& random(int i, Random& promise) {
+    if (has_randoms) return randoms[i];
+    promise.drawn_ = promise.made_ = 0;
+    promise.bunch_ = this;
+    promise.lane_ = i;
+    return promise;
+  }
+};
+
+// The way to what a physics does not see.
+struct Engine {
+  static Cue& cue_of(const Field& field) { return field.cue_; }
+  template <class State>
+  static Batch<State> batch_of(Bunch& bunch) {
+    return Batch<State>(bunch);
+  }
+};
+
+}  // namespace detail
+
+template <class State>
+Batch<State>::Batch(detail::Bunch& bunch)
+    : size(bunch.size),
+      position(bunch.position),
+      time(bunch.time),
+      id(bunch.id),
+      member(bunch.member),
+      state(static_cast<State*>(bunch.states)),
+      bunch_(bunch) {}
+
+template <class State>
+void Batch<State>::stop(int i) {
+  bunch_.stopped[i] = true;
+}
+
+template <class State>
+Random& Batch<State>::random(int i) {
+  return bunch_.random(i);
+}
+
+inline Vec Field::ask(detail::Question question, const Vec& at, double time, double dt) const {
+  if (cue_.next->has(cue_.lane, question, at, time, dt)) [[likely]]
+    return cue_.next++->of(cue_.lane);
+  const Vec answer = work_out(question, at[0], at[1], at[2], time, dt);
+  return {answer[0], answer[1], answer[2]};
+}
+
+}  // namespace tidewright

@@ -1,0 +1,55 @@
+#include "physics/probe.hpp"
+
+#include <xxhash.h>
+
+#include "job/windows.hpp"
+#include "physics/seeding.hpp"
+
+namespace tidewright::physics {
+
+Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row) {
+  one_.size = 1;
+  const Result<job::ParticleHeader> particle =
+      seed_particle(job_, trajectory, row ? &*row : nullptr, field::Edges(bricks_), runner_, one_);
+  TW_TRY(particle);
+  has_ended_ = one_.stopped[0] || particle->step == job_.timeline.steps;
+  one_.step[0] = particle->step;
+  one_.time[0] = job_.timeline.time_at(particle->step);
+  set_lane(one_.position, 0, particle->position);
+  if (!job_.physics.builtin.empty()) return {};  // a built-in record does not read the field
+  const job::Windows windows(job_);
+  return runner_.focus_on(provider_, 0, bricks_.containing(particle->position),
+                          windows.snapshots(windows.containing(particle->step)));
+}
+
+Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::Seed>& row) {
+  runner_.forgive_indices();
+  TW_TRY(seed(trajectory, row));
+  TW_TRY(runner_.record(one_, 1));
+  const std::set<std::string>& asked = runner_.parameters_asked();
+  return Findings{static_cast<std::uint32_t>(8 * divide_up(runner_.state_size(), 8)),
+                  runner_.columns(),
+                  {asked.begin(), asked.end()}};
+}
+
+// The State is left out, since some of its bytes may mean nothing. What matters of it shows in the record.
+Result<std::uint64_t> Probe::step(const std::optional<job::Seed>& row) {
+  TW_TRY(seed(0, row));
+  const Result<LaneMask> missing = has_ended_ ? 1 : runner_.step(one_);
+  TW_TRY(missing);
+  Vec position = lane_of(one_.position, 0);
+  if (!is_finite(position)) return failure("a NaN has no fixed bits");
+  if (*missing == 0) {
+    field::Edges(bricks_).settle(position);
+    set_lane(one_.position, 0, position);
+    one_.time[0] = job_.timeline.time_at(++one_.step[0]);
+  }
+  const Result<ByteView> record = runner_.record(one_, 1);
+  TW_TRY(record);
+  Bytes outcome(record->begin(), record->end());
+  append(outcome, bytes_of(position));
+  append(outcome, bytes_of(one_.time[0]));
+  return XXH3_64bits(outcome.data(), outcome.size());
+}
+
+}  // namespace tidewright::physics

@@ -1,0 +1,151 @@
+#include "physics/worker/program.hpp"
+
+#include "physics/worker/inspection.hpp"
+#include "physics/worker/pool.hpp"
+
+namespace tidewright::physics::worker {
+namespace {
+
+constexpr std::size_t seeded_at_once_max = 4096;
+
+class WorkerStepper final : public Stepper {
+ public:
+  explicit WorkerStepper(Pool& pool)
+      : pool_(pool),
+        stage_(pool.stage()),
+        particle_bytes_(stage_.job->particle_bytes()),
+        record_bytes_(stage_.job->record_bytes()),
+        desk_bytes_(Desk::particle_bytes_max / particle_bytes_ * particle_bytes_),
+        inspection_(stage_),
+        delivery_(particle_bytes_) {}
+
+  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
+    const std::size_t most = std::min(seeded_at_once_max, desk_bytes_ / particle_bytes_);
+    particles.reserve(particles.size() + range.size() * particle_bytes_);
+    for (Trajectory first = range.first; first < range.end; first += most) {
+      Seed seed{{first, std::min(first + most, range.end)}};
+      if (!rows.empty())
+        seed.rows.assign(&rows[first - range.first], rows.data() + (seed.range.end - range.first));
+      const auto attempt_seeding = [&](Worker& worker, const Precautions&) -> Served<> {
+        TW_TRY(worker.carry_out(seed));
+        append(particles, std::span(worker.desk().particles).first(seed.range.size() * particle_bytes_));
+        const ByteView seeded = ByteView(particles).last(seed.range.size() * particle_bytes_);
+        return inspection_.are_seeds(first, seeded) ? Served<>() : nonsense();
+      };
+      TW_TRY(pool_.use(attempt_seeding));
+    }
+    return {};
+  }
+
+  // Nearly every task fits on the desk. Any other goes in parts.
+  Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
+                                       Outlet& outlet) override {
+    std::vector<Visited> visited(task.visits.size());
+    std::vector<Visit> part;
+    std::size_t first = 0, bytes = 0;
+    const auto finish_part = [&](std::size_t next) -> Result<> {
+      const Task some{task.member, part, task.visit_time_max};
+      TW_TRY(pool_.use([&](Worker& worker, const Precautions& precautions) {
+        return attempt(worker, precautions, some, bricks, std::span(visited).subspan(first));
+      }));
+      delivery_.make(std::span(particles_).first(bytes),
+                     std::span(destinations_).first(bytes / particle_bytes_), records_, outlet);
+      part.clear();
+      first = next;
+      bytes = 0;
+      return {};
+    };
+    for (std::size_t i = 0; i < task.visits.size(); ++i) {
+      ByteView rest = task.visits[i].particles;
+      do {
+        if (bytes == desk_bytes_ || part.size() == Worker::visits_max) TW_TRY(finish_part(i));
+        const ByteView taken = rest.first(std::min(rest.size(), desk_bytes_ - bytes));
+        part.emplace_back(task.visits[i]).particles = taken;
+        bytes += taken.size();
+        rest = rest.subspan(taken.size());
+      } while (!rest.empty());
+    }
+    if (!part.empty()) TW_TRY(finish_part(0));
+    return visited;
+  }
+
+ private:
+  // If it succeeds, it has added to `visited`, and left the outcomes in this process.
+  Served<> attempt(Worker& worker, const Precautions& precautions, const Task& task,
+                   field::BrickProvider& bricks, std::span<Visited> visited) {
+    // A visit that ran out of time might not come to the fault that is being looked for.
+    const auto time_max = precautions.one_at_a_time ? std::chrono::nanoseconds::max() : task.visit_time_max;
+    Advance advance{task.member, time_max.count(), {}, precautions};
+    for (const Visit& visit : task.visits) {
+      const auto count = static_cast<std::uint32_t>(visit.particles.size() / particle_bytes_);
+      advance.visits.push_back({visit.window, visit.brick, count, visit.may_linger});
+      for (int s = 0; s < 2; ++s) {
+        const Served<Location> location =
+            worker.lend(bricks, {task.member, stage_.windows.snapshots(visit.window)[s], visit.brick});
+        TW_TRY(location);
+        advance.visits.back().bricks[s] = *location;
+      }
+    }
+    Desk& desk = worker.desk();
+    std::size_t bytes = 0;
+    for (const Visit& visit : task.visits) {
+      std::ranges::copy(visit.particles, desk.particles.data() + bytes);
+      bytes += visit.particles.size();
+    }
+
+    records_.clear();
+    const std::uint64_t records_max = inspection_.records_max(task);
+    const Served<Done> done =
+        worker.carry_out(std::move(advance), &bricks, task.member, [&](std::uint32_t count) {
+          if (count > desk.record_places.size() || count * record_bytes_ > desk.record_values.size() ||
+              records_.places.size() + count > records_max)
+            return false;
+          records_.places.insert(records_.places.end(), desk.record_places.data(),
+                                 desk.record_places.data() + count);
+          append(records_.values, std::span(desk.record_values).first(count * record_bytes_));
+          return true;
+        });
+    TW_TRY(done);
+    const std::span particles = room_in(particles_, bytes);
+    const std::span destinations = room_in(destinations_, bytes / particle_bytes_);
+    std::copy_n(desk.particles.data(), particles.size(), particles.data());
+    std::copy_n(desk.destinations.data(), destinations.size(), destinations.data());
+
+    const auto steps = inspection_.steps_of(task, particles, destinations, records_);
+    if (!steps || done->visited.size() != steps->size()) return nonsense();
+    for (std::size_t i = 0; i < steps->size(); ++i) {
+      visited[i].steps += (*steps)[i];
+      visited[i].strayed |= done->visited[i].strayed;
+    }
+    return {};
+  }
+
+  Pool& pool_;
+  const Stage& stage_;
+  const std::size_t particle_bytes_, record_bytes_, desk_bytes_;
+  Bytes particles_;
+  std::vector<Destination> destinations_;
+  Records records_;
+  Inspection inspection_;
+  Delivery delivery_;
+};
+
+class WorkerProgram final : public Program {
+ public:
+  WorkerProgram(job::SharedJob job, Manner manner) : pool_(std::move(job), manner) {}
+
+  std::unique_ptr<Stepper> stepper() const override { return std::make_unique<WorkerStepper>(pool_); }
+  void interrupt() const override { pool_.interrupt(); }
+  std::string printed() const override { return pool_.printed(); }
+
+ private:
+  mutable Pool pool_;
+};
+
+}  // namespace
+
+std::shared_ptr<const Program> make_program(job::SharedJob job, Manner manner) {
+  return std::make_shared<WorkerProgram>(std::move(job), manner);
+}
+
+}  // namespace tidewright::physics::worker

@@ -1,0 +1,260 @@
+#include "physics/worker/serve.hpp"
+
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/shared_memory.hpp"
+#include "base/wire.hpp"
+#include "physics/float_mode.hpp"
+#include "physics/seeding.hpp"
+#include "physics/visitor.hpp"
+#include "physics/worker/confinement.hpp"
+#include "physics/worker/protocol.hpp"
+
+namespace tidewright::physics::worker {
+namespace {
+
+constexpr std::string_view differs_between_processes =
+    "is not deterministic: its results differ between processes. Use tw::Random, and nothing from the clock "
+    "or the machine";
+
+// If the owner has gone, the process ends.
+class Owner {
+ public:
+  explicit Owner(Desk& desk) : desk_(desk) {}
+
+  void tell(const Answer& answer) {
+    const Bytes bytes = wire::encode(answer);
+    std::memcpy(desk_.message.data(), bytes.data(), std::min(bytes.size(), desk_.message.size()));
+    if (!send_notice(socket_file, {.bytes = bytes.size()})) _exit(1);
+  }
+
+  Request listen() {
+    for (;;) {
+      int file = -1;
+      const std::optional<Notice> notice = receive_notice(socket_file, &file);
+      if (!notice) _exit(1);
+      if (notice->kind == Notice::Kind::message)
+        return wire::decode<Request>(std::span(desk_.message).first(notice->bytes)).value();
+      if (notice->kind == Notice::Kind::map) {
+        regions_[notice->region] = {map_aligned(notice->bytes, PROT_READ, MAP_SHARED, file), notice->bytes};
+        if (!regions_[notice->region].data()) throw std::bad_alloc();
+        close(file);
+      } else if (const auto region = regions_.extract(notice->region)) {
+        munmap(region.mapped().data(), region.mapped().size());
+      }
+    }
+  }
+
+  const float* values_at(Location location) const {
+    return reinterpret_cast<const float*>(&regions_.at(location.region)[location.offset]);
+  }
+
+ private:
+  Desk& desk_;
+  std::map<std::uint64_t, std::span<std::byte>> regions_;
+};
+
+// The bricks of one request. A read of any that did not come with it waits for the owner.
+class Loans final : public field::BrickProvider {
+ public:
+  Loans(Owner& owner, const field::Bricks& bricks)
+      : owner_(owner), loans_max_(loans_max(bricks.floats_max() * sizeof(float))) {}
+
+  void add(field::BrickKey key, Location location) { given_.emplace_back(key, owner_.values_at(location)); }
+
+  Result<field::BrickValues> get(field::BrickKey key) override {
+    for (const auto& [given, values] : given_)
+      if (given == key) return field::BrickValues(field::BrickValues(), values);
+    auto loan = std::ranges::find_if(loans_, [&](const Loan& l) { return l.key == key; });
+    if (loan == loans_.end()) {
+      if (loans_.size() < loans_max_) loans_.emplace_back();
+      loan =
+          std::ranges::min_element(loans_, {}, [](const Loan& l) { return std::pair(l.in_use(), l.used); });
+      TW_CHECK(!loan->in_use());
+      owner_.tell(Borrow{key, static_cast<std::uint32_t>(loan - loans_.begin())});
+      *loan = {key, {owner_.values_at(std::get<Reply>(owner_.listen()).brick), [](const float*) {}}};
+    }
+    loan->used = ++uses_;
+    return loan->values;
+  }
+
+ private:
+  struct Loan {
+    field::BrickKey key;
+    field::BrickValues values;
+    std::uint64_t used = 0;
+
+    bool in_use() const { return values.use_count() > 1; }
+  };
+
+  Owner& owner_;
+  std::vector<std::pair<field::BrickKey, const float*>> given_;
+  const std::size_t loans_max_;
+  std::vector<Loan> loans_;
+  std::uint64_t uses_ = 0;
+};
+
+class TrialBricks final : public field::BrickProvider {
+ public:
+  explicit TrialBricks(const Trial& trial) : trial_(trial) {}
+
+  Result<field::BrickValues> get(field::BrickKey key) override {
+    const auto found = trial_.bricks.find(key);
+    if (found == trial_.bricks.end()) return failure(std::string(differs_between_processes));
+    return field::BrickValues(field::BrickValues(), reinterpret_cast<const float*>(found->second.data()));
+  }
+
+ private:
+  const Trial& trial_;
+};
+
+Result<const detail::Entry*> load_physics(const Manner& manner, Progress& progress) {
+  report_faults_to(progress);
+  std::setvbuf(stdout, nullptr, _IOLBF, 0);  // so that a crash loses no line
+  setenv("TZ", "UTC0", 1);                   // or gmtime() and its like would open a file
+  tzset();
+  const std::string path = fmt::format("/proc/self/fd/{}", +library_file);
+  // The descriptor that it was given shares its offset with the other workers'.
+  if (manner.confinement == Confinement::strict) TW_TRY(confine(open(path.c_str(), O_RDONLY)));
+
+  progress.function = Function::globals;
+  void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
+  restore_float_mode();
+  if (!library) return failure(fmt::format("cannot load the physics: {}", dlerror()));
+  const auto entry = reinterpret_cast<const detail::Entry* (*)()>(dlsym(library, "tidewright_physics"));
+  if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
+  return entry();
+}
+
+class Server {
+ public:
+  Server(Desk& desk, Owner& owner, Start start, const detail::Entry& entry)
+      : desk_(desk),
+        owner_(owner),
+        stage_{std::make_shared<const job::Job>(std::move(start.job)), start.manner},
+        job_(*stage_.job),
+        runner_(job_, stage_.bricks, entry, stage_.set, &desk.progress),
+        visitor_(make_visitor(stage_, runner_)) {}
+
+  Result<Done> start() {
+    TW_TRY(runner_.construct());
+    const std::optional<Trial> trial = wire::decode<Trial>(job_.physics.trial);
+    if (!trial) return Done{};
+    const field::Bricks bricks(job_.field, probe_bricks);
+    TrialBricks provider(*trial);
+    runner_.use(bricks);
+    const Result<std::uint64_t> hash = Probe(job_, bricks, runner_, provider).step(trial->row);
+    runner_.use(stage_.bricks);
+    TW_TRY(hash);
+    if (*hash == trial->hash) return Done{};
+    return failure(fmt::format("particle 0, step 0: the physics {}", differs_between_processes));
+  }
+
+  Result<Done> operator()(const Seed& seed) {
+    TW_TRY(seed_particles(stage_, runner_, seed.range, seed.rows, desk_.particles.data()));
+    return Done{};
+  }
+
+  Result<Done> operator()(const Advance& advance) {
+    Loans loans(owner_, stage_.bricks);
+    for (const Advance::Visit& visit : advance.visits) {
+      for (int s = 0; s < 2; ++s)
+        loans.add({advance.member, stage_.windows.snapshots(visit.window)[s], visit.brick}, visit.bricks[s]);
+    }
+    runner_.take(advance.precautions);
+    const Task task{advance.member, {}, std::chrono::nanoseconds(advance.visit_ns_max)};
+    Done done;
+    records_.clear();
+    Outcomes outcomes{desk_.particles.data(), desk_.destinations.data(), records_};
+    for (const Advance::Visit& visit : advance.visits) {
+      const ByteView particles(&desk_.particles[outcomes.first * job_.particle_bytes()],
+                               visit.particles * job_.particle_bytes());
+      const Result<Visited> visited =
+          visitor_->visit(task, {visit.window, visit.brick, particles, visit.may_linger}, loans, outcomes);
+      TW_TRY(visited);
+      done.visited.push_back(*visited);
+      outcomes.first += visit.particles;
+    }
+    done.records = hand_over_records();
+    return done;
+  }
+
+  Result<Done> operator()(const ProbeRecord& probe) {
+    Loans loans(owner_, stage_.bricks);
+    return Probe(job_, stage_.bricks, runner_, loans)
+        .record(probe.trajectory, probe.row)
+        .map([](Findings found) { return Done{.findings = std::move(found)}; });
+  }
+
+  Result<Done> operator()(const ProbeStep& probe) {
+    Loans loans(owner_, stage_.bricks);
+    return Probe(job_, stage_.bricks, runner_, loans).step(probe.row).map([](std::uint64_t hash) {
+      return Done{.hash = hash};
+    });
+  }
+
+  Result<Done> operator()(const auto&) { return failure("a worker was asked out of turn"); }
+
+ private:
+  // Returns how many are left on the desk.
+  std::uint32_t hand_over_records() {
+    const std::size_t bytes = job_.record_bytes();
+    const std::size_t most = std::min(desk_.record_places.size(), desk_.record_values.size() / bytes);
+    for (std::size_t first = 0; first < records_.places.size(); first += most) {
+      const auto count = static_cast<std::uint32_t>(std::min(most, records_.places.size() - first));
+      std::copy_n(&records_.places[first], count, desk_.record_places.data());
+      std::copy_n(&records_.values[first * bytes], count * bytes, desk_.record_values.data());
+      if (first + count == records_.places.size()) return count;
+      owner_.tell(TakeRecords{count});
+      owner_.listen();
+    }
+    return 0;
+  }
+
+  Desk& desk_;
+  Owner& owner_;
+  const Stage stage_;
+  const job::Job& job_;
+  Runner runner_;
+  const std::unique_ptr<Visitor> visitor_;
+  Records records_;
+};
+
+// After a failure the owner kills it, so no destructor of the physics ever runs.
+[[noreturn]] void fail(Owner& owner, const Error& error) {
+  owner.tell(Failed{error.message});
+  _exit(1);
+}
+
+}  // namespace
+
+void serve() {
+  prctl(PR_SET_PDEATHSIG, SIGKILL);
+  prctl(PR_SET_NAME, command.data());
+  auto* const desk =
+      reinterpret_cast<Desk*>(map_aligned(sizeof(Desk), PROT_READ | PROT_WRITE, MAP_SHARED, desk_file));
+  if (!desk) _exit(1);
+  close(desk_file);
+  Owner owner(*desk);
+  Start start = std::get<Start>(owner.listen());
+  if (getppid() != start.owner) _exit(1);  // it died too early for the signal
+
+  const Result<const detail::Entry*> entry = load_physics(start.manner, desk->progress);
+  if (!entry) fail(owner, entry.error());
+  // It is kept off the stack, where the overrun of a local array would reach it first.
+  const auto server = std::make_unique<Server>(*desk, owner, std::move(start), **entry);
+  for (Result<Done> done = server->start();; done = std::visit(*server, owner.listen())) {
+    std::fflush(stdout);
+    if (!done) fail(owner, done.error());
+    owner.tell(*done);
+  }
+}
+
+}  // namespace tidewright::physics::worker
