@@ -93,7 +93,7 @@ std::size_t checked_chunk_bytes = 0;
 
 // The library copies a whole chunk out of whatever its filters return, however short. So the stored chunk
 // is moved to a file in memory, whose variable has one more filter, which checks the size.
-Id checked_copy_of(hid_t creation) {
+Id checked_copy_of(hid_t creation, std::uint32_t skipped) {
   constexpr H5Z_filter_t size_check = 511;  // of those that are set aside for private use
   H5Z_class2_t check{H5Z_CLASS_T_VERS, size_check, 1, 1, "size check"};
   check.filter = [](unsigned, std::size_t, const unsigned*, std::size_t bytes, std::size_t*, void**) {
@@ -103,8 +103,10 @@ Id checked_copy_of(hid_t creation) {
   const hid_t copy = checked(H5Pcopy(creation));
   checked(H5Premove_filter(copy, H5Z_FILTER_ALL));
   checked(H5Pset_filter(copy, size_check, 0, 0, nullptr));
-  for (const auto& [id, flags, parameters] : filters_of(creation))
-    checked(H5Pset_filter(copy, id, flags, parameters.size(), parameters.data()));
+  for (const auto& [id, flags, parameters] : filters_of(creation)) {
+    if (skipped % 2 == 0) checked(H5Pset_filter(copy, id, flags, parameters.size(), parameters.data()));
+    skipped /= 2;
+  }
   return Id(copy);
 }
 
@@ -169,9 +171,9 @@ class Variable {
     const Id file(H5Fcreate("/nonexistent/chunk", truncate, H5P_DEFAULT, in_memory));
     const Id space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
     checked_chunk_bytes = values.size();
-    const Id creation = checked_copy_of(creation_);
+    const Id creation = checked_copy_of(creation_, skipped);
     const Id copy(H5Dcreate_anon(file, type_, space, creation, H5P_DEFAULT));
-    checked(H5Dwrite_chunk(copy, H5P_DEFAULT, skipped << 1, origin.data(), stored.size(), stored.data()));
+    checked(H5Dwrite_chunk(copy, H5P_DEFAULT, 0, origin.data(), stored.size(), stored.data()));
     demand(H5Dread(copy, type_, H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()) >= 0,
            "a chunk will not decompress");
     return values;

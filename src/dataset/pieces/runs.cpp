@@ -84,6 +84,7 @@ class BloscBlocks {
     TW_TRY(read_offsets(head));
     std::vector<std::uint32_t> wanted;
     for (const Run& run : runs) {
+      longest_run_ = std::max(longest_run_, run.bytes);
       const std::uint64_t next = wanted.empty() ? 0 : wanted.back() + 1;
       for (auto block = std::max(run.first / header_.block_bytes, next); first_of(block) < run.end(); ++block)
         wanted.push_back(static_cast<std::uint32_t>(block));
@@ -142,7 +143,7 @@ class BloscBlocks {
     const int made = blosc_decompress_ctx(frame_.data(), decoded.bytes().data(), header_.block_bytes, 1);
     if (std::cmp_not_equal(made, alone.decoded_bytes))
       return damaged(piece_.object.path, "a chunk will not decompress");
-    const auto ends_before = [&](const Run& run) { return run.end() <= first_of(block); };
+    const auto ends_before = [&](const Run& run) { return run.first + longest_run_ <= first_of(block); };
     runs = {std::ranges::partition_point(runs, ends_before), runs.end()};
     scatter(decoded.bytes().first(made), first_of(block), runs);
     return {};
@@ -152,6 +153,7 @@ class BloscBlocks {
   const Piece& piece_;
   const BloscHeader header_;
   std::vector<std::uint32_t> offsets_, ends_;
+  std::uint64_t longest_run_ = 0;
   Bytes frame_;
 };
 

@@ -1,0 +1,313 @@
+"""Files that invite a misreading are read rightly or refused, and so are damaged and hostile ones."""
+
+import json
+import random
+
+import h5py
+import numpy as np
+import pytest
+from harness import Reference, tidewright
+from other_formats import as_dataset, exact_winds, grib_messages, write_zarr
+from test_files_refused import refused
+from wind_files import assert_agree, check, edit, expected, flat_winds, globe_winds, traced, write, write_job
+
+START = {"standard_name": "forecast_reference_time"}
+HOURS = "hours since 2020-02-28"
+
+
+def add(file, name, dimensions, values, type="f8", **attributes):
+    file.createVariable(name, type, dimensions).setncatts(attributes)
+    file[name][...] = values
+
+
+@pytest.mark.parametrize("listed", [True, False])
+@pytest.mark.parametrize("given", ["valid times", "one step", "steps"])
+def test_a_forecast_is_valid_at_its_start_plus_its_step(tmp_path, given, listed):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        hours = winds.axes["time"] / 3600
+        file["time"].setncatts(START | {"units": HOURS})
+        file["time"][:] = hours - 12
+        if given == "valid times":
+            add(file, name := "valid_time", ["time"], hours, units=HOURS)
+        elif given == "one step":
+            add(file, name := "step", [], 0.5, units="days")
+        else:
+            file["time"].setncatts({"standard_name": "forecast_period", "units": "hours"})
+            add(file, name := "reftime", [], 12, units=HOURS)
+        for variable in "uvw" * listed:
+            file[variable].coordinates = name
+    check(tmp_path, winds)
+
+
+def test_a_time_that_may_be_a_forecasts_start(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        add(file, "step", [], 12, units="hours")
+    refused(write_job(tmp_path, winds), "a.nc", '"time"', "valid times")
+
+
+@pytest.mark.parametrize(
+    "epoch", ["2020-02-27 1200", "20200227T120000", "2020-02-27 12", "2020-2-27 17:30 +530", "2020-02-27 6:00 -6"]
+)
+def test_epochs_as_udunits_reads_them(tmp_path, epoch):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["time"].units = f"seconds since {epoch}"
+        file["time"][:] += 12 * 3600
+    check(tmp_path, winds)
+
+
+@pytest.mark.parametrize("epoch", ["2020-02-27 120", "2020-02-27 +12", "2020-02-27 00:00 +24", "0000-01-01"])
+def test_epochs_on_which_programs_disagree(tmp_path, epoch):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["time"].units = f"seconds since {epoch}"
+    refused(write_job(tmp_path, winds), "a.nc", epoch)
+
+
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [("w", {"standard_name": "downward_air_velocity"}), ("w", {"positive": "Down"}), ("u", {"standard_name": "westward_wind"})],
+)
+@pytest.mark.parametrize("opposed", ["m0_0", "m0_4", "m1_2"])
+def test_the_direction_of_a_wind_is_each_files_own(tmp_path, name, attributes, opposed):
+    winds = flat_winds()
+    for member, record in np.ndindex(2, 5):
+        write(tmp_path / f"m{member}_{record}.nc", winds, records=[record])
+    with edit(tmp_path / f"{opposed}.nc") as file:
+        file[name].setncatts(attributes)
+        file[name][:] *= -1
+    rows = traced(write_job(tmp_path, winds, files=["m0_*.nc", "m1_*.nc"]))
+    assert_agree(rows, np.concatenate([expected(winds), expected(winds) + [40, 0, 0, 0, 0]]), winds)
+
+
+LATER_FILES = {
+    "positive down": lambda file, first: file["height"].setncattr("positive", "up" if first else "down"),
+    "map projection": lambda file, first: first or file["v"].setncattr("grid_mapping", "lambert"),
+    "sigma": lambda file, first: first or file["height"].setncattr("long_name", "sigma height"),
+    "order x, y, z": lambda file, first: first or file["u"].setncattr("standard_name", "northward_wind"),
+}
+
+
+@pytest.mark.parametrize("word", LATER_FILES)
+def test_the_last_file_of_the_last_member_is_checked_like_the_first(tmp_path, word):
+    winds = flat_winds()
+    for member, record in np.ndindex(2, 5):
+        with edit(write(tmp_path / f"m{member}_{record}.nc", winds, records=[record])) as file:
+            LATER_FILES[word](file, (member, record) != (1, 4))
+    refused(write_job(tmp_path, winds, files=["m0_*.nc", "m1_*.nc"]), "m1_4.nc", word)
+
+
+def test_files_of_one_level_each_that_differ_in_it(tmp_path):
+    data = as_dataset(winds := globe_winds())[["u", "v"]]
+    data.isel(level=1, time=[0, 1]).to_netcdf(tmp_path / "a.nc")
+    data.isel(level=2, time=[2, 3]).to_netcdf(tmp_path / "b.nc")
+    refused(write_job(tmp_path, winds, wind=["u", "v"]), "a.nc", "b.nc", "500 hPa")
+
+
+@pytest.mark.parametrize("spelling", ["True", "TRUE", np.int8(1)])
+def test_unsigned_shorts_whose_middle_is_the_default_fill_value(tmp_path, spelling):
+    winds = flat_winds()
+    packed = np.round((winds.values["u"] + 8) * 4096).astype("u2")
+    packed[..., 4] = 32769
+    with edit(write(tmp_path / "a.nc", winds.with_values(u=packed.view("i2")))) as file:
+        file["u"].setncatts({"_Unsigned": spelling, "scale_factor": 1 / 4096, "add_offset": -8.0})
+    check(tmp_path, winds.with_values(u=packed / 4096 - 8))
+
+
+@pytest.mark.parametrize(
+    ("type", "stored", "attributes"),
+    [
+        ("f4", -99, {"missing_value": "-99"}),
+        ("f4", -99.9, {"missing_value": "1e20, -99.9f"}),
+        ("f4", 300, {"valid_range": "-200 200"}),
+        ("f8", -99.9, {"missing_value": np.float32(-99.9)}),
+        ("i2", -199, {"missing_value": -99.5, "scale_factor": 0.5}),
+    ],
+)
+def test_missing_values_in_the_wrong_type(tmp_path, type, stored, attributes):
+    winds = flat_winds()
+    packed = np.round(winds.values["v"]).astype(type)
+    packed[..., 6] = stored
+    with edit(write(tmp_path / "a.nc", winds.with_values(v=packed))) as file:
+        file["v"].setncatts(attributes)
+    values = packed.astype(float) * attributes.get("scale_factor", 1)
+    values[..., 6] = np.nan
+    check(tmp_path, winds.with_values(v=values))
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [("missing_value", "none"), ("_Unsigned", "maybe"), ("scale_factor", [1, 2]), ("valid_range", [1, 2, 3])],
+)
+def test_attributes_that_make_no_sense(tmp_path, name, value):
+    winds = flat_winds()
+    with edit(write(tmp_path / "a.nc", winds.with_values(u=winds.values["u"].astype("i2")))) as file:
+        file["u"].setncattr(name, value)
+    refused(write_job(tmp_path, winds), "a.nc", '"u"', name)
+
+
+@pytest.mark.parametrize("name", ["time", "x", "height"])
+@pytest.mark.parametrize("attributes", [{"missing_value": -999.0}, {"valid_min": 0.0}])
+def test_a_coordinate_that_holds_its_own_missing_value(tmp_path, name, attributes):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file[name].setncatts(attributes)
+        file[name][0] = -999
+    refused(write_job(tmp_path, winds), "a.nc", f'"{name}" has missing values')
+
+
+def test_a_variable_with_fewer_records_than_its_times(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["time"][5] = 9 * 3600
+    refused(write_job(tmp_path, winds), "a.nc", '5 values along "time"')
+
+
+def with_bounds(file):
+    file.createDimension("two", 2)
+    add(file, "level_bnds", ["level", "two"], 0, formula_terms="p0: p0 a: a_bnds b: b_bnds ps: ps")
+    file["level"].bounds = "level_bnds"
+
+
+def with_half_levels(file):
+    file.createDimension("edge", 6)
+    add(file, "bk", ["edge"], np.linspace(0, 1, 6))
+
+
+DISGUISES = {
+    "terms on the bounds": with_bounds,
+    "alevel": lambda file: file["level"].setncattr("standard_name", "alevel"),
+    "negative": lambda file: file["level"].__setitem__(..., -file["level"][:]),
+    "GFDL": lambda file: file["level"].setncattr("long_name", "ref full pressure level"),
+    "half levels": with_half_levels,
+    "CAM": lambda file: add(file, "hybm", ["level"], np.linspace(0, 1, 5)),
+    "cfgrib": lambda file: file["u"].setncattr("GRIB_typeOfLevel", "hybrid"),
+}
+
+
+@pytest.mark.parametrize("disguise", DISGUISES)
+def test_levels_that_may_be_hybrid(tmp_path, disguise):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        DISGUISES[disguise](file)
+    refused(write_job(tmp_path, winds), "a.nc", '"level"', "hybrid")
+    if disguise != "negative":
+        check(tmp_path, winds, levels="as labelled")
+
+
+def test_pressure_levels_beside_the_coefficients_that_they_came_from(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        file["level"].standard_name = "air_pressure"
+        with_half_levels(file)
+    check(tmp_path, winds)
+
+
+@pytest.mark.parametrize("sign", ["mapping", "another's mapping", "longitudes", None])
+def test_a_map_is_refused_unless_the_job_takes_it_as_flat(tmp_path, sign):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["x"].standard_name = "projection_x_coordinate"
+        file["u"].standard_name = "eastward_wind"
+        add(file, "longitude", ["y", "x"] if sign == "longitudes" else [], 5, units="degrees_east")
+        if sign and "mapping" in sign:
+            add(file, "crs", [], 0, grid_mapping_name="polar_stereographic")
+        if sign == "mapping":
+            file["u"].grid_mapping = "crs"
+    if sign:
+        refused(write_job(tmp_path, winds), "a.nc", 'projection = "ignore"')
+    check(tmp_path, winds, **({"projection": "ignore"} if sign else {}))
+
+
+@pytest.mark.parametrize("name", ["u", "x"])
+@pytest.mark.parametrize("way", ["external storage", "external link", "soft link", "virtual dataset"])
+def test_a_file_cannot_make_us_read_another(tmp_path, name, way):
+    secret = write(tmp_path / "secret", winds := flat_winds(), order=list(winds.axes))
+    with h5py.File(write(tmp_path / "a.nc", winds, order=list(winds.axes)), "a") as file:
+        file.move(name, "old")
+        shape, units = file["old"].shape, file["old"].attrs["units"]
+        if way == "external storage":
+            file.create_dataset(name, shape, "f4", external=[(str(secret), 0, 1 << 20)]).attrs["units"] = units
+        elif way == "virtual dataset":
+            layout = h5py.VirtualLayout(shape, "f4")
+            layout[...] = h5py.VirtualSource(str(secret), name, shape)
+            file.create_virtual_dataset(name, layout).attrs["units"] = units
+        else:
+            file["outside"] = h5py.ExternalLink(str(secret), "/")
+            file[name] = h5py.SoftLink(f"/outside/{name}") if way == "soft link" else h5py.ExternalLink(str(secret), name)
+        file["v"].attrs["coordinates"] = "x"
+    refused(write_job(tmp_path, winds, wind=["u", "v"] if name == "u" else ["v", "w"]), "a.nc", "elsewhere")
+
+
+def test_a_zarr_store_cannot_make_us_read_another(tmp_path):
+    data = as_dataset(winds := globe_winds())
+    write_zarr(tmp_path / "secret.zarr", data)
+    document = write_zarr(tmp_path / "a.zarr", data) / "u/zarr.json"
+    document.write_text(document.read_text().replace('"lon"', '"../secret.zarr/lon"'))
+    refused(write_job(tmp_path, winds, source="zarr", files=["a.zarr"]), "a.zarr", "no coordinate variable")
+
+
+def flipped(path, offset, bit):
+    content = bytearray(path.read_bytes())
+    content[offset] ^= 1 << bit
+    path.write_bytes(content)
+
+
+@pytest.mark.parametrize("storage", [{"zlib": True}, {"compression": "szip", "szip_coding": "nn"}])
+@pytest.mark.parametrize("bit", [0, 1])
+def test_a_chunk_whose_index_says_that_a_filter_was_skipped(tmp_path, cluster, storage, bit):
+    winds = globe_winds()
+    winds = winds.with_values(u=np.round(winds.values["u"]))
+    path = write(tmp_path / "a.nc", winds, chunksizes=(1, 5, 19, 36), **storage)
+    with h5py.File(path) as file:
+        chunk, filters = file["u"].id.get_chunk_info(3), file["u"].id.get_create_plist().get_nfilters()
+    key = chunk.size.to_bytes(4, "little") + bytes(4) + (3).to_bytes(8, "little")
+    flipped(path, path.read_bytes().index(key) + 4, bit % filters)
+    job_id = cluster.submit(write_job(tmp_path, winds))
+    cluster("wait", job_id, "--timeout", 60, expect=1)
+    status = cluster.status(job_id)
+    assert status["state"] == "failed" and "a.nc is damaged" in status["reason"]
+
+
+def test_no_flipped_bit_in_an_index_or_a_chunk_changes_the_answer_or_crashes(tmp_path):
+    path = write(tmp_path / "a.nc", winds := flat_winds(), zlib=True, chunksizes=(1, 5, 8, 10))
+    job, content, pick = write_job(tmp_path, winds), path.read_bytes(), random.Random(1)
+    truth, node = Reference(job).digest, content.rindex(b"TREE")
+    with h5py.File(path) as file:
+        chunk = file["u"].id.get_chunk_info(2)
+    for offset in [*range(node, node + 250, 3), *range(chunk.byte_offset, chunk.byte_offset + chunk.size, 60)]:
+        path.write_bytes(content)
+        flipped(path, offset, pick.randrange(8))
+        done = tidewright("reference", job, expect=None)
+        assert truth in done.stderr if done.returncode == 0 else done.returncode > 0 and "a.nc" in done.stderr
+
+
+@pytest.mark.parametrize("actual", ["netcdf", "zarr", "grib"])
+def test_a_file_of_another_format_is_told_its_source(tmp_path, actual):
+    winds = exact_winds()
+    if actual == "grib":
+        (tmp_path / "winds").write_bytes(grib_messages(winds)[0])
+    else:
+        write(tmp_path / "winds", winds) if actual == "netcdf" else write_zarr(tmp_path / "winds", as_dataset(winds))
+    for source in {"netcdf", "zarr", "grib"} - {actual}:
+        refused(write_job(tmp_path, winds, source=source, files=["winds"]), f'source = "{actual}"')
+
+
+GRIB_FLAWS = {
+    "is truncated": lambda messages, winds: [*messages[:-1], messages[-1][:-9]],
+    "lacks level 300": lambda messages, winds: messages[:33] + messages[34:],
+    "twice": lambda messages, winds: messages + grib_messages(winds, forecast=False)[-3:],
+    "lost its start": lambda messages, winds: [*messages[:9], b"GRIP" + messages[9][4:], *messages[10:]],
+    "rotated_ll": lambda messages, winds: grib_messages(winds, gridType="rotated_ll"),
+    "u@theta": lambda messages, winds: [grib_messages(winds, typeOfLevel=k)[0] for k in ("theta", "heightAboveSea")],
+}
+
+
+@pytest.mark.parametrize("word", GRIB_FLAWS)
+def test_flawed_grib(tmp_path, word):
+    winds = exact_winds()
+    (tmp_path / "a.grib").write_bytes(b"".join(GRIB_FLAWS[word](grib_messages(winds), winds)))
+    refused(write_job(tmp_path, winds, source="grib", files=["a.grib"]), "a.grib", word)
+
+
+@pytest.mark.parametrize(
+    ("key", "value", "word"),
+    [("shape", [4, 5], "damaged"), ("codecs", [{"name": "bytes"}, {"name": "zfp"}], '"zfp"'), ("dimension_names", None, "names")],
+)
+def test_flawed_zarr(tmp_path, key, value, word):
+    document = write_zarr(tmp_path / "a.zarr", as_dataset(winds := globe_winds())) / "v/zarr.json"
+    document.write_text(json.dumps(json.loads(document.read_text()) | {key: value}))
+    refused(write_job(tmp_path, winds, source="zarr", files=["a.zarr"]), "a.zarr", word)

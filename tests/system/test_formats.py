@@ -1,0 +1,245 @@
+"""The same values give the same digest in every format, however they are cut, packed and compressed."""
+
+import random
+import shutil
+import subprocess
+import sys
+import warnings
+from dataclasses import replace
+
+import h5py
+import hdf5plugin
+import numcodecs
+import numpy as np
+import pytest
+import zarr
+from harness import Reference, shared_path
+from other_formats import as_dataset, exact_winds, grib_messages, joined, write_zarr
+from wind_files import check, globe_winds, write, write_job
+from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
+
+WINDS = exact_winds()
+HOLED = WINDS.with_values(**{n: np.where(WINDS.axes["lon"] >= 270, np.nan, v) for n, v in WINDS.values.items()})
+MEMBERS = [exact_winds(seed) for seed in range(1, 6)]
+CHUNKS = (3, 2, 7, 9)
+
+
+def digest(folder, source="netcdf", files="*.nc", winds=WINDS, **keys):
+    files = [files] if isinstance(files, str) else files
+    return Reference(write_job(folder, winds, source=source, files=files, **keys)).digest
+
+
+def in_grid_units(winds):
+    return winds.with_values(w=winds.values["w"] / 100)
+
+
+def plain_digest(folder, *members):
+    """From a classic file for each member, the first of which is held to the numpy tracer."""
+    files = [write(folder / f"{m}.cdf", winds, format="NETCDF3_CLASSIC").name for m, winds in enumerate(members)]
+    check(folder, in_grid_units(members[0]), files=files[:1])
+    return digest(folder, files=files, winds=members[0])
+
+
+@pytest.fixture(scope="module")
+def truth(tmp_path_factory):
+    return plain_digest(tmp_path_factory.mktemp("truth"), WINDS)
+
+
+@pytest.fixture(scope="module")
+def holed_truth(tmp_path_factory):
+    return plain_digest(tmp_path_factory.mktemp("truth"), HOLED)
+
+
+@pytest.fixture(scope="module")
+def members_truth(tmp_path_factory):
+    return plain_digest(tmp_path_factory.mktemp("truth"), *MEMBERS)
+
+
+def write_hdf5(path, winds, libver="earliest", growing=0, **storage):
+    with h5py.File(path, "w", libver=libver, userblock_size=512) as file:
+        for name, points in winds.axes.items():
+            file.create_dataset(name, data=points).make_scale(name)
+            file[name].attrs["units"] = winds.units.get(name, f"seconds since {winds.epoch}")
+        for name, values in winds.values.items():
+            room = {"maxshape": (None,) * growing + values.shape[growing:]} if growing else {}
+            file.create_dataset(name, data=values, **room, **storage).attrs["units"] = winds.units[name]
+            for dimension, axis in zip(file[name].dims, winds.axes, strict=True):
+                dimension.attach_scale(file[axis])
+    return path
+
+
+@pytest.mark.parametrize(
+    "storage",
+    [
+        {},
+        {"chunks": CHUNKS, "compression": "gzip", "shuffle": True, "fletcher32": True},
+        {"chunks": (1, 1, 1, 2), "compression": "gzip"},  # more than a page of the index
+        {"chunks": CHUNKS, "compression": "szip"},  # which only the library decodes
+        {"chunks": CHUNKS, **hdf5plugin.Zstd()},
+        {"chunks": CHUNKS, **hdf5plugin.Blosc()},
+        *({"chunks": CHUNKS, "shuffle": True, "libver": "v110", "growing": n} for n in (0, 1, 2)),
+    ],
+)
+def test_hdf5(tmp_path, truth, storage):
+    write_hdf5(tmp_path / "a.nc", WINDS, **storage)
+    assert digest(tmp_path) == truth
+
+
+def test_netcdf_with_a_checksum_under_its_compression(tmp_path, truth):
+    write(tmp_path / "a.nc", WINDS, chunksizes=CHUNKS, zlib=True, fletcher32=True)
+    assert digest(tmp_path) == truth
+
+
+@pytest.mark.parametrize(
+    ("version", "encoding"),
+    [
+        (2, {}),
+        (2, {"consolidated": False, "compressors": None}),
+        (2, {"compressors": numcodecs.Zlib(), "filters": [numcodecs.Shuffle(4)]}),
+        (2, {"compressors": numcodecs.GZip(), "dtype": ">f8"}),
+        (2, {"compressors": numcodecs.Zstd(), "chunk_key_encoding": {"name": "v2", "separator": "/"}}),
+        (2, {"compressors": numcodecs.LZ4(), "dtype": "i2", "scale_factor": 2**-9, "_FillValue": -32768}),
+        (3, {}),
+        (3, {"consolidated": False, "compressors": [GzipCodec(), Crc32cCodec()]}),
+        (3, {"compressors": BloscCodec(), "_FillValue": -9999.0}),
+        (3, {"compressors": None, "serializer": BytesCodec(endian="big"), "shards": (3, 4, 14, 18)}),
+        (3, {"compressors": ZstdCodec(), "filters": TransposeCodec(order=(2, 0, 3, 1)), "shards": (6, 2, 14, 27)}),
+    ],
+)
+def test_zarr(tmp_path, holed_truth, version, encoding):
+    """The chunks east of 270 degrees hold only fill values, and most writers leave them out."""
+    with warnings.catch_warnings(action="ignore"):
+        write_zarr(tmp_path / "a.zarr", as_dataset(HOLED), version, chunks=CHUNKS, **encoding)
+    assert digest(tmp_path, "zarr", "a.zarr") == holed_truth
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_zarr_stores_for_each_variable_with_times_as_dates(tmp_path, truth, version):
+    data = as_dataset(WINDS)
+    data["time"] = np.datetime64(WINDS.epoch, "ns") + WINDS.axes["time"].astype("timedelta64[s]")
+    for name in "uvw":
+        write_zarr(tmp_path / f"{name}.zarr", data[[name]], version)
+    assert digest(tmp_path, "zarr", "*.zarr/") == truth
+
+
+def test_zarr_in_fortran_order(tmp_path, truth):
+    store = write_zarr(tmp_path / "a.zarr", as_dataset(WINDS), 2, consolidated=False)
+    attributes = dict(zarr.open_array(store / "u").attrs)
+    options = {"chunks": CHUNKS, "order": "F", "fill_value": np.nan, "zarr_format": 2, "overwrite": True}
+    zarr.create_array(store / "u", data=WINDS.values["u"], attributes=attributes, **options)
+    assert digest(tmp_path, "zarr", "a.zarr") == truth
+
+
+def test_zarr_chunks_of_calm_that_were_never_written(tmp_path):
+    calm = WINDS.with_values(w=np.zeros_like(WINDS.values["w"]))
+    write_zarr(tmp_path / "a.zarr", as_dataset(calm), chunks=CHUNKS, fill_value=0.0)
+    assert not (tmp_path / "a.zarr/w/c").exists()
+    assert digest(tmp_path, "zarr", "a.zarr") == plain_digest(tmp_path, calm)
+
+
+def test_a_zarr_store_of_which_only_the_run_is_pinned(tmp_path):
+    write(tmp_path / "a.nc", WINDS)
+    data = as_dataset(WINDS)[["u", "v"]].isel(time=[0, 1, 2, 3, *[3] * 1000])
+    data["time"] = ("time", [*WINDS.axes["time"], *(3600.0 * np.arange(9, 1009))], data.time.attrs)
+    write_zarr(tmp_path / "a.zarr", data.isel(time=slice(4)), chunks=(1, 1, 19, 36))
+    for name in "uv":
+        zarr.open_array(tmp_path / "a.zarr" / name).resize((1004, 5, 19, 36))
+    data[["time"]].to_zarr(tmp_path / "times.zarr", consolidated=False)
+    shutil.copytree(tmp_path / "times.zarr/time", tmp_path / "a.zarr/time", dirs_exist_ok=True)
+    assert digest(tmp_path, "zarr", "a.zarr", wind=["u", "v"]) == digest(tmp_path, wind=["u", "v"])
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"edition": 1},
+        {"edition": 1, "forecast": False, "jScansPositively": 1, "iScansNegatively": 1},
+        {"forecast": False, "jPointsAreConsecutive": 1},
+        {"packing": "grid_ccsds"},
+        {"packing": "grid_complex"},
+        {"packing": "grid_complex_spatial_differencing"},
+    ],
+)
+def test_grib(tmp_path, truth, options):
+    messages = grib_messages(WINDS, **options)
+    messages += grib_messages(WINDS, typeOfLevel="heightAboveGround", level=80)[:1]
+    random.Random(1).shuffle(messages)
+    (tmp_path / "a.grib").write_bytes(bytes(77).join(messages))
+    assert digest(tmp_path, "grib", "a.grib") == truth
+
+
+def test_grib_with_bitmaps_and_several_fields_in_a_message(tmp_path, holed_truth):
+    messages = grib_messages(HOLED)
+    for time in range(4):
+        fields = [joined(*messages[first : first + 3]) for first in range(15 * time, 15 * time + 15, 3)]
+        (tmp_path / f"f{time}").write_bytes(b"".join(fields))
+    assert digest(tmp_path, "grib", "f?") == holed_truth
+
+
+def test_grib_of_both_editions_across_the_meridian(tmp_path):
+    winds = exact_winds(west=-60, columns=14, region=((-20, 20), (-40, 40), (300, 900)))
+    editions = grib_messages(winds, 1), grib_messages(winds, 2)
+    (tmp_path / "a.grib").write_bytes(b"".join(editions[i % 2][i] for i in range(60)))
+    assert digest(tmp_path, "grib", "a.grib", winds) == plain_digest(tmp_path, winds)
+
+
+def test_grib_on_a_gaussian_grid(tmp_path):
+    latitudes = np.degrees(np.arcsin(np.polynomial.legendre.leggauss(20)[0]))[1:]
+    winds = replace(WINDS, axes=WINDS.axes | {"lat": latitudes})
+    (tmp_path / "a.grib").write_bytes(b"".join(grib_messages(winds, gridType="regular_gg", N=10)))
+    check(tmp_path, in_grid_units(winds), source="grib", files=["a.grib"])
+
+
+@pytest.mark.parametrize("source", ["netcdf", "zarr", "grib"])
+def test_members_along_a_dimension_count_in_the_order_of_their_numbers(tmp_path, members_truth, cluster, source):
+    order = [3, 0, 4, 2, 1]
+    data = as_dataset(*(MEMBERS[m] for m in order), numbers=[10 + m for m in order])
+    if source == "netcdf":
+        storage = {"zlib": True, "chunksizes": (3, 2, *CHUNKS[1:])}
+        data.transpose("time", "number", ...).to_netcdf(tmp_path / "a", encoding=dict.fromkeys("uvw", storage))
+    elif source == "zarr":
+        write_zarr(tmp_path / "a", data, chunks=(5, *CHUNKS))
+    else:
+        (tmp_path / "a").write_bytes(b"".join(b"".join(grib_messages(MEMBERS[m], number=m)) for m in order))
+    job = write_job(tmp_path, WINDS, source=source, files=["a"], members=5)
+    assert Reference(job).digest == members_truth
+    assert cluster.wait(cluster.submit(job))["digest"] == members_truth
+
+
+def test_members_spread_over_files_and_patterns(tmp_path, members_truth):
+    data = as_dataset(*MEMBERS, numbers=list(range(5)))
+    data.isel(number=[0, 1], time=[0, 1]).to_netcdf(tmp_path / "a1.nc")
+    data.isel(number=[1, 0], time=[2, 3]).to_netcdf(tmp_path / "a2.nc")
+    data.isel(number=2).to_netcdf(tmp_path / "a0.nc")
+    data.isel(number=[3, 4]).drop_vars("number").to_netcdf(tmp_path / "b.nc")
+    assert digest(tmp_path, files=["a?.nc", "b.nc"]) == members_truth
+
+
+def test_pieces_far_larger_than_the_field_memory(tmp_path, start_cluster):
+    """Each variable is one piece of 100 MB."""
+    small = globe_winds()
+    axes = small.axes | {"lat": np.linspace(-90, 90, 19 * 42), "lon": np.arange(36 * 44) * (10 / 44)}
+    values = {name: small.values[name].repeat(42, 2).repeat(44, 3) for name in "uv"}
+    winds = replace(small, axes=axes, values=values, seeds=small.seeds * [0.1, 0.1, 1])
+    shape = values["u"].shape
+    write(tmp_path / "a.nc", winds, zlib=True, complevel=1, chunksizes=shape)
+    write_zarr(tmp_path / "blosc.zarr", as_dataset(winds), 2, chunks=shape)
+    write_zarr(tmp_path / "zstd.zarr", as_dataset(winds), 3, chunks=shape)
+    check(tmp_path, winds, 0, 2)
+    truth = Reference(write_job(tmp_path, winds, 0, 2)).digest
+    cluster = start_cluster(2, field_memory="48MiB")
+    for source, files in ("netcdf", "a.nc"), ("zarr", "blosc.zarr"), ("zarr", "zstd.zarr"):
+        job = write_job(tmp_path, winds, 0, 2, source=source, files=[files])
+        assert cluster.wait(cluster.submit(job))["digest"] == truth
+    for pid in cluster.pids():
+        with open(f"/proc/{pid}/status") as status:
+            assert int(next(line for line in status if "VmHWM" in line).split()[1]) < 128 * 1024
+
+
+@pytest.mark.parametrize("job", ["ifs_grib_forecast/job", "era5_ensemble/grib", "era5_ensemble/netcdf"])
+def test_real_forecasts_and_ensembles_agree_with_their_answers(tmp_path, cluster, job):
+    folder = shared_path("data/atmosphere")
+    job = folder / f"{job}.toml"
+    (tmp_path / "ours.csv").write_text(cluster.read(cluster.trace(job)))
+    answer = job.with_name("reference_rk4.csv")
+    subprocess.run([sys.executable, folder / "compare.py", answer, tmp_path / "ours.csv", "5", "0.001"], check=True)

@@ -1,0 +1,90 @@
+#include "dataset/layout.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "dataset/dataset.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using field::Index;
+
+// Shapes are of (member, time, z, y, x).
+field::Layout layout_of(const Shape& shape, const Shape& piece, Access access, bool is_remote = false) {
+  Array array{.type = Type::f32, .piece = piece, .access = access};
+  for (const std::uint64_t length : shape) array.dimensions.push_back({"", length});
+  return choose_layout(array, {4, 3, 2, 1, 0}, is_remote);
+}
+
+field::Description field_of(const Shape& shape, const field::Layout& layout) {
+  field::Description field{.members = static_cast<std::uint32_t>(shape[0]), .variables = {{"u"}}};
+  for (int a = 0; a < 3; ++a) field.axes[a].points.resize(shape[4 - a]);
+  field.times.resize(shape[1]);
+  field.files = {.files = {{{"/a.nc", 1, 1}}}, .layouts = {layout}};
+  for (std::uint32_t m = 0; m < field.members; ++m) field.files.members.push_back({{{.member_in_file = m}}});
+  return field;
+}
+
+TEST(Layout, APlainFileGoesInBandsOfRowsAndAUrlInRangesWorthARequest) {
+  const Shape shape{1, 24, 48, 361, 720};
+  EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab, (Index{720, 22, 4}));
+  EXPECT_EQ(layout_of(shape, shape, Access::ranges).slab_snapshots, 1);
+  EXPECT_EQ(layout_of(shape, shape, Access::ranges, true).slab, (Index{720, 361, 2}));
+}
+
+TEST(Layout, SmallChunksAreJoinedAndNeverCut) {
+  EXPECT_EQ(layout_of({1, 9, 48, 360, 720}, {1, 1, 2, 30, 90}, Access::whole).slab, (Index{720, 30, 2}));
+}
+
+TEST(Layout, ALargeBloscChunkIsReadInPartsAndAnyOtherTogether) {
+  const Shape shape{50, 4, 3, 721, 1440}, piece{50, 1, 3, 721, 1440};
+  const field::Description parts = field_of(shape, layout_of(shape, piece, Access::blocks));
+  EXPECT_EQ(field::Slabs(parts, {7, 2, 0, 0}).together().size(), 1);
+  const field::Description whole = field_of(shape, layout_of(shape, piece, Access::whole));
+  EXPECT_EQ(field::Slabs(whole, {7, 2, 0, 0}).together().size(), 50 * 3);
+  EXPECT_LE(field::Slabs(whole, {7, 2, 0, 0}).bytes(), 4 * MiB);
+}
+
+// So that reading each leader's slabs together reads each piece once.
+TEST(Layout, AllSlabsThatTouchAPieceHaveOneLeader) {
+  const Shape shape{5, 7, 30, 400, 500};
+  for (const Shape& piece :
+       {Shape{2, 3, 7, 64, 100}, {5, 1, 30, 400, 500}, {1, 7, 14, 398, 500}, {1, 1, 1, 9, 9}}) {
+    const field::Description field = field_of(shape, layout_of(shape, piece, Access::whole));
+    std::map<Shape, field::SlabKey> leaders;
+    std::set<Identity> identities;
+    for (field::SlabKey key; key.member < shape[0]; ++key.member)
+      for (key.snapshot = 0; key.snapshot < shape[1]; ++key.snapshot)
+        for (key.slab = 0; key.slab < field::Slabs(field, key).count(); ++key.slab) {
+          const field::Slabs slabs(field, key);
+          const std::vector<field::SlabKey> together = slabs.together();
+          ASSERT_EQ(together.front(), slabs.leader());
+          ASSERT_EQ(std::ranges::count(together, key), 1);
+          ASSERT_TRUE(identities.insert(identity_of(field, key)).second);
+          const field::Box box = slabs.box(key.slab);
+          for (const int far : {0, 1}) {
+            Shape place{key.member / piece[0], key.snapshot / piece[1]};
+            for (int a = 0; a < 3; ++a)
+              place.push_back((box.first[a] + far * (box.size[a] - 1)) / piece[4 - a]);
+            ASSERT_EQ(leaders.try_emplace(place, slabs.leader()).first->second, slabs.leader());
+          }
+        }
+  }
+}
+
+TEST(Identity, ChangesWithAStampAndNotWithOtherMembers) {
+  const Shape shape{3, 2, 4, 5, 6};
+  const field::Description field = field_of(shape, layout_of(shape, shape, Access::whole));
+  field::Description fewer = field, touched = field;
+  fewer.files.members.erase(fewer.files.members.begin());
+  ++touched.files.files[0].object.stamp;
+  EXPECT_EQ(identity_of(field, {1}), identity_of(fewer, {0}));
+  EXPECT_NE(identity_of(field), identity_of(fewer));
+  EXPECT_NE(identity_of(field, {1}), identity_of(touched, {1}));
+  EXPECT_NE(identity_of(field), identity_of(touched));
+}
+
+}  // namespace
+}  // namespace tidewright::dataset
