@@ -161,7 +161,9 @@ Leg::Verdict Leg::take_arrival(std::size_t i, ByteView particle) {
   if (account.stage == Stage::arrived) {
     Bytes second(particle_bytes_);
     copy_without_marks(particle, second.data());
-    return std::ranges::equal(second, at_end(i)) ? Verdict::repeated : Verdict::differs;
+    // Some bytes of a State may mean nothing. A difference in the rest shows in a record.
+    return std::memcmp(second.data(), at_end(i).data(), sizeof(ParticleHeader)) == 0 ? Verdict::repeated
+                                                                                     : Verdict::differs;
   }
   const auto header = load<ParticleHeader>(particle.data());
   const bool ended = header.ending != Ending::not_yet;

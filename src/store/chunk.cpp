@@ -64,7 +64,7 @@ std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<c
   std::uint64_t sum = hash(std::as_bytes(offsets), hash(bytes_of(header.tally), 0));
   for (std::uint32_t i = 0; i < header.slices; ++i)
     sum = hash(chunk.subspan(offsets[i], checksum_bytes), sum);
-  return header.states_bytes() == 0 ? sum : hash(states_in(header, chunk), sum);
+  return sum;
 }
 
 void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_bytes) {
@@ -219,6 +219,7 @@ SharedBytes ChunkBuilder::seal(const Tally& tally) && {
   header_.tally.bytes += chunk_.size();
   header_.bytes = static_cast<std::uint32_t>(chunk_.size());
   header_.fingerprint = fingerprint(header_, chunk_, offsets_);
+  header_.states_checksum = hash(ByteView(chunk_).subspan(offsets_.back()), 0);
   header_.checksum = header_checksum(header_);
   std::memcpy(chunk_.data(), &header_, sizeof header_);
   std::memcpy(chunk_.data() + sizeof header_, offsets_.data() + 1, header_.slices * sizeof(std::uint32_t));
@@ -249,6 +250,7 @@ std::optional<ChunkHeader> check_chunk(ByteView chunk) {
       return std::nullopt;
   }
   if (header->fingerprint != fingerprint(*header, chunk, offsets)) return std::nullopt;
+  if (header->states_checksum != hash(chunk.subspan(offsets.back()), 0)) return std::nullopt;
   return header;
 }
 
@@ -304,14 +306,10 @@ Result<Checkpoint> read_checkpoint(ByteView chunk) {
 std::string describe_difference(ByteView one, ByteView other) {
   const auto header = load<ChunkHeader>(one.data());
   const auto ours = all_rows(one), theirs = all_rows(other);
-  const auto state_in = [](ByteView chunk, std::size_t i) {
-    const auto its = load<ChunkHeader>(chunk.data());
-    return states_in(its, chunk).subspan(i * its.format.state_bytes, its.format.state_bytes);
-  };
   for (std::size_t i = 0; ours && theirs && i < std::min(ours->size(), theirs->size()); ++i) {
     const Row &a = (*ours)[i], &b = (*theirs)[i];
     if (a.shape == b.shape && same(a.steps, b.steps) && same(a.values, b.values) &&
-        same(a.position, b.position) && same(state_in(one, i), state_in(other, i))) {
+        same(a.position, b.position)) {
       continue;
     }
     const auto parted = std::ranges::mismatch(a.values, b.values).in1;

@@ -1,5 +1,6 @@
 // A chunk: one shard's records for one leg, and its particles at the end of that leg.
-// It is immutable, and the same bytes whoever computes it. docs/storage.md gives the format.
+// It is immutable, and but for its States, the same bytes whoever computes it. docs/storage.md gives the
+// format.
 #pragma once
 
 #include <compare>
@@ -54,7 +55,7 @@ struct ChunkHeader {
 
   std::uint64_t magic = signature;
   std::uint64_t checksum = 0;     // of the rest of the header
-  std::uint64_t fingerprint = 0;  // of the tally and all that follows the header: it names the content
+  std::uint64_t fingerprint = 0;  // of the tally and the slices: it names the results
   ChunkKey key;
   Tally tally;
   Trajectory first = 0;
@@ -62,6 +63,8 @@ struct ChunkHeader {
   std::uint32_t bytes = 0;  // of the whole chunk
   std::uint32_t slices = 0;
   SliceFormat format;
+  // Two runs may differ in bytes of a State that mean nothing, such as those of an empty std::optional.
+  std::uint64_t states_checksum = 0;
 
   std::uint64_t states_bytes() const { return std::uint64_t{trajectories} * format.state_bytes; }
 };

@@ -109,8 +109,9 @@ void Shelf::put(SharedBytes chunk, std::function<void(Verdict)> done) {
 
   if (inventory_.find(header.key) != nullptr) {
     return read(header.key, [chunk, done = std::move(done)](std::optional<Bytes> held) {
-      done(held && *held != *chunk ? Verdict{Kind::differs, describe_difference(*held, *chunk)}
-                                   : Verdict{Kind::wait});
+      const bool differs =
+          held && load<ChunkHeader>(held->data()).fingerprint != load<ChunkHeader>(chunk->data()).fingerprint;
+      done(differs ? Verdict{Kind::differs, describe_difference(*held, *chunk)} : Verdict{Kind::wait});
     });
   }
   arriving_[header.key] = {header.fingerprint, {std::move(done)}};

@@ -116,7 +116,8 @@ void Store::set_view(std::shared_ptr<const membership::View> view, NodeId self) 
 void Store::keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) {
   const std::optional<ChunkHeader> header = read_header(*chunk);
   TW_CHECK(header && header->key == key && header->bytes == chunk->size());
-  if (const SharedBytes other = parts_->replicator.pending(key); other && *other != *chunk) {
+  if (const SharedBytes other = parts_->replicator.pending(key);
+      other && load<ChunkHeader>(other->data()).fingerprint != header->fingerprint) {
     parts_->note_difference(key.job, describe_difference(*other, *chunk));
   }
   if (parts_->differences.contains(key.job)) return;

@@ -6,7 +6,7 @@ from collections import Counter
 from typing import NamedTuple
 
 MAGIC = b"TwChunk1"
-HEADER = struct.Struct("<36xI24xQ24xQII16x")
+HEADER = struct.Struct("<36xI24xQ24xQII24x")
 
 
 class Chunk(NamedTuple):

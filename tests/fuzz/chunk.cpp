@@ -21,7 +21,7 @@ Bytes chunk_around(ByteView rows, const SliceFormat& format) {
   const std::array offsets{begin, end};
   header.fingerprint =
       hash(bytes_of(slice_checksum), hash(bytes_of(offsets), hash(bytes_of(header.tally), 0)));
-  if (!states.empty()) header.fingerprint = hash(states, header.fingerprint);
+  header.states_checksum = hash(states, 0);
   header.checksum = hash(bytes_of(header).subspan(offsetof(ChunkHeader, fingerprint)), 0);
   Bytes chunk;
   for (const ByteView part :

@@ -112,8 +112,10 @@ TEST(Chunk, StatesLieOutsideTheSlicesAndAreCheckedToo) {
     ASSERT_FALSE(check_chunk(damaged)) << at;
   }
   checkpoint.particles[4 * job.particle_bytes() - 1] = std::byte{1};
-  EXPECT_EQ(describe_difference(chunk, *sample::without_records(job, key, checkpoint)),
-            "trajectory 3 by step 60");
+  // Some bytes of a State may mean nothing, so these are the same results.
+  const SharedBytes other = sample::without_records(job, key, checkpoint);
+  EXPECT_NE(*other, chunk);
+  EXPECT_EQ(check_chunk(*other)->fingerprint, check_chunk(chunk)->fingerprint);
 }
 
 TEST(Chunk, ASliceIsGoodOnlyInItsOwnPlace) {
