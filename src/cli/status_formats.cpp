@@ -150,7 +150,11 @@ class Metrics {
 
 }  // namespace
 
-std::string as_json(const JobStatus& job) { return text_of(json_of(job)); }
+std::string as_json(const JobStatus& job) {
+  Json json = json_of(job);
+  if (!job.printed.empty()) json["printed"] = job.printed;
+  return text_of(json);
+}
 
 std::string as_json(const ClusterStatus& cluster) {
   const NodeId coordinator = cluster.view.coordinator;
@@ -209,7 +213,7 @@ std::string as_text(const JobStatus& job) {
       {"field", fmt::format("{}, of which nodes loaded {}", bytes_text(static_cast<double>(job.field_bytes)),
                             bytes_text(static_cast<double>(job.counts.field_bytes_loaded)))}};
   if (job.digest) rows.push_back({"digest", job.digest->hex()});
-  return table(rows);
+  return table(rows) + (job.printed.empty() ? "" : "\nThe physics printed:\n" + job.printed);
 }
 
 std::string as_text(const ClusterStatus& cluster) {

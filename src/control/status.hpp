@@ -40,6 +40,7 @@ struct JobStatus {
   job::Endings endings{};             // of those that are finished
   std::uint64_t stored_bytes = 0;     // one copy
   std::string calendar;               // of `stored_until`; empty for a synthetic field
+  std::string printed;                // by the physics on a few nodes; left out of a ClusterStatus
 
   void fields(auto& visit) {
     visit(1, id);
@@ -60,6 +61,7 @@ struct JobStatus {
     visit(100, endings);
     visit(101, stored_bytes);
     visit(102, calendar);
+    visit(103, printed);
   }
 };
 

@@ -60,8 +60,9 @@ struct Activity {
   std::vector<std::uint32_t> shards;
   // `unavailable` pauses the job for as long as it is reported. Any other kind fails the job.
   std::optional<Error> trouble;
+  std::string printed;  // by the physics, all told; empty unless that has just changed
 
-  void serialize(auto& archive) { archive(job, counts, effort, frontier, shards, trouble); }
+  void serialize(auto& archive) { archive(job, counts, effort, frontier, shards, trouble, printed); }
 };
 
 struct Pulse {

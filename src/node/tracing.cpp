@@ -11,6 +11,7 @@ using platform::Duration;
 
 constexpr std::size_t early_bytes_max = 16 * MiB;
 constexpr Duration early_time_max = 3s;
+constexpr Duration printed_news_time = 2s;  // long enough for several reports
 constexpr double turn_us_max = 1000;
 constexpr double visit_ns_usual = 2000;  // a guess, since all nodes must keep the same pace
 
@@ -221,6 +222,11 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
     runs_.at(work.kit->id).served += took;
     job->finish(work, took);
+    Run& run = runs_.at(work.kit->id);
+    if (std::string printed = work.kit->program->printed(); printed != run.printed) {
+      run.printed = std::move(printed);
+      run.printed_at = platform_.clock.now();
+    }
   }
 }
 
@@ -229,6 +235,7 @@ std::vector<job::Activity> Tracing::activities() const {
   for (const auto& [id, run] : runs_) {
     activities.push_back(run.traversal ? run.traversal->activity()
                                        : job::Activity{.job = id, .trouble = run.failure});
+    if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;
     activities.back().counts.messages = platform_.network.frames_sent() - run.frames_before;
     activities.back().counts.wire_bytes = platform_.network.bytes_sent() - run.bytes_before;
   }

@@ -38,6 +38,8 @@ class Tracing final : public control::Tracer {
     std::uint64_t particles = 0;
     std::uint64_t frames_before = 0, bytes_before = 0;
     platform::Duration served{};
+    std::string printed;  // by the physics
+    platform::Instant printed_at{};
   };
   struct Inbox final : exchange::Post::Reader {
     Inbox(Tracing& tracing, exchange::Topic letters) : owner(tracing), topic(letters) {}

@@ -184,7 +184,8 @@ ClusterStatus Desk::cluster() const {
   std::map<std::uint64_t, const Supervisor*> by_place;
   for (const auto& [id, supervisor] : supervisors_) by_place[supervisor.place()] = &supervisor;
   for (const auto& [place, supervisor] : by_place) {
-    if (supervisor->state() != JobState::deleted) status.jobs.push_back(supervisor->status());
+    if (supervisor->state() != JobState::deleted)
+      status.jobs.emplace_back(supervisor->status()).printed.clear();
   }
   return status;
 }

@@ -13,6 +13,7 @@ void add(job::Counts& to, const job::Counts& more) {
   to.field_bytes_loaded += more.field_bytes_loaded;
 }
 
+constexpr std::size_t printing_nodes_max = 3;  // and two more on which the job has failed
 constexpr const char* being_traced_again = "some results have no living copy, and are being traced again";
 constexpr const char* hard_to_copy =
     "some results have only one copy, and a second is slow in coming: look for cut links or slow disks";
@@ -55,6 +56,9 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     block_sizer_.add(node, before.effort, activity->effort, time_spent.all() - before.time_spent.all());
   }
   std::optional<Error> trouble = activity->trouble;
+  if (!activity->printed.empty() &&
+      (printed_.contains(node) || printed_.size() < printing_nodes_max + (trouble ? 2 : 0)))
+    printed_[node] = activity->printed;
   // Chunks that a node cannot store hold nobody up once its shards have other homes.
   if (store_trouble != nullptr && store_trouble->kind == Error::Kind::unavailable && activity->shards.empty())
     store_trouble = nullptr;
@@ -254,6 +258,7 @@ JobStatus Supervisor::progress() const {
   status.share_done = static_cast<double>(totals.legs_traced) / shards / legs;
   status.elapsed_s = platform::seconds(clock_.now() - submitted_at_);
 
+  for (const auto& [id, text] : printed_) status.printed += fmt::format("--- node {} ---\n{}\n", id, text);
   status.counts = retired_;
   for (const auto& [id, node] : nodes_) add(status.counts, node.counts);
   // Steps that no chunk accounts for may just not be sealed yet. Only those beyond all possible need are

@@ -89,7 +89,8 @@ class Supervisor {
   Duration sized_at_{};
   std::uint64_t sized_at_legs_ = 0;  // of all shards
   std::map<NodeId, Node> nodes_;     // that have started the job
-  job::Counts retired_;              // of incarnations that are gone
+  std::map<NodeId, std::string> printed_;
+  job::Counts retired_;  // of incarnations that are gone
 
   std::optional<Duration> covered_at_;  // since when everything has been stored twice
   std::optional<Duration> holed_at_;    // since when a done job has lacked a leg altogether
