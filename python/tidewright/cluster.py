@@ -47,12 +47,14 @@ class Cluster:
         *,
         threads: int | None = None,
         field_memory: str | None = None,
+        cache_disk: str | None = None,
     ) -> Self:
         """Starts a cluster on this machine, or restarts the one in that folder with its jobs.
 
         It runs until stop(), or the end of a `with` block.
         """
-        run("up", *_options(dir=folder, nodes=nodes, threads=threads, field_memory=field_memory))
+        sizes = _options(field_memory=field_memory, cache_disk=cache_disk)
+        run("up", *_options(dir=folder, nodes=nodes, threads=threads), *sizes)
         cluster = cls(Path(folder, "cluster.toml"))
         cluster._started_here = True
         return cluster

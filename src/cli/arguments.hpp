@@ -30,13 +30,18 @@ void add_memory_option(CLI::App& command, const char* name, auto& bytes, const c
       ->type_name("SIZE");
 }
 
-// --threads, --field-memory and --particle-memory.
+// --threads, --field-memory, --particle-memory and --cache-disk.
 void add_resource_options(CLI::App& command, auto& settings, const char* threads_description) {
   command.add_option("--threads", settings.threads, threads_description)->check(CLI::Range(1, 1024));
   add_memory_option(command, "--field-memory", settings.field_memory_bytes,
                     "A node's cache of the field (default 256MiB)");
   add_memory_option(command, "--particle-memory", settings.particle_memory_bytes,
                     "A node's room for the trajectories that it is home to (default 256MiB a thread)");
+  command
+      .add_option("--cache-disk", settings.cache_disk_bytes,
+                  "A node's room on its own disk for wind that it has read, for later jobs (default 0)")
+      ->transform(CLI::AsSizeValue(true).description(""))
+      ->type_name("SIZE");
 }
 
 }  // namespace tidewright::cli

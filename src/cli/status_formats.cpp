@@ -32,6 +32,7 @@ std::vector<std::pair<const char*, std::uint64_t>> counts_of(const JobStatus& jo
           {"wire_bytes", job.counts.wire_bytes},
           {"stored_bytes", job.stored_bytes},
           {"field_bytes", job.field_bytes},
+          {"source_bytes_read", job.counts.source_bytes_read},
           {"field_bytes_loaded", job.counts.field_bytes_loaded}};
 }
 

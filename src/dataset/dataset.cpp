@@ -112,9 +112,20 @@ Identity identity_of(const field::Description& field, SlabKey slab) {
   const field::Slabs slabs(field, slab);
   const field::Layout& layout = slabs.layout();
   const field::Box in_file = slabs.box_in_file(slab.slab), box = slabs.box(slab.slab);
-  return hash_of(slabs.file(), field.variables[slab.variable].name, slabs.record(),
-                 slabs.stretch().member_in_file, in_file.first, box.first, box.size, layout.dimension,
-                 layout.to_common_units);
+  const std::array place{slabs.record(), slabs.stretch().member_in_file};
+  // A node takes this for every part that it is asked for, so nothing is serialised.
+  const platform::Object& file = slabs.file();
+  const std::string& name = field.variables[slab.variable].name;
+  const XXH128_hash_t names =
+      XXH3_128bits_withSeed(file.path.data(), file.path.size(), XXH3_64bits(name.data(), name.size()));
+  std::array<std::byte, 128> bytes{};
+  auto end = bytes.begin();
+  for (const ByteView part :
+       {bytes_of(names), bytes_of(file.bytes), bytes_of(file.stamp), bytes_of(place), bytes_of(in_file.first),
+        bytes_of(box), bytes_of(layout.dimension), bytes_of(layout.to_common_units)})
+    end = std::ranges::copy(part, end).out;
+  const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
+  return {hash.low64, hash.high64};
 }
 
 Dataset::Dataset(std::shared_ptr<const field::Description> field, std::size_t scratch_bytes_max)

@@ -144,7 +144,8 @@ class LocalNodes {
                       std::to_string(settings_.threads)},
         .ends_with_caller = ends_with_caller_};
     for (const auto& [option, bytes] : {std::pair("--field-memory", settings_.field_memory_bytes),
-                                        std::pair("--particle-memory", settings_.particle_memory_bytes)}) {
+                                        std::pair("--particle-memory", settings_.particle_memory_bytes),
+                                        std::pair("--cache-disk", settings_.cache_disk_bytes)}) {
       if (bytes) command.arguments.insert(command.arguments.end(), {option, std::to_string(*bytes)});
     }
     return node.process.start(command);

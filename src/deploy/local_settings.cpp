@@ -21,7 +21,8 @@ Result<LocalSettings> load(const fs::path& path) {
     LocalSettings settings{{},
                            table["threads"].value_or<std::uint16_t>(0),
                            table["field_memory_bytes"].value<std::uint64_t>(),
-                           table["particle_memory_bytes"].value<std::uint64_t>()};
+                           table["particle_memory_bytes"].value<std::uint64_t>(),
+                           table["cache_disk_bytes"].value<std::uint64_t>()};
     for (std::size_t i = 0; const auto port = table["ports"][i].value<std::uint16_t>(); ++i)
       settings.ports.push_back(*port);
     if (settings.threads == 0 || settings.ports.empty()) return refusal;
@@ -38,6 +39,7 @@ std::string to_text(const LocalSettings& settings) {
     text += fmt::format("field_memory_bytes = {}\n", *settings.field_memory_bytes);
   if (settings.particle_memory_bytes)
     text += fmt::format("particle_memory_bytes = {}\n", *settings.particle_memory_bytes);
+  if (settings.cache_disk_bytes) text += fmt::format("cache_disk_bytes = {}\n", *settings.cache_disk_bytes);
   return text;
 }
 
@@ -66,6 +68,7 @@ Result<LocalSettings> LocalSettings::update(const fs::path& folder, const LocalO
   settings->threads = options.threads.value_or(settings->threads);
   if (options.field_memory_bytes) settings->field_memory_bytes = options.field_memory_bytes;
   if (options.particle_memory_bytes) settings->particle_memory_bytes = options.particle_memory_bytes;
+  if (options.cache_disk_bytes) settings->cache_disk_bytes = options.cache_disk_bytes;
 
   if (const std::string text = to_text(*settings); text != before)
     TW_TRY(platform::write_private(path, text));

@@ -62,7 +62,6 @@ Duration Exchange::delay_of(Topic topic, NodeId next) const {
   if (frames_paid_at_ - now_ < quiet_memory / 4 * batch_delay_) return batch_delay_ / 2;
   switch (topic) {
     case Topic::particles: return routes_.is_heavy(next) ? batch_delay_ : 2 * batch_delay_;
-    case Topic::supply: return batch_delay_;
     case Topic::releases: return 2 * batch_delay_;
     case Topic::arrivals: return 5 * batch_delay_;
     case Topic::records: break;

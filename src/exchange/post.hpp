@@ -7,11 +7,11 @@
 
 namespace tidewright::exchange {
 
-enum class Topic : std::uint8_t { particles, supply, releases, arrivals, records };
-constexpr std::size_t topic_count = 5;
+enum class Topic : std::uint8_t { particles, releases, arrivals, records };
+constexpr std::size_t topic_count = 4;
 
 // Stepping waits for these. The others pass between all nodes and all homes, and can wait for company.
-constexpr bool is_urgent(Topic topic) { return topic == Topic::particles || topic == Topic::supply; }
+constexpr bool is_urgent(Topic topic) { return topic == Topic::particles; }
 
 constexpr std::size_t letter_bytes_max = MiB;
 

@@ -17,6 +17,7 @@ struct Counts {
   std::uint64_t messages = 0;
   std::uint64_t wire_bytes = 0;
   std::uint64_t field_bytes_loaded = 0;
+  std::uint64_t source_bytes_read = 0;  // from files or object stores, as stored
 
   void fields(auto& visit) {
     visit(100, steps);
@@ -24,6 +25,7 @@ struct Counts {
     visit(102, messages);
     visit(103, field_bytes_loaded);
     visit(104, wire_bytes);
+    visit(105, source_bytes_read);
   }
 };
 

@@ -8,6 +8,7 @@
 
 #include "job/activity.hpp"
 #include "platform/platform.hpp"
+#include "supply/supply.hpp"
 #include "traversal/task.hpp"
 
 namespace tidewright::node {
@@ -18,11 +19,13 @@ struct Settings {
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 256 * MiB;
   std::uint64_t particle_memory_bytes = 256 * MiB;  // for the shards that it is home to
+  std::uint64_t cache_disk_bytes = 0;               // for wind, as it was read
   std::uint64_t spared_disk_bytes = 0;              // results never take them
   std::uint32_t cores = 0;                  // of the machine, which other nodes may share; 0 if unknown
   std::function<std::string()> etcd_fault;  // if it runs a member of etcd: why that has no vote, or nothing
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
+  supply::AwaitLoop await_loop;  // the simulator has none
 };
 
 // Called on the event loop only. After any callback from the platform there may be a new task.

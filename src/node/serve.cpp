@@ -6,10 +6,31 @@
 #include <thread>
 
 #include "node/threads.hpp"
+#include "platform/real/objects/disk_cache.hpp"
 #include "platform/real/objects/objects.hpp"
 #include "platform/real/services.hpp"
 
 namespace tidewright::node {
+namespace {
+
+using namespace std::chrono_literals;
+
+std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& data, const Settings& settings) {
+  auto source = platform::make_objects({.while_short = 30s, .for_its_time = 3s});
+  std::error_code ignored;
+  if (settings.cache_disk_bytes == 0) {
+    std::filesystem::remove_all(data / "cache", ignored);  // nothing would make it give way to results
+    return source;
+  }
+  // Twice what the store of results keeps free, and room for what results grow by until the cache looks
+  // again.
+  const std::uint64_t margin = std::min(std::filesystem::space(data, ignored).capacity / 8, GiB);
+  return std::make_unique<platform::DiskCache>(
+      std::move(source), data / "cache",
+      platform::DiskCache::Limits{settings.cache_disk_bytes, settings.spared_disk_bytes + margin});
+}
+
+}  // namespace
 
 Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data, Settings settings,
                const Lodger& lodger) {
@@ -29,17 +50,19 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   TW_TRY(network);
   const auto clock = platform::make_clock(loop);
   const auto registry = platform::make_registry(loop, cluster);
-  const auto background = platform::make_background(loop);
-  const auto objects = platform::make_objects({std::chrono::seconds(30), std::chrono::seconds(3)});
+  const auto objects = make_objects(data, settings);
+  const auto background = platform::make_background(loop, std::numeric_limits<std::size_t>::max());
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   std::mt19937_64 random(seed);
 
   settings.cores = std::thread::hardware_concurrency();
   settings.visit_time_max = std::chrono::milliseconds(10);
+  Threads threads(loop, *clock);
+  settings.await_loop = std::bind_front(&Threads::await_loop, &threads);
   Node node({*clock, **network, **disk, *registry, *background, *objects, random, log}, settings);
   const std::shared_ptr<void> lodging = lodger(**network);
-  Threads(loop, *clock, node).run(settings.threads);
+  threads.run(node, settings.threads);
   return {};
 }
 

@@ -18,11 +18,22 @@ platform::Duration processor_time() {
 
 }  // namespace
 
-void Threads::run(std::size_t count) {
+void Threads::run(Node& node, std::size_t count) {
+  node_ = &node;
   count_ = count;
   std::vector<std::jthread> threads;
   for (std::size_t i = 0; i < count; ++i) threads.emplace_back([this] { step(); });
   stand_by();
+}
+
+bool Threads::await_loop(std::function<void()> request, const std::atomic<bool>& done) {
+  loop_.post(std::move(request));
+  Lock lock(mutex_);
+  ++waiting_;
+  became_busy_.notify_one();
+  turned_.wait(lock, [&] { return done || loop_.stopped(); });
+  --waiting_;
+  return done;
 }
 
 void Threads::step() {
@@ -46,16 +57,17 @@ Threads::TaskPointer Threads::await_task(Lock& lock) {
       // It keeps the baton while there is more to do, since the loop's data is now in this core's cache.
       for (serve(lock); (ready_.empty() || !finished_.empty()) && !loop_.stopped(); serve(lock))
         if (finished_.empty()) sleep(lock);
-      baton_taken_ = false;
-      idle_.notify_one();
-      if (!std::exchange(busy_, true)) became_busy_.notify_one();
+      give_up_baton();
+      if (!std::exchange(busy_, true) || waiting_ > 0) became_busy_.notify_one();
     }
     if (!ready_.empty()) {
       TaskPointer task = std::move(ready_.front());
       ready_.pop_front();
       return task;
     }
+    ++idle_threads_;
     if (!loop_.stopped()) idle_.wait(lock);
+    --idle_threads_;
   }
   return nullptr;
 }
@@ -65,7 +77,7 @@ void Threads::serve(Lock& lock) {
   auto finished = std::exchange(finished_, {});
   for (auto& [task, took] : finished) {
     lock.unlock();
-    node_.finish(std::move(task), took);
+    node_->finish(std::move(task), took);
     lock.lock();
     --out_;
     // When legs end, a turn lasts longer than a task, and the other threads would run out meanwhile.
@@ -79,14 +91,15 @@ void Threads::serve(Lock& lock) {
   }
   make_ready(lock, count_);
   ++turns_;
-  node_.account_for_loop(clock_.now() - began);
+  turned_.notify_all();
+  node_->account_for_loop(clock_.now() - began);
 }
 
 void Threads::make_ready(Lock& lock, std::size_t tasks) {
   for (std::size_t wanted = tasks - std::min(tasks, ready_.size());
        wanted > 0 && out_ < 2 * count_ + count_ / 2; --wanted) {
     lock.unlock();
-    TaskPointer task = node_.next_task();
+    TaskPointer task = node_->next_task();
     lock.lock();
     if (!task) break;
     ++out_;
@@ -100,33 +113,43 @@ void Threads::sleep(Lock& lock) {
   asleep_in_loop_ = true;
   lock.unlock();
   const platform::Duration before = processor_time();
-  if (const platform::Duration nap = node_.nap(); nap > 0ms) {
+  if (const platform::Duration nap = node_->nap(); nap > 0ms) {
     loop_.flush();
     std::this_thread::sleep_for(nap);
   }
   loop_.run_one();
-  node_.account_for_loop(processor_time() - before);
+  node_->account_for_loop(processor_time() - before);
   lock.lock();
   asleep_in_loop_ = false;
+  turned_.notify_all();
+}
+
+void Threads::give_up_baton() {
+  baton_taken_ = false;
+  idle_.notify_one();
+  turned_.notify_all();
 }
 
 void Threads::stand_by() {
   Lock lock(mutex_);
   while (!loop_.stopped()) {
-    became_busy_.wait(lock, [&] { return busy_; });
+    const auto is_awaited = [&] { return waiting_ > 0 && !baton_taken_ && idle_threads_ == 0; };
+    became_busy_.wait(lock, [&] { return busy_ || is_awaited(); });
     const std::uint64_t turns = turns_;
-    lock.unlock();
-    std::this_thread::sleep_for(stand_by_period);
-    lock.lock();
-    if (asleep_in_loop_) busy_ = false;
-    if (turns != turns_ || baton_taken_) continue;
+    if (!became_busy_.wait_for(lock, stand_by_period, is_awaited)) {
+      if (asleep_in_loop_) busy_ = false;
+      if (turns != turns_ || baton_taken_) continue;
+    }
     baton_taken_ = true;
+    const bool is_waited_for = waiting_ > 0;
+    asleep_in_loop_ = is_waited_for;
     lock.unlock();
-    loop_.poll();
+    is_waited_for ? loop_.run_one() : void(loop_.poll());
     lock.lock();
-    baton_taken_ = false;
-    idle_.notify_one();
+    asleep_in_loop_ = false;
+    give_up_baton();
   }
+  turned_.notify_all();
   idle_.notify_all();
 }
 

@@ -14,12 +14,14 @@ namespace tidewright::node {
 
 class Threads {
  public:
-  Threads(platform::EventLoop& loop, const platform::Clock& clock, Node& node)
-      : loop_(loop), clock_(clock), node_(node) {}
+  Threads(platform::EventLoop& loop, const platform::Clock& clock) : loop_(loop), clock_(clock) {}
 
   // Steps on `count` threads until the loop is stopped. The calling thread stands by, and runs the
   // loop when all the others are in long tasks, so that slow physics does not silence the node.
-  void run(std::size_t count);
+  void run(Node& node, std::size_t count);
+  // A supply::AwaitLoop. While a task waits, the thread that stands by runs the loop whenever nobody else
+  // does.
+  bool await_loop(std::function<void()> request, const std::atomic<bool>& done);
 
  private:
   using TaskPointer = std::unique_ptr<traversal::Task>;
@@ -33,11 +35,12 @@ class Threads {
   void serve(Lock& lock);
   void make_ready(Lock& lock, std::size_t tasks);
   void sleep(Lock& lock);
+  void give_up_baton();
   void stand_by();
 
   platform::EventLoop& loop_;
   const platform::Clock& clock_;
-  Node& node_;
+  Node* node_ = nullptr;
 
   std::size_t count_ = 0;
   std::mutex mutex_;  // for all that follows
@@ -49,8 +52,11 @@ class Threads {
   bool asleep_in_loop_ = false;
   std::uint64_t turns_ = 0;
   std::condition_variable idle_;  // a task is ready, or the baton is free
+  std::size_t idle_threads_ = 0;  // that wait for it
   bool busy_ = false;             // cleared by the stand-by thread, which then waits for it
   std::condition_variable became_busy_;
+  std::size_t waiting_ = 0;         // tasks, in await_loop
+  std::condition_variable turned_;  // the loop has had a turn
 };
 
 }  // namespace tidewright::node

@@ -31,8 +31,7 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
       settings_(settings),
       keeper_(keeper),
       exchange_(platform),
-      cache_(memory_for_field(settings)),
-      files_(platform, exchange_, chores_, memory_for_field(settings)),
+      supply_(platform, {memory_for_field(settings), settings.threads, settings.await_loop}),
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);
@@ -49,7 +48,7 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
     if (member.host == settings_.host) threads_here += member.threads;
   threads_per_core_ = settings_.cores > 0 ? threads_here / settings_.cores : 0;
   exchange_.set_view(view_, self);
-  files_.set_view(view_, self);
+  supply_.set_view(view_, self);
   for (auto& [id, run] : runs_)
     if (run.traversal) run.traversal->set_view(view_);
   set_pace();
@@ -69,11 +68,9 @@ void Tracing::start(JobId id, job::SharedJob job) {
   if (auto program = physics::Program::load(job)) {
     const std::size_t homes_bytes = std::min(ledger::Ledger::usual_memory_bytes(*job) / view_->members.size(),
                                              settings_.particle_memory_bytes);
-    const std::size_t excess_bytes = homes_bytes - std::min(homes_bytes, homes_bytes_allowed);
     run.traversal = std::make_unique<traversal::Traversal>(
-        traversal::Surroundings{platform_, exchange_, cache_, files_, keeper_, settings_.threads,
-                                settings_.visit_time_max, excess_bytes,
-                                homes_bytes > homes_bytes_allowed / 2},
+        traversal::Surroundings{platform_, exchange_, supply_, keeper_, settings_.threads,
+                                settings_.visit_time_max, homes_bytes > homes_bytes_allowed / 2},
         std::make_shared<traversal::Kit>(id, std::move(job), std::move(*program)), self_);
     run.traversal->set_view(view_);
   } else {
@@ -180,10 +177,6 @@ void Tracing::announce_load() {
 }
 
 std::unique_ptr<traversal::Task> Tracing::next_task() {
-  if (std::unique_ptr<Chore> chore = chores_.next()) {
-    ++tasks_out_;
-    return chore;
-  }
   if (runs_.empty()) return nullptr;
   std::vector<Run*> order;
   for (auto& [id, run] : runs_)
@@ -212,10 +205,6 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
 
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   --tasks_out_;
-  if (const auto* chore = dynamic_cast<const Chore*>(task.get())) {
-    loading_ += took;
-    return chore->done();
-  }
   auto& work = dynamic_cast<traversal::Work&>(*task);
   loading_ += work.time_loading;
   (work.sealing ? storing_ : stepping_) += took - work.time_loading;

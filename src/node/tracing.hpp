@@ -5,7 +5,6 @@
 #include <deque>
 
 #include "control/tracer.hpp"
-#include "node/chores.hpp"
 #include "node/node.hpp"
 #include "traversal/traversal.hpp"
 
@@ -63,9 +62,7 @@ class Tracing final : public control::Tracer {
   Settings settings_;
   store::Keeper& keeper_;
   exchange::Exchange exchange_;
-  supply::BrickCache cache_;
-  Chores chores_;
-  supply::FileSupply files_;
+  supply::Supply supply_;
   Inbox particles_{*this, exchange::Topic::particles};
   Inbox arrivals_{*this, exchange::Topic::arrivals}, records_{*this, exchange::Topic::records};
   std::shared_ptr<const membership::View> view_;

@@ -17,8 +17,8 @@ namespace tidewright::platform {
 using Peer = std::uint64_t;
 
 // In order of priority: a waiting frame of an earlier channel is sent first.
-enum class Channel : std::uint8_t { control, exchange, store, exports };
-constexpr std::size_t channel_count = 4;
+enum class Channel : std::uint8_t { control, exchange, wind, store, exports };
+constexpr std::size_t channel_count = 5;
 
 constexpr std::size_t frame_bytes_max = 16 * MiB;
 
@@ -48,6 +48,8 @@ class Network {
   // A node may send to itself.
   virtual bool send(Peer to, Channel channel, Bytes frame) = 0;
   virtual std::size_t queued_bytes(Peer to) const = 0;
+  // The part of that which waits on one channel.
+  virtual std::size_t queued_on(Peer to, Channel /*channel*/) const { return queued_bytes(to); }
   // Whether any bytes have come from it since the last call, be they only part of a frame.
   virtual bool heard_from(Peer from) = 0;
   // Frames and bytes written to sockets since the process began.

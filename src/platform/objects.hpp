@@ -44,6 +44,13 @@ class Objects {
   // Fills all of `to` with the pinned object's bytes from `offset`, or fails. A range that ends beyond
   // object.bytes is a `failure`. After an error `to` holds anything.
   virtual Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) = 0;
+  // The same, but it may use a node's disk cache. Returns how many of the bytes came from the source.
+  // `pass` is the same for all reads of one job, and larger for a later job: the cache evicts by it.
+  virtual Result<std::size_t> read_through_cache(const Object& object, std::uint64_t offset,
+                                                 std::span<std::byte> to, std::int64_t /*pass*/) {
+    TW_TRY(read(object, offset, to));
+    return to.size();
+  }
 };
 
 }  // namespace tidewright::platform

@@ -15,6 +15,7 @@
 namespace tidewright::platform {
 
 // Runs slow work, such as reading a wind file, away from the event loop. It begins in the order asked.
+// A node's Background does all that it is given at once, so callers bound what they have outstanding.
 class Background {
  public:
   virtual ~Background() = default;

@@ -1,1 +1,1 @@
-tidewright_library(supply tw_exchange tw_placement)
+tidewright_library(supply tw_platform tw_job tw_membership)

@@ -27,6 +27,18 @@ std::shared_ptr<float> Arena::allocate(std::size_t bytes) {
           [arena = shared_from_this(), at = offset, bytes](float*) { arena->release(at, bytes); }};
 }
 
+void Arena::trim() {
+  constexpr std::size_t page = SharedMemory::huge_page_bytes;
+  const std::lock_guard lock(mutex_);
+  for (const auto& [offset, size] : gaps_) {
+    const std::size_t first = round_up(offset, page);
+    const std::size_t end = std::min((offset + size) / page * page, populated_bytes_);
+    if (first >= end) continue;
+    memory_->discard(first, end - first);
+    if (end == populated_bytes_) populated_bytes_ = first;
+  }
+}
+
 void Arena::release(std::size_t offset, std::size_t bytes) {
   const std::lock_guard lock(mutex_);
   if (auto after = gaps_.extract(offset + bytes)) bytes += after.mapped();

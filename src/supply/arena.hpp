@@ -18,6 +18,8 @@ class Arena : public std::enable_shared_from_this<Arena> {
 
   // Null if no gap is large enough. The room is given back, on any thread, with the last pointer.
   std::shared_ptr<float> allocate(std::size_t bytes);
+  // Gives the memory of the gaps back to the system.
+  void trim();
 
  private:
   void release(std::size_t offset, std::size_t bytes);

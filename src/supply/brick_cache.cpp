@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <limits>
-#include <utility>
 
 #include "base/bytes.hpp"
 
@@ -10,99 +9,86 @@ namespace tidewright::supply {
 namespace {
 
 constexpr std::int64_t earliest = std::numeric_limits<std::int64_t>::min();
-constexpr std::size_t unspared_bytes = 96 * MiB;
+constexpr std::int64_t latest = std::numeric_limits<std::int64_t>::max();
 
 bool in_use(const std::shared_ptr<Slot>& slot) { return slot.use_count() > 1; }
 
 }  // namespace
 
-bool BrickCache::Shelf::is_live(const Key& key) const {
-  const auto frontier = frontiers.find(key.member);
-  return frontier == frontiers.end() || key.order >= frontier->second;
-}
-
-void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes,
-                      std::size_t homes_bytes) {
-  const std::size_t rest = memory_bytes_ - file_bytes;
-  const std::size_t spare = std::min(rest - std::min(rest, unspared_bytes), rest / 3 * 2);
+void BrickCache::set_capacity(std::size_t bytes) {
   const std::lock_guard lock(mutex_);
-  shelves_[job] = {brick_bytes, backward, file_bytes + std::min(homes_bytes, spare)};
-  fit_capacity();
+  capacity_bytes_ = bytes;
+  make_room(0);
+  if (arena_) arena_->trim();
 }
 
-// It changes so rarely that the cache simply starts afresh.
-void BrickCache::fit_capacity() {
-  std::size_t left_bytes = 0;
-  for (const auto& [job, shelf] : shelves_) left_bytes = std::max(left_bytes, shelf.left_bytes);
-  const std::size_t bytes = shelves_.empty() ? 0 : memory_bytes_ - left_bytes;
-  if (capacity_bytes_.exchange(bytes) == bytes) return;
-  for (auto entry = entries_.begin(); entry != entries_.end();) entry = erase(entry);
-  arena_.reset();
+void BrickCache::open(JobId job, std::size_t brick_bytes, bool backward) {
+  const std::lock_guard lock(mutex_);
+  jobs_[job] = {brick_bytes, backward};
 }
 
 void BrickCache::close(JobId job) {
   const std::lock_guard lock(mutex_);
   auto entry = entries_.lower_bound({job, 0, earliest, 0});
   while (entry != entries_.end() && entry->first.job == job) entry = erase(entry);
-  shelves_.erase(job);
-  fit_capacity();
+  jobs_.erase(job);
+  if (jobs_.empty()) arena_.reset();
 }
 
-void BrickCache::drop(JobId job, std::uint32_t member) {
+void BrickCache::set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot) {
   const std::lock_guard lock(mutex_);
-  auto entry = entries_.lower_bound({job, member, earliest, 0});
-  while (entry != entries_.end() && entry->first.job == job && entry->first.member == member)
-    entry = erase(entry);
+  Opened& opened = jobs_.at(job);
+  Progress& progress = opened.members.try_emplace(member, Progress{latest, earliest / 2}).first->second;
+  progress.oldest = snapshot ? opened.order_of(*snapshot) : latest;
+  if (!snapshot) return;
+  progress.furthest = std::max(progress.furthest, progress.oldest);
+  opened.kept_behind = std::max(opened.kept_behind, progress.furthest - progress.oldest);
 }
 
-void BrickCache::set_frontier(JobId job, std::uint32_t member, std::uint32_t snapshot) {
+std::shared_ptr<Slot> BrickCache::find(JobId job, field::BrickKey key) {
   const std::lock_guard lock(mutex_);
-  Shelf& shelf = shelves_.at(job);
-  const std::int64_t is = shelf.order_of(snapshot);
-  const std::int64_t was = std::exchange(shelf.frontiers.try_emplace(member, earliest).first->second, is);
-  if (is == was) return;
-  std::int64_t& furthest = shelf.furthest.try_emplace(member, is).first->second;
-  furthest = std::max(furthest, is);
-  shelf.kept_behind = std::max(shelf.kept_behind, furthest - is);
-  const std::size_t between = std::distance(entries_.lower_bound({job, member, std::min(was, is), 0}),
-                                            entries_.lower_bound({job, member, std::max(was, is), 0}));
-  shelf.live_bricks = is > was ? shelf.live_bricks - between : shelf.live_bricks + between;
+  return use({job, key.member, jobs_.at(job).order_of(key.snapshot), key.brick});
 }
 
-bool BrickCache::contains(JobId job, field::BrickKey key) const {
-  const std::lock_guard lock(mutex_);
-  return entries_.contains({job, key.member, shelves_.at(job).order_of(key.snapshot), key.brick});
+std::shared_ptr<Slot> BrickCache::use(const Key& key) {
+  const auto found = entries_.find(key);
+  if (found == entries_.end()) return nullptr;
+  uses_.splice(uses_.end(), uses_, found->second.use);
+  return found->second.slot;
 }
 
 std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   const std::lock_guard lock(mutex_);
-  const auto open = shelves_.find(job);
-  if (open == shelves_.end()) return nullptr;
-  Shelf& shelf = open->second;
-  const Key key{job, brick.member, shelf.order_of(brick.snapshot), brick.brick};
-  if (const auto found = entries_.find(key); found != entries_.end()) {
-    uses_.splice(uses_.end(), uses_, found->second.use);
-    return found->second.slot;
-  }
+  const auto open = jobs_.find(job);
+  if (open == jobs_.end()) return nullptr;
+  const Opened& opened = open->second;
+  const Key key{job, brick.member, opened.order_of(brick.snapshot), brick.brick};
+  if (auto slot = use(key)) return slot;
 
-  if (!arena_) arena_ = std::make_shared<Arena>(capacity_bytes_);
-  if (const auto furthest = shelf.furthest.find(brick.member); furthest != shelf.furthest.end()) {
-    const auto stale = first_unused(job, brick.member, furthest->second - shelf.kept_behind);
+  if (const auto progress = opened.members.find(brick.member); progress != opened.members.end()) {
+    const auto stale = first_unused(job, brick.member, progress->second.furthest - opened.kept_behind);
     if (stale != entries_.end()) erase(stale);
   }
+  make_room(opened.brick_bytes);
+  // Only what is used takes memory. The rest is for gaps between bricks of different sizes, and for excess.
+  if (!arena_) arena_ = std::make_shared<Arena>(memory_bytes_ + memory_bytes_ / 8);
   auto slot = std::make_shared<Slot>();
-  while (!(slot->values = arena_->allocate(shelf.brick_bytes))) {
-    const auto evicted = victim();
-    if (evicted == entries_.end()) {
-      const auto extra = std::make_shared<std::vector<float>>(shelf.brick_bytes / sizeof(float));
-      slot->values = {extra, extra->data()};
-      return slot;  // not cached, so that the excess ends with its use
-    }
-    erase(evicted);
+  slot->values = arena_->allocate(opened.brick_bytes);
+  if (!slot->values) {
+    const auto extra = std::make_shared<std::vector<float>>(opened.brick_bytes / sizeof(float));
+    slot->values = {extra, extra->data()};
   }
   entries_[key] = {slot, uses_.insert(uses_.end(), key)};
-  if (shelf.is_live(key)) ++shelf.live_bricks;
+  used_bytes_ += opened.brick_bytes;
   return slot;
+}
+
+void BrickCache::make_room(std::size_t bytes) {
+  while (used_bytes_ + bytes > capacity_bytes_) {
+    const auto evicted = victim();
+    if (evicted == entries_.end()) return;
+    erase(evicted);
+  }
 }
 
 BrickCache::Entries::iterator BrickCache::first_unused(JobId job, std::uint32_t member,
@@ -114,26 +100,21 @@ BrickCache::Entries::iterator BrickCache::first_unused(JobId job, std::uint32_t 
 }
 
 BrickCache::Entries::iterator BrickCache::victim() {
-  for (const auto& [job, shelf] : shelves_)
-    for (const auto& [member, frontier] : shelf.frontiers)
-      if (const auto entry = first_unused(job, member, frontier); entry != entries_.end()) return entry;
-  for (const Key& key : uses_)
-    if (const auto entry = entries_.find(key); !in_use(entry->second.slot)) return entry;
+  for (const auto& [job, opened] : jobs_)
+    for (const auto& [member, progress] : opened.members)
+      if (const auto entry = first_unused(job, member, progress.oldest); entry != entries_.end())
+        return entry;
+  for (std::size_t left = uses_.size(); left > 0; --left) {
+    if (const auto entry = entries_.find(uses_.front()); !in_use(entry->second.slot)) return entry;
+    uses_.splice(uses_.end(), uses_, uses_.begin());
+  }
   return entries_.end();
 }
 
 BrickCache::Entries::iterator BrickCache::erase(Entries::iterator entry) {
-  Shelf& shelf = shelves_.at(entry->first.job);
-  if (shelf.is_live(entry->first)) --shelf.live_bricks;
+  used_bytes_ -= jobs_.at(entry->first.job).brick_bytes;
   uses_.erase(entry->second.use);
   return entries_.erase(entry);
-}
-
-bool BrickCache::has_room_ahead() const {
-  const std::lock_guard lock(mutex_);
-  std::size_t live_bytes = 0;
-  for (const auto& [job, shelf] : shelves_) live_bytes += shelf.live_bricks * shelf.brick_bytes;
-  return live_bytes < capacity_bytes_ * 9 / 10;
 }
 
 }  // namespace tidewright::supply

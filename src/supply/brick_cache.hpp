@@ -1,6 +1,6 @@
-// The bricks that a node holds, for all its jobs, within its field memory. Safe on any thread.
+// The bricks that a node has, for all its jobs. Safe on any thread.
 //
-// Bricks behind the frontier are evicted first, oldest first, and then the least recently used.
+// Bricks that the node has left behind are evicted first, oldest first, and then the least recently used.
 // Those far behind go even if there is room: fresh memory is slow to get, and they are seldom wanted again.
 // One that is in use is never evicted: if all are, the cache exceeds its size until they are let go.
 #pragma once
@@ -9,6 +9,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <optional>
 
 #include "base/ids.hpp"
 #include "field/brick.hpp"
@@ -16,44 +17,31 @@
 
 namespace tidewright::supply {
 
+struct Pin;
+
 // Room for one brick, which is in use for as long as anyone holds a pointer to it.
 struct Slot {
   std::shared_ptr<float> values;
-  std::atomic<bool> filled = false;
-  // Generating a brick, or interleaving one that was fetched, is quick, so other threads wait for it.
-  // Reading files is not, so they do without.
-  std::once_flag finished;
-  std::atomic<bool> being_filled = false;
-
-  // True if the caller is now the one to fill it, and must clear being_filled afterwards.
-  bool take_to_fill() {
-    if (being_filled.exchange(true)) return false;
-    if (filled) being_filled = false;
-    return !filled;
-  }
+  std::atomic<bool> fetched = false;  // all its parts are in place
+  std::once_flag finished;            // it has been generated, or its wind interleaved
+  std::weak_ptr<const Pin> pin;       // on the event loop only
 };
 
 class BrickCache {
  public:
-  explicit BrickCache(std::size_t memory_bytes) : memory_bytes_(memory_bytes) {}
+  explicit BrickCache(std::size_t memory_bytes)
+      : memory_bytes_(memory_bytes), capacity_bytes_(memory_bytes) {}
 
-  // While the job is open, `file_bytes` of the field memory are left to the FileSupply. A large cache also
-  // leaves `homes_bytes` to the job's homes, as far as it can spare them.
-  void open(JobId job, std::size_t brick_bytes, bool backward, std::size_t file_bytes,
-            std::size_t homes_bytes = 0);
+  void set_capacity(std::size_t bytes);  // at most the memory
+  void open(JobId job, std::size_t brick_bytes, bool backward);
   void close(JobId job);
-  void drop(JobId job, std::uint32_t member);
-  // No particle nearby needs a snapshot that comes before this one in the order traced.
-  void set_frontier(JobId job, std::uint32_t member, std::uint32_t snapshot);
+  // As in JobSupply.
+  void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
 
-  bool contains(JobId job, field::BrickKey key) const;
-  // The brick's slot, unfilled if it is new. Null if the job is not open.
+  // Null if it is not here.
+  std::shared_ptr<Slot> find(JobId job, field::BrickKey key);
+  // The brick's slot, empty if it is new. Null if the job is not open.
   std::shared_ptr<Slot> claim(JobId job, field::BrickKey key);
-
-  std::size_t capacity_bytes() const { return capacity_bytes_; }
-  // Whether a brick may be loaded before it is needed at the frontier. Part of the cache is kept
-  // back, so that the frontier's own bricks need not evict those that were loaded early.
-  bool has_room_ahead() const;
 
  private:
   struct Key {
@@ -67,32 +55,32 @@ class BrickCache {
     std::shared_ptr<Slot> slot;
     std::list<Key>::iterator use;
   };
-  struct Shelf {
+  struct Progress {
+    std::int64_t oldest, furthest;  // that `oldest` has been
+  };
+  struct Opened {
     std::size_t brick_bytes = 0;
     bool backward = false;
-    std::size_t left_bytes = 0;                       // to others
-    std::map<std::uint32_t, std::int64_t> frontiers;  // by member
-    std::map<std::uint32_t, std::int64_t> furthest;   // that each frontier has been
-    std::int64_t kept_behind = 1;                     // snapshots: as far as tracing has been seen to go back
-    std::size_t live_bricks = 0;                      // not behind the frontier
+    std::map<std::uint32_t, Progress> members;
+    std::int64_t kept_behind = 1;  // snapshots: as far as tracing has been seen to go back
 
     std::int64_t order_of(std::uint32_t snapshot) const {
       return backward ? -std::int64_t{snapshot} : snapshot;
     }
-    bool is_live(const Key& key) const;
   };
   using Entries = std::map<Key, Entry>;
 
-  void fit_capacity();
+  std::shared_ptr<Slot> use(const Key& key);
+  void make_room(std::size_t bytes);
   Entries::iterator first_unused(JobId job, std::uint32_t member, std::int64_t end_order);
   Entries::iterator victim();
   Entries::iterator erase(Entries::iterator entry);
 
   const std::size_t memory_bytes_;
-  std::atomic<std::size_t> capacity_bytes_ = 0;
-  mutable std::mutex mutex_;
+  std::mutex mutex_;
+  std::size_t capacity_bytes_, used_bytes_ = 0;
   std::shared_ptr<Arena> arena_;
-  std::map<JobId, Shelf> shelves_;
+  std::map<JobId, Opened> jobs_;
   Entries entries_;
   std::list<Key> uses_;  // least recent first
 };

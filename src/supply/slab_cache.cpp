@@ -1,74 +1,110 @@
 #include "supply/slab_cache.hpp"
 
+#include <xxhash.h>
+
+#include <algorithm>
+
 namespace tidewright::supply {
 namespace {
 
-// Tracing needs two snapshots and usually fetches about three more.
-constexpr std::int64_t snapshots_in_use = 5;
-
-// With the map's node, so that the number of tiny slabs has a bound too.
-std::size_t cost_of(const field::Slab& slab) { return slab.bytes + 256; }
+// An asker that has been quiet for this long has probably gone on to another member.
+constexpr platform::Duration asker_lifetime = std::chrono::seconds(20);
 
 }  // namespace
 
-field::SharedSlab SlabCache::use(const SlabName& name) {
-  const auto found = slabs_.find(name);
+Moment Moment::of(const field::Description& field, std::uint32_t member, std::uint32_t snapshot) {
+  const std::string& path = field::Slabs(field, {member, 0, 0, 0}).file().path;
+  return {XXH3_64bits_withSeed(path.data(), path.size(), member), field.times[snapshot]};
+}
+
+void SlabCache::resize(std::size_t bytes_max) {
+  bytes_max_ = bytes_max;
+  if (make_room(0) || bytes_max > 0) return;
+  slabs_.clear();
+  snapshots_.clear();
+  bytes_ = 0;
+}
+
+field::SharedSlab SlabCache::use(const SlabId& id) {
+  const auto found = slabs_.find(id);
   if (found == slabs_.end()) return nullptr;
-  found->second.used_at = bytes_added_;
+  Snapshot& snapshot = snapshots_.at(found->second.moment);
+  snapshot.uses.splice(snapshot.uses.end(), snapshot.uses, found->second.use);
+  snapshot.used_at = ++uses_;
   return found->second.slab;
 }
 
-void SlabCache::add(const SlabName& name, field::SharedSlab slab) {
-  const std::size_t cost = cost_of(*slab);
-  bytes_added_ += cost;
-  if (slabs_.emplace(name, Entry{std::move(slab), bytes_added_}).second) bytes_ += cost;
+void SlabCache::add(const SlabId& id, Moment moment, field::SharedSlab slab) {
+  if (bytes_max_ == 0 || contains(id)) return;
+  Snapshot& snapshot = snapshots_[moment];
+  snapshot.used_at = ++uses_;
+  bytes_ += slab->bytes;
+  slabs_[id] = {std::move(slab), moment, snapshot.uses.insert(snapshot.uses.end(), id)};
 }
 
-void SlabCache::drop(JobId job) {
-  for (auto slab = slabs_.begin(); slab != slabs_.end();)
-    slab = slab->first.job == job ? evict(slab) : ++slab;
+void SlabCache::note_asker(JobId job, platform::Peer asker, Moment wanted, double oldest, bool backward) {
+  const double direction = backward ? -1 : 1, at = wanted.time * direction;
+  oldest = std::min(oldest * direction, at);
+  Asker& known = askers_[wanted.member].try_emplace({job, asker}, Asker{oldest, at}).first->second;
+  // One that has gone back no longer holds what it asked for before.
+  known = {oldest, oldest < known.oldest ? at : std::max(known.newest, at), direction, clock_.now()};
 }
 
-bool SlabCache::make_room(std::size_t bytes) {
-  while (!fits(bytes) && !slabs_.empty()) {
-    const auto chosen = victim();
-    if (chosen == slabs_.end()) return false;
-    evict(chosen);
+void SlabCache::forget_askers(JobId job) {
+  for (auto& [member, askers] : askers_)
+    std::erase_if(askers, [&](const auto& entry) { return entry.first.first == job; });
+  std::erase_if(askers_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+double SlabCache::distance(Moment moment) const {
+  const auto askers = askers_.find(moment.member);
+  if (askers == askers_.end()) return never;
+  const platform::Instant since = clock_.now() - asker_lifetime;
+  double nearest = never;
+  for (const auto& [name, asker] : askers->second)
+    if (const double at = moment.time * asker.direction; at >= asker.oldest && asker.heard_at > since)
+      nearest = std::min(nearest, std::max(at - asker.newest, 0.0));
+  return nearest;
+}
+
+bool SlabCache::make_room(std::size_t bytes, double distance) {
+  for (bool ranked = false; bytes_ + bytes > bytes_max_;) {
+    const bool may_go =
+        !victims_.empty() && (victims_.back().distance == never || victims_.back().distance > distance);
+    if (!ranked && (!may_go || evicted_since_ranked_ > bytes_max_ / 16)) {
+      rank_victims();
+      ranked = true;
+    } else if (!may_go) {
+      return false;
+    } else if (!evict_from(victims_.back().moment)) {
+      victims_.pop_back();
+    }
   }
   return true;
 }
 
-bool SlabCache::make_spare_room(std::size_t bytes, const SlabName& ahead) {
-  while (!fits(bytes) && !slabs_.empty()) {
-    const auto chosen = victim();
-    if (chosen == slabs_.end()) return false;
-    const bool behind =
-        chosen->first.same_member(ahead) && ahead.progress - chosen->first.progress > snapshots_in_use;
-    if (!behind && !is_stale(chosen->second)) return false;
-    evict(chosen);
-  }
+void SlabCache::rank_victims() {
+  victims_.clear();
+  evicted_since_ranked_ = 0;
+  for (const auto& [moment, snapshot] : snapshots_)
+    victims_.push_back({distance(moment), snapshot.used_at, moment});
+  std::ranges::sort(victims_, {},
+                    [](const Victim& victim) { return std::pair(victim.distance, ~victim.used_at); });
+}
+
+bool SlabCache::evict_from(Moment moment) {
+  const auto snapshot = snapshots_.find(moment);
+  if (snapshot == snapshots_.end()) return false;
+  std::list<SlabId>& uses = snapshot->second.uses;
+  const auto idle =
+      std::ranges::find_if(uses, [&](const SlabId& id) { return slabs_.at(id).slab.use_count() == 1; });
+  if (idle == uses.end()) return false;
+  const std::size_t bytes = slabs_.extract(*idle).mapped().slab->bytes;
+  bytes_ -= bytes;
+  evicted_since_ranked_ += bytes;
+  uses.erase(idle);
+  if (uses.empty()) snapshots_.erase(snapshot);
   return true;
-}
-
-// Unused while the whole cache was filled anew: tracing has gone back to start more particles, say.
-bool SlabCache::is_stale(const Entry& entry) const { return bytes_added_ - entry.used_at > bytes_max_; }
-
-// A stale slab, or else the least recently used of each member's hindmost.
-SlabCache::Slabs::iterator SlabCache::victim() {
-  auto chosen = slabs_.end(), hindmost = slabs_.end();
-  for (auto slab = slabs_.begin(); slab != slabs_.end(); ++slab) {
-    if (slab->second.slab.use_count() > 1) continue;
-    if (is_stale(slab->second)) return slab;
-    if (hindmost != slabs_.end() && hindmost->first.same_member(slab->first)) continue;
-    hindmost = slab;
-    if (chosen == slabs_.end() || slab->second.used_at < chosen->second.used_at) chosen = slab;
-  }
-  return chosen;
-}
-
-SlabCache::Slabs::iterator SlabCache::evict(Slabs::iterator slab) {
-  bytes_ -= cost_of(*slab->second.slab);
-  return slabs_.erase(slab);
 }
 
 }  // namespace tidewright::supply

@@ -1,109 +1,81 @@
-// The reader's half of the supply of files: reads the slabs that it is asked for, a file at a time and
-// away from the event loop, keeps them, and cuts out boxes. It serves whoever asks, whatever its view.
+// The reader's half of the supply: has the slabs read that it is asked for, and cuts out the parts. It serves
+// whoever asks, whatever its view, as fast as each asker's link takes them.
 #pragma once
 
 #include <deque>
-#include <set>
 
-#include "dataset/dataset.hpp"
-#include "exchange/post.hpp"
-#include "platform/platform.hpp"
-#include "supply/file_job.hpp"
-#include "supply/file_letters.hpp"
-#include "supply/slab_cache.hpp"
+#include "supply/copier.hpp"
+#include "supply/messages.hpp"
+#include "supply/slab_loader.hpp"
 
 namespace tidewright::supply {
 
 class SlabServer {
  public:
-  static constexpr NodeId here = no_node;  // this node, as an asker
+  static constexpr platform::Peer here = ~platform::Peer{0};  // this node, as an asker
 
-  // This node's own answers. They never come from inside a call to the server.
+  // This node's own answers, which need no frames. They never come from inside a call to the server.
   class Asker {
    public:
     virtual ~Asker() = default;
     virtual void on_slab(Ticket ticket, field::SharedSlab slab) = 0;
-    virtual void on_error(Ticket ticket, const Error& error) = 0;
+    virtual void on_refusal(const Refusal& refusal) = 0;
   };
 
-  // What a member's readers have room for, if they have as much memory as this one.
-  struct Reach {
-    std::uint32_t kept_max;  // of the snapshots that are inflated together
-    std::uint32_t lead_max;  // as in FileSupply
-  };
+  SlabServer(platform::Platform platform, const Settings& settings, Asker& asker);
 
-  SlabServer(platform::Platform platform, exchange::Post& post, Asker& asker, std::size_t field_memory_bytes);
-
-  // What a node with this field memory can always read at one opening of a file.
-  static std::size_t read_bytes_with(std::size_t field_memory_bytes);
-
-  void set_cluster_size(std::size_t nodes) { nodes_ = nodes; }
-  void start(JobId id, std::shared_ptr<const FileJob> job, std::size_t homes_bytes);
-  void stop(JobId id);
-  void on_ask(NodeId from, Ask ask);
+  void set_cache_bytes(std::size_t bytes) { cache_.resize(bytes); }
+  void open(const std::shared_ptr<Shelf>& shelf);
+  void close(JobId job);
+  void on_ask(platform::Peer from, Ask ask);
+  void on_probe(platform::Peer from, const Probe& probe);
   // Call it on letting go of slabs: a read may be waiting for their room.
   void wake();
-  std::size_t share_bytes(const field::Description& field) const;
-  Reach reach(JobId id) const;
-  std::uint64_t bytes_read(JobId id) const;
 
  private:
-  struct Served {
-    std::shared_ptr<const FileJob> job;
-    std::size_t cache_bytes = 0;
-    std::uint64_t bytes_read = 0;
-    std::shared_ptr<const dataset::Dataset> dataset;
-
-    SlabName name(JobId id, field::SlabKey key) const {
-      return {id, key.member, job->progress(key.snapshot), key};
-    }
+  struct Request {
+    platform::Peer from;
+    Ask ask;
+    platform::Instant due;
+    std::size_t unsent = ask.wants.size();
+    std::deque<std::pair<std::uint32_t, field::SharedSlab>> ready;  // by its place among the wants
+    bool begun = false, ended = false;
+    int ticks = 0;
   };
-  struct Waiting {
-    std::uint64_t arrival = 0;
-    std::map<std::pair<NodeId, Ticket>, field::Box> wants;
-  };
-  struct Answer {
-    Ticket ticket;
-    field::Box box;
-    field::SharedSlab slab;
-    platform::Instant ready_at;
-  };
+  using SharedRequest = std::shared_ptr<Request>;
+  // The requests of one asker that have something ready.
   struct Outbox {
-    std::deque<Answer> answers;
-    std::set<Ticket> tickets;
+    std::map<std::pair<platform::Instant, Ticket>, SharedRequest> requests;
+    std::size_t cutting_bytes = 0;
+    int blocked_ticks = 0;
   };
-  struct Read;
 
-  void fit_cache();
+  void begin(const SharedRequest& request, const Shelf& shelf);
+  void on_loaded(const SlabId& id, const Result<field::SharedSlab>& slab);
+  void make_ready(const SharedRequest& request, std::uint32_t want, field::SharedSlab slab);
+  void refuse(const SharedRequest& request, std::optional<Error> error);
+  void end(const SharedRequest& request);
   void work();
-  void queue_answer(JobId job, NodeId to, Ticket ticket, const field::Box& box, field::SharedSlab slab);
-  void send_answers(JobId job, NodeId to, Outbox& outbox);
-  void tell(NodeId to, const FileLetter& letter, ByteView body = {});
-  void read_next();
-  bool add_run(Read& read, const SlabName& name, bool ahead);
-  bool begin_read(const SlabName& name, bool ahead);
-  void finish_read(const Read& read);
-  void refuse(const Waiting& waiting, const Error& error);
+  void answer_here(Outbox& outbox);
+  std::size_t send_frame(platform::Peer to, Outbox& outbox);
+  void on_tick();
 
   platform::Platform platform_;
-  exchange::Post& post_;
   Asker& asker_;
-  std::unique_ptr<platform::Alarm> alarm_;
-  bool awake_ = false;
-  const std::size_t field_memory_bytes_;
-  std::size_t nodes_ = 1;
-  std::map<JobId, Served> jobs_;
-  std::deque<std::pair<NodeId, Ask>> early_;  // for jobs that this node has not heard of yet
-  std::shared_ptr<dataset::Pages> pages_ = std::make_shared<dataset::Pages>();
+  const std::size_t queued_bytes_max_;  // for all askers together
   SlabCache cache_;
-  std::map<SlabName, Waiting> waiting_;
-  std::uint64_t arrivals_ = 0;
-  std::size_t wants_held_ = 0;  // waiting, or in an outbox
-  std::deque<SlabName> soon_;
-  std::map<std::pair<JobId, NodeId>, Outbox> outboxes_;
-  std::optional<platform::Instant> reading_since_;
-  Bytes body_;
-  std::shared_ptr<SlabServer*> alive_ = std::make_shared<SlabServer*>(this);
+  SlabLoader loader_;
+  Copier copier_;
+  std::map<JobId, std::shared_ptr<Shelf>> jobs_;
+  std::map<std::pair<platform::Peer, Ticket>, SharedRequest> requests_;
+  std::size_t wants_held_ = 0;
+  std::unordered_map<SlabId, std::vector<std::pair<std::weak_ptr<Request>, std::uint32_t>>, SlabIdHash>
+      waiting_;
+  std::map<platform::Peer, Outbox> outboxes_;
+  platform::Peer served_last_ = 0;
+  std::vector<Refusal> own_refusals_;
+  std::unique_ptr<platform::Alarm> alarm_, ticker_;
+  bool awake_ = false;
 };
 
 }  // namespace tidewright::supply

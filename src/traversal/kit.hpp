@@ -1,7 +1,6 @@
 // What stepping a job takes. It never changes, and tasks share it, so it outlives a job that stops.
 #pragma once
 
-#include "dataset/source.hpp"
 #include "job/windows.hpp"
 #include "physics/stepper.hpp"
 
@@ -15,13 +14,8 @@ struct Kit {
   job::SharedJob job;
   std::shared_ptr<const physics::Program> program;
   field::Bricks bricks{job->field, job->plan.bricks};
-  // It reads files only for a step that reaches beyond its visit's bricks.
-  mutable dataset::Source source{bricks, 32 * MiB};
   job::Windows windows{*job};
   std::size_t particle_bytes = job->particle_bytes();
-
-  bool from_files() const { return job->field.flow == field::Flow::files; }
-  std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
 };
 
 }  // namespace tidewright::traversal

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "supply/brick_cache.hpp"
+#include "supply/supply.hpp"
 #include "traversal/pile.hpp"
 
 namespace tidewright::traversal {
@@ -18,13 +18,11 @@ struct QueueKey {
 };
 
 // Bricks that are kept in the cache for a visit.
-using Pins = std::map<field::BrickKey, std::shared_ptr<supply::Slot>>;
+using Pins = std::vector<supply::Lease>;
 
 struct Queue {
   Pile particles;
-  Pins pins;              // for wind files, whose bricks must be fetched before the visit
-  bool fetched = false;   // all of the pins
-  bool resident = false;  // its bricks were seen in the cache
+  Pins pins;
 };
 
 class Queues {

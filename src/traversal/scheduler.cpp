@@ -5,12 +5,10 @@
 
 namespace tidewright::traversal {
 
-Scheduler::Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange,
-                     Fetcher& fetcher)
+Scheduler::Scheduler(const Kit& kit, supply::JobSupply& wind, const exchange::Exchange& exchange)
     : kit_(kit),
-      cache_(cache),
+      wind_(wind),
       exchange_(exchange),
-      fetcher_(fetcher),
       brick_ns_(kit.bricks.count()),
       strayed_from_(kit.bricks.count()) {}
 
@@ -24,37 +22,41 @@ std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   return oldest;
 }
 
-bool Scheduler::is_resident(QueueKey key, Queue& queue) const {
-  queue.resident =
-      queue.resident || std::ranges::all_of(kit_.windows.snapshots(key.window), [&](std::uint32_t at) {
-        return cache_.contains(kit_.id, {key.member, at, key.brick});
-      });
-  return queue.resident;
+// Whether the queue's bricks are here. Work ahead of the frontier leaves room for the frontier's.
+bool Scheduler::prepare(QueueKey key, Queue& queue) {
+  if (queue.pins.empty()) {
+    const unsigned ahead = key.window - frontier_[key.member];
+    if (ahead > lead_max_ || wind_.bricks_held() + 2 > wind_.bricks_max() / (ahead > 0 ? 2 : 1)) return false;
+    for (const std::uint32_t snapshot : kit_.windows.snapshots(key.window))
+      queue.pins.push_back(wind_.hold({key.member, snapshot, key.brick}, ahead).value());
+  }
+  return std::ranges::all_of(queue.pins, &supply::Lease::ready);
+}
+
+// Particles are in this brick now, so some will probably be in it in the next window.
+void Scheduler::read_ahead(QueueKey key) {
+  const unsigned ahead = key.window + 1 - frontier_.at(key.member);
+  if (key.window + 1 < kit_.windows.count() && ahead <= lead_max_ &&
+      wind_.bricks_held() < wind_.bricks_max() / 2)
+    wind_.hold({key.member, kit_.windows.snapshots(key.window + 1)[1], key.brick}, ahead);
 }
 
 void Scheduler::survey() {
-  frontier_ = oldest_windows();
+  const auto before = std::exchange(frontier_, oldest_windows());
+  for (const auto& [member, window] : before)
+    if (!frontier_.contains(member)) wind_.set_oldest(member, std::nullopt);
   for (auto& [member, window] : frontier_) {
     window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
-    cache_.set_frontier(kit_.id, member, kit_.windows.snapshots(window)[0]);
-    // The last bricks of the team's member before never fall behind a frontier.
-    if (const std::uint32_t teams = kit_.job->teams(); member >= teams && !frontier_.contains(member - teams))
-      cache_.drop(kit_.id, member - teams);
+    wind_.set_oldest(member, kit_.windows.snapshots(window)[0]);
   }
-  const bool room_ahead = cache_.has_room_ahead();
-  std::ptrdiff_t pins_left = fetcher_.pins_max();
-  const std::uint32_t lead_max = kit_.from_files() ? fetcher_.lead_max() : 0;
-  const bool resting = fetcher_.resting();
+  const bool resting = wind_.trouble().has_value();
 
   candidates_.clear();
   backlog_ns_ = 0;
   holding_back_ = false;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
-    bool ready = room_ahead || key.window == frontier_[key.member] || is_resident(key, queue);
-    if (kit_.from_files())
-      ready = ready && key.window <= frontier_[key.member] + lead_max &&
-              fetcher_.prepare(key, queue, pins_left) && !resting;
+    const bool ready = !resting && prepare(key, queue);
     holding_back_ |= !ready;
     if (!ready) continue;
     const std::size_t particles = queue.particles.bytes() / kit_.particle_bytes;
@@ -84,7 +86,7 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
     Pile particles = queues_.take(*candidate, particles_max * kit_.particle_bytes);
     task_ns += static_cast<double>(particles.bytes()) / static_cast<double>(kit_.particle_bytes) *
                visit_ns(key.brick);
-    if (kit_.from_files()) fetcher_.read_ahead(key, frontier_.at(key.member));
+    if (kit_.job->field.flow == field::Flow::files) read_ahead(key);
     being_stepped_.insert(key);
     visits.push_back({key, std::move(particles), std::move(pins), !strayed_from_[key.brick]});
   }
@@ -125,11 +127,7 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   }
   if (work.error) {
     Bytes room;
-    for (Work::Visit& visit : work.visits) {
-      Queue& queue = queues_.add(visit.queue, visit.particles.joined(room));
-      queue.pins.merge(visit.pins);
-      queue.fetched = false;
-    }
+    for (const Work::Visit& visit : work.visits) queues_.add(visit.queue, visit.particles.joined(room));
     return;
   }
   if (steps == 0) return;

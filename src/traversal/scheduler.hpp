@@ -9,17 +9,21 @@
 
 #include "exchange/exchange.hpp"
 #include "job/activity.hpp"
-#include "traversal/fetcher.hpp"
 #include "traversal/work.hpp"
 
 namespace tidewright::traversal {
 
 class Scheduler {
  public:
-  Scheduler(const Kit& kit, supply::BrickCache& cache, const exchange::Exchange& exchange, Fetcher& fetcher);
+  Scheduler(const Kit& kit, supply::JobSupply& wind, const exchange::Exchange& exchange);
 
   void add(QueueKey key, ByteView particles) { queues_.add(key, particles); }
   void adopt(QueueKey key, Bytes particles) { queues_.adopt(key, std::move(particles)); }
+  // With this many nodes, a node's share of so many windows fits in its memory.
+  void set_nodes(std::size_t nodes) {
+    const std::size_t share = divide_up(std::size_t{kit_.bricks.count()} * kit_.job->teams(), nodes);
+    lead_max_ = std::max<std::size_t>(wind_.bricks_max() / share, 2) - 2;
+  }
   void drop(std::uint32_t member) { queues_.drop(member); }
   // Finds what can be stepped now. What follows speaks of the last survey.
   void survey();
@@ -55,12 +59,12 @@ class Scheduler {
   }
 
  private:
-  bool is_resident(QueueKey key, Queue& queue) const;
+  bool prepare(QueueKey key, Queue& queue);
+  void read_ahead(QueueKey key);
 
   const Kit& kit_;
-  supply::BrickCache& cache_;
+  supply::JobSupply& wind_;
   const exchange::Exchange& exchange_;
-  Fetcher& fetcher_;
   Queues queues_;
   std::map<std::uint32_t, std::uint32_t> frontier_;  // a window for each member
   std::multiset<QueueKey> being_stepped_;
@@ -69,6 +73,7 @@ class Scheduler {
   std::vector<float> brick_ns_;
   std::vector<bool> strayed_from_;  // by brick: a step has read beyond its halo, so none can be spared
   double typical_ns_ = 1000, particles_timed_ = 0;
+  std::size_t lead_max_ = 0;
   double backlog_ns_ = 0;
   bool holding_back_ = false;
 };

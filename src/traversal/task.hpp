@@ -16,7 +16,7 @@ class Task {
   };
 
   virtual ~Task() = default;
-  // Called once, off the event loop, beside other tasks. It never waits for the event loop.
+  // Called once, off the event loop, beside other tasks. It waits for the event loop only for a brick.
   virtual Effort run() = 0;
 };
 

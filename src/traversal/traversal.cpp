@@ -28,18 +28,10 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       self_(self),
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self, around.homes_are_large),
       placement_(kit_->bricks, *kit_->job, around.exchange),
-      fetcher_(*kit_, around.cache, around.files, around.platform.clock),
-      scheduler_(*kit_, around.cache, around.exchange, fetcher_) {
-  around_.cache.open(kit_->id, kit_->brick_bytes(), kit_->job->timeline.dt < 0,
-                     around_.files.share_bytes(kit_->job->field), around_.homes_excess_bytes);
-  if (kit_->from_files()) around_.files.start(kit_->id, kit_->job, around_.homes_excess_bytes / 3);
-}
+      wind_(around.supply.open(kit_->id, kit_->job)),
+      scheduler_(*kit_, *wind_, around.exchange) {}
 
-Traversal::~Traversal() {
-  kit_->program->interrupt();
-  if (kit_->from_files()) around_.files.stop(kit_->id);
-  around_.cache.close(kit_->id);
-}
+Traversal::~Traversal() { kit_->program->interrupt(); }
 
 void Traversal::set_view(std::shared_ptr<const membership::View> view) {
   const bool was_slow = view_ && is_slow();
@@ -111,6 +103,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
     next_release_ = now + release_batch_delays * around_.exchange.batch_delay();
     send_out_released();
   }
+  scheduler_.set_nodes(view_->members.size());
   scheduler_.survey();
 
   // Senders cannot know what a brick will cost, or may have known too late.
@@ -233,7 +226,7 @@ std::unique_ptr<Work> Traversal::next_work() {
       sealing || seeding ? std::vector<Work::Visit>() : scheduler_.take_visits(task_ns_min, visit_ns_max);
   if (!sealing && !seeding && visits.empty()) return nullptr;
 
-  auto work = std::make_unique<Work>(kit_, around_.cache, around_.platform.clock);
+  auto work = std::make_unique<Work>(kit_, wind_->provider());
   if (sealing) work->sealing.emplace(std::move(*sealing));
   work->seeding = std::move(seeding);
   if (!visits.empty()) work->rolled_back_at = rolled_back_at_[visits.front().queue.member];
@@ -260,12 +253,8 @@ void Traversal::finish(Work& work, platform::Duration took) {
   scheduler_.finish(work, took);
   count_effort(work, took);
   Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
-  counts_.field_bytes_loaded += work.field_bytes_loaded;
   if (work.error) {
-    if (work.error->kind == Error::Kind::unavailable)
-      fetcher_.note_trouble(*work.error);
-    else if (!failure_)
-      failure_ = work.error;
+    if (work.error->kind != Error::Kind::unavailable && !failure_) failure_ = work.error;
     return;
   }
   if (work.sealing) return ledger_.take_sealed(std::move(*work.sealing));
@@ -294,14 +283,15 @@ std::uint32_t Traversal::field_loads_percent() const {
   const double share_bytes = placement_.share() * static_cast<double>(field.snapshot_bytes()) *
                              field.members * (furthest_window_ + 2);
   return static_cast<std::uint32_t>(
-      std::min(100 * static_cast<double>(counts_.field_bytes_loaded) / share_bytes, 1e4));
+      std::min(100 * static_cast<double>(wind_->counts().bytes_loaded) / share_bytes, 1e4));
 }
 
 job::Activity Traversal::activity() const {
   job::Activity activity{.job = kit_->id, .counts = counts_, .effort = effort_, .shards = ledger_.shards()};
   activity.counts.steps -= std::min(counts_.steps, ledger_.audit_steps());
-  if (kit_->from_files()) activity.counts.field_bytes_loaded += around_.files.bytes_loaded(kit_->id);
-  activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : fetcher_.trouble();
+  activity.counts.field_bytes_loaded = wind_->counts().bytes_loaded;
+  activity.counts.source_bytes_read = wind_->counts().source_bytes_read;
+  activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : wind_->trouble();
 
   auto oldest = scheduler_.oldest_windows();
   const auto recently = around_.platform.clock.now() - sighting_batch_delays * around_.exchange.batch_delay();

@@ -12,13 +12,11 @@ namespace tidewright::traversal {
 struct Surroundings {
   platform::Platform platform;
   exchange::Exchange& exchange;
-  supply::BrickCache& cache;
-  supply::FileSupply& files;
+  supply::Supply& supply;
   store::Keeper& keeper;
   std::uint16_t threads;
   platform::Duration visit_time_max;
-  std::size_t homes_excess_bytes = 0;  // what the job's homes should take from the field memory
-  bool homes_are_large = false;        // so the ledger is short of memory
+  bool homes_are_large = false;  // so the ledger is short of memory
 };
 
 class Traversal {
@@ -70,7 +68,7 @@ class Traversal {
   std::shared_ptr<const membership::View> view_;
   ledger::Ledger ledger_;
   placement::Placement placement_;
-  Fetcher fetcher_;
+  std::unique_ptr<supply::JobSupply> wind_;
   Scheduler scheduler_;
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
   std::map<std::uint32_t, std::uint64_t> rolled_back_at_;  // by member

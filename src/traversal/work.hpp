@@ -42,7 +42,7 @@ struct Workbench {
   Bundler records;
 };
 
-class Work final : public Task, private physics::Outlet, private field::BrickProvider {
+class Work final : public Task, private physics::Outlet {
  public:
   struct Visit {
     QueueKey queue;
@@ -53,8 +53,8 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
     std::uint64_t steps = 0;
   };
 
-  Work(std::shared_ptr<const Kit> job_kit, supply::BrickCache& cache, const platform::Clock& clock)
-      : kit(std::move(job_kit)), cache_(cache), clock_(clock) {}
+  Work(std::shared_ptr<const Kit> job_kit, supply::Provider provider)
+      : kit(std::move(job_kit)), provider_(std::move(provider)) {}
 
   Effort run() override;
 
@@ -70,18 +70,14 @@ class Work final : public Task, private physics::Outlet, private field::BrickPro
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
   Bytes seeded;
   std::optional<Error> error;
-  std::uint64_t field_bytes_loaded = 0;
   platform::Duration time_loading{};
 
  private:
   void record(std::span<const physics::RecordKey> keys, ByteView values) override;
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override;
   void arrive(ByteView particles) override;
-  Result<field::BrickValues> get(field::BrickKey key) override;
-  Result<> fill(field::BrickKey key, float* values);
 
-  supply::BrickCache& cache_;
-  const platform::Clock& clock_;
+  supply::Provider provider_;
 };
 
 }  // namespace tidewright::traversal

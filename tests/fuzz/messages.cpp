@@ -5,7 +5,7 @@
 #include "exchange/frame.hpp"
 #include "platform/real/network/frames.hpp"
 #include "store/messages.hpp"
-#include "supply/file_letters.hpp"
+#include "supply/messages.hpp"
 
 namespace tidewright {
 namespace {
@@ -29,7 +29,7 @@ void letters(ByteView frame) {
 constexpr std::array decoders{letters,
                               round_trip<control::Message>,
                               round_trip<store::Message>,
-                              round_trip<supply::FileLetter>,
+                              round_trip<supply::Message>,
                               round_trip<job::Job>,
                               round_trip<membership::View>,
                               round_trip<platform::Hello>};

@@ -1,12 +1,15 @@
 """Wind files on a real cluster: the same bits as `reference`, read about once, whatever befalls them."""
 
+import fcntl
 import os
 import shutil
 import signal
 import subprocess
 import sys
+import time
 from pathlib import Path
 
+import harness
 import pytest
 from harness import BINARY, PATIENCE_S, ROOT, Reference, until
 from wind_files import edit, flat_winds, write, write_job
@@ -124,6 +127,34 @@ def held_job(cluster, tmp_path):
 def test_a_file_that_is_briefly_unreadable_only_pauses_the_job(held_job):
     cluster, job_id, reference, away, last = held_job
     away.rename(last)
+    assert cluster.wait(job_id)["digest"] == reference.digest
+
+
+def test_a_file_that_is_restored_slowly_only_pauses_the_job(held_job):
+    cluster, job_id, reference, away, last = held_job
+    content = away.read_bytes()
+    with last.open("wb", buffering=0) as copy:
+        copy.write(content[: len(content) // 2])
+        until(lambda: "is being written" in cluster.status(job_id)["reason"], "it sees the half")
+        time.sleep(4)
+        copy.write(content[len(content) // 2 :])
+    time.sleep(1)
+    shutil.copystat(away, last)
+    assert cluster.wait(job_id)["digest"] == reference.digest
+
+
+def test_a_filesystem_that_hangs_pauses_its_job_and_no_other(held_job, tmp_path_factory):
+    cluster, job_id, reference, away, last = held_job
+    other = harness.write_job(tmp_path_factory.mktemp("other"), "jet")
+    ignored = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with away.open("r+b") as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # others' open() now waits, for up to 45 s
+        away.rename(last)
+        hung = "last.nc cannot be read: its filesystem or store does not answer"
+        until(lambda: hung in cluster.status(job_id)["reason"], "it says why")
+        cluster.trace(other)
+        assert cluster.status(job_id)["state"] == "paused"
+    signal.signal(signal.SIGIO, ignored)
     assert cluster.wait(job_id)["digest"] == reference.digest
 
 

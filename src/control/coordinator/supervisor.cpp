@@ -10,6 +10,7 @@ void add(job::Counts& to, const job::Counts& more) {
   to.hops += more.hops;
   to.messages += more.messages;
   to.wire_bytes += more.wire_bytes;
+  to.source_bytes_read += more.source_bytes_read;
   to.field_bytes_loaded += more.field_bytes_loaded;
 }
 

@@ -9,16 +9,21 @@
 namespace tidewright::platform {
 namespace {
 
-class BackgroundThread final : public Background {
+class ThreadPool final : public Background {
  public:
-  explicit BackgroundThread(EventLoop& loop) : loop_(loop) {}
+  ThreadPool(EventLoop& loop, std::size_t threads_max) : loop_(loop), threads_max_(threads_max) {}
+  ~ThreadPool() override {
+    for (std::jthread& thread : threads_) thread.request_stop();
+  }
+  ThreadPool(const ThreadPool&) = delete;
 
   void run(std::function<void()> work, std::function<void()> done) override {
-    {
-      const std::lock_guard lock(mutex_);
-      queue_.push_back({std::move(work), lifetime_.guard(std::move(done))});
-    }
-    if (!thread_.joinable()) thread_ = std::jthread([this](const std::stop_token& stop) { serve(stop); });
+    std::unique_lock lock(mutex_);
+    queue_.push_back({std::move(work), lifetime_.guard(std::move(done))});
+    const bool all_busy = ++unfinished_ > threads_.size();
+    lock.unlock();
+    if (all_busy && threads_.size() < threads_max_)
+      threads_.emplace_back([this](const std::stop_token& stop) { serve(stop); });
     ready_.notify_one();
   }
 
@@ -37,22 +42,27 @@ class BackgroundThread final : public Background {
       lock.unlock();
       item.work();
       item.work = nullptr;  // what it owns is released before anyone hears that it has ended
+      lock.lock();
+      --unfinished_;
+      lock.unlock();
       loop_.post(std::move(item.done));
     }
   }
 
   EventLoop& loop_;
+  const std::size_t threads_max_;
   Lifetime lifetime_;
   std::mutex mutex_;
   std::condition_variable_any ready_;
   std::deque<Item> queue_;
-  std::jthread thread_;  // last, so that it is joined first
+  std::size_t unfinished_ = 0;
+  std::vector<std::jthread> threads_;  // last, so that they are joined first
 };
 
 }  // namespace
 
-std::unique_ptr<Background> make_background(EventLoop& loop) {
-  return std::make_unique<BackgroundThread>(loop);
+std::unique_ptr<Background> make_background(EventLoop& loop, std::size_t threads_max) {
+  return std::make_unique<ThreadPool>(loop, threads_max);
 }
 
 }  // namespace tidewright::platform

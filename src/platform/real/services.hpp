@@ -28,7 +28,8 @@ Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const std::filesystem::
 // A call that no member of etcd can answer ends as `unavailable`.
 std::unique_ptr<Registry> make_registry(EventLoop& loop, const ClusterFile& cluster);
 
-// One thread, started by the first call. Destruction waits for the work in hand and drops the rest.
-std::unique_ptr<Background> make_background(EventLoop& loop);
+// Starts a thread whenever work finds none idle, up to `threads_max`. Destruction waits for the work in hand
+// and drops the rest.
+std::unique_ptr<Background> make_background(EventLoop& loop, std::size_t threads_max = 1);
 
 }  // namespace tidewright::platform

@@ -26,9 +26,6 @@ class Cluster::Shell {
       std::unique_ptr<traversal::Task> next = node_.next_task();
       if (!next) return rest();
       const Duration cost = charge(next->run());
-      auto* work = dynamic_cast<traversal::Work*>(next.get());
-      if (const double share = cluster_.costs_.share_of_loads_told; share != 1 && work != nullptr)
-        work->field_bytes_loaded *= share;
       const auto task = out_.insert(out_.end(), std::move(next));
       loop_.occupy_thread(cost, [this, task](Duration took) {
         node_.finish(std::move(*task), took);

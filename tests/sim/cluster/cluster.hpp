@@ -17,9 +17,6 @@ struct TaskCosts {
   // A node that finds no task does not look again for this long. The real one does, so this only saves our
   // time.
   Duration rest{};
-  // Nodes grow thrifty with replicas once they have loaded the field twice. Tiny bricks are mostly halo, so
-  // for a miniature they are told of fewer bytes.
-  double share_of_loads_told = 1;
 };
 
 class Cluster {

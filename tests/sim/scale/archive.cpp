@@ -35,8 +35,9 @@ field::Description Archive::describe() const {
   const std::int32_t rows = std::max<std::int32_t>(divide_up(points(files, 1), strips), rows_min);
   files.files.layouts = {{.slab = {points(files, 0), rows, 1}}};
   files.files.files = {{{"archive"}}};
-  const field::Files::Member member(files.variables.size(), std::vector<field::Stretch>(1));
-  files.files.members.assign(files.members, member);
+  for (std::uint32_t member = 0; member < files.members; ++member)
+    files.files.members.emplace_back(files.variables.size(),
+                                     std::vector{field::Stretch{.member_in_file = member}});
   return files;
 }
 

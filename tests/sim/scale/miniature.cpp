@@ -9,7 +9,7 @@
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
 #include "store/chunk.hpp"
-#include "supply/file_letters.hpp"
+#include "supply/messages.hpp"
 #include "traversal/letters.hpp"
 
 namespace tidewright::sim {
@@ -33,10 +33,10 @@ Result<job::Submission> planned(const std::string& job_file, const std::vector<s
 
 double brick_floats(const job::Job& job) { return field::Bricks(job.field, job.plan.bricks).floats_max(); }
 
-// What follows a supply letter's head.
-std::size_t wind_bytes(ByteView letter) {
-  supply::FileLetter head;
-  wire::Reader reader(letter);
+// What follows a supply message in its frame.
+std::size_t wind_bytes(ByteView frame) {
+  supply::Message head;
+  wire::Reader reader(frame);
   reader(head);
   return reader.left();
 }
@@ -55,10 +55,11 @@ std::size_t Miniature::weigh(platform::Channel channel, ByteView frame) const {
   std::size_t cargo = 0, wind = 0;
   if (channel == platform::Channel::store) {
     cargo = beyond(frame.size(), sizeof(store::ChunkHeader) + 64);
+  } else if (channel == platform::Channel::wind) {
+    wind = wind_bytes(frame);
   } else if (channel == platform::Channel::exchange) {
     exchange::for_each_letter(frame, [&](const exchange::Envelope& envelope, ByteView letter) {
       switch (envelope.topic) {
-        case exchange::Topic::supply: wind += wind_bytes(letter); break;
         case exchange::Topic::arrivals:
         case exchange::Topic::records: cargo += beyond(letter.size(), sizeof(JobId)); break;
         default: cargo += beyond(letter.size(), sizeof(traversal::ParticlesHead));

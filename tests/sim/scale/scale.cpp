@@ -42,9 +42,7 @@ TaskCosts costs_of(const ScaleOptions& options, const Miniature& job) {
           .visit_ns = 1e3 * options.visit_us,
           .field_byte_ns = options.field_byte_ns * job.field_byte_weight,
           .task = scaled(1us, options.task_us),
-          .rest = scaled(1us, options.rest_us),
-          .share_of_loads_told =
-              job.field_byte_weight * job.small.job.field.snapshot_bytes() / job.full.field.snapshot_bytes()};
+          .rest = scaled(1us, options.rest_us)};
 }
 
 // A line for each machine: the yardstick's ns a step on one core, and with all of them busy.

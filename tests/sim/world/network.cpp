@@ -42,6 +42,7 @@ struct Network::Connection {
     std::size_t machine = 0;
     Peer calls_the_other = 0;
     std::size_t unhandled_bytes = 0;  // of what this end sent
+    std::array<std::size_t, platform::channel_count> unhandled_on{};
     std::array<Duration, platform::channel_count> last_arrival{};
     std::vector<Frame> stalled;
     bool heard = false;  // by the other end, since it last asked
@@ -112,6 +113,7 @@ void Network::transmit(const SharedConnection& connection, Frame frame) {
   Network* const other = connection->other_than(this).network;
   connection->last_used = now;
   mine.unhandled_bytes += frame.size;
+  mine.unhandled_on[static_cast<std::size_t>(frame.channel)] += frame.size;
   traffic_.queued_bytes += frame.size;
   traffic_.queued_bytes_peak = std::max(traffic_.queued_bytes_peak, traffic_.queued_bytes);
 
@@ -188,6 +190,7 @@ void Network::hand_over(const SharedConnection& connection, Frame frame) {
     const NetworkConditions& conditions = fabric_.conditions_;
     const auto lane = static_cast<std::size_t>(frame.channel);
     connection->end_of(this).unhandled_bytes -= frame.size;
+    connection->end_of(this).unhandled_on[lane] -= frame.size;
     connection->end_of(this).heard = true;
     traffic_.queued_bytes -= frame.size;
     ++other->traffic_.frames_received[lane];
@@ -248,6 +251,13 @@ std::size_t Network::queued_bytes(Peer to) const {
   if (found == connections_.end()) return 0;
   const std::size_t unhandled = found->second->end_of(this).unhandled_bytes;
   return unhandled - std::min(unhandled, fabric_.conditions_.socket_bytes);
+}
+
+std::size_t Network::queued_on(Peer to, Channel channel) const {
+  const auto found = connections_.find(to);
+  if (found == connections_.end()) return 0;
+  return std::min(found->second->end_of(this).unhandled_on[static_cast<std::size_t>(channel)],
+                  queued_bytes(to));
 }
 
 // Frames take turns on a wire here, but TCP shares it, so all that are on their way are arriving.

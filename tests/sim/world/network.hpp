@@ -67,6 +67,7 @@ class Network : public platform::Network {
   Peer peer(std::string_view address) override { return fabric_.machine_at(address) + 1; }
   bool send(Peer to, Channel channel, Bytes frame) override;
   std::size_t queued_bytes(Peer to) const override;
+  std::size_t queued_on(Peer to, platform::Channel channel) const override;
   bool heard_from(Peer from) override;
   std::uint64_t frames_sent() const override;
   std::uint64_t bytes_sent() const override;

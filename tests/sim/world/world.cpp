@@ -58,12 +58,12 @@ void Process::kill() {
 }
 
 void Process::run(std::function<void()> work, std::function<void()> done) {
-  background_free_at_ = std::max(background_free_at_, world_.now()) + world_.conditions.background_latency;
-  loop.after(background_free_at_ - world_.now(), [this, work = std::move(work), done = std::move(done)] {
-    work();
-    const Duration wait = std::exchange(world_.background_wait, {});
-    wait > Duration{} ? loop.after(wait, done) : done();
-  });
+  loop.after(world_.conditions.background_latency,
+             [this, work = std::move(work), done = std::move(done)]() mutable {
+               std::exchange(work, nullptr)();
+               const Duration wait = std::exchange(world_.background_wait, {});
+               wait > Duration{} ? loop.after(wait, done) : done();
+             });
 }
 
 Machine::Machine(World& world, std::string its_address, std::shared_ptr<Cores> its_cores)

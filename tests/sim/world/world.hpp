@@ -49,7 +49,6 @@ class Process : private platform::Background {
   void run(std::function<void()> work, std::function<void()> done) override;
 
   World& world_;
-  Duration background_free_at_{};
   std::vector<std::shared_ptr<void>> hosted_;
 };
 

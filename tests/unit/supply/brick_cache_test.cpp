@@ -8,28 +8,17 @@ namespace tidewright::supply {
 namespace {
 
 struct FourBricks : testing::Test {
-  void open(bool backward) { cache.open(1, 1024, backward, 0); }
+  void open(bool backward) { cache.open(1, 1024, backward); }
   std::shared_ptr<Slot> claim(std::uint32_t snapshot) { return cache.claim(1, {0, snapshot, 0}); }
-  bool holds(std::uint32_t snapshot) const { return cache.contains(1, {0, snapshot, 0}); }
+  bool holds(std::uint32_t snapshot) { return cache.find(1, {0, snapshot, 0}) != nullptr; }
 
   BrickCache cache{4096};
 };
 
-TEST(BrickCache, LeavesRoomToHomesOnlyIfItIsLarge) {
-  const auto capacity_mib = [](std::size_t memory_mib, std::size_t homes_mib) {
-    BrickCache cache(memory_mib * MiB);
-    cache.open(1, 1024, false, 0, homes_mib * MiB);
-    return cache.capacity_bytes() / MiB;
-  };
-  EXPECT_EQ(capacity_mib(64, 50), 64U);
-  EXPECT_EQ(capacity_mib(600, 50), 550U);
-  EXPECT_EQ(capacity_mib(600, 5000), 200U);
-}
-
 TEST_F(FourBricks, WhatIsBehindTheFrontierGoesBeforeWhatIsLeastUsed) {
   open(true);
   for (const std::uint32_t snapshot : {5, 6, 7, 8}) claim(snapshot);
-  cache.set_frontier(1, 0, 7);
+  cache.set_oldest(1, 0, 7);
   claim(4);
   EXPECT_FALSE(holds(8));
   claim(3);
@@ -41,7 +30,7 @@ TEST_F(FourBricks, RoomFarBehindTheFrontierIsUsedAgainUntilTracingIsSeenToGoBack
   open(false);
   const auto trace = [&] {
     for (const std::uint32_t snapshot : {0, 1, 2, 3}) {
-      cache.set_frontier(1, 0, snapshot);
+      cache.set_oldest(1, 0, snapshot);
       claim(snapshot);
     }
   };
@@ -61,18 +50,18 @@ TEST_F(FourBricks, BricksInUseKeepTheirRoomEvenIfTheCacheMustOverflow) {
   }
   for (std::uint32_t snapshot = 0; snapshot < 6; ++snapshot)
     EXPECT_EQ(held[snapshot]->values.get()[255], snapshot);
-  EXPECT_TRUE(holds(0));
-  EXPECT_FALSE(holds(5));
+  held.clear();
+  claim(6);
+  EXPECT_EQ(std::ranges::count_if(std::array{0, 1, 2, 3, 4, 5, 6}, [&](int at) { return holds(at); }), 4);
 }
 
-TEST_F(FourBricks, ThereIsRoomAheadAgainWhenTheFrontierMoves) {
+TEST_F(FourBricks, AMemberThatIsNoLongerNeededGoesFirst) {
   open(false);
-  for (const std::uint32_t snapshot : {0, 1, 2, 3}) claim(snapshot);
-  EXPECT_FALSE(cache.has_room_ahead());
-  cache.set_frontier(1, 0, 2);
-  EXPECT_TRUE(cache.has_room_ahead());
-  cache.set_frontier(1, 0, 0);
-  EXPECT_FALSE(cache.has_room_ahead());
+  claim(0);
+  for (const std::uint32_t snapshot : {5, 6, 7}) cache.claim(1, {1, snapshot, 0});
+  cache.set_oldest(1, 1, std::nullopt);
+  claim(1);
+  EXPECT_TRUE(holds(0));
 }
 
 }  // namespace

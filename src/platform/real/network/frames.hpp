@@ -49,12 +49,14 @@ class FrameReader {
 class Outbox {
  public:
   // A channel takes frames until it holds this much.
-  static constexpr std::array<std::size_t, channel_count> bytes_max{8 * MiB, 8 * MiB, 32 * MiB, 1 * MiB};
+  static constexpr std::array<std::size_t, channel_count> bytes_max{8 * MiB, 8 * MiB, 16 * MiB, 32 * MiB,
+                                                                    1 * MiB};
 
   bool push(Channel channel, Bytes frame);
   std::optional<Frame> pop();  // of the earliest channel that has one
   bool empty() const;
   std::size_t bytes() const;
+  std::size_t bytes(Channel channel) const { return queues_[std::size_t(channel)].bytes; }
 
  private:
   struct Queue {

@@ -93,6 +93,11 @@ class TcpNetwork final : public Network, Connection::Owner {
     return bytes;
   }
 
+  std::size_t queued_on(Peer to, Channel channel) const override {
+    const auto found = links_.find(to);
+    return found == links_.end() ? 0 : found->second.outbox.bytes(channel);
+  }
+
   bool heard_from(Peer from) override {
     const auto found = links_.find(from);
     if (found == links_.end()) return false;

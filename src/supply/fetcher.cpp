@@ -1,0 +1,322 @@
+#include "supply/fetcher.hpp"
+
+#include <algorithm>
+
+namespace tidewright::supply {
+namespace {
+
+using namespace std::chrono_literals;
+using platform::Channel;
+using platform::Peer;
+
+// Time is counted in ticks, so that our own pause is not held against a reader.
+constexpr platform::Duration tick = 250ms;
+constexpr int ticks_to_probe = 2;
+constexpr int silent_ticks_max = 8;
+constexpr int ticks_to_trouble = 8;  // a brick that has met an error pauses its job once it is this late
+constexpr std::uint8_t repeats_max = 3;
+constexpr std::uint8_t attempt_here = 2;
+constexpr std::size_t cutting_bytes_wanted = 2 * MiB;  // about a millisecond
+
+constexpr NodeId here = no_node;
+
+field::Destination destination_of(const Pin& pin, field::BrickKey key, const field::Part& part) {
+  return field::destination_of(pin.shelf->bricks, key.brick, part, pin.slot->values.get());
+}
+
+}  // namespace
+
+Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
+    : platform_(platform),
+      server_(platform, settings, *this),
+      copier_(platform.background, settings.threads),
+      next_ticket_(platform.random() / 2),
+      alarm_(platform.clock.alarm([this] { work(); })),
+      ticker_(platform.clock.alarm([this] { on_tick(); })) {
+  platform_.network.listen(Channel::wind, *this);
+}
+
+Fetcher::~Fetcher() { platform_.network.stop_listening(Channel::wind); }
+
+void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  const auto before = std::exchange(view_, std::move(view));
+  self_ = self;
+  const auto is_lost = [&](const Request& request) {
+    return request.reader != here &&
+           (!view_->present(request.reader) || view_->has_lost(request.reader, *before));
+  };
+  for (const Ticket request : requests_where(is_lost))
+    for (Need& need : withdraw(request)) queue(std::move(need));
+  for (auto& [batch, needs] : std::exchange(unsent_, {}))
+    for (Need& need : needs) queue(std::move(need));
+}
+
+void Fetcher::open(const std::shared_ptr<Shelf>& shelf) {
+  jobs_.emplace(shelf->id, Job{shelf});
+  server_.open(shelf);
+}
+
+void Fetcher::close(JobId job) {
+  for (const auto& [key, fetch] : jobs_.at(job).fetches)
+    for (const auto& waiter : fetch->waiters) waiter->wake(job_stopped());
+  jobs_.erase(job);
+  server_.close(job);
+  std::erase_if(unsent_, [&](const auto& entry) { return entry.first.job == job; });
+  std::erase_if(requests_, [&](const auto& entry) { return entry.second.job == job; });
+  std::erase_if(resting_, [&](const Need& need) { return job_of(*need.fetch) == nullptr; });
+}
+
+void Fetcher::set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot) {
+  auto& oldest = jobs_.at(job).oldest;
+  if (snapshot)
+    oldest[member] = *snapshot;
+  else
+    oldest.erase(member);
+}
+
+void Fetcher::fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, unsigned windows_ahead) {
+  Job& job = jobs_.at(pin->shelf->id);
+  const std::vector<field::Part> parts = field::parts_of(job.shelf->bricks, key);
+  const auto priority = static_cast<std::uint8_t>(std::min(windows_ahead, 255U));
+  const auto fetch = std::make_shared<Fetch>(Fetch{key, std::move(pin), priority, parts.size()});
+  job.fetches[key] = fetch;
+  for (const field::Part& part : parts) queue({fetch, part});
+  if (!ticker_->is_set()) ticker_->set(tick);
+}
+
+void Fetcher::await(JobId id, field::BrickKey key, std::shared_ptr<Waiter> waiter) {
+  Job& job = jobs_.at(id);
+  if (job.trouble && job.trouble->kind != Error::Kind::unavailable)
+    return waiter->wake(tl::unexpected(*job.trouble));
+  job.fetches.at(key)->waiters.push_back(std::move(waiter));
+}
+
+std::optional<Error> Fetcher::trouble(JobId job) const { return jobs_.at(job).trouble; }
+
+Fetcher::Job* Fetcher::job_of(const Fetch& fetch) {
+  const auto found = jobs_.find(fetch.pin->shelf->id);
+  return found != jobs_.end() && found->second.shelf == fetch.pin->shelf ? &found->second : nullptr;
+}
+
+NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
+  if (need.attempt >= attempt_here) return here;
+  NodeId reader = job.readers.of(need.part.slab, *view_);
+  if (need.attempt > 0) reader = job.readers.of(need.part.slab, *view_, reader);
+  return reader == self_ ? here : reader;
+}
+
+void Fetcher::queue(Need need) {
+  const Fetch& fetch = *need.fetch;
+  const Job& job = *job_of(fetch);
+  const Batch batch{fetch.windows_ahead, job.shelf->id, fetch.key.member, fetch.key.snapshot,
+                    reader_of(job, need)};
+  unsent_[batch].push_back(std::move(need));
+  wake();
+}
+
+void Fetcher::wake() {
+  if (!std::exchange(awake_, true)) alarm_->set({});
+}
+
+void Fetcher::work() {
+  awake_ = false;
+  for (auto& [batch, needs] : std::exchange(unsent_, {}))
+    for (std::span rest(needs); !rest.empty();) {
+      const auto some = rest.first(std::min(rest.size(), wants_per_ask_max));
+      rest = rest.subspan(some.size());
+      send(batch, {std::move_iterator(some.begin()), std::move_iterator(some.end())});
+    }
+  if (!cuts_.empty() && copier_.has_room()) begin_cutting();
+}
+
+void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
+  const auto& oldest = jobs_.at(batch.job).oldest;
+  const Ticket first = std::exchange(next_ticket_, next_ticket_ + needs.size());
+  Ask ask{batch.job,
+          first,
+          batch.member,
+          batch.snapshot,
+          oldest.contains(batch.member) ? oldest.at(batch.member) : batch.snapshot,
+          batch.windows_ahead};
+  for (const Need& need : needs)
+    ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
+  requests_.emplace(first, Request{batch.job, batch.reader, std::move(needs)});
+  if (batch.reader == here) return server_.on_ask(SlabServer::here, std::move(ask));
+  if (!platform_.network.send(peer_of(batch.reader), Channel::wind, wire::encode(Message{std::move(ask)})))
+    move_on(first);
+}
+
+void Fetcher::on_frame(Peer from, ByteView frame) {
+  Message message;
+  wire::Reader reader(frame);
+  try {
+    reader(message);
+  } catch (const cereal::Exception&) {
+    return;
+  }
+  if (Ask* ask = std::get_if<Ask>(&message)) return server_.on_ask(from, std::move(*ask));
+  if (const Probe* probe = std::get_if<Probe>(&message)) return server_.on_probe(from, *probe);
+
+  silent_ticks_.erase(from);
+  if (const Delivery* delivery = std::get_if<Delivery>(&message)) {
+    paste(*delivery, frame.last(reader.left()));
+  } else if (const Unknown* unknown = std::get_if<Unknown>(&message)) {
+    for (const Ticket request : unknown->requests) repeat(request);
+  } else {
+    on_refusal(std::get<Refusal>(message));
+  }
+}
+
+// The first reader may have lost nothing but the connection, so ask what it still knows.
+void Fetcher::on_broken(Peer peer) {
+  for (auto& [first, request] : requests_)
+    if (request.reader != here && peer_of(request.reader) == peer) request.ticks += ticks_to_probe;
+}
+
+// The need of that ticket, which counts as met from now on. Nothing if it is met, or has another size.
+std::optional<Fetcher::Need> Fetcher::take(Ticket ticket, std::optional<std::size_t> bytes) {
+  auto found = requests_.upper_bound(ticket);
+  if (found == requests_.begin()) return std::nullopt;
+  auto& [first, request] = *--found;
+  if (ticket - first >= request.needs.size()) return std::nullopt;
+  Need& need = request.needs[ticket - first];
+  if (!need.fetch || bytes.value_or(need.part.bytes()) != need.part.bytes()) return std::nullopt;
+  Need taken = std::move(need);
+  if (--request.unmet == 0) requests_.erase(found);
+  return taken;
+}
+
+void Fetcher::paste(const Delivery& delivery, ByteView floats) {
+  for (const auto& [ticket, bytes] : delivery.bytes) {
+    if (bytes > floats.size()) return;
+    if (const std::optional<Need> need = take(ticket, bytes)) {
+      Fetch& fetch = *need->fetch;
+      field::paste(need->part.box, floats.data(), destination_of(*fetch.pin, fetch.key, need->part));
+      fetch.pin->shelf->bytes_loaded += bytes;
+      count_part(fetch);
+    }
+    floats = floats.subspan(bytes);
+  }
+}
+
+void Fetcher::on_slab(Ticket ticket, field::SharedSlab slab) {
+  std::optional<Need> need = take(ticket, std::nullopt);
+  if (!need) return;
+  cuts_.push_back({std::move(need->fetch), need->part, std::move(slab)});
+  wake();
+}
+
+void Fetcher::begin_cutting() {
+  const auto cuts = std::make_shared<std::vector<Cut>>();
+  std::size_t bytes = 0;
+  for (; !cuts_.empty() && bytes < cutting_bytes_wanted; cuts_.pop_front())
+    bytes += cuts->emplace_back(std::move(cuts_.front())).part.bytes();
+  if (!cuts_.empty()) wake();
+  const auto cut_all = [cuts] {
+    for (Cut& cut : *cuts)
+      std::exchange(cut.slab, nullptr)
+          ->cut(cut.part.box, destination_of(*cut.fetch->pin, cut.fetch->key, cut.part));
+  };
+  copier_.run(bytes, cut_all, [this, cuts] {
+    for (const Cut& cut : std::exchange(*cuts, {})) count_part(*cut.fetch);
+    server_.wake();
+    if (!cuts_.empty()) wake();
+  });
+}
+
+void Fetcher::count_part(Fetch& fetch) {
+  Job* job = --fetch.parts_missing == 0 ? job_of(fetch) : nullptr;
+  if (job == nullptr) return;
+  fetch.pin->slot->fetched = true;
+  for (const auto& waiter : fetch.waiters) waiter->wake({});
+  job->fetches.erase(fetch.key);
+  if (job->trouble && fetch.error) review(*job);
+}
+
+void Fetcher::on_refusal(const Refusal& refusal) {
+  const auto request = requests_.find(refusal.request);
+  if (request == requests_.end()) return;
+  if (!refusal.error || refusal.error->kind == Error::Kind::unavailable)
+    return move_on(refusal.request, refusal.error);
+  // The source has changed or is damaged. A node fails a job only for what it has seen itself.
+  if (request->second.reader != here) {
+    for (Need& need : withdraw(refusal.request)) queue({std::move(need.fetch), need.part, attempt_here});
+    return;
+  }
+  Job& job = jobs_.at(request->second.job);
+  requests_.erase(request);
+  if (!job.trouble || job.trouble->kind == Error::Kind::unavailable) job.trouble = refusal.error;
+  review(job);
+}
+
+// Ends a request, and returns its unmet needs. What still comes for it is dropped.
+std::vector<Fetcher::Need> Fetcher::withdraw(Ticket request) {
+  const auto found = requests_.extract(request);
+  if (!found) return {};
+  std::erase_if(found.mapped().needs, [](const Need& need) { return !need.fetch; });
+  return std::move(found.mapped().needs);
+}
+
+void Fetcher::repeat(Ticket request) {
+  for (Need& need : withdraw(request)) {
+    if (++need.repeats > repeats_max)
+      need = {need.fetch, need.part, static_cast<std::uint8_t>(need.attempt + 1)};
+    queue(std::move(need));
+  }
+}
+
+void Fetcher::move_on(Ticket request, const std::optional<Error>& error) {
+  for (Need& need : withdraw(request)) {
+    if (error) need.fetch->error = error;
+    if (need.attempt >= attempt_here)
+      resting_.push_back({std::move(need.fetch), need.part});
+    else
+      queue({std::move(need.fetch), need.part, static_cast<std::uint8_t>(need.attempt + 1)});
+  }
+}
+
+std::vector<Ticket> Fetcher::requests_where(const std::function<bool(const Request&)>& condition) const {
+  std::vector<Ticket> tickets;
+  for (const auto& [first, request] : requests_)
+    if (condition(request)) tickets.push_back(first);
+  return tickets;
+}
+
+void Fetcher::on_tick() {
+  probe_readers();
+  for (Need& need : std::exchange(resting_, {})) queue(std::move(need));
+  for (auto& [id, job] : jobs_) {
+    for (const auto& [key, fetch] : job.fetches) ++fetch->ticks;
+    review(job);
+    if (!job.fetches.empty() && !ticker_->is_set()) ticker_->set(tick);
+  }
+}
+
+void Fetcher::probe_readers() {
+  std::map<Peer, Probe> probes;
+  for (auto& [first, request] : requests_) {
+    if (request.reader == here) continue;
+    Probe& probe = probes[peer_of(request.reader)];
+    if (++request.ticks >= ticks_to_probe) probe.requests.push_back(first);
+  }
+  for (auto& [peer, probe] : probes) {
+    const bool is_silent = ++silent_ticks_[peer] > silent_ticks_max;
+    if (probe.requests.empty()) continue;
+    if (!platform_.network.send(peer, Channel::wind, wire::encode(Message{probe})) || is_silent)
+      for (const Ticket request : probe.requests) move_on(request);
+  }
+}
+
+// A failure stays. Other trouble lasts as long as a brick is late because of an error.
+void Fetcher::review(Job& job) {
+  if (!job.trouble || job.trouble->kind == Error::Kind::unavailable) {
+    job.trouble.reset();
+    for (const auto& [key, fetch] : job.fetches)
+      if (!job.trouble && fetch->ticks >= ticks_to_trouble) job.trouble = fetch->error;
+  }
+  if (!job.trouble) return;
+  for (const auto& [key, fetch] : job.fetches)
+    for (const auto& waiter : std::exchange(fetch->waiters, {})) waiter->wake(tl::unexpected(*job.trouble));
+}
+
+}  // namespace tidewright::supply

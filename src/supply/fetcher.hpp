@@ -1,0 +1,113 @@
+// The asker's half of the supply: splits a brick into parts, asks each part's reader, and goes on until it
+// has them all. If a reader fails a request, its parts go to their second reader, and then are read here.
+// That is held against nobody: the next request goes to the first reader again.
+#pragma once
+
+#include "supply/readers.hpp"
+#include "supply/slab_server.hpp"
+
+namespace tidewright::supply {
+
+class Fetcher final : private SlabServer::Asker, private platform::Network::Receiver {
+ public:
+  Fetcher(platform::Platform platform, const Settings& settings);
+  ~Fetcher() override;
+
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  void set_slab_bytes(std::size_t bytes) { server_.set_cache_bytes(bytes); }
+  void open(const std::shared_ptr<Shelf>& shelf);
+  void close(JobId job);
+  void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
+
+  // Fills the pin's slot, which is not yet being fetched, and keeps the pin until then.
+  void fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, unsigned windows_ahead);
+  // The brick is being fetched. The waiter is woken when it is here, or when the job is in trouble.
+  void await(JobId job, field::BrickKey key, std::shared_ptr<Waiter> waiter);
+  std::optional<Error> trouble(JobId job) const;
+
+ private:
+  struct Fetch {
+    field::BrickKey key;
+    std::shared_ptr<const Pin> pin;
+    std::uint8_t windows_ahead;
+    std::size_t parts_missing = 0;
+    std::vector<std::shared_ptr<Waiter>> waiters;
+    int ticks = 0;
+    std::optional<Error> error;  // the last that any of its parts met
+  };
+  struct Need {
+    std::shared_ptr<Fetch> fetch;  // null once it is met
+    field::Part part;
+    std::uint8_t attempt = 0;  // at the first reader, the second, or here
+    std::uint8_t repeats = 0;  // within that attempt
+  };
+  struct Request {
+    JobId job;
+    NodeId reader;
+    std::vector<Need> needs;
+    std::size_t unmet = needs.size();
+    int ticks = 0;
+  };
+  struct Job {
+    std::shared_ptr<Shelf> shelf;
+    Readers readers{shelf->field()};
+    std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;
+    std::map<std::uint32_t, std::uint32_t> oldest;  // by member
+    std::optional<Error> trouble;
+  };
+  // The needs of one turn of the event loop that agree in these go in one request.
+  struct Batch {
+    std::uint8_t windows_ahead;
+    JobId job;
+    std::uint32_t member, snapshot;
+    NodeId reader;
+    auto operator<=>(const Batch&) const = default;
+  };
+  struct Cut {
+    std::shared_ptr<Fetch> fetch;
+    field::Part part;
+    field::SharedSlab slab;
+  };
+  using Requests = std::map<Ticket, Request>;
+
+  void on_frame(platform::Peer from, ByteView frame) override;
+  void on_broken(platform::Peer peer) override;
+  void on_slab(Ticket ticket, field::SharedSlab slab) override;
+  void on_refusal(const Refusal& refusal) override;
+
+  platform::Peer peer_of(NodeId node) const { return platform_.network.peer(view_->members[node].address); }
+  Job* job_of(const Fetch& fetch);
+  NodeId reader_of(const Job& job, const Need& need) const;
+  void queue(Need need);
+  void wake();
+  void work();
+  void send(const Batch& batch, std::vector<Need> needs);
+  void begin_cutting();
+  std::optional<Need> take(Ticket ticket, std::optional<std::size_t> bytes);
+  void paste(const Delivery& delivery, ByteView floats);
+  void count_part(Fetch& fetch);
+  std::vector<Need> withdraw(Ticket request);
+  void repeat(Ticket request);
+  void move_on(Ticket request, const std::optional<Error>& error = {});
+  std::vector<Ticket> requests_where(const std::function<bool(const Request&)>& condition) const;
+  void on_tick();
+  void probe_readers();
+  void review(Job& job);
+
+  platform::Platform platform_;
+  SlabServer server_;
+  Copier copier_;
+  std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
+  NodeId self_ = no_node;
+  std::map<JobId, Job> jobs_;
+  std::map<Batch, std::vector<Need>> unsent_;
+  std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick
+  Requests requests_;
+  Ticket next_ticket_;
+  std::map<platform::Peer, int> silent_ticks_;  // since a reader that owes us something was last heard
+  std::deque<Cut> cuts_;
+  std::unique_ptr<platform::Alarm> alarm_, ticker_;
+  bool awake_ = false;
+};
+
+}  // namespace tidewright::supply

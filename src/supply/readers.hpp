@@ -1,0 +1,27 @@
+// Which node reads a slab. It depends on the dataset and the view and never on the job, so that jobs share
+// their reading, and a later job finds the slab in the same node's disk cache.
+//
+// The members lie in a row over the nodes, in equal stretches, and a member's slabs are hashed over its
+// stretch. A node that is lost gives up only its own slabs, and one that joins takes few besides its own.
+#pragma once
+
+#include "base/ids.hpp"
+#include "field/slab.hpp"
+#include "membership/view.hpp"
+
+namespace tidewright::supply {
+
+// It refers to the description.
+class Readers {
+ public:
+  explicit Readers(const field::Description& field);
+
+  // The first choice among the nodes that are present, other than `avoided`. no_node if there is none.
+  NodeId of(field::SlabKey slab, const membership::View& view, NodeId avoided = no_node) const;
+
+ private:
+  const field::Description& field_;
+  std::vector<std::uint64_t> name_hashes_;  // by variable
+};
+
+}  // namespace tidewright::supply

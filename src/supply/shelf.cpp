@@ -1,0 +1,108 @@
+#include "supply/shelf.hpp"
+
+#include <algorithm>
+
+#include "field/flows.hpp"
+
+namespace tidewright::supply {
+namespace {
+
+class CountingObjects final : public platform::Objects {
+ public:
+  explicit CountingObjects(Shelf& shelf) : shelf_(shelf), objects_(shelf.objects) {}
+
+  Result<std::optional<platform::Object>> stat(const std::string& path) override {
+    return objects_.stat(path);
+  }
+  Result<std::vector<platform::Object>> list(const std::string& folder) override {
+    return objects_.list(folder);
+  }
+  Result<std::vector<std::string>> glob(const std::string& pattern) override {
+    return objects_.glob(pattern);
+  }
+  Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {
+    const Result<std::size_t> fetched = objects_.read_through_cache(object, offset, to, shelf_.pass);
+    TW_TRY(fetched);
+    shelf_.source_bytes_read += *fetched;
+    return {};
+  }
+
+ private:
+  Shelf& shelf_;
+  platform::Objects& objects_;
+};
+
+Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
+  const std::vector<field::Part> parts = field::parts_of(shelf.bricks, key);
+  std::vector<field::SlabKey> keys(parts.size());
+  std::ranges::transform(parts, keys.begin(), &field::Part::slab);
+  std::ranges::sort(keys);
+  keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
+  dataset::Pages pages;
+  const auto slabs = shelf.read(keys, pages);
+  TW_TRY(slabs);
+  for (const field::Part& part : parts) {
+    const field::Slab& slab = *(*slabs)[std::ranges::lower_bound(keys, part.slab) - keys.begin()];
+    slab.cut(part.box, field::destination_of(shelf.bricks, key.brick, part, values));
+  }
+  return {};
+}
+
+Result<> await_fetch(const std::shared_ptr<Shelf>& shelf, field::BrickKey key,
+                     const std::shared_ptr<Slot>& slot) {
+  const auto waiter = std::make_shared<Waiter>();
+  const auto request = [=] { shelf->fetch ? shelf->fetch(key, slot, waiter) : waiter->wake(job_stopped()); };
+  if (!shelf->await_loop(request, waiter->done)) return job_stopped();
+  return waiter->result;
+}
+
+}  // namespace
+
+Result<std::vector<field::SharedSlab>> Shelf::read(std::span<const field::SlabKey> slabs,
+                                                   dataset::Pages& pages) {
+  CountingObjects counting(*this);
+  auto read = dataset->read(counting, slabs, pages);
+  TW_TRY(read);
+  for (const field::SharedSlab& slab : *read) bytes_loaded += slab->bytes;
+  return read;
+}
+
+bool Lease::ready() const { return !pin_->shelf->dataset || pin_->slot->fetched; }
+
+Result<field::BrickValues> Provider::get(field::BrickKey key) {
+  Shelf& shelf = *shelf_;
+  std::shared_ptr<Slot> slot = shelf.cache->claim(shelf.id, key);
+  if (!slot) return job_stopped();
+
+  if (shelf.dataset && !slot->fetched) {
+    // Without a loop to wait for, we read for ourselves, and must not write where a fetch does.
+    if (!shelf.await_loop && !slot->pin.expired()) {
+      const auto own = std::make_shared<std::vector<float>>(shelf.bricks.floats_max());
+      slot = std::make_shared<Slot>();
+      slot->values = {own, own->data()};
+    }
+    const platform::Instant began = shelf.clock.now();
+    const Result<> got =
+        shelf.await_loop ? await_fetch(shelf_, key, slot) : read_directly(shelf, key, slot->values.get());
+    time_loading_ += shelf.clock.now() - began;
+    TW_TRY(got);
+    slot->fetched = true;
+  }
+
+  std::call_once(slot->finished, [&] {
+    const platform::Instant began = shelf.clock.now();
+    if (shelf.dataset) {
+      field::interleave_wind(shelf.bricks, key.brick, slot->values.get());
+    } else {
+      field::generate_brick(shelf.bricks, key, slot->values.get());
+      const std::size_t bytes =
+          shelf.bricks.start_of(shelf.field().variables.size(), shelf.bricks.box(key.brick)) * sizeof(float);
+      bytes_generated_ += bytes;
+      shelf.bytes_loaded += bytes;
+    }
+    time_loading_ += shelf.clock.now() - began;
+  });
+  return field::BrickValues(slot, slot->values.get());
+}
+
+}  // namespace tidewright::supply

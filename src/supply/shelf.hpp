@@ -1,0 +1,67 @@
+// What the event loop and the stepping threads share of one job's wind. It outlives the job.
+#pragma once
+
+#include "dataset/dataset.hpp"
+#include "supply/brick_cache.hpp"
+#include "supply/supply.hpp"
+
+namespace tidewright::supply {
+
+// A stepping thread that waits for a brick.
+struct Waiter {
+  Result<> result;
+  std::atomic<bool> done = false;
+
+  void wake(Result<> outcome) {
+    result = std::move(outcome);
+    done = true;
+  }
+};
+
+class Shelf {
+ public:
+  Shelf(JobId job_id, job::SharedJob definition, platform::Platform platform)
+      : id(job_id), job(std::move(definition)), clock(platform.clock), objects(platform.objects) {}
+
+  const field::Description& field() const { return job->field; }
+  bool backward() const { return job->timeline.dt < 0; }
+  std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
+  // Blocks, and counts what it reads.
+  Result<std::vector<field::SharedSlab>> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages);
+
+  const JobId id;
+  const job::SharedJob job;
+  const field::Bricks bricks{job->field, job->plan.bricks};
+  const platform::Clock& clock;
+  platform::Objects& objects;
+
+  // These are set before the shelf is shared.
+  std::shared_ptr<BrickCache> cache;
+  std::shared_ptr<const dataset::Dataset> dataset;  // null for a formula
+  AwaitLoop await_loop;
+  std::int64_t pass = 0;  // as in platform::Objects
+
+  // On the event loop only: fetches a brick, and then wakes the waiter. Empty once the job has stopped.
+  std::function<void(field::BrickKey, std::shared_ptr<Slot>, std::shared_ptr<Waiter>)> fetch;
+
+  std::atomic<std::size_t> bricks_held = 0;
+  std::atomic<std::uint64_t> bytes_loaded = 0, source_bytes_read = 0;
+};
+
+// All the leases of one brick share a pin, and so does its fetch. A brick of a dataset that is not yet
+// fetched has a pin only while it is being fetched.
+struct Pin {
+  Pin(std::shared_ptr<Shelf> its_shelf, std::shared_ptr<Slot> its_slot)
+      : shelf(std::move(its_shelf)), slot(std::move(its_slot)) {
+    ++shelf->bricks_held;
+  }
+  ~Pin() { --shelf->bricks_held; }
+  Pin(const Pin&) = delete;
+
+  const std::shared_ptr<Shelf> shelf;
+  const std::shared_ptr<Slot> slot;
+};
+
+inline auto job_stopped() { return unavailable("the job has stopped"); }
+
+}  // namespace tidewright::supply

@@ -1,0 +1,201 @@
+#include "supply/slab_loader.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tidewright::supply {
+namespace {
+
+// For each job. A store far away gives little on each stream. Files need only keep the decoders busy.
+constexpr std::size_t url_reads_max = 128, file_reads_min = 4;
+constexpr std::size_t all_reads_max = 512;  // each has a thread, and one that hangs keeps it
+constexpr std::size_t batch_bytes_wanted = 2 * MiB;
+
+// Time is counted in ticks, so that our own pause is not held against the source. A read has hung when no
+// read of its job has ended for a while, or after much longer. A large one is given more ticks.
+constexpr platform::Duration tick = std::chrono::seconds(1);
+constexpr int ticks_without_progress = 8, ticks_max = 60;
+
+}  // namespace
+
+void SlabLoader::Queue::erase(field::SlabKey key) {
+  if (const auto found = wanted.extract(key)) order.erase({found.mapped().due, key});
+}
+
+SlabLoader::SlabLoader(platform::Platform platform, SlabCache& cache, unsigned threads, Listener listener)
+    : platform_(platform),
+      cache_(cache),
+      threads_(threads),
+      listener_(std::move(listener)),
+      ticker_(platform.clock.alarm([this] { on_tick(); })) {}
+
+void SlabLoader::open(const std::shared_ptr<Shelf>& shelf) {
+  const bool is_far = platform::is_url(field::Slabs(shelf->field(), {}).file().path);
+  queues_[shelf->id] = {
+      .shelf = shelf,
+      .reads_max = is_far ? url_reads_max : std::max<std::size_t>(2 * threads_, file_reads_min)};
+}
+
+void SlabLoader::close(JobId job) {
+  queues_.erase(job);
+  if (queues_.empty()) pages_ = std::make_shared<dataset::Pages>();
+}
+
+void SlabLoader::want(JobId job, field::SlabKey key, const SlabId& id, platform::Instant due) {
+  if (const auto read = being_read_.find(id); read != being_read_.end() && !read->second->hung) return;
+  Queue& queue = queues_.at(job);
+  if (const auto known = queue.wanted.find(key); known != queue.wanted.end() && known->second.due <= due)
+    return;
+  queue.erase(key);
+  queue.wanted[key] = {id, due};
+  queue.order.emplace(due, key);
+}
+
+void SlabLoader::work() {
+  for (bool began = true; began;) {
+    Queue* next = nullptr;
+    for (auto& [id, queue] : queues_)
+      if (!queue.order.empty() && queue.reads < queue.reads_max &&
+          (next == nullptr || queue.turn < next->turn))
+        next = &queue;
+    began = next != nullptr && begin_read(*next);
+  }
+}
+
+// False if it must wait for room.
+bool SlabLoader::begin_read(Queue& queue) {
+  const field::SlabKey first = queue.order.begin()->second;
+  const SlabId id = queue.wanted.at(first).id;
+  const auto other = being_read_.find(id);
+  const bool is_hung = other != being_read_.end() ? other->second->hung : queue.hung_reads >= queue.reads_max;
+  if (is_hung || other != being_read_.end() || cache_.contains(id)) {
+    queue.erase(first);
+    if (is_hung) report_hung(*queue.shelf, first, id);
+    return true;
+  }
+  if (reads_.size() >= all_reads_max) return false;
+
+  const auto read =
+      std::make_shared<Read>(Read{queue.shelf, {}, {}, queue.shelf->dataset->scratch_bytes(first)});
+  if (!add_piece(*read, queue, first)) return false;
+  // Wanted neighbours come along, since they may lie next to it in the file.
+  const std::size_t bytes_max =
+      read->bytes - field::Slabs(queue.shelf->field(), first).bytes() + batch_bytes_wanted;
+  for (field::SlabKey key = first; ++key.slab, queue.wanted.contains(key);) {
+    const SlabId next = queue.wanted.at(key).id;
+    if (being_read_.contains(next) || cache_.contains(next) ||
+        read->bytes + field::Slabs(queue.shelf->field(), key).bytes() > bytes_max ||
+        !add_piece(*read, queue, key))
+      break;
+  }
+
+  if (queue.reads++ == 0 && queue.hung_reads == 0) queue.ticks_since_progress = 0;
+  queue.turn = ++turns_;
+  reading_bytes_ += read->bytes;
+  reads_.push_back(read);
+  if (!ticker_->is_set()) ticker_->set(tick);
+  platform_.background.run([read, pages = pages_] { read->slabs = read->shelf->read(read->keys, *pages); },
+                           [this, read, alive = std::weak_ptr(alive_)] {
+                             if (!alive.expired()) finish_read(read);
+                           });
+  return true;
+}
+
+// Adds a wanted slab, and as many of those that are decoded with it as are worth their room. False if the
+// slab should wait until other reads have ended, or slabs in use are let go.
+bool SlabLoader::add_piece(Read& read, Queue& queue, field::SlabKey key) {
+  struct Candidate {
+    double distance;
+    field::SlabKey key;
+    SlabId id;
+    std::size_t bytes;
+  };
+  const field::Description& field = queue.shelf->field();
+  std::vector<Candidate> candidates;
+  std::size_t piece_bytes = 0;
+  for (const field::SlabKey mate : field::Slabs(field, key).together()) {
+    const SlabId id = dataset::identity_of(field, mate);
+    if (being_read_.contains(id) || cache_.contains(id)) continue;
+    const double distance = mate == key ? -2
+                            : queue.wanted.contains(mate)
+                                ? -1
+                                : cache_.distance(Moment::of(field, mate.member, mate.snapshot));
+    candidates.push_back({distance, mate, id, field::Slabs(field, mate).bytes()});
+    piece_bytes += candidates.back().bytes;
+  }
+  const bool is_alone = reading_bytes_ == 0 && read.keys.empty();
+  if (!is_alone && reading_bytes_ + read.bytes + piece_bytes > cache_.bytes_max() / 2) return false;
+
+  std::ranges::stable_sort(candidates, {}, &Candidate::distance);
+  for (const Candidate& candidate : candidates) {
+    const std::size_t bytes = reading_bytes_ + read.bytes + candidate.bytes;
+    // Scratch is not worth the room of slabs that would then be read again. It is part of a node's overhead.
+    const std::size_t excused = is_alone ? queue.shelf->dataset->scratch_bytes(key) : 0;
+    if (!cache_.make_room(bytes - excused, candidate.distance)) {
+      if (candidate.key != key) break;
+      // One slab that is larger than the cache is read all the same, once nothing else is in memory.
+      if (!is_alone || !cache_.make_room(std::min(candidate.bytes, cache_.bytes_max()))) return false;
+    }
+    read.keys.push_back(candidate.key);
+    read.ids.push_back(candidate.id);
+    read.bytes += candidate.bytes;
+    being_read_[candidate.id] = &read;
+    queue.erase(candidate.key);
+  }
+  return true;
+}
+
+SlabLoader::Queue* SlabLoader::queue_of(const Read& read) {
+  const auto found = queues_.find(read.shelf->id);
+  return found != queues_.end() && found->second.shelf == read.shelf ? &found->second : nullptr;
+}
+
+void SlabLoader::finish_read(const std::shared_ptr<Read>& read) {
+  reads_.remove(read);
+  if (!read->hung) reading_bytes_ -= read->bytes;
+  if (Queue* queue = queue_of(*read)) {
+    --(read->hung ? queue->hung_reads : queue->reads);
+    queue->ticks_since_progress = 0;
+  }
+  for (std::size_t i = 0; i < read->keys.size(); ++i) {
+    being_read_.erase(read->ids[i]);
+    if (!read->slabs) {
+      listener_(read->ids[i], tl::unexpected(read->slabs.error()));
+      continue;
+    }
+    const field::SharedSlab slab = std::move((*read->slabs)[i]);
+    const field::SlabKey key = read->keys[i];
+    cache_.add(read->ids[i], Moment::of(read->shelf->field(), key.member, key.snapshot), slab);
+    listener_(read->ids[i], slab);
+  }
+  work();
+}
+
+void SlabLoader::report_hung(const Shelf& shelf, field::SlabKey key, const SlabId& id) {
+  listener_(id, unavailable(fmt::format("{} cannot be read: its filesystem or store does not answer",
+                                        field::Slabs(shelf.field(), key).file().path)));
+}
+
+void SlabLoader::on_tick() {
+  for (auto& [id, queue] : queues_) ++queue.ticks_since_progress;
+  for (const std::shared_ptr<Read>& read : reads_) {
+    if (read->hung) continue;
+    if (!ticker_->is_set()) ticker_->set(tick);
+    Queue* queue = queue_of(*read);
+    const int ticks = ++read->ticks - static_cast<int>(read->bytes / (4 * MiB));
+    const bool is_still = queue == nullptr || queue->ticks_since_progress >= ticks_without_progress;
+    if (ticks < (is_still ? ticks_without_progress : ticks_max)) continue;
+    read->hung = true;
+    reading_bytes_ -= read->bytes;
+    if (queue != nullptr) {
+      --queue->reads;
+      ++queue->hung_reads;
+    }
+    for (std::size_t i = 0; i < read->keys.size(); ++i)
+      report_hung(*read->shelf, read->keys[i], read->ids[i]);
+  }
+  work();
+}
+
+}  // namespace tidewright::supply

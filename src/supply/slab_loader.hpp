@@ -1,0 +1,72 @@
+// Reads wanted slabs into the cache, many at once and away from the event loop. Jobs take turns, and a slab
+// that several want is read once. A read that hangs is reported, and does not hold up other jobs.
+#pragma once
+
+#include <set>
+
+#include "supply/shelf.hpp"
+#include "supply/slab_cache.hpp"
+
+namespace tidewright::supply {
+
+class SlabLoader {
+ public:
+  // Hears what became of each slab, wanted or not. Never from inside a call to the loader but work().
+  using Listener = std::function<void(const SlabId&, const Result<field::SharedSlab>&)>;
+
+  SlabLoader(platform::Platform platform, SlabCache& cache, unsigned threads, Listener listener);
+
+  void open(const std::shared_ptr<Shelf>& shelf);
+  void close(JobId job);
+  // The slab is not in the cache. Within a job, those that are due first are read first.
+  void want(JobId job, field::SlabKey key, const SlabId& id, platform::Instant due);
+  // Starts reads. Call it after `want`, and on letting go of slabs: a read may be waiting for their room.
+  void work();
+
+ private:
+  struct Wanted {
+    SlabId id;
+    platform::Instant due;
+  };
+  struct Queue {
+    std::shared_ptr<Shelf> shelf;
+    std::map<field::SlabKey, Wanted> wanted;
+    std::set<std::pair<platform::Instant, field::SlabKey>> order;
+    std::size_t reads_max = 0, reads = 0, hung_reads = 0;
+    int ticks_since_progress = 0;
+    std::uint64_t turn = 0;  // when it last began a read
+
+    void erase(field::SlabKey key);
+  };
+  struct Read {
+    std::shared_ptr<Shelf> shelf;
+    std::vector<field::SlabKey> keys;
+    std::vector<SlabId> ids;
+    std::size_t bytes = 0;  // with the scratch
+    int ticks = 0;
+    bool hung = false;
+    Result<std::vector<field::SharedSlab>> slabs;
+  };
+
+  bool begin_read(Queue& queue);
+  bool add_piece(Read& read, Queue& queue, field::SlabKey key);
+  void finish_read(const std::shared_ptr<Read>& read);
+  Queue* queue_of(const Read& read);
+  void report_hung(const Shelf& shelf, field::SlabKey key, const SlabId& id);
+  void on_tick();
+
+  platform::Platform platform_;
+  SlabCache& cache_;
+  const unsigned threads_;
+  Listener listener_;
+  std::shared_ptr<dataset::Pages> pages_ = std::make_shared<dataset::Pages>();
+  std::map<JobId, Queue> queues_;
+  std::list<std::shared_ptr<Read>> reads_;
+  std::unordered_map<SlabId, const Read*, SlabIdHash> being_read_;
+  std::size_t reading_bytes_ = 0;  // of the reads that have not hung
+  std::uint64_t turns_ = 0;
+  std::unique_ptr<platform::Alarm> ticker_;
+  std::shared_ptr<char> alive_ = std::make_shared<char>();
+};
+
+}  // namespace tidewright::supply

@@ -1,0 +1,138 @@
+#include "supply/supply.hpp"
+
+#include "supply/fetcher.hpp"
+
+namespace tidewright::supply {
+namespace {
+
+// Of the memory, while any job reads a dataset. Pieces that hold many snapshots are costly to read again.
+constexpr double slab_share = 0.4, slab_share_for_long_pieces = 0.6;
+// Of the rest. What is left is for bricks that steps read without a lease.
+constexpr double held_share = 0.9;
+
+}  // namespace
+
+struct Supply::Parts {
+  class Handle;
+
+  Parts(platform::Platform given_platform, Settings given)
+      : platform(given_platform), settings(std::move(given)), fetcher(platform, settings) {}
+
+  std::shared_ptr<const dataset::Dataset> dataset_of(const job::SharedJob& job) {
+    std::erase_if(datasets, [](const auto& entry) { return entry.second.expired(); });
+    std::weak_ptr<const dataset::Dataset>& known = datasets[dataset::identity_of(job->field)];
+    auto shared = known.lock();
+    if (!shared)
+      known = shared =
+          std::make_shared<dataset::Dataset>(std::shared_ptr<const field::Description>(job, &job->field),
+                                             std::clamp(settings.memory_bytes / 8, 4 * MiB, 256 * MiB));
+    return shared;
+  }
+
+  void divide_memory() {
+    double share = 0;
+    for (const auto& [id, shelf] : shelves)
+      if (shelf->dataset)
+        share = std::max(
+            share, shelf->field().files.slab_snapshots_max() > 1 ? slab_share_for_long_pieces : slab_share);
+    const auto slab_bytes = static_cast<std::size_t>(share * static_cast<double>(settings.memory_bytes));
+    brick_bytes = settings.memory_bytes - slab_bytes;
+    fetcher.set_slab_bytes(slab_bytes);
+    cache->set_capacity(brick_bytes);
+  }
+
+  platform::Platform platform;
+  const Settings settings;
+  const std::shared_ptr<BrickCache> cache = std::make_shared<BrickCache>(settings.memory_bytes);
+  Fetcher fetcher;
+  std::map<JobId, std::shared_ptr<Shelf>> shelves;
+  std::map<dataset::Identity, std::weak_ptr<const dataset::Dataset>> datasets;
+  std::size_t brick_bytes = 0;  // for all jobs
+  std::int64_t last_pass = 0;
+};
+
+class Supply::Parts::Handle final : public JobSupply {
+ public:
+  Handle(Parts& parts, JobId id, job::SharedJob job)
+      : parts_(parts), shelf_(std::make_shared<Shelf>(id, std::move(job), parts.platform)) {
+    TW_CHECK(parts_.shelves.emplace(id, shelf_).second);
+    shelf_->cache = parts_.cache;
+    shelf_->await_loop = parts_.settings.await_loop;
+    // By the calendar, so that passes go on growing after a restart. A wrong one costs only hits.
+    shelf_->pass = parts_.last_pass =
+        std::max(parts_.last_pass + 1, static_cast<std::int64_t>(parts_.platform.clock.calendar_seconds()));
+    if (shelf_->field().flow == field::Flow::files) shelf_->dataset = parts_.dataset_of(shelf_->job);
+    parts_.cache->open(id, shelf_->brick_bytes(), shelf_->backward());
+    parts_.divide_memory();
+    if (!shelf_->dataset) return;
+    parts_.fetcher.open(shelf_);
+    shelf_->fetch = [this](field::BrickKey key, const std::shared_ptr<Slot>& slot,
+                           std::shared_ptr<Waiter> waiter) {
+      if (slot->fetched) return waiter->wake({});
+      pin(key, slot, 0);
+      parts_.fetcher.await(shelf_->id, key, std::move(waiter));
+    };
+  }
+  Handle(const Handle&) = delete;
+
+  ~Handle() override {
+    shelf_->fetch = nullptr;
+    if (shelf_->dataset) parts_.fetcher.close(shelf_->id);
+    parts_.cache->close(shelf_->id);
+    parts_.shelves.erase(shelf_->id);
+    parts_.divide_memory();
+  }
+
+  std::optional<Lease> hold(field::BrickKey key, unsigned windows_ahead) override {
+    const bool has_room = bricks_held() < bricks_max();
+    const auto slot = has_room ? parts_.cache->claim(shelf_->id, key) : parts_.cache->find(shelf_->id, key);
+    if (!slot || (!has_room && slot->pin.expired())) return std::nullopt;
+    return Lease(pin(key, slot, windows_ahead));
+  }
+
+  std::size_t bricks_max() const override {
+    const double bytes = held_share * static_cast<double>(parts_.brick_bytes);
+    return std::max(static_cast<std::size_t>(bytes) / parts_.shelves.size() / brick_bytes_, bricks_min);
+  }
+  std::size_t bricks_held() const override { return shelf_->bricks_held; }
+
+  void set_oldest(std::uint32_t member, std::optional<std::uint32_t> snapshot) override {
+    parts_.cache->set_oldest(shelf_->id, member, snapshot);
+    if (shelf_->dataset) parts_.fetcher.set_oldest(shelf_->id, member, snapshot);
+  }
+
+  Provider provider() const override { return Provider(shelf_); }
+  std::optional<Error> trouble() const override {
+    return shelf_->dataset ? parts_.fetcher.trouble(shelf_->id) : std::nullopt;
+  }
+  Counts counts() const override { return {shelf_->bytes_loaded, shelf_->source_bytes_read}; }
+
+ private:
+  std::shared_ptr<const Pin> pin(field::BrickKey key, const std::shared_ptr<Slot>& slot,
+                                 unsigned windows_ahead) {
+    if (auto known = slot->pin.lock()) return known;
+    auto made = std::make_shared<const Pin>(shelf_, slot);
+    slot->pin = made;
+    if (shelf_->dataset && !slot->fetched) parts_.fetcher.fetch(key, made, windows_ahead);
+    return made;
+  }
+
+  Parts& parts_;
+  const std::shared_ptr<Shelf> shelf_;
+  const std::size_t brick_bytes_ = shelf_->brick_bytes();
+};
+
+Supply::Supply(platform::Platform platform, Settings settings)
+    : parts_(std::make_unique<Parts>(platform, std::move(settings))) {}
+
+Supply::~Supply() = default;
+
+void Supply::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  parts_->fetcher.set_view(std::move(view), self);
+}
+
+std::unique_ptr<JobSupply> Supply::open(JobId id, job::SharedJob job) {
+  return std::make_unique<Parts::Handle>(*parts_, id, std::move(job));
+}
+
+}  // namespace tidewright::supply
