@@ -1,11 +1,37 @@
 #include "platform/real/objects/objects.hpp"
 
 #include "platform/real/objects/file_store.hpp"
+#include "platform/real/objects/web_store.hpp"
 
 namespace tidewright::platform {
+namespace {
+
+class AllStores final : public Objects {
+ public:
+  explicit AllStores(RestorePatience patience) : files_(patience) {}
+
+  Result<std::optional<Object>> stat(const std::string& path) override { return store_of(path).stat(path); }
+  Result<std::vector<Object>> list(const std::string& folder) override {
+    return store_of(folder).list(folder);
+  }
+  Result<std::vector<std::string>> glob(const std::string& pattern) override {
+    return store_of(pattern).glob(pattern);
+  }
+  Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
+    return store_of(object.path).read(object, offset, to);
+  }
+
+ private:
+  Objects& store_of(const std::string& path) { return is_url(path) ? static_cast<Objects&>(web_) : files_; }
+
+  FileStore files_;
+  WebStore web_;
+};
+
+}  // namespace
 
 std::unique_ptr<Objects> make_objects(RestorePatience patience) {
-  return std::make_unique<FileStore>(patience);
+  return std::make_unique<AllStores>(patience);
 }
 
 }  // namespace tidewright::platform

@@ -1,0 +1,240 @@
+#include "platform/real/objects/web_store.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <boost/algorithm/string/case_conv.hpp>
+#include <charconv>
+#include <thread>
+
+namespace tidewright::platform {
+namespace {
+
+using namespace std::chrono_literals;
+
+constexpr int failures_max = 8, timeouts_max = 3;
+constexpr auto first_rest = 20ms;
+constexpr std::size_t text_bytes_max = 64 * MiB;
+// From a server that ignores ranges, an object is read from its start each time.
+constexpr std::uint64_t unranged_bytes_max = 64 * MiB;
+
+std::optional<std::uint64_t> number(std::string_view text) {
+  std::uint64_t value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value);
+  return error == std::errc() && end == text.end() ? std::optional(value) : std::nullopt;
+}
+
+// What a response says about its object, and about where in it the body begins.
+struct Claim {
+  std::int64_t stamp = 0;
+  std::optional<std::uint64_t> first, object_bytes;
+
+  explicit Claim(const HttpResponse& response) {
+    const std::string etag = response.header("etag"), range = response.header("content-range");
+    stamp = stamp_of(etag.empty() ? response.header("last-modified") : etag);
+    if (range.starts_with("bytes ")) {
+      first = number(std::string_view(range).substr(6, range.find('-') - 6));
+      object_bytes = number(std::string_view(range).substr(range.find('/') + 1));
+    } else if (range.empty() && response.status == 200) {
+      first = 0;
+      object_bytes = number(response.header("content-length"));
+    }
+  }
+};
+
+bool is_success(const HttpResponse& response) { return response.status == 200 || response.status == 206; }
+
+// A proxy or a server under repair may answer anything with a page of excuses, and status 200.
+bool is_web_page(const HttpResponse& response) {
+  return response.header("content-type").starts_with("text/html");
+}
+
+// Where the body begins in the object, if it can be trusted to hold the object's byte at `offset`.
+Result<std::uint64_t> vet(const HttpResponse& response, const Object& object, std::uint64_t offset) {
+  const Claim claim(response);
+  const bool size_differs = claim.object_bytes && *claim.object_bytes != object.bytes;
+  if (!is_web_page(response) && ((claim.stamp != 0 && claim.stamp != object.stamp) ||
+                                 (size_differs && !response.header("content-range").empty())))
+    return failure(
+        fmt::format("{} has changed since the job was submitted (its {} differs); submit again once the "
+                    "objects are final",
+                    object.path, size_differs ? "size" : "ETag or time"));
+  const std::string encoding = response.header("content-encoding");
+  if (!claim.first || *claim.first > offset || size_differs || claim.stamp != object.stamp ||
+      (!claim.object_bytes && claim.stamp == 0) || (!encoding.empty() && encoding != "identity"))
+    return unavailable("the server answered with something other than the bytes asked for");
+  if (response.header("content-range").empty() && object.bytes > unranged_bytes_max)
+    return unavailable("the server ignores ranges, and the object is too large to read whole each time");
+  return *claim.first;
+}
+
+}  // namespace
+
+// Decides whether to ask again, and waits a little longer each time.
+class WebStore::Tries {
+ public:
+  explicit Tries(const std::string& path) : path_(path) {}
+
+  // A server that is merely slow is given longer each time.
+  std::chrono::seconds silence_max() const { return 4s * (1 << 2 * timeouts_); }
+  void note(std::string reason, bool may_pass, bool timed_out = false) {
+    reason_ = std::move(reason);
+    may_pass_ = may_pass;
+    timeouts_ += timed_out ? 1 : 0;
+  }
+  void note_progress() { failures_ = 0; }
+  bool rest() {
+    if (!may_pass_ || ++failures_ == failures_max || timeouts_ >= timeouts_max) return false;
+    std::this_thread::sleep_for(first_rest * (1 << (failures_ - 1)));
+    return true;
+  }
+  auto error() const { return unavailable(fmt::format("{} cannot be read: {}", path_, reason_)); }
+
+ private:
+  const std::string& path_;
+  std::string reason_;
+  bool may_pass_ = true;
+  int failures_ = 0, timeouts_ = 0;
+};
+
+std::pair<std::string, std::string> bucket_and_key(const std::string& path) {
+  const std::size_t start = std::strlen("s3://"), slash = std::min(path.find('/', start), path.size());
+  return {path.substr(start, slash - start), path.substr(std::min(slash + 1, path.size()))};
+}
+
+std::int64_t stamp_of(std::string_view etag_or_date) {
+  if (etag_or_date.starts_with("W/")) etag_or_date.remove_prefix(2);
+  std::string bare(etag_or_date);
+  std::erase(bare, '"');
+  return bare.empty() ? 0 : static_cast<std::int64_t>(XXH3_64bits(bare.data(), bare.size()) | 1);
+}
+
+Result<> check_for_secrets(std::string_view url) {
+  const std::string rest = boost::to_lower_copy(std::string(url.substr(url.find("//") + 2)));
+  const std::string query = rest.substr(std::min(rest.find('?'), rest.size()));
+  bool has_secret = rest.find('@') < rest.find('/');
+  for (const char* name : {"signature=", "sig=", "token=", "credential=", "key=", "password="})
+    has_secret |= query.find(name) != std::string::npos;
+  if (!has_secret) return {};
+  return bad_input(
+      "field.files: a URL holds a password or a signature, which would be stored with the job; put the "
+      "password "
+      "in ~/.netrc on each machine, or use s3:// with AWS's usual variables or files");
+}
+
+Result<HttpRequest> WebStore::request_for(const std::string& path) {
+  TW_TRY(check_for_secrets(path));
+  const auto [bucket, key] = bucket_and_key(path);
+  Result<HttpRequest> request =
+      is_s3(path) ? aws_.request(bucket, key) : HttpRequest{percent_encoded(path, "%:/?[]@!$&'()*+,;=")};
+  if (!request) return unavailable(fmt::format("{} cannot be read: {}", path, request.error().message));
+  if (request->ca_file.empty()) request->ca_file = first_variable({"CURL_CA_BUNDLE", "SSL_CERT_FILE"});
+  return request;
+}
+
+Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest request, const BodySink& sink,
+                                       Tries& tries) {
+  request.silence_max = tries.silence_max();
+  Result<HttpResponse> response = http_.perform(request, sink);
+  TW_TRY(response);
+  const long status = response->status;
+  const std::string region = is_s3(path) ? response->header("x-amz-bucket-region") : "";
+  if (!region.empty()) aws_.learn_region(bucket_and_key(path).first, region);
+
+  if (status == 401 || status == 403) {
+    tries.note(fmt::format("access is denied (HTTP {}){}", status,
+                           !is_s3(path)      ? ""
+                           : request.signing ? "; check this machine's AWS keys"
+                                             : "; this machine has no AWS keys"),
+               false);
+  } else if (status == 404 || status == 410) {
+    tries.note(fmt::format("there is no such object (HTTP {})", status), false);
+  } else if (status >= 300) {
+    tries.note(fmt::format("the server answered HTTP {}", status),
+               status >= 500 || status == 408 || status == 429 || !region.empty());
+  } else if (!response->broken.empty()) {
+    tries.note(response->broken, true, response->timed_out);
+  } else {
+    tries.note("the server's answer is incomplete", true);
+  }
+  return response;
+}
+
+Result<std::optional<Object>> WebStore::stat(const std::string& path) {
+  Tries tries(path);
+  for (bool by_head = true;;) {
+    Result<HttpRequest> request = request_for(path);
+    TW_TRY(request);
+    request->head = by_head;
+    request->range = by_head ? "" : "0-0";
+    const auto response = attempt(
+        path, *request, [](const HttpResponse&, ByteView) { return false; }, tries);
+    TW_TRY(response);
+    const long status = response->status;
+    // A web server sends whoever asks for a folder to its index.
+    const bool is_folder = status != 0 && status < 500 && response->final_url.ends_with('/');
+    if (status == 404 || status == 410 || is_folder) return std::nullopt;
+    if (is_success(*response) && is_web_page(*response))
+      tries.note("the server answered with a web page", true);
+    else if (const Claim claim(*response);
+             is_success(*response) && claim.object_bytes && response->broken.empty())
+      return Object{path, *claim.object_bytes, claim.stamp};
+    // Some servers answer GET only.
+    if (by_head && (status == 200 || status == 403 || status == 405 || status == 501))
+      by_head = false;
+    else if (!tries.rest())
+      return tries.error();
+  }
+}
+
+Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
+  if (offset > object.bytes || to.size() > object.bytes - offset)
+    return failure(object.path + " is damaged: it refers to bytes beyond its end");
+  for (Tries tries(object.path); !to.empty();) {
+    Result<HttpRequest> request = request_for(object.path);
+    TW_TRY(request);
+    request->range = fmt::format("{}-{}", offset, offset + to.size() - 1);
+    std::optional<Result<std::uint64_t>> position;  // of the body's next byte in the object
+    const auto take = [&](const HttpResponse& response, ByteView body) {
+      if (!is_success(response) || to.empty()) return false;
+      if (!position) position = vet(response, object, offset);
+      if (!*position) return false;
+      const std::size_t skipped = std::min<std::uint64_t>(offset - **position, body.size());
+      const std::size_t taken = std::min(body.size() - skipped, to.size());
+      std::ranges::copy(body.subspan(skipped, taken), to.begin());
+      **position += body.size();
+      offset += taken;
+      to = to.subspan(taken);
+      if (taken > 0) tries.note_progress();
+      return true;
+    };
+    const auto response = attempt(object.path, *request, take, tries);
+    TW_TRY(response);
+    if (response->status == 416) position = vet(*response, object, offset);  // it may have shrunk
+    if (position && !*position) {
+      if (position->error().kind == Error::Kind::failure) return tl::unexpected(position->error());
+      tries.note(position->error().message, true);
+    }
+    if (!to.empty() && !tries.rest()) return tries.error();
+  }
+  return {};
+}
+
+Result<std::string> WebStore::get_text(const std::string& path, const std::string& query) {
+  for (Tries tries(path);;) {
+    Result<HttpRequest> request = request_for(path);
+    TW_TRY(request);
+    request->url += query;
+    std::string text;
+    const auto take = [&](const HttpResponse&, ByteView body) {
+      text.append(reinterpret_cast<const char*>(body.data()), body.size());
+      return text.size() <= text_bytes_max;
+    };
+    const auto response = attempt(path, *request, take, tries);
+    TW_TRY(response);
+    if (response->status == 200 && response->broken.empty() && text.size() <= text_bytes_max) return text;
+    if (!tries.rest()) return tries.error();
+  }
+}
+
+}  // namespace tidewright::platform

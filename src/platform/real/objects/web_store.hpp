@@ -1,0 +1,47 @@
+// Objects at http://, https:// and s3:// URLs. Errors that may pass are tried again for a few seconds, and a
+// body that is cut short is resumed. No byte is taken unless its response names the pinned object and the
+// range.
+#pragma once
+
+#include "platform/objects.hpp"
+#include "platform/real/objects/aws.hpp"
+
+namespace tidewright::platform {
+
+class WebStore final : public Objects {
+ public:
+  Result<std::optional<Object>> stat(const std::string& path) override;
+  Result<std::vector<Object>> list(const std::string& folder) override;
+  Result<std::vector<std::string>> glob(const std::string& pattern) override;
+  Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
+
+ private:
+  class Tries;
+  struct Listing {
+    std::vector<Object> objects;
+    std::vector<std::string> folders;
+  };
+
+  Result<HttpRequest> request_for(const std::string& path);
+  // Notes in `tries` why it failed, if the status or the transfer says that it did.
+  Result<HttpResponse> attempt(const std::string& path, HttpRequest request, const BodySink& sink,
+                               Tries& tries);
+  Result<std::string> get_text(const std::string& path, const std::string& query);
+  Result<Listing> list_bucket(const std::string& prefix, bool recursively);
+  // The last parts of the paths of what a folder holds. It may leave out those that do not begin with
+  // `start`.
+  Result<std::vector<std::string>> names_in(const std::string& folder, const std::string& start);
+  Result<std::vector<std::string>> match(const std::string& pattern);
+
+  Http http_;
+  Aws aws_;
+};
+
+inline bool is_s3(std::string_view path) { return path.starts_with("s3://"); }
+// Of an s3:// URL.
+std::pair<std::string, std::string> bucket_and_key(const std::string& path);
+std::int64_t stamp_of(std::string_view etag_or_date);
+// `bad_input`, with a message that does not repeat it, if the URL holds a password or a signature.
+Result<> check_for_secrets(std::string_view url);
+
+}  // namespace tidewright::platform
