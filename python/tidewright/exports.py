@@ -25,7 +25,10 @@ def open_dataset(path: StrPath) -> xr.Dataset:
     in a model calendar.
     """
     engine = "zarr" if Path(path).is_dir() else "netcdf4"
-    return decoded(xr.open_dataset(path, engine=engine, decode_cf=False))
+    raw = xr.open_dataset(path, engine=engine, decode_cf=False)
+    if "tidewright_grid" not in raw.attrs:
+        return decoded(raw)
+    return xr.decode_cf(raw, decode_times="tidewright_synthetic" not in raw["time"].attrs, decode_timedelta=False)
 
 
 def decoded(raw: xr.Dataset) -> xr.Dataset:

@@ -1,34 +1,32 @@
 """Pictures of trajectories, and of how busy the nodes were."""
 
-import os
-import warnings
 from collections.abc import Mapping
-from pathlib import Path
 from typing import Any
 
 import numpy as np
-import shapefile
 import xarray as xr
 from matplotlib.axes import Axes
 from matplotlib.cm import ScalarMappable
-from matplotlib.collections import LineCollection, PolyCollection
+from matplotlib.collections import LineCollection
 from matplotlib.colors import Normalize
 from matplotlib.figure import Figure
 
+from .coasts import draw_coasts
 from .command import BadInput
 from .exports import Array
-
-# From Debian's python-cartopy-data. Cartopy's own coastlines would need a download.
-COASTLINES = "/usr/share/cartopy/data/shapefiles/gshhs/c/GSHHS_c_L1.shp"
+from .maps import plot_grid
 
 SEGMENTS_MAX = 400_000  # about ten seconds of drawing
 
 
-def plot(dataset: xr.Dataset, count: int = 500) -> Figure:
+def plot(dataset: xr.Dataset, count: int = 500, *, time: int | None = None, layer: int | None = None) -> Figure:
     """Draws a sample of at most `count` trajectories, coloured by time, with a dot at each one's end.
 
     They are seen from above, on a map for a sphere, and also from the side if they move vertically.
+    A grid is drawn as a map instead: see maps.plot_grid, which takes `time` and `layer`.
     """
+    if "tidewright_grid" in dataset.attrs:
+        return plot_grid(dataset, time=time, layer=layer)
     sphere = "lon" in dataset.variables and "lat" in dataset.variables
     across, along = ("lon", "lat") if sphere else ("x", "y")
     if across not in dataset.variables or along not in dataset.variables:
@@ -53,8 +51,9 @@ def plot(dataset: xr.Dataset, count: int = 500) -> Figure:
     panels = figure.subplots(len(heights), squeeze=False, height_ratios=heights)[:, 0]
 
     lines = _draw(panels[0], x, y, elapsed)
+    panels[0].legend(loc="upper right", markerscale=2, fontsize="small", handletextpad=0)
     if sphere:
-        _draw_land(panels[0])
+        draw_coasts(panels[0], fill=True)
     if z is not None:
         _draw(panels[1], x, z, elapsed)
         panels[1].set_xlim(panels[0].get_xlim())
@@ -131,7 +130,7 @@ def _draw(panel: Axes, x: xr.DataArray, y: xr.DataArray, elapsed: Array) -> Line
 
     records = x.notnull().values.sum(axis=1)
     ends = points[records > 0, records[records > 0] - 1]
-    panel.scatter(ends[:, 0], ends[:, 1], s=4, c="crimson", linewidths=0, zorder=3)
+    panel.scatter(ends[:, 0], ends[:, 1], s=4, c="crimson", linewidths=0, zorder=3, label="last position")
     panel.margins(0.02)
     panel.autoscale_view()
     panel.set(xlabel=_label(x), ylabel=_label(y))
@@ -141,16 +140,3 @@ def _draw(panel: Axes, x: xr.DataArray, y: xr.DataArray, elapsed: Array) -> Line
 def _label(variable: xr.DataArray) -> str:
     units = variable.attrs.get("units", "1")
     return str(variable.name) if units == "1" else f"{variable.name} ({units.replace('_', ' ')})"
-
-
-def _draw_land(panel: Axes) -> None:
-    path = Path(os.environ.get("TIDEWRIGHT_COASTLINES", COASTLINES))
-    if not path.exists():
-        warnings.warn("no coastlines: install python-cartopy-data, or set TIDEWRIGHT_COASTLINES to a shapefile")
-        return
-    with shapefile.Reader(str(path)) as file:
-        shapes: list[Any] = list(file.shapes())
-    rings = [ring for shape in shapes for ring in np.split(np.array(shape.points), shape.parts[1:])]
-    land = [ring + (turn, 0) for ring in rings for turn in (-360, 0, 360)]
-    panel.add_collection(PolyCollection(land, facecolors="0.9", edgecolors="none", zorder=0), autolim=False)
-    panel.add_collection(LineCollection(land, colors="0.2", linewidths=0.5, zorder=2.5), autolim=False)

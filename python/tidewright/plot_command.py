@@ -1,6 +1,6 @@
 """The drawing half of `tidewright plot`, which has checked the arguments.
 
-python -m tidewright.plot_command PNG file PATH COUNT | job ID COUNT CLUSTER_FILE | load < HISTORY.json
+python -m tidewright.plot_command PNG file PATH COUNT TIME LAYER | job ID COUNT CLUSTER_FILE | load < HISTORY.json
 """
 
 import json
@@ -21,10 +21,14 @@ def _export(path: str) -> xr.Dataset:
         raise BadInput(f"{path}: this is not an export; give a .nc or .zarr that tidewright wrote") from None
 
 
+def _place(text: str) -> int | None:
+    return None if text == "-" else int(text)
+
+
 def _figure(arguments: list[str]) -> Figure:
     match arguments:
-        case ["file", path, count]:
-            return plot(_export(path), int(count))
+        case ["file", path, count, time, layer]:
+            return plot(_export(path), int(count), time=_place(time), layer=_place(layer))
         case ["job", job_id, count, cluster_file]:
             return plot(Job(Cluster(cluster_file), job_id).dataset(partial=True), int(count))
         case _:

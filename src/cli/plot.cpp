@@ -22,6 +22,7 @@ struct Options {
   std::string cluster_file, subject, png;
   std::uint32_t count = 500;
   bool load = false;
+  std::string time = "-", layer = "-";
 };
 
 // Importing them would take seconds; finding them does not.
@@ -113,7 +114,7 @@ Result<> plot(const Options& options) {
   if (options.subject.empty()) return bad_input("say what to draw: an export, a job's id, or --load");
   const std::string count = std::to_string(options.count);
   if (fs::exists(options.subject, ignored))
-    return become_python({options.png, "file", options.subject, count});
+    return become_python({options.png, "file", options.subject, count, options.time, options.layer});
   if (!control::parse_job_id(options.subject)) {
     return bad_input(
         fmt::format("'{}' is neither a file nor a job; give an export or an id", options.subject));
@@ -126,12 +127,16 @@ Result<> plot(const Options& options) {
 
 void add_plot(CLI::App& app, Action& action) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("plot", "Draw trajectories, or the load on each node");
+  CLI::App& command = *app.add_subcommand("plot", "Draw trajectories, a grid, or the load on each node");
   command.add_option("ID-or-OUT", options->subject, "A job, finished or not, or an export");
   command.add_option("-o,--output", options->png, "The picture: .png, .pdf or .svg")->required();
   command.add_option("--count", options->count, "How many trajectories to draw at most")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command.add_option("--time", options->time, "Of a grid: only this time, counted from 0")
+      ->check(CLI::TypeValidator<int>());
+  command.add_option("--layer", options->layer, "Of a grid: only this layer, counted from 0")
+      ->check(CLI::TypeValidator<int>());
   command.add_flag("--load", options->load,
                    "Draw each node's load over time: during the job, or else of late");
   add_cluster_option(command, options->cluster_file);

@@ -4,6 +4,7 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "cli/grid_options.hpp"
 #include "export/csv.hpp"
 #include "export/export.hpp"
 #include "physics/prepare.hpp"
@@ -15,6 +16,7 @@ struct Options {
   std::string job_file, ids, out;
   std::vector<std::string> settings;
   bool fast = false;
+  exports::GridRequest grid;
 };
 
 Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, job::TrajectoryRange range) {
@@ -35,6 +37,23 @@ Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, j
   return digest;
 }
 
+Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& source, sums::Table& table,
+                               const Options& options) {
+  exports::GridRequest request = options.grid;
+  request.out = options.out;
+  TW_TRY(exports::check(job, request));
+  const std::uint64_t first = request.only_member.value_or(0) * job.seeding.count;
+  const job::TrajectoryRange range{first,
+                                   request.only_member ? first + job.seeding.count : job.trajectories()};
+  TW_TRY(source(range, [](std::span<const job::Track>) { return Result<>(); }));
+  const sums::Entries entries = table.take_sorted();
+  const auto sheets = [&](sums::Sheet sheet) {
+    const std::span some = sums::within(entries, sums::Cells(job).range_of(sheet));
+    return sums::Entries(some.begin(), some.end());
+  };
+  return exports::write_grid(job, sheets, request);
+}
+
 Result<> reference(const Options& options) {
   Result<job::Submission> submission =
       physics::read_and_prepare(options.job_file, options.settings, physics::Confinement::none);
@@ -42,11 +61,16 @@ Result<> reference(const Options& options) {
   const job::Job job = submission->job;
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);
   TW_TRY(range);
+  sums::Table sums;
+  const bool is_grid = !options.grid.grid.empty();
   const Result<job::TrackSource> source =
-      physics::reference(std::move(*submission), options.fast ? physics::Pace::fast : physics::Pace::plain);
+      physics::reference(std::move(*submission), options.fast ? physics::Pace::fast : physics::Pace::plain,
+                         is_grid ? &sums : nullptr);
   TW_TRY(source);
-  const Result<job::Digest> digest =
-      options.out.empty() ? print(job, *source, *range) : exports::write(job, *source, {options.out, *range});
+  const Result<job::Digest> digest = is_grid ? write_grid(job, *source, sums, options)
+                                     : options.out.empty()
+                                         ? print(job, *source, *range)
+                                         : exports::write(job, *source, {options.out, *range});
   TW_TRY(digest);
   fmt::print(stderr, "digest {}\n", digest->hex());
   return {};
@@ -63,6 +87,7 @@ void add_reference(CLI::App& app, Action& action) {
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
   command.add_flag("--fast", options->fast,
                    "Step in batches, as the nodes do, and not one particle at a time");
+  add_grid_options(command, options->grid)->needs("-o")->excludes("--ids");
   command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");
   when_chosen(command, action, [options] { return reference(*options); });
 }

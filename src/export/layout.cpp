@@ -33,6 +33,27 @@ std::string free_name(std::string name, const std::vector<Variable>& taken) {
   return name;
 }
 
+Attributes vertical_attributes(const field::Description& field) {
+  const std::string& units = field.axes[2].units;
+  const bool pressure = units.ends_with("Pa") || units.find("bar") != std::string::npos;
+  const char* usual_direction = pressure ? "down" : "up";
+  Attributes attributes = {{"long_name", "vertical position"},
+                           {"units", units.empty() ? "1" : units},
+                           {"positive", field.z_positive.empty() ? usual_direction : field.z_positive},
+                           {"axis", "Z"}};
+  if (field.axes[2].period > 0) attributes.emplace_back("modulo", field.axes[2].period);
+  return attributes;
+}
+
+// A column named after a variable of the field is taken to be a sample of it.
+std::string units_of(const job::Column& column, const field::Description& field) {
+  if (!column.units.empty()) return column.units;
+  const auto same = std::ranges::find(field.variables, column.name, &field::Variable::name);
+  return same == field.variables.end() ? "" : same->units;
+}
+
+}  // namespace
+
 Attributes time_attributes(const field::Description& field) {
   const bool synthetic = field.calendar.empty();
   const std::string calendar = synthetic ? "standard" : field.calendar;
@@ -51,19 +72,6 @@ Attributes time_attributes(const field::Description& field) {
   return attributes;
 }
 
-Attributes vertical_attributes(const field::Description& field) {
-  const std::string& units = field.axes[2].units;
-  const bool pressure = units.ends_with("Pa") || units.find("bar") != std::string::npos;
-  const char* usual_direction = pressure ? "down" : "up";
-  Attributes attributes = {{"long_name", "vertical position"},
-                           {"units", units.empty() ? "1" : units},
-                           {"positive", field.z_positive.empty() ? usual_direction : field.z_positive},
-                           {"axis", "Z"}};
-  if (field.axes[2].period > 0) attributes.emplace_back("modulo", field.axes[2].period);
-  return attributes;
-}
-
-// Empty unless the name is that of a coordinate.
 Attributes position_attributes(const std::string& name, const field::Description& field) {
   const auto angle = [](const char* meaning, const char* units, const char* axis) -> Attributes {
     return {{"standard_name", meaning}, {"long_name", meaning}, {"units", units}, {"axis", axis}};
@@ -82,15 +90,6 @@ Attributes position_attributes(const std::string& name, const field::Description
   if (name == "z") return vertical_attributes(field);
   return {};
 }
-
-// A column named after a variable of the field is taken to be a sample of it.
-std::string units_of(const job::Column& column, const field::Description& field) {
-  if (!column.units.empty()) return column.units;
-  const auto same = std::ranges::find(field.variables, column.name, &field::Variable::name);
-  return same == field.variables.end() ? "" : same->units;
-}
-
-}  // namespace
 
 std::size_t Variable::value_bytes() const {
   return type == Type::i8 ? 1 : type == Type::f64 || type == Type::i64 ? 8 : 4;
@@ -141,18 +140,21 @@ Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(t
     }
     variables.push_back({free_name(column.name, variables), type_of(column.type), true, attributes});
   }
+  dimensions = {{"trajectory", range.size()}, {"obs", obs}};
+  for (Variable& variable : variables) {
+    variable.dimensions = variable.per_record ? Shape{0, 1} : Shape{0};
+    variable.chunk = variable.per_record ? Shape{band_rows, obs} : Shape{band_rows};
+  }
 }
 
 job::TrajectoryRange Layout::range_of(std::uint64_t first, std::uint64_t end) const {
   return {range.first + first * band_rows, std::min(range.first + end * band_rows, range.end)};
 }
 
-Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job::Digest& digest,
-                      bool partial) {
+Attributes provenance(const job::Job& job, const job::Digest& digest, bool partial) {
   const std::string& builtin = job.physics.builtin;
   return {
       {"Conventions", "CF-1.11"},
-      {"featureType", "trajectory"},
       {"title", job.name.empty() ? "trajectories" : job.name},
       {"source", "Tidewright " + job.engine},
       {"history", fmt::format("{:%FT%TZ} exported by Tidewright {}", fmt::gmtime(std::time(nullptr)),
@@ -162,11 +164,18 @@ Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job
       {"tidewright_physics", builtin.empty() ? job.physics.source : builtin},
       {"tidewright_members", static_cast<std::int32_t>(job.field.members)},
       {"tidewright_start", job.timeline.start},
-      {"tidewright_record_every", job.timeline.record_every * job.timeline.dt},
-      {"tidewright_ids", fmt::format("{}:{}", range.first, range.end)},
       {"tidewright_digest", digest.hex()},
       {"tidewright_complete", partial ? 0 : 1},
   };
+}
+
+Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job::Digest& digest,
+                      bool partial) {
+  Attributes attributes = provenance(job, digest, partial);
+  attributes.emplace_back("featureType", "trajectory");
+  attributes.emplace_back("tidewright_record_every", job.timeline.record_every * job.timeline.dt);
+  attributes.emplace_back("tidewright_ids", fmt::format("{}:{}", range.first, range.end));
+  return attributes;
 }
 
 }  // namespace tidewright::exports

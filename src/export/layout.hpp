@@ -3,29 +3,13 @@
 #pragma once
 
 #include "base/arithmetic.hpp"
+#include "export/schema.hpp"
 #include "job/digest.hpp"
 #include "job/job.hpp"
 
 namespace tidewright::exports {
 
-using Flags = std::vector<std::int8_t>;
-using Attributes =
-    std::vector<std::pair<std::string, std::variant<std::string, std::int32_t, double, Flags>>>;
-
-enum class Type : std::uint8_t { f64, f32, i64, i32, i8 };
-
-struct Variable {
-  std::string name;
-  Type type = Type::f64;
-  bool per_record = true;  // (trajectory, obs) with a fill value, or else (trajectory)
-  Attributes attributes;
-
-  std::size_t value_bytes() const;
-  // NaN, or the least integer.
-  ByteView fill_value() const;
-};
-
-struct Layout {
+struct Layout : Schema {
   // Places in `variables`. The physics' columns follow in their order.
   enum : std::size_t { trajectory, member, status, time, first_column };
 
@@ -38,10 +22,15 @@ struct Layout {
   job::TrajectoryRange range;
   std::uint64_t obs = 0;        // the most records that a trajectory can have
   std::uint64_t band_rows = 0;  // trajectories written at once, and in one Zarr chunk
-  std::vector<Variable> variables;
 };
 
-// The global attributes. They are known only once every record has been seen, so they are written last.
+// Of the time coordinate; and of a position's, by its recorded name, or none if it is not one.
+Attributes time_attributes(const field::Description& field);
+Attributes position_attributes(const std::string& name, const field::Description& field);
+
+// The global attributes of any export.
+Attributes provenance(const job::Job& job, const job::Digest& digest, bool partial);
+// Those of trajectories. They are known only once every record has been seen, so they are written last.
 Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job::Digest& digest,
                       bool partial);
 

@@ -11,6 +11,8 @@
 namespace tidewright::exports {
 
 TW_DEFER(find_in_netcdf, H5Eset_auto2);
+TW_DEFER(find_in_netcdf, nc_def_var_chunking);
+TW_DEFER(find_in_netcdf, nc_def_var_deflate);
 
 NetcdfFile::~NetcdfFile() {
   const auto lock = lock_netcdf();
@@ -21,22 +23,26 @@ Result<> NetcdfFile::create() {
   const auto lock = lock_netcdf();
   TW_TRY(checked(nc_create(path_.c_str(), NC_NETCDF4 | NC_NOCLOBBER, &file_)));
   TW_TRY(checked(nc_set_fill(file_, NC_NOFILL, nullptr)));  // bands bring their own padding
-  int dimensions[2];
-  TW_TRY(checked(nc_def_dim(file_, "trajectory", layout_.range.size(), &dimensions[0])));
-  TW_TRY(checked(nc_def_dim(file_, "obs", layout_.obs, &dimensions[1])));
-  for (const Variable& variable : layout_.variables) TW_TRY(define(variable, dimensions));
+  int id = 0;  // dimensions and variables are numbered as they are defined
+  for (const auto& [name, size] : schema_.dimensions)
+    TW_TRY(checked(nc_def_dim(file_, name.c_str(), size, &id)));
+  for (const Variable& variable : schema_.variables) TW_TRY(define(variable));
   TW_TRY(describe(NC_GLOBAL, {{"tidewright_complete", 0}}));
   return checked(nc_enddef(file_));
 }
 
 Result<> NetcdfFile::write(const Band& band) {
+  for (std::size_t v = 0; v < band.arrays.size(); ++v) TW_TRY(write(v, {band.index, 0}, band.arrays[v]));
+  return {};
+}
+
+Result<> NetcdfFile::write(std::size_t variable, const Shape& place, ByteView values) {
   const auto lock = lock_netcdf();
   H5Eset_auto2(H5E_DEFAULT, nullptr, nullptr);  // netCDF silences HDF5 only on the thread that began it
-  const std::size_t start[] = {band.index * layout_.band_rows, 0}, count[] = {band.rows, layout_.obs};
-  for (std::size_t v = 0; v < band.arrays.size(); ++v) {  // variables are numbered as they are defined
-    TW_TRY(checked(nc_put_vara(file_, static_cast<int>(v), start, count, band.arrays[v].data())));
-  }
-  return {};
+  Shape count = schema_.variables[variable].chunk, start = count;
+  for (std::size_t d = 0; d < start.size(); ++d) start[d] *= place[d];
+  count[0] = schema_.rows_of(schema_.variables[variable], place);
+  return checked(nc_put_vara(file_, static_cast<int>(variable), start.data(), count.data(), values.data()));
 }
 
 Result<> NetcdfFile::finish(const Attributes& global) {
@@ -53,12 +59,16 @@ Result<> NetcdfFile::checked(int status) const {
                              status == NC_EHDFERR ? "; is the disk full?" : ""));
 }
 
-Result<> NetcdfFile::define(const Variable& variable, const int* dimensions) {
+Result<> NetcdfFile::define(const Variable& variable) {
   constexpr nc_type by_type[] = {NC_DOUBLE, NC_FLOAT, NC_INT64, NC_INT, NC_BYTE};
   const nc_type type = by_type[static_cast<std::size_t>(variable.type)];
   int id = 0;
-  TW_TRY(
-      checked(nc_def_var(file_, variable.name.c_str(), type, variable.per_record ? 2 : 1, dimensions, &id)));
+  const std::vector<int> dimensions(variable.dimensions.begin(), variable.dimensions.end());
+  TW_TRY(checked(nc_def_var(file_, variable.name.c_str(), type, dimensions.size(), dimensions.data(), &id)));
+  if (schema_.deflates) {
+    TW_TRY(checked(nc_def_var_chunking(file_, id, NC_CHUNKED, variable.chunk.data())));
+    TW_TRY(checked(nc_def_var_deflate(file_, id, 1, 1, 1)));
+  }
   if (variable.per_record) {
     TW_TRY(checked(nc_put_att(file_, id, "_FillValue", type, 1, variable.fill_value().data())));
   }

@@ -1,4 +1,4 @@
-// An export as one NetCDF-4 file. It is not compressed: zlib would be slower than everything else together.
+// An export as one NetCDF-4 file. Trajectories are not compressed: zlib would be slower than all the rest.
 #pragma once
 
 #include <filesystem>
@@ -9,23 +9,25 @@ namespace tidewright::exports {
 
 class NetcdfFile {
  public:
-  NetcdfFile(std::filesystem::path path, const Layout& layout) : path_(std::move(path)), layout_(layout) {}
+  NetcdfFile(std::filesystem::path path, const Schema& schema) : path_(std::move(path)), schema_(schema) {}
   ~NetcdfFile();
   NetcdfFile(const NetcdfFile&) = delete;
   NetcdfFile& operator=(const NetcdfFile&) = delete;
 
   Result<> create();
   Result<> write(const Band& band);
+  // `place` is counted in chunks, and `values` fill a whole one.
+  Result<> write(std::size_t variable, const Shape& place, ByteView values);
   // Closes and syncs it.
   Result<> finish(const Attributes& global);
 
  private:
   Result<> checked(int status) const;
-  Result<> define(const Variable& variable, const int* dimensions);
+  Result<> define(const Variable& variable);
   Result<> describe(int variable, const Attributes& attributes);
 
   std::filesystem::path path_;
-  const Layout& layout_;
+  const Schema& schema_;
   int file_ = -1;
 };
 

@@ -51,14 +51,13 @@ Json fill_value(const Variable& variable) {
   return "NaN";
 }
 
-Json array_metadata(const Variable& variable, const Layout& layout) {
+Json array_metadata(const Variable& variable, const Schema& schema) {
   constexpr const char* by_type[] = {"<f8", "<f4", "<i8", "<i4", "|i1"};
-  const auto shape = [&](std::uint64_t rows) {
-    return variable.per_record ? Json::array({rows, layout.obs}) : Json::array({rows});
-  };
+  Shape shape;
+  for (const std::size_t d : variable.dimensions) shape.push_back(schema.dimensions[d].size);
   return {{"zarr_format", 2},
-          {"shape", shape(layout.range.size())},
-          {"chunks", shape(layout.band_rows)},
+          {"shape", shape},
+          {"chunks", variable.chunk},
           {"dtype", by_type[static_cast<std::size_t>(variable.type)]},
           {"order", "C"},
           {"fill_value", fill_value(variable)},
@@ -75,7 +74,7 @@ Result<> write_json(const fs::path& store, const std::string& name, const Json& 
 }  // namespace
 
 Result<> ZarrStore::create() const {
-  for (const Variable& variable : layout_.variables) {
+  for (const Variable& variable : schema_.variables) {
     std::error_code error;
     fs::create_directories(folder_ / variable.name, error);
     if (error) return failure(fmt::format("cannot make {}: {}", folder_.string(), error.message()));
@@ -84,28 +83,30 @@ Result<> ZarrStore::create() const {
 }
 
 Result<> ZarrStore::write(const Band& band) const {
-  for (std::size_t v = 0; v < band.arrays.size(); ++v) {
-    const Variable& variable = layout_.variables[v];
-    const Bytes& array = band.arrays[v];
-    const std::size_t used = array.size() / layout_.band_rows * band.rows;
-    TW_TRY(write_whole(chunk_path(variable, band.index),
-                       compressed(shuffled(array, used, variable.value_bytes())), folder_.parent_path()));
-  }
+  for (std::size_t v = 0; v < band.arrays.size(); ++v) TW_TRY(write(v, {band.index, 0}, band.arrays[v]));
   return {};
+}
+
+Result<> ZarrStore::write(std::size_t variable, const Shape& place, ByteView values) const {
+  const Variable& array = schema_.variables[variable];
+  const std::size_t used = values.size() / array.chunk[0] * schema_.rows_of(array, place);
+  return write_whole(chunk_path(array, place), compressed(shuffled(values, used, array.value_bytes())),
+                     folder_.parent_path());
 }
 
 Result<> ZarrStore::finish(const Attributes& global) const {
   Json files;
-  for (const Variable& variable : layout_.variables) {
-    for (std::uint64_t band = 0; band < layout_.bands(); ++band) {
-      if (std::error_code ignored; !fs::exists(chunk_path(variable, band), ignored)) {
-        return failure(fmt::format("{} was written but is not there", chunk_path(variable, band).string()));
+  for (const Variable& variable : schema_.variables) {
+    Shape place(variable.chunk.size());
+    for (; place[0] * variable.chunk[0] < schema_.dimensions[variable.dimensions[0]].size; ++place[0]) {
+      if (std::error_code ignored; !fs::exists(chunk_path(variable, place), ignored)) {
+        return failure(fmt::format("{} was written but is not there", chunk_path(variable, place).string()));
       }
     }
     Json attributes = to_json(variable.attributes);
-    attributes["_ARRAY_DIMENSIONS"] =
-        variable.per_record ? Json::array({"trajectory", "obs"}) : Json::array({"trajectory"});
-    files[variable.name + "/.zarray"] = array_metadata(variable, layout_);
+    for (const std::size_t d : variable.dimensions)
+      attributes["_ARRAY_DIMENSIONS"].push_back(schema_.dimensions[d].name);
+    files[variable.name + "/.zarray"] = array_metadata(variable, schema_);
     files[variable.name + "/.zattrs"] = attributes;
   }
   files[".zattrs"] = to_json(global);
@@ -113,12 +114,13 @@ Result<> ZarrStore::finish(const Attributes& global) const {
 
   for (const auto& [name, json] : files.items()) TW_TRY(write_json(folder_, name, json));
   TW_TRY(write_json(folder_, ".zmetadata", {{"zarr_consolidated_format", 1}, {"metadata", files}}));
-  for (const Variable& variable : layout_.variables) TW_TRY(sync(folder_ / variable.name));
+  for (const Variable& variable : schema_.variables) TW_TRY(sync(folder_ / variable.name));
   return sync(folder_);
 }
 
-fs::path ZarrStore::chunk_path(const Variable& variable, std::uint64_t band) const {
-  return folder_ / variable.name / fmt::format("{}{}", band, variable.per_record ? ".0" : "");
+fs::path ZarrStore::chunk_path(const Variable& variable, const Shape& place) const {
+  return folder_ / variable.name /
+         fmt::format("{}", fmt::join(std::span(place).first(variable.chunk.size()), "."));
 }
 
 }  // namespace tidewright::exports

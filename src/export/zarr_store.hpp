@@ -11,21 +11,23 @@ namespace tidewright::exports {
 // The folder is a Draft's content.
 class ZarrStore {
  public:
-  ZarrStore(std::filesystem::path folder, const Layout& layout)
-      : folder_(std::move(folder)), layout_(layout) {}
+  ZarrStore(std::filesystem::path folder, const Schema& schema)
+      : folder_(std::move(folder)), schema_(schema) {}
 
   Result<> create() const;
   // Writing a band twice is harmless.
   Result<> write(const Band& band) const;
-  // Checks that every chunk is there, since readers take a missing one for padding. Then writes the
+  // `place` is counted in chunks, and `values` fill a whole one.
+  Result<> write(std::size_t variable, const Shape& place, ByteView values) const;
+  // Checks that every band is there, since readers take a missing one for padding. Then writes the
   // metadata, without which no reader opens the store, and syncs it.
   Result<> finish(const Attributes& global) const;
 
  private:
-  std::filesystem::path chunk_path(const Variable& variable, std::uint64_t band) const;
+  std::filesystem::path chunk_path(const Variable& variable, const Shape& place) const;
 
   std::filesystem::path folder_;
-  const Layout& layout_;
+  const Schema& schema_;
 };
 
 }  // namespace tidewright::exports

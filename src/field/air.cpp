@@ -53,7 +53,7 @@ Air::Layer Air::climb(const Vec& position, double time, double ground, auto is_w
   Layer layer{ground, 0, temperature_at(ground)};
   if (is_within(ground, 0)) return layer;
   for (std::int32_t k = levels.cells; k >= 0 && !std::isnan(layer.temperature); --k) {
-    const double z = levels.level(k, ground);
+    const double z = levels.z_of(k, ground);
     if (z >= layer.z || z <= 0) continue;
     const double ascent = maths::log(layer.z / z), temperature = temperature_at(z);
     layer.warming = (temperature - layer.temperature) / ascent;

@@ -8,8 +8,9 @@
 namespace tidewright::field {
 
 double Sampler::ground(const Vec& position, double time) {
-  double value = try_scalar(focus_.ground_variable, position, time);
-  if (!std::isfinite(value)) value = sample_level(focus_.ground_variable, position, {}, time)[0];
+  float value = try_scalar(focus_.ground_variable, position, time);
+  if (!std::isfinite(value))
+    value = static_cast<float>(sample_level(focus_.ground_variable, position, {}, time)[0]);
   value *= focus_.ground_to_z;
   return levels_.can_stand_on(value) ? value : std::numeric_limits<double>::quiet_NaN();
 }

@@ -15,7 +15,8 @@ struct Walls {
 // Where a step that ends at z is put. With Boundary::leave it stays where it is.
 double confined(double z, Walls walls, Boundary boundary);
 
-// `ground` is the surface pressure in z's units. The vector kernels repeat locate() from these members.
+// `ground` is the surface pressure in z's units. Hybrid levels are placed in floats, as values are
+// interpolated. The vector kernels repeat locate() from these members.
 struct Levels {
   // It refers to the bricks, which must outlive it.
   explicit Levels(const Bricks& bricks);
@@ -23,13 +24,10 @@ struct Levels {
   // Above the first level or below the last, the place is at that level. Only hybrid levels need the
   // ground, and give nothing unless they can_stand_on() it.
   std::optional<Place> locate(double z, double ground) const;
+  double z_of(std::int32_t level, double ground) const;
   // False for a fill value, and for a pressure so odd that levels would cross.
   [[gnu::always_inline]] bool can_stand_on(double ground) const {
     return ground > ground_min && ground < ground_max;
-  }
-  template <class Real>
-  [[gnu::always_inline]] Real level(std::int32_t k, Real ground) const {
-    return ap[k] + b[k] * ground;
   }
   template <class Real>
   [[gnu::always_inline]] Real top(Real ground) const {
@@ -37,20 +35,36 @@ struct Levels {
   }
   Walls walls(double ground) const { return {std::min(top(ground), ground), ground}; }
 
-  // For hybrid levels. No result depends on the `guess`, which is any cell.
-  Place locate_hybrid(double z, double ground, std::int32_t guess) const;
-  std::int32_t search(double z, double ground, std::int32_t guess) const;
+  // The rest is for hybrid levels. No result depends on a `guess`, which is any cell.
+  [[gnu::always_inline]] float level(std::int32_t k, float ground) const {
+    return __builtin_fmaf(b[k], ground, ap[k]);
+  }
+  [[gnu::always_inline]] Place locate_hybrid(double position, float ground, std::int32_t guess) const {
+    if (cells == 0) return {};
+    const float z = std::clamp(static_cast<float>(position), level(0, ground), level(cells, ground));
+    const std::int32_t cell = search(z, ground, guess);
+    const float low = level(cell, ground);
+    return {cell, (z - low) / (level(cell + 1, ground) - low)};
+  }
+  [[gnu::always_inline]] std::int32_t search(float z, float ground, std::int32_t guess) const {
+    const std::int32_t near = guess + (level(guess + 1, ground) <= z) - (z < level(guess, ground));
+    if (near >= 0 && near < cells && level(near, ground) <= z && z < level(near + 1, ground)) return near;
+    std::int32_t first = 0;
+    for (std::int32_t count = cells; count > 1;) {  // without branches, which would be mispredicted
+      const std::int32_t half = count / 2;
+      first = level(first + half, ground) <= z ? first + half : first;
+      count -= half;
+    }
+    return first;
+  }
 
-  const double *ap, *b;  // for fixed levels, the axis and zeros
+  std::vector<float> ap, b;
   std::int32_t cells;
   double top_ap, top_b;
-  double ground_min = 0, ground_max;
-
-  Levels(const Levels&) = delete;
+  float ground_min = 0, ground_max;
 
  private:
   const Ruler* fixed_;  // null for hybrid levels
-  std::vector<double> zeros_;
 };
 
 }  // namespace tidewright::field

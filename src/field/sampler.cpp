@@ -77,7 +77,7 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
   if (focus_.hybrid) focus_.columns.begin(levels_);
   if (const auto ground = field_.vertical.surface_pressure) {
     focus_.ground_variable = *ground;
-    focus_.ground_to_z = field_.variables[*ground].to_grid_units;
+    focus_.ground_to_z = static_cast<float>(field_.variables[*ground].to_grid_units);
   }
   focus_.rulers = &bricks.ruler(0);
   focus_.components = static_cast<int>(field_.wind_components);

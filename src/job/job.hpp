@@ -9,6 +9,7 @@
 #include "base/arithmetic.hpp"
 #include "base/bytes.hpp"
 #include "field/brick.hpp"
+#include "job/grid.hpp"
 #include "job/particle.hpp"
 
 namespace tidewright::job {
@@ -122,6 +123,7 @@ struct Job {
   Seeding seeding;
   Physics physics;
   Plan plan;
+  std::vector<Grid> grids;
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
   std::uint32_t teams() const { return plan.teams > 0 ? std::min(plan.teams, field.members) : field.members; }
@@ -167,6 +169,7 @@ struct Job {
     visit(6, seeding);
     visit(7, physics);
     visit(8, plan);
+    visit(9, grids);
   }
 };
 

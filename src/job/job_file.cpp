@@ -8,6 +8,7 @@
 
 #include "dataset/describe.hpp"
 #include "field/flows.hpp"
+#include "job/grids.hpp"
 #include "job/levels.hpp"
 #include "job/seeds.hpp"
 #include "job/times.hpp"
@@ -219,7 +220,7 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
 
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics) {
   const Section root(table);
-  root.allow_only({"name", "field", "time", "particles", "physics", "tuning"});
+  root.allow_only({"name", "field", "time", "particles", "physics", "grid", "tuning"});
   const Section time = root.section("time"), particles = root.section("particles");
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "step", "record_every"});
@@ -236,6 +237,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   if (on_physics) on_physics(job.physics);
   read_field_and_time(root.section("field"), time, folder, job);
   read_particles(particles, folder, submission);
+  read_grids(root, job);
   job.plan = plan_in(tuning, job.field);
   return submission;
 }

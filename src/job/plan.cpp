@@ -151,6 +151,9 @@ Result<> check_bricks(const Job& job) {
 }  // namespace
 
 Result<> complete_plan(Job& job, const ClusterShape& cluster) {
+  if (!job.grids.empty())
+    return bad_input(
+        "grid: a cluster cannot make grids yet; use `tidewright reference JOB --grid NAME -o OUT`");
   Plan& plan = job.plan;
   if (plan.teams == 0) plan.teams = choose_teams(job, cluster);
   if (plan.crew_size == 0) plan.crew_size = choose_crew_size(job, cluster);

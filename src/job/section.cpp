@@ -25,6 +25,19 @@ Section Section::section(std::string_view key) const {
   return {node ? *node->as_table() : empty, fmt::format("{}{}.", prefix_, key)};
 }
 
+std::vector<Section> Section::sections(std::string_view key) const {
+  std::vector<Section> all;
+  if (!has(key)) return all;
+  const toml::array* list = table_->get(key)->as_array();
+  if (!list || !(list->empty() || list->is_array_of_tables()))
+    refuse(key, fmt::format("must be a list of tables; write [[{}{}]] above each", prefix_, key));
+  for (const toml::node& item : *list) {
+    const std::string which = list->size() > 1 ? fmt::format("[{}]", all.size()) : "";
+    all.push_back({*item.as_table(), fmt::format("{}{}{}.", prefix_, key, which)});
+  }
+  return all;
+}
+
 std::vector<std::string> Section::keys() const {
   std::vector<std::string> keys;
   for (const auto& [key, node] : *table_) keys.emplace_back(key.str());
@@ -59,6 +72,16 @@ std::vector<std::string> Section::texts(std::string_view key, std::string_view e
   std::vector<std::string> texts;
   for (const toml::node& item : *list) texts.push_back(item.as_string()->get());
   return texts;
+}
+
+std::vector<double> Section::numbers(std::string_view key, std::string_view example) const {
+  const toml::array* list = value(key, example).as_array();
+  std::vector<double> numbers;
+  for (std::size_t i = 0; list && i < list->size(); ++i)
+    if (const std::optional<double> number = finite_number((*list)[i])) numbers.push_back(*number);
+  if (!list || numbers.size() != list->size())
+    refuse(key, fmt::format("must be a list of finite numbers, such as {}", example));
+  return numbers;
 }
 
 double Section::positive(std::string_view key, std::string_view example) const {

@@ -18,7 +18,8 @@ class Section {
  public:
   explicit Section(const toml::table& root) : table_(&root) {}
 
-  Section section(std::string_view key) const;  // empty if it is not there
+  Section section(std::string_view key) const;                // empty if it is not there
+  std::vector<Section> sections(std::string_view key) const;  // of [[key]]
   void allow_only(std::initializer_list<std::string_view> keys) const;
   std::vector<std::string> keys() const;
   bool has(std::string_view key) const { return table_->contains(key); }
@@ -27,6 +28,7 @@ class Section {
   const toml::node& value(std::string_view key, std::string_view example) const;
   std::string text(std::string_view key, std::string_view example) const;
   std::vector<std::string> texts(std::string_view key, std::string_view example) const;
+  std::vector<double> numbers(std::string_view key, std::string_view example) const;  // finite
   double positive(std::string_view key, std::string_view example) const;
   std::int64_t whole(std::string_view key, std::int64_t least, std::int64_t most) const;
   std::vector<std::int32_t> wholes(std::string_view key, std::size_t count, std::int32_t least,

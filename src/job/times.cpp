@@ -52,18 +52,6 @@ std::optional<double> duration_of(std::string_view text) {
   return sign * seconds;
 }
 
-double duration_in(const Section& time, std::string_view key, const field::Description& field) {
-  const toml::node& node = time.value(key, has_dates(field) ? "\"3min\"" : "0.01");
-  const std::optional<double> duration =
-      node.is_string() && has_dates(field) ? duration_of(node.as_string()->get()) : finite_number(node);
-  if (!duration || !std::isfinite(*duration) || *duration == 0) {
-    time.refuse(key, has_dates(field)
-                         ? "must be a duration above 0, such as \"90s\", \"3min\", \"1h\" or \"2d\""
-                         : "must be a finite number above 0, such as 0.01");
-  }
-  return *duration;
-}
-
 double moment_in(const Section& time, std::string_view key, const field::Description& field) {
   const std::optional<double> moment = moment_of(time.value(key, "0.0"), field);
   if (moment) return *moment;
@@ -78,6 +66,26 @@ std::optional<Step> whole_steps(double duration, double step) {
 }
 
 }  // namespace
+
+double duration_in(const Section& section, std::string_view key, const field::Description& field) {
+  const toml::node& node = section.value(key, has_dates(field) ? "\"3min\"" : "0.01");
+  const std::optional<double> duration =
+      node.is_string() && has_dates(field) ? duration_of(node.as_string()->get()) : finite_number(node);
+  if (!duration || !std::isfinite(*duration) || *duration == 0) {
+    section.refuse(key, has_dates(field)
+                            ? "must be a duration above 0, such as \"90s\", \"3min\", \"1h\" or \"2d\""
+                            : "must be a finite number above 0, such as 0.01");
+  }
+  return *duration;
+}
+
+Step steps_in(const Section& section, std::string_view key, const Job& job) {
+  const double interval = duration_in(section, key, job.field), step = job.timeline.dt;
+  const std::optional<Step> steps = whole_steps(interval, step);
+  if (steps && (interval > 0 || step < 0)) return *steps;
+  section.refuse(
+      key, fmt::format("is {:.10g} steps; make it a whole multiple of time.step", interval / std::abs(step)));
+}
 
 field::Date date_in(const Section& section, std::string_view key) {
   const std::optional<field::Date> date = date_of(section.value(key, "2020-01-01T00:00:00Z"));

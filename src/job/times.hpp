@@ -15,6 +15,11 @@ std::optional<double> moment_of(std::string_view text, const field::Description&
 std::optional<double> moment_of(const toml::node& node, const field::Description& field);
 std::string moment_text(double time, const field::Description& field);
 
+// A duration other than 0, in the field's unit of time.
+double duration_in(const Section& section, std::string_view key, const field::Description& field);
+// A duration that is a whole number of the job's steps.
+Step steps_in(const Section& section, std::string_view key, const Job& job);
+
 // Reads [time].
 Timeline timeline_in(const Section& time, const field::Description& field);
 

@@ -1,4 +1,4 @@
-tidewright_library(physics tw_job ${CMAKE_DL_LIBS})
+tidewright_library(physics tw_sums ${CMAKE_DL_LIBS})
 target_compile_options(tw_physics PRIVATE $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
 # A Vec that was stored a double at a time and is loaded two at a time stalls the processor.
 set_source_files_properties(field_view.cpp batch_visitor.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp-vectorize)

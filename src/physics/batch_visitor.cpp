@@ -3,6 +3,7 @@
 
 #include <bit>
 
+#include "physics/grid_adder.hpp"
 #include "physics/line_up.hpp"
 #include "physics/visitor.hpp"
 
@@ -103,6 +104,7 @@ class BatchVisitor final : public Visitor {
     outcomes_ = &outcomes;
     window_begin_ = stage_.windows.begin(visit.window);
     window_end_ = stage_.windows.end(visit.window);
+    grids_.begin(task.member);
     bunch_.size = 0;
     bunch_.seed = job_.seeding.seed;
     bunch_.member = task.member;
@@ -112,6 +114,7 @@ class BatchVisitor final : public Visitor {
             .and_then([&] { return step_until_empty(Stint(task.visit_time_max)); });
     runner_.let_go();
     TW_TRY(steps);
+    grids_.take(outcomes.records.sums);
     return Visited{*steps, runner_.has_strayed()};
   }
 
@@ -152,7 +155,7 @@ class BatchVisitor final : public Visitor {
         TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
       const LaneMask outside = kernels_.outside(bunch_.size, bunch_.position, low, high);
       const LaneMask due = *missing | outside | timed | grounded_.left | grounded_.missing;
-      if (due != 0) TW_TRY(attend(due, *missing, outside));
+      TW_TRY(due != 0 ? attend(due, *missing, outside) : grids_.add(bunch_, field::first_lanes(bunch_.size)));
       if (stint.is_over()) put_off_the_rest();
     }
     return steps;
@@ -221,6 +224,7 @@ class BatchVisitor final : public Visitor {
       if (outside & ~missing & bit && !is_finite(lane_of(bunch_.position, lane))) return blame_position(lane);
       if (missing & bit ? end_as_missing(lane) : settle(lane, outside & bit)) recorded |= bit;
     }
+    TW_TRY(grids_.add(bunch_, field::first_lanes(bunch_.size) & ~missing));
     if (recorded != 0) TW_TRY(record(recorded));
 
     Lanes<field::BrickIndex> bricks;
@@ -388,6 +392,7 @@ class BatchVisitor final : public Visitor {
   const std::size_t particle_bytes_;
   const Vec leeway_;
 
+  GridAdder grids_{job_, runner_};
   field::Sampler::Grounded grounded_;  // by the last step
   Visit visit_;
   field::Edges::Interior interior_{};

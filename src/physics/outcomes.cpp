@@ -39,6 +39,7 @@ void Delivery::make(ByteView particles, std::span<const Destination> destination
                static_cast<std::uint8_t>(header.flags & ParticleHeader::journey)};
   }
   if (!keys.empty()) outlet.record(keys, records.values);
+  if (!records.sums.empty()) outlet.add(records.sums);
 
   // A counting sort.
   runs_.clear();

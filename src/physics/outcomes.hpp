@@ -20,8 +20,9 @@ struct Records {
   };
   std::vector<Place> places;
   Bytes values;
+  sums::Entries sums;
 
-  void clear() { places.clear(), values.clear(); }
+  void clear() { places.clear(), values.clear(), sums.clear(); }
 };
 
 // Each particle keeps its number, so none can be lost or doubled.

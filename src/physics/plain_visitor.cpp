@@ -1,4 +1,5 @@
 // The rules of docs/physics.md, written out as plainly as they can be, to judge the batch visitor by.
+#include "physics/grid_adder.hpp"
 #include "physics/visitor.hpp"
 
 namespace tidewright::physics {
@@ -22,6 +23,7 @@ class PlainVisitor final : public Visitor {
     records_ = &outcomes.records;
     window_ = visit.window;
     focus_.reset();
+    grids_.begin(task.member);
     Visited visited;
     const std::size_t bytes = job_.particle_bytes();
     for (std::size_t i = 0; i * bytes < visit.particles.size(); ++i) {
@@ -43,6 +45,7 @@ class PlainVisitor final : public Visitor {
       outcomes.destinations[number_] = *destination;
     }
     runner_.let_go();
+    grids_.take(records_->sums);
     return visited;
   }
 
@@ -89,6 +92,9 @@ class PlainVisitor final : public Visitor {
     if (particle.step == timeline.steps) particle.ending = Ending::reached_end;
     if (one_.stopped[0]) particle.ending = Ending::stopped;
     if (!stage_.edges.settle(particle.position) || grounded->left != 0) particle.ending = Ending::left_domain;
+    set_lane(one_.position, 0, particle.position);
+    one_.step[0] = particle.step;
+    TW_TRY(grids_.add(one_, 1));
     if (particle.ending != Ending::not_yet || particle.step % timeline.record_every == 0)
       return record(particle);
     return {};
@@ -118,6 +124,7 @@ class PlainVisitor final : public Visitor {
   const job::Job& job_;
   Runner& runner_;
   Bunch one_;
+  GridAdder grids_{job_, runner_};
 
   field::BrickProvider* bricks_ = nullptr;
   Records* records_ = nullptr;

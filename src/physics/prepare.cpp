@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/wire.hpp"
+#include "job/grids.hpp"
 #include "job/job_file.hpp"
 #include "physics/builtin.hpp"
 #include "physics/compiler.hpp"
@@ -117,6 +118,7 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   }
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
+  TW_TRY(job::complete_grids(submission.job));
   if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
   for (const auto& [name, value] : physics.parameters) {
     if (std::ranges::count(findings->parameters_asked, name) == 0)

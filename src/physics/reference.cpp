@@ -14,7 +14,8 @@ constexpr std::size_t field_bytes_max = 960 * MiB;   // two snapshots of 256^3 c
 // Some trajectories of one member, traced together from the first window to the last.
 class Cohort final : public Outlet {
  public:
-  Cohort(const job::Job& job, job::TrajectoryRange range) : job_(job), range_(range), tracks_(range.size()) {
+  Cohort(const job::Job& job, job::TrajectoryRange range, sums::Table* sums)
+      : job_(job), sums_(sums), range_(range), tracks_(range.size()) {
     for (std::size_t i = 0; i < tracks_.size(); ++i) tracks_[i].trajectory = range.first + i;
     member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
   }
@@ -61,6 +62,9 @@ class Cohort final : public Outlet {
       append(track.values, values.subspan(i * bytes, bytes));
     }
   }
+  void add(std::span<const sums::Entry> entries) override {
+    if (sums_) sums_->add(entries);
+  }
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
     append(waiting_[{window, brick}], particles);
   }
@@ -72,6 +76,7 @@ class Cohort final : public Outlet {
   }
 
   const job::Job& job_;
+  sums::Table* sums_;
   job::TrajectoryRange range_;
   std::uint32_t member_;
   std::vector<job::Track> tracks_;
@@ -87,9 +92,9 @@ std::uint64_t cohort_size(const job::Job& job) {
 
 }  // namespace
 
-Result<job::TrackSource> reference(job::Submission submission, Pace pace) {
+Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::Table* sums) {
   const auto given = std::make_shared<const job::Submission>(std::move(submission));
-  return [given, pace](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
+  return [given, pace, sums](job::TrajectoryRange range, const job::TrackSink& sink) -> Result<> {
     TW_CHECK(range.first <= range.end && range.end <= given->job.trajectories());
     const auto job = std::make_shared<job::Job>(given->job);
     const std::uint64_t together = std::min({range.size(), job->seeding.count, cohort_size(*job)});
@@ -103,7 +108,7 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace) {
     for (Trajectory first = range.first; first < range.end;) {
       const Trajectory member_end = (first / job->seeding.count + 1) * job->seeding.count;
       const Trajectory end = std::min({range.end, member_end, first + together});
-      Cohort cohort(*job, {first, end});
+      Cohort cohort(*job, {first, end}, sums);
       TW_TRY(cohort.trace(*job, given->seeds, *stepper));
       TW_TRY(sink(cohort.tracks()));
       first = end;

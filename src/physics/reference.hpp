@@ -7,6 +7,8 @@
 namespace tidewright::physics {
 
 // The submission is prepared, and needs no plan.
-Result<job::TrackSource> reference(job::Submission submission, Pace pace = Pace::plain);
+// What the steps add to the job's grids goes to `sums`, if that is given.
+Result<job::TrackSource> reference(job::Submission submission, Pace pace = Pace::plain,
+                                   sums::Table* sums = nullptr);
 
 }  // namespace tidewright::physics

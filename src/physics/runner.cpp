@@ -133,6 +133,11 @@ Result<field::Sampler::Grounded> Runner::meet_ground(Bunch& bunch, LaneMask lane
   return grounded;
 }
 
+Result<> Runner::read(const std::function<void(field::Sampler&)>& code) {
+  if (const auto trouble = call([&] { code(*sampler_); })) return tl::unexpected(trouble->error);
+  return {};
+}
+
 // A State with a union has bytes that mean nothing. A difference in the rest shows in a later record.
 bool Runner::same_outcome(Bunch& bunch, int lane) {
   clear_padding(bunch, lane);

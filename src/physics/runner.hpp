@@ -38,6 +38,8 @@ class Runner {
   void expect(std::size_t particles) { sampler_->expect(particles); }
   bool has_strayed() const { return has_strayed_; }  // since then, into another brick
   Result<field::Sampler::Grounded> meet_ground(Bunch& bunch, LaneMask lanes);
+  // For the engine's own reads of the field.
+  Result<> read(const std::function<void(field::Sampler&)>& code);
   void let_go() { sampler_->let_go(); }
   // Changes positions, States and `stopped`. Returns the lanes that met a fill value, which are as they were.
   Result<LaneMask> step(Bunch& bunch);

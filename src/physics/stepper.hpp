@@ -6,6 +6,7 @@
 #include "field/kernels/kernels.hpp"
 #include "job/job.hpp"
 #include "job/track.hpp"
+#include "sums/table.hpp"
 
 namespace tidewright::physics {
 
@@ -28,6 +29,8 @@ class Outlet {
   // They have ended, or reached the end of their leg. A particle that has ended was last recorded at its
   // `step`. If that is where its leg began (missing_data), an earlier leg may have made that record.
   virtual void arrive(ByteView particles) = 0;
+  // What steps added to the job's grids, before their particles depart or arrive. A cell may come many times.
+  virtual void add(std::span<const sums::Entry>) { TW_CHECK(false); }
 };
 
 // Particles whose next steps begin in one window and, as far as speed goes, one brick.

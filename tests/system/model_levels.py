@@ -88,6 +88,14 @@ def sample(name, position, seconds):
     return np.interp(z, AP + B * column("ps", lon, lat, seconds), column(name, lon, lat, seconds))
 
 
+def height(position, seconds):
+    """Above the ground, by the hypsometric equation."""
+    lon, lat, z = position
+    ps = column("ps", lon, lat, seconds)
+    logs = np.linspace(np.log(z), np.log(ps), 2000)
+    return 287.05287 / 9.80665 * np.trapezoid(np.interp(logs, np.log(AP + B * ps), column("t", lon, lat, seconds)), logs)
+
+
 def trace(position, dt=600):
     """Where RK4 takes it in six hours."""
 

@@ -85,71 +85,84 @@ void keep_within(const std::array<double, 2>& latitudes, const Vecs& at, int lan
     places.astray |= where(polar);
 }
 
-// The surface pressure of `width` lanes that have been located along x and y alone.
+// The surface pressure, in z's units, of `width` lanes that have been located along x and y alone.
+// What changes is put into the registers: a store to one lane would stall the next load of them all.
 Floats ground_at(Focus& focus, int lane, unsigned live, Words offset, Floats x, Floats y,
                  Floats later_weight) {
   Columns& columns = focus.columns;
-  unsigned moved = differing(offset, read<Words>(&columns.offsets[lane])) & live;
-  for (; moved != 0; moved &= moved - 1) {
-    const int i = __builtin_ctz(moved);
-    const std::uint32_t first = columns.offsets[lane + i] = offset[i];
-    const std::size_t at =
-        focus.slots[focus.ground_variable].start + (focus.components == 3 ? first / 3 : first / 2);
-    for (int corner = 0; corner < 4; ++corner) {
-      const std::size_t point = at + corner % 2 + corner / 2 * std::size_t(focus.scalar_strides[1]);
-      columns.grounds[0][corner][lane + i] = focus.earlier[point];
-      columns.grounds[1][corner][lane + i] = focus.later[point];
+  Floats corners[8];
+#pragma GCC unroll 8
+  for (int c = 0; c < 8; ++c) corners[c] = read<Floats>(&columns.grounds[c][lane]);
+  const Words before = read<Words>(&columns.offsets[lane]);
+  if (unsigned moved = differing(offset, before) & live; moved != 0) {
+    write(&columns.offsets[lane], live == all_lanes ? offset : offset | where(~live));
+    const std::size_t start = focus.slots[focus.ground_variable].start, dy = focus.scalar_strides[1];
+    for (; moved != 0; moved &= moved - 1) {
+      const std::uint32_t first = columns.offsets[lane + __builtin_ctz(moved)];
+      const std::size_t at = start + (focus.components == 3 ? first / 3 : first / 2);
+#pragma GCC unroll 8
+      for (int c = 0; c < 8; ++c)
+        corners[c] = with(moved & -moved, (c < 4 ? focus.earlier : focus.later)[at + c % 2 + c / 2 % 2 * dy],
+                          corners[c]);
     }
+#pragma GCC unroll 8
+    for (int c = 0; c < 8; ++c) write(&columns.grounds[c][lane], corners[c]);
   }
-  const auto now = [&](int corner) -> Floats {
-    return lerp(read<Floats>(&columns.grounds[0][corner][lane]),
-                read<Floats>(&columns.grounds[1][corner][lane]), later_weight);
-  };
-  return lerp(lerp(now(0), now(2), y), lerp(now(1), now(3), y), x);
+  const auto now = [&](int c) -> Floats { return lerp(corners[c], corners[c + 4], later_weight); };
+  return lerp(lerp(now(0), now(2), y), lerp(now(1), now(3), y), x) * focus.ground_to_z;
 }
 
-unsigned can_stand_on(const Levels& levels, Doubles ground) {
-  return less(all_of(levels.ground_min), ground) & less(ground, all_of(levels.ground_max));
+Ints can_stand_on(const Levels& levels, Floats ground) {
+  return (ground > levels.ground_min) & (ground < levels.ground_max);
 }
 
 // Levels::locate for `width` lanes on hybrid levels. Adds to their places, and returns their parts.
-Floats locate_in_columns(Focus& focus, const Vecs& at, int lane, unsigned live, Floats grounds,
+Floats locate_in_columns(Focus& focus, const Vecs& at, int lane, unsigned live, Floats ground,
                          Places& places) {
   const Levels& levels = *focus.hybrid;
   Columns& columns = focus.columns;
-  Doubles ground[2], z[2], low[2], high[2];
-  const auto recall_cell = [&](int h) {
-    const int i = lane + h * doubles;
-    low[h] = read<Doubles>(&columns.ap[0][i]) + read<Doubles>(&columns.b[0][i]) * ground[h];
-    high[h] = read<Doubles>(&columns.ap[1][i]) + read<Doubles>(&columns.b[1][i]) * ground[h];
+  const auto level = [&](std::int32_t k) {
+    return fused(levels.b[k] - Floats{}, ground, levels.ap[k] - Floats{});
   };
-  unsigned sound = 0, moved = 0;  // never a NaN, whose part will be one too
-#pragma GCC unroll 2
-  for (int h = 0; h < 2; ++h) {
-    ground[h] = half_of(grounds, h) * focus.ground_to_z;
-    const Doubles lowest = levels.level(levels.cells, ground[h]);
-    z[h] = clamped(read<Doubles>(&at[2][lane + h * doubles]), levels.level(0, ground[h]), lowest);
-    recall_cell(h);
-    sound |= can_stand_on(levels, ground[h]) << h * doubles;
-    moved |= (less(z[h], low[h]) | (at_most(high[h], z[h]) & less(high[h], lowest))) << h * doubles;
+  const Floats lowest = level(levels.cells);
+  const Floats z =
+      clamped(narrowed(read<Doubles>(&at[2][lane]), read<Doubles>(&at[2][lane + doubles])), level(0), lowest);
+  const Ints sound = can_stand_on(levels, ground);
+  places.astray |= Words(~sound);
+
+  Floats ap[2], b[2];
+  for (int side = 0; side < 2; ++side) {
+    ap[side] = read<Floats>(&columns.ap[side][lane]);
+    b[side] = read<Floats>(&columns.b[side][lane]);
   }
-  if (sound != all_lanes) [[unlikely]]
-    places.astray |= where(~sound);
-  if (moved &= live & sound; moved != 0) [[unlikely]] {
-    double zs[width], bottoms[width];
-    for (int h = 0; h < 2; ++h) {
-      write(zs + h * doubles, z[h]);
-      write(bottoms + h * doubles, ground[h]);
-    }
+  Floats cell = read<Floats>(&columns.cell[lane]);  // whole numbers
+  Floats low = fused(b[0], ground, ap[0]), high = fused(b[1], ground, ap[1]);
+  // A NaN never moves, and its part will be one too.
+  const Ints moves = sound & ((z < low) | ((high <= z) & (high < lowest)));
+  if (unsigned moved = differing(Words(moves), Words{}) & live; moved != 0) {
+    float zs[width], grounds[width];
+    write(zs, z);
+    write(grounds, ground);
     for (; moved != 0; moved &= moved - 1) {
       const int i = __builtin_ctz(moved);
-      columns.find_level(levels, lane + i, zs[i], bottoms[i]);
+      const std::int32_t found =
+          levels.search(zs[i], grounds[i], static_cast<std::int32_t>(columns.cell[lane + i]));
+      cell = with(moved & -moved, static_cast<float>(found), cell);
+      for (int side = 0; side < 2; ++side) {
+        ap[side] = with(moved & -moved, levels.ap[found + side], ap[side]);
+        b[side] = with(moved & -moved, levels.b[found + side], b[side]);
+      }
     }
-    recall_cell(0);
-    recall_cell(1);
+    write(&columns.cell[lane], cell);
+    for (int side = 0; side < 2; ++side) {
+      write(&columns.ap[side][lane], ap[side]);
+      write(&columns.b[side][lane], b[side]);
+    }
+    low = fused(b[0], ground, ap[0]);
+    high = fused(b[1], ground, ap[1]);
   }
-  places.offset += read<Words>(&columns.cell[lane]) * read<Words>(focus.spans[2].stride.data());
-  return narrowed(z[0] - low[0], z[1] - low[1]) / narrowed(high[0] - low[0], high[1] - low[1]);
+  places.offset += Words(__builtin_convertvector(cell, Ints)) * read<Words>(focus.spans[2].stride.data());
+  return (z - low) / (high - low);
 }
 
 // Locates `width` lanes along every axis. Writes their parts along y and z, and returns those along x.

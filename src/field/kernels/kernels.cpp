@@ -56,14 +56,6 @@ void Columns::begin(const Levels& levels) {
   }
 }
 
-void Columns::find_level(const Levels& levels, int lane, double z, double ground) {
-  const std::int32_t found = cell[lane] = levels.search(z, ground, cell[lane]);
-  for (int side = 0; side < 2; ++side) {
-    ap[side][lane] = levels.ap[found + side];
-    b[side][lane] = levels.b[found + side];
-  }
-}
-
 InstructionSet best_instruction_set() {
   const bool avx2 =
       __builtin_cpu_supports("avx2") && __builtin_cpu_supports("fma") && __builtin_cpu_supports("bmi2");

@@ -30,15 +30,12 @@ struct alignas(64) RecentCells {
 // The column in which each lane was last seen, and on hybrid levels its cell there.
 struct alignas(64) Columns {
   static constexpr std::uint32_t nowhere = ~0u;
-  Lanes<std::uint32_t> offsets{};  // of the column's first corner, within a level of the brick
-  // The surface pressure, by snapshot and then by corner, with x fastest.
-  std::array<std::array<Lanes<float>, 4>, 2> grounds{};
-  std::array<Lanes<double>, 2> ap{}, b{};  // of the cell's two levels
-  Lanes<std::int32_t> cell{};
+  Lanes<std::uint32_t> offsets{};         // of the column's first corner, within a level of the brick
+  std::array<Lanes<float>, 8> grounds{};  // the surface pressure there: x fastest, then y, then time
+  std::array<Lanes<float>, 2> ap{}, b{};  // of the cell's two levels
+  Lanes<float> cell{};
 
-  // Lanes begin in the first cell.
-  void begin(const Levels& levels);
-  void find_level(const Levels& levels, int lane, double z, double ground);
+  void begin(const Levels& levels);  // with every lane in the first cell
 };
 
 // Where a variable that is not the wind lies in a brick.
@@ -87,7 +84,7 @@ struct Focus {
   std::array<double, 2> grid_latitudes{};   // beyond these, a sample reaches across the pole
   const Levels* hybrid = nullptr;           // if the levels follow the ground
   std::size_t ground_variable = 0;
-  double ground_to_z = 0;  // 0 if there is no ground
+  float ground_to_z = 0;  // 0 if there is no ground
 
   const float *earlier = nullptr, *later = nullptr;
   double earlier_time = 0, per_duration = 0;

@@ -87,7 +87,7 @@ namespace {
                                                     double z, float later_weight, std::int32_t guess,
                                                     Place& place) {
   const Levels& levels = *focus.hybrid;
-  const double ground =
+  const float ground =
       plain_scalar_at(focus, focus.ground_variable, point, x, y, 0, later_weight) * focus.ground_to_z;
   if (!levels.can_stand_on(ground) || __builtin_isnan(z)) return false;
   place = levels.locate_hybrid(z, ground, guess);

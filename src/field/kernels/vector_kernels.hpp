@@ -220,11 +220,11 @@ void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const
     const Floats x = locate<false, 0>(focus, at, lane, live, places);
     const Floats y = locate<false, 1>(focus, at, lane, live, places);
     const Floats values = ground_at(focus, lane, live, places.offset, x, y, weight);
+    const Words known = Words(values) | Words((places.astray != 0) | ~can_stand_on(levels, values));
 #pragma GCC unroll 2
     for (int h = 0; h < 2; ++h) {
       const int i = lane + h * doubles;
-      const Doubles value = half_of(Floats(Words(values) | Words(places.astray != 0)), h) * focus.ground_to_z;
-      const Doubles here = chosen(can_stand_on(levels, value), value, all_of(__builtin_nan("")));
+      const Doubles here = half_of(Floats(known), h);
       const Doubles z = read<Doubles>(&at[2][i]);
       write(&grounds[i], here);
       inside |= LaneMask{at_most(levels.top(here), z) & at_most(z, here)} << i;

@@ -17,6 +17,20 @@ bool Inspection::are_seeds(Trajectory first, ByteView particles) const {
   return true;
 }
 
+bool Inspection::are_sums(const Task& task, std::span<const sums::Entry> entries, std::size_t count) const {
+  std::uint64_t steps_max = 0;
+  for (const Visit& visit : task.visits)
+    steps_max += visit.particles.size() / job_.particle_bytes() *
+                 (stage_.windows.end(visit.window) - stage_.windows.begin(visit.window));
+  const sums::Cells cells(job_);
+  const auto is_sound = [&](const sums::Entry& entry) {
+    return entry.sum.is_sound() && entry.cell < cells.end() &&
+           cells.sheet_of(entry.cell).member == task.member;
+  };
+  return entries.size() <= 2 * job_.grids.size() * steps_max &&
+         std::ranges::all_of(entries.last(count), is_sound);
+}
+
 std::uint64_t Inspection::records_max(const Task& task) const {
   std::uint64_t records = 0;
   for (const Visit& visit : task.visits) {

@@ -10,6 +10,8 @@ class Inspection {
  public:
   explicit Inspection(const Stage& stage) : stage_(stage), job_(*stage.job) {}
 
+  // Of all the task's sums so far, the last `count` are new.
+  bool are_sums(const Task& task, std::span<const sums::Entry> entries, std::size_t count) const;
   // Whether they are the trajectories from `first` on, at their release.
   bool are_seeds(Trajectory first, ByteView particles) const;
   std::uint64_t records_max(const Task& task) const;

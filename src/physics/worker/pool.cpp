@@ -78,7 +78,7 @@ Served<Done> Worker::carry_out(const Request& request, field::BrickProvider* bri
     if (auto* done = std::get_if<Done>(&*answer)) {
       held_.assign(loans_max_, nullptr);
       process_->forget_regions_if_many();
-      if (records && !records(done->records)) return nonsense();
+      if (records && !records({done->records})) return nonsense();
       return std::move(*done);
     }
     Reply reply;
@@ -90,7 +90,7 @@ Served<Done> Worker::carry_out(const Request& request, field::BrickProvider* bri
       const Served<Location> location = lend(*bricks, key, borrow->loan);
       TW_TRY(location);
       reply.brick = *location;
-    } else if (!records || !records(std::get<TakeRecords>(*answer).count)) {
+    } else if (!records || !records(std::get<TakeRecords>(*answer))) {
       return nonsense();
     }
     answer = process_->ask(reply);

@@ -13,7 +13,7 @@ namespace tidewright::physics::worker {
 class Worker {
  public:
   // Takes `count` records from the desk. False if they make no sense.
-  using RecordSink = std::function<bool(std::uint32_t count)>;
+  using RecordSink = std::function<bool(TakeRecords)>;
   static constexpr std::size_t visits_max = 32;
 
   Worker(const Stage& stage, std::unique_ptr<Process> process);

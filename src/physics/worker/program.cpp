@@ -96,7 +96,11 @@ class WorkerStepper final : public Stepper {
     records_.clear();
     const std::uint64_t records_max = inspection_.records_max(task);
     const Served<Done> done =
-        worker.carry_out(std::move(advance), &bricks, task.member, [&](std::uint32_t count) {
+        worker.carry_out(std::move(advance), &bricks, task.member, [&](TakeRecords taken) {
+          const std::size_t count = taken.count, sum_bytes = count * sizeof(sums::Entry);
+          if (taken.are_sums)
+            return sum_bytes <= desk.record_values.size() &&
+                   take_sums(task, std::span(desk.record_values).first(sum_bytes));
           if (count > desk.record_places.size() || count * record_bytes_ > desk.record_values.size() ||
               records_.places.size() + count > records_max)
             return false;
@@ -106,6 +110,7 @@ class WorkerStepper final : public Stepper {
           return true;
         });
     TW_TRY(done);
+    if (!take_sums(task, done->sums)) return nonsense();
     const std::span particles = room_in(particles_, bytes);
     const std::span destinations = room_in(destinations_, bytes / particle_bytes_);
     std::copy_n(desk.particles.data(), particles.size(), particles.data());
@@ -118,6 +123,12 @@ class WorkerStepper final : public Stepper {
       visited[i].strayed |= done->visited[i].strayed;
     }
     return {};
+  }
+
+  bool take_sums(const Task& task, ByteView bytes) {
+    for (std::size_t at = 0; at + sizeof(sums::Entry) <= bytes.size(); at += sizeof(sums::Entry))
+      records_.sums.push_back(load<sums::Entry>(&bytes[at]));
+    return bytes.empty() || inspection_.are_sums(task, records_.sums, bytes.size() / sizeof(sums::Entry));
   }
 
   Pool& pool_;

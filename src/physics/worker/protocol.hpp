@@ -90,7 +90,8 @@ struct Done {
   std::uint32_t records = 0;  // the last of them, on the desk
   Findings findings;
   std::uint64_t hash = 0;
-  void serialize(auto& archive) { archive(visited, records, findings, hash); }
+  Bytes sums;  // the last of them, as sums::Entry
+  void serialize(auto& archive) { archive(visited, records, findings, hash, sums); }
 };
 struct Failed {
   std::string message;
@@ -103,7 +104,8 @@ struct Borrow {
 };
 struct TakeRecords {
   std::uint32_t count = 0;
-  void serialize(auto& archive) { archive(count); }
+  bool are_sums = false;  // then they are sums::Entry, where the records' values would be
+  void serialize(auto& archive) { archive(count, are_sums); }
 };
 using Answer = std::variant<Done, Failed, Borrow, TakeRecords>;
 

@@ -182,6 +182,7 @@ class Server {
       done.visited.push_back(*visited);
       outcomes.first += visit.particles;
     }
+    done.sums = hand_over_sums();
     done.records = hand_over_records();
     return done;
   }
@@ -203,6 +204,18 @@ class Server {
   Result<Done> operator()(const auto&) { return failure("a worker was asked out of turn"); }
 
  private:
+  // Returns the last of them.
+  Bytes hand_over_sums() {
+    const std::size_t most = desk_.record_values.size() / sizeof(sums::Entry);
+    std::span<const sums::Entry> rest = records_.sums;
+    for (; rest.size() > most; rest = rest.subspan(most)) {
+      std::ranges::copy(std::as_bytes(rest.first(most)), desk_.record_values.data());
+      owner_.tell(TakeRecords{static_cast<std::uint32_t>(most), true});
+      owner_.listen();
+    }
+    return {std::as_bytes(rest).begin(), std::as_bytes(rest).end()};
+  }
+
   // Returns how many are left on the desk.
   std::uint32_t hand_over_records() {
     const std::size_t bytes = job_.record_bytes();

@@ -1,0 +1,29 @@
+#include "cli/grid_options.hpp"
+
+namespace tidewright::cli {
+
+CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) {
+  using enum exports::Quantity;
+  static const std::map<std::string, exports::Quantity> quantities = {{"sum", sum},
+                                                                      {"concentration", concentration},
+                                                                      {"mixing-ratio", mixing_ratio},
+                                                                      {"footprint", footprint}};
+  CLI::Option* grid = command.add_option("--grid", request.grid, "Write this [[grid]], and no trajectories")
+                          ->type_name("NAME");
+  command
+      .add_option_function<std::string>(
+          "--as", [&](const std::string& name) { request.quantity = quantities.at(name); },
+          "What to make of the grid's sums")
+      ->check(CLI::IsMember(quantities))
+      ->needs(grid);
+  command.add_option("--molar-mass", request.molar_mass, "In g/mol, for a mixing ratio in ppm")
+      ->check(CLI::PositiveNumber)
+      ->needs(grid);
+  command.add_option("--member", request.only_member, "Only this member of the grid")->needs(grid);
+  command.add_option("--class", request.only_class, "Only this class of the grid")->needs(grid);
+  command.add_flag("--summary", request.summary, "Only the grid's mean and spread over the members")
+      ->needs(grid);
+  return grid;
+}
+
+}  // namespace tidewright::cli

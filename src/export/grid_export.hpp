@@ -1,0 +1,32 @@
+// Writes a grid as a CF file, NetCDF or Zarr. Like any export, it has its name only once it is whole.
+//
+// It holds NAME(member, time, z, y, x), and over the members NAME_mean and NAME_spread. A grid with classes
+// has that dimension after time. Time ascends, even if the job was traced backward.
+#pragma once
+
+#include <filesystem>
+
+#include "export/quantity.hpp"
+#include "job/digest.hpp"
+#include "sums/table.hpp"
+
+namespace tidewright::exports {
+
+struct GridRequest {
+  std::filesystem::path out;  // ends in .nc or .zarr
+  std::string grid;
+  Quantity quantity = Quantity::sum;
+  double molar_mass = 0;
+  // Each of these takes a dimension away, which CDO needs.
+  std::optional<std::uint32_t> only_member, only_class;
+  bool summary = false;  // only the mean and the spread
+};
+
+// Whether it could be met. For commands that would otherwise find out after a long run.
+Result<> check(const job::Job& job, const GridRequest& request);
+
+// Asks for each sheet once, in the order traced. Returns a digest of the sums in those sheets.
+Result<job::Digest> write_grid(const job::Job& job, const sums::SheetSource& source,
+                               const GridRequest& request);
+
+}  // namespace tidewright::exports

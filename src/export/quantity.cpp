@@ -1,0 +1,151 @@
+#include "export/quantity.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "field/air.hpp"
+#include "job/grids.hpp"
+
+namespace tidewright::exports {
+namespace {
+
+using AirSum = job::Grid::AirSum;
+
+constexpr double air_molar_mass = 0.0289644;  // kg/mol
+
+std::string product(std::string_view a, std::string_view b) {
+  if (a.empty() || a == "1") return std::string(b.empty() ? "1" : b);
+  return b.empty() || b == "1" ? std::string(a) : fmt::format("{} {}", a, b);
+}
+
+std::string inverse(std::string_view units) {
+  return units.empty() || units == "1" ? "" : fmt::format("({})-1", units);
+}
+
+std::string weight_units(const job::Job& job, const job::Grid& grid) {
+  const auto column = std::ranges::find(job.physics.columns, grid.weight, &job::Column::name);
+  return column == job.physics.columns.end() ? "" : column->units;
+}
+
+std::vector<double> per_layer(const job::Grid& grid, auto measure_between) {
+  std::vector<double> factors;
+  for (std::size_t k = 0; k + 1 < grid.edges[2].size(); ++k)
+    factors.push_back(1 / measure_between(grid.edges[2][k], grid.edges[2][k + 1]));
+  return factors;
+}
+
+bool is_in_metres(const field::Description& field) {
+  return field.radius > 0 ||
+         (job::metres_in(field.axes[0].units) > 0 && job::metres_in(field.axes[1].units) > 0);
+}
+
+// In square metres, or else in the axes' own units.
+std::vector<double> per_area(const field::Description& field, const job::Grid& grid) {
+  const auto& [x, y, z] = grid.edges;
+  const double unit = field.radius > 0 ? field.radius * field.radius * field::maths::degree
+                      : is_in_metres(field)
+                          ? job::metres_in(field.axes[0].units) * job::metres_in(field.axes[1].units)
+                          : 1;
+  const auto stretched = [&](double edge) {
+    return field.radius > 0 ? field::maths::sin(edge * field::maths::degree) : edge;
+  };
+  std::vector<double> factors;
+  for (std::size_t j = 0; j + 1 < y.size(); ++j) {
+    const double depth = unit * (stretched(y[j + 1]) - stretched(y[j]));
+    for (std::size_t i = 0; i + 1 < x.size(); ++i) factors.push_back(1 / (depth * (x[i + 1] - x[i])));
+  }
+  return factors;
+}
+
+// Divides by each layer's depth. Returns the units of that.
+std::string divide_by_depth(const job::Grid& grid, Scaling& scaling) {
+  const double pascals = job::pascals_in(grid.vertical_units), metres = job::metres_in(grid.vertical_units);
+  scaling.uses_air_sums = grid.air_sum == AirSum::times_density;
+  scaling.by_layer = per_layer(grid, [&](double low, double high) {
+    if (scaling.uses_air_sums) return (high - low) * pascals / field::gravity;
+    if (pascals == 0) return (high - low) * (metres > 0 ? metres : 1);
+    return field::standard_altitude(std::max(low, 0.0) * pascals) - field::standard_altitude(high * pascals);
+  });
+  return pascals > 0 || metres > 0 ? "m" : grid.vertical_units;
+}
+
+// Divides by each layer's kg of air for each square metre.
+Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scaling) {
+  const double pascals = job::pascals_in(grid.vertical_units), metres = job::metres_in(grid.vertical_units);
+  scaling.uses_air_sums = grid.air_sum == AirSum::over_density;
+  if (grid.edges[2].empty() || !is_in_metres(job.field) || (pascals == 0 && !scaling.uses_air_sums)) {
+    return bad_input(
+        fmt::format("--as: the air in the cells of \"{}\" cannot be weighed; that needs winds on pressure or "
+                    "hybrid levels, and a grid whose z is pressures or heights",
+                    grid.name));
+  }
+  scaling.by_layer = per_layer(grid, [&](double low, double high) {
+    return (high - low) * (scaling.uses_air_sums ? metres : pascals / field::gravity);
+  });
+  return {};
+}
+
+// The weight that the receptor let go, in one member.
+double released(const job::Job& job, const job::Grid&, std::uint32_t) {
+  return static_cast<double>(job.seeding.count);
+}
+
+}  // namespace
+
+Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass) {
+  const std::string weight = weight_units(job, grid);
+  const std::string what = grid.weight.empty() ? "particles" : grid.weight;
+  const Step steps = job.timeline.steps;
+  Scaling scaling{.by_bin = std::vector(divide_up(steps, grid.every), std::abs(job.timeline.dt)),
+                  .by_class = std::vector(grid.classes, 1.0),
+                  .by_layer = std::vector(grid.cells(2), 1.0),
+                  .by_column = std::vector(grid.layer_cells(), 1.0)};
+  if (molar_mass != 0 && quantity != Quantity::mixing_ratio)
+    return bad_input("--molar-mass is only for --as mixing-ratio");
+  if (quantity == Quantity::concentration || quantity == Quantity::mixing_ratio) {
+    scaling.by_column = per_area(job.field, grid);
+    for (std::size_t bin = 0; bin < scaling.by_bin.size(); ++bin)
+      scaling.by_bin[bin] = 1.0 / std::min<std::uint64_t>(grid.every, steps - bin * grid.every);
+  }
+  switch (quantity) {
+    case Quantity::sum:
+      scaling.name = grid.name;
+      scaling.long_name = grid.weight.empty() ? "residence time" : "time integral of " + what;
+      scaling.units = product(weight, job.field.calendar.empty() ? "" : "s");
+      break;
+    case Quantity::concentration: {
+      const bool is_column = grid.edges[2].empty(), has_metres = is_in_metres(job.field);
+      const std::string depth = is_column ? "" : divide_by_depth(grid, scaling);
+      const std::string area =
+          has_metres ? "m-2" : product(inverse(job.field.axes[0].units), inverse(job.field.axes[1].units));
+      scaling.name = "concentration";
+      scaling.long_name = fmt::format("{} of {}", is_column ? "column density" : "concentration", what);
+      scaling.units = product(weight, has_metres && depth == "m" ? "m-3" : product(area, inverse(depth)));
+      break;
+    }
+    case Quantity::mixing_ratio:
+      TW_TRY(divide_by_air(job, grid, scaling));
+      if (molar_mass != 0 && weight != "kg")
+        return bad_input("--molar-mass needs a grid whose weight is recorded in kg");
+      if (molar_mass != 0) std::ranges::fill(scaling.by_class, 1e6 * air_molar_mass / (molar_mass / 1000));
+      scaling.name = "mixing_ratio";
+      scaling.long_name = molar_mass != 0 ? "mole fraction" : "mixing ratio of " + what;
+      scaling.units = molar_mass != 0 ? "ppm" : product(weight, "kg-1");
+      break;
+    case Quantity::footprint:
+      if (job.timeline.dt > 0)
+        return bad_input(
+            "--as footprint needs a job that is traced backward; put time.end before time.start");
+      TW_TRY(divide_by_air(job, grid, scaling));
+      for (std::uint32_t c = 0; c < grid.classes; ++c)
+        scaling.by_class[c] = air_molar_mass / released(job, grid, c);
+      scaling.name = "footprint";
+      scaling.long_name = "footprint";
+      scaling.units = "ppm umol-1 m2 s";
+      break;
+  }
+  return scaling;
+}
+
+}  // namespace tidewright::exports

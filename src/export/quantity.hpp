@@ -1,0 +1,22 @@
+// From a grid's sums to what users want of them. docs/grids.md has the formulas.
+#pragma once
+
+#include "job/job.hpp"
+
+namespace tidewright::exports {
+
+enum class Quantity { sum, concentration, mixing_ratio, footprint };
+
+// A cell's value is its sum of weights, or of air weights, times each of its factors.
+struct Scaling {
+  std::string name, long_name, units;
+  bool uses_air_sums = false;
+  std::vector<double> by_bin;  // in the order traced
+  std::vector<double> by_class, by_layer;
+  std::vector<double> by_column;  // x fastest
+};
+
+// With a molar mass, in g/mol, a mixing ratio is by volume and in ppm. Bad input, if the grid cannot give it.
+Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass);
+
+}  // namespace tidewright::exports

@@ -1,0 +1,44 @@
+// A [[grid]]: sums over every step, by member, time bin, class and cell.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tidewright::job {
+
+struct Grid {
+  // A cell has a volume or a mass of air by its shape alone. A second sum gives the other one.
+  enum class AirSum : std::uint8_t { none, times_density, over_density };
+
+  std::string name;
+  std::array<std::vector<double>, 3> edges;  // ascending; with none along z, one layer holds everything
+  Step every = 1;                            // the steps in a time bin; the last bin may have fewer
+  // Recorded columns, or empty for a weight of 1, the position's z, and a single class. The vertical value
+  // may also be "height" with no such column, and is then the height above the ground.
+  std::string weight, vertical, class_column;
+  std::uint32_t classes = 1;
+  // These two are set once the physics' columns are known.
+  std::string vertical_units;
+  AirSum air_sum = AirSum::none;
+
+  std::uint64_t cells(int axis) const { return edges[axis].empty() ? 1 : edges[axis].size() - 1; }
+  std::uint64_t layer_cells() const { return cells(0) * cells(1); }
+  std::uint64_t cells() const { return layer_cells() * cells(2) * classes; }  // of one member and time bin
+
+  void fields(auto& visit) {
+    visit(1, name);
+    visit(2, edges);
+    visit(3, every);
+    visit(4, weight);
+    visit(5, vertical);
+    visit(6, class_column);
+    visit(7, classes);
+    visit(8, vertical_units);
+    visit(9, air_sum);
+  }
+};
+
+}  // namespace tidewright::job

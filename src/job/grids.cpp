@@ -1,0 +1,155 @@
+#include "job/grids.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+
+#include "dataset/cf/units.hpp"
+#include "job/times.hpp"
+
+namespace tidewright::job {
+namespace {
+
+constexpr std::size_t grids_max = 32;
+constexpr std::int64_t axis_cells_max = 50'000;
+constexpr double cells_max = 1 << 26;  // of one member and time bin, which an export holds in memory
+constexpr double cells_in_all_max = 0x1p48;
+constexpr double terms_max = 0x1p39;  // of a sums::Sum
+
+bool is_plain_name(const std::string& name) {
+  constexpr std::array taken = {"member", "time", "class", "z", "y", "x", "bounds"};
+  const auto is_plain = [](unsigned char c) { return std::isalnum(c) != 0 || c == '_'; };
+  return std::ranges::all_of(name, is_plain) && std::isalpha(static_cast<unsigned char>(name[0])) != 0 &&
+         name.size() <= 64 && std::ranges::count(taken, name) == 0 && !name.ends_with("_bounds");
+}
+
+std::vector<double> even_edges(const Section& section, std::string_view key) {
+  const char* advice = "must be [from, to, cells], with from below to, such as [-180, 180, 360]";
+  const std::vector<double> given = section.numbers(key, "[-180, 180, 360]");
+  if (given.size() != 3 || given[2] < 1 || given[2] != std::floor(given[2])) section.refuse(key, advice);
+  if (given[2] > axis_cells_max)
+    section.refuse(key, fmt::format("has over {} cells; use fewer", axis_cells_max));
+  std::vector<double> edges;
+  for (int i = 0; i < given[2]; ++i) edges.push_back(given[0] + (given[1] - given[0]) * i / given[2]);
+  edges.push_back(given[1]);
+  if (!std::isfinite(given[1] - given[0]) ||
+      std::ranges::adjacent_find(edges, std::greater_equal()) != edges.end())
+    section.refuse(key, advice);
+  return edges;
+}
+
+void read_edges(const Section& section, const field::Description& field, Grid& grid) {
+  grid.edges[0] = even_edges(section, "x");
+  grid.edges[1] = even_edges(section, "y");
+  if (field.radius > 0) {
+    const double west = grid.edges[0].front(), east = grid.edges[0].back();
+    if (east - west > 360 || west < -360 || east > 720)
+      section.refuse("x", "goes round the globe more than once; shorten it");
+    if (grid.edges[1].front() < -90 || grid.edges[1].back() > 90)
+      section.refuse("y", "goes beyond a pole; keep it within [-90, 90]");
+  }
+  if (!section.has("z")) return;
+  const std::vector<double>& z = grid.edges[2] = section.numbers("z", "[100, 500, 850, 1000]");
+  if (z.size() < 2 || z.size() > axis_cells_max ||
+      std::ranges::adjacent_find(z, std::greater_equal()) != z.end())
+    section.refuse("z",
+                   "must list the layers' edges from the lowest number up, such as [100, 500, 850, 1000]");
+}
+
+Grid grid_in(const Section& section, const Job& job) {
+  section.allow_only({"name", "x", "y", "z", "every", "weight", "vertical", "class", "classes"});
+  Grid grid{.name = section.text("name", "\"residence\""), .every = job.timeline.steps};
+  if (!is_plain_name(grid.name))
+    section.refuse("name", "becomes a variable's; use letters, digits and _, and not a coordinate's name");
+  if (std::ranges::count(job.grids, grid.name, &Grid::name) > 0)
+    section.refuse("name", "is another grid's too; change one");
+  read_edges(section, job.field, grid);
+  if (section.has("every")) grid.every = std::min(steps_in(section, "every", job), job.timeline.steps);
+  if (section.has("weight")) grid.weight = section.text("weight", "\"mass\"");
+  if (section.has("vertical")) grid.vertical = section.text("vertical", "\"height\"");
+  if (section.has("vertical") && !section.has("z"))
+    section.refuse("vertical", "has no use without z; give the layers' edges");
+  if (section.has("class") || section.has("classes")) {
+    grid.class_column = section.text("class", "\"source\"");
+    grid.classes = section.whole("classes", 1, 1 << 20);
+  }
+
+  const double cells = static_cast<double>(grid.layer_cells() * grid.cells(2)) * grid.classes;
+  if (cells > cells_max)
+    section.refuse(
+        "x",
+        fmt::format("the grid is too large: {:.3g} cells for each member and time, and {:.3g} is the most; "
+                    "use fewer, or several grids",
+                    cells, cells_max));
+  if (cells * job.field.members * divide_up(job.timeline.steps, grid.every) > cells_in_all_max)
+    section.refuse("every", "the grid is too large, with so many times; make it longer");
+  if (static_cast<double>(job.seeding.count) * grid.every > terms_max)
+    section.refuse("every", "a cell could get so many steps that its sum would overflow; make it shorter");
+  return grid;
+}
+
+Result<> complete(Grid& grid, const Job& job) {
+  const std::vector<Column>& columns = job.physics.columns;
+  const auto column = [&](const std::string& name) {
+    return std::ranges::find(columns, name, &Column::name);
+  };
+  const field::Vertical& vertical = job.field.vertical;
+  const bool is_our_height = grid.vertical == "height" && column(grid.vertical) == columns.end();
+  if (is_our_height && !vertical.surface_pressure) {
+    return bad_input(
+        fmt::format("grid.vertical: the grid \"{}\" is by height, but the field has no ground; name it "
+                    "in field.surface_pressure",
+                    grid.name));
+  }
+  for (const auto& [key, name] : {std::pair{"weight", grid.weight},
+                                  {"class", grid.class_column},
+                                  {"vertical", is_our_height ? "" : grid.vertical}}) {
+    if (name.empty() || column(name) != columns.end()) continue;
+    std::vector<std::string> names;
+    for (const Column& recorded : columns) names.push_back(recorded.name);
+    return bad_input(
+        fmt::format("grid.{}: the physics records no \"{}\" for the grid \"{}\"; record it, or use one of {}",
+                    key, name, grid.name, fmt::join(names, ", ")));
+  }
+  grid.vertical_units = is_our_height                                   ? "m"
+                        : grid.vertical.empty() || grid.vertical == "z" ? job.field.axes[2].units
+                                                                        : column(grid.vertical)->units;
+  if (grid.vertical == "height" && grid.vertical_units.empty()) grid.vertical_units = std::string("m");
+  if (vertical.pascals_per_unit == 0 || grid.edges[2].empty()) return {};
+  if (metres_in(grid.vertical_units) > 0) grid.air_sum = Grid::AirSum::over_density;
+  if (pascals_in(grid.vertical_units) > 0 && vertical.temperature) grid.air_sum = Grid::AirSum::times_density;
+  return {};
+}
+
+}  // namespace
+
+void read_grids(const Section& root, Job& job) {
+  const std::vector<Section> sections = root.sections("grid");
+  if (sections.size() > grids_max) root.refuse("grid", fmt::format("a job may have {} at most", grids_max));
+  for (const Section& section : sections) job.grids.push_back(grid_in(section, job));
+}
+
+Result<> complete_grids(Job& job) {
+  for (Grid& grid : job.grids) TW_TRY(complete(grid, job));
+  return {};
+}
+
+Result<std::uint32_t> grid_named(const Job& job, std::string_view name) {
+  const auto found = std::ranges::find(job.grids, name, &Grid::name);
+  if (found != job.grids.end()) return found - job.grids.begin();
+  if (job.grids.empty())
+    return bad_input(fmt::format("--grid {}: the job has no grids; add a [[grid]] to its file", name));
+  std::vector<std::string> names;
+  for (const Grid& grid : job.grids) names.push_back(grid.name);
+  return bad_input(
+      fmt::format("--grid {}: the job has no such grid; use one of {}", name, fmt::join(names, ", ")));
+}
+
+double pascals_in(std::string_view units) {
+  return dataset::cf::conversion(std::string(units), "Pa").value_or(0);
+}
+double metres_in(std::string_view units) {
+  return dataset::cf::conversion(std::string(units), "m").value_or(0);
+}
+
+}  // namespace tidewright::job

@@ -1,0 +1,21 @@
+// Reading and checking a job file's [[grid]] tables.
+#pragma once
+
+#include "job/job.hpp"
+#include "job/section.hpp"
+
+namespace tidewright::job {
+
+// The job has its field, timeline and seeding.
+void read_grids(const Section& root, Job& job);
+// Once the physics' columns are known.
+Result<> complete_grids(Job& job);
+
+// Its place among the job's grids. Bad input, which lists them, if there is none of that name.
+Result<std::uint32_t> grid_named(const Job& job, std::string_view name);
+
+// 0, if these are not units of that kind.
+double pascals_in(std::string_view units);
+double metres_in(std::string_view units);
+
+}  // namespace tidewright::job

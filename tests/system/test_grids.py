@@ -1,0 +1,168 @@
+"""Grids of sums, against the same sums made from a record of every step."""
+
+import io
+import subprocess
+import tomllib
+
+import matplotlib.image
+import model_levels as model
+import numpy as np
+import pandas as pd
+import pytest
+import tomli_w
+import xarray as xr
+from harness import tidewright, write_job
+
+GRAVITY, GAS = 9.80665, 287.05287
+SMOKE = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Smoke {
+  struct State { double mass; };
+  double scale;
+  explicit Smoke(const tw::Parameters& p) : scale(p.number("scale", 1)) {}
+  void seed(tw::Particle<State>& p, tw::Random& random) const {
+    p.state.mass = scale * tw::exp(8 * random.normal());
+    p.time += 0.01 * (p.id % 30);
+  }
+  void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
+    tw::rk4(p, field, dt);
+    p.state.mass *= 0.99;
+    if (random.uniform() < 0.002) p.stop();
+  }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out.position(p);
+    out("mass", p.state.mass, "kg");
+    out("age", float(p.time - 0.01 * (p.id % 30)));
+    out("kind", int(p.id % 3));
+  }
+};
+TIDEWRIGHT_PHYSICS(Smoke)
+"""
+PLAIN = {"name": "residence", "x": [0.1, 0.9, 16], "y": [0, 1, 7], "z": [0, 0.2, 0.5, 0.9], "every": 0.3}
+WEIGHED = PLAIN | {"name": "smoke", "weight": "mass", "vertical": "age", "class": "kind", "classes": 3}
+
+
+def smoke_job(folder, grids=(PLAIN, WEIGHED), **physics):
+    job = write_job(folder, "jet", code=SMOKE, field={"members": 2}, time={"end": 1.0, "record_every": 0.01}, physics=physics)
+    job.write_text(tomli_w.dumps(tomllib.loads(job.read_text()) | {"grid": list(grids)}))
+    return job
+
+
+def steps_of(job, *arguments):
+    steps = pd.read_csv(io.StringIO(tidewright("reference", job, "--fast", *arguments).stdout), converters={c: float for c in ("x", "y", "z", "lon", "lat")})
+    steps["middle"] = steps.groupby("trajectory").time.transform(lambda time: (time + time.shift()) / 2)
+    return steps.dropna(subset="middle")
+
+
+def grid_of(job, name, *arguments, suffix=".nc"):
+    out = job.with_name(f"{name}-{abs(hash(arguments))}{suffix}")
+    tidewright("reference", job, "--grid", name, "-o", out, *arguments)
+    return xr.open_dataset(out, decode_times=False, engine="zarr" if suffix == ".zarr" else None).load()
+
+
+def binned(grid, weights, **coordinates):
+    """`coordinates` are in the variable's order."""
+    places, shape = [], []
+    for name, values in coordinates.items():
+        bounds = grid.get(f"{name}_bounds")
+        edges = np.arange(grid.sizes[name] + 1) if bounds is None else np.append(bounds[:, 0], bounds[-1, 1])
+        places.append(np.searchsorted(edges, values, side="right"))
+        shape.append(len(edges) + 1)
+    sums = np.zeros(shape)
+    np.add.at(sums, tuple(places), weights)
+    return sums[(slice(1, -1),) * len(shape)]
+
+
+@pytest.mark.parametrize("scale", [1e-30, 1e60])
+def test_every_step_counts_once(tmp_path, scale):
+    job = smoke_job(tmp_path, parameters={"scale": scale})
+    steps = steps_of(job)
+    when = {"member": steps.trajectory // 1000, "time": steps.middle}
+    plain = grid_of(job, "residence")
+    assert plain.residence.dims == ("member", "time", "z", "y", "x")
+    assert plain.time_bounds.values[-1] == pytest.approx([0.9, 1.0])
+    assert (plain.residence == 0.01 * binned(plain, 1, **when, z=steps.z, y=steps.y, x=steps.x)).all()
+    assert 0.3 < plain.residence.sum() / (0.01 * len(steps)) < 0.9
+    np.testing.assert_allclose(plain.residence_mean, plain.residence.mean("member"), atol=1e-12)
+    np.testing.assert_allclose(plain.residence_spread, plain.residence.std("member"), atol=1e-12)
+
+    weighed = grid_of(job, "smoke", "--fast", suffix=".zarr")
+    age = steps.age.astype("f4").astype("f8")
+    expected = binned(weighed, 0.01 * steps.mass, **when, **{"class": steps.kind}, z=age, y=steps.y, x=steps.x)
+    np.testing.assert_allclose(weighed.smoke, expected, rtol=1e-12)
+    assert weighed.smoke.units == "kg"
+    assert (weighed.smoke == grid_of(job, "smoke").smoke).all(), "one at a time, and in batches"
+    one = grid_of(job, "smoke", "--fast", "--member=1", "--class=2")
+    assert (one.smoke == weighed.smoke.isel({"member": 1, "class": 2})).all()
+
+
+@pytest.mark.parametrize(
+    ("grid", "scale", "code", "words"),
+    [
+        (WEIGHED, 1e290, 1, ["particle", "mass", "overflow"]),
+        (WEIGHED | {"classes": 2}, 1, 1, ["particle", "kind = 2"]),
+        (WEIGHED | {"weight": "soot"}, 1, 2, ["grid.weight", "mass"]),
+        (WEIGHED | {"vertical": "height"}, 1, 2, ["surface_pressure"]),
+        (WEIGHED | {"z": [1, 0]}, 1, 2, ["grid.z"]),
+        (WEIGHED | {"every": 0.015}, 1, 2, ["grid.every"]),
+        (WEIGHED | {"x": [0, 1, 40_000], "y": [0, 1, 40_000]}, 1, 2, ["too large"]),
+        (PLAIN, 1, 2, ["--grid smoke", "residence"]),
+    ],
+)
+def test_mistakes(tmp_path, grid, scale, code, words):
+    job = smoke_job(tmp_path, [grid], parameters={"scale": scale})
+    message = tidewright("reference", job, "--grid", "smoke", "-o", tmp_path / "a.nc", expect=code).stderr
+    assert all(word in message for word in words), message
+    assert not list(tmp_path.glob("a.nc*"))
+
+
+@pytest.fixture(scope="module")
+def backward(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("backward")
+    model.write_cf(folder / "winds.nc", names=("u", "v", "w", "t", "ps"))
+    area = {"x": [362, 378, 8], "y": [42, 52, 5], "every": "2h"}
+    return model.write_job(
+        folder,
+        field={"files": ["winds.nc"], "temperature": "t"},
+        time={"start": "2020-01-01T06:00:00Z", "end": "2020-01-01T00:00:00Z", "record_every": "10min"},
+        particles={"file": None, "count": 300, "region": [[6, 16], [44, 50], [50e3, 70e3]]},
+        grid=[area | {"name": "high", "z": [40e3, 60e3, 70e3]}, area | {"name": "low", "z": [0, 3e3, 5e3], "vertical": "height"}],
+    )
+
+
+def test_what_is_derived(backward):
+    steps = steps_of(backward)
+    places = list(zip(steps[["lon", "lat", "z"]].values, steps.time - model.START, strict=True))
+    density = np.array([at[2] / (GAS * model.sample("t", at, t)) for at, t in places])
+    height = np.array([model.height(at, t) for at, t in places])
+    high, low = grid_of(backward, "high"), grid_of(backward, "low")
+    area = model.RADIUS**2 * np.radians(2) * np.diff(np.sin(np.radians(high.y_bounds)))
+
+    def summed(grid, weights, z):
+        return binned(grid, 600 * weights, time=steps.middle, z=z, y=steps.lat, x=steps.lon + 360)
+
+    def derived(name, quantity):
+        return grid_of(backward, name, "--as", quantity)[quantity.replace("-", "_")][0]
+
+    air = np.diff(high.z_bounds)[..., None] / GRAVITY
+    assert (high.high[0] == summed(high, 1, steps.z)).all()
+    np.testing.assert_allclose(derived("high", "mixing-ratio"), summed(high, 1, steps.z) / (7200 * area * air))
+    np.testing.assert_allclose(derived("high", "concentration"), summed(high, density, steps.z) / (7200 * area * air), rtol=1e-5)
+    depth = np.diff(low.z_bounds)[..., None]
+    assert (low.low[0] == summed(low, 1, height)).all()
+    assert low.low.sum() > 0.3 * 600 * len(steps)
+    np.testing.assert_allclose(derived("low", "concentration"), summed(low, 1, height) / (7200 * area * depth))
+    footprint = summed(low, 0.0289644 / density, height) / (300 * depth)
+    np.testing.assert_allclose(derived("low", "footprint"), footprint, rtol=1e-5)
+    assert derived("low", "concentration").units == "m-3"
+
+
+def test_cdo_and_plot_take_it(backward, tmp_path):
+    out = tmp_path / "grid.nc"
+    tidewright("reference", backward, "--grid", "high", "-o", out)
+    command = ["cdo", "-s", "outputf,%.0f", "-timsum", "-vertsum,weights=FALSE", "-fldsum", "-selname,high_mean", out]
+    assert float(subprocess.run(command, capture_output=True, text=True, check=True).stdout) == xr.open_dataset(out).high.sum()
+    assert tidewright("plot", out, "-o", tmp_path / "map.png", "--layer", "1").stderr == ""
+    assert (np.ptp(matplotlib.image.imread(tmp_path / "map.png")[..., :3], axis=-1) > 0.1).mean() > 0.1
+    assert "0 to 1" in tidewright("plot", out, "-o", tmp_path / "map.png", "--layer", "2", expect=2).stderr
