@@ -5,6 +5,7 @@
 #   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
 #                 test-sanitize, test-fuzz
 #   make bundle   makes build/bundle, which runs on machines with none of our packages
+#   make wheel    makes build/wheel/tidewright-*.whl, for pip: the Python package with a bundle inside
 #   make format   rewrites the C++ in our layout
 
 JOBS ?= $(shell nproc)
@@ -21,7 +22,7 @@ PYTEST_JOBS = $(shell expr \( $(JOBS) + 3 \) / 4)
 FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
-.PHONY: all demo bundle test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
+.PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
 .PHONY: built venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
@@ -38,6 +39,9 @@ demo: all
 
 bundle: all
 	tools/bundle build build/bundle
+
+wheel: bundle venv
+	PYTHON=build/venv/bin/python tools/wheel build/bundle build/wheel
 
 test: test-unit test-sim test-system test-faults lint test-sanitize test-fuzz
 

@@ -1,6 +1,7 @@
-# `tidewright plot` looks for this package in ../share/tidewright/python, seen from the program.
-file(GLOB modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} tidewright/*.py)
+# The program looks for this package in ../share/tidewright/python, to compile physics and to plot.
+file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} tidewright/*.py)
 foreach(module IN LISTS modules)
   configure_file(${module} ${PROJECT_BINARY_DIR}/share/tidewright/python/${module} COPYONLY)
+  cmake_path(GET module PARENT_PATH folder)
+  install(FILES ${module} DESTINATION share/tidewright/python/${folder})
 endforeach()
-install(FILES ${modules} DESTINATION share/tidewright/python/tidewright)

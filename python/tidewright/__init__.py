@@ -1,8 +1,37 @@
-"""Trace particles on a Tidewright cluster, and get them as an xarray.Dataset. See docs/python.md."""
+"""Trace particles with physics written in Python, and get them as an xarray.Dataset. See docs/python.md."""
 
-from .cluster import Cluster, Job, reference
+import importlib
+from typing import TYPE_CHECKING, Any
+
 from .command import BadInput, TidewrightError
-from .exports import open_dataset
-from .pictures import plot
+from .language.api import Field, Particle, euler, midpoint, rk4
+from .language.physics import Physics, physics
 
-__all__ = ["BadInput", "Cluster", "Job", "TidewrightError", "open_dataset", "plot", "reference"]
+if TYPE_CHECKING:
+    from .cluster import Cluster, Job, reference
+    from .exports import open_dataset
+    from .pictures import plot
+    from .tracing import trace
+
+# These wait until they are used, since xarray and matplotlib take a second to import.
+_LATER = {
+    "Cluster": "cluster",
+    "Job": "cluster",
+    "reference": "cluster",
+    "open_dataset": "exports",
+    "plot": "pictures",
+    "trace": "tracing",
+}
+
+__all__ = ["BadInput", "Cluster", "Field", "Job", "Particle", "Physics", "TidewrightError"]
+__all__ += ["euler", "midpoint", "open_dataset", "physics", "plot", "reference", "rk4", "trace"]
+
+
+def __getattr__(name: str) -> Any:
+    if name not in _LATER:
+        raise AttributeError(f"module 'tidewright' has no attribute '{name}'")
+    return getattr(importlib.import_module(f".{_LATER[name]}", __name__), name)
+
+
+def __dir__() -> list[str]:
+    return __all__

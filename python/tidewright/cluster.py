@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import tempfile
+import warnings
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
@@ -11,12 +12,18 @@ from typing import Any, Self
 
 import numpy.typing as npt
 import xarray as xr
-from tqdm.auto import tqdm
 
 from . import results
 from .command import BadInput, StrPath, TidewrightError, run
 from .exports import open_dataset
 from .job_file import JobSpec, job_file
+
+
+def progress_bar(**options: Any) -> Any:
+    with warnings.catch_warnings(action="ignore"):  # that a notebook without widgets gets a plain one
+        from tqdm.auto import tqdm
+
+        return tqdm(total=1, bar_format="{l_bar}{bar}| {elapsed}<{remaining}{postfix}", **options)
 
 
 def _options(**given: object) -> list[str]:
@@ -63,6 +70,10 @@ class Cluster:
         """Stops a cluster on this machine, and keeps its data."""
         run("down", "--dir", self.file.parent)
 
+    def is_local(self) -> bool:
+        """Whether `tidewright up` or start() made it, so that its nodes see this machine's files."""
+        return (self.file.parent / "nodes/0").is_dir()
+
     def __enter__(self) -> Self:
         return self
 
@@ -78,7 +89,7 @@ class Cluster:
         job: JobSpec,
         changes: Mapping[str, Any] | None = None,
         *,
-        seeds: npt.ArrayLike | None = None,
+        seeds: Any = None,
         release: npt.ArrayLike | None = None,
     ) -> "Job":
         """Checks a job file, or a dict of the same shape, and returns once the job is durable.
@@ -115,7 +126,7 @@ class Job:
         if not progress:
             run(*command)
             return self
-        with tqdm(total=1, desc=self.id, bar_format="{l_bar}{bar}| {elapsed}<{remaining}{postfix}") as bar:
+        with progress_bar(desc=self.id) as bar:
 
             def show() -> None:
                 with contextlib.suppress(TidewrightError):  # `wait` outlasts an outage, and so must this
@@ -177,7 +188,7 @@ def reference(
     job: JobSpec,
     changes: Mapping[str, Any] | None = None,
     *,
-    seeds: npt.ArrayLike | None = None,
+    seeds: Any = None,
     release: npt.ArrayLike | None = None,
     ids: range | None = None,
 ) -> xr.Dataset:

@@ -1,12 +1,15 @@
 """Runs the `tidewright` program. It is this package's only way to a cluster."""
 
+import contextlib
 import functools
-import importlib.metadata
 import json
 import os
 import shutil
 import subprocess
+import sys
+import tempfile
 import urllib.parse
+import warnings
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -23,6 +26,8 @@ class BadInput(TidewrightError, ValueError):
 
 def _checkouts() -> Iterator[Path]:
     yield Path(__file__).resolve().parents[2]
+    import importlib.metadata  # it is slow to import
+
     try:
         origin = importlib.metadata.distribution("tidewright").read_text("direct_url.json")
     except importlib.metadata.PackageNotFoundError:
@@ -33,6 +38,8 @@ def _checkouts() -> Iterator[Path]:
 
 @functools.cache
 def _usual_program() -> str:
+    if (shipped := Path(__file__).parent / "bundle/bin/tidewright").is_file():  # in the wheel
+        return str(shipped)
     for checkout in _checkouts():
         if (built := checkout / "build/bin/tidewright").is_file():
             return str(built)
@@ -42,31 +49,55 @@ def _usual_program() -> str:
 
 
 def program() -> str:
-    """$TIDEWRIGHT_BIN, or else the one built in the checkout that this package came from, or else PATH's."""
+    """$TIDEWRIGHT_BIN, or else the wheel's own, or that built in the checkout that this package came from, or PATH's."""
     return os.environ.get("TIDEWRIGHT_BIN") or _usual_program()
+
+
+def environment() -> dict[str, str]:
+    """The program compiles a job file's physics with this same Python, which has the user's packages."""
+    return {"TIDEWRIGHT_PYTHON": sys.executable, **os.environ}
+
+
+@contextlib.contextmanager
+def started(*arguments: object) -> Iterator["subprocess.Popen[str]"]:
+    """The program at work, with pipes for its input and output. Raises at the end if it has failed."""
+    command, pipe = [program(), *map(str, arguments)], subprocess.PIPE
+    with tempfile.TemporaryFile("w+", errors="replace") as said:
+        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=said, text=True, env=environment())
+        try:
+            yield process
+            process.wait()
+        finally:  # a notebook's interrupt reaches only this process
+            process.terminate()
+            process.wait()
+            with contextlib.suppress(BrokenPipeError), process:  # it closes the pipes
+                pass
+        said.seek(0)
+        # Lines of progress may come before the messages.
+        before, *messages = ("\n" + said.read()).split("\ntidewright: ")
+    for warning in [message for message in messages if message.startswith("warning: ")]:
+        messages.remove(warning)
+        warnings.warn(warning.removeprefix("warning: ").partition("\n")[0], stacklevel=2)
+    if process.returncode != 0:
+        kind = BadInput if process.returncode == 2 else TidewrightError
+        raise kind(
+            "\n".join(messages).strip()
+            or before.strip()
+            or f"`tidewright {arguments[0]}` ended with status {process.returncode}"
+        )
 
 
 def run(*arguments: object, meanwhile: Callable[[], None] | None = None) -> str:
     """Returns what the command printed. `meanwhile` is called a few times a second while it runs."""
-    command = [program(), *map(str, arguments)]
-    pipe = subprocess.PIPE
-    with subprocess.Popen(
-        command, stdin=subprocess.DEVNULL, stdout=pipe, stderr=pipe, text=True, errors="replace"
-    ) as process:
-        try:
-            while True:
-                try:
-                    output, complaint = process.communicate(timeout=0.3 if meanwhile else None)
-                    break
-                except subprocess.TimeoutExpired:
-                    assert meanwhile
-                    meanwhile()
-        except BaseException:  # a notebook's interrupt reaches only this process
-            process.terminate()
-            raise
-    if process.returncode == 0:
-        return output
-    # Lines of progress may come before the message.
-    message = ("\n" + complaint).split("\ntidewright: ", 1)[-1].strip()
-    kind = BadInput if process.returncode == 2 else TidewrightError
-    raise kind(message or f"`tidewright {arguments[0]}` ended with status {process.returncode}")
+    with started(*arguments) as process:
+        while True:
+            try:
+                return process.communicate(timeout=0.3 if meanwhile else None)[0]
+            except subprocess.TimeoutExpired:
+                assert meanwhile
+                meanwhile()
+
+
+def main() -> None:
+    """The wheel's `tidewright` command."""
+    os.execve(program(), [program(), *sys.argv[1:]], environment())

@@ -1,7 +1,7 @@
 """Turns dicts and arrays into the files that the command line takes. It does all the checking."""
 
 import contextlib
-import copy
+import os
 import re
 import tempfile
 import tomllib
@@ -10,10 +10,14 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
-import numpy.typing as npt
 import tomli_w
 
 from .command import BadInput, StrPath
+from .language.physics import Physics
+from .language.physics import physics as physics_of
+from .language.program import compile_physics
+from .seeds import ALIASES, Columns, columns_of, floats_in, write_seeds
+from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
 
@@ -22,10 +26,7 @@ _PATH_KEYS = (("field", "files"), ("particles", "file"), ("physics", "source"))
 
 @contextlib.contextmanager
 def job_file(
-    job: JobSpec,
-    changes: Mapping[str, Any] | None,
-    seeds: npt.ArrayLike | None,
-    release: npt.ArrayLike | None,
+    job: JobSpec, changes: Mapping[str, Any] | None = None, seeds: Any = None, release: Any = None
 ) -> Iterator[Path]:
     """A file for the job, which lasts as long as the context. Complaints about it name the original."""
     if release is not None and seeds is None:
@@ -34,30 +35,83 @@ def job_file(
         yield Path(job)
         return
 
-    table = _plain(job) if isinstance(job, Mapping) else _load(Path(job))
+    table = changed(job if isinstance(job, Mapping) else _load(Path(job)), changes)
+    home = Path.cwd() if isinstance(job, Mapping) else Path(job).absolute().parent
+    with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
+        physics = _take_physics(table)
+        columns = None
+        if seeds is not None:
+            # Only the physics knows its keywords, and one in a file is not run here: so every column is passed on.
+            keywords = physics.keywords() if physics else _other_numbers(seeds)
+            columns = columns_of(seeds, {} if release is None else {"time": release}, keywords)
+        path = Path(folder, "job.toml" if isinstance(job, Mapping) else Path(job).name)
+        program = None
+        if physics:
+            program = compile_physics(physics, table["physics"].pop("parameters", {}), floats_in(columns))
+        write_job(path, table, program, columns, home)
+        try:
+            yield path
+        except BadInput as error:
+            message = in_own_words(str(error), path, {}) if isinstance(job, Mapping) else str(error)
+            raise BadInput(message.replace(f"{folder}/", "")) from None
+
+
+def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[str, Any]:
+    """A copy in TOML's types, with changes like those of --set."""
+    table: dict[str, Any] = _plain(job, "")
     for key, value in (changes or {}).items():
         *sections, last = key.split(".")
         inner = table
         for section in sections:
+            if isinstance(inner.get(section), Physics):
+                inner[section] = {"source": inner[section]}
             inner = inner.setdefault(section, {})
         if key == "physics.name":  # as with --set, it replaces the job's own physics
             inner.pop("source", None)
             inner.pop("parameters", None)
-        inner[last] = _plain(value)
-    _anchor_paths(table, Path.cwd() if isinstance(job, Mapping) else Path(job).absolute().parent)
+        inner[last] = _plain(value, key)
+    return table
 
-    with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
-        if seeds is not None:
-            particles = table.setdefault("particles", {})
-            particles.pop("count", None)
-            particles.pop("region", None)
-            particles["file"] = str(_write_seeds(Path(folder, "seeds.csv"), seeds, release))
-        path = Path(folder, "job.toml" if isinstance(job, Mapping) else Path(job).name)
-        path.write_text(tomli_w.dumps(table), encoding="utf-8")
-        try:
-            yield path
-        except BadInput as error:
-            raise BadInput(str(error).replace(f"{folder}/", "")) from None
+
+def _take_physics(table: dict[str, Any]) -> Physics | None:
+    """Removes a physics that is a Python object, which may stand for the section or for its `source`."""
+    section = table.get("physics")
+    if isinstance(section, Physics):
+        section = table["physics"] = {"source": section}
+    return section.pop("source") if isinstance(section, dict) and isinstance(section.get("source"), Physics) else None
+
+
+def write_job(path: Path, table: dict[str, Any], program: str | None, columns: Columns | None, home: Path) -> None:
+    """The compiled physics and the seeds go beside it. The table's own paths are relative to `home`."""
+    _anchor_paths(table, home)
+    if program:
+        path.with_name("physics.json").write_text(program, encoding="utf-8")
+        table["physics"] = {"source": "physics.json"}
+    if columns:
+        particles = table.setdefault("particles", {})
+        particles.pop("count", None)
+        particles.pop("region", None)
+        particles["file"] = "seeds.csv"
+        write_seeds(path.with_name("seeds.csv"), columns)
+    path.write_text(tomli_w.dumps(_plain(table, "job")), encoding="utf-8")
+
+
+def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
+    """Without the files that the user never wrote, and with the `arguments` that stand for the job's keys."""
+    seeds, folder = re.escape(str(job.with_name("seeds.csv"))), re.escape(str(job.parent))
+    message = re.sub(rf"particles\.file: {seeds}, line (\d+)", lambda m: f"seeds: seed {int(m[1]) - 2}", message)
+    message = re.sub(
+        rf"particles\.file: {seeds} has no column (\w+);.*", r"seeds: the field has levels; give \1", message
+    )
+    message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
+    message = re.sub(seeds, "seeds", message)
+    spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)"
+    return re.sub(spelt, lambda m: arguments.get(".".join(filter(None, m.groups())), m[0]), message)
+
+
+def _other_numbers(seeds: Any) -> list[str]:
+    names = [name for name in seeds.keys() if isinstance(name, str)] if hasattr(seeds, "keys") else []
+    return [name for name in names if name.lower() not in ALIASES and np.asarray(seeds[name]).dtype.kind in "biuf"]
 
 
 def _load(path: Path) -> dict[str, Any]:
@@ -67,45 +121,44 @@ def _load(path: Path) -> dict[str, Any]:
         raise BadInput(f"{path}: {error}") from None
 
 
-def _plain(value: Any) -> Any:
-    """A copy made of the types that TOML has."""
+def _plain(value: Any, key: str) -> Any:
+    """A copy made of the types that TOML has. A physics stays an object."""
+    value = bare(value)
+    if key in ("physics", "physics.source") and not isinstance(value, Mapping | str | os.PathLike):
+        return value if isinstance(value, Physics) else physics_of(value)
+    if key == "physics.parameters":  # a Python physics takes any object
+        return dict(value)
     if isinstance(value, Mapping):
-        return {key: _plain(inner) for key, inner in value.items()}
-    if isinstance(value, list | tuple):
-        return [_plain(inner) for inner in value]
-    if isinstance(value, np.datetime64):
-        return value.astype("datetime64[us]").item()
-    if isinstance(value, np.ndarray | np.generic):
-        return value.tolist()
-    return str(value) if isinstance(value, Path) else copy.copy(value)
+        inner = {name: each for name, each in value.items() if each is not None}
+        return {name: _plain(each, f"{key}.{name}".lstrip(".")) for name, each in inner.items()}
+    if is_duration(value):
+        return seconds_in(key, value)
+    if is_moment(value):
+        return moment_text(key, value)
+    if isinstance(value, list | tuple | range | np.ndarray):
+        return [_plain(inner, key) for inner in value]
+    if isinstance(value, np.generic):
+        return value.item()
+    if isinstance(value, os.PathLike):
+        return os.fspath(value)
+    if not isinstance(value, str | int | float):
+        raise BadInput(f"{key}: a job cannot hold a {type(value).__name__}; tw.trace takes a Dataset as its field")
+    return value
+
+
+def escaped(name: str) -> str:
+    """As a pattern that matches only itself."""
+    return re.sub(r"[][*?{}\\]", r"\\\g<0>", name)
 
 
 def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
     def anchored(value: Any, base: str) -> Any:
         if isinstance(value, list):
             return [anchored(inner, base) for inner in value]
-        return str(Path(base, value)) if isinstance(value, str) else value
+        return os.path.join(base, value) if isinstance(value, str) and "://" not in value else value
 
     for section, key in _PATH_KEYS:
         if isinstance(keys := table.get(section), dict) and key in keys:
             # `files` holds patterns, in which the folder's own name must match only itself.
-            base = re.sub(r"[][*?{}\\]", r"\\\g<0>", str(folder)) if key == "files" else str(folder)
+            base = escaped(str(folder)) if key == "files" else str(folder)
             keys[key] = anchored(keys[key], base)
-
-
-def _write_seeds(path: Path, seeds: npt.ArrayLike, release: npt.ArrayLike | None) -> Path:
-    positions = np.asarray(seeds, dtype=np.float64)
-    if positions.ndim != 2 or positions.shape[1] not in (2, 3):
-        raise BadInput(f"seeds: the shape is {positions.shape}; give (n, 3), or (n, 2) for a single level")
-    columns = {name: map(repr, values.tolist()) for name, values in zip("xyz", positions.T)}
-    if release is not None:
-        times = np.asarray(release)
-        if times.shape != (len(positions),):
-            raise BadInput(f"release: the shape is {times.shape}; give one time for each of the seeds")
-        if times.dtype.kind == "M":
-            times = np.datetime_as_string(times, unit="ms")
-        columns["time"] = map(str, times.tolist())
-    with path.open("w") as file:
-        print(*columns, sep=",", file=file)
-        file.writelines(",".join(row) + "\n" for row in zip(*columns.values()))
-    return path

@@ -1,9 +1,7 @@
 // `plot` checks its arguments, and then becomes python/tidewright/plot_command.py, which has matplotlib.
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <spawn.h>
 #include <sys/mman.h>
-#include <sys/wait.h>
 #include <unistd.h>
 
 #include <nlohmann/json.hpp>
@@ -11,6 +9,7 @@
 #include "base/c_strings.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "physics/program/python.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -25,41 +24,14 @@ struct Options {
   std::string time = "-", layer = "-";
 };
 
-// Importing them would take seconds; finding them does not.
-bool has_our_packages(const std::string& python) {
-  Words words = {python, "-c",
-                 "import importlib.util as u, sys; sys.exit(sys.version_info < (3, 11) or not all(map("
-                 "u.find_spec, 'matplotlib netCDF4 shapefile tomli_w tqdm xarray zarr'.split())))"};
-  pid_t child = 0;
-  int status = 0;
-  return ::posix_spawnp(&child, python.c_str(), nullptr, nullptr, c_strings(words).data(), environ) == 0 &&
-         ::waitpid(child, &status, 0) == child && status == 0;
-}
-
 // Returns only if it fails.
 Result<> become_python(const Words& arguments) {
-  std::error_code ignored;
-  const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
-  const fs::path prefix = program.parent_path().parent_path();
-  std::string search_path = prefix / "share/tidewright/python";
-  if (const char* more = std::getenv("PYTHONPATH")) search_path += fmt::format(":{}", more);
-  ::setenv("PYTHONPATH", search_path.c_str(), 1);
-  ::setenv("TIDEWRIGHT_BIN", program.c_str(), 1);
-
-  const char* chosen = std::getenv("TIDEWRIGHT_PYTHON");
-  const Words candidates =
-      chosen ? Words{chosen} : Words{"python3", "/usr/bin/python3", prefix / "venv/bin/python"};
-  const auto python = std::ranges::find_if(candidates, has_our_packages);
-  if (python == candidates.end()) {
-    return failure(
-        "plot needs Python 3.11 with matplotlib and xarray; run `pip install ./python` in Tidewright's "
-        "source, or set TIDEWRIGHT_PYTHON to an interpreter where that was done");
-  }
-  // -P: a folder or script named tidewright in the user's own folder must not be imported instead.
-  Words words = {*python, "-P", "-m", "tidewright.plot_command"};
-  words.insert(words.end(), arguments.begin(), arguments.end());
-  ::execvp(python->c_str(), c_strings(words).data());
-  return failure(fmt::format("cannot run {}: {}", *python, std::strerror(errno)));
+  Result<Words> words = physics::program::python_command(
+      "tidewright.plot_command", "matplotlib netCDF4 shapefile tomli_w tqdm xarray zarr");
+  TW_TRY(words);
+  words->insert(words->end(), arguments.begin(), arguments.end());
+  ::execvp(words->front().c_str(), c_strings(*words).data());
+  return failure(fmt::format("cannot run {}: {}", words->front(), std::strerror(errno)));
 }
 
 Result<> put_on_standard_input(const std::string& text) {

@@ -1,10 +1,16 @@
 #include "physics/reference.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
+
+#include <condition_variable>
+#include <csignal>
+#include <thread>
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "cli/grid_options.hpp"
+#include "deploy/process.hpp"
 #include "export/csv.hpp"
 #include "export/export.hpp"
 #include "physics/prepare.hpp"
@@ -15,9 +21,21 @@ namespace {
 struct Options {
   std::string job_file, ids, out;
   std::vector<std::string> settings;
-  bool fast = false;
+  bool fast = false, progress = false, converses = false;
+  unsigned threads = 1;
   exports::GridRequest grid;
 };
+
+// Prints the share that is done, a few times a second. If nobody reads that any more, the run ends.
+void report(const std::stop_token& stop, const std::atomic<std::uint64_t>& done, double whole) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  for (std::condition_variable_any timer; !stop.stop_requested();) {
+    if (std::printf("%.4f\n", static_cast<double>(done) / whole) < 0 || std::fflush(stdout) != 0)
+      kill(getpid(), SIGTERM);
+    timer.wait_for(lock, stop, std::chrono::milliseconds(200), [] { return false; });
+  }
+}
 
 Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, job::TrajectoryRange range) {
   job::Digest digest;
@@ -55,17 +73,21 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& sour
 }
 
 Result<> reference(const Options& options) {
-  Result<job::Submission> submission =
-      physics::read_and_prepare(options.job_file, options.settings, physics::Confinement::none);
+  Result<job::Submission> submission = physics::read_and_prepare(
+      options.job_file, options.settings, physics::Confinement::none, options.converses);
   TW_TRY(submission);
   const job::Job job = submission->job;
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);
   TW_TRY(range);
   sums::Table sums;
   const bool is_grid = !options.grid.grid.empty();
-  const Result<job::TrackSource> source =
-      physics::reference(std::move(*submission), options.fast ? physics::Pace::fast : physics::Pace::plain,
-                         is_grid ? &sums : nullptr);
+  std::atomic<std::uint64_t> done = 0;
+  std::jthread reporter;
+  if (options.progress)
+    reporter = std::jthread(report, std::cref(done), static_cast<double>(range->size()) * job.timeline.steps);
+  const Result<job::TrackSource> source = physics::reference(
+      std::move(*submission), options.fast ? physics::Pace::fast : physics::Pace::plain,
+      is_grid ? &sums : nullptr, {options.threads > 0 ? options.threads : deploy::usable_cores(), &done});
   TW_TRY(source);
   const Result<job::Digest> digest = is_grid ? write_grid(job, *source, sums, options)
                                      : options.out.empty()
@@ -84,9 +106,19 @@ void add_reference(CLI::App& app, Action& action) {
       *app.add_subcommand("reference", "Trace a job on this machine alone, to the cluster's bits");
   add_job_options(command, options->job_file, options->settings);
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
-  command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
-  command.add_flag("--fast", options->fast,
-                   "Step in batches, as the nodes do, and not one particle at a time");
+  CLI::Option* out =
+      command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
+  CLI::Option* fast = command.add_flag("--fast", options->fast,
+                                       "Step in batches, as the nodes do, and not one particle at a time");
+  command.add_option("--threads", options->threads, "How many step; 0 is one for each core")
+      ->check(CLI::Range(0, 4096))
+      ->capture_default_str();
+  // These two are for the Python package.
+  command.add_flag("--progress", options->progress)->needs(out)->group("");
+  command.add_flag("--converse", options->converses)
+      ->needs(out)
+      ->excludes(fast, "--threads", "--progress")
+      ->group("");
   add_grid_options(command, options->grid)->needs("-o")->excludes("--ids");
   command.footer("Example:\n  tidewright reference job.toml --ids 0:10 --set time.end=2");
   when_chosen(command, action, [options] { return reference(*options); });

@@ -82,11 +82,11 @@ Result<JobId> Client::submit(job::Submission submission) {
   }
 
   const JobId id = connection_->random();
-  for (std::size_t first = 0; first < submission.seeds.size(); first += control::seeds_per_piece) {
+  const std::size_t per_piece = control::seeds_per_piece(submission.job.seeding.columns.size());
+  for (std::size_t first = 0; first < submission.seeds.size(); first += per_piece) {
     const auto rows =
-        std::span(submission.seeds)
-            .subspan(first, std::min(control::seeds_per_piece, submission.seeds.size() - first));
-    const auto piece = static_cast<std::uint32_t>(first / control::seeds_per_piece);
+        std::span(submission.seeds).subspan(first, std::min(per_piece, submission.seeds.size() - first));
+    const auto piece = static_cast<std::uint32_t>(first / per_piece);
     TW_TRY(acceptance_in(enquirer_->ask(ask::UploadSeeds{id, piece, {rows.begin(), rows.end()}})));
   }
   const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));

@@ -12,7 +12,12 @@
 namespace tidewright::control {
 
 constexpr std::size_t definition_bytes_max = 6 * MiB;
-constexpr std::size_t seeds_per_piece = 16384;
+constexpr std::size_t plain_seeds_per_piece = 16384;
+// A seed with this many starting values takes the room of this many plain ones, at most.
+constexpr std::size_t seed_weight(std::size_t values) { return 1 + divide_up(values, std::size_t{4}); }
+constexpr std::size_t seeds_per_piece(std::size_t values) {
+  return plain_seeds_per_piece / seed_weight(values);
+}
 
 namespace ask {
 
@@ -24,7 +29,7 @@ struct Shape {
 struct UploadSeeds {
   JobId job = 0;
   std::uint32_t piece = 0;
-  std::vector<job::Seed> seeds;  // seeds_per_piece of them, except in the last piece
+  std::vector<job::Seed> seeds;  // seeds_per_piece() of them, except in the last piece
 
   void serialize(auto& archive) { archive(job, piece, seeds); }
 };

@@ -15,13 +15,18 @@ constexpr std::size_t pin_bytes_max = 2 * MiB;  // of the job's 6
 // From the last snapshot before the run to the first after it.
 Needed records_needed(const cf::Survey& survey, const Request& request) {
   const std::vector<double>& times = survey.times.seconds;
-  const auto start = seconds_since_1970(request.start, survey.times.calendar),
-             end = seconds_since_1970(request.end, survey.times.calendar);
+  // NaN where it is not known, and then every record is needed.
+  const auto moment = [&](const std::optional<field::Date>& date) {
+    constexpr double unknown = std::numeric_limits<double>::quiet_NaN();
+    return date ? seconds_since_1970(*date, survey.times.calendar).value_or(unknown) : unknown;
+  };
+  const double start = moment(request.start),
+               end = request.end ? moment(request.end) : start + request.runtime;
   if (times.empty() || survey.dimensions[cf::time] < 0) return {};
   auto [early, late] = std::ranges::minmax(times);
   for (const double time : times) {
-    if (start && end && time < std::min(*start, *end)) early = std::max(early, time);
-    if (start && end && time > std::max(*start, *end)) late = std::min(late, time);
+    if (time < start && time < end) early = std::max(early, time);
+    if (time > start && time > end) late = std::min(late, time);
   }
   Needed needed{survey.dimensions[cf::time], times.size(), 0};
   for (std::uint64_t record = 0; record < times.size(); ++record)

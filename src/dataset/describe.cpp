@@ -44,13 +44,9 @@ class Describer {
   Result<field::Description> run() {
     std::vector<std::size_t> ends;  // of each pattern's paths
     for (const std::string& pattern : request_.patterns) {
-      Result<std::vector<std::string>> paths = expand(objects_, request_, pattern);
-      TW_TRY(paths);
-      if (paths->empty())
-        return bad_input(
-            fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
-                        shown(pattern), ends.size()));
-      std::ranges::move(*paths, std::back_inserter(paths_));
+      TW_TRY(add_paths(pattern, ends.size()));
+      if (const auto more = request_.more_patterns.find(ends.size()); more != request_.more_patterns.end())
+        for (const std::string& another : more->second) TW_TRY(add_paths(another, ends.size()));
       ends.push_back(paths_.size());
     }
     const Result<std::string> ground =
@@ -87,6 +83,16 @@ class Describer {
         std::find(names_.begin() + std::ssize(request_.wind), names_.end(), name) - names_.begin();
     if (scalar == std::ssize(names_)) names_.push_back(name);
     return scalar;
+  }
+
+  Result<> add_paths(const std::string& pattern, std::size_t member) {
+    Result<std::vector<std::string>> paths = expand(objects_, request_, pattern);
+    TW_TRY(paths);
+    if (paths->empty())
+      return bad_input(fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
+                                   shown(pattern), member));
+    std::ranges::move(*paths, std::back_inserter(paths_));
+    return {};
   }
 
   Result<Contents> next_file() {
@@ -235,11 +241,14 @@ class Describer {
     if (ours == records.end() && theirs == field_.times.end()) return {};
     const auto lacks = [&](const std::string& where, const std::string& name, double time,
                            const std::string& has, const std::string& in) {
-      return bad_input(
-          fmt::format("{}: variable \"{}\" has no snapshot at {}, though \"{}\" in {} has; add the missing "
-                      "file, or narrow "
-                      "the patterns in [field] files to the times that all have",
-                      shown(where), name, date_of(time), has, in));
+      return bad_input(fmt::format(
+          "{}: variable \"{}\" has no snapshot at {}, though \"{}\" in {} has; add the missing "
+          "file, or narrow "
+          "the patterns in [field] files to the times that all have{}",
+          shown(where), name, date_of(time), has, in,
+          request_.patterns.size() > 1
+              ? R"(. Each entry there is a member of an ensemble: give one member's files as a list in the list, [["a.nc", "b.nc"]])"
+              : ""));
     };
     if (theirs == field_.times.end() || (ours != records.end() && ours->time < *theirs))
       return lacks(request_.patterns[0], names_[0], ours->time, names_[v], path_of(ours->file));
@@ -284,17 +293,22 @@ class Describer {
   Result<std::uint32_t> check_run() const {
     const std::vector<double>& times = field_.times;
     std::uint32_t snapshot = 0;
-    for (const auto& [key, date] : {std::pair{"end", request_.end}, {"start", request_.start}}) {
-      const std::optional<double> time = seconds_since_1970(date, calendar());
+    const std::optional<double> start = request_.start ? seconds_since_1970(*request_.start, calendar())
+                                        : request_.runtime < 0 ? times.back()
+                                                               : times.front();
+    const std::optional<double> end = request_.end ? seconds_since_1970(*request_.end, calendar())
+                                                   : start.value_or(times.front()) + request_.runtime;
+    for (const auto& [key, date, time] :
+         {std::tuple{"end", request_.end, end}, {"start", request_.start, start}}) {
       if (!time)
         return firsts_[0]->refuse(fmt::format("its {} calendar has no {}; choose another day for [time] {}",
-                                              field_.calendar, to_string(date), key));
+                                              field_.calendar, to_string(date.value_or(field::Date{})), key));
       if (*time < times.front() || *time > times.back())
-        return bad_input(
-            fmt::format("{}: variable \"{}\": the data runs from {} to {}, but [time] {} is {}; shorten the "
-                        "run, or add files",
-                        first_path_at(*time < times.front() ? 0 : times.size() - 1), names_[0],
-                        date_of(times.front()), date_of(times.back()), key, date_of(*time)));
+        return bad_input(fmt::format(
+            "{}: variable \"{}\": the data runs from {} to {}, but {} is {}; shorten the "
+            "run, or add files",
+            first_path_at(*time < times.front() ? 0 : times.size() - 1), names_[0], date_of(times.front()),
+            date_of(times.back()), date ? fmt::format("[time] {}", key) : "the run's end", date_of(*time)));
       snapshot = static_cast<std::uint32_t>(std::ranges::lower_bound(times, *time) - times.begin());
     }
     return snapshot;

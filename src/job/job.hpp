@@ -38,6 +38,7 @@ struct Seeding {
   bool listed = false;  // positions come from a seed file
   // Particle `id` is released at from + (until - from) * id / count. Otherwise all are at the start.
   std::optional<std::array<double, 2>> release;
+  std::vector<std::string> columns;  // those of the seed file that give each particle a starting value
 
   void fields(auto& visit) {
     visit(1, count);
@@ -45,6 +46,7 @@ struct Seeding {
     visit(3, region);
     visit(4, listed);
     visit(5, release);
+    visit(6, columns);
   }
 };
 
@@ -66,10 +68,13 @@ struct Column {
 struct Physics {
   using Parameter = std::variant<double, bool, std::string, std::vector<double>>;
 
-  std::string builtin;  // "rk4", "midpoint" or "euler"; empty for a user's file
-  std::string path;     // of the user's file, where it was submitted
-  std::string source;   // its text, for provenance
-  Bytes library;        // that file, compiled
+  std::string builtin;                // "rk4", "midpoint" or "euler"; empty for a user's file
+  std::string path;                   // of the user's file, where it was submitted
+  std::string source;                 // its text, for provenance
+  Bytes library;                      // that file, compiled, if it is C++
+  std::string program;                // or if it is Python: see physics/program/program.hpp
+  bool converses = false;             // see physics/program/conversation.hpp; it is never stored or sent
+  std::vector<std::string> keywords;  // the program's, to which a seed file may give starting values
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;
@@ -86,6 +91,8 @@ struct Physics {
     visit(7, columns);
     visit(9, step_seconds_max);
     visit(10, trial);
+    visit(11, program);
+    visit(12, keywords);
   }
 };
 

@@ -21,22 +21,25 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t text_bytes_max = 1 * MiB;
+constexpr std::size_t program_bytes_max = 256 * MiB;  // with its tables; a cluster takes less
 constexpr std::int64_t members_max = 65'536;
 constexpr std::int64_t cells_in_all_max = std::int64_t{1} << 36;  // so that 32 bits count even small bricks
 constexpr double snapshots_max = 50'000;  // of a synthetic field; the job carries each one's time
 
-Result<std::string> read_text(const fs::path& path) {
+Result<std::string> read_text(const fs::path& path, std::size_t bytes_max = text_bytes_max) {
   std::error_code ignored;
   std::ifstream file(path, std::ios::binary);
   if (!file || fs::is_directory(path, ignored)) {
     return bad_input(fmt::format("cannot read {}; check its path and permissions", path.string()));
   }
-  std::string text(text_bytes_max + 1, '\0');
-  text.resize(file.read(text.data(), text.size()).gcount());
-  if (text.size() > text_bytes_max) {
-    return bad_input(fmt::format("{} is larger than 1 MiB; check that it is the right file", path.string()));
+  std::string text;
+  for (char part[16 * KiB]; file.read(part, sizeof part).gcount() > 0 && text.size() <= bytes_max;)
+    text.append(part, file.gcount());
+  if (text.size() > bytes_max) {
+    return bad_input(fmt::format("{} is larger than {} MiB; check that it is the right file", path.string(),
+                                 bytes_max / MiB));
   }
-  return std::string(text.data(), text.size());
+  return text;
 }
 
 // Dotted keys make tables that are merged. A table in braces is a value, and replaces the old one.
@@ -107,18 +110,35 @@ bool says(const Section& field, const char* key, const std::string& value) {
   return field.has(key);
 }
 
+// An entry is a pattern, or a list of them.
+void read_patterns(const Section& field, dataset::Request& request) {
+  const toml::node& files = field.value("files", R"(["winds/*.nc"])");
+  const auto text_of = [&](const toml::node& node) {
+    if (!node.is_string()) field.refuse("files", R"(must be a list of texts, such as ["winds/*.nc"])");
+    return node.as_string()->get();
+  };
+  if (!files.is_array()) return request.patterns.push_back(text_of(files));
+  for (const toml::node& entry : *files.as_array()) {
+    const toml::array* list = entry.as_array();
+    for (std::size_t i = 1; list && i < list->size(); ++i)
+      request.more_patterns[request.patterns.size()].push_back(text_of((*list)[i]));
+    request.patterns.push_back(text_of(list && !list->empty() ? list->front() : entry));
+  }
+}
+
 void read_files(const Section& field, const Section& time, field::Format format, const fs::path& folder,
                 Job& job) {
   field.allow_only({"source", "files", "wind", "scalars", "units", "calendar", "radius", "members",
                     "top_and_bottom", "projection", "levels", "half_levels", "surface_pressure",
                     "temperature"});
   dataset::Request request{.folder = folder,
-                           .patterns = field.texts("files", R"(["winds/*.nc"])"),
                            .wind = field.texts("wind", R"(["u", "v", "w"])"),
                            .start = date_in(time, "start"),
                            .end = date_in(time, "end"),
                            .format = format,
-                           .ignore_projection = says(field, "projection", "ignore")};
+                           .ignore_projection = says(field, "projection", "ignore"),
+                           .runtime = runtime_in(time, true)};
+  read_patterns(field, request);
   read_levels(field, request);
   if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
   if (request.wind.size() != 2 && request.wind.size() != 3) {
@@ -188,14 +208,17 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   // A file overrules a name, so that --set physics.source=... works on any job.
   if (section.has("source")) {
     physics.path = folder / section.text("source", "\"physics.cpp\"");
-    Result<std::string> source = read_text(physics.path);
+    Result<std::string> source =
+        read_text(physics.path, physics.path.ends_with(".json") ? program_bytes_max : text_bytes_max);
     if (!source) section.refuse("source", source.error().message);
     physics.source = std::move(*source);
     return physics;
   }
   physics.builtin = section.text("name", "\"rk4\"");
   if (physics.builtin != "rk4" && physics.builtin != "midpoint" && physics.builtin != "euler") {
-    section.refuse("name", R"(must be "rk4", "midpoint" or "euler"; for your own, use source = "FILE.cpp")");
+    section.refuse(
+        "name",
+        R"(must be "rk4", "midpoint" or "euler"; for your own, use source = "FILE.py" or "FILE.cpp")");
   }
   if (!physics.parameters.empty()) section.refuse("parameters", "the built-in physics has none; remove them");
   return physics;
@@ -223,8 +246,8 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   root.allow_only({"name", "field", "time", "particles", "physics", "grid", "tuning"});
   const Section time = root.section("time"), particles = root.section("particles");
   const Section physics = root.section("physics"), tuning = root.section("tuning");
-  time.allow_only({"start", "end", "step", "record_every"});
-  particles.allow_only({"count", "seed", "region", "file", "release"});
+  time.allow_only({"start", "end", "runtime", "step", "record_every"});
+  particles.allow_only({"count", "seed", "region", "file", "release", "outside", "dropped"});
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
   tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "crew_size"});
 
@@ -234,7 +257,8 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   job.name = root.has("name") ? root.text("name", "\"co2\"") : file.stem().string();
   job.engine = TIDEWRIGHT_VERSION;
   job.physics = physics_in(physics, folder);
-  if (on_physics) on_physics(job.physics);
+  if (const Result<> seen = on_physics ? on_physics(job.physics) : Result<>(); !seen)
+    physics.refuse("source", fmt::format("{}: {}", job.physics.path, seen.error().message));
   read_field_and_time(root.section("field"), time, folder, job);
   read_particles(particles, folder, submission);
   read_grids(root, job);

@@ -11,8 +11,9 @@
 
 namespace tidewright::job {
 
-// Is shown the physics before the wind files and the seeds are read, which may take long.
-using OnPhysics = std::function<void(const Physics&)>;
+// Is shown the physics before the wind files and the seeds are read, which may take long. It may add the
+// physics' keywords, which say what to take from the seed file.
+using OnPhysics = std::function<Result<>(Physics&)>;
 
 // Each of `settings` is "section.key=TOML_VALUE", and overrules the file.
 Result<Submission> read_job_file(const std::filesystem::path& file,

@@ -40,8 +40,9 @@ static_assert(sizeof(ParticleHeader) == 40);
 struct Seed {
   field::Vec position{};
   Step release = 0;
+  std::vector<double> values;  // one for each of Seeding::columns
 
-  void serialize(auto& archive) { archive(position, release); }
+  void serialize(auto& archive) { archive(position, release, values); }
 };
 
 }  // namespace tidewright::job

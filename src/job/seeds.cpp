@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <cmath>
+#include <fstream>
 #include <limits>
 #include <unordered_map>
 
@@ -112,24 +113,49 @@ void read_release(const Section& particles, Job& job) {
 using Releases = std::unordered_map<std::string, Step>;
 constexpr std::size_t releases_max = 1 << 18;
 
-// The columns are x, y, z and time, and are null if the file lacks them.
-Result<Seed> seed_of(const std::array<const char*, 4>& row, const Job& job, Releases& known) {
+// The columns are x, y, z, time and the starting values. Those that the file lacks are null.
+constexpr std::size_t starting_values_max = 32;
+using Row = std::array<char*, 4 + starting_values_max>;
+
+template <unsigned columns>
+using Reader = io::CSVReader<columns, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
+                             io::throw_on_overflow, io::single_and_empty_line_comment<'#'>>;
+constexpr io::ignore_column any_columns = io::ignore_extra_column | io::ignore_missing_column;
+
+std::optional<double> number_in(std::string_view text) {
+  if (text.starts_with('+')) text.remove_prefix(1);
+  double number = 0;
+  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || rest != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+// Empty if it is inside the grid.
+std::string why_outside(const Seed& seed, const field::Description& field) {
+  for (int a = 0; a < 3; ++a) {
+    if (const double x = seed.position[a]; !covers(field, a, {x, x}))
+      return fmt::format("{} is outside {}", x, extent_text(field, a));
+  }
+  return {};
+}
+
+Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
   Seed seed;
   for (int a = 0; a < 3; ++a) {
-    double& x = seed.position[a] = job.field.axes[a].points.front();
-    if (!row[a]) continue;
-    const std::string_view text = row[a] + (row[a][0] == '+' ? 1 : 0);
-    const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), x);
-    if (error != std::errc() || *rest != '\0' || !std::isfinite(x)) {
-      return bad_input(fmt::format("{} is '{}'; make it a finite number", axis_names[a], text));
-    }
-    if (!covers(job.field, a, {x, x})) {
-      return bad_input(
-          fmt::format("{} is outside {}; move or remove that seed", x, extent_text(job.field, a)));
-    }
+    const std::optional<double> x = row[a] ? number_in(row[a]) : job.field.axes[a].points.front();
+    if (!x || !std::isfinite(*x))
+      return bad_input(fmt::format("{} is '{}'; make it a finite number", axis_names[a], row[a]));
+    seed.position[a] = *x;
+  }
+  for (const std::string& name : job.seeding.columns) {
+    const char* text = row[4 + seed.values.size()];
+    const std::optional<double> value = number_in(text);
+    if (!value) return bad_input(fmt::format("{} is '{}'; make it a number", name, text));
+    seed.values.push_back(*value);
   }
   if (!row[3] || row[3][0] == '\0') return seed;
-  if (const auto found = known.find(row[3]); found != known.end()) return Seed{seed.position, found->second};
+  if (const auto found = known.find(row[3]); found != known.end())
+    return Seed{seed.position, found->second, std::move(seed.values)};
   const std::optional<double> time = moment_of(row[3], job.field);
   if (!time) {
     return bad_input(fmt::format("the time '{}' cannot be read; write it like {}", row[3],
@@ -145,18 +171,49 @@ Result<Seed> seed_of(const std::array<const char*, 4>& row, const Job& job, Rele
   return seed;
 }
 
-std::vector<Seed> read_seed_file(const Section& particles, const std::string& path, const Job& job) {
+bool has_column(const std::string& path, const std::string& name) {
+  Reader<1> reader(path);
+  reader.read_header(any_columns, name);
+  return reader.has_column(name);
+}
+
+bool drops_outsiders(const Section& particles) {
+  const std::string rule = particles.has("outside") ? particles.text("outside", "\"drop\"") : "refuse";
+  if (rule != "refuse" && rule != "drop") particles.refuse("outside", R"(must be "refuse" or "drop")");
+  return rule == "drop";
+}
+
+void report_dropped(const Section& particles, const std::filesystem::path& folder,
+                    const std::vector<std::size_t>& rows) {
+  if (!rows.empty())
+    fmt::print(stderr, "tidewright: warning: seeds outside the grid were dropped: {}\n", rows.size());
+  if (!particles.has("dropped")) return;
+  std::ofstream list(folder / particles.text("dropped", "\"dropped.txt\""));
+  for (const std::size_t row : rows) list << row << '\n';
+  if (!list.flush()) particles.refuse("dropped", "cannot be written; give a file in a folder of your own");
+}
+
+// Also finds which of the physics' keywords the file gives. Adds the numbers of the rows that it drops.
+std::vector<Seed> read_seed_file(const Section& particles, const std::string& path, Job& job,
+                                 std::vector<std::size_t>& dropped) {
   std::vector<Seed> seeds;
+  const bool drops = drops_outsiders(particles);
   std::error_code ignored;
   if (!std::filesystem::is_regular_file(path, ignored)) {
     particles.refuse("file",
                      fmt::format("there is no file {}; give its path from the job file's folder", path));
   }
   try {
-    io::CSVReader<4, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>, io::throw_on_overflow,
-                  io::single_and_empty_line_comment<'#'>>
-        reader(path);
-    reader.read_header(io::ignore_extra_column | io::ignore_missing_column, "x", "y", "z", "time");
+    std::ranges::copy_if(job.physics.keywords, std::back_inserter(job.seeding.columns),
+                         [&](const std::string& keyword) { return has_column(path, keyword); });
+    if (job.seeding.columns.size() > starting_values_max)
+      particles.refuse("file",
+                       fmt::format("{} gives over {} starting values; use fewer", path, starting_values_max));
+    std::array<std::string, Row().size()> names = {"x", "y", "z", "time"};
+    std::ranges::fill(std::ranges::copy(job.seeding.columns, names.begin() + 4).out, names.end(),
+                      "\n");  // no column's
+    Reader<Row().size()> reader(path);
+    std::apply([&](const auto&... each) { reader.read_header(any_columns, each...); }, names);
     for (int a = 0; a < 3; ++a) {
       if (reader.has_column(axis_names[a]) || job.field.axes[a].points.size() == 1) continue;
       particles.refuse("file", fmt::format("{} has no column {}; begin it with the line x,y,z or x,y,z,time",
@@ -166,18 +223,26 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
       particles.refuse("release", fmt::format("{} gives times too; remove one or the other", path));
     }
     Releases known;
-    for (std::array<char*, 4> row{}; reader.read_row(row[0], row[1], row[2], row[3]);) {
-      const Result<Seed> seed = seed_of({row[0], row[1], row[2], row[3]}, job, known);
-      if (!seed) {
-        particles.refuse("file",
-                         fmt::format("{}, line {}: {}", path, reader.get_file_line(), seed.error().message));
+    const auto refuse_row = [&](const std::string& why) {
+      particles.refuse("file", fmt::format("{}, line {}: {}", path, reader.get_file_line(), why));
+    };
+    for (Row row{}; std::apply([&](auto&... each) { return reader.read_row(each...); }, row);) {
+      Result<Seed> seed = seed_of(row, job, known);
+      if (!seed) refuse_row(seed.error().message);
+      if (const std::string why = why_outside(*seed, job.field); why.empty()) {
+        seeds.push_back(std::move(*seed));
+      } else if (drops) {
+        dropped.push_back(seeds.size() + dropped.size());
+      } else {
+        refuse_row(why + R"(; move or remove that seed, or set particles.outside = "drop")");
       }
-      seeds.push_back(*seed);
     }
   } catch (const io::error::base& error) {
     particles.refuse("file",
                      fmt::format("{} It must be CSV with the columns x,y,z and perhaps time", error.what()));
   }
+  if (seeds.empty() && !dropped.empty())
+    particles.refuse("outside", fmt::format("every seed was dropped; look at {}", extent_text(job.field, 0)));
   if (seeds.empty()) particles.refuse("file", fmt::format("{} has no rows; add one for each particle", path));
   return seeds;
 }
@@ -200,7 +265,9 @@ void read_particles(const Section& particles, const std::filesystem::path& folde
   if (particles.has("region"))
     particles.refuse("region", "particles.file places them too; remove one or the other");
   const std::string path = folder / particles.text("file", "\"seeds.csv\"");
-  submission.seeds = read_seed_file(particles, path, job);
+  std::vector<std::size_t> dropped;
+  submission.seeds = read_seed_file(particles, path, job, dropped);
+  report_dropped(particles, folder, dropped);
   if (particles.has("count") && seeding.count != submission.seeds.size()) {
     particles.refuse("count", fmt::format("is {}, but {} has {} rows; leave it out", seeding.count, path,
                                           submission.seeds.size()));

@@ -52,6 +52,17 @@ std::optional<double> duration_of(std::string_view text) {
   return sign * seconds;
 }
 
+double read_duration(const Section& time, std::string_view key, bool has_dates) {
+  const toml::node& node = time.value(key, has_dates ? "\"3min\"" : "0.01");
+  const std::optional<double> duration =
+      node.is_string() && has_dates ? duration_of(node.as_string()->get()) : finite_number(node);
+  if (!duration || !std::isfinite(*duration) || *duration == 0) {
+    time.refuse(key, has_dates ? "must be a duration above 0, such as \"90s\", \"3min\", \"1h\" or \"2d\""
+                               : "must be a finite number above 0, such as 0.01");
+  }
+  return *duration;
+}
+
 double moment_in(const Section& time, std::string_view key, const field::Description& field) {
   const std::optional<double> moment = moment_of(time.value(key, "0.0"), field);
   if (moment) return *moment;
@@ -68,15 +79,7 @@ std::optional<Step> whole_steps(double duration, double step) {
 }  // namespace
 
 double duration_in(const Section& section, std::string_view key, const field::Description& field) {
-  const toml::node& node = section.value(key, has_dates(field) ? "\"3min\"" : "0.01");
-  const std::optional<double> duration =
-      node.is_string() && has_dates(field) ? duration_of(node.as_string()->get()) : finite_number(node);
-  if (!duration || !std::isfinite(*duration) || *duration == 0) {
-    section.refuse(key, has_dates(field)
-                            ? "must be a duration above 0, such as \"90s\", \"3min\", \"1h\" or \"2d\""
-                            : "must be a finite number above 0, such as 0.01");
-  }
-  return *duration;
+  return read_duration(section, key, has_dates(field));
 }
 
 Step steps_in(const Section& section, std::string_view key, const Job& job) {
@@ -87,10 +90,21 @@ Step steps_in(const Section& section, std::string_view key, const Job& job) {
       key, fmt::format("is {:.10g} steps; make it a whole multiple of time.step", interval / std::abs(step)));
 }
 
-field::Date date_in(const Section& section, std::string_view key) {
+double runtime_in(const Section& time, bool has_dates) {
+  if (!time.has("runtime")) {
+    time.value("end", has_dates ? "2020-01-31T00:00:00Z" : "1.0");
+    return 0;
+  }
+  if (time.has("end")) time.refuse("runtime", "time.end says when to stop too; remove one or the other");
+  const double runtime = read_duration(time, "runtime", has_dates);
+  return read_duration(time, "step", has_dates) < 0 ? -std::abs(runtime) : runtime;
+}
+
+std::optional<field::Date> date_in(const Section& section, std::string_view key) {
+  if (!section.has(key)) return std::nullopt;
   const std::optional<field::Date> date = date_of(section.value(key, "2020-01-01T00:00:00Z"));
   if (!date) section.refuse(key, "must be a date, such as 2020-01-01T00:00:00Z");
-  return *date;
+  return date;
 }
 
 std::optional<double> moment_of(std::string_view text, const field::Description& field) {
@@ -111,7 +125,12 @@ std::string moment_text(double time, const field::Description& field) {
 }
 
 Timeline timeline_in(const Section& time, const field::Description& field) {
-  const double start = moment_in(time, "start", field), end = moment_in(time, "end", field);
+  const double runtime = runtime_in(time, has_dates(field));
+  const double start = time.has("start")     ? moment_in(time, "start", field)
+                       : field.times.empty() ? 0
+                       : runtime < 0         ? field.times.back()
+                                             : field.times.front();
+  const double end = runtime != 0 ? start + runtime : moment_in(time, "end", field);
   if (end == start) time.refuse("end", "equals time.start; make it later, or earlier to trace backward");
   const double step = duration_in(time, "step", field);
   if (step < 0 && end > start)
@@ -121,9 +140,9 @@ Timeline timeline_in(const Section& time, const field::Description& field) {
   }
   const std::optional<Step> steps = whole_steps(end - start, step);
   if (!steps) {
-    time.refuse("step", fmt::format("the run is {:.10g} steps long; change time.end or time.step to make "
+    time.refuse("step", fmt::format("the run is {:.10g} steps long; change time.{} or time.step to make "
                                     "that a whole number",
-                                    std::abs((end - start) / step)));
+                                    std::abs((end - start) / step), runtime != 0 ? "runtime" : "end"));
   }
   Timeline timeline{start, std::copysign(step, end - start), *steps, *steps};
   if (time.has("record_every")) {

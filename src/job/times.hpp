@@ -8,7 +8,11 @@
 namespace tidewright::job {
 
 // A TOML date, or one in quotes: TOML itself refuses the 30th of February.
-field::Date date_in(const Section& section, std::string_view key);
+// Nothing, if the key is not there.
+std::optional<field::Date> date_in(const Section& section, std::string_view key);
+
+// time.runtime, or 0. It is negative if the run is backward, which a negative step says too.
+double runtime_in(const Section& time, bool has_dates);
 
 // On a synthetic field a moment is a number. On files it is a date in their calendar.
 std::optional<double> moment_of(std::string_view text, const field::Description& field);

@@ -3,6 +3,8 @@
 
 #include <fmt/format.h>
 
+#include "physics/program/entry.hpp"
+
 namespace tidewright::physics {
 namespace {
 
@@ -29,7 +31,9 @@ const detail::Entry* builtin_named(std::string_view name) {
 
 }  // namespace
 
-Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Physics& physics) {
+Result<std::shared_ptr<const detail::Entry>> own_entry(const job::Job& job, field::InstructionSet set) {
+  const job::Physics& physics = job.physics;
+  if (!physics.program.empty()) return program::entry_for(job, set);
   const detail::Entry* const found = builtin_named(physics.builtin);
   if (!found) return failure(fmt::format("there is no built-in physics '{}'", physics.builtin));
   return std::make_shared<const detail::Entry>(*found);

@@ -51,20 +51,28 @@ void LocalBricks::drop(std::list<Entry>::iterator entry) {
   by_use_.erase(entry);
 }
 
-Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
+LocalBricks::Entry LocalBricks::entry_for(field::BrickKey key) {
+  const std::scoped_lock lock(mutex_);
   if (const auto found = by_key_.find(key); found != by_key_.end()) {
     by_use_.splice(by_use_.begin(), by_use_, found->second);
   } else {
     if (by_use_.size() == bricks_max_) drop(std::prev(by_use_.end()));
-    std::shared_ptr<float> values = make_room();
-    TW_TRY(source_.fill(key, values.get()));
-    by_use_.push_front({key, std::move(values)});
+    by_use_.push_front({key, make_room()});
     by_key_[key] = by_use_.begin();
   }
-  return by_use_.front().values;
+  return by_use_.front();
+}
+
+Result<field::BrickValues> LocalBricks::get(field::BrickKey key) {
+  const Entry entry = entry_for(key);
+  std::call_once(entry.loading->once,
+                 [&] { entry.loading->outcome = source_.fill(key, entry.values.get()); });
+  TW_TRY(entry.loading->outcome);
+  return entry.values;
 }
 
 void LocalBricks::keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots) {
+  const std::scoped_lock lock(mutex_);
   for (auto entry = by_use_.begin(); entry != by_use_.end();) {
     const auto current = entry++;
     if (current->key.member != member || std::ranges::count(snapshots, current->key.snapshot) == 0)

@@ -1,8 +1,9 @@
-// Bricks for one thread on one machine, loaded when they are first asked for.
+// Bricks for one machine, loaded when they are first asked for. Safe on any thread.
 #pragma once
 
 #include <list>
 #include <map>
+#include <mutex>
 
 #include "base/shared_memory.hpp"
 #include "dataset/source.hpp"
@@ -20,16 +21,23 @@ class LocalBricks final : public field::BrickProvider {
   void keep_only(std::uint32_t member, std::array<std::uint32_t, 2> snapshots);
 
  private:
+  struct Loading {
+    std::once_flag once;
+    Result<> outcome;
+  };
   struct Entry {
     field::BrickKey key;
     std::shared_ptr<float> values;
+    std::shared_ptr<Loading> loading = std::make_shared<Loading>();
   };
+  Entry entry_for(field::BrickKey key);
   std::shared_ptr<float> make_room();
   void drop(std::list<Entry>::iterator entry);
 
   const field::Bricks& bricks_;
   dataset::Source source_;
   std::size_t bricks_max_;
+  std::mutex mutex_;         // for all that follows
   std::list<Entry> by_use_;  // the latest first
   std::map<field::BrickKey, std::list<Entry>::iterator> by_key_;
   std::list<std::shared_ptr<float>> dropped_;  // some may still be in use

@@ -8,6 +8,7 @@
 #include "physics/builtin.hpp"
 #include "physics/compiler.hpp"
 #include "physics/local_bricks.hpp"
+#include "physics/program/python.hpp"
 #include "physics/worker/pool.hpp"
 
 namespace tidewright::physics {
@@ -79,7 +80,7 @@ Result<Findings> probe(const job::Submission& submission, Confinement confinemen
       return ask_worker(job, confinement, worker::ProbeRecord{trajectory, row}, source, trajectory == 0)
           .map([](const worker::Done& done) { return done.findings; });
     }
-    const Result<std::shared_ptr<const detail::Entry>> entry = own_entry(job.physics);
+    const Result<std::shared_ptr<const detail::Entry>> entry = own_entry(job, field::best_instruction_set());
     TW_TRY(entry);
     Runner runner(job, bricks, **entry, field::best_instruction_set());
     TW_TRY(runner.construct());
@@ -93,7 +94,7 @@ Result<Findings> probe(const job::Submission& submission, Confinement confinemen
   return first;
 }
 
-// None, for a built-in physics.
+// None, unless it is C++.
 std::unique_ptr<Compilation> begin_compiling(const job::Physics& physics) {
   if (!is_native(physics)) return nullptr;
   return std::make_unique<Compilation>(physics.source, physics.path.empty() ? "physics.cpp" : physics.path);
@@ -134,10 +135,16 @@ Result<> prepare(job::Submission& submission, Confinement confinement) {
 }
 
 Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
-                                         const std::vector<std::string>& settings, Confinement confinement) {
+                                         const std::vector<std::string>& settings, Confinement confinement,
+                                         bool converses) {
   std::unique_ptr<Compilation> compilation;
-  Result<job::Submission> submission = job::read_job_file(
-      job_file, settings, [&](const job::Physics& physics) { compilation = begin_compiling(physics); });
+  Result<job::Submission> submission =
+      job::read_job_file(job_file, settings, [&](job::Physics& physics) -> Result<> {
+        physics.converses = converses;
+        if (program::is_python(physics)) return program::compile_python(physics);
+        compilation = begin_compiling(physics);
+        return {};
+      });
   TW_TRY(submission);
   TW_TRY(finish_preparing(*submission, compilation.get(), confinement));
   return submission;

@@ -15,6 +15,7 @@ Result<> prepare(job::Submission& submission, Confinement confinement = Confinem
 // job::read_job_file() and then prepare(), but the physics is compiled while the wind files are surveyed.
 Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
                                          const std::vector<std::string>& settings,
-                                         Confinement confinement = Confinement::strict);
+                                         Confinement confinement = Confinement::strict,
+                                         bool converses = false);
 
 }  // namespace tidewright::physics

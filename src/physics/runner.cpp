@@ -109,7 +109,7 @@ Error Runner::error_of(const Trouble& trouble, const Bunch& bunch) const {
 Result<> Runner::construct() {
   if (physics_) return {};
   announce(Function::constructor, alone_, 0);
-  if (const auto trouble = call([&] { entry_.create(memory_.data(), parameters_); }))
+  if (const auto trouble = call([&] { entry_.create(memory_.data(), parameters_, entry_.shared); }))
     return tl::unexpected(error_of(*trouble, alone_));
   physics_ = memory_.data();
   return {};

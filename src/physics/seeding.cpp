@@ -42,6 +42,7 @@ Result<job::ParticleHeader> seed_particle(const job::Job& job, Trajectory trajec
   bunch.step[0] = seed.release;
   bunch.time[0] = job.timeline.time_at(seed.release);
   bunch.stopped[0] = false;
+  bunch.starting_values = seed.values;
   set_lane(bunch.position, 0, seed.position);
   std::memset(bunch.state(0), 0, bunch.state_size());
   TW_TRY(runner.seed(bunch));

@@ -1,7 +1,8 @@
 """The examples in the documents, and those in examples/, work as written.
 
 A walkthrough's `sh` blocks run in order in one shell, its `python` blocks as one script, and a block
-with title="NAME" is saved under that name. Other documents speak of machines and files that we do not
+with title="NAME" is saved under that name. `py` blocks are other programs' code.
+Other documents speak of machines and files that we do not
 have, so their examples are only compiled, parsed, or held against --help.
 """
 
@@ -17,7 +18,7 @@ from typing import NamedTuple
 import pytest
 from harness import BINARY, PATIENCE_S, ROOT, tidewright
 
-WALKTHROUGHS = ["README.md", "docs/tutorial.md", "docs/python.md"]
+WALKTHROUGHS = ["README.md", "docs/tutorial.md", "docs/python.md", "docs/python-physics.md", "docs/from-parcels.md"]
 DOCUMENTS = [
     str(path.relative_to(ROOT))
     for pattern in ("*.md", "docs/*.md", "examples/*/*.md", "deploy/*.md")
@@ -38,14 +39,14 @@ def blocks_in(document):
 
 
 def as_script(blocks):
-    if all(block.language == "python" for block in blocks):
-        blocks = [Block("python", "", "".join(block.text for block in blocks))]
+    if all(block.language in ("python", "py") for block in blocks):
+        blocks = [Block("python", "", "".join(block.text for block in blocks if block.language == "python"))]
     script = "make() { :; }\n"  # it is what runs this test
     for language, title, text in blocks:
         if title:
             script += f"cat > {title} <<'END'\n{text}END\n"
         elif language == "python":
-            script += f"{shlex.quote(sys.executable)} - <<'END'\n{text}END\n"
+            script += f"cat > block.py <<'END'\n{text}END\n{shlex.quote(sys.executable)} block.py\n"
         elif language == "sh":
             script += text
     return script

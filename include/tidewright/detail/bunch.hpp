@@ -44,6 +44,7 @@ struct alignas(64) Bunch {
   std::uint64_t seed, first_trajectory;
   std::uint32_t member;
   int size;
+  std::span<const double> starting_values;  // from the seed file, while a particle is seeded
 
   // When one particle draws a number, they all get their first four: side by side, that is much quicker.
   bool has_randoms;

@@ -10,13 +10,16 @@ struct Entry {
   bool state_is_plain;       // every byte but its padding has a meaning
   bool takes_batches;
   std::size_t size, alignment;  // of the physics
-  void (*create)(void* physics, const Parameters&);
+  void (*create)(void* physics, const Parameters&, const void* shared);
   void (*destroy)(void* physics);
   void (*seed)(const void* physics, Bunch&, int lane);
   Step step, step_with_avx2;
   void (*record)(const void* physics, const Bunch&, int lane, const Field&, Recorder&);
   void (*clear_padding)(void* state);
+  const void* shared = nullptr;  // for create(), in an entry that is made at run time
 };
+
+constexpr std::uint64_t seeding = ~std::uint64_t{0};  // a Random's `when` that no step has
 
 template <class P>
 struct StateOf : std::type_identity<NoState> {};
@@ -41,7 +44,6 @@ struct WithOptionalNames : std::conditional_t<std::is_final_v<P>, NoState, P>, O
 template <class P, class State = typename StateOf<P>::type>
 struct Adapter {
   using One = Particle<State>;
-  static constexpr std::uint64_t seeding = ~std::uint64_t{0};  // a `when` that no step has
 
   static constexpr bool seeds = requires(const P& p, One& one, Random& random) { p.seed(one, random); };
   static constexpr bool steps_one = requires(const P& p, One& one, const Field& field, Random& random) {
@@ -76,7 +78,7 @@ struct Adapter {
     new (static_cast<State*>(bunch.states) + i) State(one.state);
   }
 
-  static void create(void* physics, const Parameters& parameters) {
+  static void create(void* physics, const Parameters& parameters, const void* /*shared*/) {
     if constexpr (requires { new P(parameters); }) {
       ::new (physics) P(parameters);
     } else if constexpr (std::is_default_constructible_v<P>) {

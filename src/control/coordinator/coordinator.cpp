@@ -223,9 +223,10 @@ std::optional<std::vector<job::Seed>> Coordinator::seeds_of(JobId id, std::uint3
                                                             std::size_t& sent) {
   const job::Job& outline = supervisors_.at(id).outline();
   const job::TrajectoryRange range = outline.trajectories_of(shard);
-  if (sent > 0 && sent + range.size() > seeds_per_pulse_max) return std::nullopt;
-  auto seeds = book_.seeds(id, range.first % outline.seeding.count, range.size());
-  if (seeds) sent += seeds->size();
+  const std::size_t values = outline.seeding.columns.size(), weight = range.size() * seed_weight(values);
+  if (sent > 0 && sent + weight > seeds_per_pulse_max) return std::nullopt;
+  auto seeds = book_.seeds(id, range.first % outline.seeding.count, range.size(), values);
+  if (seeds) sent += weight;
   return seeds;
 }
 

@@ -17,6 +17,12 @@ constexpr std::size_t unfinished_jobs_max = 1000;
 constexpr std::size_t seed_pieces_max = 4096;
 constexpr Duration upload_given_up_after = 10min;
 
+bool is_well_formed(const std::vector<job::Seed>& piece) {
+  const std::size_t values = piece.empty() ? 0 : piece.front().values.size();
+  return piece.size() <= seeds_per_piece(values) &&
+         std::ranges::all_of(piece, [&](const job::Seed& seed) { return seed.values.size() == values; });
+}
+
 Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
   if (job.engine != TIDEWRIGHT_VERSION) {
     return failure(
@@ -30,7 +36,8 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
   if (divide_up(job.seeding.count, job.plan.shard_size) > job::shards_max / job.field.members) {
     return failure("the job has too many shards");
   }
-  if (job.seeding.listed && seed_pieces != divide_up(job.seeding.count, seeds_per_piece)) {
+  if (job.seeding.listed &&
+      seed_pieces != divide_up(job.seeding.count, seeds_per_piece(job.seeding.columns.size()))) {
     return failure("the job's seeds did not all arrive: submit it again");
   }
   return {};
@@ -146,7 +153,7 @@ void JobBook::upload(const ask::UploadSeeds& piece, Done done) {
   const auto entry = entries_.find(piece.job);
   JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
   if (!record.uploading || piece.piece < record.seed_pieces) return done({});
-  if (piece.piece > record.seed_pieces || piece.seeds.size() > seeds_per_piece) {
+  if (piece.piece > record.seed_pieces || !is_well_formed(piece.seeds)) {
     return done(failure("the job's seeds did not all arrive: submit it again"));
   }
   std::size_t pieces = 0;
@@ -155,7 +162,7 @@ void JobBook::upload(const ask::UploadSeeds& piece, Done done) {
     return done(
         failure(fmt::format("the seed files of all jobs may have {} rows together: delete a job, or "
                             "place the particles in the physics' seed()",
-                            seed_pieces_max * seeds_per_piece)));
+                            seed_pieces_max * plain_seeds_per_piece)));
   }
   record.status.id = piece.job;
   ++record.seed_pieces;
@@ -220,21 +227,25 @@ void JobBook::end(const JobStatus& status, Done done) {
 
 SharedBytes JobBook::definition(JobId id) { return fetch(keys::definition(id)); }
 
-std::optional<std::vector<job::Seed>> JobBook::seeds(JobId id, std::uint64_t first, std::uint64_t count) {
+std::optional<std::vector<job::Seed>> JobBook::seeds(JobId id, std::uint64_t first, std::uint64_t count,
+                                                     std::size_t values) {
+  const std::size_t per_piece = seeds_per_piece(values);
   std::vector<SharedBytes> pieces;
-  for (std::uint64_t piece = first / seeds_per_piece; piece * seeds_per_piece < first + count; ++piece) {
+  for (std::uint64_t piece = first / per_piece; piece * per_piece < first + count; ++piece) {
     pieces.push_back(fetch(keys::seeds(id, static_cast<std::uint32_t>(piece))));
   }
   if (std::ranges::count(pieces, SharedBytes{}) > 0) return std::nullopt;
 
   // A piece is its length and then rows of one width, so a shard's rows can be read without the rest.
-  const std::size_t row_bytes = wire::encode(job::Seed{}).size();
+  const std::size_t row_bytes = wire::encode(job::Seed{.values = std::vector<double>(values)}).size();
   std::vector<job::Seed> rows(count);
   for (std::uint64_t row = first; row < first + count; ++row) {
-    const ByteView piece = *pieces[row / seeds_per_piece - first / seeds_per_piece];
-    const std::size_t offset = sizeof(std::uint32_t) + row % seeds_per_piece * row_bytes;
+    const ByteView piece = *pieces[row / per_piece - first / per_piece];
+    const std::size_t offset = sizeof(std::uint32_t) + row % per_piece * row_bytes;
     if (offset + row_bytes > piece.size()) return std::nullopt;
     rows[row - first] = {load<field::Vec>(&piece[offset]), load<Step>(&piece[offset + sizeof(field::Vec)])};
+    for (std::size_t left = values; left > 0; --left)
+      rows[row - first].values.push_back(load<double>(&piece[offset + row_bytes - left * sizeof(double)]));
   }
   return rows;
 }

@@ -31,7 +31,8 @@ class JobBook {
 
   // These return nothing at first, and fetch it.
   SharedBytes definition(JobId id);
-  std::optional<std::vector<job::Seed>> seeds(JobId id, std::uint64_t first, std::uint64_t count);
+  std::optional<std::vector<job::Seed>> seeds(JobId id, std::uint64_t first, std::uint64_t count,
+                                              std::size_t values);
 
  private:
   struct Entry {

@@ -22,13 +22,16 @@ struct Request {
   std::map<std::string, std::string> units;  // [field.units]: by variable or coordinate; overrules the files
   std::string calendar;                      // if not empty, overrules the files
   double radius = 6'371'229;                 // used if the grid is in longitude and latitude
-  field::Date start, end;                    // in either order
+  std::optional<field::Date> start, end;     // in either order; without a start, the run begins with the data
   field::Format format = field::Format::netcdf;
   bool ignore_projection = false;
   bool levels_as_labelled = false;            // they are pressures or heights, whatever hints at hybrid ones
   bool levels_are_hybrid = false;             // whether or not anything hints at that
   HalfLevels half_levels;                     // if not empty, overrules the files
   std::string surface_pressure, temperature;  // variables; on hybrid levels the first is found if it is empty
+  double runtime = 0;  // in seconds, if there is no `end`; negative when tracing backward
+  // By an entry of `patterns`: more patterns, whose files belong with its own.
+  std::map<std::size_t, std::vector<std::string>> more_patterns;
 };
 
 }  // namespace tidewright::dataset

@@ -269,12 +269,13 @@ TEST(Jobs, ALargeDefinitionAndSeedFileSurviveAFlakyRegistryAndANewCoordinator) {
   cluster.world.conditions.registry.error_chance = 0.2;
   job::Job job = Cluster::make_job(1, 1);
   job.physics.library.resize(3 * MiB);
-  job.seeding = {.count = 2 * seeds_per_piece + 100, .listed = true};
+  job.seeding = {.count = 2 * plain_seeds_per_piece + 100, .listed = true};
   job.plan.shard_size = 10000;
   for (std::uint32_t piece = 0; piece < 3; ++piece) {
     EXPECT_FALSE(accepted(cluster.ask(ask::Submit{1, job})));
-    std::vector<job::Seed> rows(piece < 2 ? seeds_per_piece : 100);
-    for (std::size_t row = 0; row < rows.size(); ++row) rows[row].release = piece * seeds_per_piece + row;
+    std::vector<job::Seed> rows(piece < 2 ? plain_seeds_per_piece : 100);
+    for (std::size_t row = 0; row < rows.size(); ++row)
+      rows[row].release = piece * plain_seeds_per_piece + row;
     ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{1, piece, rows})));
   }
   ASSERT_TRUE(accepted(cluster.ask(ask::Submit{1, job})));

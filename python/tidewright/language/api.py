@@ -1,0 +1,168 @@
+"""All that a Python physics sees.
+
+Each method is written once. In plain Python its Engine asks the tracer for the answer, and in the compiler
+it emits an instruction. To add an operation, add a method here and a row in src/physics/program/functions.cpp.
+"""
+
+import difflib
+from collections.abc import Iterable
+from typing import Any, Protocol
+
+
+class Misuse(Exception):
+    """A mistake in a physics. The compiler adds the place."""
+
+
+class Engine(Protocol):
+    def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
+        """The signature has the arguments' types, ">" and the results': `f` for a float and `i` for an int."""
+
+    def get(self, name: str) -> Any: ...
+
+    def set(self, name: str, value: Any) -> None: ...
+
+    def names(self) -> Iterable[str]: ...
+
+
+ALIASES = {"lon": "x", "lat": "y"}
+POSITION = ("x", "y", "z")
+IDENTITY = ("id", "member")
+
+
+class Particle:
+    """Has x, y and z (or lon and lat), time, id, member, and the keywords of its physics."""
+
+    _engine: Engine
+    x: Any
+    y: Any
+    z: Any
+
+    def __init__(self, engine: Engine) -> None:
+        object.__setattr__(self, "_engine", engine)
+
+    def __getattr__(self, name: str) -> Any:
+        if name.startswith("__"):
+            raise AttributeError(name)
+        return self._engine.get(self._known(name))
+
+    def __setattr__(self, name: str, value: Any) -> None:
+        if name in IDENTITY:
+            raise Misuse(f"`{name}` says which particle this is, and cannot be changed; use a keyword of your own")
+        self._engine.set(self._known(name), value)
+
+    def __repr__(self) -> str:
+        return f"Particle({', '.join(f'{name}={self._engine.get(name)!r}' for name in self._engine.names())})"
+
+    def _known(self, name: str) -> str:
+        names = list(self._engine.names())
+        if ALIASES.get(name, name) in names:
+            return ALIASES.get(name, name)
+        methods = [method for method in dir(Particle) if not method.startswith("_")]
+        near = difflib.get_close_matches(name, [*names, *ALIASES, *methods], 1, cutoff=0.7)
+        hint = f"did you mean `{near[0]}`? If not, " if near else ""
+        raise Misuse(f"a particle has no `{name}`; {hint}declare it: @tw.physics({name}=0.0)")
+
+    def uniform(self) -> Any:
+        """A random number in [0, 1)."""
+        return self._engine.call("uniform", ">f")
+
+    def normal(self) -> Any:
+        """A random number with a mean of 0 and a deviation of 1."""
+        return self._engine.call("normal", ">f")
+
+    def stop(self) -> None:
+        """Makes the end of this step the particle's last record. The function carries on."""
+        self._engine.call("stop", ">")
+
+    def move(self, dx: Any, dy: Any, dz: Any = 0.0) -> None:
+        """On a sphere, dx and dy are metres east and north. All else is in the units of the field's axes."""
+        self.x, self.y, self.z = self._engine.call("moved", "ffffff>fff", self.x, self.y, self.z, dx, dy, dz)
+
+
+def _place(where: tuple[Any, ...]) -> tuple[Any, ...]:
+    if len(where) == 1 and isinstance(p := where[0], Particle):
+        return p.x, p.y, p.z, p.time
+    if len(where) == 2 and isinstance(where[0], tuple | list):
+        where = (*where[0], where[1])
+    if len(where) != 4:
+        raise Misuse("say where to read the field: give the particle, or x, y, z and time")
+    return where
+
+
+class Field:
+    """The particle's own member of the field. Wherever a place is wanted, give a particle, or x, y, z, time."""
+
+    def __init__(self, engine: Engine) -> None:
+        self._engine = engine
+
+    def __getattr__(self, name: str) -> "Variable":
+        if name.startswith("__"):
+            raise AttributeError(name)
+        return Variable(self, name)
+
+    def wind(self, *where: Any) -> Any:
+        """u, v and w in axis units a second. On a sphere the first two are in m/s."""
+        return self._engine.call("wind", "ffff>fff", *_place(where))
+
+    def scalar(self, name: str, *where: Any) -> Any:
+        """A variable by its name. field.scalar("t", p) is also field.t(p) and field.t[p]."""
+        return self._engine.call("scalar", "ffff>f", *_place(where), text=_name(name))
+
+    def at(self, name: str, i: Any, j: Any, k: Any, snapshot: Any) -> Any:
+        """A raw value, with indices in the files' order. It is NaN for a fill value."""
+        return self._engine.call("at", "iiii>f", i, j, k, snapshot, text=_name(name))
+
+    def shape(self) -> Any:
+        """Points along x, y and z."""
+        return self._engine.call("shape", ">iii")
+
+    def coordinate(self, axis: Any, index: Any) -> Any:
+        return self._engine.call("coordinate", "ii>f", axis, index)
+
+    def snapshots(self) -> Any:
+        return self._engine.call("snapshots", ">i")
+
+    def snapshot_time(self, snapshot: Any) -> Any:
+        return self._engine.call("snapshot_time", "i>f", snapshot)
+
+    def radius(self) -> Any:
+        """In metres; 0 unless the grid is on a sphere."""
+        return self._engine.call("radius", ">f")
+
+
+class Variable:
+    def __init__(self, field: Field, name: str) -> None:
+        self._field, self._name = field, name
+
+    def __call__(self, *where: Any) -> Any:
+        return self._field.scalar(self._name, *where)
+
+    def __getitem__(self, where: Any) -> Any:
+        return self(*where) if isinstance(where, tuple) else self(where)
+
+
+def _name(name: object) -> str:
+    if not isinstance(name, str):
+        raise Misuse('give the variable\'s name first, as in field.scalar("temperature", p)')
+    return name
+
+
+def _advect(scheme: str, p: Particle, field: Field, dt: Any) -> None:
+    if not isinstance(p, Particle) or not isinstance(field, Field):
+        raise Misuse(f"write tw.{scheme}(p, field, dt)")
+    p.x, p.y, p.z = p._engine.call(scheme, "fffff>fff", p.x, p.y, p.z, p.time, dt)
+
+
+def rk4(p: Particle, field: Field, dt: Any) -> None:
+    """Moves the particle with the wind for dt, and leaves its time alone."""
+    _advect("rk4", p, field, dt)
+
+
+def midpoint(p: Particle, field: Field, dt: Any) -> None:
+    """As rk4, by the midpoint rule."""
+    _advect("midpoint", p, field, dt)
+
+
+def euler(p: Particle, field: Field, dt: Any) -> None:
+    """As rk4, by Euler's rule."""
+    _advect("euler", p, field, dt)

@@ -1,0 +1,182 @@
+"""Python's arithmetic, as instructions.
+
+Only what IEEE 754 defines exactly is worked out here. The rest, such as exp(0.37), is left to the nodes, since
+this machine's own answer may differ from theirs in the last bit.
+"""
+
+import operator
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from .api import Misuse
+from .builder import Builder, Float32, Kind, Row, Unusable, Value, describe, kind_of, parts_of
+
+Fold = Callable[[Any, Any], Any]
+
+# By symbol: Python's own, the operation on floats, and that on ints.
+_ARITHMETIC: dict[str, tuple[Fold, str | None, str | None]] = {
+    "+": (operator.add, "add", "int_add"),
+    "-": (operator.sub, "subtract", "int_subtract"),
+    "*": (operator.mul, "multiply", "int_multiply"),
+    "/": (operator.truediv, "divide", None),
+    "//": (operator.floordiv, "floor_divide", "int_floor_divide"),
+    "%": (operator.mod, "modulo", "int_modulo"),
+    "<<": (operator.lshift, None, "shift_left"),
+    ">>": (operator.rshift, None, "shift_right"),
+    "&": (operator.and_, None, "and"),
+    "|": (operator.or_, None, "or"),
+    "^": (operator.xor, None, "xor"),
+}
+# Python's own, the operation, and whether its arguments are swapped.
+_COMPARISONS: dict[str, tuple[Fold, str, bool]] = {
+    "<": (operator.lt, "less", False),
+    "<=": (operator.le, "less_equal", False),
+    ">": (operator.gt, "less", True),
+    ">=": (operator.ge, "less_equal", True),
+    "==": (operator.eq, "equal", False),
+    "!=": (operator.ne, "not_equal", False),
+}
+
+
+def plain(x: Any) -> Any:
+    """numpy's scalars as Python's."""
+    is_scalar = isinstance(x, np.generic) or (type(x) is np.ndarray and x.ndim == 0)
+    return x.item() if is_scalar and x.dtype.kind in "biufU" else x
+
+
+def widest(*numbers: Any) -> Kind:
+    for x in numbers:
+        if kind_of(x) is None:
+            raise Misuse(f"a number is needed here, and not {describe(x)}")
+    return max(Kind(kind_of(x) or 0) for x in numbers)
+
+
+def known(*things: Any) -> bool:
+    """Whether the compiler has their values."""
+    return all(not isinstance(x, Value | Row | Float32 | Unusable) and known(*parts_of(x)) for x in things)
+
+
+class Arithmetic(Builder):
+    def __init__(self) -> None:
+        super().__init__()
+        self.tables: dict[bytes, int] = {}  # 8 bytes for each entry
+
+    def floats(self, operation: str, *arguments: Any) -> Value:
+        return self.pure(operation, Kind.FLOAT, *(self.value(x, Kind.FLOAT) for x in arguments))
+
+    def ints(self, operation: str, *arguments: Any, literal: int = 0) -> Value:
+        return self.checked(operation, Kind.INT, *(self.value(x, Kind.INT) for x in arguments), literal=literal)
+
+    def binary(self, symbol: str, a: Any, b: Any) -> Any:
+        if symbol == "**":
+            return self._power(a, b)
+        fold, on_floats, on_ints = _ARITHMETIC[symbol]
+        kind = widest(a, b)
+        if known(a, b) and (on_floats or kind < Kind.FLOAT):
+            try:
+                return fold(plain(a), plain(b))
+            except (ArithmeticError, ValueError):  # perhaps no particle comes this way
+                pass
+        if symbol in "&|^":
+            return self.pure(str(on_ints), min(kind, Kind.INT), self.value(a, Kind.INT), self.value(b, Kind.INT))
+        if on_ints and (kind < Kind.FLOAT or not on_floats):
+            return self.ints(on_ints, a, b)
+        for product, other in ((a, b), (b, a)):
+            if symbol == "+" and isinstance(product, Value) and product.factors:
+                return self.floats("multiply_add", *product.factors, other)
+        a, b = self.value(a, Kind.FLOAT), self.value(b, Kind.FLOAT)
+        result = self.floats(str(on_floats), a, b)
+        if symbol == "*" and result.block is not self.setup:
+            result.factors = a, b
+        return result
+
+    def _power(self, a: Any, b: Any) -> Any:
+        if widest(a, b) < Kind.FLOAT and not (known(b) and b < 0):
+            return plain(a) ** plain(b) if known(a, b) and b < 1024 else self.ints("int_power", a, b)
+        if known(b) and b == 2:
+            return self.binary("*", self.to_float(a), self.to_float(a))
+        return self.floats("pow", a, b)
+
+    def negate(self, x: Any) -> Any:
+        if widest(x) < Kind.FLOAT:
+            return self.binary("-", 0, x)
+        return -x if known(x) else self.floats("negate", x)
+
+    def compare(self, symbol: str, a: Any, b: Any) -> Any:
+        fold, operation, swapped = _COMPARISONS[symbol]
+        if known(a, b) and not any(isinstance(x, np.ndarray) for x in (a, b)):
+            return bool(fold(plain(a), plain(b)))
+        kind = max(widest(a, b), Kind.INT)
+        values = [self.value(x, kind) for x in ((b, a) if swapped else (a, b))]
+        return self.pure(operation if kind == Kind.FLOAT else f"int_{operation}", Kind.BOOL, *values)
+
+    def truth(self, x: Any) -> Any:
+        if isinstance(x, Value):
+            return x if x.kind == Kind.BOOL else self.compare("!=", x, 0)
+        if isinstance(x, Row | np.ndarray | Float32 | Unusable):
+            raise Misuse(f"a truth is needed here, and not {describe(x)}")
+        return bool(x)
+
+    def select(self, condition: Any, a: Any, b: Any) -> Any:
+        """One of two numbers, both of which have been worked out."""
+        truth, kind = self.truth(condition), widest(a, b)
+        if known(truth):
+            return a if truth else b
+        return self.pure("select", kind, truth, self.value(a, kind), self.value(b, kind))
+
+    def to_float(self, x: Any) -> Any:
+        return float(x) if known(x) else self.value(x, Kind.FLOAT)
+
+    def to_int(self, x: Any) -> Any:
+        """Towards zero."""
+        if widest(x) < Kind.FLOAT:
+            return self.binary("|", x, 0)
+        if known(x) and np.isfinite(x):
+            return int(x)
+        return self.checked("to_int", Kind.INT, self.value(x, Kind.FLOAT))
+
+    def table(self, entries: Any) -> int:
+        return self.tables.setdefault(entries.tobytes(), len(self.tables))
+
+    def element(self, sequence: Any, index: Any) -> Any:
+        """Of a Row, or at an index that differs between particles."""
+        if isinstance(sequence, Row):
+            row = sequence
+        elif known(sequence):
+            entries = array_of(sequence)
+            kind = Kind({"b": Kind.BOOL, "f": Kind.FLOAT}.get(entries.dtype.kind, Kind.INT))
+            row = Row(self.table(entries.astype("<f8" if kind == Kind.FLOAT else "<i8")), kind, 0, entries.shape)
+        else:
+            return self._choose(sequence, self.ints("index", index, len(sequence)))
+        place = self.ints("index", index, row.shape[0])
+        if not known(row.offset):
+            place = self.binary("+", self.binary("*", row.offset, row.shape[0]), place)
+        if len(row.shape) > 1:
+            return Row(row.table, row.kind, place, row.shape[1:])
+        return self.checked("look_up", row.kind, place, literal=row.table)
+
+    def _choose(self, items: Any, index: Value) -> Any:
+        if all(isinstance(item, tuple | list) and len(item) == len(items[0]) for item in items):
+            return tuple(self._choose(column, index) for column in zip(*items))
+        chosen = items[0]
+        for place, item in enumerate(items[1:], 1):
+            chosen = self.select(self.compare("==", index, place), item, chosen)
+        return chosen
+
+
+def array_of(table: Any) -> Any:
+    if not known(table):
+        raise Misuse("this table must be the same for all particles; make it outside the function")
+    if np.ma.is_masked(table):
+        raise Misuse("this table has masked entries; give it table.filled(np.nan)")
+    try:
+        entries = np.asarray(table)
+    except ValueError:
+        entries = np.empty(0)
+    if entries.dtype.kind not in "biuf" or entries.ndim == 0 or entries.size == 0:
+        raise Misuse("a table must hold numbers, in rows of one length")
+    if entries.dtype.kind == "u" and entries.max() >= 2**63:
+        raise Misuse("integers have 64 bits with a sign, and this table needs more")
+    return entries

@@ -1,0 +1,336 @@
+"""Builds a routine: instructions in nested blocks, and variables where paths meet.
+
+What the compiler knows is a plain Python object, and what only the node will know is a Value. Tuples, lists
+and dicts may hold both. `Builder.names` says what each name means on the path that is being compiled.
+"""
+
+import contextlib
+import enum
+import struct
+from collections.abc import Callable, Hashable, Iterable, Iterator
+from dataclasses import dataclass, field
+from typing import Any
+
+import numpy as np
+
+from .api import Misuse
+
+INSTRUCTIONS_MAX = 50_000  # as in src/physics/program/program.hpp
+
+
+class Kind(enum.IntEnum):
+    """Each can stand in for those before it. A bool is held as the int 0 or 1."""
+
+    BOOL = 0
+    INT = 1
+    FLOAT = 2
+
+
+@dataclass(eq=False)
+class Value:
+    kind: Kind
+    block: "Block"
+    factors: "tuple[Value, Value] | None" = None  # if it is a product
+
+
+@dataclass(eq=False)
+class Instruction:
+    operation: str
+    results: list[Value]
+    arguments: list[Value]
+    literal: int = 0
+    text: str = ""
+    where: str = ""  # if it can fail
+    pure: bool = False  # it may be left out when its results are not used
+    target: "Block | None" = None
+
+
+Names = dict[Hashable, Any]
+
+
+@dataclass
+class Exit:
+    names: Names
+    site: "Block"  # where its assignments go
+    within: "Block"
+    conditional: bool
+    in_loop: bool  # one that lies inside the block that is left
+
+
+@dataclass(eq=False)
+class Block:
+    opening: str = ""  # "block" or "loop"; or else this is only a place for code that is added later
+    code: "list[Instruction | Block]" = field(default_factory=list)
+    exits: list[Exit] = field(default_factory=list)
+    where: str = ""
+    part_of: "Block | None" = None  # once it has proved needless
+
+    def scope(self) -> "Block":
+        return self.part_of.scope() if self.part_of else self
+
+
+@dataclass(frozen=True)
+class Unusable:
+    """What a name means where paths meet and disagree. It is a mistake only if it is used."""
+
+    reason: str
+
+
+UNSET = Unusable("is not set on every path to here; set it before the `if` or the loop")
+MIXED = Unusable("is of different types or lengths on different paths; make it a number, or a tuple of one length")
+
+
+class Unreachable(Exception):
+    """No particle gets past this point."""
+
+
+@dataclass(frozen=True, eq=False)
+class Row:
+    """A part of a table, at an index that differs between particles."""
+
+    table: int
+    kind: Kind
+    offset: Any
+    shape: tuple[int, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class Float32:
+    """np.float32(x). It can only be recorded."""
+
+    number: Any
+
+
+def kind_of(x: Any) -> Kind | None:
+    if isinstance(x, Value):
+        return x.kind
+    if isinstance(x, bool | np.bool_):
+        return Kind.BOOL
+    if isinstance(x, int | np.integer):
+        return Kind.INT
+    return Kind.FLOAT if isinstance(x, float | np.floating) else None
+
+
+def bits_of(x: float) -> int:
+    return int(struct.unpack("q", struct.pack("d", x))[0])
+
+
+def parts_of(x: Any) -> Iterable[Any]:
+    if isinstance(x, Float32 | Row):
+        return [x.number if isinstance(x, Float32) else x.offset]
+    return x.values() if isinstance(x, dict) else x if isinstance(x, tuple | list) else ()
+
+
+def _same(a: Any, b: Any) -> bool:
+    if a is b:
+        return True
+    if type(a) is not type(b):
+        return False
+    if isinstance(a, tuple | list):
+        return len(a) == len(b) and all(map(_same, a, b))
+    return bits_of(a) == bits_of(b) if isinstance(a, float) else isinstance(a, int | str) and a == b
+
+
+def _columns(items: list[Any]) -> tuple[Callable[[list[Any]], Any], list[list[Any]]] | None:
+    """If all are containers of one shape: how to make another, and their elements side by side."""
+    first = items[0]
+    for container in (tuple, list):
+        if all(isinstance(item, container) and len(item) == len(first) for item in items):
+            return container, [list(column) for column in zip(*items)]
+    if all(isinstance(item, Float32) for item in items):
+        return lambda values: Float32(*values), [[item.number for item in items]]
+    if all(isinstance(item, dict) and list(item) == list(first) for item in items):
+        return lambda values: dict(zip(first, values)), [[item[key] for item in items] for key in first]
+    return None
+
+
+class Builder:
+    def __init__(self) -> None:
+        self.setup = Block()  # what is the same for all particles, and so is worked out once
+        self.open = [self.setup]
+        self.names: Names = {}
+        self.where: Callable[[], str] = str
+        self._in_setup: dict[Hashable, Value] = {}
+        self._emitted = 0
+
+    def emit(self, operation: str, kinds: list[Kind], *arguments: Value, **details: Any) -> list[Value]:
+        self._emitted += 1
+        if self._emitted > 20 * INSTRUCTIONS_MAX:  # loops are compiled more than once
+            raise Misuse("this physics is too long once its loops are unrolled; loop over a range instead")
+        results = [Value(kind, self.open[-1]) for kind in kinds]
+        self.open[-1].code.append(Instruction(operation, results, list(arguments), **details))
+        return results
+
+    def pure(self, operation: str, kind: Kind, *arguments: Value, literal: int = 0) -> Value:
+        """An operation that cannot fail, and depends on its arguments alone."""
+        if any(argument.block is not self.setup for argument in arguments):
+            return self.emit(operation, [kind], *arguments, literal=literal, pure=True)[0]
+        key = (operation, kind, arguments, literal)
+        if key not in self._in_setup:
+            result = self._in_setup[key] = Value(kind, self.setup)
+            self.setup.code.append(Instruction(operation, [result], list(arguments), literal, pure=True))
+        return self._in_setup[key]
+
+    def checked(self, operation: str, kind: Kind, *arguments: Value, literal: int = 0) -> Value:
+        """An operation that may fail the job."""
+        return self.emit(operation, [kind], *arguments, literal=literal, where=self.where())[0]
+
+    def value(self, x: Any, kind: Kind) -> Value:
+        """A number as a Value of this kind, which must be able to stand in for its own."""
+        own = kind_of(x)
+        if own is None:
+            raise Misuse(f"a number is needed here, and not {describe(x)}")
+        if own > kind:
+            raise Misuse("an integer is needed here, and this may be a float; write int(...)")
+        if isinstance(x, Value):
+            return self.pure("to_float", kind, x) if own < kind == Kind.FLOAT else x
+        if kind < Kind.FLOAT and not -(2**63) <= x < 2**63:
+            raise Misuse(f"integers have 64 bits, and {x} needs more; use a float, or a smaller one")
+        return self.pure("constant", kind, literal=bits_of(float(x)) if kind == Kind.FLOAT else int(x))
+
+    @contextlib.contextmanager
+    def routine(self) -> Iterator[Block]:
+        self.open, self.names = [self.setup, Block()], {}
+        with contextlib.suppress(Unreachable):
+            yield self.open[-1]
+
+    @contextlib.contextmanager
+    def block(self) -> Iterator[Block]:
+        """Code that particles may leave early. They all go on together after it."""
+        before, block = Block(), Block("block")
+        self.open[-1].code += [before, block]
+        with contextlib.suppress(Unreachable), self._inside(block):
+            yield block
+            self._note_exit(block, conditional=False)
+        if all(path.within.scope() is block and not path.conditional for path in block.exits):
+            block.opening, block.part_of = "", self.open[-1]  # nothing leaves it before its end
+            if not block.exits:
+                raise Unreachable
+            self.names = block.exits[0].names
+            return
+        keys = dict.fromkeys(key for path in block.exits for key in path.names)
+        self.names = {
+            key: self._merge([path.names.get(key, UNSET) for path in block.exits], block.exits, before) for key in keys
+        }
+
+    def leave(self, block: Block, truth: Any = True, *, when: bool = True) -> None:
+        """Sends to the block's end those particles whose `truth`, which is an int or a bool, is as `when`."""
+        if isinstance(truth, Value):
+            self._note_exit(block, conditional=True)
+            self.emit("leave_if" if when else "leave_unless", [], truth, target=block)
+        elif bool(truth) == when:
+            self._note_exit(block, conditional=False)
+            self.emit("leave", [], target=block)
+            raise Unreachable
+
+    def loop(self, turn: Callable[[], None]) -> None:
+        """Repeats until every particle has left for an outer block.
+
+        The turn is compiled again until all that it changes is held in a variable of a wide enough kind.
+        """
+        outer, entering, shapes = self.open[-1], self.names, dict(self.names)
+        length, exits = len(outer.code), [len(block.exits) for block in self.open]
+        while True:
+            carried: list[Value] = []
+            first = {key: self._carry(shapes[key], value, carried) for key, value in entering.items()}
+            self.names = dict(first)
+            outer.code.append(body := Block("loop", where=self.where()))
+            with self._inside(body):
+                turn()
+                wider = {key: _widen(shapes[key], self.names.get(key, UNSET)) for key in entering}
+                if all(wider[key] is shapes[key] for key in entering):
+                    self._go_round(shapes, first, carried)
+                    raise Unreachable
+            shapes = wider
+            del outer.code[length:]
+            for block, count in zip(self.open, exits):
+                del block.exits[count:]
+
+    @contextlib.contextmanager
+    def _inside(self, block: Block) -> Iterator[None]:
+        self.open.append(block)
+        try:
+            yield
+        finally:
+            self.open.pop()
+
+    def _note_exit(self, block: Block, conditional: bool) -> None:
+        self.open[-1].code.append(site := Block())
+        in_loop = any(inner.opening == "loop" for inner in self.open[self.open.index(block) :])
+        block.exits.append(Exit(dict(self.names), site, self.open[-1], conditional, in_loop))
+
+    def _is_visible(self, x: Any) -> bool:
+        if isinstance(x, Value):
+            return x.block.scope() in self.open
+        return all(map(self._is_visible, parts_of(x)))
+
+    def _merge(self, items: list[Any], exits: list[Exit], before: Block) -> Any:
+        if all(_same(item, items[0]) for item in items) and self._is_visible(items[0]):
+            return items[0]
+        if columns := _columns(items):
+            return columns[0]([self._merge(column, exits, before) for column in columns[1]])
+        kinds = [kind for item in items if (kind := kind_of(item)) is not None]
+        if len(kinds) < len(items):
+            return next((item for item in items if isinstance(item, Unusable)), MIXED)
+        kind, holds = max(kinds), items[0] if self._is_visible(items[0]) else False
+        with self._inside(before):
+            (variable,) = self.emit("variable", [kind], self.value(holds, kind), pure=True)
+        variable.block = self.open[-1]
+        for item, path in zip(items, exits):
+            if path.in_loop or not _same(item, holds):
+                with self._inside(path.site):
+                    self.emit("assign", [], variable, self.value(item, kind))
+                if path.conditional:  # those that stay were assigned to as well
+                    holds = UNSET
+        return variable
+
+    def _carry(self, shape: Any, initial: Any, carried: list[Value]) -> Any:
+        if isinstance(shape, _Changing):
+            carried += self.emit("variable", [shape.kind], self.value(initial, shape.kind), pure=True)
+            return carried[-1]
+        if shape is not initial and (columns := _columns([shape, initial])):
+            return columns[0]([self._carry(part, value, carried) for part, value in columns[1]])
+        return shape
+
+    def _go_round(self, shapes: Names, first: Names, carried: list[Value]) -> None:
+        def pairs(shape: Any, variable: Any, value: Any) -> Iterator[tuple[Value, Value]]:
+            if isinstance(shape, _Changing) and variable is not value:
+                value = self.value(value, shape.kind)
+                # In `a, b = b, a` the first assignment would spoil the second.
+                yield variable, self.pure("variable", value.kind, value) if value in carried else value
+            elif shape is not variable and (columns := _columns([shape, variable, value])):
+                for column in columns[1]:
+                    yield from pairs(*column)
+
+        for variable, value in [pair for key in first for pair in pairs(shapes[key], first[key], self.names.get(key))]:
+            self.emit("assign", [], variable, value)
+
+
+@dataclass(frozen=True)
+class _Changing:
+    """A number that a loop changes."""
+
+    kind: Kind
+
+
+def _widen(shape: Any, value: Any) -> Any:
+    """The shape itself, if it has room for the value."""
+    if isinstance(shape, Unusable) or _same(shape, value):
+        return shape
+    if columns := _columns([shape, value]):
+        wider = [_widen(*column) for column in columns[1]]
+        return shape if all(new is old for new, (old, _) in zip(wider, columns[1])) else columns[0](wider)
+    old, new = shape.kind if isinstance(shape, _Changing) else kind_of(shape), kind_of(value)
+    if old is None or new is None:
+        return value if isinstance(value, Unusable) else MIXED
+    return shape if isinstance(shape, _Changing) and new <= old else _Changing(max(old, new))
+
+
+def describe(x: Any) -> str:
+    if isinstance(x, Unusable):
+        return f"something that {x.reason}"
+    if isinstance(x, Float32):
+        return "an np.float32, which can only be recorded"
+    if isinstance(x, np.ndarray):
+        return "an array; take one element at a time, or work it out outside the function"
+    return "None" if x is None else "a number" if kind_of(x) is not None else f"a {type(x).__name__}"

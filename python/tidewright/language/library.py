@@ -1,0 +1,187 @@
+"""The functions of math, numpy and the builtins that a physics may call."""
+
+import functools
+import math
+from collections.abc import Callable
+from typing import Any
+
+import numpy as np
+
+from .api import Misuse
+from .builder import Float32, Kind, Row, Value
+from .arithmetic import Arithmetic, array_of, known, widest
+
+Rule = Callable[..., Any]  # takes the Arithmetic, and then the function's own arguments
+
+
+def items_of(b: Arithmetic, sequence: Any) -> list[Any]:
+    if isinstance(sequence, Row):
+        return [b.element(sequence, index) for index in range(sequence.shape[0])]
+    if not isinstance(sequence, tuple | list | range | np.ndarray):
+        raise Misuse("this is not a tuple, a list, a range or an array")
+    if len(sequence) > 4096:
+        raise Misuse("this is too long to unroll; write `for i in range(len(table))`, and use table[i]")
+    return list(sequence)
+
+
+def _one(operation: str) -> Rule:
+    return lambda b, x, /: b.floats(operation, x)
+
+
+def _two(operation: str) -> Rule:
+    return lambda b, x, y, /: b.floats(operation, x, y)
+
+
+def _operator(symbol: str) -> Rule:
+    return lambda b, x, y, /: b.binary(symbol, x, y)
+
+
+def _to_whole(operation: str) -> Rule:
+    return lambda b, x, /: b.to_int(x if widest(x) < Kind.FLOAT else b.floats(operation, x))
+
+
+def _absolute(b: Arithmetic, x: Any, /) -> Any:
+    if known(x):
+        return abs(b.binary("*", x, 1))
+    return b.floats("absolute", x) if widest(x) == Kind.FLOAT else b.select(b.compare("<", x, 0), b.negate(x), x)
+
+
+def _extreme(symbol: str) -> Rule:
+    def rule(b: Arithmetic, *items: Any) -> Any:
+        numbers = items_of(b, items[0]) if len(items) == 1 else items
+        return functools.reduce(lambda best, x: b.select(b.compare(symbol, x, best), x, best), numbers)
+
+    return rule
+
+
+def _is_nan(b: Arithmetic, x: Any, /) -> Any:
+    return b.compare("!=", x, x)
+
+
+def _numpy_extreme(symbol: str, keeps_nan: bool) -> Rule:
+    def rule(b: Arithmetic, x: Any, y: Any, /) -> Any:
+        chosen = b.select(b.binary("|", b.compare(symbol, x, y), _is_nan(b, x if keeps_nan else y)), x, y)
+        return b.to_float(chosen) if widest(x, y) == Kind.FLOAT else chosen
+
+    return rule
+
+
+def _clip(b: Arithmetic, a: Any, a_min: Any, a_max: Any) -> Any:
+    a = a if a_min is None else _numpy_extreme(">", True)(b, a, a_min)
+    return a if a_max is None else _numpy_extreme("<", True)(b, a, a_max)
+
+
+def _sign(b: Arithmetic, x: Any, /) -> Any:
+    sign = b.binary("-", b.compare(">", x, 0), b.compare("<", x, 0))
+    return b.select(_is_nan(b, x), x, b.to_float(sign)) if widest(x) == Kind.FLOAT else sign
+
+
+def _log(b: Arithmetic, x: Any, base: Any = None, /) -> Any:
+    return b.floats("log", x) if base is None else b.binary("/", b.floats("log", x), b.floats("log", base))
+
+
+def _hypot(b: Arithmetic, x: Any, y: Any, /, *more: Any) -> Any:
+    return functools.reduce(functools.partial(b.floats, "hypot"), (x, y, *more))
+
+
+def _interp(b: Arithmetic, x: Any, xp: Any, fp: Any, left: Any = None, right: Any = None) -> Any:
+    points, values = array_of(xp).astype("<f8"), array_of(fp).astype("<f8")
+    if points.ndim != 1 or points.shape != values.shape:
+        raise Misuse("np.interp needs two tables of one dimension, and of the same length")
+    if not np.all(np.diff(points) >= 0) or not np.all(np.isfinite(points)):
+        raise Misuse("np.interp's points must be finite and ascending, or numpy gives nonsense; reverse both tables")
+    table = b.table(np.concatenate([points, values]))
+    result = b.pure("interpolate", Kind.FLOAT, b.value(x, Kind.FLOAT), literal=table)
+    for symbol, edge, beyond in (("<", points[0], left), (">", points[-1], right)):
+        result = result if beyond is None else b.select(b.compare(symbol, x, edge), b.to_float(beyond), result)
+    return result
+
+
+def _length(b: Arithmetic, sequence: Any, /) -> int:
+    return sequence.shape[0] if isinstance(sequence, Row) else len(sequence)
+
+
+def _sum(b: Arithmetic, items: Any, /, start: Any = 0) -> Any:
+    return functools.reduce(functools.partial(b.binary, "+"), items_of(b, items), start)
+
+
+def _float(b: Arithmetic, x: Any, /) -> Any:
+    return b.to_float(x)
+
+
+def _range(b: Arithmetic, *bounds: Any) -> range:
+    if any(isinstance(bound, Value) for bound in bounds):
+        raise Misuse("a range that differs between particles can only be used as in `for i in range(n)`")
+    return range(*bounds)
+
+
+_MATHS = {
+    **{name: name for name in "exp exp2 expm1 log10 log1p log2 cbrt sqrt sin cos tan sinh cosh tanh".split()},
+    **{name: name for name in "asin acos atan asinh acosh atanh erf erfc lgamma".split()},
+    **{f"arc{name}": f"a{name}" for name in "sin cos tan sinh cosh tanh".split()},
+    "gamma": "tgamma",
+    "fabs": "absolute",
+}
+
+RULES: dict[Any, Rule] = {
+    **{getattr(m, name): _one(its) for name, its in _MATHS.items() for m in (math, np) if name in vars(m)},
+    **{getattr(math, name): _to_whole(name) for name in ("floor", "ceil", "trunc")},
+    **{getattr(np, name): _one(name) for name in ("floor", "ceil", "trunc", "rint", "log")},
+    **dict.fromkeys((math.atan2, np.arctan2), _two("atan2")),
+    **dict.fromkeys((math.copysign, np.copysign), _two("copysign")),
+    **dict.fromkeys((math.fmod, np.fmod), _two("fmod")),
+    **dict.fromkeys((math.radians, np.radians, np.deg2rad), lambda b, x, /: b.binary("*", x, math.pi / 180)),
+    **dict.fromkeys((math.degrees, np.degrees, np.rad2deg), lambda b, x, /: b.binary("*", x, 180 / math.pi)),
+    **dict.fromkeys((math.isnan, np.isnan), _is_nan),
+    **dict.fromkeys((math.isinf, np.isinf), lambda b, x, /: b.compare("==", b.floats("absolute", x), math.inf)),
+    **dict.fromkeys((math.isfinite, np.isfinite), lambda b, x, /: b.compare("<", b.floats("absolute", x), math.inf)),
+    **dict.fromkeys((pow, np.power), _operator("**")),
+    **dict.fromkeys((abs, np.abs), _absolute),
+    **dict.fromkeys((float, np.float64), _float),
+    **dict.fromkeys((int, np.int64), lambda b, x, /: b.to_int(x)),
+    math.pow: _two("pow"),
+    math.log: _log,
+    math.hypot: _hypot,
+    np.hypot: _two("hypot"),
+    np.mod: _operator("%"),
+    np.round: lambda b, x, /: x if widest(x) < Kind.FLOAT else b.floats("rint", x),
+    np.square: lambda b, x, /: b.binary("*", x, x),
+    np.minimum: _numpy_extreme("<", keeps_nan=True),
+    np.maximum: _numpy_extreme(">", keeps_nan=True),
+    np.fmin: _numpy_extreme("<", keeps_nan=False),
+    np.fmax: _numpy_extreme(">", keeps_nan=False),
+    np.clip: _clip,
+    np.sign: _sign,
+    np.where: lambda b, condition, x, y, /: b.select(condition, x, y),
+    np.interp: _interp,
+    np.float32: lambda b, x, /: Float32(x),
+    bool: lambda b, x, /: b.truth(x),
+    round: _to_whole("rint"),
+    divmod: lambda b, x, y, /: (b.binary("//", x, y), b.binary("%", x, y)),
+    min: _extreme("<"),
+    max: _extreme(">"),
+    sum: _sum,
+    len: _length,
+    range: _range,
+    tuple: lambda b, items, /: tuple(items_of(b, items)),
+    list: lambda b, items, /: items_of(b, items),
+}
+
+# These use up a generator at once, so it is as good as a list.
+CONSUMERS = (min, max, sum, tuple, list)
+
+
+def remedy_for(function: Any) -> str:
+    """For a function that cannot be called."""
+    owner = getattr(function, "__self__", None)
+    module = f"{getattr(function, '__module__', None)} {type(owner).__module__}"
+    if "random" in module or "secrets" in module:
+        return "its numbers would differ from node to node; use p.uniform() or p.normal()"
+    if function is print or function is breakpoint:
+        return "nodes have no Python; remove it, or try the physics in plain Python with its .debug(...)"
+    if isinstance(owner, list | dict | set):
+        return "lists and dicts cannot be changed or searched here; make a new one, as in `items = items + [x]`"
+    return (
+        "work it out outside the function, or make a table of it for np.interp; "
+        "docs/python-physics.md lists what can be called"
+    )

@@ -1,0 +1,140 @@
+"""The decorator, and what it makes."""
+
+import inspect
+import numbers
+import sys
+import types
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from ..command import BadInput
+from .api import ALIASES, IDENTITY, POSITION, Field, Particle
+
+if TYPE_CHECKING:
+    import xarray as xr
+
+Function = Callable[..., Any]
+
+# Besides the particle's own, the names that an export uses.
+_TAKEN = {*POSITION, *ALIASES, *IDENTITY, "time", *dir(Particle), "trajectory", "obs", "status", "ensemble_member"}
+
+
+class Physics:
+    """Steps that run in turn, with the keywords that travel with each particle."""
+
+    def __init__(self, steps: Sequence[Function], keywords: Mapping[str, Any]) -> None:
+        self._steps = list(steps)
+        self._keywords = {name: _checked(name, value) for name, value in keywords.items()}
+        self._seed: Function | None = None
+        self._record: Function | None = None
+        for step in self._steps:
+            if not callable(step):
+                raise BadInput(f"physics: {step!r} is not a function; give one that takes (p, field, dt)")
+        self.__name__ = "_".join(getattr(step, "__name__", "step") for step in self._steps)
+
+    def seed(self, function: Function) -> Function:
+        """Decorates a function of (p, field), which may change a new particle's position, time and keywords."""
+        self._seed = function
+        return function
+
+    def record(self, function: Function) -> Function:
+        """Decorates a function of (p, field), which returns a dict of what to record instead of the keywords."""
+        self._record = function
+        return function
+
+    def __call__(self, p: Particle, field: Field, dt: float) -> None:
+        for step in self.steps():
+            step(p, field, dt)
+
+    def debug(self, field: Any, seeds: Any = None, **arguments: Any) -> "xr.Dataset":
+        """As tw.trace, but Python itself runs the functions, so print() and breakpoint() work. It is slow."""
+        from ..tracing import trace
+
+        return trace(self, field, seeds, **arguments, plain=True)
+
+    def parts(self) -> Iterator["Physics"]:
+        """Those among its steps, at any depth, and then itself."""
+        inner = (part for step in self._steps if isinstance(step, Physics) for part in step.parts())
+        return iter(dict.fromkeys([*inner, self]))
+
+    def steps(self) -> list[Function]:
+        return [each for step in self._steps for each in (step.steps() if isinstance(step, Physics) else [step])]
+
+    def seeds(self) -> list[Function]:
+        return [part._seed for part in self.parts() if part._seed]
+
+    def records(self) -> list[Function | str]:
+        """Functions, and the names of keywords that are recorded as they are."""
+        if self._record:
+            return [self._record]
+        inner = [each for step in self._steps if isinstance(step, Physics) for each in step.records()]
+        return list(dict.fromkeys([*inner, *self._keywords]))
+
+    def keywords(self) -> dict[str, bool | int | float]:
+        merged = dict(self._keywords)
+        for step in self._steps:
+            for name, value in step.keywords().items() if isinstance(step, Physics) else ():
+                if repr(float(merged.setdefault(name, value))) != repr(float(value)) and name not in self._keywords:
+                    raise BadInput(
+                        f"physics: one step starts `{name}` at {merged[name]} and another at {value}; "
+                        f"choose with tw.physics(steps, {name}={value})"
+                    )
+        return merged
+
+
+def physics(*steps: Function | Sequence[Function], **keywords: float) -> Any:
+    """@tw.physics(mass=1.0) makes a physics of one function. tw.physics(a, b, mass=1.0) runs several in turn."""
+    if not steps:
+        return lambda step: physics(step, **keywords)
+    listed: list[Any] = [each for step in steps for each in (step if isinstance(step, list | tuple) else [step])]
+    return Physics(listed, keywords)
+
+
+def _checked(name: str, value: Any) -> bool | int | float:
+    if name in _TAKEN or name.startswith("_"):
+        raise BadInput(f"@tw.physics({name}=...): that name is taken; choose another")
+    value = value.item() if getattr(value, "shape", None) == () else value
+    if not isinstance(value, numbers.Real):
+        raise BadInput(f"@tw.physics({name}=...): a keyword is one number; give each particle its own among the seeds")
+    return value if isinstance(value, bool | int) else float(value)
+
+
+def parameters_for(function: Function, given: Mapping[str, Any], skip: int) -> dict[str, Any]:
+    """Those of the job's parameters that the function names, after its first `skip` arguments."""
+    taken = {}
+    for parameter in list(inspect.signature(function).parameters.values())[skip:]:
+        if parameter.name in given:
+            value = given[parameter.name]
+            # A job file's numbers all arrive as floats.
+            is_whole = type(parameter.default) is int and isinstance(value, float) and value.is_integer()
+            taken[parameter.name] = int(value) if is_whole else value
+    return taken
+
+
+def check_parameters(physics: Physics, given: Mapping[str, Any]) -> None:
+    others = [function for function in physics.seeds() + physics.records() if callable(function)]
+    taken = {name for step in physics.steps() for name in parameters_for(step, given, 3)}
+    taken |= {name for function in others for name in parameters_for(function, given, 2)}
+    for name in sorted(given.keys() - taken):
+        raise BadInput(f"no function takes the parameter `{name}`; remove it, or write def step(p, field, dt, {name})")
+
+
+def load(file: Path) -> Physics:
+    """Runs a file as a module, and returns its physics. It may import its neighbours."""
+    module = sys.modules["__physics__"] = types.ModuleType("__physics__")
+    module.__file__ = str(file)
+    sys.path.insert(0, str(file.parent))
+    try:
+        exec(compile(file.read_bytes(), str(file), "exec", dont_inherit=True), vars(module))
+    finally:
+        sys.path.remove(str(file.parent))
+    found = list(dict.fromkeys(each for each in vars(module).values() if isinstance(each, Physics)))
+    whole = [each for each in found if not any(each in other.parts() for other in found if other is not each)]
+    own = [each for each in whole if any(step.__module__ == module.__name__ for step in each.steps())]
+    if len(own or whole) == 1:
+        return (own or whole)[0]
+    if not whole:
+        raise BadInput(f"{file} has no physics; put @tw.physics() above a function of (p, field, dt)")
+    names = ", ".join(each.__name__ for each in own or whole)
+    raise BadInput(f"{file} has several physics; keep one, or run them in turn with `both = tw.physics({names})`")

@@ -1,0 +1,106 @@
+"""Runs a physics in Python itself, where print() and pdb work.
+
+The tracer still places the particles, samples the field and draws the random numbers. It asks for each call of
+the physics, and answers its questions meanwhile: src/physics/program/conversation.hpp has the protocol.
+"""
+
+import contextlib
+import json
+import operator
+import struct
+from collections.abc import Iterable, Mapping
+from typing import IO, Any
+
+import numpy as np
+
+from ..command import TidewrightError
+from .api import POSITION, Field, Misuse, Particle
+from .builder import Kind, bits_of, kind_of
+from .physics import Physics, check_parameters, parameters_for
+from .program import columns_in
+
+
+class _FillValue(BaseException):
+    """The step has sampled one, and will be undone."""
+
+
+def _float_of(bits: int) -> float:
+    return float(struct.unpack("d", struct.pack("q", bits))[0])
+
+
+class Conversation:
+    """The Engine that computes."""
+
+    def __init__(self, physics: Physics, parameters: Mapping[str, Any]) -> None:
+        check_parameters(physics, parameters)
+        self._physics, self._parameters = physics, parameters
+        self._names: dict[str, Any] = {}
+        self._recording = False
+        # The tracer holds a place in this list, so that it can undo a step, and each keyword keeps its type.
+        self._states: list[dict[str, Any]] = []
+
+    def serve(self, incoming: IO[str], outgoing: IO[str]) -> None:
+        """Returns when the tracer has ended."""
+        self._incoming, self._outgoing = incoming, outgoing
+        with contextlib.suppress(EOFError):
+            while line := incoming.readline():
+                self._say(self._answer(json.loads(line)))
+
+    def _say(self, message: Mapping[str, Any]) -> None:
+        print(json.dumps(message), file=self._outgoing, flush=True)
+
+    def _answer(self, order: Mapping[str, Any]) -> dict[str, Any]:
+        physics, routine, place = self._physics, order["routine"], (*POSITION, "time")
+        self._recording = routine == "record"
+        self._names = dict(zip(place, map(_float_of, order["place"]))) | {"id": order["id"], "member": order["member"]}
+        if routine == "seed":
+            self._names |= physics.keywords()
+            for name, bits in order["starting"].items():
+                value, declared = _float_of(bits), type(self._names[name])
+                self._names[name] = declared(value) if value.is_integer() and declared(value) == value else value
+        else:
+            self._names |= self._states[order["state"]]
+        if self._recording:
+            return {"columns": [column for each in physics.records() for column in self._columns(each)]}
+        with contextlib.suppress(_FillValue):
+            for function in physics.seeds() if routine == "seed" else physics.steps():
+                self._run(function, *([_float_of(order["dt"])] if routine == "step" else []))
+        self._states.append({name: self._names[name] for name in physics.keywords()})
+        return {"place": [bits_of(self._names[name]) for name in place], "state": len(self._states) - 1}
+
+    def _run(self, function: Any, *more: Any) -> Any:
+        arguments = [Particle(self), Field(self), *more]
+        return function(*arguments, **parameters_for(function, self._parameters, len(arguments)))
+
+    def _columns(self, each: Any) -> Iterable[list[Any]]:
+        entries = {each: float(self._names[each])} if isinstance(each, str) else self._run(each)
+        for name, (number, units) in columns_in(entries).items():
+            if kind_of(number) in (Kind.BOOL, Kind.INT):
+                yield [name, "i64", units, int(number)]
+            else:
+                yield [name, "f32" if isinstance(number, np.float32) else "f64", units, bits_of(float(number))]
+
+    def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
+        takes, gives = signature.split(">")
+        words = [bits_of(float(x)) if kind == "f" else operator.index(x) for kind, x in zip(takes, arguments)]
+        self._say({"function": name, "arguments": words, "text": text})
+        if not (line := self._incoming.readline()):
+            raise EOFError
+        answer = json.loads(line)
+        if "failure" in answer:
+            raise TidewrightError(f"the physics {answer['failure']}")
+        if answer["missing"]:
+            raise _FillValue
+        results = [_float_of(word) if kind == "f" else word for kind, word in zip(gives, answer["results"])]
+        return results[0] if len(results) == 1 else tuple(results)
+
+    def names(self) -> Iterable[str]:
+        return self._names
+
+    def get(self, name: str) -> Any:
+        return self._names[name]
+
+    def set(self, name: str, value: Any) -> None:
+        if self._recording:
+            raise Misuse("recording cannot change the particle; do that in the step")
+        self._names[name] = float(value) if name in (*POSITION, "time") else value

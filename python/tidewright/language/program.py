@@ -1,0 +1,200 @@
+"""A whole physics as the text that nodes get. src/physics/program/program.hpp describes it."""
+
+import json
+from collections.abc import Collection, Iterable, Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from .api import IDENTITY, POSITION, Field, Misuse, Particle
+from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe
+from .compiler import Compiler
+from .arithmetic import plain, widest
+from .physics import Physics, check_parameters, parameters_for
+
+VERSION = 1
+_KINDS = {"f": Kind.FLOAT, "i": Kind.INT}
+
+
+class _Routines:
+    """The Engine that emits code."""
+
+    def __init__(
+        self, physics: Physics, parameters: Mapping[str, Any], kinds: dict[str, Kind], skips_printing: bool
+    ) -> None:
+        self._physics, self._parameters, self._compiler = physics, parameters, Compiler(skips_printing)
+        self.b, self.sources, self.kinds = self._compiler.b, self._compiler.sources, dict(kinds)
+        self.columns: list[dict[str, str]] = []
+        self._recording = False
+        with self._compiler.explaining():
+            self.code = {"seed": self._seed(), "step": self._step(), "record": self._record()}
+
+    def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
+        if self._recording and name in ("uniform", "normal", "stop"):
+            raise Misuse("recording cannot draw a random number or stop a particle; do that in the step")
+        takes, gives = ([_KINDS[letter] for letter in side] for side in signature.split(">"))
+        values = [self.b.value(x, kind) for x, kind in zip(arguments, takes, strict=True)]
+        results = self.b.emit(name, gives, *values, text=text, where=self.b.where())
+        return results[0] if len(results) == 1 else tuple(results)
+
+    def names(self) -> Iterable[str]:
+        return [*POSITION, "time", *IDENTITY, *self.kinds]
+
+    def get(self, name: str) -> Any:
+        return self.b.names[name]
+
+    def set(self, name: str, value: Any) -> None:
+        if self._recording:
+            raise Misuse("recording cannot change the particle; do that in the step")
+        widest(value)
+        self.b.names[name] = plain(value) if name in self.kinds else self.b.to_float(value)
+
+    def _load(self) -> dict[Any, Any]:
+        def load(operation: str, kind: Kind, literal: int = 0) -> Value:
+            return self.b.emit(operation, [kind], literal=literal, pure=True)[0]
+
+        self.b.names |= {name: load("position", Kind.FLOAT, axis) for axis, name in enumerate(POSITION)}
+        self.b.names |= {"time": load("time", Kind.FLOAT)} | {name: load(name, Kind.INT) for name in IDENTITY}
+        self.b.names |= {name: load("keyword", kind, place) for place, (name, kind) in enumerate(self.kinds.items())}
+        return dict(self.b.names)
+
+    def _store(self, loaded: dict[Any, Any]) -> None:
+        for operation, names in (("set_position", POSITION), ("set_keyword", self.kinds)):
+            for place, name in enumerate(names):
+                if (value := self.b.names[name]) is loaded[name]:
+                    continue
+                if name in self.kinds:
+                    self.kinds[name] = max(self.kinds[name], widest(value))
+                self.b.emit(operation, [], self.b.value(value, self.kinds.get(name, Kind.FLOAT)), literal=place)
+
+    def _run(self, function: Any, *more: Any) -> Any:
+        arguments = [Particle(self), Field(self), *more]
+        return self._compiler.call(function, arguments, parameters_for(function, self._parameters, len(arguments)))
+
+    def _seed(self) -> Block:
+        with self.b.routine() as routine:
+            loaded = self._load()
+            for place, (name, value) in enumerate(self._physics.keywords().items()):
+                kind = self.kinds[name]
+                operation = "starting_float" if kind == Kind.FLOAT else f"starting_{kind.name.lower()}"
+                self.b.names[name] = self.b.checked(operation, kind, self.b.value(value, kind), literal=place)
+            for function in self._physics.seeds():
+                self._run(function)
+            self._store(loaded)
+            self.b.emit("set_time", [], self.b.value(self.get("time"), Kind.FLOAT))
+        return routine
+
+    def _step(self) -> Block:
+        with self.b.routine() as routine:
+            loaded = self._load()
+            for function in self._physics.steps():
+                self._run(function, self.b.pure("dt", Kind.FLOAT))
+            self._store(loaded)
+        return routine
+
+    def _record(self) -> Block:
+        self._recording = True
+        with self.b.routine() as routine:
+            self._load()
+            for each in self._physics.records():
+                entries = {each: self.b.to_float(self.get(each))} if isinstance(each, str) else self._run(each)
+                for name, (number, units) in columns_in(entries).items():
+                    self._column(name, number, units)
+        return routine
+
+    def _column(self, name: str, number: Any, units: str) -> None:
+        is_short = isinstance(number, Float32)
+        number = number.number if is_short else number
+        kind = Kind.FLOAT if is_short else max(widest(number), Kind.INT)
+        self.b.emit("column", [], self.b.value(number, kind), literal=len(self.columns))
+        self.columns.append(
+            {"name": name, "type": "f32" if is_short else "f64" if kind == Kind.FLOAT else "i64", "units": units}
+        )
+
+
+def columns_in(entries: Any) -> dict[str, tuple[Any, str]]:
+    """What a recording function returned, as numbers and units."""
+    if not isinstance(entries, dict):
+        raise Misuse(f'recording must return a dict such as {{"mass": p.mass}}, and not {describe(entries)}')
+    columns = {name: entry if isinstance(entry, tuple) else (entry, "") for name, entry in entries.items()}
+    for name, entry in columns.items():
+        if len(entry) != 2 or not isinstance(entry[1], str):
+            raise Misuse(f'to record `{name}`, give a number, or a number and its units, as in (p.mass, "kg")')
+    return columns
+
+
+def _flatten(block: Block, around: tuple[Block, ...] = ()) -> Iterator[Instruction]:
+    for item in block.code:
+        if isinstance(item, Instruction):
+            if item.target and not item.target.opening:
+                continue
+            if item.target:
+                item.literal = around[::-1].index(item.target)
+            yield item
+        elif item.opening:
+            yield Instruction(item.opening, [], [], where=item.where)
+            yield from _flatten(item, (*around, item))
+            yield Instruction("end", [], [])
+        else:
+            yield from _flatten(item, around)
+
+
+def _needed(code: list[Instruction]) -> set[Instruction]:
+    makers: dict[Value, list[Instruction]] = {}
+    for each in code:
+        for value in each.arguments[:1] if each.operation == "assign" else each.results:
+            makers.setdefault(value, []).append(each)
+    needed = {each for each in code if not each.pure and each.operation != "assign"}
+    waiting = list(needed)
+    while waiting:
+        for value in waiting.pop().arguments:
+            waiting += makers.get(value, [])
+            needed.update(makers.pop(value, []))
+    return needed
+
+
+def compile_physics(
+    physics: Physics, parameters: Mapping[str, Any] = {}, floats: Collection[str] = (), skips_printing: bool = False
+) -> str:
+    """`floats` are keywords that the seeds give as floats, whatever their defaults are."""
+    check_parameters(physics, parameters)
+    kinds = {name: Kind.FLOAT if name in floats else widest(value) for name, value in physics.keywords().items()}
+    # A keyword that starts as an int stays one, unless it is ever given a float.
+    while (routines := _Routines(physics, parameters, kinds, skips_printing)).kinds != kinds:
+        kinds = routines.kinds
+
+    code = {name: list(_flatten(block)) for name, block in {"setup": routines.b.setup, **routines.code}.items()}
+    needed = _needed([each for routine in code.values() for each in routine])
+    if len(needed) > INSTRUCTIONS_MAX:
+        Compiler().refuse(f"`{physics.__name__}` is too long once its loops are unrolled; loop over a range instead")
+    numbers: dict[Value, int] = {}
+    texts = {"": 0}
+
+    def encoded(each: Instruction) -> list[Any]:
+        arguments = [numbers[value] for value in each.arguments]
+        for value in each.results:
+            numbers[value] = len(numbers)
+        return [
+            each.operation,
+            arguments,
+            each.literal,
+            *(texts.setdefault(t, len(texts)) for t in (each.text, each.where)),
+        ]
+
+    program = {
+        "version": VERSION,
+        **{name: [encoded(each) for each in routine if each in needed] for name, routine in code.items()},
+        "keywords": list(kinds),
+        "columns": routines.columns,
+        "tables": [np.frombuffer(table, "<i8").tolist() for table in routines.b.tables],
+        "texts": list(texts),
+        "source": "\n".join(routines.sources),
+    }
+    return json.dumps(program, separators=(",", ":"))
+
+
+def variables_in(program: str) -> list[str]:
+    """The names of the field's variables that it reads."""
+    parts = json.loads(program)
+    code = parts["seed"] + parts["step"] + parts["record"]
+    return list(dict.fromkeys(parts["texts"][each[3]] for each in code if each[0] in ("scalar", "at")))

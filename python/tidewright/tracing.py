@@ -1,0 +1,220 @@
+"""tw.trace: a whole job in one call."""
+
+import contextlib
+import difflib
+import re
+import tempfile
+import warnings
+from collections.abc import Iterator, Mapping
+from pathlib import Path
+from typing import Any
+
+import numpy as np
+import xarray as xr
+
+from .cluster import Cluster, Job, progress_bar
+from .command import BadInput, StrPath, TidewrightError, started
+from .exports import open_dataset
+from .fields import field_section, holds_datasets
+from .job_file import changed, in_own_words, write_job
+from .language.physics import Physics
+from .language.physics import physics as physics_of
+from .language.plain import Conversation
+from .language.program import compile_physics, variables_in
+from .seeds import ALIASES, Columns, columns_of, floats_in
+from .times import bare, is_duration, seconds_in
+
+_VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
+# The arguments that are keys of a job file, by their section.
+_KEYS = {
+    "field": "source wind scalars units calendar radius top_and_bottom projection".split() + _VERTICAL,
+    "time": "start end runtime step record_every".split(),
+    "particles": "count region release seed outside".split(),
+}
+_ARGUMENTS = {
+    **{f"{section}.{key}": key for section, keys in _KEYS.items() for key in keys},
+    **{"field.files": "field", "field.units": "units={...}", "physics.source": "physics", "particles.file": "seeds"},
+    "physics.parameters": "parameters",
+}
+_LOADED_BYTES_MAX = 2 << 30
+
+
+def trace(
+    physics: Any,
+    field: Any,
+    seeds: Any = None,
+    *,
+    step: Any,
+    start: Any = None,
+    end: Any = None,
+    runtime: Any = None,
+    record_every: Any = None,
+    parameters: Mapping[str, Any] | None = None,
+    changes: Mapping[str, Any] | None = None,
+    cluster: Cluster | StrPath | None = None,
+    threads: int | None = None,
+    out: StrPath | None = None,
+    scratch: StrPath | None = None,
+    progress: bool = True,
+    plain: bool = False,
+    **more: Any,
+) -> xr.Dataset:
+    """Traces particles on all of this machine's cores, or on a cluster. docs/python.md has every argument.
+
+    physics   a function under @tw.physics, a list of them, tw.rk4, or the path of a .py or .cpp file
+    field     an xarray.Dataset, a file, a pattern or a list of files; or a dict like a job file's [field]
+    seeds     a DataFrame, a dict of arrays, or rows of x, y, z. Or give lon=, lat=, z=, time= and the physics'
+              keywords as arguments; or count= and region=
+    """
+    python = physics if isinstance(physics, Physics) else None if _is_named(physics) else physics_of(physics)
+    keywords = python.keywords() if python else {}
+    if plain and (cluster or not python):
+        raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
+    if (end is None) == (runtime is None):
+        raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
+    sections, values = _sorted(more, keywords)
+    columns = columns_of(seeds, values, keywords) if seeds is not None or values else None
+    if (columns is None) == ("count" not in sections["particles"]) or columns and "region" in sections["particles"]:
+        raise BadInput("give either seeds, or lon= and lat=, or else count= and perhaps region=")
+    if start is None and columns and "time" in columns:  # the run begins with the first release
+        backward = any(_is_negative(duration) for duration in (step, runtime))
+        start = (max if backward else min)(columns["time"])
+    if cluster is not None and not isinstance(cluster, Cluster):
+        cluster = Cluster(cluster)
+    if cluster and holds_datasets(field) and scratch is None and not cluster.is_local():
+        raise BadInput("scratch: the nodes read a Dataset from a file; name a folder that they share, or give files")
+
+    with tempfile.TemporaryDirectory(prefix="tidewright-", dir=scratch) as name:
+        path = Path(name, "job.toml").absolute()
+        program = _program(python, parameters or {}, columns, plain) if python else None
+        read = (
+            _variables_read(python, parameters or {}) if plain and python else variables_in(program) if program else []
+        )
+        job = {
+            "name": python.__name__ if python else Path(physics).stem,
+            "field": field_section(field, sections["field"], read, path.parent),
+            "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
+            "particles": sections["particles"] | {"dropped": "dropped.txt"},
+            "physics": {} if python else _named_physics(physics, parameters),
+        }
+        with _in_own_words(path):
+            write_job(path, changed(job, changes), program, columns, Path.cwd())
+            if cluster:
+                dataset = _on_a_cluster(cluster, path, out, progress)
+            else:
+                talk = Conversation(python, parameters or {}) if plain and python else None
+                dataset = _here(path, out, threads, progress, talk)
+        if columns and sections["particles"].get("outside") == "drop":
+            dropped = np.array(path.with_name("dropped.txt").read_text().split(), np.int64)
+            kept = np.delete(np.arange(len(columns["x"])), dropped)
+            dataset = dataset.assign_coords(seed=("trajectory", np.resize(kept, dataset.sizes["trajectory"])))
+    return dataset
+
+
+def _is_negative(duration: Any) -> bool:
+    duration = bare(duration)
+    return str(seconds_in("step", duration) if is_duration(duration) else duration).startswith("-")
+
+
+def _is_named(physics: Any) -> bool:
+    return isinstance(physics, str | Path)
+
+
+def _named_physics(physics: StrPath, parameters: Mapping[str, Any] | None) -> dict[str, Any]:
+    return {"source" if Path(physics).suffix else "name": physics, "parameters": parameters}
+
+
+def _sorted(more: Mapping[str, Any], keywords: Mapping[str, Any]) -> tuple[dict[str, dict[str, Any]], Columns]:
+    """The job's keys by their section, and the seeds' columns."""
+    sections: dict[str, dict[str, Any]] = {section: {} for section in _KEYS}
+    values = {}
+    for name, value in more.items():
+        section = next((section for section, keys in _KEYS.items() if name in keys), None)
+        if value is None:
+            continue
+        if name in keywords and name in _VERTICAL and not isinstance(value, str):  # those keys name variables
+            section = None
+        if section and name in keywords and not isinstance(value, str):
+            raise BadInput(
+                f"`{name}` could mean the physics' keyword or the job's key; "
+                f'give the first as a column of `seeds`, or the second as changes={{"{section}.{name}": ...}}'
+            )
+        if section:
+            sections[section][name] = value
+        elif name in keywords or name in ALIASES:
+            values[name] = value
+        else:
+            known = [*keywords, *ALIASES, *(key for keys in _KEYS.values() for key in keys), *trace.__annotations__]
+            near = [each for each in known if each.endswith(f"_{name}")] or difflib.get_close_matches(name, known, 1)
+            hint = f"did you mean `{near[0]}`?" if near else f"for a starting value, declare @tw.physics({name}=0.0)"
+            raise BadInput(f"tw.trace takes no `{name}`; {hint}")
+    return sections, values
+
+
+def _program(physics: Physics, parameters: Mapping[str, Any], columns: Columns | None, plain: bool) -> str:
+    if plain:  # the tracer needs only to know the keywords
+        return compile_physics(Physics([], physics.keywords()))
+    return compile_physics(physics, parameters, floats_in(columns))
+
+
+def _variables_read(physics: Physics, parameters: Mapping[str, Any]) -> list[str]:
+    """A physics that prints cannot be compiled as it is, but it reads what it would without printing."""
+    with contextlib.suppress(BadInput):
+        return variables_in(compile_physics(physics, parameters, skips_printing=True))
+    return []
+
+
+@contextlib.contextmanager
+def _in_own_words(job: Path) -> Iterator[None]:
+    try:
+        yield
+    except TidewrightError as error:
+        message = re.sub(rf"{re.escape(str(job.parent))}/field-(\d+)\.nc", _dataset_name, str(error))
+        message = in_own_words(message, job, _ARGUMENTS)
+        if "is also in" in message:
+            message += ". A list of files is one member; for an ensemble, give a list of lists"
+        raise type(error)(message).with_traceback(error.__traceback__) from None
+
+
+def _dataset_name(file: re.Match[str]) -> str:
+    return "field" if file[1] == "0" else f"field[{file[1]}]"
+
+
+def _here(job: Path, out: StrPath | None, threads: int | None, progress: bool, talk: Conversation | None) -> xr.Dataset:
+    export = job.with_name("trajectories.nc") if out is None else out
+    how = ["--converse"] if talk else ["--fast", "--progress", f"--threads={threads or 0}"]
+    with progress_bar(disable=not progress or bool(talk)) as bar:
+        with started("reference", job, "-o", export, *how) as process:
+            assert process.stdin and process.stdout
+            if talk:
+                talk.serve(process.stdout, process.stdin)
+            for line in () if talk else process.stdout:
+                bar.update(min(float(line), 1) - bar.n)
+        bar.update(1 - bar.n)
+    dataset = open_dataset(export)
+    if out is None:
+        with dataset:
+            dataset.load()
+    return _with_warning(dataset)
+
+
+def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: bool) -> xr.Dataset:
+    job: Job = cluster.submit(path)
+    try:
+        job.wait(progress=progress)
+    except KeyboardInterrupt:
+        job.cancel()
+        raise
+    dataset = job.dataset() if out is None else open_dataset(job.export(out))
+    if out is None and dataset.nbytes <= _LOADED_BYTES_MAX:
+        dataset.load()
+    return _with_warning(dataset.assign_attrs(tidewright_job=job.id))
+
+
+def _with_warning(dataset: xr.Dataset) -> xr.Dataset:
+    """So that a whole bar does not hide particles that were lost."""
+    status = dataset["status"]
+    flags = dict(zip(status.attrs["flag_meanings"].split(), status.attrs["flag_values"]))
+    if status.size <= 10**7 and (lost := int((status == flags["missing_data"]).sum())):
+        warnings.warn(f"{lost} of {status.size} trajectories ended on a fill value; see `status`", stacklevel=4)
+    return dataset

@@ -1,0 +1,112 @@
+#include "physics/program/entry.hpp"
+
+#include "physics/complaint.hpp"
+#include "physics/program/conversation.hpp"
+#include "physics/program/machine.hpp"
+
+namespace tidewright::physics::program {
+namespace {
+
+// What all of a job's threads share.
+struct Loaded {
+  const job::Job& job;
+  field::InstructionSet set;
+  Program program;
+  detail::Entry entry;
+};
+
+// One thread's. A Performer is a Machine, or a Conversation with Python itself.
+template <class Performer>
+class Instance {
+ public:
+  static detail::Entry entry_of(const Loaded& loaded, std::size_t state_words) {
+    const auto step = [](const void* self, detail::Bunch& bunch, detail::Cursor&, const Field& field,
+                         double) {
+      at(self).run({.routine = Routine::step, .bunch = &bunch, .field = &field}, bunch.size);
+    };
+    return {.state_size = static_cast<std::uint32_t>(state_words * sizeof(Word)),
+            .state_is_plain = true,
+            .takes_batches = true,
+            .size = sizeof(Instance),
+            .alignment = alignof(Instance),
+            .create = [](void* place, const Parameters&,
+                         const void* shared) { new (place) Instance(*static_cast<const Loaded*>(shared)); },
+            .destroy = [](void* self) { at(self).~Instance(); },
+            .seed = [](const void* self, detail::Bunch& bunch, int lane) { at(self).seed(bunch, lane); },
+            .step = step,
+            .step_with_avx2 = step,
+            .record = [](const void* self, const detail::Bunch& bunch, int lane, const Field& field,
+                         Recorder& out) { at(self).record(bunch, lane, field, out); },
+            .clear_padding = [](void*) {},
+            .shared = &loaded};
+  }
+
+ private:
+  explicit Instance(const Loaded& loaded)
+      : program_(loaded.program),
+        performer_(program_, loaded.job.timeline.dt, loaded.set),
+        starting_(program_.keywords.size()) {
+    for (const std::string& column : loaded.job.seeding.columns)
+      keywords_by_column_.push_back(std::ranges::find(program_.keywords, column) - program_.keywords.begin());
+  }
+
+  // Only its registers change, and nothing in them outlasts a call.
+  static Instance& at(const void* self) { return *static_cast<Instance*>(const_cast<void*>(self)); }
+
+  void seed(detail::Bunch& bunch, int lane) {
+    for (std::size_t column = 0; column < std::min(keywords_by_column_.size(), bunch.starting_values.size());
+         ++column) {
+      if (const std::size_t keyword = keywords_by_column_[column]; keyword < starting_.size())
+        starting_[keyword] = bunch.starting_values[column];
+    }
+    Random random(bunch.seed, bunch.id[lane], detail::seeding);
+    run({.routine = Routine::seed,
+         .bunch = &bunch,
+         .first = lane,
+         .seed_random = &random,
+         .starting = starting_},
+        1);
+  }
+
+  void record(const detail::Bunch& bunch, int lane, const Field& field, Recorder& out) {
+    out.position(Particle<>{{bunch.position[0][lane], bunch.position[1][lane], bunch.position[2][lane]}});
+    // check() lets nothing in this routine change a particle.
+    run({.routine = Routine::record,
+         .bunch = const_cast<detail::Bunch*>(&bunch),
+         .first = lane,
+         .field = &field,
+         .recorder = &out},
+        1);
+  }
+
+  void run(Context context, int lanes) {
+    context.program = &program_;
+    try {
+      performer_.run(context, lanes);
+    } catch (Complaint::Misuse& misuse) {
+      if (const std::string& where = program_.texts[context.where]; !where.empty())
+        misuse.what += "\n" + where;
+      throw;
+    }
+  }
+
+  const Program& program_;
+  Performer performer_;
+  std::vector<std::size_t> keywords_by_column_;
+  std::vector<std::optional<double>> starting_;
+};
+
+}  // namespace
+
+Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, field::InstructionSet set) {
+  Result<Program> program = check(job.physics.program);
+  TW_TRY(program);
+  TW_TRY(check_variables(*program, job.field));
+  const auto loaded = std::make_shared<Loaded>(Loaded{job, set, std::move(*program)});
+  loaded->entry = job.physics.converses
+                      ? Instance<Conversation>::entry_of(*loaded, 1)
+                      : Instance<Machine>::entry_of(*loaded, loaded->program.keywords.size());
+  return std::shared_ptr<const detail::Entry>(loaded, &loaded->entry);
+}
+
+}  // namespace tidewright::physics::program

@@ -1,0 +1,79 @@
+// What a program can call: maths, tables, random numbers and the field. A function works on the active lanes
+// alone, so a particle outside a branch never samples the field or draws a number.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <tidewright/physics.hpp>
+#include <vector>
+
+#include "job/job.hpp"
+
+namespace tidewright::physics::program {
+
+using Word = std::int64_t;
+
+union alignas(64) Register {
+  Lanes<double> real;
+  Lanes<Word> word;
+};
+
+enum class Routine : std::uint8_t { setup, seed, step, record };
+constexpr std::size_t routine_count = 4;
+
+constexpr unsigned only(Routine routine) { return 1U << static_cast<unsigned>(routine); }
+constexpr unsigned for_changing = only(Routine::seed) | only(Routine::step);
+constexpr unsigned for_particles = for_changing | only(Routine::record);
+constexpr unsigned anywhere = for_particles | only(Routine::setup);
+
+// What an instruction's literal indexes.
+enum class Literal : std::uint8_t { any, axis, keyword, column, table };
+
+struct Shape {
+  std::uint8_t arguments = 0, results = 0;
+  unsigned routines = anywhere;
+  Literal literal = Literal::any;
+};
+
+struct Function;
+struct Call {
+  static constexpr std::size_t operands_max = 8;
+  const Function* function = nullptr;
+  std::array<std::uint16_t, operands_max> from{}, to{};  // registers
+  Word literal = 0;
+  std::size_t text = 0, where = 0;
+};
+
+struct Program;
+
+// The particles of one call. A step has a whole batch; the other routines have one particle, in lane 0.
+struct Context {
+  const Program* program = nullptr;
+  Routine routine = Routine::setup;
+  detail::Bunch* bunch = nullptr;
+  int first = 0;  // the bunch's lane that is the registers' lane 0
+  const Field* field = nullptr;
+  Recorder* recorder = nullptr;
+  Random* seed_random = nullptr;
+  std::span<const std::optional<double>> starting;  // what the seed file gives, by keyword
+  std::size_t where = 0;  // the text that quotes the latest instruction that could fail
+};
+
+constexpr const char* overflow = "made an integer of more than 64 bits";
+
+// One that fails throws Complaint::Misuse.
+struct Function {
+  std::string_view name;
+  Shape shape;
+  void (*run)(Context&, const Call&, Register* registers, LaneMask lanes);
+  bool samples = false;  // it may meet a fill value
+  bool names_a_variable = false;
+};
+
+// Null, if there is none.
+const Function* function_named(std::string_view name);
+
+std::optional<job::Column::Type> column_type_named(std::string_view name);
+void record_column(Recorder& out, const job::Column& column, Word value);
+
+}  // namespace tidewright::physics::program

@@ -1,0 +1,201 @@
+#include "physics/program/machine.hpp"
+
+#include <bit>
+
+#include "physics/complaint.hpp"
+
+namespace tidewright::physics::program {
+namespace {
+
+// Results never share a register with arguments, which is what `ivdep` promises.
+#define EACH_LANE _Pragma("GCC ivdep") _Pragma("GCC unroll 8") for (Word i = 0; i < width; ++i)
+
+template <int width>
+[[gnu::always_inline]] inline LaneMask lanes_where(auto holds) {
+  Word lanes = 0;
+  for (Word i = 0; i < width; ++i) lanes |= Word{holds(i)} << i;
+  return static_cast<LaneMask>(lanes);
+}
+
+constexpr const char* endless = "is still in this loop after 50 million operations; see that it ends";
+static_assert(work_max == 50'000'000);
+
+Word wrapped(std::uint64_t sum) { return static_cast<Word>(sum); }
+
+}  // namespace
+
+Machine::Machine(const Program& program, double dt, field::InstructionSet set)
+    : program_(program), dt_(dt), set_(set), registers_(program.registers), waiting_(program.depth) {
+  Context context{&program, Routine::setup};
+  run(context, batch_size_max);
+}
+
+template <int width>
+[[gnu::always_inline]] inline void Machine::interpret(Context& context, int lanes) {
+  constexpr LaneMask all = ~LaneMask{0} >> (batch_size_max - width);
+  const Instruction* const code = program_.code(context.routine).data();
+  Register* const registers = registers_.data();
+  detail::Bunch* const bunch = context.bunch;
+  const int first = width == 1 ? context.first : 0;
+  const auto keywords = std::ssize(program_.keywords);
+  const auto state = [&](Word lane, Word keyword) -> Word& {
+    return static_cast<Word*>(bunch->states)[(first + lane) * keywords + keyword];
+  };
+  LaneMask active = ~LaneMask{0} >> (batch_size_max - lanes);
+  Word work = 0;  // at least as much as any one lane has spent
+
+  for (const Instruction* next = code;;) {
+    const Instruction& now = *next++;
+    const auto to = [&]() -> Register& { return registers[now.to]; };
+    const Register &x = registers[now.from[0]], &y = registers[now.from[1]], &z = registers[now.from[2]];
+    const auto make = [&](auto value_of) __attribute__((always_inline)) {
+      Register& result = to();
+      if constexpr (std::is_floating_point_v<decltype(value_of(0))>) {
+        EACH_LANE result.real[i] = value_of(i);
+      } else {
+        EACH_LANE result.word[i] = value_of(i);
+      }
+    };
+    const auto copy_active = [&](auto* target, const auto& source) __attribute__((always_inline)) {
+      const Word bits = active;
+      if (active == all) {
+        EACH_LANE target[i] = source[i];
+      } else {
+        EACH_LANE target[i] = (bits >> i & 1) != 0 ? source[i] : target[i];
+      }
+    };
+    const auto fail_any = [&](LaneMask failing, const char* what) {
+      if ((failing & active) == 0) return;
+      context.where = now.where;
+      throw Complaint::Misuse{what};
+    };
+    const auto leave = [&](LaneMask leaving) {
+      waiting_[now.to] |= active & leaving;
+      active &= ~leaving;
+      if (active == 0) next = code + now.next;
+    };
+#define LANE(value) \
+  [&](Word i) __attribute__((always_inline)) { return (void)i, (value); }
+
+    switch (now.operation) {
+      // clang-format off
+      case Operation::constant:       make(LANE(now.literal)); break;
+      case Operation::dt:             make(LANE(dt_)); break;
+      case Operation::variable:       make(LANE(x.word[i])); break;
+      case Operation::assign:         copy_active(registers[now.from[0]].word.data(), y.word); break;
+      case Operation::select:         make(LANE(z.word[i] ^ ((y.word[i] ^ z.word[i]) & -Word{x.word[i] != 0}))); break;
+      case Operation::to_float:       make(LANE(static_cast<double>(x.word[i]))); break;
+      case Operation::add:            make(LANE(x.real[i] + y.real[i])); break;
+      case Operation::subtract:       make(LANE(x.real[i] - y.real[i])); break;
+      case Operation::multiply:       make(LANE(x.real[i] * y.real[i])); break;
+      case Operation::multiply_add:   make(LANE(x.real[i] * y.real[i] + z.real[i])); break;  // rounded twice
+      case Operation::divide:         make(LANE(x.real[i] / y.real[i])); break;
+      case Operation::negate:         make(LANE(-x.real[i])); break;
+      case Operation::absolute:       make(LANE(std::fabs(x.real[i]))); break;
+      case Operation::sqrt:           make(LANE(std::sqrt(x.real[i]))); break;
+      case Operation::floor:          make(LANE(std::floor(x.real[i]))); break;
+      case Operation::ceil:           make(LANE(std::ceil(x.real[i]))); break;
+      case Operation::trunc:          make(LANE(std::trunc(x.real[i]))); break;
+      case Operation::rint:           make(LANE(std::rint(x.real[i]))); break;
+      case Operation::less:           make(LANE(Word{x.real[i] < y.real[i]})); break;
+      case Operation::less_equal:     make(LANE(Word{x.real[i] <= y.real[i]})); break;
+      case Operation::equal:          make(LANE(Word{x.real[i] == y.real[i]})); break;
+      case Operation::not_equal:      make(LANE(Word{x.real[i] != y.real[i]})); break;
+      case Operation::int_less:       make(LANE(Word{x.word[i] < y.word[i]})); break;
+      case Operation::int_less_equal: make(LANE(Word{x.word[i] <= y.word[i]})); break;
+      case Operation::int_equal:      make(LANE(Word{x.word[i] == y.word[i]})); break;
+      case Operation::int_not_equal:  make(LANE(Word{x.word[i] != y.word[i]})); break;
+      case Operation::bit_and:        make(LANE(x.word[i] & y.word[i])); break;
+      case Operation::bit_or:         make(LANE(x.word[i] | y.word[i])); break;
+      case Operation::bit_xor:        make(LANE(x.word[i] ^ y.word[i])); break;
+      case Operation::position:       make(LANE(bunch->position[now.literal][first + i])); break;
+      case Operation::time:           make(LANE(bunch->time[first + i])); break;
+      case Operation::id:             make(LANE(static_cast<Word>(bunch->id[first + i]))); break;
+      case Operation::member:         make(LANE(Word{bunch->member})); break;
+      case Operation::set_position:   copy_active(&bunch->position[now.literal][first], x.real); break;
+      case Operation::set_time:       copy_active(&bunch->time[first], x.real); break;
+      case Operation::leave:          leave(active); break;
+      case Operation::leave_if:       leave(lanes_where<width>(LANE(x.word[i] != 0))); break;
+      case Operation::leave_unless:   leave(lanes_where<width>(LANE(x.word[i] == 0))); break;
+      // clang-format on
+      case Operation::int_add:
+        make(LANE(wrapped(std::uint64_t(x.word[i]) + y.word[i])));
+        fail_any(lanes_where<width>(LANE(((x.word[i] ^ to().word[i]) & (y.word[i] ^ to().word[i])) < 0)),
+                 overflow);
+        break;
+      case Operation::int_subtract:
+        make(LANE(wrapped(std::uint64_t(x.word[i]) - y.word[i])));
+        fail_any(lanes_where<width>(LANE(((x.word[i] ^ y.word[i]) & (x.word[i] ^ to().word[i])) < 0)),
+                 overflow);
+        break;
+      case Operation::keyword: {
+        const Word* const values = &state(0, now.literal);
+        if (lanes == width) {
+          make(LANE(values[i * keywords]));
+        } else {
+          make(LANE(i < lanes ? values[i * keywords] : 0));
+        }
+        break;
+      }
+      case Operation::set_keyword: {
+        Word* const values = &state(0, now.literal);
+        if (active == all) {
+          EACH_LANE values[i * keywords] = x.word[i];
+        } else {
+          for (LaneMask rest = active; rest != 0; rest &= rest - 1)
+            values[std::countr_zero(rest) * keywords] = x.word[std::countr_zero(rest)];
+        }
+        break;
+      }
+      case Operation::call: {
+        const Call& call = program_.calls[now.literal];
+        // An old integer in an idle lane would look like a subnormal number, on which arithmetic is slow.
+        for (int k = 0; active != all && k < call.function->shape.results; ++k) {
+          EACH_LANE registers[call.to[k]].word[i] = 0;
+        }
+        context.where = now.where;
+        if (active != 0) call.function->run(context, call, registers, active);
+        if (call.function->samples && context.routine == Routine::step) active &= ~context.field->missing();
+        break;
+      }
+      case Operation::end:
+        active |= std::exchange(waiting_[now.to], 0);
+        if (active == 0) next = code + now.next;
+        break;
+      case Operation::again: {
+        if (active == 0) break;
+        const Word bits = active, before = work == 0 ? 0 : ~Word{0}, cost = now.literal;
+        EACH_LANE work_.word[i] = (work_.word[i] & before) + (-(bits >> i & 1) & cost);
+        if ((work += cost) > work_max) fail_any(lanes_where<width>(LANE(work_.word[i] > work_max)), endless);
+        next = code + now.next;
+        break;
+      }
+      case Operation::finish: return;
+      case Operation::block:
+      case Operation::loop: __builtin_unreachable();  // check() leaves them out
+    }
+  }
+}
+
+void Machine::run_plain(Context& context, int lanes) { interpret<batch_size_max>(context, lanes); }
+
+[[gnu::target("avx2,bmi")]] void Machine::run_avx2(Context& context, int lanes) {
+  interpret<batch_size_max>(context, lanes);
+}
+
+[[gnu::target("avx512f,avx512dq,avx512vl,bmi")]] void Machine::run_avx512(Context& context, int lanes) {
+  interpret<batch_size_max>(context, lanes);
+}
+
+void Machine::run(Context& context, int lanes) {
+  try {
+    if (lanes == 1) return interpret<1>(context, 1);
+    if (set_ == field::InstructionSet::avx512) return run_avx512(context, lanes);
+    set_ == field::InstructionSet::avx2 ? run_avx2(context, lanes) : run_plain(context, lanes);
+  } catch (...) {
+    std::ranges::fill(waiting_, 0);
+    throw;
+  }
+}
+
+}  // namespace tidewright::physics::program

@@ -1,0 +1,332 @@
+#include "physics/program/program.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tidewright::physics::program {
+namespace {
+
+using Json = nlohmann::json;
+
+constexpr int version = 1;
+constexpr std::size_t texts_max = 65'536;
+constexpr Word function_cost = 10;
+
+void demand(bool holds, const char* what) {
+  if (!holds) throw std::invalid_argument(what);
+}
+
+Word word_in(const Json& number) {
+  demand(number.is_number_integer(), "a word is not an integer");
+  return number.get<Word>();
+}
+
+std::size_t index_in(const Json& number, std::size_t end) {
+  const Word index = word_in(number);
+  demand(index >= 0 && std::cmp_less(index, end), "an index is out of range");
+  return static_cast<std::size_t>(index);
+}
+
+const Json::array_t& list_in(const Json& list) { return list.get_ref<const Json::array_t&>(); }
+
+struct InLine {
+  std::string_view name;
+  Operation operation;
+  Shape shape;
+};
+
+// clang-format off
+constexpr InLine in_line[] = {
+    {"constant", Operation::constant, {0, 1}},         {"dt", Operation::dt, {0, 1}},
+    {"variable", Operation::variable, {1, 1}},         {"assign", Operation::assign, {2, 0, for_particles}},
+    {"select", Operation::select, {3, 1}},             {"to_float", Operation::to_float, {1, 1}},
+    {"add", Operation::add, {2, 1}},                   {"subtract", Operation::subtract, {2, 1}},
+    {"multiply", Operation::multiply, {2, 1}},         {"multiply_add", Operation::multiply_add, {3, 1}},
+    {"divide", Operation::divide, {2, 1}},             {"negate", Operation::negate, {1, 1}},
+    {"absolute", Operation::absolute, {1, 1}},         {"sqrt", Operation::sqrt, {1, 1}},
+    {"floor", Operation::floor, {1, 1}},               {"ceil", Operation::ceil, {1, 1}},
+    {"trunc", Operation::trunc, {1, 1}},               {"rint", Operation::rint, {1, 1}},
+    {"less", Operation::less, {2, 1}},                 {"less_equal", Operation::less_equal, {2, 1}},
+    {"equal", Operation::equal, {2, 1}},               {"not_equal", Operation::not_equal, {2, 1}},
+    {"int_less", Operation::int_less, {2, 1}},         {"int_less_equal", Operation::int_less_equal, {2, 1}},
+    {"int_equal", Operation::int_equal, {2, 1}},       {"int_not_equal", Operation::int_not_equal, {2, 1}},
+    {"and", Operation::bit_and, {2, 1}},               {"or", Operation::bit_or, {2, 1}},
+    {"xor", Operation::bit_xor, {2, 1}},
+    {"int_add", Operation::int_add, {2, 1, for_particles}},
+    {"int_subtract", Operation::int_subtract, {2, 1, for_particles}},
+    {"position", Operation::position, {0, 1, for_particles, Literal::axis}},
+    {"time", Operation::time, {0, 1, for_particles}},
+    {"id", Operation::id, {0, 1, for_particles}},
+    {"member", Operation::member, {0, 1, for_particles}},
+    {"keyword", Operation::keyword, {0, 1, for_particles, Literal::keyword}},
+    {"set_position", Operation::set_position, {1, 0, for_changing, Literal::axis}},
+    {"set_time", Operation::set_time, {1, 0, only(Routine::seed)}},
+    {"set_keyword", Operation::set_keyword, {1, 0, for_changing, Literal::keyword}},
+    {"block", Operation::block, {0, 0, for_particles}}, {"loop", Operation::loop, {0, 0, for_particles}},
+    {"end", Operation::end, {0, 0, for_particles}},     {"leave", Operation::leave, {0, 0, for_particles}},
+    {"leave_if", Operation::leave_if, {1, 0, for_particles}},
+    {"leave_unless", Operation::leave_unless, {1, 0, for_particles}},
+};
+// clang-format on
+
+// An instruction that has been checked, and still names values instead of registers.
+struct Line {
+  Instruction instruction;
+  const Function* function = nullptr;
+  std::vector<std::size_t> arguments, results;
+  std::size_t text = 0;
+  std::vector<std::size_t> dying;  // values that are not needed after it
+};
+
+// Reads the routines in order, and gives each value a register.
+class Assembler {
+ public:
+  explicit Assembler(Program& program) : program_(program) {}
+
+  void add(Routine routine, const Json& code) {
+    routine_ = routine;
+    lines_.clear();
+    const std::size_t first_value = values_.size();
+    open({});
+    for (const Json& each : list_in(code)) read(each);
+    demand(open_.size() == 1, "a block has no end");
+    if (routine == Routine::setup) {
+      open_.clear();  // its values stay visible, and keep their registers
+    } else {
+      close();
+      for (std::size_t v = first_value; v < values_.size(); ++v)
+        lines_[values_[v].last_use].dying.push_back(v);
+    }
+    program_.routines[static_cast<std::size_t>(routine)] = encode();
+  }
+
+ private:
+  struct Value {
+    std::size_t depth = 0, last_use = 0;
+    bool visible = true, is_variable = false, is_lasting = false;
+    std::uint16_t place = 0;
+  };
+  struct Open {
+    bool is_loop = false;
+    std::size_t first_line = 0;
+    std::vector<std::size_t> made, used_each_turn;
+  };
+
+  void open(Open block) {
+    demand(open_.size() < depth_max, "blocks are nested too deeply");
+    open_.push_back(std::move(block));
+    program_.depth = std::max(program_.depth, open_.size());
+  }
+
+  void close() {
+    for (const std::size_t value : open_.back().made) values_[value].visible = false;
+    for (const std::size_t value : open_.back().used_each_turn) values_[value].last_use = lines_.size();
+    open_.pop_back();
+  }
+
+  std::size_t use(const Json& number) {
+    const std::size_t index = index_in(number, values_.size());
+    Value& value = values_[index];
+    demand(value.visible, "a value is used outside its block");
+    if (value.is_lasting) return index;
+    value.last_use = lines_.size();
+    const auto loop = std::find_if(open_.begin() + static_cast<std::ptrdiff_t>(value.depth), open_.end(),
+                                   [](const Open& block) { return block.is_loop; });
+    if (loop != open_.end()) loop->used_each_turn.push_back(index);
+    return index;
+  }
+
+  void check_literal(Literal kind, Word literal) const {
+    const std::size_t end = kind == Literal::axis      ? 3
+                            : kind == Literal::keyword ? program_.keywords.size()
+                            : kind == Literal::column  ? program_.columns.size()
+                                                       : program_.tables.size();
+    demand(kind == Literal::any || (literal >= 0 && std::cmp_less(literal, end)),
+           "a literal is out of range");
+  }
+
+  void read(const Json& written) {
+    demand(++instructions_ <= instructions_max, "it is too long");
+    demand(list_in(written).size() == 5, "an instruction must have five parts");
+    const auto& name = written[0].get_ref<const std::string&>();
+    const auto* known = std::ranges::find(in_line, name, &InLine::name);
+    Line line{.function = function_named(name), .text = index_in(written[3], program_.texts.size())};
+    demand(line.function || known != std::end(in_line), "an operation is unknown");
+    const Shape shape = line.function ? line.function->shape : known->shape;
+    const Operation operation = line.function ? Operation::call : known->operation;
+    line.instruction = {.operation = operation,
+                        .where = static_cast<std::uint16_t>(index_in(written[4], program_.texts.size())),
+                        .literal = word_in(written[2])};
+    demand((shape.routines & only(routine_)) != 0, "an operation is in the wrong routine");
+    check_literal(shape.literal, line.instruction.literal);
+    demand(list_in(written[1]).size() == shape.arguments, "an operation has the wrong number of arguments");
+    for (const Json& argument : written[1]) line.arguments.push_back(use(argument));
+    for (std::size_t i = 0; i < shape.results; ++i) {
+      line.results.push_back(values_.size());
+      open_.back().made.push_back(values_.size());
+      const bool is_lasting = routine_ == Routine::setup;
+      values_.push_back({.depth = open_.size(),
+                         .last_use = lines_.size(),
+                         .is_variable = operation == Operation::variable && !is_lasting,
+                         .is_lasting = is_lasting});
+    }
+    follow_control(line);
+    lines_.push_back(std::move(line));
+  }
+
+  void follow_control(Line& line) {
+    Instruction& instruction = line.instruction;
+    switch (instruction.operation) {
+      case Operation::assign:
+        return demand(values_[line.arguments[0]].is_variable, "only a variable can be assigned to");
+      case Operation::block:
+      case Operation::loop:
+        return open({.is_loop = instruction.operation == Operation::loop, .first_line = lines_.size()});
+      case Operation::end:
+        demand(open_.size() > 1, "an end has no block");
+        instruction.to = static_cast<std::uint16_t>(open_.size() - 1);
+        if (open_.back().is_loop) {
+          instruction.operation = Operation::again;
+          instruction.where = lines_[open_.back().first_line].instruction.where;
+        }
+        return close();
+      case Operation::leave:
+      case Operation::leave_if:
+      case Operation::leave_unless:
+        instruction.to =
+            static_cast<std::uint16_t>(open_.size() - 1 - index_in(instruction.literal, open_.size() - 1));
+        return demand(!open_[instruction.to].is_loop, "only a block can be left");
+      default: return;
+    }
+  }
+
+  // Results never share a register with the arguments.
+  void give_registers(const Line& line) {
+    for (const std::size_t result : line.results) {
+      if (free_.empty()) free_.push_back(static_cast<std::uint16_t>(program_.registers++));
+      demand(program_.registers <= registers_max, "it needs too many registers");
+      values_[result].place = free_.back();
+      free_.pop_back();
+    }
+    for (const std::size_t value : line.dying) free_.push_back(values_[value].place);
+  }
+
+  Instruction with_registers(const Line& line) {
+    Instruction instruction = line.instruction;
+    const auto place_of = [&](std::size_t value) { return values_[value].place; };
+    if (line.function) {
+      Call call{.function = line.function,
+                .literal = instruction.literal,
+                .text = line.text,
+                .where = instruction.where};
+      std::ranges::transform(line.arguments, call.from.begin(), place_of);
+      std::ranges::transform(line.results, call.to.begin(), place_of);
+      instruction.literal = std::ssize(program_.calls);
+      program_.calls.push_back(call);
+    } else {
+      std::ranges::transform(line.arguments, instruction.from.begin(), place_of);
+      if (!line.results.empty()) instruction.to = place_of(line.results[0]);
+    }
+    return instruction;
+  }
+
+  std::vector<Instruction> encode() {
+    struct Opened {
+      std::size_t start = 0;
+      Word cost_before = 0;
+      std::vector<std::size_t> skipping;  // instructions that go to its end if no lane is active
+    };
+    std::vector<Instruction> code;
+    std::vector<Opened> opened(1);
+    Word cost = 0;
+    const auto close_here = [&] {
+      for (const std::size_t from : opened.back().skipping)
+        code[from].next = static_cast<std::uint32_t>(code.size());
+      opened.pop_back();
+    };
+    for (const Line& line : lines_) {
+      give_registers(line);
+      Instruction instruction = with_registers(line);
+      const Operation operation = instruction.operation;
+      cost += line.function ? function_cost : 1;
+      if (operation == Operation::block || operation == Operation::loop) {
+        opened.push_back({code.size(), cost});
+        continue;
+      }
+      if (operation == Operation::again) {
+        instruction.next = static_cast<std::uint32_t>(opened.back().start);
+        instruction.literal = cost - opened.back().cost_before;
+      }
+      if (operation == Operation::end || operation == Operation::again) close_here();
+      if (operation >= Operation::end && operation <= Operation::leave_unless)
+        opened.back().skipping.push_back(code.size());
+      code.push_back(instruction);
+    }
+    close_here();
+    code.emplace_back();
+    return code;
+  }
+
+  Program& program_;
+  Routine routine_ = Routine::setup;
+  std::size_t instructions_ = 0;
+  std::vector<Value> values_;
+  std::vector<Open> open_;
+  std::vector<Line> lines_;
+  std::vector<std::uint16_t> free_;
+};
+
+job::Column column_in(const Json& column) {
+  const std::optional<job::Column::Type> type = column_type_named(column.at("type").get<std::string>());
+  demand(type.has_value(), "a column's type is unknown");
+  return {column.at("name").get<std::string>(), *type, column.at("units").get<std::string>()};
+}
+
+Program program_in(const Json& json) {
+  demand(word_in(json.at("version")) == version,
+         "it is for another version; use the Python package that came with this one");
+  Program program{.keywords = json.at("keywords").get<std::vector<std::string>>(),
+                  .texts = json.at("texts").get<std::vector<std::string>>()};
+  demand(program.keywords.size() <= keywords_max, "it has too many keywords");
+  demand(!program.texts.empty() && program.texts.size() <= texts_max, "it has no texts, or too many");
+  program.source = json.value("source", "");
+  for (const Json& column : list_in(json.at("columns"))) program.columns.push_back(column_in(column));
+  for (const Json& table : list_in(json.at("tables"))) {
+    std::ranges::transform(list_in(table), std::back_inserter(program.tables.emplace_back()), word_in);
+  }
+  Assembler assembler(program);
+  assembler.add(Routine::setup, json.at("setup"));
+  assembler.add(Routine::seed, json.at("seed"));
+  assembler.add(Routine::step, json.at("step"));
+  assembler.add(Routine::record, json.at("record"));
+  return program;
+}
+
+}  // namespace
+
+Result<Program> check(std::string_view text) {
+  try {
+    return program_in(Json::parse(text));
+  } catch (const Json::exception&) {
+    return bad_input("the compiled physics is refused: it is not a program's JSON");
+  } catch (const std::invalid_argument& error) {
+    return bad_input(fmt::format("the compiled physics is refused: {}", error.what()));
+  }
+}
+
+Result<> check_variables(const Program& program, const field::Description& field) {
+  for (const Call& call : program.calls) {
+    const std::string& name = program.texts[call.text];
+    if (!call.function->names_a_variable ||
+        std::ranges::count(field.variables, name, &field::Variable::name) > 0)
+      continue;
+    std::vector<std::string_view> names;
+    for (const field::Variable& variable : field.variables) names.push_back(variable.name);
+    return bad_input(fmt::format("\n{}\nthe field has no `{}`, but only {}; add it to field.scalars",
+                                 program.texts[call.where], name, fmt::join(names, ", ")));
+  }
+  return {};
+}
+
+}  // namespace tidewright::physics::program

@@ -1,0 +1,115 @@
+#include "physics/program/python.hpp"
+
+#include <fmt/format.h>
+#include <spawn.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <filesystem>
+#include <fstream>
+#include <nlohmann/json.hpp>
+#include <sstream>
+
+#include "base/c_strings.hpp"
+#include "physics/program/program.hpp"
+
+namespace tidewright::physics::program {
+namespace {
+
+namespace fs = std::filesystem;
+using Words = std::vector<std::string>;
+
+// Nothing, if it could not start or was killed. What it prints goes to standard error.
+std::optional<int> exit_code_of(const Words& command) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
+  pid_t child = 0;
+  const int error =
+      posix_spawnp(&child, command[0].c_str(), &actions, nullptr, c_strings(command).data(), environ);
+  posix_spawn_file_actions_destroy(&actions);
+  if (error != 0) return std::nullopt;
+  int status = 0;
+  while (waitpid(child, &status, 0) < 0) {
+    if (errno != EINTR) return std::nullopt;
+  }
+  return WIFEXITED(status) ? std::optional(WEXITSTATUS(status)) : std::nullopt;
+}
+
+// A file in memory, which a child inherits.
+class Handover {
+ public:
+  Handover() = default;
+  Handover(const Handover&) = delete;
+  ~Handover() { close(file_); }
+  std::string path() const { return fmt::format("/proc/self/fd/{}", file_); }
+
+ private:
+  int file_ = memfd_create("python", 0);
+};
+
+Result<std::string> compiled(const job::Physics& physics) {
+  Result<Words> command = python_command("tidewright.language", "numpy");
+  TW_TRY(command);
+  nlohmann::json given = nlohmann::json::object();
+  for (const auto& parameter : physics.parameters)
+    std::visit([&](const auto& value) { given[parameter.first] = value; }, parameter.second);
+  const Handover parameters, answer;
+  std::ofstream(parameters.path()) << given;
+  command->insert(command->end(), {physics.path, parameters.path(), answer.path()});
+  const std::optional<int> code = exit_code_of(*command);
+  std::string text = (std::ostringstream() << std::ifstream(answer.path()).rdbuf()).str();
+  if (code == 0 && !text.empty()) return text;
+  if (code == 2 && !text.empty()) return bad_input("\n" + text);
+  return failure(fmt::format("{} ended without compiling it", command->front()));
+}
+
+}  // namespace
+
+Result<Words> python_command(std::string_view module, std::string_view needs) {
+  std::error_code ignored;
+  const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
+  const fs::path prefix = program.parent_path().parent_path();
+  std::string search_path = prefix / "share/tidewright/python";
+  if (const char* more = std::getenv("PYTHONPATH")) search_path += fmt::format(":{}", more);
+  setenv("PYTHONPATH", search_path.c_str(), 1);
+  setenv("TIDEWRIGHT_BIN", program.c_str(), 1);
+
+  // Importing them would take seconds; finding them does not.
+  const std::string test = fmt::format(
+      "import importlib.util as u, sys; sys.exit(sys.version_info < (3, 11) or not all(map(u.find_spec, "
+      "'{}'.split())))",
+      needs);
+  const char* chosen = std::getenv("TIDEWRIGHT_PYTHON");
+  for (const std::string& python :
+       chosen ? Words{chosen} : Words{"python3", "/usr/bin/python3", prefix / "venv/bin/python"}) {
+    // -P: a folder or script named tidewright in the user's own folder must not be imported instead.
+    if (exit_code_of({python, "-c", test}) == 0) return Words{python, "-P", "-m", std::string(module)};
+  }
+  return failure(fmt::format(
+      "this needs Python 3.11 or later, with {}; run `pip install ./python` in Tidewright's source, or set "
+      "TIDEWRIGHT_PYTHON to an interpreter where that was done",
+      needs));
+}
+
+bool is_python(const job::Physics& physics) {
+  return physics.path.ends_with(".py") || physics.path.ends_with(".json");
+}
+
+Result<> compile_python(job::Physics& physics) {
+  if (physics.path.ends_with(".py")) {
+    Result<std::string> text = compiled(physics);
+    TW_TRY(text);
+    physics.program = std::move(*text);
+  } else {
+    if (!physics.parameters.empty()) return bad_input("it is compiled already; remove physics.parameters");
+    physics.program = std::exchange(physics.source, {});
+  }
+  return check(physics.program).map([&](const Program& program) {
+    physics.keywords = program.keywords;
+    if (physics.source.empty()) physics.source = program.source;
+  });
+}
+
+}  // namespace tidewright::physics::program

@@ -1,0 +1,231 @@
+"""Physics in Python: the compiler against Python itself, and against the same physics in C++."""
+
+import math
+import os
+import textwrap
+
+import numpy as np
+import pytest
+import python_programs
+import tidewright as tw
+import xarray as xr
+from harness import ROOT, Reference, tidewright, write_job
+from tidewright.language.physics import load
+
+GYRE = {"source": "double-gyre", "cells": [64, 32], "interval": 0.25}
+PROGRAMS = int(os.environ.get("PYTHON_PROGRAMS", 60))
+HEAD = "import math, random\nimport numpy as np\nimport tidewright as tw\n"
+
+
+def traced(physics, **more):
+    return tw.trace(
+        physics, GYRE, **{"start": 0, "end": 0.3, "step": 0.1, "count": 45, "progress": False, "threads": 1} | more
+    )
+
+
+def assert_same_bits(a, b):
+    xr.testing.assert_equal(a, b)
+    assert a.tidewright_digest == b.tidewright_digest
+
+
+def written(tmp_path, text):
+    (tmp_path / "mine.py").write_text(text)
+    return tmp_path / "mine.py"
+
+
+def with_body(tmp_path, body):
+    """The body begins at line 7."""
+    head = HEAD + "TABLE = np.arange(3.0)\n@tw.physics(mass=1.0)\ndef mine(p, field, dt):\n"
+    return load(written(tmp_path, head + textwrap.indent(body, "    ") + "\n"))
+
+
+@pytest.mark.parametrize("seed", range(PROGRAMS))
+def test_a_generated_program_does_what_python_does(tmp_path, seed):
+    physics = load(written(tmp_path, python_programs.program(seed)))
+    assert_same_bits(traced(physics, record_every=0.1), traced(physics, record_every=0.1, plain=True))
+
+
+def test_every_function_agrees_with_python(tmp_path):
+    from tidewright.language.library import RULES
+
+    calls = []
+    for module, prefix in ((math, "math"), (np, "np")):
+        for name, function in vars(module).items():
+            if (
+                callable(function)
+                and function.__hash__
+                and function in RULES
+                and function not in (np.interp, np.float32)
+            ):
+                count = 3 if name in ("clip", "where") else getattr(function, "nin", 1)
+                count = 2 if name in ("atan2", "copysign", "fmod", "pow", "hypot") else count
+                first = (
+                    "p.x + 1"
+                    if "acosh" in name or "arccosh" in name
+                    else "p.y"
+                    if "log" in name or "sqrt" in name or "pow" in name
+                    else "p.y - 0.5"
+                )
+                calls.append(f"{prefix}.{name}({', '.join([first, 'p.x - 1', 'p.x'][:count])})")
+    calls += ["math.log(p.x, 3)", "p.x ** p.y", "2 ** p.id", "10 ** -3", "divmod(p.x, -0.3)[0]", "np.exp(0.37)"]
+    calls += ["np.interp(p.x, [0.5, 1, 1.5], [1, 5, 2], left=-1, right=9)", "math.hypot(p.x, p.y, 2)", "pow(p.x, 3)"]
+    assert len(calls) > 90
+    columns = ", ".join(f"'c{n}': float({call})" for n, call in enumerate(calls))
+    physics = load(
+        written(tmp_path, HEAD + f"it = tw.physics(tw.rk4)\n@it.record\ndef _(p, field):\n    return {{{columns}}}\n")
+    )
+    ours, pythons = traced(physics), traced(physics, plain=True)
+    for n, call in enumerate(calls):
+        np.testing.assert_allclose(ours[f"c{n}"], pythons[f"c{n}"], rtol=1e-13, atol=1e-15, err_msg=call)
+
+
+@pytest.mark.parametrize("name", sorted(path.stem for path in (ROOT / "bench/python/kernels").glob("*.py")))
+def test_it_has_the_bits_of_the_same_physics_in_cpp(tmp_path, cluster, name):
+    def job(suffix):
+        source = ROOT / f"bench/python/kernels/{name}.{suffix}"
+        return write_job(tmp_path, "jet", name=suffix, physics={"source": str(source)}, particles={"count": 300})
+
+    expected = Reference(job("cpp"))
+    assert Reference(job("py")).csv == expected.csv
+    done = tw.Cluster(cluster.file).submit(job("py")).wait(progress=False)
+    assert done.status()["digest"] == expected.digest
+
+
+def test_seed_record_parameters_and_steps_in_turn():
+    @tw.physics(age=0)
+    def grow(p, field, dt):
+        p.age += 1
+
+    @tw.physics(mass=1.0)
+    def decay(p, field, dt, rate=0.5):
+        p.mass *= rate
+
+    @decay.seed
+    def _(p, field):
+        p.mass = 8.0 * (p.id + 1)
+        p.time += 0.1 * p.id
+
+    @decay.record
+    def _(p, field):
+        return {"mass": (np.float32(p.mass), "kg"), "u": field.u[p], "points": field.shape()[0]}
+
+    runs = [traced([tw.rk4, grow, decay], count=2, parameters={"rate": 0.25}, plain=plain) for plain in (False, True)]
+    assert_same_bits(*runs)
+    last = runs[0].isel(obs=-1)
+    assert (last.age.values.tolist(), last.mass.values.tolist()) == ([3, 2], [0.125, 1])
+    assert (last.mass.dtype, last.mass.units, last.points[0]) == (np.float32, "kg", 65)
+
+
+def test_plain_python_prints_and_raises_in_the_users_own_frame(capsys):
+    @tw.physics()
+    def talkative(p, field, dt):
+        print("at", p.time)
+        assert p.time < 0.15
+
+    with pytest.raises(AssertionError) as raised:
+        talkative.debug(GYRE, x=1, y=0.5, start=0, end=1, step=0.1)
+    assert raised.traceback[-1].name == "talkative"
+    assert capsys.readouterr().out == "at 0.0\nat 0.1\nat 0.2\n"
+
+
+@pytest.mark.parametrize(
+    ("body", "marked", "remedy"),
+    [
+        ("p.x = p.mas", "p.mas", "did you mean `mass`"),
+        ("p.x += np.random.normal()", "np.random.normal()", "p.normal()"),
+        ("p.x += random.random()", "random.random()", "p.uniform()"),
+        ("p.x = np.linalg.norm((p.x, p.y))", "np.linalg.norm((p.x, p.y))", "outside the function"),
+        ("print(p.x)", "print(p.x)", ".debug("),
+        ("TABLE[0] = p.x", "TABLE[0] = p.x", "cannot be changed"),
+        ("p.x = (TABLE * p.x)[0]", "TABLE * p.x", "one element at a time"),
+        ("p.x = TABLE[p.y]", "TABLE[p.y]", "int(...)"),
+        ("p.x = TABLE[3]", "TABLE[3]", "nothing at [3]"),
+        ("p.id = 3", "p.id = 3", "keyword"),
+        ("global TABLE", "global TABLE", "only its particle"),
+        ("p.x = np.interp(p.x, TABLE[::-1], TABLE)", "np.interp(p.x, TABLE[::-1], TABLE)", "ascending"),
+        ("p.x = np.float32(p.x) * 2", "np.float32(p.x) * 2", "only be recorded"),
+        ("p.x = round(p.x, 2)", "round(p.x, 2)", "these arguments"),
+        ("p.x = ~(p.x > 0)", "~(p.x > 0)", "write `not`"),
+        ("p.x = field.wind(p.x)", "field.wind(p.x)", "x, y, z and time"),
+        ("p.x = field.salt(p)", "field.salt(p)", "no `salt`"),
+        ("p.x = nowhere", "nowhere", "not defined"),
+        ("a = []; a.append(p.x)", "a.append(p.x)", "items + [x]"),
+        ("a = b = [1]; a += [2]", "a += [2]", "cannot be changed"),
+        ("f = lambda: 1", "lambda: 1", "outside the function"),
+        ("a = 1 if p.x > 0 else None; p.x = a", "a", "different types"),
+        ("p.x = sum([k for k in (1, 2) if k > p.x])", "[k for k in (1, 2) if k > p.x]", "length"),
+    ],
+)
+def test_a_refusal_has_the_file_the_line_carets_and_the_remedy(tmp_path, body, marked, remedy):
+    with pytest.raises(tw.BadInput) as refusal:
+        with_job = {"field": GYRE, "time": {"start": 0, "end": 1, "step": 1}, "particles": {"count": 1}}
+        tw.reference(with_job | {"physics": with_body(tmp_path, body)})
+    carets = " " * body.rindex(marked) + "^" * len(marked)
+    assert f'File "{tmp_path}/mine.py", line 7\n    {body}\n    {carets}\n' in str(refusal.value)
+    assert remedy in str(refusal.value)
+
+
+@pytest.mark.parametrize(
+    ("line", "said"),
+    [
+        ("assert p.x > 9, 'too far west'", "failed an assert: too far west"),
+        ("raise ValueError('no')", "raised ValueError('no')"),
+        ("while p.x < 9: p.mass += 1", "still in this loop"),
+        ("p.mass = TABLE[p.id]", "index 7"),
+        ("p.mass = 1 // (p.id - 7)", "by zero"),
+        ("p.mass = p.id ** 40", "more than 64 bits"),
+        ("p.mass = p.id + (2**63 - 3)", "more than 64 bits"),
+        ("p.mass = int(p.x / 0.0)", "cannot make an integer of inf"),
+    ],
+)
+def test_a_failure_names_the_particle_and_the_line(tmp_path, cluster, line, said):
+    physics = with_body(tmp_path, f"if p.id == 7 and p.time > 0.05:\n    {line}")
+    for where in (None, cluster.file):
+        with pytest.raises(tw.TidewrightError) as failure:
+            traced(physics, cluster=where)
+        assert all(part in str(failure.value) for part in ("particle 7, step 1", said, 'mine.py", line 8')), (
+            failure.value
+        )
+
+
+def test_a_file_that_was_edited_since_is_not_taken_for_the_function(tmp_path):
+    physics = with_body(tmp_path, "p.mass *= 2")
+    with_body(tmp_path, "p.mass *= 30")
+    with pytest.raises(tw.BadInput, match="has changed since"):
+        traced(physics)
+
+
+def test_a_job_file_takes_parameters_starting_values_and_its_neighbours(tmp_path):
+    (tmp_path / "rates.py").write_text("def halved(x):\n    return x / 2\n")
+    written(
+        tmp_path,
+        HEAD + "from rates import halved\nprint('loading')\n@tw.physics(mass=1.0, size=3)\n"
+        "def mine(p, field, dt, times=1):\n    for _ in range(times):\n        p.mass = halved(p.mass)\n",
+    )
+    (tmp_path / "seeds.csv").write_text("name,mass,x,y\nfirst,8,1,0.5\nsecond,4,1,0.25\n")
+    job = write_job(
+        tmp_path,
+        physics={"source": "mine.py", "parameters": {"times": 2}},
+        particles={"file": "seeds.csv", "count": None, "region": None},
+        time={"end": 0.01, "record_every": None},
+    )
+    assert Reference(job).csv.splitlines()[::2] == [
+        "trajectory,time,x,y,z,mass,size",
+        "0,0.01,1,0.5,0,2,3",
+        "1,0.01,1,0.25,0,1,3",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("text", "said"),
+    [
+        ("def f(:\n", "SyntaxError"),
+        ("import tidewright as tw\nx = 1 / 0\n", 'mine.py", line 2'),
+        ("x = 1\n", "has no physics"),
+        ("import tidewright as tw\na, b = tw.physics(tw.rk4), tw.physics(tw.euler)\n", "several physics"),
+        ("import tidewright as tw\n@tw.physics()\ndef f(p, dt):\n    pass\n", "too many positional arguments"),
+    ],
+)
+def test_a_mistake_in_the_file_exits_2(tmp_path, text, said):
+    written(tmp_path, text)
+    assert said in tidewright("reference", write_job(tmp_path, physics={"source": "mine.py"}), expect=2).stderr
