@@ -58,10 +58,9 @@ test-system: built venv
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
 
-# Bad physics is stopped by a jump, which may leave the sanitizer's own malloc locked.
 test-sanitize: packages-test
 	$(call build,sanitize)
-	$(CTEST) --test-dir build-sanitize -E 'sim_scale|BadPhysics'
+	$(CTEST) --test-dir build-sanitize -E sim_scale
 	build-sanitize/bin/tidewright-sim --seeds $(SANITIZED_SEEDS) -j $(JOBS)
 
 test-fuzz: packages-test

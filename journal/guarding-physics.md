@@ -1,5 +1,7 @@
 # Bad physics is caught inside the node
 
+*Replaced in 0.4.0 by [worker processes](physics-is-a-guest.md).*
+
 **The problem.** A crash or an endless loop must fail one job and name the particle. Otherwise the leg is sent to node after node.
 
 **Inside the node** (chosen). Signal handlers jump out of a crash, and a watchdog counts the thread's processor time, so that a pause is not a hang.

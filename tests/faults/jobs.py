@@ -115,7 +115,7 @@ def crowded(folder, name, count):
 
 
 def lopsided(folder, name, count):
-    """Its particles stay in part of the domain, so the borders of blocks move. Their steps take turns."""
+    """Its particles stay in part of the domain, so the borders of blocks move."""
     file = write_job(
         folder,
         "gyre",

@@ -1,7 +1,6 @@
 """Draws jobs of odd shapes, traces several at once with random tuning, and compares digests with the reference.
 
-There are no faults. The reference shares its kernels with the nodes, so give --reference an older build to
-show that a change to the kernels has kept the bits.
+There are no faults. Give --reference an older build to show that a change to the sampler has kept the bits.
 """
 
 import argparse

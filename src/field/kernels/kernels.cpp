@@ -6,10 +6,10 @@
 namespace tidewright::field {
 namespace {
 
-// A correctly rounded fma has one answer, so the C library's will do.
+// A correctly rounded fma has one answer, whether the processor or the C library gives it.
 float lerp(float a, float b, float weight) { return std::fma(weight, b - a, a); }
 
-Blend blend(const Corners& c) {
+[[gnu::target_clones("fma", "default"), gnu::flatten]] Blend blend(const Corners& c) {
   const int dx = c.strides[0], dy = c.strides[1], dz = c.strides[2];
   const auto now = [&](int at) { return lerp(c.earlier[at], c.later[at], c.later_weight); };
   const auto line = [&](int at) { return lerp(now(at), now(at + dy), c.parts[1]); };

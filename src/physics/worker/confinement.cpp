@@ -41,6 +41,8 @@ std::string_view attempt_of(int call) {
     case SYS_vfork:
     case SYS_execve:
     case SYS_execveat: return "tried to start a process or a thread, which a physics may not";
+    case SYS_rt_sigaction:
+      return "tried to start a process or a thread, or to handle a signal, which a physics may not";
     case SYS_kill:
     case SYS_tkill:
     case SYS_tgkill:

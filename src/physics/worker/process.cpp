@@ -245,7 +245,8 @@ Loss Process::loss_by_death() {
   const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
   constexpr std::array faults = {0, SIGSEGV, SIGBUS, SIGILL, SIGFPE, SIGABRT, SIGTRAP, SIGSYS};
   if (progress.function == Function::none || (what.empty() && std::ranges::count(faults, signal) == 0))
-    return from_outside(fmt::format("keeps being ended from outside {}", last_line_of(last_printed_)))
+    return from_outside(
+               fmt::format("keeps being killed, perhaps for lack of memory. {}", last_line_of(last_printed_)))
         .value();
 
   if (what.empty()) {

@@ -1,6 +1,5 @@
 // A one-particle step that reads scalars where the engine may have guessed, and just beside, in the order of
-// the digits of `script`. Across each question it keeps values in a member and in a thread-local variable,
-// so if its steps take turns, each lane needs its own.
+// the digits of `script`. Across each question it keeps values in a member and in a thread-local variable.
 #include <tidewright/physics.hpp>
 #include <vector>
 namespace tw = tidewright;

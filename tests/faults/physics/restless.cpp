@@ -1,6 +1,6 @@
-// A one-particle step whose questions cannot be guessed, so its particles take turns. Across each question
-// it keeps allocations, frames and copies of its Random. Late in the job a few steps write to a member, which
-// ends the turns. Steps are dear, so nodes whose blocks hold more particles stay busier than the rest.
+// A one-particle step whose questions cannot be guessed. Across each question
+// it keeps allocations, frames and copies of its Random. Late in the job a few steps write to a member.
+// Steps are dear, so nodes whose blocks hold more particles stay busier than the rest.
 #include <map>
 #include <tidewright/physics.hpp>
 #include <vector>

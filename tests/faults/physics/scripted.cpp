@@ -1,5 +1,5 @@
 // A one-particle step that follows the digits of `script`, so that one file tries many orders of moving,
-// drawing and sampling. It allocates nothing, so the engine may let its steps take turns.
+// drawing and sampling.
 #include <tidewright/physics.hpp>
 namespace tw = tidewright;
 

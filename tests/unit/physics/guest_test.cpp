@@ -37,6 +37,8 @@ Case stepping(const std::string& members, const std::string& code,
     #include <cstdio>
     #include <ctime>
     #include <map>
+    #include <iostream>
+    #include <thread>
     #include <vector>
   )");
   return test;
@@ -144,6 +146,8 @@ TEST(Guest, IsConfined) {
       {"open(\"/proc/self/mem\", O_RDWR)", "open a file"},
       {"socket(AF_INET, SOCK_STREAM, 0)", "network"},
       {"fork()", "start a process"},
+      {"std::thread([] {}).join()", "thread"},
+      {"std::system(\"true\")", "start a process"},
       {"execl(\"/bin/true\", \"true\", nullptr)", "start a process"},
       {"kill(getppid(), SIGKILL)", "signal"},
       {"raise(SIGKILL)", "signal"},
@@ -208,7 +212,7 @@ TEST(Guest, IsInterrupted) {
 }
 
 TEST(Guest, WhatItPrintsIsBounded) {
-  Case test = stepping("", "std::printf(\"at %g\\n\", p.time)");
+  Case test = stepping("", "std::printf(\"at \"); std::cout << p.time << std::endl");
   std::string printed;
   test.before_each_visit = [&](const Program& program) { printed = program.printed(); };
   trace(test);
