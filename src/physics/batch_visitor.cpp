@@ -5,6 +5,7 @@
 
 #include "physics/grid_adder.hpp"
 #include "physics/line_up.hpp"
+#include "physics/stint.hpp"
 #include "physics/visitor.hpp"
 
 namespace tidewright::physics {
@@ -55,31 +56,6 @@ class EachLane {
 
  private:
   LaneMask rest_;
-};
-
-// A visit's time. While rounds are quick, the clock is read only now and then.
-class Stint {
- public:
-  explicit Stint(std::chrono::nanoseconds limit) : limit_(limit) {
-    if (limit == std::chrono::nanoseconds::max())
-      next_look_ = 0;
-    else
-      began_ = Clock::now();
-  }
-
-  // Called after each round.
-  bool is_over() {
-    if (++rounds_ != next_look_) return false;
-    const Clock::duration spent = Clock::now() - began_;
-    next_look_ += spent * 128 < limit_ * rounds_ ? 16 : 1;
-    return spent >= limit_;
-  }
-
- private:
-  using Clock = std::chrono::steady_clock;
-  std::chrono::nanoseconds limit_;
-  Clock::time_point began_;
-  std::int64_t rounds_ = 0, next_look_ = 1;
 };
 
 // Steps a visit's particles a batch at a time. Each lane has its own step number, and when its

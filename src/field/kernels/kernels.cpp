@@ -9,11 +9,17 @@ namespace {
 // A correctly rounded fma has one answer, whether the processor or the C library gives it.
 float lerp(float a, float b, float weight) { return std::fma(weight, b - a, a); }
 
-[[gnu::target_clones("fma", "default"), gnu::flatten]] Blend blend(const Corners& c) {
+[[gnu::target_clones("fma", "default")]] Blend blend(const Corners& c) {
   const int dx = c.strides[0], dy = c.strides[1], dz = c.strides[2];
-  const auto now = [&](int at) { return lerp(c.earlier[at], c.later[at], c.later_weight); };
-  const auto line = [&](int at) { return lerp(now(at), now(at + dy), c.parts[1]); };
-  const auto face = [&](int at) { return dz == 0 ? line(at) : lerp(line(at), line(at + dz), c.parts[2]); };
+  const auto now = [&](int at) __attribute__((always_inline)) {
+    return lerp(c.earlier[at], c.later[at], c.later_weight);
+  };
+  const auto line = [&](int at) __attribute__((always_inline)) {
+    return lerp(now(at), now(at + dy), c.parts[1]);
+  };
+  const auto face = [&](int at) __attribute__((always_inline)) {
+    return dz == 0 ? line(at) : lerp(line(at), line(at + dz), c.parts[2]);
+  };
   Blend values{};
   for (int i = 0; i < 3; ++i) values[i] = lerp(face(i), face(i + dx), c.parts[0]);
   return values;
