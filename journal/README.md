@@ -46,7 +46,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [No member of etcd is trusted to have kept its disk](starting-etcd-safely.md)
 - [Second copies go half way round the ring, and slow is not the same as silent](second-copies.md)
 - [A chunk counts after a restart only if a mark says that it was synced](sync-marks.md)
-- [Physics is a guest: workers, and no tricks](physics-is-a-guest.md), in place of [catching it inside the node](guarding-physics.md)
+- [Physics is a guest: workers, and no tricks](physics-is-a-guest.md)
+- [Bad physics was once caught inside the node](guarding-physics.md)
 - [How far to trust wind files](trusting-wind-files.md)
 
 **How we know**
