@@ -7,6 +7,7 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <vector>
 
 #include "base/shared_memory.hpp"
 
@@ -18,6 +19,10 @@ class Arena : public std::enable_shared_from_this<Arena> {
 
   // Null if no gap is large enough. The room is given back, on any thread, with the last pointer.
   std::shared_ptr<float> allocate(std::size_t bytes);
+  // Whether any of this room is on pages that are yet to be taken from the system. Taking one costs a
+  // millisecond or so, which is why `allocate` leaves it to `populate`. The room may be written meanwhile.
+  bool is_fresh(const float* values, std::size_t bytes);
+  void populate(const float* values, std::size_t bytes);
   // Gives the memory of the gaps back to the system.
   void trim();
 
@@ -26,7 +31,7 @@ class Arena : public std::enable_shared_from_this<Arena> {
 
   const std::shared_ptr<SharedMemory> memory_;
   std::mutex mutex_;
-  std::size_t populated_bytes_ = 0;
+  std::vector<bool> populated_;              // by huge page
   std::map<std::size_t, std::size_t> gaps_;  // offset, size
 };
 

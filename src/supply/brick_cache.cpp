@@ -74,7 +74,9 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   if (!arena_) arena_ = std::make_shared<Arena>(memory_bytes_ + memory_bytes_ / 8);
   auto slot = std::make_shared<Slot>();
   slot->values = arena_->allocate(opened.brick_bytes);
-  if (!slot->values) {
+  if (slot->values) {
+    slot->arena = arena_;
+  } else {
     const auto extra = std::make_shared<std::vector<float>>(opened.brick_bytes / sizeof(float));
     slot->values = {extra, extra->data()};
   }

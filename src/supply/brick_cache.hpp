@@ -22,6 +22,7 @@ struct Pin;
 // Room for one brick, which is in use for as long as anyone holds a pointer to it.
 struct Slot {
   std::shared_ptr<float> values;
+  std::shared_ptr<Arena> arena;       // in which they lie, if they do
   std::atomic<bool> fetched = false;  // all its parts are in place
   std::once_flag finished;            // it has been generated, or its wind interleaved
   std::weak_ptr<const Pin> pin;       // on the event loop only

@@ -29,6 +29,28 @@ struct Supply::Parts {
     return shared;
   }
 
+  // Takes a brick's pages on another thread, while its parts are on their way.
+  void populate(const std::shared_ptr<Slot>& slot, std::size_t bytes) {
+    if (!slot->arena || !slot->arena->is_fresh(slot->values.get(), bytes)) return;
+    fresh.emplace_back(slot, bytes);
+    populate_some();
+  }
+
+  void populate_some() {
+    if (fresh.empty() || populating >= settings.threads) return;
+    ++populating;
+    platform.background.run(
+        [slots = std::exchange(fresh, {})] {
+          for (const auto& [room, bytes] : slots)
+            if (const auto slot = room.lock()) slot->arena->populate(slot->values.get(), bytes);
+        },
+        [this, still = std::weak_ptr(alive)] {
+          if (still.expired()) return;
+          --populating;
+          populate_some();
+        });
+  }
+
   void divide_memory() {
     double share = 0;
     for (const auto& [id, shelf] : shelves)
@@ -49,6 +71,9 @@ struct Supply::Parts {
   std::map<dataset::Identity, std::weak_ptr<const dataset::Dataset>> datasets;
   std::size_t brick_bytes = 0;  // for all jobs
   std::int64_t last_pass = 0;
+  std::vector<std::pair<std::weak_ptr<Slot>, std::size_t>> fresh;
+  unsigned populating = 0;
+  std::shared_ptr<char> alive = std::make_shared<char>();
 };
 
 class Supply::Parts::Handle final : public JobSupply {
@@ -113,7 +138,10 @@ class Supply::Parts::Handle final : public JobSupply {
     if (auto known = slot->pin.lock()) return known;
     auto made = std::make_shared<const Pin>(shelf_, slot);
     slot->pin = made;
-    if (shelf_->dataset && !slot->fetched) parts_.fetcher.fetch(key, made, windows_ahead);
+    if (shelf_->dataset && !slot->fetched) {
+      parts_.populate(slot, brick_bytes_);
+      parts_.fetcher.fetch(key, made, windows_ahead);
+    }
     return made;
   }
 
