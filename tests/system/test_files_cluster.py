@@ -90,6 +90,31 @@ def test_with_little_memory_only_the_rows_near_particles_are_read(start_cluster,
     shutil.rmtree(tmp_path / "winds")
 
 
+FAR_READING_PHYSICS = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct FarReader {
+  void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random& random) const {
+    tw::rk4(p, field, dt);
+    auto elsewhere = p.position;
+    elsewhere[0] += 360 * random.uniform();
+    elsewhere[1] = -elsewhere[1];
+    p.position[0] += 0.01 * field.wind(elsewhere, p.time - 36000 * random.uniform() * (p.time > 1577880000))[0];
+  }
+};
+TIDEWRIGHT_PHYSICS(FarReader)
+"""
+
+
+@pytest.mark.parametrize("threads", [1, 3])
+def test_a_step_waits_for_bricks_that_nobody_holds(start_cluster, marrowfield, tmp_path, threads):
+    (tmp_path / "far.cpp").write_text(FAR_READING_PHYSICS)
+    job = [*marrowfield[0], f'--set=physics.source="{tmp_path}/far.cpp"', "--set=physics.parameters={}", "--set=particles.count=20"]
+    job.append("--set=time.end=2020-01-02T00:00:00Z")
+    cluster = start_cluster(3, threads, field_memory="8MiB")
+    assert cluster.wait(cluster.submit(*job))["digest"] == Reference(*job).digest
+
+
 DAWDLING_PHYSICS = """
 #include <unistd.h>
 #include <tidewright/physics.hpp>

@@ -6,31 +6,33 @@ import shutil
 
 import pytest
 import stores
-import xarray
 from harness import Cluster, Reference, tidewright, until
-from wind_files import globe_winds, write, write_job
+from other_formats import as_dataset, exact_winds, grib_messages, write_zarr
+from wind_files import write, write_job
 
 
 @pytest.fixture(scope="module")
 def winds(tmp_path_factory):
     """The folder of a job, its file and its reference. The same winds lie there in several forms."""
-    folder, values = tmp_path_factory.mktemp("winds"), globe_winds()
+    folder, values = tmp_path_factory.mktemp("winds"), exact_winds()
     for name in ("plain", "deflated é=1"):
         (folder / name).mkdir()
     for time_index in range(4):
         write(folder / f"plain/{time_index}.nc", values, records=[time_index], format="NETCDF3_64BIT_OFFSET")
         write(folder / f"deflated é=1/{time_index}.nc", values, records=[time_index], zlib=True)
-    with xarray.open_dataset(write(folder / "all.nc", values), decode_times=False) as whole:
-        whole.to_zarr(folder / "all.zarr", encoding={name: {"chunks": (1, 3, 19, 18)} for name in "uvw"})
+    write(folder / "all.nc", values)
+    write_zarr(folder / "all.zarr", as_dataset(values), chunks=(1, 3, 19, 18))
+    (folder / "all.grib").write_bytes(b"".join(grib_messages(values)))
     job = write_job(folder, values, files=["all.nc"])
     return folder, job, Reference(job)
 
 
 def at(pattern):
-    return [f'--set=field.files=["{pattern}"]', f'--set=field.source="{"zarr" if "zarr" in pattern else "netcdf"}"']
+    source = next((name for name in ("zarr", "grib") if pattern.endswith(name)), "netcdf")
+    return [f'--set=field.files=["{pattern}"]', f'--set=field.source="{source}"']
 
 
-PATTERNS = ["plain/{0,1,2,3}.nc", "defl*/?.nc", "all.zarr"]
+PATTERNS = ["plain/{0,1,2,3}.nc", "defl*/?.nc", "all.zarr", "all.grib"]
 
 
 @pytest.mark.parametrize("tls", [False, True])
@@ -59,7 +61,7 @@ def test_s3_and_its_keys(start_cluster, winds, tmp_path):
         # The nodes have a wrong key, until their file is mended.
         until(lambda: all("AWS keys" in cluster.status(each)["reason"] for each in jobs), "they pause")
         (tmp_path / "keys").write_text((tmp_path / "keys").read_text().replace("wrong", stores.SECRET))
-        assert [cluster.wait(each)["digest"] for each in jobs] == [reference.digest] * 3
+        assert [cluster.wait(each)["digest"] for each in jobs] == [reference.digest] * len(PATTERNS)
 
     cluster.down()
     for path in cluster.folder.rglob("*"):
@@ -89,7 +91,7 @@ def server(winds, tmp_path):
         yield running
 
 
-@pytest.mark.parametrize("pattern", [PATTERNS[0], "all.nc", "all.zarr"])
+@pytest.mark.parametrize("pattern", [PATTERNS[0], "all.nc", "all.zarr", "all.grib"])
 def test_a_store_that_misbehaves_costs_only_time(cluster, winds, server, pattern):
     faults = [500, 503, 429, "reset", "short", "half", "whole", "late", "early", "gzip", "excuse", "ranged 200"]
     turns = itertools.cycle([each for fault in faults for each in (fault, None, None)])
@@ -153,7 +155,7 @@ def test_the_disk_cache_serves_later_jobs_and_outlives_a_restart(start_cluster, 
         path.write_bytes(bytes(path.stat().st_size))
     assert bytes_read() >= 0.9 * size
 
-    write(server.root / "plain/2.nc", globe_winds(seed=2), records=[2], format="NETCDF3_64BIT_OFFSET")
+    write(server.root / "plain/2.nc", exact_winds(seed=2), records=[2], format="NETCDF3_64BIT_OFFSET")
     changed = Reference(job, *at(f"{server.root}/plain/*.nc")).digest
     assert changed != reference.digest
     assert 0 < bytes_read(changed)

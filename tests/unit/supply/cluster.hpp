@@ -39,12 +39,16 @@ class SupplyTest : public testing::Test {
       return true;
     };
     const double share = job_->field.files.slab_snapshots_max() > 1 ? 0.6 : 0.4;
-    const Settings settings{static_cast<std::size_t>(snapshots_each * WindFiles::snapshot_bytes / share),
-                            threads};
+    Settings settings{static_cast<std::size_t>(snapshots_each * WindFiles::snapshot_bytes / share), threads};
     for (NodeId id = 0; id < nodes; ++id) {
       view_.members.push_back(
           {.address = "n:" + std::to_string(id), .standing = membership::Standing::present});
       sim::Process& process = world_.add_machine(view_.members.back().address).start();
+      if (tasks_can_wait_)
+        settings.await_loop = [this, &process](std::function<void()> request, const std::atomic<bool>& done) {
+          process.loop.after({}, std::move(request));
+          return world_.run_until([&] { return done.load(); }, 120s);
+        };
       nodes_.emplace_back(new Node{process, {process.platform(), settings}});
       askers_.push_back(id);
     }
@@ -124,6 +128,7 @@ class SupplyTest : public testing::Test {
   std::function<bool(NodeId, NodeId, std::size_t)> is_lost_ = [](NodeId, NodeId, std::size_t) {
     return false;
   };
+  bool tasks_can_wait_ = false;
   job::SharedJob job_;
   std::optional<field::Bricks> bricks_;
   membership::View view_;

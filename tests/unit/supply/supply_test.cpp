@@ -109,6 +109,23 @@ TEST_F(SupplyTest, ATaskThatCannotWaitReadsForItselfAndLeavesAFetchAlone) {
   settle();
 }
 
+TEST_F(SupplyTest, ATaskWaitsForAnyBrickUntilItsJobIsPausedOrStops) {
+  const WindFiles files(1, {});
+  tasks_can_wait_ = true;
+  start(files, 3, 0.1);
+  Provider provider = wind(0).provider();
+  std::vector<field::BrickValues> in_use;
+  for (field::BrickKey key{0, 7, 0}; key.brick < bricks_->count(); ++key.brick)
+    EXPECT_TRUE(WindFiles::is_right(*bricks_, key, in_use.emplace_back(provider.get(key).value()).get()));
+  EXPECT_GT(in_use.size(), wind(0).bricks_max());
+
+  std::filesystem::remove(files.path(0));
+  const Error error = provider.get({0, 8, 0}).error();
+  EXPECT_EQ(error.message, wind(0).trouble().value().message);
+  world_.after(1ms, [&] { nodes_[0]->jobs.clear(); });
+  EXPECT_EQ(provider.get({0, 9, 0}).error().message, "the job has stopped");
+}
+
 TEST_F(SupplyTest, WithTooLittleMemoryItReadsAgain) {
   const WindFiles files(3, {4, 6, 19, 36});
   start(files, 2, 0.01);
