@@ -14,6 +14,14 @@ struct Header {
 
 }  // namespace
 
+Result<> check_format(std::int64_t found, const std::string& path) {
+  if (found >= 1 && found <= format) return {};
+  return bad_input(fmt::format(
+      "{} was written by {}, and Tidewright {} cannot read it. It has not been changed: "
+      "export its results with the version that wrote it, and give this one a new cluster in new folders",
+      path, found < 1 ? "Tidewright 0.3.0 or earlier" : "a later version", TIDEWRIGHT_VERSION));
+}
+
 Bytes wrap(ByteView fields) {
   Bytes bytes(sizeof(Header) + fields.size());
   std::ranges::copy(fields, std::ranges::copy(bytes_of(Header{}), bytes.begin()).out);

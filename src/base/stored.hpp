@@ -10,6 +10,9 @@ namespace tidewright::stored {
 // change that a new field cannot express, and go on reading every version from 1, which is 0.4.0's.
 constexpr std::uint32_t format = 1;
 
+// Bad input unless this version reads that format. Before 0.4.0 there was no number: that counts as 0.
+Result<> check_format(std::int64_t found, const std::string& path);
+
 Bytes wrap(ByteView fields);
 Result<ByteView> unwrap(ByteView bytes);
 

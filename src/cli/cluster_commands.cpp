@@ -1,4 +1,4 @@
-// up, down, init and node.
+// up, down, init, node, and the message that a crashed node sends.
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -8,9 +8,11 @@
 #include "cli/commands.hpp"
 #include "client/results.hpp"
 #include "deploy/etcd/supervisor.hpp"
+#include "deploy/folders.hpp"
 #include "deploy/local_cluster.hpp"
 #include "deploy/process.hpp"
 #include "export/scribe.hpp"
+#include "node/crash_notes.hpp"
 #include "node/serve.hpp"
 #include "platform/real/address.hpp"
 
@@ -63,6 +65,7 @@ std::shared_ptr<exports::Scribe> make_scribe(platform::Network& network, const f
 
 Result<> run_node(NodeOptions options) {
   if (options.cluster_file.empty()) return bad_input("give --cluster FILE, as written by `tidewright init`");
+  TW_TRY(deploy::check_private(options.cluster_file));
   const auto cluster = ClusterFile::load(options.cluster_file);
   const auto address = platform::Address::parse(options.settings.address);
   TW_TRY(cluster);
@@ -71,21 +74,27 @@ Result<> run_node(NodeOptions options) {
     return bad_input("--listen is also how the others reach this node; give this machine's name or address");
   }
   if (options.settings.host.empty()) options.settings.host = address->host;
+  const auto data = deploy::claim_folder(options.data);
+  TW_TRY(data);
+  TW_TRY(deploy::check_private(*data / "etcd"));
+  TW_TRY(deploy::check_data_format(*data));
   TW_TRY(start_log(options.log));
+  options.settings.crashes = node::read_crash_notes(*data, options.settings.address);
+  node::keep_crash_notes(
+      *data, {deploy::own_program(), "crashed", "--cluster", options.cluster_file, options.settings.address});
 
   std::unique_ptr<deploy::EtcdSupervisor> etcd;
   const auto member =
       std::ranges::find(cluster->etcd, options.settings.address, &ClusterFile::EtcdMember::node);
   if (member != cluster->etcd.end()) {
-    auto started = deploy::EtcdSupervisor::start(*cluster, member - cluster->etcd.begin(),
-                                                 fs::path(options.data) / "etcd", options.trust_etcd_disk,
-                                                 *spdlog::default_logger_raw());
+    auto started = deploy::EtcdSupervisor::start(*cluster, member - cluster->etcd.begin(), *data / "etcd",
+                                                 options.trust_etcd_disk, *spdlog::default_logger_raw());
     TW_TRY(started);
     etcd = std::move(*started);
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
   }
-  return node::serve(*cluster, options.data, options.settings,
+  return node::serve(*cluster, *data, options.settings,
                      [&](platform::Network& network) { return make_scribe(network, options.cluster_file); });
 }
 
@@ -139,6 +148,27 @@ void add_init(CLI::App& app, Action& action) {
       ->delimiter(',')
       ->type_name("HOST:PORT");
   when_chosen(init, action, [options] { return write_cluster_file(options->path, options->etcd_nodes); });
+}
+
+void add_crashed(CLI::App& app, Action& action) {
+  struct Options {
+    std::string cluster_file, address, job, signal;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("crashed", "What a node runs as it crashes, to tell the others")->group("");
+  add_cluster_option(command, options->cluster_file);
+  command.add_option("ADDRESS", options->address)->required();
+  command.add_option("ID", options->job)->required();
+  command.add_option("SIGNAL", options->signal)->required();
+  when_chosen(command, action, [options]() -> Result<> {
+    const Result<JobId> id = job_id_in(options->job);
+    TW_TRY(id);
+    const auto client = open_client(options->cluster_file);
+    TW_TRY(client);
+    const double now = (*client)->connection().clock().calendar_seconds();
+    return (*client)->report({*id, options->address, options->signal, now});
+  });
 }
 
 void add_node(CLI::App& app, Action& action) {

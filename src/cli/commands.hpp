@@ -19,6 +19,7 @@ void add_up(CLI::App& app, Action& action);
 void add_down(CLI::App& app, Action& action);
 void add_init(CLI::App& app, Action& action);
 void add_node(CLI::App& app, Action& action);
+void add_crashed(CLI::App& app, Action& action);
 void add_read(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
 void add_reference(CLI::App& app, Action& action);

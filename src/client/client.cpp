@@ -280,6 +280,10 @@ Result<JobStatus> Client::wait(JobId id, const Watcher& watch) {
   return latest;
 }
 
+Result<> Client::report(const job::Crash& crash) {
+  return acceptance_in(enquirer_->ask(ask::Crashed{crash}));
+}
+
 Result<> Client::cancel(JobId id) { return acceptance_in(enquirer_->ask(ask::Cancel{id})); }
 
 Result<> Client::erase(JobId id) { return acceptance_in(enquirer_->ask(ask::Delete{id})); }

@@ -51,6 +51,7 @@ class Client {
 
   Result<> cancel(JobId id);
   Result<> erase(JobId id);
+  Result<> report(const job::Crash& crash);
 
  private:
   Result<control::ClusterStatus> cluster_as_told();

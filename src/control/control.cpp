@@ -12,12 +12,13 @@ namespace tidewright::control {
 class Control::Parts final : public platform::Network::Receiver {
  public:
   Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-        EtcdFault etcd_fault)
+        EtcdFault etcd_fault, std::vector<job::Crash> crashes)
       : platform_(platform),
         self_(std::move(self)),
         store_(store),
         tracer_(tracer),
         etcd_fault_(std::move(etcd_fault)),
+        crashes_(std::move(crashes)),
         watch_(platform.clock),
         links_(platform, [this](const std::string& address) { on_refused(address); }),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
@@ -161,7 +162,9 @@ class Control::Parts final : public platform::Network::Receiver {
     if (view().alive(id_)) election_->set_reached(beat_.reached);
     pulse_sender_ = from;
     worker_.acknowledge_inventory(recognised_ ? own->inventory : 0);
-    if (recognised_ && introduced_ && bulletin_.version() == pulse.news.version) {
+    // A node that has crashed starts no job until the coordinator has had a report, which tells of that.
+    const bool crashes_known = crashes_.empty() || own->serial > 0;
+    if (recognised_ && introduced_ && crashes_known && bulletin_.version() == pulse.news.version) {
       for (const Traced& traced : beat_.traced) bulletin_.refresh(traced.status);
       worker_.obey(pulse, *own);
     }
@@ -208,6 +211,7 @@ class Control::Parts final : public platform::Network::Receiver {
                   .version = bulletin_.version(),
                   .lateness = lateness_.read(),
                   .refused = std::exchange(refused_, {})};
+    report.crashes = crashes_;
     if (!recognised_) report.self = self_;
     worker_.describe_store(report);
     if (!introduced_) {
@@ -265,6 +269,7 @@ class Control::Parts final : public platform::Network::Receiver {
   store::Store& store_;
   Tracer& tracer_;
   EtcdFault etcd_fault_;
+  std::vector<job::Crash> crashes_;
 
   Watch watch_;
   LatenessMeter lateness_;
@@ -296,8 +301,9 @@ class Control::Parts final : public platform::Network::Receiver {
 };
 
 Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-                 EtcdFault etcd_fault)
-    : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer, std::move(etcd_fault))) {}
+                 EtcdFault etcd_fault, std::vector<job::Crash> crashes)
+    : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer, std::move(etcd_fault),
+                                     std::move(crashes))) {}
 
 Control::~Control() = default;
 

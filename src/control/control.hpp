@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "control/tracer.hpp"
+#include "job/crash.hpp"
 #include "platform/platform.hpp"
 #include "store/store.hpp"
 
@@ -20,7 +21,7 @@ class Control {
 
   // Fills in the disk, incarnation and standing of `self`. Calls nothing of the tracer's before it returns.
   Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-          EtcdFault etcd_fault = {});
+          EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {});
   ~Control();
 
  private:

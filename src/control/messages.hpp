@@ -32,10 +32,11 @@ struct Report {
   std::vector<job::Activity> activities;
   std::map<JobId, Error> store_troubles;
   InventoryDelta inventory;
+  std::vector<job::Crash> crashes;  // of its earlier incarnations
 
   void serialize(auto& archive) {
     archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, refused, time_spent,
-            control_messages, disk, etcd_fault, activities, store_troubles, inventory);
+            control_messages, disk, etcd_fault, activities, store_troubles, inventory, crashes);
   }
 };
 

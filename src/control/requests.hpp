@@ -83,11 +83,17 @@ struct Delete {
 
   void serialize(auto& archive) { archive(job, repeated); }
 };
+// From a node as it dies. Answer: Accepted.
+struct Crashed {
+  job::Crash crash;
+
+  void serialize(auto& archive) { archive(crash); }
+};
 
 }  // namespace ask
 
 using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
-                              ask::Definition, ask::Locate, ask::Cancel, ask::Delete>;
+                              ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed>;
 
 struct Accepted {
   void serialize(auto&) {}

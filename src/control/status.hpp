@@ -4,6 +4,7 @@
 #include <string_view>
 
 #include "job/activity.hpp"
+#include "job/crash.hpp"
 #include "job/digest.hpp"
 #include "job/plan.hpp"
 #include "membership/view.hpp"

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/at_work.hpp"
+
 namespace tidewright::control {
 
 void Worker::obey(const Pulse& pulse, const Directive& directive) {
@@ -20,6 +22,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
     const auto job = started_.find(order.job);
     if (job != started_.end() && order.shard < job->second->shards() && order.first_leg < order.end_leg &&
         order.end_leg <= job->second->legs()) {
+      const AtWork at_work(order.job);
       tracer_.trace(order);
     }
   }
@@ -27,6 +30,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
     if (order.to < nodes) store_.copy(order);
   }
   for (const Traced& traced : pulse.beat.traced) {
+    const AtWork at_work(traced.status.id);
     if (started_.contains(traced.status.id))
       tracer_.hear({traced.status.id, traced.frontier, traced.spare_steps, traced.block_sizes});
   }
@@ -57,6 +61,7 @@ void Worker::start_and_stop(const std::vector<Traced>& traced) {
   for (const Remembered& known : remembered_) {
     if (!wanted.contains(known.id) || !started_.emplace(known.id, known.job).second) continue;
     log_.info("job {}: starting", job_id_text(known.id));
+    const AtWork at_work(known.id);
     tracer_.start(known.id, known.job);
   }
 }

@@ -10,6 +10,7 @@
 
 #include "client/client.hpp"
 #include "deploy/etcd/warden.hpp"
+#include "deploy/folders.hpp"
 #include "deploy/local_settings.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/files.hpp"
@@ -165,6 +166,21 @@ std::vector<Process> processes_in(const fs::path& folder) {
   return processes;
 }
 
+// The folder may have been open to others once, or be from another version.
+Result<> check_contents(const fs::path& folder) {
+  for (const char* name : {"cluster.toml", "settings.toml", "up.log"}) TW_TRY(check_private(folder / name));
+  for (const char* kind : {"nodes", "etcd"}) {
+    TW_TRY(check_private(folder / kind));
+    for (const Process& process : processes_in(folder / kind)) {
+      for (const fs::path& path : {process.folder(), process.folder() / "pid", process.log(), process.data()})
+        TW_TRY(check_private(path));
+      TW_TRY(check_data_format(process.data()));
+    }
+  }
+  if (fs::exists(cluster_file_in(folder))) TW_TRY(ClusterFile::load(cluster_file_in(folder)));
+  return {};
+}
+
 Result<> end_all(const fs::path& folder) {
   auto nodes = processes_in(folder / "nodes"), etcd = processes_in(folder / "etcd");
   const Result<> nodes_ended = Process::end(nodes, SIGTERM);
@@ -176,9 +192,12 @@ Result<> end_all(const fs::path& folder) {
 }  // namespace
 
 Result<> up(const fs::path& given, const LocalOptions& options) {
-  const auto lock = platform::lock_folder(given, patience);
+  const auto claimed = claim_folder(given);
+  TW_TRY(claimed);
+  const fs::path& folder = *claimed;
+  const auto lock = platform::lock_folder(folder, patience);
   TW_TRY(lock);
-  const fs::path folder = fs::canonical(given);
+  TW_TRY(check_contents(folder));
   const bool is_new = !fs::exists(cluster_file_in(folder));
   const auto settings = LocalSettings::update(folder, options);
   TW_TRY(settings);

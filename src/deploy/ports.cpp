@@ -1,11 +1,13 @@
 #include "deploy/ports.hpp"
 
 #include <netdb.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <random>
 
+#include "deploy/folders.hpp"
 #include "platform/real/files.hpp"
 
 namespace tidewright::deploy {
@@ -35,8 +37,8 @@ bool claim(const fs::path& link, const fs::path& owner) {
 
 Result<std::vector<std::uint16_t>> claim_ports(std::size_t count, const fs::path& owner) {
   const fs::path claims = "/tmp/tidewright-ports-" + std::to_string(::getuid());
-  std::error_code ignored;
-  fs::create_directory(claims, ignored);
+  ::mkdir(claims.c_str(), 0700);
+  const bool can_claim = check_private(claims).has_value();
 
   std::vector<unsigned> blocks;
   for (unsigned first = first_port; first < end_port; first += block_ports) blocks.push_back(first);
@@ -44,7 +46,7 @@ Result<std::vector<std::uint16_t>> claim_ports(std::size_t count, const fs::path
   std::vector<std::uint16_t> ports;
   for (const unsigned first : blocks) {
     if (ports.size() == count) break;
-    if (!block_is_free(first) || !claim(claims / std::to_string(first), owner)) continue;
+    if (!block_is_free(first) || (can_claim && !claim(claims / std::to_string(first), owner))) continue;
     for (unsigned port = first; port < first + block_ports && ports.size() < count; ++port)
       ports.push_back(port);
   }

@@ -14,7 +14,7 @@ struct Node::Parts {
                  .host = settings.host,
                  .threads = settings.threads,
                  .field_memory_bytes = settings.field_memory_bytes},
-                store, tracing, settings.etcd_fault) {}
+                store, tracing, settings.etcd_fault, settings.crashes) {}
 
   store::Store store;
   Tracing tracing;

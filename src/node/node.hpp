@@ -7,6 +7,7 @@
 #include <string>
 
 #include "job/activity.hpp"
+#include "job/crash.hpp"
 #include "platform/platform.hpp"
 #include "supply/supply.hpp"
 #include "traversal/task.hpp"
@@ -23,6 +24,7 @@ struct Settings {
   std::uint64_t spared_disk_bytes = 0;              // results never take them
   std::uint32_t cores = 0;                  // of the machine, which other nodes may share; 0 if unknown
   std::function<std::string()> etcd_fault;  // if it runs a member of etcd: why that has no vote, or nothing
+  std::vector<job::Crash> crashes;          // of its earlier runs
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
   supply::AwaitLoop await_loop;  // the simulator has none

@@ -4,6 +4,8 @@
 
 #include <charconv>
 
+#include "base/stored.hpp"
+
 namespace tidewright::store {
 namespace {
 
@@ -14,8 +16,10 @@ constexpr auto retry_interval = 1s;
 constexpr std::uint64_t reserve_share = 16;
 constexpr std::uint64_t reserve_bytes_min = 64 * KiB, reserve_bytes_max = 128 * MiB;
 
-// The disk's identity is in a file's name, where no torn write or flipped bit can reach it.
-std::string identity_name(DiskId disk) { return fmt::format("{:016x}.disk", disk); }
+// The disk's identity and format are in a file's name, where no torn write or flipped bit can reach them.
+std::string identity_name(DiskId disk, std::uint32_t format = stored::format) {
+  return format == 0 ? fmt::format("{:016x}.disk", disk) : fmt::format("{:016x}.v{:x}.disk", disk, format);
+}
 std::string log_name(JobId job, std::uint64_t number) {
   return fmt::format("{:016x}-{:08x}.chunks", job, number);
 }
@@ -29,6 +33,13 @@ std::uint64_t hex_at(std::string_view name, std::size_t at) {
 SharedBytes share(ByteView bytes) { return std::make_shared<const Bytes>(bytes.begin(), bytes.end()); }
 
 }  // namespace
+
+std::optional<std::uint32_t> format_named_by(const std::string& name) {
+  for (const auto format : {0U, static_cast<std::uint32_t>(hex_at(name, 18))}) {
+    if (name == identity_name(hex_at(name, 0), format)) return format;
+  }
+  return std::nullopt;
+}
 
 Log::Log(platform::Platform platform, std::function<void()> changed)
     : platform_(platform),
@@ -52,7 +63,7 @@ void Log::adopt(const std::vector<platform::Disk::File>& found) {
   for (const auto& [name, size] : found) {
     room_bytes += size;
     const std::uint64_t id = hex_at(name, 0), number = hex_at(name, 17);
-    if (name == identity_name(id)) disk_ = std::min(id, disk_.value_or(id));
+    if (format_named_by(name)) disk_ = std::min(id, disk_.value_or(id));
     if (name == log_name(id, number)) {
       files_[name] = {id, number, size};
       next_number_ = std::max(next_number_, number + 1);

@@ -12,6 +12,9 @@
 
 namespace tidewright::store {
 
+// The format of a data folder, if this is the name of the file that tells it.
+std::optional<std::uint32_t> format_named_by(const std::string& name);
+
 struct Mark {
   static constexpr std::uint64_t signature = 0x316465636e795354;  // "TSynced1"
 

@@ -4,6 +4,8 @@
 
 #include "field/flows.hpp"
 
+#include "base/at_work.hpp"
+
 namespace tidewright::supply {
 namespace {
 
@@ -60,6 +62,7 @@ Result<> await_fetch(const std::shared_ptr<Shelf>& shelf, field::BrickKey key,
 
 Result<std::vector<field::SharedSlab>> Shelf::read(std::span<const field::SlabKey> slabs,
                                                    dataset::Pages& pages) {
+  const AtWork at_work(id);
   CountingObjects counting(*this);
   auto read = dataset->read(counting, slabs, pages);
   TW_TRY(read);

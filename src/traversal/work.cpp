@@ -1,10 +1,13 @@
 #include "traversal/work.hpp"
 
+#include "base/at_work.hpp"
+
 namespace tidewright::traversal {
 
 using job::ParticleHeader;
 
 Task::Effort Work::run() {
+  const AtWork at_work(kit->id);
   Effort effort{.visits = visits.size()};
   if (sealing) sealing->run();
   if (seeding) {

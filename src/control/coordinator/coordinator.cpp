@@ -78,6 +78,7 @@ void Coordinator::on_bundle(Bundle bundle) {
 }
 
 void Coordinator::on_report(const Report& report, NodeId relay) {
+  for (const job::Crash& crash : report.crashes) on_crash(crash);
   if (!nodes_->on_report(report, relay)) return;
   if (nodes_->on_inventory(report)) {
     for (const auto& [key, holdings] : report.inventory.shards) {
@@ -96,7 +97,18 @@ void Coordinator::on_report(const Report& report, NodeId relay) {
   }
 }
 
+void Coordinator::on_crash(const job::Crash& crash) {
+  if (const auto supervisor = supervisors_.find(crash.job); supervisor != supervisors_.end())
+    supervisor->second.note_crash(crash);
+}
+
 void Coordinator::on_request(platform::Peer from, Request request) {
+  if (const auto* last_words = std::get_if<ask::Crashed>(&request.question);
+      last_words && nodes_ && book_.loaded()) {
+    on_crash(last_words->crash);
+    pulse_soon();
+    return links_.reply(from, Reply{request.number, true, 0, self_.address, Accepted{}});
+  }
   if (nodes_ && book_.loaded()) return desk_->on_request(from, std::move(request));
   const Error starting{Error::Kind::unavailable, "the cluster is still starting"};
   links_.reply(from, Reply{request.number, false, 0, self_.address, starting});

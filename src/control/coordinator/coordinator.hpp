@@ -19,6 +19,7 @@ class Coordinator final : private Nodes::Listener {
  private:
   void on_join(Roster::Joined joined);
   void on_record(const JobRecord& record);
+  void on_crash(const job::Crash& crash);
   void on_report(const Report& report, NodeId relay);
   void on_new_incarnation(NodeId node) override;
   void on_standing_change(NodeId node) override;

@@ -79,6 +79,11 @@ void Supervisor::forget(NodeId node) {
   retire(node);
 }
 
+// A job that got done has outlived the crashes before that.
+void Supervisor::note_crash(const job::Crash& crash) {
+  if (is_open() || crash.at > recorded_.submitted_at + recorded_.elapsed_s) crashes_.add(crash);
+}
+
 bool Supervisor::take_stock(const Census& census) {
   catalog_.refresh(census.view, census.several_hosts);
   if (catalog_.shortfall()[1] > 0) covered_at_.reset();
@@ -97,6 +102,7 @@ job::Digest Supervisor::digest() const {
 std::optional<std::string> Supervisor::reason_to_fail() const {
   // A done job outlives trouble with a repair: the nodes that hold its copies may yet come back.
   if (is_open()) {
+    if (crashes_.verdict()) return crashes_.verdict();
     for (const auto& [id, node] : nodes_) {
       if (node.trouble && node.trouble->kind != Error::Kind::unavailable) return node.trouble->message;
     }
@@ -137,7 +143,8 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
 
 void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedSource& seeds,
                            OrdersByNode& orders) {
-  traced_ = leave.may_trace && wants_tracing() && outline_.engine == TIDEWRIGHT_VERSION;
+  traced_ =
+      leave.may_trace && wants_tracing() && outline_.engine == TIDEWRIGHT_VERSION && !crashes_.verdict();
   if (is_open()) {
     reconcile_open(census, leave, seeds, orders);
   } else if (recorded_.state == JobState::done) {
@@ -147,6 +154,7 @@ void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedS
 
 std::string Supervisor::reason_to_pause(const Census& census, const Leave& leave) const {
   if (!leave.trouble.empty()) return leave.trouble;
+  if (wants_tracing() && crashes_.verdict()) return *crashes_.verdict();
   if (wants_tracing() && outline_.engine != TIDEWRIGHT_VERSION) {
     return fmt::format("it was begun by Tidewright {}, and this is {}: run the nodes with that version",
                        outline_.engine, TIDEWRIGHT_VERSION);

@@ -4,6 +4,7 @@
 
 #include "control/coordinator/block_sizer.hpp"
 #include "control/coordinator/copies.hpp"
+#include "control/coordinator/crashes.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/spare_time.hpp"
 
@@ -30,6 +31,7 @@ class Supervisor {
   void report(NodeId node, const job::Activity* activity, const Error* store_trouble,
               const job::TimeSpent& time_spent, const Census& census);
   void forget(NodeId node);
+  void note_crash(const job::Crash& crash);
 
   // Refreshes the catalog. Returns whether a pulse should follow at once, to confirm the job's end.
   bool take_stock(const Census& census);
@@ -84,6 +86,7 @@ class Supervisor {
   Catalog catalog_;
   Homes homes_;
   Copies copies_;
+  Crashes crashes_;
   SpareTime spare_time_;
   BlockSizer block_sizer_;
   Duration sized_at_{};

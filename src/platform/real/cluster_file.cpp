@@ -17,6 +17,7 @@ std::string checksum_of_pair(const Credentials& credentials) {
 
 Result<ClusterFile> from_table(const toml::table& table) {
   ClusterFile cluster;
+  cluster.format = table["format"].value_or<std::int64_t>(0);
   const toml::array* members = table["etcd"].as_array();
   if (!members || members->empty()) return bad_input("it has no [[etcd]]");
   for (const toml::node& entry : *members) {
@@ -55,6 +56,7 @@ Result<ClusterFile> parse(const std::string& text) {
 std::string to_text(const ClusterFile& cluster) {
   std::string text =
       "# A Tidewright cluster. Keep this file private: it lets its reader run code on every node.\n";
+  text += fmt::format("format = {}\n", cluster.format);
   if (!cluster.contacts.empty())
     text += fmt::format("\ncontacts = [\"{}\"]\n", fmt::join(cluster.contacts, "\", \""));
   for (const auto& member : cluster.etcd) {
@@ -76,7 +78,7 @@ Result<ClusterFile> ClusterFile::load(const std::filesystem::path& path) {
   const auto text = read_text(path);
   if (!text) return bad_input(fmt::format("{}; {}", text.error().message, remedy));
   auto cluster = parse(*text);
-  if (cluster) return cluster;
+  if (cluster) return stored::check_format(cluster->format, path.string()).map([&] { return *cluster; });
   return bad_input(
       fmt::format("{} is not a cluster file: {}; {}", path.string(), cluster.error().message, remedy));
 }

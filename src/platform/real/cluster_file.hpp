@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "base/result.hpp"
+#include "base/stored.hpp"
 #include "platform/real/credentials.hpp"
 
 namespace tidewright::platform {
@@ -22,6 +22,7 @@ struct ClusterFile {
   // A few nodes, "host:port", through which clients get answers while etcd has no quorum.
   std::vector<std::string> contacts;
   Credentials credentials;
+  std::int64_t format = stored::format;  // of what its etcd holds
 
   // Any fault is bad input.
   static Result<ClusterFile> load(const std::filesystem::path& path);

@@ -1,0 +1,121 @@
+#include "deploy/folders.hpp"
+
+#include <fmt/format.h>
+#include <grp.h>
+#include <pwd.h>
+#include <sys/stat.h>
+#include <sys/xattr.h>
+#include <unistd.h>
+
+#include <deque>
+#include <optional>
+
+#include "base/stored.hpp"
+#include "platform/real/files.hpp"
+#include "store/log.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+using Status = struct stat;
+
+constexpr int links_max = 40;  // as the kernel has it
+
+bool is_trusted(uid_t user) { return user == 0 || user == ::geteuid(); }
+
+// Many systems give each user a group of the same name, and let it write to every new folder.
+bool is_own_group(gid_t id) {
+  const passwd* user = ::getpwuid(::geteuid());
+  const group* its = ::getgrgid(id);
+  return user != nullptr && its != nullptr && user->pw_gid == id && its->gr_mem[0] == nullptr &&
+         std::string_view(user->pw_name) == its->gr_name;
+}
+
+bool others_can_write(const fs::path& path, const Status& status) {
+  if ((status.st_mode & S_IWOTH) != 0) return true;
+  if ((status.st_mode & S_IWGRP) == 0) return false;
+  // With an access list, the group's bits stand for everyone on the list.
+  return !is_own_group(status.st_gid) || ::getxattr(path.c_str(), "system.posix_acl_access", nullptr, 0) > 0;
+}
+
+// Follows the path as the kernel would. Returns a link on the way that another user owns.
+std::optional<fs::path> foreign_link_on(const fs::path& path) {
+  const fs::path whole = fs::absolute(path);
+  std::deque<fs::path> parts(whole.begin(), whole.end());
+  fs::path reached;
+  for (int links = 0; !parts.empty() && links < links_max;) {
+    const fs::path next = reached / parts.front();
+    parts.pop_front();
+    Status status{};
+    if (::lstat(next.c_str(), &status) != 0) break;
+    if (!S_ISLNK(status.st_mode)) {
+      reached = next;
+      continue;
+    }
+    if (!is_trusted(status.st_uid)) return next;
+    const fs::path target = fs::read_symlink(next);
+    parts.insert(parts.begin(), target.begin(), target.end());
+    ++links;
+  }
+  return std::nullopt;
+}
+
+// In a sticky folder such as /tmp, only its owner can move what belongs to others.
+std::optional<fs::path> unsafe_parent_of(fs::path folder) {
+  while (folder.has_relative_path()) {
+    folder = folder.parent_path();
+    Status status{};
+    if (::stat(folder.c_str(), &status) != 0) continue;
+    if (!is_trusted(status.st_uid) || ((status.st_mode & S_ISVTX) == 0 && others_can_write(folder, status)))
+      return folder;
+  }
+  return std::nullopt;
+}
+
+auto refusal(const fs::path& path, const std::string& fault) {
+  return bad_input(fmt::format(
+      "{} {}, who could then run code as you; use a new folder of your own, or if you trust all that is "
+      "there, take it over with chown and `chmod go-w`",
+      path.string(), fault));
+}
+
+}  // namespace
+
+Result<> check_private(const fs::path& path) {
+  if (const auto link = foreign_link_on(path)) return refusal(*link, "is a link that another user made");
+  Status status{};
+  if (::stat(path.c_str(), &status) != 0) return {};
+  if (!is_trusted(status.st_uid))
+    return refusal(path, fmt::format("belongs to another user ({})", status.st_uid));
+  if (others_can_write(path, status)) return refusal(path, "can be written by another user");
+  return {};
+}
+
+Result<fs::path> claim_folder(const fs::path& folder) {
+  ::umask(::umask(077) | 022);
+  TW_TRY(check_private(folder));
+  TW_TRY(platform::create_folder(folder));
+  // Another user may have been quicker to make it.
+  const fs::path found = fs::canonical(folder);
+  TW_TRY(check_private(folder));
+  TW_TRY(check_private(found));
+  if (const auto parent = unsafe_parent_of(found)) {
+    fmt::print(stderr,
+               "tidewright: warning: another user can change {}, and so could swap {} for their own while "
+               "it is in use\n",
+               parent->string(), found.string());
+  }
+  return found;
+}
+
+Result<> check_data_format(const fs::path& data) {
+  std::error_code error;
+  for (fs::directory_iterator at(data, error), end; !error && at != end; at.increment(error)) {
+    const auto format = store::format_named_by(at->path().filename().string());
+    if (format) TW_TRY(stored::check_format(*format, data.string()));
+  }
+  return {};
+}
+
+}  // namespace tidewright::deploy

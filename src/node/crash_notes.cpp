@@ -1,0 +1,109 @@
+#include "node/crash_notes.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <atomic>
+#include <csignal>
+#include <cstring>
+
+#include "base/at_work.hpp"
+#include "base/c_strings.hpp"
+#include "control/status.hpp"
+#include "platform/real/files.hpp"
+
+namespace tidewright::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t notes_max = 16;
+
+// All that the handler needs is made beforehand, since the heap may be what is broken.
+struct Preparations {
+  pid_t node = 0;
+  platform::Descriptor folder;
+  std::vector<std::string> messenger;
+  std::vector<char*> arguments;
+  std::array<char, 32> job{}, signal{}, note{};
+  std::atomic<pid_t> writer = 0;  // a thread
+};
+Preparations* prepared = nullptr;
+
+bool is_own_fault(int signal, const siginfo_t& cause) {
+  if (signal == SIGBUS && (cause.si_code == BUS_MCEERR_AR || cause.si_code == BUS_MCEERR_AO)) return false;
+  const bool from_kernel = cause.si_code > 0;
+  return from_kernel || (cause.si_code == SI_TKILL && cause.si_pid == prepared->node);
+}
+
+void write_text(int fd, std::string_view text) { platform::write_all(fd, std::as_bytes(std::span(text))); }
+
+void leave_note(JobId job, int signal) {
+  Preparations& own = *prepared;
+  fmt::format_to(own.job.data(), "{:016x}", job);
+  fmt::format_to(own.signal.data(), "SIG{}", ::sigabbrev_np(signal));
+  fmt::format_to(own.note.data(), "{:016x}.crash", job);
+  const int note =
+      ::openat(own.folder.get(), own.note.data(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  write_text(note, own.signal.data());
+  std::array<char, 128> line{};
+  fmt::format_to(line.data(), "tidewright: {} while working for job {}\n", own.signal.data(), own.job.data());
+  write_text(STDERR_FILENO, line.data());
+  if (::_Fork() != 0) return;
+  ::closefrom(STDERR_FILENO + 1);
+  ::execv(own.arguments[0], own.arguments.data());
+  ::_exit(1);
+}
+
+void on_fatal_signal(int signal, siginfo_t* cause, void* /*context*/) {
+  const std::optional<JobId> job = AtWork::job();
+  if (job && ::getpid() == prepared->node && is_own_fault(signal, *cause)) {
+    pid_t writer = 0;
+    if (prepared->writer.compare_exchange_strong(writer, ::gettid())) {
+      leave_note(*job, signal);
+    } else if (writer != ::gettid()) {
+      ::sleep(2);  // the other thread ends the process once its note is written
+    }
+  }
+  ::signal(signal, SIG_DFL);
+  ::raise(signal);
+}
+
+}  // namespace
+
+std::vector<job::Crash> read_crash_notes(const fs::path& data, const std::string& address) {
+  std::vector<job::Crash> crashes;
+  std::error_code error;
+  for (fs::directory_iterator at(data, error), end; !error && at != end; at.increment(error)) {
+    const auto job = control::parse_job_id(at->path().stem().string());
+    struct stat status {};
+    if (at->path().extension() != ".crash" || !job || ::stat(at->path().c_str(), &status) != 0) continue;
+    crashes.push_back({*job, address, platform::read_text(at->path()).value_or("").substr(0, 16),
+                       static_cast<double>(status.st_mtime)});
+  }
+  std::ranges::sort(crashes, std::greater(), &job::Crash::at);
+  for (; crashes.size() > notes_max; crashes.pop_back()) {
+    fs::remove(data / (control::job_id_text(crashes.back().job) + ".crash"), error);
+  }
+  return crashes;
+}
+
+void keep_crash_notes(const fs::path& data, std::vector<std::string> messenger) {
+  static Preparations own;
+  own.node = ::getpid();
+  own.folder = platform::Descriptor(::open(data.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  own.messenger = std::move(messenger);
+  own.arguments = c_strings(own.messenger);
+  own.arguments.insert(own.arguments.end() - 1, {own.job.data(), own.signal.data()});
+  prepared = &own;
+
+  struct sigaction action {};
+  action.sa_sigaction = on_fatal_signal;
+  action.sa_flags = SA_SIGINFO | SA_ONSTACK;
+  for (const int signal : {SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}) ::sigaction(signal, &action, nullptr);
+}
+
+}  // namespace tidewright::node

@@ -1,0 +1,19 @@
+// A node that dies by its own fault or abort, on a thread that is AtWork, leaves a note in its data
+// folder. A signal that another process sent leaves none.
+#pragma once
+
+#include <filesystem>
+#include <vector>
+
+#include "job/crash.hpp"
+
+namespace tidewright::node {
+
+// The latest note of each of the last few jobs. Older ones are removed.
+std::vector<job::Crash> read_crash_notes(const std::filesystem::path& data, const std::string& address);
+
+// Once in a process. Nobody may restart the node, so after the note `messenger` is run, with the job's id
+// and the signal's name as further arguments.
+void keep_crash_notes(const std::filesystem::path& data, std::vector<std::string> messenger);
+
+}  // namespace tidewright::node

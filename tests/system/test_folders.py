@@ -1,0 +1,106 @@
+"""Folders that another user could tamper with, or that another version wrote, are refused and left alone."""
+
+import os
+import shutil
+
+import pytest
+from harness import Cluster, tidewright
+
+STRANGER = 61001
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
+
+
+@pytest.fixture(scope="module")
+def stopped(tmp_path_factory):
+    cluster = Cluster(tmp_path_factory.mktemp("stopped") / "cluster")
+    umask = os.umask(0)
+    try:
+        cluster.up(2, 1).down()
+        cluster.up().down()  # what it made passes its own checks, whatever the umask
+    finally:
+        os.umask(umask)
+    yield cluster.folder
+    shutil.rmtree(cluster.folder)
+
+
+@pytest.fixture
+def folder(stopped, tmp_path):
+    copy = shutil.copytree(stopped, tmp_path / "cluster", ignore=shutil.ignore_patterns("*.wal", "*.tmp"))
+    yield copy
+    tidewright("down", "--dir", copy)
+
+
+def contents(folder):
+    return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
+
+
+def refusal(folder, *command):
+    before = contents(folder)
+    message = tidewright(*command, expect=2).stderr
+    assert contents(folder) == before
+    return message
+
+
+def up(folder):
+    return refusal(folder, "up", "--dir", folder, "--nodes", 3)
+
+
+def node(folder):
+    data = folder / "nodes/0/data"
+    return refusal(folder, "node", "--cluster", folder / "cluster.toml", "--data", data, "--listen", "127.0.0.1:1")
+
+
+PARTS = [".", "cluster.toml", "settings.toml", "nodes", "nodes/1/log", "nodes/0/data", "etcd/2"]
+
+
+@pytest.mark.parametrize("part", PARTS)
+def test_what_others_can_write_is_refused(folder, part):
+    (folder / part).chmod(0o1777)
+    assert "can be written by another user" in up(folder)
+    if part in ("cluster.toml", "nodes/0/data"):
+        assert "can be written by another user" in node(folder)
+
+
+@needs_root
+@pytest.mark.parametrize("part", PARTS)
+def test_what_another_user_owns_is_refused(folder, part):
+    os.chown(folder / part, STRANGER, STRANGER)
+    assert f"belongs to another user ({STRANGER})" in up(folder)
+
+
+@needs_root
+def test_a_folder_that_another_group_can_write_is_refused(folder):
+    os.chown(folder, 0, STRANGER)
+    folder.chmod(0o770)
+    assert "can be written by another user" in up(folder)
+
+
+@needs_root
+@pytest.mark.parametrize("given", ["theirs", "theirs/new", "ours/new"])
+def test_a_link_of_another_user_is_not_followed(tmp_path, given):
+    (tmp_path / "precious").mkdir()
+    (tmp_path / "theirs").symlink_to("precious")
+    os.lchown(tmp_path / "theirs", STRANGER, STRANGER)
+    (tmp_path / "ours").symlink_to(tmp_path / "theirs")
+    assert "a link that another user made" in refusal(tmp_path, "up", "--dir", tmp_path / given, "--nodes", 2)
+
+
+def test_a_parent_that_others_can_write_draws_a_warning(tmp_path):
+    (tmp_path / "open").mkdir()
+    for mode, warned in ((0o777, True), (0o1777, False)):
+        (tmp_path / "open").chmod(mode)
+        assert ("could swap" in tidewright("up", "--dir", tmp_path / "open/c", expect=2).stderr) == warned
+
+
+@pytest.mark.parametrize(("suffix", "told"), [(".disk", "0.3.0"), (".v2a.disk", "a later version")])
+def test_data_of_another_format_is_refused(folder, suffix, told):
+    (identity,) = folder.glob("nodes/0/data/*.disk")
+    identity.rename(identity.with_name(identity.name[:16] + suffix))
+    assert told in up(folder) and told in node(folder)
+
+
+@pytest.mark.parametrize(("line", "told"), [("", "0.3.0"), ("format = 42\n", "a later version")])
+def test_etcd_of_another_format_is_refused(folder, line, told):
+    file = folder / "cluster.toml"
+    file.write_text(file.read_text().replace("format = 1\n", line))
+    assert told in up(folder) and told in node(folder)
