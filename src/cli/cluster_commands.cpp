@@ -1,4 +1,4 @@
-// up, down, init, node, and the message that a crashed node sends.
+// up, down, init, share, node, and the message that a crashed node sends.
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
@@ -70,6 +70,8 @@ Result<> run_node(NodeOptions options) {
   const auto address = platform::Address::parse(options.settings.address);
   TW_TRY(cluster);
   TW_TRY(address);
+  if (cluster->credentials.read_only)
+    return bad_input(options.cluster_file + " can only read; a node needs the cluster's own file");
   if (address->host == "0.0.0.0" || address->host == "::") {
     return bad_input("--listen is also how the others reach this node; give this machine's name or address");
   }
@@ -148,6 +150,24 @@ void add_init(CLI::App& app, Action& action) {
       ->delimiter(',')
       ->type_name("HOST:PORT");
   when_chosen(init, action, [options] { return write_cluster_file(options->path, options->etcd_nodes); });
+}
+
+void add_share(CLI::App& app, Action& action) {
+  struct Options {
+    std::string cluster_file, out;
+  };
+  const auto options = std::make_shared<Options>();
+  CLI::App& share =
+      *app.add_subcommand("share", "Write a cluster file that can only read results and status");
+  share.footer("Example: tidewright share --cluster cluster.toml -o reader.toml");
+  add_cluster_option(share, options->cluster_file);
+  share.add_option("-o,--output", options->out, "The file to write")->required()->type_name("FILE");
+  when_chosen(share, action, [options]() -> Result<> {
+    if (fs::exists(options->out)) return bad_input(options->out + " exists; choose another name");
+    const auto client = open_client(options->cluster_file);
+    TW_TRY(client);
+    return (*client)->connection().cluster().write_for_readers(options->out);
+  });
 }
 
 void add_crashed(CLI::App& app, Action& action) {

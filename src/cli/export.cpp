@@ -16,6 +16,10 @@ struct Options {
 
 Result<job::Digest> by_the_nodes(client::Client& client, const client::Results& results,
                                  const exports::Request& request) {
+  if (client.connection().cluster().credentials.read_only) {
+    return bad_input(
+        "this cluster file can only read, so the nodes write nothing for it: leave out --parallel");
+  }
   const Result<control::ClusterStatus> cluster = client.cluster_status();
   TW_TRY(cluster);
   client::Connection& connection = client.connection();

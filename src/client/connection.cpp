@@ -7,6 +7,24 @@
 namespace tidewright::client {
 namespace {
 
+class NoRegistry final : public platform::Registry {
+ public:
+  explicit NoRegistry(platform::EventLoop& loop) : loop_(loop) {}
+  void get(const std::string& /*prefix*/, std::function<void(Result<std::vector<Entry>>)> done) override {
+    refuse(std::move(done));
+  }
+  void commit(Transaction /*transaction*/, std::function<void(Result<Revision>)> done) override {
+    refuse(std::move(done));
+  }
+
+ private:
+  void refuse(auto done) {
+    loop_.post([done] { done(unavailable("a reader has no key to etcd")); });
+  }
+
+  platform::EventLoop& loop_;
+};
+
 class RealConnection final : public Connection {
  public:
   RealConnection(std::filesystem::path file, platform::ClusterFile contents)
@@ -19,6 +37,7 @@ class RealConnection final : public Connection {
 
   // Most calls are answered by the nodes alone, and so never pay for a handshake with etcd.
   platform::Registry& registry() override {
+    if (!registry_ && cluster().credentials.read_only) registry_ = std::make_unique<NoRegistry>(loop_);
     if (!registry_) registry_ = platform::make_registry(loop_, cluster());
     return *registry_;
   }

@@ -50,6 +50,13 @@ class Control::Parts final : public platform::Network::Receiver {
     }
   }
 
+  void on_readers_frame(platform::Peer from, ByteView frame) override {
+    const std::optional<Glimpse> request = glimpse_request(frame);
+    if (!request) return;
+    if (request->only_reads) return on_frame(from, frame);
+    links_.reply(from, Reply{request->number, true, 0, "", may_only_read()});
+  }
+
   void on_broken(platform::Peer peer) override { links_.on_broken(peer); }
 
  private:

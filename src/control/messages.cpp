@@ -17,6 +17,20 @@ job::SharedJob decode_definition(ByteView bytes) {
   return job ? std::make_shared<const job::Job>(std::move(*job)) : nullptr;
 }
 
+std::optional<Glimpse> glimpse_request(ByteView frame) {
+  using Kinds =
+      std::pair<std::int32_t, std::pair<std::uint64_t, std::int32_t>>;  // a variant begins with its index
+  const auto front = wire::decode<Kinds>(frame.first(std::min(frame.size(), wire::encode(Kinds{}).size())));
+  if (!front || std::cmp_not_equal(front->first, Message(Request{}).index())) return std::nullopt;
+  Glimpse glimpse{front->second.first};
+  for (const Question& allowed :
+       {Question(ask::Shape{}), Question(ask::Status{}), Question(ask::Cluster{}), Question(ask::Load{}),
+        Question(ask::Definition{}), Question(ask::Locate{})}) {
+    glimpse.only_reads |= std::cmp_equal(front->second.second, allowed.index());
+  }
+  return glimpse;
+}
+
 Bytes frame_of(Request request) { return encode(std::move(request)); }
 
 std::optional<Reply> reply_in(ByteView frame) {

@@ -135,8 +135,20 @@ inline Error definition_too_large() {
           "the job's list of files and its compiled physics come to over 6 MiB: split the job by member"};
 }
 
+inline Error may_only_read() {
+  return {Error::Kind::bad_input,
+          "this cluster file can only read results and status: ask the cluster's owner"};
+}
+
 Bytes encode_definition(const job::Job& job);
 job::SharedJob decode_definition(ByteView bytes);  // null if it is malformed
+
+// What the front of a request tells. The rest is not decoded, since its sender is not trusted.
+struct Glimpse {
+  std::uint64_t number = 0;
+  bool only_reads = false;
+};
+std::optional<Glimpse> glimpse_request(ByteView frame);
 
 Bytes frame_of(Request request);
 std::optional<Reply> reply_in(ByteView frame);

@@ -28,6 +28,8 @@ class Network {
    public:
     virtual ~Receiver() = default;
     virtual void on_frame(Peer from, ByteView frame) = 0;  // the view ends with the call
+    // From a client that may only read. It is dropped, unless the receiver knows it to be harmless.
+    virtual void on_readers_frame(Peer /*from*/, ByteView /*frame*/) {}
     // A connection was refused or broke, so frames may be lost. Silence is not reported.
     virtual void on_broken(Peer peer) = 0;
   };

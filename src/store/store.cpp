@@ -30,6 +30,13 @@ struct Store::Parts final : platform::Network::Receiver {
       std::visit([&](const auto& body) { handle(from, body); }, *message);
     }
   }
+  void on_readers_frame(platform::Peer from, ByteView frame) override {
+    const std::optional<Message> message = decode_message(frame);
+    if (message && (std::holds_alternative<ReadSlices>(*message) ||
+                    std::holds_alternative<Verify>(*message) || std::holds_alternative<Through>(*message))) {
+      on_frame(from, frame);
+    }
+  }
   void on_broken(platform::Peer peer) override { courier.on_broken(peer); }
 
   void handle(platform::Peer from, const Put& put) {

@@ -18,6 +18,19 @@ std::string checksum_of_pair(const Credentials& credentials) {
 Result<ClusterFile> from_table(const toml::table& table) {
   ClusterFile cluster;
   cluster.format = table["format"].value_or<std::int64_t>(0);
+  if (const toml::array* contacts = table["contacts"].as_array()) {
+    for (const toml::node& contact : *contacts) {
+      cluster.contacts.emplace_back(contact.value_or(""));
+      if (!Address::parse(cluster.contacts.back())) return bad_input("contacts are not all HOST:PORT");
+    }
+  }
+  if (const auto key = table["credentials"]["reader_key"].value<std::string>()) {
+    cluster.credentials = {.key = *key, .read_only = true};
+    if (!cluster.credentials.key_bytes())
+      return bad_input("credentials.reader_key is not 64 hexadecimal digits");
+    if (cluster.contacts.empty()) return bad_input("it has no contacts");
+    return cluster;
+  }
   const toml::array* members = table["etcd"].as_array();
   if (!members || members->empty()) return bad_input("it has no [[etcd]]");
   for (const toml::node& entry : *members) {
@@ -26,12 +39,6 @@ Result<ClusterFile> from_table(const toml::table& table) {
                             member["node"].value_or(""), member["warden"].value_or("")});
     if (!Address::parse(cluster.etcd.back().client)) return bad_input("etcd.client is not HOST:PORT");
     if (!Address::parse(cluster.etcd.back().peer)) return bad_input("etcd.peer is not HOST:PORT");
-  }
-  if (const toml::array* contacts = table["contacts"].as_array()) {
-    for (const toml::node& contact : *contacts) {
-      cluster.contacts.emplace_back(contact.value_or(""));
-      if (!Address::parse(cluster.contacts.back())) return bad_input("contacts are not all HOST:PORT");
-    }
   }
   const auto secrets = table["credentials"];
   cluster.credentials = {secrets["key"].value_or(""), secrets["certificate"].value_or(""),
@@ -54,8 +61,11 @@ Result<ClusterFile> parse(const std::string& text) {
 }
 
 std::string to_text(const ClusterFile& cluster) {
+  const Credentials& secrets = cluster.credentials;
   std::string text =
-      "# A Tidewright cluster. Keep this file private: it lets its reader run code on every node.\n";
+      secrets.read_only
+          ? "# A Tidewright cluster. This file lets its holder read every job's results, and no more.\n"
+          : "# A Tidewright cluster. Keep this file private: it lets its reader run code on every node.\n";
   text += fmt::format("format = {}\n", cluster.format);
   if (!cluster.contacts.empty())
     text += fmt::format("\ncontacts = [\"{}\"]\n", fmt::join(cluster.contacts, "\", \""));
@@ -64,7 +74,7 @@ std::string to_text(const ClusterFile& cluster) {
     if (!member.node.empty())
       text += fmt::format("node = \"{}\"\nwarden = \"{}\"\n", member.node, member.warden);
   }
-  const Credentials& secrets = cluster.credentials;
+  if (secrets.read_only) return text + fmt::format("\n[credentials]\nreader_key = \"{}\"\n", secrets.key);
   return text + fmt::format(
                     "\n[credentials]\nkey = \"{}\"\npair_checksum = \"{}\"\n"
                     "certificate = '''\n{}'''\nprivate_key = '''\n{}'''\n",
@@ -94,6 +104,15 @@ Result<ClusterFile> ClusterFile::create(const std::filesystem::path& path, std::
   ClusterFile cluster{std::move(etcd), std::move(contacts), Credentials::draw(hosts)};
   TW_TRY(write_private(path, to_text(cluster)));
   return cluster;
+}
+
+Result<> ClusterFile::write_for_readers(const std::filesystem::path& path) const {
+  ClusterFile shared{.contacts = contacts, .credentials = credentials.for_readers(), .format = format};
+  for (const EtcdMember& member : etcd) {
+    if (!member.node.empty() && std::ranges::count(shared.contacts, member.node) == 0)
+      shared.contacts.push_back(member.node);
+  }
+  return write_private(path, to_text(shared));
 }
 
 }  // namespace tidewright::platform

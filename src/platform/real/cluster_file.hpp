@@ -29,6 +29,8 @@ struct ClusterFile {
   // Draws new credentials, and writes the file durably, for its owner's eyes only.
   static Result<ClusterFile> create(const std::filesystem::path& path, std::vector<EtcdMember> etcd,
                                     std::vector<std::string> contacts);
+  // Writes a file with which a client can only read. It names no member of etcd.
+  Result<> write_for_readers(const std::filesystem::path& path) const;
 };
 
 }  // namespace tidewright::platform

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <openssl/err.h>
+#include <openssl/hmac.h>
 #include <openssl/pem.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
@@ -76,6 +77,16 @@ Credentials Credentials::draw(const std::vector<std::string>& etcd_hosts) {
           .private_key = written_by([&](BIO* to) {
             return PEM_write_bio_PrivateKey(to, key.get(), nullptr, nullptr, 0, nullptr, nullptr);
           })};
+}
+
+Credentials Credentials::for_readers() const {
+  if (read_only) return *this;
+  constexpr std::string_view purpose = "tidewright reader";
+  const Key own = key_bytes().value();
+  Key derived;
+  TW_CHECK(HMAC(EVP_sha256(), own.data(), own.size(), reinterpret_cast<const unsigned char*>(purpose.data()),
+                purpose.size(), derived.data(), nullptr) != nullptr);
+  return {.key = fmt::format("{:02x}", fmt::join(derived, "")), .read_only = true};
 }
 
 std::optional<Credentials::Key> Credentials::key_bytes() const {

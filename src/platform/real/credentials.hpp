@@ -14,9 +14,12 @@ struct Credentials {
   std::string key;          // a Key in hex: the TLS pre-shared key of nodes and clients
   std::string certificate;  // PEM, self-signed: etcd shows it, and demands it
   std::string private_key;  // PEM
+  bool read_only = false;   // then `key` is the readers' key, and there is nothing for etcd
 
   static Credentials draw(const std::vector<std::string>& etcd_hosts);
 
+  // What may only read. Its key is derived from ours, and does not reveal it.
+  Credentials for_readers() const;
   std::optional<Key> key_bytes() const;
   bool certificate_fits_private_key() const;
 };

@@ -65,6 +65,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   Stage stage() const { return stage_; }
   bool dialled() const { return dialled_; }
+  bool peer_may_only_read() const { return tls_ && tls_->peer_may_only_read(); }
   std::size_t unsent_bytes() const;
 
   // Kept for the owner.

@@ -177,6 +177,8 @@ class TcpNetwork final : public Network, Connection::Owner {
       const std::string& dialled = links_.at(connection.peer).address;
       if (hello.address != dialled) return refuse(hello, "it answered in place of " + dialled);
     } else {
+      if (connection.peer_may_only_read() && !hello.address.empty())
+        return refuse({}, "a reader posed as a node");
       if (hello.address == own.address) return refuse(hello, "that is our own address");
       connection.peer = hello.address.empty() ? ++last_peer_ : peer(hello.address);
       links_[connection.peer].connections.push_back(&connection);
@@ -210,7 +212,9 @@ class TcpNetwork final : public Network, Connection::Owner {
   }
 
   void on_frame(Connection& connection, Channel channel, ByteView frame) override {
-    deliver(connection.peer, channel, frame);
+    if (!connection.peer_may_only_read()) return deliver(connection.peer, channel, frame);
+    if (Receiver* receiver = receivers_[std::size_t(channel)])
+      receiver->on_readers_frame(connection.peer, frame);
   }
 
   void on_closed(Connection& connection, Ending ending) override {

@@ -10,13 +10,11 @@
 namespace tidewright::platform {
 namespace {
 
-constexpr std::string_view key_name = "tidewright";
+constexpr std::string_view full_key_name = "tidewright", readers_key_name = "tidewright reader";
 
-}  // namespace
-
-SSL_SESSION* TlsContext::session_with_key(SSL* ssl) {
+SSL_SESSION* session_with_key(SSL* ssl, const Credentials& credentials) {
   constexpr std::array<unsigned char, 2> aes_128_gcm_sha256{0x13, 0x01};
-  const auto& key = static_cast<const TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->key_;
+  const Credentials::Key key = credentials.key_bytes().value();
   SSL_SESSION* session = SSL_SESSION_new();
   TW_CHECK(session && SSL_SESSION_set1_master_key(session, key.data(), key.size()) &&
            SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl, aes_128_gcm_sha256.data())) &&
@@ -24,11 +22,16 @@ SSL_SESSION* TlsContext::session_with_key(SSL* ssl) {
   return session;
 }
 
-TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TLS_method())) {
-  const auto key = credentials.key_bytes();
+}  // namespace
+
+const Credentials& TlsContext::credentials_of(SSL* ssl) {
+  return static_cast<const TlsContext*>(SSL_CTX_get_app_data(SSL_get_SSL_CTX(ssl)))->credentials_;
+}
+
+TlsContext::TlsContext(Credentials credentials)
+    : credentials_(std::move(credentials)), context_(SSL_CTX_new(TLS_method())) {
   SSL_CTX* context = context_.get();
-  TW_CHECK(key && context);
-  key_ = *key;
+  TW_CHECK(credentials_.key_bytes() && context);
   TW_CHECK(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) &&
            SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") &&
            SSL_CTX_set1_groups_list(context, "X25519"));
@@ -39,15 +42,23 @@ TlsContext::TlsContext(const Credentials& credentials) : context_(SSL_CTX_new(TL
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_ALLOW_NO_DHE_KEX);
   SSL_CTX_set_psk_use_session_callback(context, [](SSL* ssl, const EVP_MD*, const unsigned char** name,
                                                    std::size_t* size, SSL_SESSION** session) {
+    const Credentials& own = credentials_of(ssl);
+    const std::string_view key_name = own.read_only ? readers_key_name : full_key_name;
     *name = reinterpret_cast<const unsigned char*>(key_name.data());
     *size = key_name.size();
-    *session = session_with_key(ssl);
+    *session = session_with_key(ssl, own);
     return 1;
   });
   SSL_CTX_set_psk_find_session_callback(
       context, [](SSL* ssl, const unsigned char* name, std::size_t size, SSL_SESSION** session) {
-        const bool ours = std::string_view(reinterpret_cast<const char*>(name), size) == key_name;
-        *session = ours ? session_with_key(ssl) : nullptr;
+        const std::string_view key_name(reinterpret_cast<const char*>(name), size);
+        *session = nullptr;
+        if (key_name == full_key_name) *session = session_with_key(ssl, credentials_of(ssl));
+        if (key_name == readers_key_name) {
+          // For good, whatever other names it offers.
+          static_cast<TlsSession*>(SSL_get_app_data(ssl))->reader_ = true;
+          *session = session_with_key(ssl, credentials_of(ssl).for_readers());
+        }
         return 1;
       });
 }
@@ -82,6 +93,7 @@ TlsSession::TlsSession(const TlsContext& context, Side side, Bytes& output)
     : ssl_(SSL_new(context.context_.get())), output_(output) {
   BIO* bio = BIO_new(memory_method());
   TW_CHECK(ssl_ && bio);
+  SSL_set_app_data(ssl_.get(), this);
   BIO_set_data(bio, this);
   BIO_set_init(bio, 1);
   SSL_set_bio(ssl_.get(), bio, bio);

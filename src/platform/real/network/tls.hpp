@@ -1,5 +1,6 @@
 // TLS 1.3 between holders of the cluster's key, from memory to memory. Each side proves that it has
 // the pre-shared key, X25519 gives forward secrecy, and AES-128-GCM seals the records.
+// A dialler may instead show the readers' key, under another name.
 #pragma once
 
 #include <openssl/ssl.h>
@@ -16,14 +17,14 @@ constexpr std::size_t tls_record_bytes = 16 * KiB;
 
 class TlsContext {
  public:
-  explicit TlsContext(const Credentials& credentials);
+  explicit TlsContext(Credentials credentials);
   TlsContext(const TlsContext&) = delete;
 
  private:
   friend class TlsSession;
-  static SSL_SESSION* session_with_key(SSL* ssl);
+  static const Credentials& credentials_of(SSL* ssl);
 
-  Credentials::Key key_;
+  Credentials credentials_;
   Owned<SSL_CTX, SSL_CTX_free> context_;
 };
 
@@ -47,14 +48,16 @@ class TlsSession {
   // The peer's first message was made with the key. It may still be a replay.
   bool peer_showed_key() const;
   bool established() const { return established_; }
+  bool peer_may_only_read() const { return reader_; }
 
  private:
+  friend class TlsContext;
   static const BIO_METHOD* memory_method();
 
   Owned<SSL, SSL_free> ssl_;
   ByteView input_;
   Bytes& output_;
-  bool established_ = false;
+  bool established_ = false, reader_ = false;
 };
 
 }  // namespace tidewright::platform
