@@ -33,7 +33,7 @@ const Array* find_longitudes(const Variable& variable) {
     const bool named =
         has_any_of(other.name, {"lon"}) && (units.empty() || has_any_of(units, {"deg", "rad"}));
     if (on_grid && (named || other.text("standard_name") == "longitude" ||
-                    (has_any_of(units, {"deg"}) && has_any_of(units, {"east", "_e"}))))
+                    (has_any_of(units, {"deg"}) && is_longitude_unit(units))))
       return &other;
   }
   return nullptr;
@@ -67,7 +67,7 @@ Result<> refuse_maps(const Variable& variable) {
   const bool rotated =
       meaning == "grid_longitude" || has_any_of(mapping, {"rotated"}) ||
       (along_x && has_any_of(along_x->name + along_x->text("long_name"), {"rlon", "rotated"}));
-  const bool is_longitude = has_any_of(units, {"east", "_e"}) || meaning == "longitude" ||
+  const bool is_longitude = is_longitude_unit(units) || meaning == "longitude" ||
                             (along_x && boost::istarts_with(along_x->name, "lon"));
   if (!rotated && (is_longitude || !longitudes || longitudes->dimensions.size() < 2)) return {};
   return variable.refuse(fmt::format(

@@ -19,8 +19,10 @@ bool names_members(const std::string& name) {
 }
 
 Role role_by_name(const std::string& name) {
-  if (boost::istarts_with(name, "lon") || is_any_of(name, {"x"})) return x;
-  if (boost::istarts_with(name, "lat") || is_any_of(name, {"y"})) return y;
+  if (boost::istarts_with(name, "lon") || is_any_of(name, {"x", "xc", "xt", "nx", "easting", "west_east"}))
+    return x;
+  if (boost::istarts_with(name, "lat") || is_any_of(name, {"y", "yc", "yt", "ny", "northing", "south_north"}))
+    return y;
   if (has_any_of(name, {"lev", "depth", "height", "pres", "isobaric"}) || is_any_of(name, {"z"})) return z;
   if (names_members(name)) return member;
   return has_any_of(name, {"time"}) || is_any_of(name, {"t", "step"}) ? time : unknown;
@@ -36,6 +38,10 @@ bool is_any_of(const std::string& text, Words words) {
 bool has_any_of(const std::string& text, Words words) {
   const std::string lower = boost::to_lower_copy(text, std::locale::classic());
   return std::ranges::any_of(words, [&](const char* word) { return lower.find(word) != lower.npos; });
+}
+
+bool is_longitude_unit(const std::string& units) {
+  return has_any_of(units, {"east", "_e", "degreee", "degreese"});
 }
 
 tl::unexpected<Error> refusal(const std::string& path, const std::string& variable,
@@ -94,8 +100,10 @@ Role Variable::role_of(const Array& coordinate) const {
   for (const auto& [letter, role] : {std::pair{"x", x}, {"y", y}, {"z", z}, {"t", time}, {"e", member}})
     if (is_any_of(axis, {letter})) return role;
   if (has_any_of(units, {" since "}) || meaning == "time" || is_forecast_period(coordinate)) return time;
-  if (has_any_of(units, {"east", "_e"}) || has_any_of(meaning, {"longitude", "projection_x"})) return x;
-  if (has_any_of(units, {"north", "_n"}) || has_any_of(meaning, {"latitude", "projection_y"})) return y;
+  if (is_longitude_unit(units) || has_any_of(meaning, {"longitude", "projection_x"})) return x;
+  if (has_any_of(units, {"north", "_n", "degreen", "degreesn"}) ||
+      has_any_of(meaning, {"latitude", "projection_y"}))
+    return y;
   if (!coordinate.text("positive").empty() || conversion(units, "Pa") ||
       has_any_of(meaning, {"height", "altitude", "depth", "pressure"}))
     return z;

@@ -13,6 +13,7 @@ using Words = std::initializer_list<const char*>;
 // The words are in lower case, and the text in any.
 bool is_any_of(const std::string& text, Words words);
 bool has_any_of(const std::string& text, Words words);
+bool is_longitude_unit(const std::string& units);
 
 tl::unexpected<Error> refusal(const std::string& path, const std::string& variable,
                               const std::string& problem_and_remedy);
