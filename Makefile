@@ -4,6 +4,7 @@
 #   make demo     traces the double gyre on a local cluster, and draws it
 #   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
 #                 test-sanitize, test-fuzz
+#   make test-differential CASES=0:1000   tries more unusual physics and files than `make test` does
 #   make bundle   makes build/bundle, which runs on machines with none of our packages
 #   make wheel    makes build/wheel/tidewright-*.whl, for pip: the Python package with a bundle inside
 #   make format   rewrites the C++ in our layout
@@ -12,6 +13,7 @@ JOBS ?= $(shell nproc)
 SEEDS ?= 2000
 SANITIZED_SEEDS ?= 40
 FUZZ_SECONDS ?= 20
+CASES ?= 0:1000
 
 THOUSAND = tests/system/test_thousand_nodes.py
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
@@ -23,7 +25,7 @@ FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
 .PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
-.PHONY: built venv clean packages-build packages-test
+.PHONY: test-differential built venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -54,6 +56,9 @@ test-sim: built
 test-system: built venv
 	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore $(THOUSAND)
 	build/venv/bin/python -m pytest $(THOUSAND)
+
+test-differential: built venv
+	TIDEWRIGHT_CASES=$(CASES) build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests/differential
 
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
