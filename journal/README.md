@@ -48,12 +48,16 @@ One file for each key decision: the problem, the options and their numbers, what
 - [A chunk counts after a restart only if a mark says that it was synced](sync-marks.md)
 - [Physics is a guest: workers, and no tricks](physics-is-a-guest.md)
 - [Bad physics was once caught inside the node](guarding-physics.md)
+- [Stored jobs have numbered fields, and a folder's format is in a file's name](stored-formats.md)
+- [A job that crashes nodes is reported by the dying node](crashing-jobs.md)
+- [Other users' folders, and a key that only reads](folders-and-readers.md)
 - [How far to trust wind files](trusting-wind-files.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)
 - [Predicting 1,000 real nodes from the smaller runs](the-simulator-against-real-machines.md)
 - [Bugs that the simulator found](bugs-the-simulator-found.md)
+- [A judge that shares nothing with the engine](the-differential-test.md)
 - [The promise check](the-promise-check.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
 

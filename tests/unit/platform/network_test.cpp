@@ -44,6 +44,7 @@ struct Party : Network::Receiver {
     frames.emplace_back(frame.begin(), frame.end());
     last_sender = from;
   }
+  void on_readers_frame(Peer, ByteView) override { ++readers_frames; }
   void on_broken(Peer peer) override { broken.push_back(peer); }
   Peer peer(const Party& other) { return network->peer(other.address); }
   bool send(const Party& to, Bytes frame, Channel channel = Channel::exchange) {
@@ -65,6 +66,7 @@ struct Party : Network::Receiver {
   std::vector<Bytes> frames;
   std::vector<Peer> broken;
   Peer last_sender = 0;
+  std::size_t readers_frames = 0;
 };
 
 struct RealNetwork : testing::Test {
@@ -99,6 +101,20 @@ TEST_F(RealNetwork, AFullChannelRefusesFramesButControlGoesFirst) {
   ASSERT_TRUE(a.send(b, bytes("urgent"), Channel::control));
   ASSERT_TRUE(b.receives(taken + 1));
   EXPECT_EQ(b.frames[0], bytes("urgent"));
+}
+
+TEST_F(RealNetwork, AReadersFramesAreKeptApartAndItCannotPoseAsANode) {
+  Party reader(loop, "", {}, our_credentials().for_readers());
+  reader.send(b, bytes("status"));
+  ASSERT_TRUE(run_until(loop, [&] { return b.readers_frames == 1; }));
+
+  Party impostor(loop, "127.0.0.1", {}, our_credentials().for_readers());
+  impostor.send(b, bytes("pulse"));
+  ASSERT_TRUE(impostor.hears_of_a_break());
+  a.send(impostor, bytes("secret"));
+  ASSERT_TRUE(a.hears_of_a_break());
+  EXPECT_TRUE(b.frames.empty() && impostor.frames.empty());
+  EXPECT_EQ(b.readers_frames, 1U);
 }
 
 TEST_F(RealNetwork, PartOfAFrameIsHeard) {
