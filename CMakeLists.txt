@@ -13,6 +13,7 @@ endforeach()
 add_subdirectory(python)
 
 add_subdirectory(bench/kernel)
+add_subdirectory(bench/formats)
 
 if(TIDEWRIGHT_TESTS)
   enable_testing()

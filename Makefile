@@ -68,7 +68,7 @@ test-sanitize: packages-test
 	$(CTEST) --test-dir build-sanitize -E sim_scale
 	build-sanitize/bin/tidewright-sim --seeds $(SANITIZED_SEEDS) -j $(JOBS)
 
-test-fuzz: packages-test
+test-fuzz: packages-test venv
 	$(call build,fuzz)
 	tests/fuzz/run $(FUZZ_SECONDS)
 

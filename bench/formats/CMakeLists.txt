@@ -1,0 +1,2 @@
+add_executable(formats_bench EXCLUDE_FROM_ALL formats.cpp)
+target_link_libraries(formats_bench PRIVATE tw_job)

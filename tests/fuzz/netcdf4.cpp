@@ -1,0 +1,5 @@
+#include "fuzz/winds.hpp"
+
+extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
+  return tidewright::dataset::read_file(data, size, tidewright::field::Format::netcdf);
+}
