@@ -1,19 +1,20 @@
-// A store through which many small reads of one object's metadata become a few requests. For one thread.
+// A store through which many small reads of metadata become a few requests. Safe on any thread.
 #pragma once
 
-#include <map>
-
-#include "field/files.hpp"
+#include "dataset/recent.hpp"
+#include "platform/objects.hpp"
 
 namespace tidewright::dataset {
 
 class Buffered final : public platform::Objects {
  public:
-  // GRIB has a few hundred bytes of metadata before each field, and the others have theirs in clusters.
-  explicit Buffered(platform::Objects& store, field::Format format = field::Format::netcdf)
-      : store_(store), file_block_bytes_(format == field::Format::grib ? 512 : 4 * KiB) {}
+  // The sizes of requests for a file and for a URL. The latter takes as long as receiving several MiB.
+  explicit Buffered(platform::Objects& store, std::uint64_t file_block_bytes = 4 * KiB,
+                    std::uint64_t remote_block_bytes = 64 * KiB)
+      : store_(store), file_block_bytes_(file_block_bytes), remote_block_bytes_(remote_block_bytes) {}
 
-  // These three only pass the call on, so they are safe on any thread.
+  platform::Objects& store() const { return store_; }
+
   Result<std::optional<platform::Object>> stat(const std::string& path) override { return store_.stat(path); }
   Result<std::vector<platform::Object>> list(const std::string& folder) override {
     return store_.list(folder);
@@ -24,9 +25,8 @@ class Buffered final : public platform::Objects {
 
  private:
   platform::Objects& store_;
-  const std::uint64_t file_block_bytes_;
-  platform::Object object_;
-  std::map<std::uint64_t, Bytes> blocks_;  // of object_, by offset
+  const std::uint64_t file_block_bytes_, remote_block_bytes_;
+  Recent<std::pair<std::string, std::uint64_t>, Bytes> blocks_{2 * MiB};  // by path and offset
 };
 
 }  // namespace tidewright::dataset

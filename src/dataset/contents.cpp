@@ -51,7 +51,7 @@ Result<std::vector<std::string>> expand(platform::Objects& objects, const Reques
 
 Result<Contents> look_into(platform::Objects& objects, const std::string& path,
                            const std::vector<std::string>& names, const Request& request, std::size_t files) {
-  Buffered buffered(objects, request.format);
+  Buffered buffered(objects);
   Result<field::File> file = find_file(buffered, request.format, path);
   TW_TRY(file);
   const OpenContainer container = open_container(buffered, request.format, *file, {names, true});

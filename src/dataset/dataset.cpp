@@ -152,7 +152,7 @@ Result<std::vector<field::SharedSlab>> Dataset::read(platform::Objects& objects,
     const auto open = [&] {
       Purpose purpose;
       for (const field::Variable& variable : field_->variables) purpose.variables.push_back(variable.name);
-      Buffered buffered(objects, files.format);
+      Buffered buffered(objects);
       return open_container(buffered, files.format, files.files[file], purpose);
     };
     const OpenContainer container = open_->get(file, open, std::mem_fn(&Container::memory_bytes));

@@ -99,10 +99,12 @@ class Describer {
     const std::size_t file = field_.files.files.size();
     if (file % files_at_once == 0) {
       looked_into_.assign(std::min(files_at_once, paths_.size() - file), {});
-      in_parallel(looked_into_.size(), platform::is_url(paths_[file]) ? remote_threads : local_threads,
-                  [&](std::size_t i) {
-                    looked_into_[i] = look_into(objects_, paths_[file + i], names_, request_, paths_.size());
-                  });
+      in_parallel(
+          looked_into_.size(), platform::is_url(paths_[file]) ? remote_threads : local_threads,
+          [&](std::size_t i) {
+            looked_into_[i] = look_into(objects_, paths_[file + i], names_, request_, paths_.size());
+          },
+          platform::is_url(paths_[file]) ? 1 : 4);
     }
     return std::move(looked_into_[file % files_at_once]);
   }

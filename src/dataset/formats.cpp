@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "dataset/grib/grib.hpp"
+#include "dataset/grib/scan.hpp"
 #include "dataset/netcdf/classic.hpp"
 #include "dataset/netcdf/hdf5.hpp"
 #include "dataset/zarr/zarr.hpp"
@@ -22,6 +23,10 @@ Result<Signature> signature_of(platform::Objects& objects, const platform::Objec
   // HDF5 may follow a block of the user's, and GRIB the heading of a bulletin.
   for (const std::size_t offset : {0, 512, 1024, 2048})
     if (offset < head.size() && head.compare(offset, hdf5.size(), hdf5) == 0) return Signature::hdf5;
+  if (head.find("GRIB") == head.npos && object.bytes > head.size()) {
+    head.resize(std::min(object.bytes, grib::filler_bytes_max));
+    TW_TRY(objects.read(object, 0, std::as_writable_bytes(std::span(head))));
+  }
   return head.find("GRIB") == head.npos ? Signature::none : Signature::grib;
 }
 
@@ -60,10 +65,10 @@ Result<field::File> find_file(platform::Objects& objects, Format format, const s
   return field::File{**object};
 }
 
-OpenContainer open_container(platform::Objects& objects, Format format, const field::File& file,
+OpenContainer open_container(Buffered& objects, Format format, const field::File& file,
                              const Purpose& purpose) {
   if (format == Format::zarr) return zarr::open(objects, file, purpose);
-  if (format == Format::grib) return grib::open(objects, file.object, purpose);
+  if (format == Format::grib) return grib::open(objects.store(), file.object, purpose);
   const Result<Signature> signature = signature_of(objects, file.object);
   TW_TRY(signature);
   if (*signature == Signature::classic) return netcdf::open_classic(objects, file.object);

@@ -13,6 +13,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <csignal>
 #include <mutex>
 #include <system_error>
@@ -25,7 +26,7 @@ namespace {
 constexpr char program_name[] = "tidewright-reader";
 constexpr int parent_socket = 0;  // in a helper
 constexpr int idle_ms_max = 10'000;
-constexpr std::size_t idle_helpers_max = 32;
+constexpr std::size_t idle_helpers_max = 48;
 constexpr int processor_seconds_max = 20;  // for one task
 constexpr int silent_seconds_max = 120;    // it may have been stopped from outside
 constexpr std::uint64_t frame_bytes_max = 2 * GiB;
@@ -173,31 +174,39 @@ Result<std::unique_ptr<Process>> Process::start() {
   return refused(error);
 }
 
+// Each keeps to one task, since what a library loads for one may take half a second and serve no other.
 class IdleHelpers {
  public:
-  Result<std::unique_ptr<Process>> take() {
+  Result<std::unique_ptr<Process>> take(Task task) {
     std::unique_lock lock(mutex_);
     // After a fork they are another process's.
     if (std::exchange(owner_, ::getpid()) != ::getpid())
-      for (auto& inherited : std::exchange(idle_, {})) static_cast<void>(inherited.release());
-    while (!idle_.empty() && idle_.front()->has_ended()) idle_.erase(idle_.begin());
-    if (idle_.empty()) {
+      for (Idle& inherited : std::exchange(idle_, {})) static_cast<void>(inherited.process.release());
+    while (!idle_.empty() && idle_.front().process->has_ended()) idle_.erase(idle_.begin());
+    const auto latest = std::ranges::find(idle_.rbegin(), idle_.rend(), task, &Idle::task);
+    if (latest == idle_.rend()) {
       lock.unlock();
       return Process::start();
     }
-    std::unique_ptr<Process> latest = std::move(idle_.back());
-    idle_.pop_back();
-    return latest;
+    std::unique_ptr<Process> process = std::move(latest->process);
+    idle_.erase(latest.base() - 1);
+    return process;
   }
-  void give_back(std::unique_ptr<Process> process) {
+  void give_back(Task task, std::unique_ptr<Process> process) {
     const std::lock_guard lock(mutex_);
-    if (idle_.size() < idle_helpers_max) idle_.push_back(std::move(process));
+    if (idle_.size() == idle_helpers_max) idle_.erase(idle_.begin());
+    idle_.push_back({task, std::move(process)});
   }
 
  private:
+  struct Idle {
+    Task task;
+    std::unique_ptr<Process> process;
+  };
+
   std::mutex mutex_;
   pid_t owner_ = 0;
-  std::vector<std::unique_ptr<Process>> idle_;
+  std::vector<Idle> idle_;  // the latest last
 };
 
 // Nothing, if the helper is lost.
@@ -235,10 +244,10 @@ Result<Bytes> run(Task task, ByteView request, const std::string& path, const Re
   static IdleHelpers& idle = *new IdleHelpers;  // threads may still read while the program exits
   for (int attempt = 0, crashes = 0; attempt < attempts_max; ++attempt) {
     // A helper that has been used may have been harmed by an earlier file.
-    Result<std::unique_ptr<Process>> process = attempt == 0 ? idle.take() : Process::start();
+    Result<std::unique_ptr<Process>> process = attempt == 0 ? idle.take(task) : Process::start();
     TW_TRY(process);
     if (std::optional<Result<Bytes>> answer = converse((*process)->socket(), task, request, path, read)) {
-      if (*answer) idle.give_back(std::move(*process));
+      if (*answer) idle.give_back(task, std::move(*process));
       return std::move(*answer);
     }
     const int status = (*process)->end();

@@ -10,10 +10,11 @@ namespace {
 // Below these sizes, a request costs more than its bytes. A slab of a file is a few requests.
 constexpr std::uint64_t file_request_bytes = 64 * KiB, file_slab_bytes = 256 * KiB;
 constexpr std::uint64_t remote_request_bytes = 2 * MiB;
+constexpr std::uint64_t remote_pieces_max = 16;  // in a slab, since each may take a request
 // A blosc block on the border between two parts is read for both, so a part should hold many.
 constexpr std::uint64_t blocks_part_bytes = 8 * MiB;
-// A larger piece is cut into slabs of half this size, so that a cache can hold some of it.
-constexpr std::uint64_t slab_bytes_max = 8 * MiB;
+// A larger piece is cut into bands, so that a small cache can keep just what the particles are near.
+constexpr std::uint64_t slab_bytes_max = 4 * MiB, band_bytes = 512 * KiB;
 // A variable without levels is the same at all of them.
 constexpr std::int32_t every_level = 1 << 30;
 
@@ -63,7 +64,9 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
     unit = cut(unit, lengths, blocks_part_bytes / value_bytes);
   }
   // Small ones are joined to their neighbours in the file. A band of rows is joined to those of other levels.
-  const std::uint64_t values_wanted = (is_remote ? remote_request_bytes : file_slab_bytes) / value_bytes;
+  const std::uint64_t values_wanted =
+      is_remote ? std::min(remote_request_bytes / value_bytes, remote_pieces_max * values_in(unit))
+                : file_slab_bytes / value_bytes;
   const std::size_t slowest =
       std::ranges::min(std::span(dimension).first(3), {}, [](std::uint8_t d) { return d; });
   for (std::size_t d = unit.size(); d-- > 0;) {
@@ -75,8 +78,7 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   Shape slab = unit;
   for (std::size_t d = 0; d < slab.size(); ++d)
     if (!is_space(d)) slab[d] = 1;
-  if (values_in(slab) > slab_bytes_max / sizeof(float))
-    slab = cut(slab, lengths, slab_bytes_max / 2 / sizeof(float));
+  if (values_in(slab) > slab_bytes_max / sizeof(float)) slab = cut(slab, lengths, band_bytes / sizeof(float));
 
   field::Layout layout{dimension};
   for (int a = 0; a < 3; ++a) {

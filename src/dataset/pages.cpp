@@ -9,24 +9,21 @@ namespace tidewright::dataset {
 void Pages::Unmap::operator()(float* values) const { ::munmap(values, bytes); }
 
 // If none has the right size, it frees as much as the new mapping will take.
-Pages::Mapping Pages::take_spare(std::size_t bytes) {
+Pages::Mapping Pages::take_spare(std::size_t bytes, std::size_t bytes_max) {
   const std::lock_guard lock(spares_->mutex);
   auto& spares = spares_->by_bytes;
-  if (auto spare = spares.extract(bytes)) return std::move(spare.mapped());
+  if (const auto spare = spares.lower_bound(bytes); spare != spares.end() && spare->first <= bytes_max)
+    return std::move(spares.extract(spare).mapped());
   for (std::size_t freed = 0; freed < bytes && !spares.empty(); spares.erase(spares.begin()))
     freed += spares.begin()->first;
   return {nullptr, Unmap{bytes}};
 }
 
-void Pages::free_spares() {
-  const std::lock_guard lock(spares_->mutex);
-  spares_->by_bytes.clear();
-}
-
-std::shared_ptr<float> Pages::allocate(std::size_t floats) {
-  const std::size_t bytes = floats * sizeof(float);
+std::shared_ptr<float> Pages::allocate(std::size_t floats, std::size_t excess_floats_max) {
+  std::size_t bytes = floats * sizeof(float);
   if (bytes < 128 * KiB) return {new float[floats], std::default_delete<float[]>()};
-  Mapping mapping = take_spare(bytes);
+  Mapping mapping = take_spare(bytes, bytes + excess_floats_max * sizeof(float));
+  bytes = mapping.get_deleter().bytes;
   if (!mapping) {
     void* pages =
         ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);

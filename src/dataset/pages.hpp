@@ -12,9 +12,8 @@ namespace tidewright::dataset {
 // Safe on any thread. What is in use and what is kept are together no more than was once in use.
 class Pages {
  public:
-  // The pointer may outlive this.
-  std::shared_ptr<float> allocate(std::size_t floats);
-  void free_spares();
+  // The pointer may outlive this. What is held only briefly can well be larger than was asked.
+  std::shared_ptr<float> allocate(std::size_t floats, std::size_t excess_floats_max = 0);
 
  private:
   struct Unmap {
@@ -27,7 +26,7 @@ class Pages {
     std::multimap<std::size_t, Mapping> by_bytes;
   };
 
-  Mapping take_spare(std::size_t bytes);
+  Mapping take_spare(std::size_t bytes, std::size_t bytes_max);
 
   std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
 };

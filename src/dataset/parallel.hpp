@@ -9,8 +9,8 @@
 namespace tidewright::dataset {
 
 // Calls work(0) to work(count - 1) in any order, on this thread and others, and returns when all are done.
-void in_parallel(std::size_t count, std::size_t threads_max, const auto& work) {
-  constexpr std::size_t each_min = 4;
+// A thread is started only for `each_min` pieces.
+void in_parallel(std::size_t count, std::size_t threads_max, const auto& work, std::size_t each_min = 4) {
   std::atomic<std::size_t> next = 0;
   const auto take_turns = [&] {
     for (std::size_t piece = next++; piece < count; piece = next++) work(piece);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "field/flows.hpp"
+#include "dataset/formula/flows.hpp"
 #include "platform/real/objects/objects.hpp"
 
 namespace tidewright::dataset {
@@ -20,8 +20,11 @@ Result<> Source::fill(BrickKey key, float* values) {
     generate_brick(bricks_, key, values);
     return {};
   }
-  for (const Part& part : parts_of(bricks_, key)) {
-    const Result<SharedSlab> slab = slab_of(part.slab);
+  const std::vector<Part> parts = parts_of(bricks_, key);
+  std::set<SlabKey> wanted;
+  for (const Part& part : parts) wanted.insert(part.slab);
+  for (const Part& part : parts) {
+    const Result<SharedSlab> slab = slab_of(part.slab, wanted);
     TW_TRY(slab);
     (*slab)->cut(part.box, destination_of(bricks_, key.brick, part, values));
   }
@@ -29,21 +32,22 @@ Result<> Source::fill(BrickKey key, float* values) {
   return {};
 }
 
-Result<SharedSlab> Source::slab_of(SlabKey key) {
+Result<SharedSlab> Source::slab_of(SlabKey key, const std::set<SlabKey>& wanted) {
   const std::lock_guard lock(mutex_);
   if (const auto found = by_key_.find(key); found != by_key_.end()) {
     by_age_.splice(by_age_.end(), by_age_, found->second);
     return found->second->second;
   }
-  const std::vector<SlabKey> keys = worth_reading_with(key);
+  const std::vector<SlabKey> keys = worth_reading_with(key, wanted);
   const auto read = dataset_.read(*objects_, keys, pages_);
   TW_TRY(read);
   for (std::size_t k = keys.size(); k-- > 0;) keep(keys[k], (*read)[k]);
   return read->front();
 }
 
-// Of the member's slabs that are decoded anyway, the nearest that half fill the cache. `key` comes first.
-std::vector<SlabKey> Source::worth_reading_with(SlabKey key) const {
+// Of the member's slabs that are decoded anyway, as many as half fill the cache: `key`, those that the
+// brick wants next, and then the nearest.
+std::vector<SlabKey> Source::worth_reading_with(SlabKey key, const std::set<SlabKey>& wanted) const {
   const field::Description& field = bricks_.field();
   const field::Slabs slabs(field, key);
   const auto snapshots =
@@ -54,10 +58,10 @@ std::vector<SlabKey> Source::worth_reading_with(SlabKey key) const {
     return other.member != key.member || other.snapshot - first >= snapshots || by_key_.contains(other);
   });
   std::ranges::sort(keys, {}, [&](SlabKey other) {
-    return std::tuple(std::abs(std::int64_t{other.slab} - key.slab), other.snapshot != key.snapshot, other);
+    const bool is_next = other >= key && wanted.contains(other);
+    return std::tuple(!is_next, std::abs(std::int64_t{other.slab} - key.slab), other);
   });
-  keys.resize(
-      std::clamp<std::size_t>(bytes_max_ / 2 / field.variables.size() / slabs.bytes(), 1, keys.size()));
+  keys.resize(std::clamp<std::size_t>(bytes_max_ / 2 / slabs.bytes(), 1, keys.size()));
   return keys;
 }
 

@@ -4,6 +4,7 @@
 #include <list>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "dataset/dataset.hpp"
 
@@ -21,8 +22,9 @@ class Source {
  private:
   using Kept = std::list<std::pair<field::SlabKey, field::SharedSlab>>;
 
-  Result<field::SharedSlab> slab_of(field::SlabKey key);
-  std::vector<field::SlabKey> worth_reading_with(field::SlabKey key) const;
+  Result<field::SharedSlab> slab_of(field::SlabKey key, const std::set<field::SlabKey>& wanted);
+  std::vector<field::SlabKey> worth_reading_with(field::SlabKey key,
+                                                 const std::set<field::SlabKey>& wanted) const;
   void keep(field::SlabKey key, field::SharedSlab slab);
 
   const field::Bricks& bricks_;

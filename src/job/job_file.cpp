@@ -7,7 +7,7 @@
 #include <sstream>
 
 #include "dataset/describe.hpp"
-#include "field/flows.hpp"
+#include "dataset/formula/flows.hpp"
 #include "job/grids.hpp"
 #include "job/levels.hpp"
 #include "job/seeds.hpp"
@@ -87,7 +87,7 @@ void read_synthetic(const Section& field, const Section& time, field::Flow flow,
                     cells.begin());
   if (std::int64_t{1} * cells[0] * cells[1] * cells[2] > cells_in_all_max)
     field.refuse("cells", "makes more cells than [4096, 4096, 4096] does; use fewer");
-  job.field = field::describe_flow(flow, cells);
+  job.field = dataset::describe_flow(flow, cells);
   if (field.has("members")) job.field.members = field.whole("members", 1, members_max);
   const double interval = field.positive("interval", "0.25");
   job.timeline = timeline_in(time, job.field);

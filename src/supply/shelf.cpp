@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "field/flows.hpp"
+#include "dataset/formula/flows.hpp"
 
 #include "base/at_work.hpp"
 
@@ -98,7 +98,7 @@ Result<field::BrickValues> Provider::get(field::BrickKey key) {
       field::interleave_wind(shelf.bricks, key.brick, slot->values.get());
     } else {
       if (slot->arena) slot->arena->populate(slot->values.get(), shelf.brick_bytes());
-      field::generate_brick(shelf.bricks, key, slot->values.get());
+      dataset::generate_brick(shelf.bricks, key, slot->values.get());
       const std::size_t bytes =
           shelf.bricks.start_of(shelf.field().variables.size(), shelf.bricks.box(key.brick)) * sizeof(float);
       bytes_generated_ += bytes;

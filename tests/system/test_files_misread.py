@@ -95,6 +95,20 @@ def test_the_last_file_of_the_last_member_is_checked_like_the_first(tmp_path, wo
     refused(write_job(tmp_path, winds, files=["m0_*.nc", "m1_*.nc"]), "m1_4.nc", word)
 
 
+def test_negative_depths_against_an_upward_wind(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["height"].standard_name = "depth"
+        file["height"][:] *= -1
+        file["w"].standard_name = "upward_sea_water_velocity"
+    refused(write_job(tmp_path, winds), "a.nc", '"height"', "negative depths")
+
+
+def test_longitudes_that_count_westward(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        file["lon"].units = "degrees_west"
+    refused(write_job(tmp_path, winds), "a.nc", '"lon"', "degrees east")
+
+
 def test_files_of_one_level_each_that_differ_in_it(tmp_path):
     data = as_dataset(winds := globe_winds())[["u", "v"]]
     data.isel(level=1, time=[0, 1]).to_netcdf(tmp_path / "a.nc")

@@ -1,5 +1,6 @@
 """The same values give the same digest in every format, however they are cut, packed and compressed."""
 
+import itertools
 import random
 import shutil
 import subprocess
@@ -12,6 +13,7 @@ import hdf5plugin
 import numcodecs
 import numpy as np
 import pytest
+import stores
 import zarr
 from harness import Reference, shared_path
 from other_formats import as_dataset, exact_winds, grib_messages, joined, write_zarr
@@ -215,6 +217,25 @@ def test_members_spread_over_files_and_patterns(tmp_path, members_truth):
     assert digest(tmp_path, files=["a?.nc", "b.nc"]) == members_truth
 
 
+def test_grib_and_shards_from_a_web_server_and_from_s3(tmp_path, truth, start_cluster):
+    (folder := tmp_path / "winds").mkdir()
+    (folder / "a.grib").write_bytes(b"".join(grib_messages(WINDS, packing="grid_ccsds")))
+    write_zarr(folder / "a.zarr", as_dataset(WINDS), consolidated=False, chunks=CHUNKS, shards=(3, 6, 21, 36))
+    with stores.nginx(folder, tmp_path / "nginx") as url, stores.seaweedfs(tmp_path / "s3") as bucket:
+        bucket.put(folder, "run")
+        cluster = start_cluster(2, env=bucket.env)
+        for place, source in itertools.product([url, "s3://wind/run"], ["grib", "zarr"]):
+            job = write_job(tmp_path, WINDS, source=source, files=[f"{place}/a.{source}"])
+            assert cluster.wait(cluster("submit", job, env=bucket.env).stdout.strip())["digest"] == truth
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_zarr_on_a_web_server_that_lists_nothing(tmp_path, holed_truth, version):
+    write_zarr(tmp_path / "a.zarr", as_dataset(HOLED), version, consolidated=False, chunks=CHUNKS)
+    with stores.unreliable(tmp_path) as server:
+        assert digest(tmp_path, "zarr", f"{server.url}/a.zarr") == holed_truth
+
+
 def test_pieces_far_larger_than_the_field_memory(tmp_path, start_cluster):
     """Each variable is one piece of 100 MB."""
     small = globe_winds()
@@ -225,8 +246,8 @@ def test_pieces_far_larger_than_the_field_memory(tmp_path, start_cluster):
     write(tmp_path / "a.nc", winds, zlib=True, complevel=1, chunksizes=shape)
     write_zarr(tmp_path / "blosc.zarr", as_dataset(winds), 2, chunks=shape)
     write_zarr(tmp_path / "zstd.zarr", as_dataset(winds), 3, chunks=shape)
-    check(tmp_path, winds, 0, 2)
-    truth = Reference(write_job(tmp_path, winds, 0, 2)).digest
+    write(tmp_path / "levels.nc", winds, zlib=True, complevel=1, chunksizes=(1, 1, *shape[2:]))
+    truth = Reference(write_job(tmp_path, winds, 0, 2, files=["levels.nc"])).digest
     cluster = start_cluster(2, field_memory="48MiB")
     for source, files in ("netcdf", "a.nc"), ("zarr", "blosc.zarr"), ("zarr", "zstd.zarr"):
         job = write_job(tmp_path, winds, 0, 2, source=source, files=[files])

@@ -129,6 +129,8 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
       return other.refuse(fmt::format(
           "it is on a staggered grid, which is not supported yet: {}; interpolate them to the same points",
           both));
+    if (a == 2 && other.name == first.name)
+      return other.refuse(fmt::format("the levels disagree: {}; give each file all the levels", both));
     return other.refuse(fmt::format("the grids disagree: {}; regrid the files to one grid", both));
   }
   if (!is_scalar && first.lone_level && other.lone_level && !same_level(*first.lone_level, *other.lone_level))
@@ -155,6 +157,13 @@ Result<double> direction_of(const Survey& wind, int axis) {
   // A pressure tendency always runs along its axis.
   if (axis == 2) {
     const std::string& positive = wind.axes[2].positive;
+    if (const std::vector<double>& points = wind.axes[2].points; !toward.empty() && positive == "down" &&
+                                                                 std::ranges::max(points) <= 0 &&
+                                                                 std::ranges::min(points) < 0)
+      return wind.refuse(
+          fmt::format("\"{}\" has negative depths, which may be heights; set its `positive` to \"up\", or "
+                      "change their sign",
+                      wind.axes[2].name));
     const bool opposed = (toward == "up" && positive == "down") || (toward == "down" && positive == "up");
     return opposed && conversion(wind.axes[2].units, "m") ? -1 : 1;
   }

@@ -69,7 +69,9 @@ Result<> refuse_maps(const Variable& variable) {
       (along_x && has_any_of(along_x->name + along_x->text("long_name"), {"rlon", "rotated"}));
   const bool is_longitude = is_longitude_unit(units) || meaning == "longitude" ||
                             (along_x && boost::istarts_with(along_x->name, "lon"));
-  if (!rotated && (is_longitude || !longitudes || longitudes->dimensions.size() < 2)) return {};
+  const bool mapped = (longitudes && longitudes->dimensions.size() >= 2) ||
+                      (!units.empty() && !mapping.empty() && mapping != "latitude_longitude");
+  if (!rotated && (is_longitude || !mapped)) return {};
   return variable.refuse(fmt::format(
       "it is on a curvilinear grid{}, which is not supported yet; regrid it to longitude and latitude, as "
       "`cdo remapbil` does",
@@ -115,11 +117,15 @@ Result<Coordinate> read_axis(const Variable& variable, const Array* coordinate, 
     return variable.refuse(fmt::format("\"{}\" has no values; supply a larger grid", coordinate->name));
   Coordinate axis{coordinate->name, variable.units_of(*coordinate), std::move(*points),
                   boost::to_lower_copy(coordinate->text("positive"))};
+  if (has_any_of(axis.units, {"deg"}) && has_any_of(axis.units, {"west", "south", "_w", "_s"}))
+    return variable.refuse(
+        fmt::format("\"{}\" is in {}; give it in degrees east or north", axis.name, axis.units));
   if (role != z) return axis;
   if (has_any_of(axis.positive, {"up", "down"})) {
     axis.positive = has_any_of(axis.positive, {"up"}) ? "up" : "down";
   } else {
-    const bool depth = has_any_of(axis.name + coordinate->text("standard_name"), {"depth"});
+    const bool depth =
+        has_any_of(axis.name + coordinate->text("standard_name") + coordinate->text("long_name"), {"depth"});
     axis.positive = depth || conversion(axis.units, "Pa") ? "down" : conversion(axis.units, "m") ? "up" : "";
   }
   return axis;

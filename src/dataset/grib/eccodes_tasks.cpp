@@ -118,8 +118,15 @@ double step_of(const Message& message, bool is_edition_2) {
 Label label_of(ByteView header) {
   const Message message = open_header(header);
   const bool is_edition_2 = message.number("edition") == 2;
-  Label label{message.text("shortName"), message.text("name"), message.text("cfName"), message.text("units"),
-              message.text("typeOfLevel")};
+  // Each of these names is a search through thousands of parameters.
+  static std::map<std::pair<bool, double>, Label> parameters;
+  const auto [parameter, is_new] =
+      parameters.try_emplace({is_edition_2, message.find("paramId").value_or(0)});
+  if (is_new)
+    parameter->second = {message.text("shortName"), message.text("name"), message.text("cfName"),
+                         message.text("units")};
+  Label label = parameter->second;
+  label.level_kind = message.text("typeOfLevel");
   label.level = message.find("level").value_or(0);
   // ecCodes cuts the fraction off a level of this edition.
   const std::optional<double> scaled =

@@ -5,7 +5,7 @@
 
 #include <algorithm>
 #include <cmath>
-#include <semaphore>
+#include <condition_variable>
 #include <set>
 #include <thread>
 
@@ -23,14 +23,28 @@ constexpr std::size_t headers_at_once = 256;
 // A helper with ecCodes's tables takes some 30 MiB and never waits, so more of them than cores is a waste.
 class Turn {
  public:
-  Turn() { turns().acquire(); }
+  Turn() {
+    std::unique_lock lock(turns().mutex);
+    turns().freed.wait(lock, [] { return turns().free > 0; });
+    --turns().free;
+  }
   Turn(const Turn&) = delete;
-  ~Turn() { turns().release(); }
+  ~Turn() {
+    const std::lock_guard lock(turns().mutex);
+    ++turns().free;
+    turns().freed.notify_one();
+  }
 
  private:
-  static std::counting_semaphore<>& turns() {
-    static std::counting_semaphore<> free(std::clamp(std::thread::hardware_concurrency(), 2u, 16u));
-    return free;
+  // GCC 12's std::counting_semaphore can lose a wake-up.
+  struct Turns {
+    std::mutex mutex;
+    std::condition_variable freed;
+    unsigned free = std::clamp(std::thread::hardware_concurrency(), 2u, 16u);
+  };
+  static Turns& turns() {
+    static Turns& all = *new Turns;  // threads may still read while the program exits
+    return all;
   }
 };
 
@@ -101,7 +115,7 @@ class Messages final : public Container {
                      return helper::run(decode_field, *message, object_.path);
                    }};
     };
-    return read_pieces(means, array, std::endian::native, locate, selections);
+    return read_pieces(means, array, std::endian::native, locate, selections, platform::is_url(object_.path));
   }
 
   std::size_t memory_bytes() const override {

@@ -7,7 +7,6 @@
 
 namespace tidewright::dataset::grib {
 
-// It makes many small reads: see Buffered.
 OpenContainer open(platform::Objects& objects, const platform::Object& object, const Purpose& purpose);
 
 }  // namespace tidewright::dataset::grib

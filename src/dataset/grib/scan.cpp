@@ -5,15 +5,17 @@
 
 #include <algorithm>
 
+#include "dataset/buffered.hpp"
 #include "dataset/container.hpp"
+#include "dataset/parallel.hpp"
 #include "field/calendar.hpp"
 
 namespace tidewright::dataset::grib {
 namespace {
 
 constexpr std::uint64_t message_bytes_max = 1 * GiB, section_bytes_max = 1 * MiB;
-constexpr std::uint64_t heading_bytes_max = 128;  // of a bulletin. Zeros between messages do not count
 constexpr std::uint64_t end_bytes = 4;
+constexpr std::uint64_t file_block_bytes = 512;  // a field has a few hundred bytes of metadata
 
 std::uint64_t number_in(ByteView bytes, std::size_t offset, std::size_t size) {
   std::uint64_t value = 0;
@@ -30,20 +32,28 @@ bool spells(ByteView bytes, std::string_view word) {
          std::ranges::equal(bytes.first(word.size()), std::as_bytes(std::span(word)));
 }
 
+bool is_head(ByteView bytes) {
+  return bytes.size() >= 8 && spells(bytes, "GRIB") && (bytes[7] == std::byte{1} || bytes[7] == std::byte{2});
+}
+
+using Take = std::function<Result<>(Field)>;
+
 class Scanner {
  public:
-  Scanner(platform::Objects& objects, const platform::Object& object,
-          const std::function<Result<>(Field)>& take)
-      : objects_(objects), object_(object), take_(take) {}
+  Scanner(platform::Objects& objects, const platform::Object& object, std::uint64_t remote_block_bytes)
+      : objects_(objects, file_block_bytes, remote_block_bytes), object_(object) {}
 
-  Result<> run() {
+  // Takes the messages from `from` on that begin before `until`. Returns where the next one begins.
+  Result<std::uint64_t> run(std::uint64_t from, std::uint64_t until, Take take) {
+    start_ = from;
+    take_ = std::move(take);
     try {
-      while (find_message()) {
+      while (find_message() && start_ < until) {
         const Bytes head = bytes_at(start_, 16);
-        demand(head[7] == std::byte{1} || head[7] == std::byte{2}, "is of no edition that we know");
+        demand(is_head(head), "is of no edition that we know");
         start_ = head[7] == std::byte{1} ? scan_edition_1(head) : scan_edition_2(head);
       }
-      return {};
+      return start_;
     } catch (const Error& error) {
       return tl::unexpected(error);
     }
@@ -57,7 +67,7 @@ class Scanner {
     if (!holds) pass_on(damaged(object_.path, fmt::format("the message at byte {} {}", start_, otherwise)));
   }
 
-  Bytes bytes_at(std::uint64_t offset, std::uint64_t size) const {
+  Bytes bytes_at(std::uint64_t offset, std::uint64_t size) {
     demand(size <= section_bytes_max, "has an absurd section");
     demand(offset + size <= object_.bytes, "is truncated");
     Bytes bytes(size);
@@ -72,7 +82,8 @@ class Scanner {
       for (std::size_t i = 0; i < starts; ++i, ++start_) {
         if (spells(ByteView(window).subspan(i), "GRIB")) return true;
         skipped += window[i] != std::byte{0};
-        demand(skipped <= heading_bytes_max, "has lost its start");
+        demand(skipped <= filler_bytes_max && !spells(ByteView(window).subspan(i), "7777"),
+               "has lost its start");
       }
     }
     return false;
@@ -82,7 +93,7 @@ class Scanner {
     demand(length > 16 && length <= message_bytes_max, "has an absurd length");
     return start_ + length;
   }
-  void check_end_mark(std::uint64_t end) const {
+  void check_end_mark(std::uint64_t end) {
     demand(spells(bytes_at(end - end_bytes, end_bytes), "7777"), "does not end where it says");
   }
 
@@ -174,17 +185,72 @@ class Scanner {
     pass_on(take_(std::move(field)));
   }
 
-  platform::Objects& objects_;
+  Buffered objects_;
   const platform::Object& object_;
-  const std::function<Result<>(Field)>& take_;
+  Take take_;
   std::uint64_t start_ = 0;  // of the message
 };
 
+// A part of a file, scanned from what looks like its first message.
+struct Guess {
+  std::uint64_t from = UINT64_MAX, next = 0;
+  std::vector<Field> fields;
+};
+
+Guess guess_part(platform::Objects& objects, const platform::Object& object, std::uint64_t from,
+                 std::uint64_t until, std::uint64_t block_bytes) {
+  Guess guess;
+  for (Bytes window; from < until; from += 256 * KiB) {
+    window.resize(std::min(256 * KiB + 7, object.bytes - from));
+    if (!objects.read(object, from, window)) return {};
+    for (std::size_t at = 0; at < window.size(); ++at) {
+      if (window[at] != std::byte{'G'} || !is_head(ByteView(window).subspan(at))) continue;
+      const auto next = Scanner(objects, object, block_bytes).run(from + at, until, [&](Field field) {
+        guess.fields.push_back(std::move(field));
+        return Result<>();
+      });
+      return next ? Guess{from + at, *next, std::move(guess.fields)} : Guess{};
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
-Result<> scan(platform::Objects& objects, const platform::Object& object,
-              const std::function<Result<>(Field)>& take) {
-  return Scanner(objects, object, take).run();
+// Each message says where the next begins, so a server's delay is paid for each. Therefore the parts of a
+// remote file are scanned at once. What is found in a part counts only if the part before it leads there.
+Result<> scan(platform::Objects& objects, const platform::Object& object, const Take& take) {
+  constexpr std::uint64_t parts_max = 16, part_messages_min = 4, small_message_bytes = 32 * KiB;
+  Scanner opening(objects, object, 4 * KiB);
+  if (!platform::is_url(object.path)) return opening.run(0, object.bytes, take).map([](auto) {});
+  const Result<std::uint64_t> first = opening.run(0, 0, take);
+  TW_TRY(first);
+  Result<std::uint64_t> next = opening.run(*first, *first + 1, take);
+  TW_TRY(next);
+
+  const std::uint64_t message_bytes = *next - *first, begin = *next, rest = object.bytes - begin;
+  const std::uint64_t block_bytes = message_bytes < small_message_bytes ? 256 * KiB : 4 * KiB;
+  const std::uint64_t parts = std::clamp<std::uint64_t>(
+      rest / part_messages_min / std::max(message_bytes, block_bytes), 1, parts_max);
+  const auto start_of = [&](std::uint64_t part) {
+    return part == parts ? object.bytes : begin + rest / parts * part;
+  };
+  std::vector<Guess> guesses(parts);
+  in_parallel(
+      parts, parts_max,
+      [&](std::size_t part) {
+        guesses[part] = guess_part(objects, object, start_of(part), start_of(part + 1), block_bytes);
+      },
+      1);
+  for (std::size_t part = 0; part < parts; ++part) {
+    if (guesses[part].from != *next) {
+      TW_TRY(next = Scanner(objects, object, block_bytes).run(*next, start_of(part + 1), take));
+      continue;
+    }
+    for (Field& field : guesses[part].fields) TW_TRY(take(std::move(field)));
+    next = guesses[part].next;
+  }
+  return {};
 }
 
 Result<Bytes> read_message(platform::Objects& objects, const platform::Object& object,

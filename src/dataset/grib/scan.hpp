@@ -8,6 +8,9 @@
 
 namespace tidewright::dataset::grib {
 
+// Between messages there may be zeros, and this much else, such as the heading of a bulletin.
+constexpr std::uint64_t filler_bytes_max = 64 * KiB;
+
 struct Range {
   std::uint64_t offset = 0, bytes = 0;
 };
@@ -21,6 +24,7 @@ struct Field {
   double reference_time = 0;  // in seconds since 1970
 };
 
+// Gives the fields to `take` in the order of the file.
 Result<> scan(platform::Objects& objects, const platform::Object& object,
               const std::function<Result<>(Field)>& take);
 

@@ -111,7 +111,7 @@ class Classic final : public Container {
     const auto locate = [&](const Shape& place) {
       return Piece{object_, extent.offset + (extent.recorded ? place[0] * record_bytes_ : 0), extent.bytes};
     };
-    return read_pieces(means, array, std::endian::big, locate, selections);
+    return read_pieces(means, array, std::endian::big, locate, selections, platform::is_url(object_.path));
   }
 
  private:

@@ -96,12 +96,12 @@ Access access_with(const Codecs& codecs) {
   return codecs.empty() ? Access::ranges : codecs == Codecs{Codec::blosc} ? Access::blocks : Access::whole;
 }
 
-// Sizes are rounded up to a few classes, since Pages only uses again what has the same size.
+// Sizes are rounded up to a few classes, so that the pages of one piece serve the next.
 Scratch::Scratch(Pages& pages, std::size_t bytes) : size_(bytes) {
   const std::size_t step = std::max(std::bit_floor(bytes) / 4, sizeof(float));
   const std::size_t floats = divide_up(bytes, step) * step / sizeof(float);
   if (bytes <= 16 * MiB)
-    memory_ = pages.allocate(floats);
+    memory_ = pages.allocate(floats, floats);
   else
     memory_.reset(new float[floats], std::default_delete<float[]>());
 }

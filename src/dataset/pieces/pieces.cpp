@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
+#include "dataset/parallel.hpp"
 #include "dataset/pieces/runs.hpp"
 
 namespace tidewright::dataset {
@@ -35,6 +36,24 @@ Bytes value_of(double number, Type type, std::endian order) {
   return bytes;
 }
 
+using Touching = std::vector<const Selection*>;
+using Touched = std::pair<Shape, Touching>;  // a piece's place, and the selections that have some of it
+
+std::vector<Touched> places_touched(const Array& array, std::span<const Selection> selections) {
+  std::map<Shape, Touching> touched;
+  for (const Selection& selection : selections) {
+    Shape first, end;
+    for (std::size_t d = 0; d < array.piece.size(); ++d) {
+      first.push_back(selection.start[d] / array.piece[d]);
+      end.push_back((selection.start[d] + selection.count[d] - 1) / array.piece[d] + 1);
+    }
+    Shape place = first;
+    do touched[place].push_back(&selection);
+    while (advance(place, first, end, place.size()));
+  }
+  return {std::move_iterator(touched.begin()), std::move_iterator(touched.end())};
+}
+
 class PieceReader {
  public:
   PieceReader(Means means, const Array& array, std::endian order)
@@ -44,42 +63,22 @@ class PieceReader {
         value_bytes_(size_of(array.type)),
         piece_bytes_(values_in(array.piece) * value_bytes_) {}
 
-  Result<> run(const Locate& locate, std::span<const Selection> selections) {
-    for (auto& [place, touching] : places_touched(selections)) {
+  Result<> run(const Locate& locate, std::span<Touched> pieces) {
+    for (auto& [place, touching] : pieces) {
       Result<Piece> piece = locate(place);
       TW_TRY(piece);
-      TW_TRY(take({std::move(*piece), place, std::move(touching)}));
+      TW_TRY(take({std::move(*piece), std::move(place), std::move(touching)}));
     }
     TW_TRY(read_plain());
-    TW_TRY(read_compressed());
-    if (order_ != std::endian::native)
-      for (const Selection& selection : selections)
-        swap_bytes(selection.to, value_bytes_, values_in(selection.count));
-    return {};
+    return read_compressed();
   }
 
  private:
-  using Touching = std::vector<const Selection*>;
   struct Wanted {
     Piece piece;
     Shape place;
     Touching selections;
   };
-
-  std::map<Shape, Touching> places_touched(std::span<const Selection> selections) const {
-    std::map<Shape, Touching> touched;
-    for (const Selection& selection : selections) {
-      Shape first, end;
-      for (std::size_t d = 0; d < array_.piece.size(); ++d) {
-        first.push_back(selection.start[d] / array_.piece[d]);
-        end.push_back((selection.start[d] + selection.count[d] - 1) / array_.piece[d] + 1);
-      }
-      Shape place = first;
-      do touched[place].push_back(&selection);
-      while (advance(place, first, end, place.size()));
-    }
-    return touched;
-  }
 
   void for_each_run(const Wanted& wanted, const auto& visit) const {
     const std::size_t rank = array_.piece.size();
@@ -215,8 +214,21 @@ class PieceReader {
 }  // namespace
 
 Result<> read_pieces(Means means, const Array& array, std::endian order, const Locate& locate,
-                     std::span<const Selection> selections) {
-  return PieceReader(means, array, order).run(locate, selections);
+                     std::span<const Selection> selections, bool far_apart) {
+  constexpr std::size_t shares_max = 8, small_piece_bytes = 512 * KiB;
+  std::vector<Touched> pieces = places_touched(array, selections);
+  const bool shared = far_apart && values_in(array.piece) * size_of(array.type) <= small_piece_bytes;
+  std::vector<Result<>> shares(shared ? std::min(pieces.size(), shares_max) : 1);
+  const auto read_share = [&](std::size_t share) {
+    const auto start_of = [&](std::size_t s) { return pieces.begin() + pieces.size() * s / shares.size(); };
+    shares[share] = PieceReader(means, array, order).run(locate, {start_of(share), start_of(share + 1)});
+  };
+  in_parallel(shares.size(), shares_max, read_share, 1);
+  for (const Result<>& share : shares) TW_TRY(share);
+  if (order != std::endian::native)
+    for (const Selection& selection : selections)
+      swap_bytes(selection.to, size_of(array.type), values_in(selection.count));
+  return {};
 }
 
 Shape places_of(const Array& array) {

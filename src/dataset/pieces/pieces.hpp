@@ -23,8 +23,9 @@ struct Piece {
 // `place` counts pieces along each dimension.
 using Locate = std::function<Result<Piece>(const Shape& place)>;
 
+// If the pieces are remote and `far_apart`, small ones are located and read on several threads.
 Result<> read_pieces(Means means, const Array& array, std::endian order, const Locate& locate,
-                     std::span<const Selection> selections);
+                     std::span<const Selection> selections, bool far_apart = false);
 
 // How many pieces there are along each dimension.
 Shape places_of(const Array& array);

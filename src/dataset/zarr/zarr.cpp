@@ -55,7 +55,9 @@ class Store final : public Container {
 
   Result<> read(Means means, const Array& array, std::span<const Selection> selections) const override {
     const auto locate = [&](const Shape& place) { return locate_chunk(means, array, place); };
-    return read_pieces(means, array, stored_[index_of(array)].storage.byte_order, locate, selections);
+    const Storage& storage = stored_[index_of(array)].storage;
+    return read_pieces(means, array, storage.byte_order, locate, selections,
+                       platform::is_url(path_) && !storage.sharded);
   }
 
   std::size_t memory_bytes() const override {
@@ -151,7 +153,7 @@ class Store final : public Container {
   Result<> add_by_listing(platform::Objects& objects) {
     if (path_.find_first_of("*?[]{}\\") != path_.npos) return {};
     const Result<std::vector<std::string>> paths = objects.glob(path_ + "/*");
-    if (!paths && paths.error().kind == Error::Kind::bad_input) return {};
+    if (!paths && path_.starts_with("http")) return {};  // a web server need not have index pages
     TW_TRY(paths);
     for (const std::string& path : *paths) TW_TRY(add_array(objects, path.substr(path.rfind('/') + 1)));
     return {};

@@ -1,7 +1,7 @@
 #include "sim/scale/archive.hpp"
 
 #include "base/arithmetic.hpp"
-#include "field/flows.hpp"
+#include "dataset/formula/flows.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -45,7 +45,7 @@ std::shared_ptr<float> Archive::snapshot(std::uint32_t member, std::uint32_t ind
   std::weak_ptr<float>& known = snapshots_[{member, index}];
   if (std::shared_ptr<float> values = known.lock()) return values;
   const std::shared_ptr<float> values(new float[whole_.floats_max()], std::default_delete<float[]>());
-  field::generate_brick(whole_, {member, index, 0}, values.get());
+  dataset::generate_brick(whole_, {member, index, 0}, values.get());
   known = values;
   return values;
 }

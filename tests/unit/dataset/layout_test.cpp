@@ -41,9 +41,9 @@ TEST(Layout, SmallChunksAreJoinedAndNeverCut) {
 TEST(Layout, ALargeBloscChunkIsReadInPartsAndAnyOtherTogether) {
   const Shape shape{50, 4, 3, 721, 1440}, piece{50, 1, 3, 721, 1440};
   const field::Description parts = field_of(shape, layout_of(shape, piece, Access::blocks));
-  EXPECT_EQ(field::Slabs(parts, {7, 2, 0, 0}).together().size(), 1);
+  EXPECT_EQ(field::Slabs(parts, {7, 2, 0, 0}).together().size(), 2 * 8);
   const field::Description whole = field_of(shape, layout_of(shape, piece, Access::whole));
-  EXPECT_EQ(field::Slabs(whole, {7, 2, 0, 0}).together().size(), 50 * 3);
+  EXPECT_EQ(field::Slabs(whole, {7, 2, 0, 0}).together().size(), 50 * 3 * 8);
   EXPECT_LE(field::Slabs(whole, {7, 2, 0, 0}).bytes(), 4 * MiB);
 }
 

@@ -65,7 +65,8 @@ class Stored {
     for (Selection& selection : selections)
       selection.to = reinterpret_cast<std::byte*>(values.emplace_back(values_in(selection.count)).data());
     Pages pages;
-    TW_TRY(read_pieces({store, pages, scratch_bytes}, array_, std::endian::little, locate, selections));
+    TW_TRY(read_pieces({store, pages, scratch_bytes}, array_, std::endian::little, locate, selections,
+                       far_apart));
     for (std::size_t s = 0; s < selections.size(); ++s)
       for (std::uint64_t v = 0; v < values[s].size(); ++v) {
         Shape at = place_of(v, selections[s].count);
@@ -75,6 +76,7 @@ class Stored {
     return {};
   }
 
+  bool far_apart = false;
   MemoryStore store;
   Bytes bytes;
 
@@ -103,7 +105,9 @@ TEST(Pieces, AnyBoxesOfAnyPiecesAreReadRightlyWithRoomOrWithout) {
     }
     for (const Codecs& codecs : every_pipeline)
       for (const std::size_t scratch_bytes : {0, 1 << 30}) {
-        const Result<> read = Stored(shape, piece, codecs).read_and_check(selections, scratch_bytes);
+        Stored stored(shape, piece, codecs);
+        stored.far_apart = round % 2 == 0;
+        const Result<> read = stored.read_and_check(selections, scratch_bytes);
         ASSERT_TRUE(read) << read.error().message << " in round " << round;
       }
   }

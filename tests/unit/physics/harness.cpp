@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "field/flows.hpp"
+#include "dataset/formula/flows.hpp"
 #include "job/job_file.hpp"
 #include "job/windows.hpp"
 #include "physics/prepare.hpp"
@@ -20,7 +20,7 @@ class Provider final : public field::BrickProvider {
     auto& values = made_[key];
     if (!values) {
       values = std::make_shared<float[]>(bricks_.floats_max());
-      formula_ ? fill(key, values.get()) : field::generate_brick(bricks_, key, values.get());
+      formula_ ? fill(key, values.get()) : dataset::generate_brick(bricks_, key, values.get());
     }
     return field::BrickValues(values, values.get());
   }

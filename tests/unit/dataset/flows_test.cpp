@@ -1,12 +1,14 @@
-#include "field/flows.hpp"
+#include "dataset/formula/flows.hpp"
 
 #include <gtest/gtest.h>
 
 #include "../bench/yardstick/flows.hpp"
 #include "unit/field/grid_points.hpp"
 
-namespace tidewright::field {
+namespace tidewright::dataset {
 namespace {
+
+using field::Box, field::BrickKey, field::Bricks, field::Description, field::Flow, field::Index, field::Vec;
 
 void expect_formula(Flow flow, yardstick::Vec (*formula)(yardstick::Vec, double, double)) {
   Description field = describe_flow(flow, {30, 27, 26});
@@ -19,7 +21,7 @@ void expect_formula(Flow flow, yardstick::Vec (*formula)(yardstick::Vec, double,
     generate_brick(bricks, key, values.data());
     const Box box = bricks.box(key.brick);
     for (std::size_t point = 0; point < box.points(); ++point) {
-      const Vec position = test::position_of(field, box, point);
+      const Vec position = field::test::position_of(field, box, point);
       const Vec exact = formula(position, field.times[key.snapshot], yardstick::phase_of(key.member));
       for (std::uint32_t c = 0; c < field.wind_components; ++c) {
         ASSERT_NEAR(values[point * field.wind_components + c], exact[c], 6.1e-8 * std::abs(exact[c]) + 1e-14);
@@ -53,4 +55,4 @@ TEST(Bricks, HalosWrapOrEndAtAWall) {
 }
 
 }  // namespace
-}  // namespace tidewright::field
+}  // namespace tidewright::dataset

@@ -1,12 +1,16 @@
-#include "field/flows.hpp"
+#include "dataset/formula/flows.hpp"
 
 #include <cmath>
 #include <cstring>
 
 #include "field/maths.hpp"
 
-namespace tidewright::field {
+namespace tidewright::dataset {
 namespace {
+
+using field::Axis, field::Box, field::BrickKey, field::Bricks, field::Description, field::Flow, field::Index,
+    field::Vec;
+namespace maths = field::maths;
 
 using maths::cos;
 using maths::pi;
@@ -180,4 +184,4 @@ void generate_brick(const Bricks& bricks, BrickKey key, float* values) {
   }
 }
 
-}  // namespace tidewright::field
+}  // namespace tidewright::dataset
