@@ -79,7 +79,7 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
   Queues queues;
   queues.waiting.fill(std::vector<Bytes>(bricks.count()));
   Bytes particles;
-  TW_TRY(stepper->seed({0, job->seeding.count}, submission.seeds, particles));
+  TW_TRY(stepper->seed({0, job->seeding.count}, submission.seeds, provider, particles));
   for (std::size_t at = 0; at < particles.size(); at += job->particle_bytes()) {
     const auto header = load<job::ParticleHeader>(&particles[at]);
     queues.depart(0, bricks.containing(header.position),

@@ -24,7 +24,7 @@ struct Smoke {
     const double spread = std::sqrt(2 * diffusivity * std::abs(dt));
     p.position[0] += spread * random.normal();
     p.position[1] += spread * random.normal();
-    p.state.mass *= tw::exp2(-dt / half_life);
+    p.state.mass *= tw::exp2(-tw::abs(dt) / half_life);
     if (p.state.mass < 0.1) p.stop();
   }
 

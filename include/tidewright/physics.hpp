@@ -3,10 +3,11 @@
 //   struct Mine {
 //     struct State { ... };                        // optional: travels with the particle
 //     explicit Mine(const tw::Parameters&);        // optional
-//     void seed(tw::Particle<State>&, tw::Random&) const;                                // optional
-//     void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) const;   // or:
-//     void step(tw::Batch<State>&, const tw::Field&, double dt) const;
-//     void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const;    // optional
+//     void seed(tw::Particle<State>&, tw::Random&) const;                                // optional; or
+//     with: void seed(tw::Particle<State>&, const tw::Field&, tw::Random&, const tw::Parameters& start)
+//     const; void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) const;   // or: void
+//     step(tw::Batch<State>&, const tw::Field&, double dt) const; void record(const tw::Particle<State>&,
+//     const tw::Field&, tw::Recorder&) const;    // optional
 //   };
 //   TIDEWRIGHT_PHYSICS(Mine)
 //
@@ -159,6 +160,16 @@ class Field {
   virtual int snapshots() const = 0;
   virtual double snapshot_time(std::int64_t snapshot) const = 0;
   double radius() const { return radius_; }  // in metres; 0 unless the grid is on a sphere
+
+  // Where z is a pressure. Without a field.temperature in the job, the air is the standard atmosphere.
+  virtual double pascals_per_unit() const = 0;  // of z; 0 unless it is a pressure
+  virtual double air_temperature(const Vec& position, double time) const = 0;  // K
+  virtual double air_density(const Vec& position, double time) const = 0;      // kg/m3
+  // Where there is a ground. Heights are in metres above it. Only height() looks at the position's z.
+  virtual bool has_ground() const = 0;
+  virtual double surface_pressure(const Vec& position, double time) const = 0;  // in z's units
+  virtual double height(const Vec& position, double time) const = 0;
+  virtual double z_at_height(const Vec& position, double time, double height) const = 0;
 
   // For some particles of a batch. The others cannot meet a fill value, and their results mean nothing.
   virtual void wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;

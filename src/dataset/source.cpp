@@ -20,7 +20,20 @@ Result<> Source::fill(BrickKey key, float* values) {
     generate_brick(bricks_, key, values);
     return {};
   }
-  const std::vector<Part> parts = parts_of(bricks_, key);
+  TW_TRY(paste(key, parts_of(bricks_, key), values));
+  interleave_wind(bricks_, key.brick, values);
+  return {};
+}
+
+Result<> Source::fill_scalar(BrickKey key, std::uint32_t variable, float* values) {
+  std::vector<Part> parts = parts_of(bricks_, key);
+  std::erase_if(parts, [&](const Part& part) { return part.slab.variable != variable; });
+  TW_TRY(paste(key, parts, values));
+  undo_logarithm(bricks_, key.brick, variable, values);
+  return {};
+}
+
+Result<> Source::paste(BrickKey key, const std::vector<Part>& parts, float* values) {
   std::set<SlabKey> wanted;
   for (const Part& part : parts) wanted.insert(part.slab);
   for (const Part& part : parts) {
@@ -28,7 +41,6 @@ Result<> Source::fill(BrickKey key, float* values) {
     TW_TRY(slab);
     (*slab)->cut(part.box, destination_of(bricks_, key.brick, part, values));
   }
-  interleave_wind(bricks_, key.brick, values);
   return {};
 }
 

@@ -18,10 +18,13 @@ class Source {
 
   // `values` has room for Bricks::floats_max(). The errors are those of Dataset::read().
   Result<> fill(field::BrickKey key, float* values);
+  // Fills only that one, and leaves the rest of `values` as it was.
+  Result<> fill_scalar(field::BrickKey key, std::uint32_t variable, float* values);
 
  private:
   using Kept = std::list<std::pair<field::SlabKey, field::SharedSlab>>;
 
+  Result<> paste(field::BrickKey key, const std::vector<field::Part>& parts, float* values);
   Result<field::SharedSlab> slab_of(field::SlabKey key, const std::set<field::SlabKey>& wanted);
   std::vector<field::SlabKey> worth_reading_with(field::SlabKey key,
                                                  const std::set<field::SlabKey>& wanted) const;

@@ -153,7 +153,7 @@ job::TrajectoryRange Layout::range_of(std::uint64_t first, std::uint64_t end) co
 
 Attributes provenance(const job::Job& job, const job::Digest& digest, bool partial) {
   const std::string& builtin = job.physics.builtin;
-  return {
+  Attributes attributes = {
       {"Conventions", "CF-1.11"},
       {"title", job.name.empty() ? "trajectories" : job.name},
       {"source", "Tidewright " + job.engine},
@@ -167,6 +167,11 @@ Attributes provenance(const job::Job& job, const job::Digest& digest, bool parti
       {"tidewright_digest", digest.hex()},
       {"tidewright_complete", partial ? 0 : 1},
   };
+  std::string names;  // in the order of their numbers
+  for (const job::Release& release : job.seeding.releases)
+    names += (names.empty() ? "" : "\n") + release.name;
+  if (!names.empty()) attributes.emplace_back("tidewright_releases", names);
+  return attributes;
 }
 
 Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job::Digest& digest,

@@ -87,8 +87,14 @@ Result<> divide_by_air(const job::Job& job, const job::Grid& grid, Scaling& scal
 }
 
 // The weight that the receptor let go, in one member.
-double released(const job::Job& job, const job::Grid&, std::uint32_t) {
-  return static_cast<double>(job.seeding.count);
+double released(const job::Job& job, const job::Grid& grid, std::uint32_t of_class) {
+  const std::vector<job::Release>& releases = job.seeding.releases;
+  if (releases.empty()) return static_cast<double>(job.seeding.count);
+  const bool by_source = grid.class_column == "source" && of_class < releases.size();
+  double weight = 0;
+  for (const job::Release& release : by_source ? std::span(releases).subspan(of_class, 1) : releases)
+    weight += grid.weight == "mass" ? release.mass : static_cast<double>(release.count);
+  return weight;
 }
 
 }  // namespace
@@ -137,6 +143,15 @@ Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity 
       if (job.timeline.dt > 0)
         return bad_input(
             "--as footprint needs a job that is traced backward; put time.end before time.start");
+      if (job.seeding.continued > 0 &&
+          (grid.weight == "mass" || !grid.class_column.empty() || !job.seeding.releases.empty()))
+        return bad_input(
+            "--as footprint cannot know what an earlier job released; trace it in one job, or export the "
+            "sums");
+      if (job.seeding.releases.empty() && grid.weight == "mass" &&
+          std::ranges::count(job.seeding.columns, "mass") > 0)
+        return bad_input(
+            "--as footprint cannot know the seed file's mass; use a [[release]], or export the sums");
       TW_TRY(divide_by_air(job, grid, scaling));
       for (std::uint32_t c = 0; c < grid.classes; ++c)
         scaling.by_class[c] = air_molar_mass / released(job, grid, c);

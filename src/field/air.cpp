@@ -49,13 +49,13 @@ struct Air::Layer {
 // The first layer from the ground up for which is_within(z at its top, height there). The last has no top.
 Air::Layer Air::climb(const Vec& position, double time, double ground, auto is_within) const {
   const Levels& levels = sampler_.levels();
-  const auto temperature_at = [&](double z) { return temperature({position[0], position[1], z}, time); };
-  Layer layer{ground, 0, temperature_at(ground)};
+  Layer layer{ground, 0, temperature({position[0], position[1], ground}, time)};
   if (is_within(ground, 0)) return layer;
+  Sampler::Column temperatures(sampler_, *vertical_.temperature, position, time);
   for (std::int32_t k = levels.cells; k >= 0 && !std::isnan(layer.temperature); --k) {
     const double z = levels.z_of(k, ground);
     if (z >= layer.z || z <= 0) continue;
-    const double ascent = maths::log(layer.z / z), temperature = temperature_at(z);
+    const double ascent = maths::log(layer.z / z), temperature = temperatures.at(k);
     layer.warming = (temperature - layer.temperature) / ascent;
     const double height = layer.height_at(ascent);
     if (is_within(z, height)) break;

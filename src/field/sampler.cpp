@@ -183,8 +183,7 @@ Sampler::Spot Sampler::spot_of(std::size_t variable, Index cell) const {
   return {brick, offset, strides};
 }
 
-[[gnu::flatten]] Vec Sampler::sample_grid(std::size_t variable, const Vec& position, Place level,
-                                          double time) {
+Sampler::Aim Sampler::aim(std::size_t variable, const Vec& position, Place level, double time) {
   Corners corners;
   Index cell;
   for (int a = 0; a < 3; ++a) {
@@ -207,7 +206,12 @@ Sampler::Spot Sampler::spot_of(std::size_t variable, Index cell) const {
   corners.strides = spot.strides;
   corners.earlier = values_of(spot.brick, snapshots[0]) + spot.offset;
   corners.later = values_of(spot.brick, snapshots[1]) + spot.offset;
+  return {corners, cell, snapshots};
+}
 
+[[gnu::flatten]] Vec Sampler::sample_grid(std::size_t variable, const Vec& position, Place level,
+                                          double time) {
+  const auto [corners, cell, snapshots] = aim(variable, position, level, time);
   const Vec values = blend(variable, corners);
   const bool may_be_buried =
       field_.vertical.surface_pressure && !focus_.hybrid && !field_.variables[variable].on_surface;

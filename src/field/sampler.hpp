@@ -37,6 +37,19 @@ class Sampler {
   double scalar(std::size_t variable, const Vec& position, double time);  // any variable, in its own units
   // The surface pressure in z's units, which the field must have. The position's z does not matter.
   double ground(const Vec& position, double time);
+  // A scalar at one place and time, level by level. It is for use at once, with no other read between.
+  class Column {
+   public:
+    Column(Sampler& sampler, std::size_t variable, const Vec& position, double time);
+    double at(std::int32_t level);
+
+   private:
+    Sampler& sampler_;
+    const std::size_t variable_;
+    const Vec position_;
+    const double time_;
+    std::optional<Corners> top_;  // of the first cell, if the whole column is at hand
+  };
   const Levels& levels() const { return levels_; }
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
   Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
@@ -99,6 +112,13 @@ class Sampler {
     Index strides;
   };
 
+  struct Aim {
+    Corners corners;
+    Index cell;
+    std::array<std::uint32_t, 2> snapshots;
+  };
+
+  Aim aim(std::size_t variable, const Vec& position, Place level, double time);
   Vec sample(std::size_t variable, const Vec& position, double time);
   Vec sample_level(std::size_t variable, const Vec& position, Place level, double time);
   Vec sample_near_pole(std::size_t variable, Vec position, Place level, double time);

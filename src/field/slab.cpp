@@ -197,14 +197,17 @@ void paste(const Box& part, const std::byte* from, Destination target) {
     for (std::int32_t y = 0; y < count; ++y, from += bytes) std::memcpy(target.at(y, z), from, bytes);
 }
 
+void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values) {
+  if (!bricks.field().variables[variable].logarithmic) return;
+  const Box box = bricks.box(brick);
+  float *first = values + bricks.start_of(variable, box), *end = values + bricks.start_of(variable + 1, box);
+  std::transform(first, end, first, [](float value) { return static_cast<float>(maths::exp(value)); });
+}
+
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
   const Box box = bricks.box(brick);
   const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
-  for (std::size_t v = 0; v < bricks.field().variables.size(); ++v) {
-    if (!bricks.field().variables[v].logarithmic) continue;
-    float *first = values + bricks.start_of(v, box), *end = values + bricks.start_of(v + 1, box);
-    std::transform(first, end, first, [](float value) { return static_cast<float>(maths::exp(value)); });
-  }
+  for (std::size_t v = 0; v < bricks.field().variables.size(); ++v) undo_logarithm(bricks, brick, v, values);
   std::vector<float> apart(bricks.field().wind_components * points);
   for (std::int32_t z = 0; z < box.size[2]; ++z, values += apart.size()) {
     std::copy_n(values, apart.size(), apart.begin());

@@ -89,6 +89,8 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key);
 Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& part, float* values);
 // `from` is what Slab::cut wrote for that box.
 void paste(const Box& part, const std::byte* from, Destination target);
+// For one scalar, if the files hold its logarithm.
+void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values);
 // Once all parts are in place, brings each point's wind together, as Bricks says, and undoes logarithms.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
 

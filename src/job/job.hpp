@@ -11,6 +11,7 @@
 #include "field/brick.hpp"
 #include "job/grid.hpp"
 #include "job/particle.hpp"
+#include "job/release.hpp"
 
 namespace tidewright::job {
 
@@ -34,11 +35,16 @@ struct Timeline {
 struct Seeding {
   std::uint64_t count = 0;  // for each member
   std::uint64_t seed = 0;
-  std::array<std::array<double, 2>, 3> region{};
+  Region region{};
   bool listed = false;  // positions come from a seed file
   // Particle `id` is released at from + (until - from) * id / count. Otherwise all are at the start.
   std::optional<std::array<double, 2>> release;
   std::vector<std::string> columns;  // those of the seed file that give each particle a starting value
+  std::optional<Span> height;        // as a Release has them
+  Uniform uniform = Uniform::coordinates;
+  // If there are any of these, they place all the particles: first an earlier job's, and then each release's.
+  std::uint64_t continued = 0;
+  std::vector<Release> releases;
 
   void fields(auto& visit) {
     visit(1, count);
@@ -47,6 +53,10 @@ struct Seeding {
     visit(4, listed);
     visit(5, release);
     visit(6, columns);
+    visit(7, height);
+    visit(8, uniform);
+    visit(9, continued);
+    visit(10, releases);
   }
 };
 
@@ -68,7 +78,7 @@ struct Column {
 struct Physics {
   using Parameter = std::variant<double, bool, std::string, std::vector<double>>;
 
-  std::string builtin;                // "rk4", "midpoint" or "euler"; empty for a user's file
+  std::string builtin;                // "rk4", "midpoint", "euler" or "atmosphere"; empty for a user's file
   std::string path;                   // of the user's file, where it was submitted
   std::string source;                 // its text, for provenance
   Bytes library;                      // that file, compiled, if it is C++
@@ -133,6 +143,8 @@ struct Job {
   std::vector<Grid> grids;
 
   std::uint64_t trajectories() const { return seeding.count * field.members; }
+  // If seeding.listed. Members share a seed file's rows, but each continues its own particles.
+  std::uint64_t seed_rows() const { return seeding.continued > 0 ? trajectories() : seeding.count; }
   std::uint32_t teams() const { return plan.teams > 0 ? std::min(plan.teams, field.members) : field.members; }
   std::uint64_t trajectories_at_once() const { return seeding.count * teams(); }
   std::uint32_t shards_at_once() const { return shards_per_member() * teams(); }
@@ -184,7 +196,7 @@ using SharedJob = std::shared_ptr<const Job>;
 
 struct Submission {
   Job job;
-  std::vector<Seed> seeds;  // by particle id, if seeding.listed
+  std::vector<Seed> seeds;  // if seeding.listed: by trajectory, modulo Job::seed_rows()
 };
 
 }  // namespace tidewright::job

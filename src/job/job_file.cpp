@@ -8,6 +8,7 @@
 
 #include "dataset/describe.hpp"
 #include "dataset/formula/flows.hpp"
+#include "job/atmosphere.hpp"
 #include "job/grids.hpp"
 #include "job/levels.hpp"
 #include "job/seeds.hpp"
@@ -145,6 +146,7 @@ void read_files(const Section& field, const Section& time, field::Format format,
     field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");
   }
   if (field.has("scalars")) request.scalars = field.texts("scalars", R"(["temperature"])");
+  add_variables_of(job.physics, request.scalars);
   if (field.has("radius")) request.radius = field.positive("radius", "6371229");
   if (field.has("calendar")) request.calendar = field.text("calendar", "\"noleap\"");
   const Section units = field.section("units");
@@ -215,12 +217,17 @@ Physics physics_in(const Section& section, const fs::path& folder) {
     return physics;
   }
   physics.builtin = section.text("name", "\"rk4\"");
+  if (physics.builtin == "atmosphere") {
+    physics.keywords = {"mass", "source"};
+    return physics;
+  }
   if (physics.builtin != "rk4" && physics.builtin != "midpoint" && physics.builtin != "euler") {
     section.refuse(
         "name",
-        R"(must be "rk4", "midpoint" or "euler"; for your own, use source = "FILE.py" or "FILE.cpp")");
+        R"(must be "rk4", "midpoint", "euler" or "atmosphere"; for your own, use source = "FILE.py" or "FILE.cpp")");
   }
-  if (!physics.parameters.empty()) section.refuse("parameters", "the built-in physics has none; remove them");
+  if (!physics.parameters.empty())
+    section.refuse("parameters", "only the built-in \"atmosphere\" has any; remove them");
   return physics;
 }
 
@@ -243,11 +250,12 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
 
 Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics) {
   const Section root(table);
-  root.allow_only({"name", "field", "time", "particles", "physics", "grid", "tuning"});
+  root.allow_only({"name", "field", "time", "particles", "release", "physics", "grid", "tuning"});
   const Section time = root.section("time"), particles = root.section("particles");
   const Section physics = root.section("physics"), tuning = root.section("tuning");
   time.allow_only({"start", "end", "runtime", "step", "record_every"});
-  particles.allow_only({"count", "seed", "region", "file", "release", "outside", "dropped"});
+  particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
+                        "outside", "dropped"});
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
   tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "crew_size"});
 
@@ -260,7 +268,8 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   if (const Result<> seen = on_physics ? on_physics(job.physics) : Result<>(); !seen)
     physics.refuse("source", fmt::format("{}: {}", job.physics.path, seen.error().message));
   read_field_and_time(root.section("field"), time, folder, job);
-  read_particles(particles, folder, submission);
+  check_atmosphere(physics, job);
+  read_particles(root, folder, submission);
   read_grids(root, job);
   job.plan = plan_in(tuning, job.field);
   return submission;

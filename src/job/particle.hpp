@@ -38,6 +38,8 @@ static_assert(sizeof(ParticleHeader) == 40);
 
 // One row of a seed file.
 struct Seed {
+  static constexpr Step ended = ~Step{0};  // as a release: it ended in the job that this one continues
+
   field::Vec position{};
   Step release = 0;
   std::vector<double> values;  // one for each of Seeding::columns

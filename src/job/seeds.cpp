@@ -14,100 +14,14 @@
 #include <libfccp/csv.h>
 #pragma GCC diagnostic pop
 
-#include "field/sphere.hpp"
+#include "job/buried.hpp"
+#include "job/continuation.hpp"
+#include "job/places.hpp"
+#include "job/releases.hpp"
 #include "job/times.hpp"
 
 namespace tidewright::job {
 namespace {
-
-constexpr std::int64_t trajectories_max = std::int64_t{1} << 40;
-constexpr std::array axis_names = {"x", "y", "z"};
-
-using Span = std::array<double, 2>;
-
-Span extent_of(const field::Description& field, int a) {
-  const field::Axis& axis = field.axes[a];
-  if (a == 1 && field.radius > 0) return field::latitudes_covered(field);
-  if (const field::Vertical& vertical = field.vertical; a == 2 && vertical.surface_pressure) {
-    constexpr double deepest_ground_pa = 115'000;
-    return {vertical.is_hybrid() ? vertical.ap[0] : axis.points.front(),
-            std::max(1.1 * axis.points.back(), deepest_ground_pa / vertical.pascals_per_unit)};
-  }
-  return {axis.points.front(), axis.period > 0 ? axis.points.front() + axis.period : axis.points.back()};
-}
-
-bool covers(const field::Description& field, int a, Span span) {
-  const auto [low, high] = extent_of(field, a);
-  if (field.axes[a].points.size() == 1) return true;                    // a single level stands for any z
-  const double slack = 1e-7 * std::max(std::abs(low), std::abs(high));  // files keep coordinates as floats
-  if (a == 0 && field.radius > 0) {
-    if (field::circles_the_globe(field)) return span[0] >= -360 && span[1] <= 720;
-    const double turns = std::floor((span[0] - (low - slack)) / 360);
-    span = {span[0] - 360 * turns, span[1] - 360 * turns};
-  }
-  return span[0] >= low - slack && span[1] <= high + slack;
-}
-
-std::string extent_text(const field::Description& field, int a) {
-  const auto [low, high] = extent_of(field, a);
-  const std::string& units = field.axes[a].units;
-  return fmt::format("the grid, whose {} runs from {} to {}{}{}", axis_names[a], low, high,
-                     units.empty() ? "" : " ", units);
-}
-
-std::string run_text(const Job& job) {
-  return fmt::format("the run, from {} to {}", moment_text(job.timeline.start, job.field),
-                     moment_text(job.timeline.time_at(job.timeline.steps), job.field));
-}
-
-std::optional<Span> pair_of(const toml::node& node, auto number_of) {
-  const toml::array* list = node.as_array();
-  if (!list || list->size() != 2) return std::nullopt;
-  const std::optional<double> first = number_of((*list)[0]), second = number_of((*list)[1]);
-  if (!first || !second) return std::nullopt;
-  return Span{*first, *second};
-}
-
-void read_region(const Section& particles, Job& job) {
-  auto& region = job.seeding.region;
-  for (int a = 0; a < 3; ++a) region[a] = extent_of(job.field, a);
-  if (!particles.has("region")) return;
-  const toml::array* list = particles.value("region", "").as_array();
-  const bool flat = job.field.axes[2].points.size() == 1;
-  const auto refuse_shape = [&] {
-    particles.refuse("region", "must give finite [low, high] for each axis, as in [[0, 1], [0, 1], [0, 1]]");
-  };
-  if (!list || !(list->size() == 3 || (flat && list->size() == 2))) refuse_shape();
-  for (std::size_t a = 0; a < list->size(); ++a) {
-    const std::optional<Span> span = pair_of((*list)[a], finite_number);
-    if (!span) refuse_shape();
-    const auto [from, to] = *span;
-    if (from > to) {
-      particles.refuse(
-          "region",
-          fmt::format("{} runs from {} down to {}; put the lower first{}", axis_names[a], from, to,
-                      a == 0 && job.field.radius > 0 ? ", as in [170, 190] to cross the date line" : ""));
-    }
-    if (!std::isfinite(to - from) || !covers(job.field, a, *span)) {
-      particles.refuse("region", fmt::format("[{}, {}] is outside {}; keep it within that", from, to,
-                                             extent_text(job.field, a)));
-    }
-    region[a] = *span;
-  }
-}
-
-void read_release(const Section& particles, Job& job) {
-  const auto moment = [&](const toml::node& node) { return moment_of(node, job.field); };
-  const toml::node& node = particles.value("release", "");
-  const std::optional<double> once = moment(node);
-  job.seeding.release = once ? Span{*once, *once} : pair_of(node, moment);
-  if (!job.seeding.release) particles.refuse("release", "must be a time like time.start, or [from, until]");
-  for (const double time : *job.seeding.release) {
-    if (job.timeline.release_step(time)) continue;
-    particles.refuse("release", fmt::format("{} is outside {}; keep it within that",
-                                            moment_text(time, job.field), run_text(job)));
-  }
-}
 
 // By the text of a time. Reading a date takes ten times as long as the rest of its row, and most repeat.
 using Releases = std::unordered_map<std::string, Step>;
@@ -193,10 +107,43 @@ void report_dropped(const Section& particles, const std::filesystem::path& folde
   if (!list.flush()) particles.refuse("dropped", "cannot be written; give a file in a folder of your own");
 }
 
+// Adds the numbers of those that it drops.
+void refuse_or_drop_buried(const Section& particles, const std::string& path, const Job& job,
+                           std::span<const std::array<std::uint32_t, 2>> lines_and_numbers,
+                           std::vector<Seed>& seeds, std::vector<std::size_t>& dropped) {
+  const auto set_releases = [&](std::vector<Seed> all) {
+    const auto [from, until] = *job.seeding.release;
+    for (std::size_t id = 0; id < all.size(); ++id)
+      all[id].release =
+          job.timeline
+              .release_step(from + (until - from) * static_cast<double>(id) / static_cast<double>(all.size()))
+              .value_or(0);
+    return all;
+  };
+  const Result<std::vector<Buried>> buried =
+      job.seeding.release ? find_buried(job, set_releases(seeds)) : find_buried(job, seeds);
+  if (!buried) particles.refuse("file", buried.error().message);
+  for (const auto& [row, member, ground] : *buried) {
+    if (!drops_outsiders(particles)) {
+      particles.refuse(
+          "file",
+          fmt::format(
+              R"({}, line {}: {} is under the ground, which is at {:.7g} {} there{}; move or remove that seed, or set particles.outside = "drop")",
+              path, lines_and_numbers[row][0], seeds[row].position[2], ground, job.field.axes[2].units,
+              job.field.members > 1 ? fmt::format(" in member {}", member) : ""));
+    }
+    dropped.push_back(lines_and_numbers[row][1]);
+    seeds[row].release = Seed::ended;
+  }
+  std::erase_if(seeds, [](const Seed& seed) { return seed.release == Seed::ended; });
+  std::ranges::sort(dropped);
+}
+
 // Also finds which of the physics' keywords the file gives. Adds the numbers of the rows that it drops.
 std::vector<Seed> read_seed_file(const Section& particles, const std::string& path, Job& job,
                                  std::vector<std::size_t>& dropped) {
   std::vector<Seed> seeds;
+  std::vector<std::array<std::uint32_t, 2>> lines_and_numbers;  // in the file
   const bool drops = drops_outsiders(particles);
   std::error_code ignored;
   if (!std::filesystem::is_regular_file(path, ignored)) {
@@ -206,6 +153,12 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
   try {
     std::ranges::copy_if(job.physics.keywords, std::back_inserter(job.seeding.columns),
                          [&](const std::string& keyword) { return has_column(path, keyword); });
+    for (const std::string& name :
+         particles.has("values") ? particles.texts("values", R"(["mass"])") : std::vector<std::string>()) {
+      if (!has_column(path, name))
+        particles.refuse("values", fmt::format("{} has no column {}; add it", path, name));
+      if (std::ranges::count(job.seeding.columns, name) == 0) job.seeding.columns.push_back(name);
+    }
     if (job.seeding.columns.size() > starting_values_max)
       particles.refuse("file",
                        fmt::format("{} gives over {} starting values; use fewer", path, starting_values_max));
@@ -230,6 +183,8 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
       Result<Seed> seed = seed_of(row, job, known);
       if (!seed) refuse_row(seed.error().message);
       if (const std::string why = why_outside(*seed, job.field); why.empty()) {
+        lines_and_numbers.push_back(
+            {reader.get_file_line(), static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));
       } else if (drops) {
         dropped.push_back(seeds.size() + dropped.size());
@@ -241,29 +196,61 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     particles.refuse("file",
                      fmt::format("{} It must be CSV with the columns x,y,z and perhaps time", error.what()));
   }
+  if (job.field.vertical.surface_pressure)
+    refuse_or_drop_buried(particles, path, job, lines_and_numbers, seeds, dropped);
   if (seeds.empty() && !dropped.empty())
     particles.refuse("outside", fmt::format("every seed was dropped; look at {}", extent_text(job.field, 0)));
   if (seeds.empty()) particles.refuse("file", fmt::format("{} has no rows; add one for each particle", path));
   return seeds;
 }
 
+// An earlier job's particles, and then the releases'.
+void read_sources(const Section& root, const std::filesystem::path& folder, Submission& submission) {
+  const Section particles = root.section("particles");
+  Seeding& seeding = submission.job.seeding;
+  for (const char* key : {"file", "region", "height", "uniform", "release", "values"})
+    if (particles.has(key))
+      particles.refuse(key, "particles.from or a [[release]] places them; remove one or the other");
+  if (particles.has("from")) read_continuation(particles, folder, submission);
+  if (!root.sections("release").empty()) {
+    read_releases(root, particles, submission.job);
+  } else if (particles.has("count") &&
+             std::cmp_not_equal(particles.whole("count", 1, trajectories_max), seeding.count)) {
+    particles.refuse("count", fmt::format("that job has {}; leave it out", seeding.count));
+  }
+  if (!seeding.listed) return;
+  // Every particle has a row, though a release's says nothing.
+  std::vector<Seed> rows(submission.job.trajectories(),
+                         {.values = std::vector<double>(seeding.columns.size())});
+  for (std::size_t row = 0; row < submission.seeds.size(); ++row)
+    rows[row / seeding.continued * seeding.count + row % seeding.continued] =
+        std::move(submission.seeds[row]);
+  submission.seeds = std::move(rows);
+}
+
 }  // namespace
 
-void read_particles(const Section& particles, const std::filesystem::path& folder, Submission& submission) {
+void read_particles(const Section& root, const std::filesystem::path& folder, Submission& submission) {
+  const Section particles = root.section("particles");
   Job& job = submission.job;
   Seeding& seeding = job.seeding;
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
-  if (particles.has("release")) read_release(particles, job);
-  read_region(particles, job);
+  if (particles.has("from") || !root.sections("release").empty())
+    return read_sources(root, folder, submission);
+  if (particles.has("release")) seeding.release = period_in(particles, "release", job);
+  for (int a = 0; a < 3; ++a) seeding.region[a] = extent_of(job.field, a);
+  read_region(particles, job.field, seeding.region);
+  read_height(particles, job.field, seeding.height);
+  read_uniform(particles, job.field, seeding.uniform);
   seeding.listed = particles.has("file");
   if (!seeding.listed || particles.has("count")) {
     seeding.count = particles.whole("count", 1, trajectories_max / job.field.members);
   }
   if (!seeding.listed) return;
 
-  if (particles.has("region"))
-    particles.refuse("region", "particles.file places them too; remove one or the other");
+  for (const char* key : {"region", "height", "uniform"})
+    if (particles.has(key)) particles.refuse(key, "particles.file places them too; remove one or the other");
   const std::string path = folder / particles.text("file", "\"seeds.csv\"");
   std::vector<std::size_t> dropped;
   submission.seeds = read_seed_file(particles, path, job, dropped);

@@ -9,6 +9,6 @@
 namespace tidewright::job {
 
 // Reads [particles] and its seed file, given the submission's field and timeline.
-void read_particles(const Section& particles, const std::filesystem::path& folder, Submission& submission);
+void read_particles(const Section& root, const std::filesystem::path& folder, Submission& submission);
 
 }  // namespace tidewright::job

@@ -25,6 +25,7 @@ constexpr detail::Entry entry = detail::entry_of<Physics>();
 
 const detail::Entry* builtin_named(std::string_view name) {
   if (name == "rk4") return &entry<Rk4>;
+  if (name == "atmosphere") return &atmosphere_entry;
   if (name == "midpoint") return &entry<Midpoint>;
   return name == "euler" ? &entry<Euler> : nullptr;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <limits>
 
+#include "field/air.hpp"
 #include "physics/bunch.hpp"
 #include "physics/float_mode.hpp"
 #include "physics/same_name.hpp"
@@ -40,6 +41,12 @@ void FieldView::for_single_steps(const detail::Bunch& bunch, double dt) {
   reads_of_nan_ = 0;
   lookahead_.begin(bunch, dt);
   scalars_.begin(bunch, progress_.lane, dt);
+}
+
+void FieldView::for_seeds() {
+  use_ = Use::records;  // a fill value is NaN, and ends nothing
+  lookahead_.forget();
+  scalars_.forget();
 }
 
 void FieldView::for_records(const detail::Bunch& bunch, LaneMask lanes) {
@@ -178,6 +185,39 @@ double FieldView::scalar(std::string_view name, const Vec& position, double time
   if (!was_guessed) scalars_.consider(variable, position, time, lookahead_.last_given());
   if (const float value = sampler_.try_scalar(variable, position, time); std::isfinite(value)) return value;
   return read(position, time, [&] { return Vec{sampler_.scalar(variable, position, time)}; })[0];
+}
+
+double FieldView::read_air(bool needs_ground, const Vec& position, double time, auto sample) const {
+  if (needs_ground && !has_ground())
+    complaint_.misuse("asked about the ground, but the field has none; name it in field.surface_pressure");
+  if (pascals_per_unit() == 0) complaint_.misuse("asked about the air, but z is not a pressure");
+  const auto work = [&] {
+    return read(position, time, [&] { return Vec{sample(field::Air(field_, sampler_))}; })[0];
+  };
+  return FloatMode::is_usual() ? work() : in_usual_mode(work);
+}
+
+double FieldView::air_temperature(const Vec& position, double time) const {
+  return read_air(false, position, time, [&](field::Air air) { return air.temperature(position, time); });
+}
+
+double FieldView::air_density(const Vec& position, double time) const {
+  return read_air(false, position, time, [&](field::Air air) { return air.density(position, time); });
+}
+
+double FieldView::surface_pressure(const Vec& position, double time) const {
+  return read_air(true, position, time, [&](field::Air) { return sampler_.ground(position, time); });
+}
+
+double FieldView::height(const Vec& position, double time) const {
+  return read_air(true, position, time, [&](field::Air air) { return air.height(position, time); });
+}
+
+double FieldView::z_at_height(const Vec& position, double time, double height) const {
+  if (!(std::abs(height) < 1e6) && use_ != Use::records && !progress_.met_fill_value())
+    complaint_.misuse(fmt::format("asked for z at a height of {} m", height));
+  return read_air(true, position, time,
+                  [&](field::Air air) { return air.z_at_height(position, time, height); });
 }
 
 Vec FieldView::moved_on_sphere(double x, double y, double z, double east, double north, double up) const {

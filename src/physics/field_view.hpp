@@ -24,6 +24,7 @@ class FieldView final : public Field {
   // What the coming calls are for.
   void for_batch_steps(const detail::Bunch& bunch);
   void for_single_steps(const detail::Bunch& bunch, double dt);
+  void for_seeds();
   void for_records(const detail::Bunch& bunch, LaneMask lanes);
   // For finding a record's columns: a raw value out of range is 0, and left for the job to fail on.
   void forgive_indices() { forgives_indices_ = true; }
@@ -41,6 +42,13 @@ class FieldView final : public Field {
   double coordinate(int axis, std::int64_t index) const override;
   int snapshots() const override { return static_cast<int>(field_.times.size()); }
   double snapshot_time(std::int64_t snapshot) const override;
+  double pascals_per_unit() const override { return field_.vertical.pascals_per_unit; }
+  double air_temperature(const Vec& position, double time) const override;
+  double air_density(const Vec& position, double time) const override;
+  bool has_ground() const override { return field_.vertical.surface_pressure.has_value(); }
+  double surface_pressure(const Vec& position, double time) const override;
+  double height(const Vec& position, double time) const override;
+  double z_at_height(const Vec& position, double time, double height) const override;
 
  private:
   enum class Use { records, single_steps, batch_steps };
@@ -53,6 +61,7 @@ class FieldView final : public Field {
   Vec read(const Vec& position, double time, auto sample) const;
   void read_undone(LaneMask undone, const Vecs& positions, const Lanes<double>& times, auto sample,
                    auto keep) const;
+  double read_air(bool needs_ground, const Vec& position, double time, auto sample) const;
   void note_fill_value() const;
   LaneMask in_batch(LaneMask lanes) const;
   std::size_t variable_named(std::string_view name) const;

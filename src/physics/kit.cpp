@@ -6,6 +6,7 @@
   extern "C" [[gnu::visibility("hidden")]] const char symbol[], symbol##_end[]
 
 EMBED(kit_header, "tidewright/physics.hpp");
+EMBED(kit_atmosphere, "tidewright/atmosphere.hpp");
 EMBED(kit_entry, "tidewright/detail/entry.hpp");
 EMBED(kit_bunch, "tidewright/detail/bunch.hpp");
 EMBED(kit_forward, "tidewright/detail/forward.hpp");
@@ -16,6 +17,7 @@ namespace tidewright::physics::kit {
 
 std::span<const File> files() {
   static const File all[] = {{"tidewright/physics.hpp", {kit_header, kit_header_end}},
+                             {"tidewright/atmosphere.hpp", {kit_atmosphere, kit_atmosphere_end}},
                              {"tidewright/detail/entry.hpp", {kit_entry, kit_entry_end}},
                              {"tidewright/detail/bunch.hpp", {kit_bunch, kit_bunch_end}},
                              {"tidewright/detail/forward.hpp", {kit_forward, kit_forward_end}},

@@ -40,4 +40,39 @@ class JobParameters final : public Parameters {
   mutable std::set<std::string> asked_;
 };
 
+// What a seed file, a release or an earlier job gives one particle.
+class StartingValues final : public Parameters {
+ public:
+  StartingValues(const std::vector<std::string>& names, std::span<const double> values, Complaint& complaint)
+      : names_(std::span(names).first(std::min(names.size(), values.size()))),
+        values_(values),
+        complaint_(complaint) {}
+
+  bool has(std::string_view name) const override {
+    return std::ranges::count(names_, name) > 0 && !std::isnan(value_of(name));
+  }
+  double number(std::string_view name) const override {
+    if (std::ranges::count(names_, name) == 0) refuse(name);
+    return value_of(name);
+  }
+  bool flag(std::string_view name) const override { return number(name) != 0; }
+  std::span<const double> numbers(std::string_view name) const override { refuse(name); }
+  std::string_view text(std::string_view name) const override { refuse(name); }
+
+ private:
+  double value_of(std::string_view name) const {
+    return values_[std::ranges::find(names_, name) - names_.begin()];
+  }
+  [[noreturn]] void refuse(std::string_view name) const {
+    complaint_.misuse(fmt::format(
+        "needs the starting value '{:.200}', but the job gives only the numbers [{}]; see particles.values "
+        "and particles.from",
+        name, fmt::join(names_, ", ")));
+  }
+
+  std::span<const std::string> names_;
+  std::span<const double> values_;
+  Complaint& complaint_;
+};
+
 }  // namespace tidewright::physics

@@ -115,6 +115,8 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   const Result<Findings> findings = probe(submission, confinement, bricks, source);
   if (!findings) {
     if (findings.error().kind == Error::Kind::unavailable) return tl::unexpected(findings.error());
+    if (!physics.builtin.empty())
+      return bad_input(fmt::format("physics.name = \"{}\": {}", physics.builtin, findings.error().message));
     return bad_input(fmt::format("physics.source: {}: {}", physics.path, findings.error().message));
   }
   physics.state_bytes = findings->state_bytes;
@@ -122,8 +124,18 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   TW_TRY(job::complete_grids(submission.job));
   if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
   for (const auto& [name, value] : physics.parameters) {
-    if (std::ranges::count(findings->parameters_asked, name) == 0)
-      fmt::print(stderr, "tidewright: warning: the physics did not ask for physics.parameters.{}\n", name);
+    if (std::ranges::count(findings->parameters_asked, name) > 0) continue;
+    if (!physics.builtin.empty())
+      return bad_input(fmt::format("physics.parameters.{}: it has no use here; remove it, or use one of {}",
+                                   name, fmt::join(findings->parameters_asked, ", ")));
+    fmt::print(stderr, "tidewright: warning: the physics did not ask for physics.parameters.{}\n", name);
+  }
+  if (is_native(physics) && physics.state_bytes > 0 && !submission.job.seeding.columns.empty() &&
+      !findings->seeds_with_start) {
+    fmt::print(stderr,
+               "tidewright: warning: the physics' seed() takes no `const tw::Parameters& start`, so its "
+               "State lacks: {}\n",
+               fmt::join(submission.job.seeding.columns, ", "));
   }
   return {};
 }

@@ -10,13 +10,14 @@ namespace tidewright::physics {
 Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row) {
   one_.size = 1;
   const Result<job::ParticleHeader> particle =
-      seed_particle(job_, trajectory, row ? &*row : nullptr, field::Edges(bricks_), runner_, one_);
+      Seeder(job_, bricks_, runner_, provider_).seed(trajectory, row ? &*row : nullptr, one_);
   TW_TRY(particle);
   has_ended_ = one_.stopped[0] || particle->step == job_.timeline.steps;
   one_.step[0] = particle->step;
   one_.time[0] = job_.timeline.time_at(particle->step);
   set_lane(one_.position, 0, particle->position);
-  if (!job_.physics.builtin.empty()) return {};  // a built-in record does not read the field
+  // A built-in record reads the field only for a height.
+  if (!job_.physics.builtin.empty() && !job_.field.vertical.surface_pressure) return {};
   const job::Windows windows(job_);
   return runner_.focus_on(provider_, 0, bricks_.containing(particle->position),
                           windows.snapshots(windows.containing(particle->step)));
@@ -29,7 +30,8 @@ Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::S
   const std::set<std::string>& asked = runner_.parameters_asked();
   return Findings{static_cast<std::uint32_t>(8 * divide_up(runner_.state_size(), 8)),
                   runner_.columns(),
-                  {asked.begin(), asked.end()}};
+                  {asked.begin(), asked.end()},
+                  runner_.seeds_with_start()};
 }
 
 // The State is left out, since some of its bytes may mean nothing. What matters of it shows in the record.

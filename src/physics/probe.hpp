@@ -11,8 +11,9 @@ struct Findings {
   std::uint32_t state_bytes = 0;
   std::vector<job::Column> columns;
   std::vector<std::string> parameters_asked;
+  bool seeds_with_start = false;
 
-  void serialize(auto& archive) { archive(state_bytes, columns, parameters_asked); }
+  void serialize(auto& archive) { archive(state_bytes, columns, parameters_asked, seeds_with_start); }
 };
 
 // One step of particle 0 as the client took it. Each worker takes it too. That catches a physics which

@@ -35,8 +35,8 @@ class Cohort final : public Outlet {
     LocalBricks provider(bricks, field_bytes_max);
 
     Bytes seeded;
-    if (job.seeding.listed) seeds = seeds.subspan(range_.first % job.seeding.count, range_.size());
-    TW_TRY(steppers[0]->seed(range_, seeds, seeded));
+    if (job.seeding.listed) seeds = seeds.subspan(range_.first % job.seed_rows(), range_.size());
+    TW_TRY(steppers[0]->seed(range_, seeds, provider, seeded));
     for (std::size_t at = 0; at < seeded.size(); at += job.particle_bytes()) {
       const auto header = load<job::ParticleHeader>(&seeded[at]);
       count(header.step);

@@ -153,9 +153,11 @@ Result<> Runner::seed(Bunch& bunch) {
     alone_.copy_identity(bunch, 0, 0);
     alone_.copy_outcome(bunch, 0, 0);
   }
+  const StartingValues start(job_.seeding.columns, bunch.starting_values, complaint_);
   const auto seed = [&](Bunch& one) {
     announce(Function::seed, one, 0);
-    return call([&] { entry_.seed(physics_, one, 0); });
+    field_.for_seeds();
+    return call([&] { entry_.seed(physics_, one, 0, field_, start); });
   };
   auto trouble = seed(bunch);
   if (checks && !trouble) trouble = seed(alone_);

@@ -30,6 +30,8 @@ class Runner {
   Result<> construct();
   // Seeds the particle in lane 0, which is placed and has its release time.
   Result<> seed(Bunch& bunch);
+  bool seeds_with_field() const { return entry_.seeds_with_field; }  // then a brick must be in focus
+  bool seeds_with_start() const { return entry_.seeds_with_start; }
 
   void use(const field::Bricks& bricks);  // from the next focus on
   // Steps and records are for the brick and the snapshots in focus, until let_go().

@@ -2,81 +2,120 @@
 
 #include <fmt/format.h>
 
+#include "job/buried.hpp"
+
 namespace tidewright::physics {
-namespace {
 
-// SplitMix64, as in bench/yardstick/flows.hpp.
-double seed_fraction(std::uint64_t seed, std::uint64_t id, int axis) {
-  std::uint64_t z = seed + (3 * id + axis + 1) * 0x9e3779b97f4a7c15;
-  z = (z ^ (z >> 30)) * 0xbf58476d1ce4e5b9;
-  z = (z ^ (z >> 27)) * 0x94d049bb133111eb;
-  return static_cast<double>((z ^ (z >> 31)) >> 11) * 0x1p-53;
+Seeder::Place Seeder::place_of(Trajectory trajectory, const Vec& position, Step step) const {
+  return {trajectory / job_.seeding.count, windows_.containing(step), bricks_.containing(position)};
 }
 
-job::Seed placed(const job::Job& job, std::uint64_t id, const job::Seed* row) {
-  const job::Seeding& seeding = job.seeding;
-  job::Seed seed = row ? *row : job::Seed{};
-  for (int a = 0; a < 3 && !row; ++a) {
-    const auto [low, high] = seeding.region[a];
-    seed.position[a] = low + seed_fraction(seeding.seed, id, a) * (high - low);
-  }
-  if (seeding.release) {
-    const auto [from, until] = *seeding.release;
-    const double time = from + (until - from) * static_cast<double>(id) / static_cast<double>(seeding.count);
-    seed.release = job.timeline.release_step(time).value_or(0);
-  }
-  return seed;
+Result<> Seeder::read_at(Place place, const std::function<void(field::Sampler&)>& code) {
+  if (const auto [member, window, brick] = place; std::exchange(focus_, std::nullopt) != place)
+    TW_TRY(runner_.focus_on(provider_, member, brick, windows_.snapshots(window)));
+  focus_ = place;
+  return runner_.read(code);
 }
 
-}  // namespace
-
-Result<job::ParticleHeader> seed_particle(const job::Job& job, Trajectory trajectory, const job::Seed* row,
-                                          const field::Edges& edges, Runner& runner, Bunch& bunch) {
-  const std::uint64_t id = trajectory % job.seeding.count;
-  job::Seed seed = placed(job, id, row);
-  edges.wrap(seed.position);
-  bunch.seed = job.seeding.seed;
-  bunch.member = static_cast<std::uint32_t>(trajectory / job.seeding.count);
+Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed* row, Bunch& bunch) {
+  const std::uint64_t id = trajectory % job_.seeding.count;
+  job::Seed seed = placer_.place(id, row);
+  const bool has_ended = seed.release == job::Seed::ended;
+  if (has_ended) seed.release = 0;
+  if (const bool fits = placer_.needs_ground(id); fits || runner_.seeds_with_field()) {
+    bool found = true;
+    TW_TRY(read_at(place_of(trajectory, seed.position, seed.release),
+                   [&](field::Sampler& sampler) { found = !fits || placer_.fit(id, seed, sampler); }));
+    if (!found) {
+      return failure(
+          fmt::format("particle {} cannot start: its place or region is under the ground, or above the top "
+                      "level; move it, or give a height above the ground",
+                      id));
+    }
+  }
+  edges_.wrap(seed.position);
+  bunch.seed = job_.seeding.seed;
+  bunch.member = static_cast<std::uint32_t>(trajectory / job_.seeding.count);
   bunch.first_trajectory = trajectory - id;
   bunch.id[0] = id;
   bunch.step[0] = seed.release;
-  bunch.time[0] = job.timeline.time_at(seed.release);
+  bunch.time[0] = job_.timeline.time_at(seed.release);
   bunch.stopped[0] = false;
   bunch.starting_values = seed.values;
   set_lane(bunch.position, 0, seed.position);
   std::memset(bunch.state(0), 0, bunch.state_size());
-  TW_TRY(runner.seed(bunch));
+  TW_TRY(runner_.seed(bunch));
+  if (id < job_.seeding.continued) {  // it goes on where it was, though the physics may scatter new ones
+    set_lane(bunch.position, 0, seed.position);
+    bunch.time[0] = job_.timeline.start;
+    bunch.stopped[0] |= has_ended;
+  }
 
   job::ParticleHeader header{.position = lane_of(bunch.position, 0), .trajectory = trajectory};
-  if (!is_finite(header.position)) return tl::unexpected(runner.blame_position(bunch, 0, Function::seed));
-  const std::optional<Step> release = job.timeline.release_step(bunch.time[0]);
+  if (!is_finite(header.position)) return tl::unexpected(runner_.blame_position(bunch, 0, Function::seed));
+  const std::optional<Step> release = job_.timeline.release_step(bunch.time[0]);
   if (!release) {
     return tl::unexpected(
-        runner.blame(bunch, 0, Function::seed,
-                     fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
-                                 job.timeline.start, job.timeline.time_at(job.timeline.steps))));
+        runner_.blame(bunch, 0, Function::seed,
+                      fmt::format("set the release time to {}, outside the run from {} to {}", bunch.time[0],
+                                  job_.timeline.start, job_.timeline.time_at(job_.timeline.steps))));
   }
-  edges.wrap(header.position);
+  edges_.wrap(header.position);
   header.step = *release;
   header.flags = job::ParticleHeader::unrecorded | job::ParticleHeader::at_release |
                  (bunch.stopped[0] ? job::ParticleHeader::stopped_by_seed : 0);
+  if (job_.field.vertical.surface_pressure && !bunch.stopped[0] &&
+      (header.position != seed.position || header.step != seed.release))
+    TW_TRY(keep_above_ground(header, bunch, header.position != seed.position));
   return header;
 }
 
-Result<> seed_particles(const Stage& stage, Runner& runner, job::TrajectoryRange range,
-                        std::span<const job::Seed> rows, std::byte* particles) {
-  const job::Job& job = *stage.job;
-  TW_CHECK(rows.size() == (job.seeding.listed ? range.size() : 0));
-  Bunch one(runner.state_size(), 1);
-  std::memset(particles, 0, range.size() * job.particle_bytes());
-  for (std::uint64_t i = 0; i < range.size(); ++i, particles += job.particle_bytes()) {
-    const Result<job::ParticleHeader> header =
-        seed_particle(job, range.first + i, rows.empty() ? nullptr : &rows[i], stage.edges, runner, one);
-    TW_TRY(header);
-    runner.clear_padding(one, 0);
-    std::memcpy(particles, &*header, sizeof *header);
-    copy_small({one.state(0), one.state_size()}, particles + sizeof *header);
+// A physics that only puts off the release cannot know how the ground will have moved, so that is no fault.
+Result<> Seeder::keep_above_ground(job::ParticleHeader& particle, const Bunch& bunch, bool was_moved) {
+  double ground = 0, asked_ground = 0;
+  TW_TRY(
+      read_at(place_of(particle.trajectory, particle.position, particle.step), [&](field::Sampler& sampler) {
+        ground = sampler.ground(particle.position, job_.timeline.time_at(particle.step));
+        asked_ground = sampler.ground(particle.position, bunch.time[0]);
+      }));
+  double& z = particle.position[2];
+  if (was_moved && z > std::max(ground, asked_ground) * (1 + job::ground_slack)) {
+    return tl::unexpected(runner_.blame(
+        bunch, 0, Function::seed,
+        fmt::format(
+            "put it at z = {}, under the ground at {}; use field.z_at_height() or field.surface_pressure()",
+            z, ground)));
   }
+  if (z > ground) z = ground;
+  return {};
+}
+
+Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> rows, std::byte* particles) {
+  TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
+  const auto row_of = [&](std::uint64_t i) { return rows.empty() ? nullptr : &rows[i]; };
+  // Brick by brick, if it may read any.
+  std::vector<std::pair<Place, std::uint64_t>> order;
+  for (std::uint64_t i = 0;
+       i < range.size() && (job_.field.vertical.surface_pressure || runner_.seeds_with_field()); ++i) {
+    const job::Seed seed = placer_.place((range.first + i) % job_.seeding.count, row_of(i));
+    order.emplace_back(place_of(range.first + i, seed.position, seed.release), i);
+  }
+  std::ranges::sort(order);
+
+  Bunch one(runner_.state_size(), 1);
+  Result<job::ParticleHeader> header;
+  std::memset(particles, 0, range.size() * job_.particle_bytes());
+  for (std::uint64_t nth = 0; nth < range.size(); ++nth) {
+    const std::uint64_t i = order.empty() ? nth : order[nth].second;
+    if (header = seed(range.first + i, row_of(i), one); !header) break;
+    runner_.clear_padding(one, 0);
+    std::byte* const place = particles + i * job_.particle_bytes();
+    std::memcpy(place, &*header, sizeof *header);
+    copy_small({one.state(0), one.state_size()}, place + sizeof *header);
+  }
+  runner_.let_go();
+  focus_.reset();
+  TW_TRY(header);
   return {};
 }
 

@@ -1,16 +1,37 @@
-// A particle's first form: placed by [particles], and then seeded by the physics.
+// A particle's first form: placed by the job, and then seeded by the physics.
 #pragma once
 
+#include "physics/placing.hpp"
 #include "physics/visitor.hpp"
 
 namespace tidewright::physics {
 
-// Leaves its State in lane 0 of the bunch. `row` is its row of the seed file, if the job has one.
-Result<job::ParticleHeader> seed_particle(const job::Job& job, Trajectory trajectory, const job::Seed* row,
-                                          const field::Edges& edges, Runner& runner, Bunch& bunch);
+// It reads the field only for a ground, or for a physics that takes it. Then it leaves a brick in focus.
+class Seeder {
+ public:
+  Seeder(const job::Job& job, const field::Bricks& bricks, Runner& runner, field::BrickProvider& provider)
+      : job_(job), bricks_(bricks), runner_(runner), provider_(provider) {}
 
-// Writes their travelling forms, one after another. `rows` are theirs, if the job has a seed file.
-Result<> seed_particles(const Stage& stage, Runner& runner, job::TrajectoryRange range,
-                        std::span<const job::Seed> rows, std::byte* particles);
+  // Leaves its State in lane 0 of the bunch. `row` is the particle's, if the job has any.
+  Result<job::ParticleHeader> seed(Trajectory trajectory, const job::Seed* row, Bunch& bunch);
+  // Writes their travelling forms, one after another, and holds no brick afterwards.
+  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, std::byte* particles);
+
+ private:
+  using Place = std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>;  // with its member and window
+
+  Place place_of(Trajectory trajectory, const Vec& position, Step step) const;
+  Result<> read_at(Place place, const std::function<void(field::Sampler&)>& code);
+  Result<> keep_above_ground(job::ParticleHeader& particle, const Bunch& bunch, bool was_moved);
+
+  const job::Job& job_;
+  const field::Bricks& bricks_;
+  Runner& runner_;
+  field::BrickProvider& provider_;
+  const field::Edges edges_{bricks_};
+  const job::Windows windows_{job_};
+  const Placer placer_{job_};
+  std::optional<Place> focus_;
+};
 
 }  // namespace tidewright::physics

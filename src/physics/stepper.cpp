@@ -19,11 +19,12 @@ class LocalStepper final : public Stepper {
         particle_bytes_(stage.job->particle_bytes()),
         delivery_(particle_bytes_) {}
 
-  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
+  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, field::BrickProvider& bricks,
+                Bytes& particles) override {
     TW_TRY(runner_.construct());
     const std::size_t before = particles.size();
     particles.resize(before + range.size() * particle_bytes_);
-    return seed_particles(stage_, runner_, range, rows, particles.data() + before);
+    return Seeder(*stage_.job, stage_.bricks, runner_, bricks).seed(range, rows, particles.data() + before);
   }
 
   Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,

@@ -65,8 +65,10 @@ struct Visited {
 class Stepper {
  public:
   virtual ~Stepper() = default;
-  // Appends the particles, placed and seeded. `rows` are theirs, if the job has a seed file.
-  virtual Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) = 0;
+  // Appends the particles, placed and seeded. `rows` are theirs, if the job has any.
+  // It reads bricks, a few at a time, only if the field has a ground or the physics' seed() takes the field.
+  virtual Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows,
+                        field::BrickProvider& bricks, Bytes& particles) = 0;
   // Every particle departs or arrives, exactly once. Returns what came of each visit.
   // It may hold the two bricks of every visit at once, and a few more. It holds none once it returns.
   virtual Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,

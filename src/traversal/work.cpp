@@ -12,7 +12,8 @@ Task::Effort Work::run() {
   if (sealing) sealing->run();
   if (seeding) {
     const job::TrajectoryRange range = kit->job->trajectories_of(seeding->shard);
-    if (const Result<> done = bench->stepper->seed(range, seeding->rows, seeded); !done) error = done.error();
+    if (const Result<> done = bench->stepper->seed(range, seeding->rows, provider_, seeded); !done)
+      error = done.error();
     effort.particles = range.size();
   }
   if (visits.empty()) return effort;

@@ -1,8 +1,12 @@
 """A small atmosphere on hybrid levels, over a mountain, and a plain tracer for it."""
 
+import io
+
 import netCDF4
 import numpy as np
+import pandas as pd
 import tomli_w
+from harness import tidewright
 
 RADIUS = 6_371_229
 START = 1_577_836_800
@@ -72,6 +76,10 @@ def write_job(folder, seeds=SEEDS, **sections):
         job[name] = merged if isinstance(keys, list) else {k: v for k, v in merged.items() if v is not None}
     (folder / "job.toml").write_text(tomli_w.dumps(job))
     return folder / "job.toml"
+
+
+def records(job, *arguments):
+    return pd.read_csv(io.StringIO(tidewright("reference", job, *arguments).stdout))
 
 
 def _weights(points, at):

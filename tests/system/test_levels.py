@@ -1,24 +1,19 @@
 """Hybrid levels in the forms that models write them, and the ground."""
 
 import functools
-import io
 
 import model_levels as model
 import numpy as np
 import pandas as pd
 import pytest
 from harness import Reference, shared_path, tidewright
-from model_levels import AP, B, HALF_AP, HALF_B, NOMINAL_HPA, VALUES, write, write_job
+from model_levels import AP, B, HALF_AP, HALF_B, NOMINAL_HPA, VALUES, records, write, write_job
 
 NUMBERS, UP = np.arange(1, 9), slice(None, None, -1)
 CAM = [("hyam", ["lev"], AP / 1e5, None), ("hybm", ["lev"], B, None), ("P0", [], 1e5, "Pa")]
 GFDL = [("pk", ["phalf"], HALF_AP, "pascal"), ("bk", ["phalf"], HALF_B, "none")]
 ECHAM = [("hyam", ["nhym"], AP, "Pa"), ("hybm", ["nhym"], B, "1"), ("aps", ["time", "lat", "lon"], VALUES["ps"], "Pa")]
 TERMS = "a: hyam b: hybm p0: P0 ps: ps"
-
-
-def records(job, *arguments):
-    return pd.read_csv(io.StringIO(tidewright("reference", job, *arguments).stdout))
 
 
 @functools.cache

@@ -9,10 +9,11 @@ struct Entry {
   std::uint32_t state_size;  // sizeof(State), or 0 if it is empty
   bool state_is_plain;       // every byte but its padding has a meaning
   bool takes_batches;
+  bool seeds_with_field, seeds_with_start;
   std::size_t size, alignment;  // of the physics
   void (*create)(void* physics, const Parameters&, const void* shared);
   void (*destroy)(void* physics);
-  void (*seed)(const void* physics, Bunch&, int lane);
+  void (*seed)(const void* physics, Bunch&, int lane, const Field&, const Parameters& start);
   Step step, step_with_avx2;
   void (*record)(const void* physics, const Bunch&, int lane, const Field&, Recorder&);
   void (*clear_padding)(void* state);
@@ -45,7 +46,15 @@ template <class P, class State = typename StateOf<P>::type>
 struct Adapter {
   using One = Particle<State>;
 
-  static constexpr bool seeds = requires(const P& p, One& one, Random& random) { p.seed(one, random); };
+  template <class... Arguments>
+  static constexpr bool seeds_with = requires(const P& p, One& one, Arguments&... arguments) {
+    p.seed(one, arguments...);
+  };
+  static constexpr bool seeds_with_all = seeds_with<const Field, Random, const Parameters>;
+  static constexpr bool seeds_with_field = seeds_with_all || seeds_with<const Field, Random>;
+  static constexpr bool seeds_with_start =
+      seeds_with_all || (!seeds_with_field && seeds_with<Random, const Parameters>);
+  static constexpr bool seeds = seeds_with_field || seeds_with_start || seeds_with<Random>;
   static constexpr bool steps_one = requires(const P& p, One& one, const Field& field, Random& random) {
     p.step(one, field, 1.0, random);
   };
@@ -87,12 +96,21 @@ struct Adapter {
   }
   static void destroy(void* physics) { static_cast<P*>(physics)->~P(); }
 
-  static void seed(const void* physics, Bunch& bunch, int i) {
+  static void seed(const void* physics, Bunch& bunch, int i, const Field& field, const Parameters& start) {
     if constexpr (std::is_default_constructible_v<State>) new (static_cast<State*>(bunch.states) + i) State();
     if constexpr (seeds) {
       One one = take(bunch, i);
       Random random(bunch.seed, bunch.id[i], seeding);
-      static_cast<const P*>(physics)->seed(one, random);
+      const P& p = *static_cast<const P*>(physics);
+      if constexpr (seeds_with_all) {
+        p.seed(one, field, random, start);
+      } else if constexpr (seeds_with_field) {
+        p.seed(one, field, random);
+      } else if constexpr (seeds_with_start) {
+        p.seed(one, random, start);
+      } else {
+        p.seed(one, random);
+      }
       put_back(one, bunch, i);
       bunch.time[i] = one.time;
     }
@@ -158,13 +176,16 @@ constexpr Entry entry_of() {
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
   static_assert(A::seeds || !A::names_seed,
-                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`");
+                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and may also take a "
+                "`const tw::Field&` before the Random, and a `const tw::Parameters&` after it");
   static_assert(
       A::records || !A::names_record,
       "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const`");
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
           is_plain<State>,
           A::steps_batch,
+          A::seeds_with_field,
+          A::seeds_with_start,
           sizeof(P),
           alignof(P),
           A::create,

@@ -237,7 +237,7 @@ std::optional<std::vector<job::Seed>> Coordinator::seeds_of(JobId id, std::uint3
   const job::TrajectoryRange range = outline.trajectories_of(shard);
   const std::size_t values = outline.seeding.columns.size(), weight = range.size() * seed_weight(values);
   if (sent > 0 && sent + weight > seeds_per_pulse_max) return std::nullopt;
-  auto seeds = book_.seeds(id, range.first % outline.seeding.count, range.size(), values);
+  auto seeds = book_.seeds(id, range.first % outline.seed_rows(), range.size(), values);
   if (seeds) sent += weight;
   return seeds;
 }

@@ -37,7 +37,7 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
     return failure("the job has too many shards");
   }
   if (job.seeding.listed &&
-      seed_pieces != divide_up(job.seeding.count, seeds_per_piece(job.seeding.columns.size()))) {
+      seed_pieces != divide_up(job.seed_rows(), seeds_per_piece(job.seeding.columns.size()))) {
     return failure("the job's seeds did not all arrive: submit it again");
   }
   return {};

@@ -19,15 +19,19 @@ class WorkerStepper final : public Stepper {
         inspection_(stage_),
         delivery_(particle_bytes_) {}
 
-  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, Bytes& particles) override {
+  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, field::BrickProvider& bricks,
+                Bytes& particles) override {
     const std::size_t most = std::min(seeded_at_once_max, desk_bytes_ / particle_bytes_);
     particles.reserve(particles.size() + range.size() * particle_bytes_);
-    for (Trajectory first = range.first; first < range.end; first += most) {
-      Seed seed{{first, std::min(first + most, range.end)}};
+    const std::uint64_t count = stage_.job->seeding.count;
+    for (Trajectory first = range.first, end = 0; first < range.end; first = end) {
+      const auto member = static_cast<std::uint32_t>(first / count);
+      end = std::min({first + most, range.end, (member + 1) * count});
+      Seed seed{{first, end}};
       if (!rows.empty())
         seed.rows.assign(&rows[first - range.first], rows.data() + (seed.range.end - range.first));
       const auto attempt_seeding = [&](Worker& worker, const Precautions&) -> Served<> {
-        TW_TRY(worker.carry_out(seed));
+        TW_TRY(worker.carry_out(seed, &bricks, member));
         append(particles, std::span(worker.desk().particles).first(seed.range.size() * particle_bytes_));
         const ByteView seeded = ByteView(particles).last(seed.range.size() * particle_bytes_);
         return inspection_.are_seeds(first, seeded) ? Served<>() : nonsense();

@@ -158,7 +158,8 @@ class Server {
   }
 
   Result<Done> operator()(const Seed& seed) {
-    TW_TRY(seed_particles(stage_, runner_, seed.range, seed.rows, desk_.particles.data()));
+    Loans loans(owner_, stage_.bricks);
+    TW_TRY(Seeder(job_, stage_.bricks, runner_, loans).seed(seed.range, seed.rows, desk_.particles.data()));
     return Done{};
   }
 

@@ -133,7 +133,7 @@ TEST(BadPhysics, AProvidersErrorIsPassedOnAndTheStepperCarriesOn) {
   const auto program = Program::load(std::make_shared<job::Job>(test.job())).value();
   const auto stepper = program->stepper();
   Bytes particles;
-  ASSERT_TRUE(stepper->seed({0, 100}, {}, particles));
+  ASSERT_TRUE(stepper->seed({0, 100}, {}, fickle, particles));
   const Visit visit{.particles = particles};
   const Error error = stepper->advance({0, {&visit, 1}}, fickle, fickle).error();
   EXPECT_EQ(error.kind, Error::Kind::unavailable);

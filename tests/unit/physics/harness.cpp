@@ -194,7 +194,7 @@ Result<Outcome> try_trace(Case test) {
 
   const std::size_t bytes = job->particle_bytes();
   Bytes seeded;
-  TW_TRY(stepper->seed({0, job->trajectories()}, test.submission.seeds, seeded));
+  TW_TRY(stepper->seed({0, job->trajectories()}, test.submission.seeds, provider, seeded));
   for (std::size_t at = 0; at < seeded.size(); at += bytes)
     collector.release(ByteView(seeded).subspan(at, bytes));
   while (!collector.waiting.empty()) {

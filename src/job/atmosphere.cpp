@@ -1,0 +1,56 @@
+#include "job/atmosphere.hpp"
+
+#include <fmt/format.h>
+
+#include "job/grids.hpp"
+
+namespace tidewright::job {
+namespace {
+
+const std::string* text_of(const Physics& physics, const char* parameter) {
+  const auto found = physics.parameters.find(parameter);
+  return physics.builtin != "atmosphere" || found == physics.parameters.end()
+             ? nullptr
+             : std::get_if<std::string>(&found->second);
+}
+
+}  // namespace
+
+void add_variables_of(const Physics& physics, std::vector<std::string>& scalars) {
+  for (const char* parameter : {"boundary_layer", "cape", "cloud_top"})
+    if (const std::string* name = text_of(physics, parameter);
+        name && std::ranges::count(scalars, *name) == 0)
+      scalars.push_back(*name);
+}
+
+void check_atmosphere(const Section& physics, const Job& job) {
+  if (job.physics.builtin != "atmosphere") return;
+  const Section parameters = physics.section("parameters");
+  const field::Description& field = job.field;
+  for (const char* parameter : {"boundary_layer", "boundary_layer_height", "cape"}) {
+    if (parameters.has(parameter) && !field.vertical.surface_pressure)
+      parameters.refuse(parameter, "the field has no ground; name it in field.surface_pressure");
+  }
+  for (const char* parameter : {"boundary_layer", "cloud_top"}) {
+    const std::string* name = text_of(job.physics, parameter);
+    if (!name) continue;
+    const auto variable = std::ranges::find(field.variables, *name, &field::Variable::name);
+    if (variable == field.variables.end() || metres_in(variable->units) != 1 || !variable->on_surface)
+      parameters.refuse(parameter,
+                        fmt::format("\"{}\" must have no levels, and be in metres above the ground; name "
+                                    "another variable, or give its units under [field.units]",
+                                    *name));
+  }
+  // The diffusivities are in m2/s.
+  for (int a = field.radius > 0 ? 2 : 0; a < 3; ++a) {
+    const field::Axis& axis = field.axes[a];
+    if (axis.units.empty() || axis.points.size() == 1 || metres_in(axis.units) == 1 ||
+        (a == 2 && field.vertical.pascals_per_unit > 0))
+      continue;
+    physics.refuse("name", fmt::format("\"atmosphere\" needs axes in metres, degrees or a pressure, but one "
+                                       "is in {}; write a physics of your own",
+                                       axis.units));
+  }
+}
+
+}  // namespace tidewright::job

@@ -1,0 +1,113 @@
+#include "job/releases.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <set>
+
+#include "job/places.hpp"
+
+namespace tidewright::job {
+namespace {
+
+constexpr std::size_t releases_max = 20'000;
+
+void read_place(const Section& section, const field::Description& field, Region& region) {
+  const std::vector<double> place = section.numbers("place", "[7.0, 51.5]");
+  const bool needs_z = !section.has("height") && field.axes[2].points.size() > 1;
+  if (place.size() < 2 || place.size() > 3 || (place.size() == 2 && needs_z) ||
+      (place.size() == 3 && section.has("height")))
+    section.refuse("place", "must be [x, y, z]; or [x, y], with a height");
+  for (int a = 0; a < std::ssize(place); ++a) {
+    region[a] = {place[a], place[a]};
+    if (!covers(field, a, region[a]))
+      section.refuse("place", fmt::format("{} is outside {}; move it", place[a], extent_text(field, a)));
+  }
+}
+
+// Its mass is 0 if it has none, and so is its count.
+Release release_in(const Section& section, const Job& job) {
+  section.allow_only({"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count"});
+  const job::Timeline& timeline = job.timeline;
+  Release release{.name = section.text("name", "\"ruhr\""), .period = {timeline.start, timeline.start}};
+  if (section.has("place") == section.has("region"))
+    section.refuse("place", "give either this or a region, such as place = [7.0, 51.5]");
+  for (int a = 0; a < 3; ++a) release.region[a] = extent_of(job.field, a);
+  if (section.has("place")) read_place(section, job.field, release.region);
+  read_region(section, job.field, release.region);
+  read_height(section, job.field, release.height);
+  read_uniform(section, job.field, release.uniform);
+
+  if (section.has("rate")) release.period[1] = timeline.time_at(timeline.steps);
+  if (section.has("period")) release.period = period_in(section, "period", job);
+  if (section.has("mass") && section.has("rate"))
+    section.refuse("rate", "the mass is given too; remove one or the other");
+  if (section.has("mass")) release.mass = section.positive("mass", "1e9");
+  if (section.has("rate")) {
+    release.mass = section.positive("rate", "500.0") * std::abs(release.period[1] - release.period[0]);
+    if (release.mass == 0) section.refuse("period", "must be [from, until] for a rate; or give a mass");
+  }
+  if (!(release.mass < 1e200))
+    section.refuse(section.has("mass") ? "mass" : "rate", "is too large; it is in kg");
+  if (section.has("count")) release.count = section.whole("count", 1, trajectories_max);
+  return release;
+}
+
+// One each, and the rest in proportion to their masses, so that particles weigh about the same.
+void share_out(std::uint64_t particles, std::span<Release* const> releases) {
+  const bool by_mass =
+      std::ranges::all_of(releases, [](const Release* release) { return release->mass > 0; });
+  const std::uint64_t spare = particles - releases.size();
+  double whole = 0, so_far = 0;
+  for (const Release* release : releases) whole += by_mass ? release->mass : 1;
+  for (std::uint64_t given = 0; Release * release : releases) {
+    so_far += by_mass ? release->mass : 1;
+    const auto until = static_cast<std::uint64_t>(std::round(so_far / whole * static_cast<double>(spare)));
+    release->count = 1 + until - std::exchange(given, until);
+  }
+}
+
+}  // namespace
+
+void read_releases(const Section& root, const Section& particles, Job& job) {
+  Seeding& seeding = job.seeding;
+  const std::vector<Section> sections = root.sections("release");
+  if (sections.size() > releases_max)
+    root.refuse("release", fmt::format("a job may have {} at most; use a seed file", releases_max));
+  std::set<std::string> names;
+  for (const Section& section : sections) {
+    seeding.releases.push_back(release_in(section, job));
+    if (!names.insert(seeding.releases.back().name).second)
+      section.refuse("name", "is another release's too; change one");
+  }
+  std::uint64_t counted = 0;
+  std::vector<Release*> uncounted;
+  for (Release& release : seeding.releases) {
+    counted += release.count;
+    if (release.count == 0) uncounted.push_back(&release);
+  }
+  const std::uint64_t count =
+      uncounted.empty() && !particles.has("count") ? counted : particles.whole("count", 1, trajectories_max);
+  if (uncounted.empty() && count != counted)
+    particles.refuse("count", fmt::format("the releases have {} in all; leave it out", counted));
+  if (count < counted + uncounted.size())
+    particles.refuse("count",
+                     fmt::format("the releases need {} at least; raise it", counted + uncounted.size()));
+  if (seeding.count + count > std::uint64_t{trajectories_max} / job.field.members)
+    particles.refuse("count", "is too large; split the job");
+  share_out(count - counted, uncounted);
+  seeding.count += count;
+  for (Release& release : seeding.releases)
+    if (release.mass == 0) release.mass = static_cast<double>(release.count);
+  for (const char* column : {"mass", "source"}) {
+    if (std::ranges::count(seeding.columns, column) > 0) continue;
+    if (seeding.continued > 0)
+      particles.refuse(
+          "from",
+          fmt::format("that job recorded no \"{}\", which a release gives; record it, or remove the releases",
+                      column));
+    seeding.columns.emplace_back(column);
+  }
+}
+
+}  // namespace tidewright::job

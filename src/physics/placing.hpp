@@ -1,0 +1,31 @@
+// Where and when [particles] or a [[release]] starts a particle, before the physics has seen it.
+#pragma once
+
+#include "field/air.hpp"
+#include "job/job.hpp"
+
+namespace tidewright::physics {
+
+// It refers to the job.
+class Placer {
+ public:
+  explicit Placer(const job::Job& job);
+
+  // As if there were no ground. `row` is the particle's, if the job has any.
+  job::Seed place(std::uint64_t id, const job::Seed* row) const;
+  // Whether that is not its final place.
+  bool needs_ground(std::uint64_t id) const;
+  // Moves it into the air. False if it finds none in the region.
+  bool fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) const;
+
+ private:
+  const job::Release& release_of(std::uint64_t id) const;
+  double fraction(std::uint64_t id, int axis, std::uint64_t attempt) const;
+  field::Vec draw(const job::Release& release, std::uint64_t id, std::uint64_t attempt) const;
+
+  const job::Job& job_;
+  job::Release whole_;                 // for a job that has no releases
+  std::vector<std::uint64_t> firsts_;  // each release's first id
+};
+
+}  // namespace tidewright::physics
