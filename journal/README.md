@@ -22,6 +22,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)
 - [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
 - [Reading each wind file once](reading-files-once.md)
+- [One path for every format, and the size of a slab](one-path-for-every-format.md)
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
 - [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)
 - [Eight threads on files waited for stragglers, and for the ends of legs](eight-threads-on-files.md)
@@ -52,6 +53,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [A job that crashes nodes is reported by the dying node](crashing-jobs.md)
 - [Other users' folders, and a key that only reads](folders-and-readers.md)
 - [How far to trust wind files](trusting-wind-files.md)
+- [HDF5 and ecCodes run in helper processes](libraries-in-helpers.md)
+- [What to pin of a Zarr store](pinning-zarr.md)
 
 **How we know**
 - [The simulator runs the shipped client too, and judges by the disks](the-simulator.md)

@@ -123,12 +123,6 @@ std::vector<SlabKey> Slabs::together() const {
   return keys;
 }
 
-std::uint32_t Slabs::generation() const {
-  const std::uint32_t together = layout().slab_snapshots, in_chunk = record() % together;
-  const std::uint32_t later = stretch_.descending ? in_chunk : together - 1 - in_chunk;
-  return (key_.snapshot + later) / together;
-}
-
 void Slab::cut(const Box& part, std::byte* to) const {
   const std::size_t row_bytes = part.size[0] * sizeof(float);
   cut(part, {to, row_bytes, row_bytes * part.size[1]});

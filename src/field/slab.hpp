@@ -35,8 +35,6 @@ class Slabs {
   SlabKey leader() const;  // the first of those
   // The first and last of the snapshots that are inflated along with this one.
   std::array<std::uint32_t, 2> inflated_together() const;
-  // Is the same for those snapshots, and grows by one from each such set to the next.
-  std::uint32_t generation() const;
 
  private:
   bool shares_pieces_with(std::uint32_t member) const;

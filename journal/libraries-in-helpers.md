@@ -1,0 +1,29 @@
+# HDF5 and ecCodes run in helper processes
+
+**The problem.** An independent review flipped one bit of a chunk's filter mask. HDF5 1.10.8 then copied a megabyte out of a block of a kilobyte, and the
+node's heap became wind. Three of 3,100 other flips crashed or hung the client. The library also serves one thread at a time, so a slow server would hold up all reads.
+
+| Option | For | Against |
+|---|---|---|
+| The library in the node, with checks before it | Least code | We cannot check what we do not parse. One lock, held during I/O. |
+| Our own reader of HDF5 | No lock and no process; a fuzzer sees all of it | A home-made parser of five kinds of index and two of group, which we guessed at 900 lines. It would do nothing for GRIB. |
+| Index everything at `submit` | Nodes need no library | 50 million chunks do not fit in a job. |
+| **The library in a child process** | A crash or a loop is an error with a file's name. No lock. | A round trip for each read of metadata, and a copy of each GRIB field. |
+
+A helper is this same program, started from `/proc/self/exe`, so nothing more must be installed. It is not a fork, which would keep a copy of the node's
+pages. HDF5 reads through a driver that asks the parent for each range, so URLs work, and the helper has no keys.
+
+**The library only locates.** We read and decode chunks ourselves, and check each size. `H5Dget_chunk_info_by_coord` walks the whole index for each chunk
+(2 s for 16,000, by the review), so we call `H5Dread_chunk` and let the driver note the address without reading. A filter that only the library knows runs
+on a copy of the chunk in a file in memory, under one more filter that checks the size.
+
+**Two formats' framing is ours.** netCDF-C reads only files and does not say where classic data lies, and ecCodes finds messages only by reading all of them.
+So we walk the classic header and GRIB's section lengths. Both are fuzzed. The fuzzers do not see inside a helper: they show that its crashes stay there.
+
+**Wrong guesses.**
+- We let any helper take any task. Eight threads then decoded GRIB at 0.35 GB/s, as slowly as one: each helper in turn spent half a second loading ecCodes's
+  table of parameters, which decoding does not need. With each helper kept to one task it is 1.2 GB/s.
+- We wrote the stored filter mask to the copy in memory. HDF5 then ran szip on a chunk that had skipped it. Now skipped filters are left out of the copy.
+- We expected to refuse any junk between GRIB messages. Three of 21 real sample files have some. Now only an end mark without a start is damage.
+
+**What it cannot do.** A wrong value that no checksum covers stays wrong, and ecCodes may decode a damaged field to nonsense without complaint.

@@ -1,0 +1,44 @@
+# One path for every format, and the size of a slab
+
+**The problem.** Version 0.3.0 read NetCDF alone, through its library, under one lock, and opened the file for each read: 0.25 GB/s a node on compressed files.
+CF's rules were written against that library.
+
+**A format only lists arrays and locates pieces** (`Container`). CF's rules, unpacking, slabs and decoding are shared. GRIB fits by posing as arrays with
+CF coordinates. The other way, a describer for each format, would have had the misreadings of `trusting-wind-files.md` to mend three times.
+
+**Measured** by `bench/formats/run`, from the page cache, on a shared machine with a load of 25 on 32 cores. Three runs each.
+
+| 1.2 GB of floats, 8 threads | GB/s |
+|---|---|
+| NetCDF, shuffle and deflate | 8.9-9.7; with a load of 45, 4.9-5.8 |
+| NetCDF, classic | 16-18, with a load of 45 |
+| Zarr 2, blosc, chunks of 25 MB | 6.2-6.7 |
+| Zarr 3, zstd, shards | 6.6-7.2 |
+| GRIB 2, simple | about 1.2 |
+
+GRIB is held back by its index, which this benchmark makes for one file at a time.
+
+**A whole node gains much less than its decoder.** Two nodes of four threads, a member each, 2.5 GB of floats each, alternately: 0.3.0 took 6.1 and 6.0 s, and this
+1.6 and 2.1 s, with the same digest. When they share one member, inflating is under a fifth of their processor time. The rest is encrypting, copying and fresh pages.
+
+| `submit` checks | Seconds | On 4 cores |
+|---|---|---|
+| 30,000 small NetCDF-4 files | 5.5 | 11.5 |
+| 30,000 classic files | 0.8 | 1.2 |
+| 30,000 GRIB files of 24 messages | 3.5 | 8.1 |
+| 256 NetCDF-4 files, from nginx with 50 ms of delay | 1.3 | |
+| 256 GRIB files of 24 messages, likewise | 6.6 | |
+
+The 30,000 are 750 files under 40 links, so they are all in the page cache. The GRIB files flatter us, since their headers differ only in the date, and
+ecCodes sees each once. The target as GRIB has 12 million messages, whose steps and members differ: at about a millisecond each, that is a quarter of an hour on 16 cores.
+
+A remote GRIB file costs a request for each message, since only a message says where the next begins. So up to 16 parts of a file are scanned at once, each from
+what looks like a message, and a part counts only if the one before leads to it. That took 128 files from 9.7 to 5.5 s, and matters more for long ones.
+
+**Slabs are as small as a request is worth.** They were 2 MiB of whole levels, and the planner cut them into bands when memory was short. But a plume needs few
+rows of few levels, whatever the memory. Now a plain file always goes in bands of 64 KiB by four levels. From a URL a request costs as much as 4 MB of data,
+so there a slab is one range of 2 MiB. These sizes are reasoned, not tuned.
+
+**Large pieces.** libdeflate needs a whole piece in memory, so a piece that does not fit goes through zlib or zstd as a stream, and only the wanted
+bytes are kept. It runs to the end even so, because the checksum is there. Blosc's blocks stand alone, and we hand the library one at a time. Spilling
+decoded pieces to disk would save decoding them again, and was not built.
