@@ -31,6 +31,10 @@ class Value:
     kind: Kind
     block: "Block"
     factors: "tuple[Value, Value] | None" = None  # if it is a product
+    part_of: "Value | None" = None  # if it is a variable that an outer one has absorbed
+
+    def itself(self) -> "Value":
+        return self.part_of.itself() if self.part_of else self
 
 
 @dataclass(eq=False)
@@ -53,6 +57,7 @@ class Exit:
     names: Names
     site: "Block"  # where its assignments go
     within: "Block"
+    number: int
     conditional: bool
     in_loop: bool  # one that lies inside the block that is left
 
@@ -151,7 +156,8 @@ class Builder:
         self.names: Names = {}
         self.where: Callable[[], str] = str
         self._in_setup: dict[Hashable, Value] = {}
-        self._emitted = 0
+        self._emitted = self._exits = 0
+        self._merged: dict[Value, tuple[Any, int]] = {}  # a variable's first value, and the exits noted by then
 
     def emit(self, operation: str, kinds: list[Kind], *arguments: Value, **details: Any) -> list[Value]:
         self._emitted += 1
@@ -197,7 +203,7 @@ class Builder:
     @contextlib.contextmanager
     def block(self) -> Iterator[Block]:
         """Code that particles may leave early. They all go on together after it."""
-        before, block = Block(), Block("block")
+        before, block, entering = Block(), Block("block"), dict(self.names)
         self.open[-1].code += [before, block]
         with contextlib.suppress(Unreachable), self._inside(block):
             yield block
@@ -210,7 +216,7 @@ class Builder:
             return
         keys = dict.fromkeys(key for path in block.exits for key in path.names)
         self.names = {
-            key: self._merge([path.names.get(key, UNSET) for path in block.exits], block.exits, before) for key in keys
+            key: self._merge(entering.get(key), [path.names.get(key, UNSET) for path in block.exits], block.exits, before) for key in keys
         }
 
     def leave(self, block: Block, truth: Any = True, *, when: bool = True) -> None:
@@ -257,32 +263,48 @@ class Builder:
     def _note_exit(self, block: Block, conditional: bool) -> None:
         self.open[-1].code.append(site := Block())
         in_loop = any(inner.opening == "loop" for inner in self.open[self.open.index(block) :])
-        block.exits.append(Exit(dict(self.names), site, self.open[-1], conditional, in_loop))
+        self._exits += 1
+        block.exits.append(Exit(dict(self.names), site, self.open[-1], self._exits, conditional, in_loop))
 
     def _is_visible(self, x: Any) -> bool:
         if isinstance(x, Value):
             return x.block.scope() in self.open
         return all(map(self._is_visible, parts_of(x)))
 
-    def _merge(self, items: list[Any], exits: list[Exit], before: Block) -> Any:
+    def _merge(self, entering: Any, items: list[Any], exits: list[Exit], before: Block) -> Any:
         if all(_same(item, items[0]) for item in items) and self._is_visible(items[0]):
             return items[0]
         if columns := _columns(items):
-            return columns[0]([self._merge(column, exits, before) for column in columns[1]])
+            return columns[0]([self._merge(UNSET, column, exits, before) for column in columns[1]])
         kinds = [kind for item in items if (kind := kind_of(item)) is not None]
         if len(kinds) < len(items):
             return next((item for item in items if isinstance(item, Unusable)), MIXED)
-        kind, holds = max(kinds), items[0] if self._is_visible(items[0]) else False
+        kind, entering_kind = max(kinds), kind_of(entering)
+        initial = holds = entering if entering_kind is not None and entering_kind <= kind else False
         with self._inside(before):
-            (variable,) = self.emit("variable", [kind], self.value(holds, kind), pure=True)
+            (variable,) = self.emit("variable", [kind], self.value(initial, kind), pure=True)
         variable.block = self.open[-1]
         for item, path in zip(items, exits):
-            if path.in_loop or not _same(item, holds):
+            is_simple = not path.in_loop and not path.conditional
+            if is_simple and self._can_absorb(item, holds, kind, path):
+                item.part_of = variable
+            elif path.in_loop or not _same(item, holds):
                 with self._inside(path.site):
                     self.emit("assign", [], variable, self.value(item, kind))
-                if path.conditional:  # those that stay were assigned to as well
-                    holds = UNSET
+                holds = UNSET if path.conditional else holds  # those that stay were assigned to as well
+        if holds is initial:
+            self._merged[variable] = initial, self._exits
         return variable
+
+    def _can_absorb(self, inner: Any, initial: Any, kind: Kind, path: Exit) -> bool:
+        """Whether an inner block may assign straight to the outer one's variable, which spares `elif` many copies.
+
+        Both must begin alike, and every particle that is assigned to must go on to this very exit.
+        """
+        if not isinstance(inner, Value) or inner not in self._merged or inner.part_of or self._is_visible(inner):
+            return False
+        its_initial, exits_before = self._merged[inner]
+        return inner.kind == kind and _same(its_initial, initial) and exits_before == path.number - 1
 
     def _carry(self, shape: Any, initial: Any, carried: list[Value]) -> Any:
         if isinstance(shape, _Changing):

@@ -126,8 +126,9 @@ def columns_in(entries: Any) -> dict[str, tuple[Any, str]]:
 def _flatten(block: Block, around: tuple[Block, ...] = ()) -> Iterator[Instruction]:
     for item in block.code:
         if isinstance(item, Instruction):
-            if item.target and not item.target.opening:
+            if item.target and not item.target.opening or any(value.part_of for value in item.results):
                 continue
+            item.arguments = [value.itself() for value in item.arguments]
             if item.target:
                 item.literal = around[::-1].index(item.target)
             yield item

@@ -10,10 +10,16 @@ namespace {
 // Results never share a register with arguments, which is what `ivdep` promises.
 #define EACH_LANE _Pragma("GCC ivdep") _Pragma("GCC unroll 8") for (Word i = 0; i < width; ++i)
 
+alignas(64) constexpr Lanes<Word> bit_of = [] {
+  Lanes<Word> bits{};
+  for (int i = 0; i < batch_size_max; ++i) bits[i] = Word{1} << i;
+  return bits;
+}();
+
 template <int width>
 [[gnu::always_inline]] inline LaneMask lanes_where(auto holds) {
   Word lanes = 0;
-  for (Word i = 0; i < width; ++i) lanes |= Word{holds(i)} << i;
+  EACH_LANE lanes |= -Word{holds(i)} & bit_of[i];
   return static_cast<LaneMask>(lanes);
 }
 
@@ -21,6 +27,22 @@ constexpr const char* endless = "is still in this loop after 50 million operatio
 static_assert(work_max == 50'000'000);
 
 Word wrapped(std::uint64_t sum) { return static_cast<Word>(sum); }
+
+// States lie particle by particle. In line, these two would take the interpreter's registers.
+[[gnu::noinline]] void load_keyword(const Word* values, std::ptrdiff_t stride, int lanes, Register& to) {
+#pragma GCC unroll 8
+  for (int i = 0; i < lanes; ++i) to.word[i] = values[i * stride];
+  if (lanes > 1) std::fill(to.word.begin() + lanes, to.word.end(), 0);
+}
+
+[[gnu::noinline]] void store_keyword(const Register& from, LaneMask lanes, Word* values, std::ptrdiff_t stride) {
+  if (lanes == ~LaneMask{0}) {
+#pragma GCC unroll 32
+    for (int i = 0; i < batch_size_max; ++i) values[i * stride] = from.word[i];
+    return;
+  }
+  for (; lanes != 0; lanes &= lanes - 1) values[std::countr_zero(lanes) * stride] = from.word[std::countr_zero(lanes)];
+}
 
 }  // namespace
 
@@ -38,9 +60,7 @@ template <int width>
   detail::Bunch* const bunch = context.bunch;
   const int first = width == 1 ? context.first : 0;
   const auto keywords = std::ssize(program_.keywords);
-  const auto state = [&](Word lane, Word keyword) -> Word& {
-    return static_cast<Word*>(bunch->states)[(first + lane) * keywords + keyword];
-  };
+  const auto state = [&](Word keyword) -> Word& { return static_cast<Word*>(bunch->states)[first * keywords + keyword]; };
   LaneMask active = ~LaneMask{0} >> (batch_size_max - lanes);
   Word work = 0;  // at least as much as any one lane has spent
 
@@ -61,7 +81,7 @@ template <int width>
       if (active == all) {
         EACH_LANE target[i] = source[i];
       } else {
-        EACH_LANE target[i] = (bits >> i & 1) != 0 ? source[i] : target[i];
+        EACH_LANE target[i] = (bits & bit_of[i]) != 0 ? source[i] : target[i];
       }
     };
     const auto fail_any = [&](LaneMask failing, const char* what) {
@@ -128,25 +148,23 @@ template <int width>
         fail_any(lanes_where<width>(LANE(((x.word[i] ^ y.word[i]) & (x.word[i] ^ to().word[i])) < 0)),
                  overflow);
         break;
-      case Operation::keyword: {
-        const Word* const values = &state(0, now.literal);
-        if (lanes == width) {
-          make(LANE(values[i * keywords]));
-        } else {
-          make(LANE(i < lanes ? values[i * keywords] : 0));
+      case Operation::add_products: {
+        alignas(64) double sums[width];
+        EACH_LANE sums[i] = z.real[i];
+        for (next = &now; next != &now + now.next; ++next) {
+          const Register &a = registers[next->from[0]], &b = registers[next->from[1]];
+          EACH_LANE sums[i] = a.real[i] * b.real[i] + sums[i];
         }
+        Register& result = registers[next[-1].to];
+        EACH_LANE result.real[i] = sums[i];
         break;
       }
-      case Operation::set_keyword: {
-        Word* const values = &state(0, now.literal);
-        if (active == all) {
-          EACH_LANE values[i * keywords] = x.word[i];
-        } else {
-          for (LaneMask rest = active; rest != 0; rest &= rest - 1)
-            values[std::countr_zero(rest) * keywords] = x.word[std::countr_zero(rest)];
-        }
+      case Operation::keyword:
+        load_keyword(&state(now.literal), keywords, lanes, to());
         break;
-      }
+      case Operation::set_keyword:
+        store_keyword(x, active, &state(now.literal), keywords);
+        break;
       case Operation::call: {
         const Call& call = program_.calls[now.literal];
         // An old integer in an idle lane would look like a subnormal number, on which arithmetic is slow.
@@ -165,7 +183,7 @@ template <int width>
       case Operation::again: {
         if (active == 0) break;
         const Word bits = active, before = work == 0 ? 0 : ~Word{0}, cost = now.literal;
-        EACH_LANE work_.word[i] = (work_.word[i] & before) + (-(bits >> i & 1) & cost);
+        EACH_LANE work_.word[i] = (work_.word[i] & before) + ((bits & bit_of[i]) != 0 ? cost : 0);
         if ((work += cost) > work_max) fail_any(lanes_where<width>(LANE(work_.word[i] > work_max)), endless);
         next = code + now.next;
         break;

@@ -231,6 +231,15 @@ class Assembler {
     return instruction;
   }
 
+  // Whether this multiply_add adds to the one just before it, whose result nothing else needs.
+  bool adds_to_the_last(const Line& line) const {
+    if (&line == lines_.data()) return false;
+    const Line& last = *(&line - 1);
+    const std::size_t sum = line.arguments[2];
+    return last.instruction.operation == Operation::multiply_add && last.results[0] == sum &&
+           std::ranges::count(line.arguments, sum) == 1 && std::ranges::count(line.dying, sum) == 1;
+  }
+
   std::vector<Instruction> encode() {
     struct Opened {
       std::size_t start = 0;
@@ -240,6 +249,7 @@ class Assembler {
     std::vector<Instruction> code;
     std::vector<Opened> opened(1);
     Word cost = 0;
+    std::uint32_t run_length = 0;
     const auto close_here = [&] {
       for (const std::size_t from : opened.back().skipping)
         code[from].next = static_cast<std::uint32_t>(code.size());
@@ -261,6 +271,14 @@ class Assembler {
       if (operation == Operation::end || operation == Operation::again) close_here();
       if (operation >= Operation::end && operation <= Operation::leave_unless)
         opened.back().skipping.push_back(code.size());
+      if (operation == Operation::multiply_add && adds_to_the_last(line)) {
+        // The first of such a run says how long it is, and the sums between are never stored.
+        Instruction& head = code[code.size() - ++run_length];
+        head.operation = Operation::add_products;
+        head.next = run_length + 1;
+      } else {
+        run_length = 0;
+      }
       code.push_back(instruction);
     }
     close_here();

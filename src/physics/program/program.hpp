@@ -42,7 +42,7 @@ enum class Operation : std::uint8_t {
   int_add, int_subtract, int_less, int_less_equal, int_equal, int_not_equal, bit_and, bit_or, bit_xor,
   position, time, id, member, keyword, set_position, set_time, set_keyword,
   block, loop, end, leave, leave_if, leave_unless,
-  call, again, finish,  // these are made by check()
+  call, again, finish, add_products,  // these are made by check()
   // clang-format on
 };
 
@@ -51,7 +51,7 @@ struct Instruction {
   std::uint16_t to = 0;                 // a register; for a leave or an end, the block's depth
   std::array<std::uint16_t, 3> from{};  // registers
   std::uint16_t where = 0;              // a text
-  std::uint32_t next = 0;               // where to go if no lane is active; for `again`, if one is
+  std::uint32_t next = 0;               // where to go if no lane is active; for `again`, if one is; or a run's length
   Word literal = 0;                     // for `call`, an index of `calls`; for `again`, the turn's cost
 };
 

@@ -55,6 +55,7 @@ Result<std::string> compiled(const job::Physics& physics) {
   nlohmann::json given = nlohmann::json::object();
   for (const auto& parameter : physics.parameters)
     std::visit([&](const auto& value) { given[parameter.first] = value; }, parameter.second);
+  setenv("OPENBLAS_NUM_THREADS", "1", 0);  // or importing numpy sets a thread spinning on every core
   const Handover parameters, answer;
   std::ofstream(parameters.path()) << given;
   command->insert(command->end(), {physics.path, parameters.path(), answer.path()});
