@@ -15,8 +15,10 @@ from .exports import Array
 
 # Both are GSHHG. The first, from python-cartopy-data, is polygons good to 25 km. The second, from
 # gmt-gshhg-low, is lines good to 1 km, cut into squares.
-CRUDE = Path("/usr/share/cartopy/data/shapefiles/gshhs/c/GSHHS_c_L1.shp")
-FINE = Path("/usr/share/gmt-gshhg/binned_GSHHS_i.nc")
+_IN_WHEEL = Path(__file__).parent / "bundle/share"
+_SHARE = _IN_WHEEL if _IN_WHEEL.is_dir() else Path("/usr/share")
+CRUDE = _SHARE / "cartopy/data/shapefiles/gshhs/c/GSHHS_c_L1.shp"
+FINE = _SHARE / "gmt-gshhg/binned_GSHHS_i.nc"
 
 REGION_DEGREES_MAX = 100  # on a wider map, the crude coast's corners are smaller than a few pixels
 

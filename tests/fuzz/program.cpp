@@ -34,19 +34,27 @@ std::string from_recipe(FuzzedDataProvider input) {
       {"version", 1},           {"keywords", {"a", "b"}},  {"texts", {""}},
       {"seed", Json::array()},  {"record", Json::array()}, {"columns", Json::array()},
       {"setup", Json::array()}, {"step", Json::array()},   {"tables", {Json::array(), {0, 1, 2}}}};
-  int values = 0, depth = 0;
-  for (int line = 0; input.remaining_bytes() > 0; ++line) {
+  program["setup"].push_back({"constant", Json::array(), 1, 0, 0});
+  std::vector<int> visible = {0};
+  std::vector<std::size_t> open;  // for each block, how many values were visible before it
+  for (int values = 1; input.remaining_bytes() > 0;) {
     const Named named = input.PickValueInArray(operations);
-    std::vector<int> arguments(named.arguments);
-    for (int& argument : arguments) argument = values - 1 - input.ConsumeIntegralInRange(0, 12);
-    const Word small = input.ConsumeIntegralInRange(-1, 8);
-    const Word literal = small == 8 ? input.ConsumeIntegral<Word>() : small;
-    program[line == 0 ? "setup" : "step"].push_back({named.name, arguments, literal, 0, 0});
-    values += named.results;
     const std::string_view name = named.name;
-    depth += name == "block" || name == "loop" ? 1 : name == "end" ? -1 : 0;
+    std::vector<int> arguments(named.arguments);
+    for (int& argument : arguments) {  // mostly one that the check should allow
+      const auto pick = input.ConsumeIntegral<std::uint8_t>();
+      argument = pick < 240 ? visible[visible.size() - 1 - pick % visible.size()] : values - (pick - 240);
+    }
+    const auto pick = input.ConsumeIntegral<std::uint8_t>();
+    const Word literal = pick < 240 ? pick % (name == "constant" ? 9 : 2) : input.ConsumeIntegral<Word>();
+    program["step"].push_back({name, arguments, literal, 0, 0});
+    if (named.results > 0) visible.push_back(values++);
+    if (name == "block" || name == "loop") open.push_back(visible.size());
+    if (name != "end" || open.empty()) continue;
+    visible.resize(open.back());
+    open.pop_back();
   }
-  for (; depth > 0; --depth) program["step"].push_back({"end", Json::array(), 0, 0, 0});
+  for (; !open.empty(); open.pop_back()) program["step"].push_back({"end", Json::array(), 0, 0, 0});
   return program.dump();
 }
 
@@ -75,7 +83,7 @@ void try_text(std::string_view text, bool runs) {
   if (!program || !runs) return;
   for (Instruction& instruction : program->routines[static_cast<std::size_t>(Routine::step)]) {
     if (instruction.operation == Operation::again)
-      instruction.literal *= 100'000;  // to reach the bound sooner
+      instruction.literal *= 250'000;  // to reach the bound sooner
   }
   constexpr int count = 11;
   Machine machine(*program, 1, field::best_instruction_set());

@@ -216,7 +216,10 @@ class Builder:
             return
         keys = dict.fromkeys(key for path in block.exits for key in path.names)
         self.names = {
-            key: self._merge(entering.get(key), [path.names.get(key, UNSET) for path in block.exits], block.exits, before) for key in keys
+            key: self._merge(
+                entering.get(key), [path.names.get(key, UNSET) for path in block.exits], block.exits, before
+            )
+            for key in keys
         }
 
     def leave(self, block: Block, truth: Any = True, *, when: bool = True) -> None:

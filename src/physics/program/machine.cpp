@@ -35,13 +35,15 @@ Word wrapped(std::uint64_t sum) { return static_cast<Word>(sum); }
   if (lanes > 1) std::fill(to.word.begin() + lanes, to.word.end(), 0);
 }
 
-[[gnu::noinline]] void store_keyword(const Register& from, LaneMask lanes, Word* values, std::ptrdiff_t stride) {
+[[gnu::noinline]] void store_keyword(const Register& from, LaneMask lanes, Word* values,
+                                     std::ptrdiff_t stride) {
   if (lanes == ~LaneMask{0}) {
 #pragma GCC unroll 32
     for (int i = 0; i < batch_size_max; ++i) values[i * stride] = from.word[i];
     return;
   }
-  for (; lanes != 0; lanes &= lanes - 1) values[std::countr_zero(lanes) * stride] = from.word[std::countr_zero(lanes)];
+  for (; lanes != 0; lanes &= lanes - 1)
+    values[std::countr_zero(lanes) * stride] = from.word[std::countr_zero(lanes)];
 }
 
 }  // namespace
@@ -60,7 +62,9 @@ template <int width>
   detail::Bunch* const bunch = context.bunch;
   const int first = width == 1 ? context.first : 0;
   const auto keywords = std::ssize(program_.keywords);
-  const auto state = [&](Word keyword) -> Word& { return static_cast<Word*>(bunch->states)[first * keywords + keyword]; };
+  const auto state = [&](Word keyword) -> Word& {
+    return static_cast<Word*>(bunch->states)[first * keywords + keyword];
+  };
   LaneMask active = ~LaneMask{0} >> (batch_size_max - lanes);
   Word work = 0;  // at least as much as any one lane has spent
 
@@ -159,12 +163,8 @@ template <int width>
         EACH_LANE result.real[i] = sums[i];
         break;
       }
-      case Operation::keyword:
-        load_keyword(&state(now.literal), keywords, lanes, to());
-        break;
-      case Operation::set_keyword:
-        store_keyword(x, active, &state(now.literal), keywords);
-        break;
+      case Operation::keyword: load_keyword(&state(now.literal), keywords, lanes, to()); break;
+      case Operation::set_keyword: store_keyword(x, active, &state(now.literal), keywords); break;
       case Operation::call: {
         const Call& call = program_.calls[now.literal];
         // An old integer in an idle lane would look like a subnormal number, on which arithmetic is slow.

@@ -51,8 +51,8 @@ struct Instruction {
   std::uint16_t to = 0;                 // a register; for a leave or an end, the block's depth
   std::array<std::uint16_t, 3> from{};  // registers
   std::uint16_t where = 0;              // a text
-  std::uint32_t next = 0;               // where to go if no lane is active; for `again`, if one is; or a run's length
-  Word literal = 0;                     // for `call`, an index of `calls`; for `again`, the turn's cost
+  std::uint32_t next = 0;  // where to go if no lane is active; for `again`, if one is; or a run's length
+  Word literal = 0;        // for `call`, an index of `calls`; for `again`, the turn's cost
 };
 
 struct Program {

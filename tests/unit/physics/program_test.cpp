@@ -1,0 +1,83 @@
+// What a node refuses, and that every processor interprets alike. tests/system/test_python_language.py has the rest.
+#include "physics/program/program.hpp"
+
+#include <fmt/format.h>
+#include <gtest/gtest.h>
+
+#include "physics/bunch.hpp"
+#include "physics/complaint.hpp"
+#include "physics/program/machine.hpp"
+
+namespace tidewright::physics::program {
+namespace {
+
+// Each line is `"operation", [arguments], literal`. Value 0 is the integer 1, and value 1 is the double 2.
+Result<Program> with_step(std::initializer_list<std::string_view> lines) {
+  return check(fmt::format(
+      R"({{"version": 1, "keywords": ["a"], "columns": [], "tables": [[5]], "texts": [""], "seed": [], "record": [],
+           "setup": [["constant", [], 1, 0, 0], ["constant", [], 4611686018427387904, 0, 0]],
+           "step": [[{}, 0, 0]]}})",
+      fmt::join(lines, ", 0, 0], [")));
+}
+
+TEST(Program, IsRefusedUnlessItIsSafe) {
+  const auto expect = [](std::string_view why, std::initializer_list<std::string_view> lines) {
+    const Result<Program> program = with_step(lines);
+    ASSERT_FALSE(program) << why;
+    EXPECT_NE(program.error().message.find(why), std::string::npos) << program.error().message;
+  };
+  EXPECT_TRUE(with_step({R"("set_keyword", [0], 0)"}));
+  expect("unknown", {R"("system", [], 0)"});
+  expect("number of arguments", {R"("add", [0], 0)"});
+  expect("index is out of range", {R"("add", [0, 2], 0)"});
+  expect("literal is out of range", {R"("set_keyword", [0], 1)"});
+  expect("literal is out of range", {R"("position", [], -1)"});
+  expect("literal is out of range", {R"("look_up", [0], 1)"});
+  expect("wrong routine", {R"("set_time", [1], 0)"});
+  expect("only a variable", {R"("assign", [0, 1], 0)"});
+  expect("no end", {R"("block", [], 0)"});
+  expect("no block", {R"("end", [], 0)"});
+  expect("index is out of range", {R"("leave", [], 0)"});
+  expect("only a block", {R"("loop", [], 0)", R"("leave", [], 0)", R"("end", [], 0)"});
+  expect("outside its block", {R"("block", [], 0)", R"("id", [], 0)", R"("end", [], 0)", R"("negate", [2], 0)"});
+}
+
+// Returns each lane's keyword.
+std::vector<Word> stepped(const Program& program, field::InstructionSet set, int lanes) {
+  Bunch bunch(sizeof(Word), batch_size_max);
+  for (int lane = 0; lane < lanes; ++lane) bunch.id[lane] = lane;
+  Context context{.program = &program, .routine = Routine::step, .bunch = &bunch};
+  Machine(program, 1, set).run(context, lanes);
+  const auto* const states = static_cast<const Word*>(bunch.states);
+  return {states, states + lanes};
+}
+
+TEST(Program, EachLaneLeavesALoopInItsOwnTimeOnEveryProcessor) {
+  // x = 2; while (x = sqrt(x * x + 2)) < id: pass
+  const Program program =
+      with_step({R"("id", [], 0)", R"("to_float", [2], 0)", R"("variable", [1], 0)", R"("block", [], 0)",
+                 R"("loop", [], 0)", R"("multiply_add", [4, 4, 1], 0)", R"("sqrt", [5], 0)", R"("assign", [4, 6], 0)",
+                 R"("less", [4, 3], 0)", R"("leave_unless", [7], 1)", R"("end", [], 0)", R"("end", [], 0)",
+                 R"("set_keyword", [4], 0)"})
+          .value();
+  using enum field::InstructionSet;
+  for (const field::InstructionSet set : {plain, avx2, avx512}) {
+    for (const int lanes : {1, 13, 32}) {
+      if (set > field::best_instruction_set()) continue;
+      const std::vector<Word> results = stepped(program, set, lanes);
+      for (int id = 0; id < lanes; ++id) {
+        double x = 2;
+        while ((x = std::sqrt(x * x + 2)) < id) continue;
+        EXPECT_EQ(results[id], std::bit_cast<Word>(x));
+      }
+    }
+  }
+}
+
+TEST(Program, AnEndlessLoopEnds) {
+  const Program program = with_step({R"("loop", [], 0)", R"("int_multiply", [0, 0], 0)", R"("end", [], 0)"}).value();
+  EXPECT_THROW(stepped(program, field::InstructionSet::plain, 1), Complaint::Misuse);
+}
+
+}  // namespace
+}  // namespace tidewright::physics::program
