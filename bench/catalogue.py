@@ -6,6 +6,7 @@ import subprocess
 from dataclasses import dataclass
 from pathlib import Path
 
+import fleet
 import marrowfield
 
 HERE = Path(__file__).resolve().parent
@@ -57,10 +58,12 @@ class Public(Workload):
 
 
 def names():
-    return [*sorted(path.stem for path in HERE.glob("workloads/*.toml")), *marrowfield.LAYOUTS]
+    return [*sorted(path.stem for path in HERE.glob("workloads/*.toml")), *fleet.CASES, *marrowfield.LAYOUTS]
 
 
 def find(name):
+    if name in fleet.CASES:
+        return fleet.Fleet(name)
     if name in marrowfield.LAYOUTS:
         return marrowfield.Marrowfield(name)
     if name in PUBLIC:

@@ -61,12 +61,37 @@ class Cluster:
     def pid(self, node):
         return int((self.folder / f"nodes/{node}/pid").read_text())
 
-    def trace(self, job):
+    def trace(self, job, by_leg=False):
         """Returns the seconds from before `submit` to the end of `wait`."""
         began = time.monotonic()
         job.id = self.call("submit", *job.arguments()).strip()
+        if by_leg:
+            self.print_progress(job, began)
         self.call("wait", job.id, "--timeout", os.environ.get("TIDEWRIGHT_BENCH_TIMEOUT_S", 1800))
         return time.monotonic() - began
+
+    def print_progress(self, job, began):
+        first, stored = self.traffic(), None
+        while (status := self.status(job))["state"] in ("queued", "running"):
+            if stored != (stored := status["stored_until"]):
+                counts = " ".join(f"{kind}={count - first[kind]:.2f}" for kind, count in self.traffic().items())
+                print(f"stored_until={stored} seconds={time.monotonic() - began:.2f} {counts}", flush=True)
+            time.sleep(0.1)
+
+    def traffic(self):
+        """Gigabytes so far. Those that a node's children read count as its own."""
+        line = next(line for line in Path("/proc/self/net/dev").read_text().splitlines() if line.split()[0] == "lo:")
+        read = 0
+        for node in range(self.nodes):
+            with contextlib.suppress(OSError):  # killed by a fault
+                pid = self.pid(node)
+                children = [child for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
+                read += sum(int(Path(f"/proc/{each}/io").read_text().split()[1]) for each in (pid, *children))
+        return {"wire_gb": int(line.split()[1]) / 1e9, "read_gb": read / 1e9}
+
+    def gather_logs(self, file):
+        logs = {node: (self.folder / f"nodes/{node}/log").read_text() for node in range(self.nodes)}
+        file.write_text("".join(sorted(f"{line} [{node}]\n" for node, log in logs.items() for line in log.splitlines())))
 
     def status(self, job):
         return json.loads(self.call("status", job.id, "--json"))

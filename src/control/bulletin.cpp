@@ -25,6 +25,9 @@ Editor::Editor(Epoch epoch, NodeId coordinator) {
 void Editor::post(NodeId node, membership::Member member) {
   TW_CHECK(node <= view_.members.size());
   if (node == view_.members.size()) view_.members.emplace_back();
+  const membership::Member& before = view_.members[node];
+  member.absences = std::max(member.absences, before.absences) +
+                    (view_.alive(node) && member.standing == membership::Standing::absent ? 1 : 0);
   all_.view_version = view_.version = ++all_.version;
   all_.nodes = static_cast<NodeId>(view_.members.size());
   all_.members[node] = {all_.version, member};

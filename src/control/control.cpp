@@ -29,6 +29,7 @@ class Control::Parts final : public platform::Network::Receiver {
     self_.incarnation = platform.random() | 1;
     platform.network.listen(platform::Channel::control, *this);
     store.on_change([this] { on_store_change(); });
+    tracer.on_news([this] { report_soon(); });
     set_tick(0s);
   }
 

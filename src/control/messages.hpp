@@ -71,11 +71,9 @@ struct Directive {
 
 struct Traced {
   JobStatus status;
-  job::Frontier frontier;
-  std::uint64_t spare_steps = 0;  // as in job::Pulse
-  job::BlockSizes block_sizes;
+  job::Pulse pulse;
 
-  void serialize(auto& archive) { archive(status, frontier, spare_steps, block_sizes); }
+  void serialize(auto& archive) { archive(status, pulse); }
 };
 
 // The part of a pulse that is the same for every node.

@@ -24,9 +24,11 @@ class Tracer {
   virtual void trace(ledger::TraceOrder order) = 0;
   virtual void abandon(JobId id, std::uint32_t shard) = 0;
   // A few times a second, while the coordinator can be heard.
-  virtual void hear(const job::Pulse& pulse) = 0;
+  virtual void hear(JobId id, const job::Pulse& pulse) = 0;
 
   virtual std::vector<job::Activity> activities() const = 0;  // one for each started job
+  // `tell` is called when the coordinator should have those at once.
+  virtual void on_news(std::function<void()> tell) = 0;
   virtual job::TimeSpent time_spent() const = 0;
   // The node may sleep this long on purpose, and its alarms are then late by as much.
   virtual platform::Duration longest_nap() const = 0;

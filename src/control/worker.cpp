@@ -31,8 +31,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
   }
   for (const Traced& traced : pulse.beat.traced) {
     const AtWork at_work(traced.status.id);
-    if (started_.contains(traced.status.id))
-      tracer_.hear({traced.status.id, traced.frontier, traced.spare_steps, traced.block_sizes});
+    if (started_.contains(traced.status.id)) tracer_.hear(traced.status.id, traced.pulse);
   }
 }
 

@@ -1,6 +1,7 @@
 #include "exchange/exchange.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "base/result.hpp"
 
@@ -11,16 +12,20 @@ using namespace std::chrono_literals;
 using platform::Duration;
 using platform::Instant;
 
-// Of all that waits on a node: stepping stops, relaying gets no more credit, letters are dropped.
-constexpr std::size_t crowded_bytes = 12 * MiB;
-constexpr std::size_t relayed_bytes_max = 12 * MiB;
-constexpr std::size_t waiting_bytes_max = 48 * MiB;
+// Of all that waits on a node: stepping stops, and relaying gets no more credit. At four times that, letters
+// are dropped.
+constexpr std::size_t crowded_bytes = 4 * MiB, crowded_bytes_per_thread = 8 * MiB;
+constexpr std::size_t dropped_when_crowded = 4;
 
-constexpr int spare_stops = 2;  // for going round; the last goes direct, whether or not that link answers
+// The gateway and the addressee, and two for going round. The last goes direct, whether or not that link
+// answers.
+constexpr int stops_max = 4;
+// A link that has been silent for this long no longer holds the frontier back.
+constexpr Duration lost_after = 1s;
 constexpr Duration patrol_period = 100ms;
 
 // In batch delays.
-constexpr int leisure = 24;       // most echoes wait this long, and records twice that on their whole way
+constexpr int leisure = 12;       // results, and most echoes, wait this long
 constexpr int prompt_echo = 3;    // for particles, whose sender wants to know our backlog
 constexpr int news_gap = 4;       // between frames that carry only a load
 constexpr int mark_life = 6;      // a node's oldest window holds others back for this long
@@ -33,8 +38,10 @@ Duration batch_delay_for(std::size_t nodes) { return std::clamp<Duration>(150us 
 
 }  // namespace
 
-Exchange::Exchange(platform::Platform platform)
-    : platform_(platform), alarm_(platform.clock.alarm([this] { on_alarm(); })) {
+Exchange::Exchange(platform::Platform platform, unsigned threads)
+    : platform_(platform),
+      crowded_bytes_(crowded_bytes + threads * crowded_bytes_per_thread),
+      alarm_(platform.clock.alarm([this] { on_alarm(); })) {
   platform_.network.listen(platform::Channel::exchange, *this);
 }
 
@@ -50,23 +57,16 @@ void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId sel
     if (!view_->alive(node)) reroute(*links_[node]);
 }
 
-void Exchange::set_pace(membership::Nodes crew, Duration batch_delay_min) {
-  routes_.set_crew(crew.size <= all_direct_nodes_max ? crew : membership::Nodes{});
-  batch_delay_ =
-      std::max(batch_delay_for(crew.size > 0 ? crew.size : view_->members.size()), batch_delay_min);
+void Exchange::set_batch_delay_min(Duration delay) {
+  batch_delay_ = std::max(batch_delay_for(view_->members.size()), delay);
 }
 
 // Letters wait only to save frames, and a quiet node has frames to spare. So the last stragglers of a job or
 // of a failure, for which everyone waits, travel fast.
 Duration Exchange::delay_of(Topic topic, NodeId next) const {
   if (frames_paid_at_ - now_ < quiet_memory / 4 * batch_delay_) return batch_delay_ / 2;
-  switch (topic) {
-    case Topic::particles: return routes_.is_heavy(next) ? batch_delay_ : 2 * batch_delay_;
-    case Topic::releases: return 2 * batch_delay_;
-    case Topic::arrivals: return 5 * batch_delay_;
-    case Topic::records: break;
-  }
-  return 2 * leisure * batch_delay_ / routes_.stops_max();
+  if (topic == Topic::results) return leisure * batch_delay_;
+  return routes_.is_heavy(next) ? batch_delay_ : 2 * batch_delay_;
 }
 
 void Exchange::subscribe(Topic topic, Reader& reader) { readers_[static_cast<std::size_t>(topic)] = &reader; }
@@ -84,7 +84,7 @@ Link& Exchange::link_to(NodeId node) {
 bool Exchange::stalled(const Link& link) const {
   const Duration to_connect = link.ever_answered() ? 0ms : 5ms * std::ssize(links_);
   return link.broken() ||
-         link.unanswered_for(now_) > 200ms + (leisure + 8) * batch_delay_ + 2 * answer_time_ + to_connect;
+         link.unanswered_for(now_) > 400ms + (leisure + 8) * batch_delay_ + 2 * answer_time_ + to_connect;
 }
 
 bool Exchange::may_pass(NodeId node, NodeId to) const {
@@ -94,7 +94,7 @@ bool Exchange::may_pass(NodeId node, NodeId to) const {
 bool Exchange::answers(NodeId node) const { return !links_[node] || !stalled(*links_[node]); }
 
 NodeId Exchange::next_stop(NodeId to, std::uint8_t stops_made) const {
-  const int stops_left = routes_.stops_max() + spare_stops - stops_made;
+  const int stops_left = stops_max - stops_made;
   if (stops_left <= 1) return to;
   const auto ways = routes_.next_stops(to);
   const auto* found = std::ranges::find_if(ways, [&](NodeId node) { return may_pass(node, to); });
@@ -115,19 +115,13 @@ NodeId Exchange::next_stop(NodeId to, std::uint8_t stops_made) const {
   return doubtful == no_node ? usual : doubtful;
 }
 
-Lane Exchange::lane_of(NodeId next, NodeId to) const {
-  if (next == to) return Lane::last_stop;
-  return routes_.are_far_apart(next, to) ? Lane::relayed_twice : Lane::relayed;
-}
+Lane Exchange::lane_of(NodeId next, NodeId to) { return next == to ? Lane::last_stop : Lane::relayed; }
 
 std::size_t Exchange::lanes_with_room() const {
-  if (waiting_bytes_ < relayed_bytes_max) return lane_count;
+  if (!crowded()) return lane_count;
   std::size_t bytes = 0;
-  for (std::size_t lane = 0; lane + 1 < lane_count; ++lane) {
-    for (const NodeId node : linked_) bytes += links_[node]->waiting_bytes(static_cast<Lane>(lane));
-    if (bytes >= relayed_bytes_max) return lane + 1;
-  }
-  return lane_count;
+  for (const NodeId node : linked_) bytes += links_[node]->waiting_bytes(Lane::last_stop);
+  return bytes >= crowded_bytes_ ? 1 : lane_count;
 }
 
 bool Exchange::has_credit(NodeId to) const {
@@ -137,23 +131,23 @@ bool Exchange::has_credit(NodeId to) const {
   return link == nullptr || (!stalled(*link) && link->has_credit(lane_of(next, to)));
 }
 
-bool Exchange::crowded() const { return waiting_bytes_ >= crowded_bytes; }
+bool Exchange::crowded() const { return waiting_bytes_ >= crowded_bytes_; }
 
 void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
   TW_CHECK(to != self_ && head.size() + body.size() <= letter_bytes_max);
   now_ = platform_.clock.now();
-  if (is_urgent(topic) && view_->alive(to)) routes_.count_stream(to, body.size());
+  if (view_->alive(to)) routes_.count_stream(to, body.size(), topic == Topic::particles);
   route({static_cast<std::uint32_t>(head.size() + body.size()), self_, to, topic}, head, body);
 }
 
 void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
-  if (!view_->alive(envelope.to) || envelope.stops >= routes_.stops_max() + spare_stops ||
-      waiting_bytes_ >= waiting_bytes_max)
+  if (!view_->alive(envelope.to) || envelope.stops >= stops_max ||
+      waiting_bytes_ >= dropped_when_crowded * crowded_bytes_)
     return;
   const NodeId next = next_stop(envelope.to, envelope.stops);
   Link& link = link_to(next);
   const Duration delay = delay_of(envelope.topic, next);
-  link.add(lane_of(next, envelope.to), envelope, head, body, now_ + delay);
+  link.add(lane_of(next, envelope.to), envelope, head, body, now_, now_ + delay);
   waiting_bytes_ += sizeof envelope + envelope.size;
   if (link.has_full_batch() && !link.broken()) flush(link);
   wake_by(link.due());
@@ -176,11 +170,11 @@ void Exchange::flush(Link& link, bool probe) {
   wake_by(now_ + patrol_period);
 }
 
-void Exchange::hurry() {
+void Exchange::hurry(bool results_too) {
   now_ = platform_.clock.now();
   for (const NodeId node : linked_) {
     Link& link = *links_[node];
-    if (!link.has_urgent_letters()) continue;
+    if (!link.has_urgent_letters() && !(results_too && link.waiting_bytes() > 0)) continue;
     // Even so, a link carries a bounded number of frames a second.
     const Instant soonest = link.last_sent() + batch_delay_ / (routes_.is_heavy(node) ? 4 : 1);
     if (soonest <= now_)
@@ -257,6 +251,14 @@ void Exchange::patrol() {
   next_patrol_ = now_ + patrol_period;
   answer_time_ -= answer_time_ / 16;
   routes_.review();
+  double backlogs_us = usual_backlog_us_, nodes = 1;
+  for (const NodeId node : linked_) {
+    const auto its = view_->present(node) ? backlog(node) : std::nullopt;
+    if (!its || std::isinf(its->usual_us)) continue;
+    backlogs_us += its->usual_us;
+    ++nodes;
+  }
+  mean_backlog_us_ = backlogs_us / nodes;
   load_.unreached = {};
   for (const NodeId node : linked_)
     if (view_->alive(node) && !answers(node)) load_.unreached.add(node);
@@ -297,28 +299,36 @@ void Exchange::add_work(NodeId to, std::uint32_t work_us) {
 
 std::optional<Exchange::Backlog> Exchange::backlog(NodeId of) const {
   constexpr double no_room = std::numeric_limits<double>::infinity();
-  if (of == self_) return Backlog{0, static_cast<double>(load_.usual_backlog_us)};
-  if (!routes_.is_direct(of)) return has_credit(of) ? std::nullopt : std::optional(Backlog{no_room, no_room});
+  if (of == self_) return Backlog{static_cast<double>(load_.backlog_us), usual_backlog_us_};
   const Link* link = links_[of].get();
-  if (link == nullptr) return Backlog{};
-  if (stalled(*link) || !link->has_credit(Lane::last_stop) || link->load().backlog_us == Load::full)
+  if (!view_->alive(of) || (link != nullptr && link->load().backlog_us == Load::full))
     return Backlog{no_room, no_room};
+  if (!routes_.is_direct(of)) return std::nullopt;
+  if (link == nullptr) return Backlog{};
+  if (stalled(*link)) return Backlog{no_room, no_room};
   // A node that is late with its echo is not stepping either.
   const Duration late = link->unanswered_for(now_) - (leisure + 2) * batch_delay_ - answer_time_;
-  const std::uint64_t late_us = std::max<std::int64_t>(late / 1us, 0);
-  const std::uint32_t usual_us =
-      link->load().backlog_us == 0 && now_ - link->last_heard() > 1s ? 0 : link->load().usual_backlog_us;
-  return Backlog{static_cast<double>(link->backlog_us() + late_us), static_cast<double>(usual_us + late_us)};
+  const auto late_us = static_cast<double>(std::max<std::int64_t>(late / 1us, 0));
+  // It tells of any large change, so its average has since moved towards what it last told.
+  const double kept = std::exp(-platform::seconds(now_ - link->last_heard()) /
+                               platform::seconds(usual_memory * batch_delay_));
+  const double usual_us = kept * link->load().usual_backlog_us + (1 - kept) * link->load().backlog_us;
+  return Backlog{static_cast<double>(link->backlog_us()) + late_us, usual_us + late_us};
 }
 
-double Exchange::mean_field_loads() const {
-  double percent = load_.field_loads_percent, nodes = 1;
+Instant Exchange::delivered_until() const {
+  const Instant now = platform_.clock.now();
+  Instant oldest = now;
   for (const NodeId node : linked_) {
-    if (now_ - links_[node]->last_heard() > 1s) continue;
-    percent += links_[node]->load().field_loads_percent;
-    ++nodes;
+    const Link& link = *links_[node];
+    const bool lost = link.unanswered_for(now) > lost_after + 2 * leisure * batch_delay_ + 2 * answer_time_;
+    if (view_->alive(node) && !link.broken() && !lost) oldest = std::min(oldest, link.oldest_undelivered());
   }
-  return percent / nodes / 100;
+  return oldest;
+}
+
+Duration Exchange::relay_time() const {
+  return 50ms + (routes_.uses_gateways() ? 2 * leisure * batch_delay_ + 2 * answer_time_ : 0ms);
 }
 
 std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) const {

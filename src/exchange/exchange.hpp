@@ -1,5 +1,7 @@
-// The Post, and what its traffic tells of other nodes. Batches leave on size, on age, or when the
-// node has nothing else to do. A link that stops answering is routed around.
+// Letters from any node to any other, gathered into batches and routed in two tiers; and what that traffic
+// tells of other nodes. A letter arrives at most once, in no particular order, and is lost only when
+// something fails. Batches leave on size, on age, or when the node has nothing else to do. A link that stops
+// answering is routed around.
 #pragma once
 
 #include <map>
@@ -11,41 +13,50 @@
 
 namespace tidewright::exchange {
 
-class Exchange final : public Post, private platform::Network::Receiver {
+class Exchange final : private platform::Network::Receiver {
  public:
-  explicit Exchange(platform::Platform platform);
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    virtual void on_letter(NodeId from, ByteView letter) = 0;  // the view ends with the call
+  };
+
+  // Each stepping thread makes letters, so the bounds on what waits grow with their number.
+  explicit Exchange(platform::Platform platform, unsigned threads = 1);
 
   // Nothing is sent or received before the first view.
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
 
-  void subscribe(Topic topic, Reader& reader) override;
-  bool has_credit(NodeId to) const override;
-  void send(NodeId to, Topic topic, ByteView head, ByteView body) override;
+  void subscribe(Topic topic, Reader& reader);
+  // Whether the way to another node is open and has credit. Senders ask first, and hold back if not.
+  bool has_credit(NodeId to) const;
+  // The letter is `head` and then `body`. Beyond the bound that credit protects, it is dropped.
+  void send(NodeId to, Topic topic, ByteView head, ByteView body);
 
   // So much waits to be sent that the node should make no more for now.
   bool crowded() const;
-  // The node has nothing to step, so nothing is gained by holding particles back.
-  void hurry();
+  // The node has nothing to step, so nothing is gained by holding particles back; nor, if it expects no
+  // more work, results.
+  void hurry(bool results_too);
   // How long a letter waits for company.
   platform::Duration batch_delay() const { return batch_delay_; }
-  // The nodes among which particles hop, if any. If they are few, letters go to them directly and soon.
-  void set_pace(membership::Nodes crew, platform::Duration batch_delay_min);
+  void set_batch_delay_min(platform::Duration delay);
 
-  // How long a letter may take by the slowest route that works.
-  platform::Duration delivery_time() const {
-    return std::chrono::milliseconds(100) + 50 * batch_delay_ + 2 * answer_time_;
-  }
+  // Every letter that was sent before this has reached its next stop, or is lost.
+  platform::Instant delivered_until() const;
+  // How long a letter may take from there.
+  platform::Duration relay_time() const;
 
   void set_load(const Load& load);
   const Routes& routes() const { return routes_; }
   // Accounts for stepping that was sent to `to`, until its own reports include it.
   void add_work(NodeId to, std::uint32_t work_us);
-  // Known only of nodes that are sent to directly.
   struct Backlog {
     double now_us = 0, usual_us = 0;
   };
-  std::optional<Backlog> backlog(NodeId of) const;  // infinite if it has no room
-  double mean_field_loads() const;                  // of this node and those that it hears from
+  // Infinite if the node has no room. Otherwise it is known only of those that are sent to directly.
+  std::optional<Backlog> backlog(NodeId of) const;
+  double mean_backlog_us() const { return mean_backlog_us_; }  // the usual, here and on those nodes
   // The oldest window under this tag on any node that was heard from just now.
   std::optional<std::uint32_t> oldest_window_nearby(std::uint32_t tag) const;
 
@@ -59,7 +70,7 @@ class Exchange final : public Post, private platform::Network::Receiver {
   bool may_pass(NodeId node, NodeId to) const;  // by the view
   bool answers(NodeId node) const;
   NodeId next_stop(NodeId to, std::uint8_t stops_made) const;
-  Lane lane_of(NodeId next, NodeId to) const;
+  static Lane lane_of(NodeId next, NodeId to);
   std::size_t lanes_with_room() const;
   void route(Envelope envelope, ByteView head, ByteView body);
   void reroute(Link& link);
@@ -78,6 +89,8 @@ class Exchange final : public Post, private platform::Network::Receiver {
   Load load_;
   double usual_backlog_us_ = 0;
   platform::Instant load_set_{};
+  double mean_backlog_us_ = 0;
+  const std::size_t crowded_bytes_;
   std::size_t waiting_bytes_ = 0;
   platform::Duration batch_delay_{};
   platform::Duration answer_time_{};    // the longest that links have lately taken

@@ -4,15 +4,21 @@
 #include <array>
 #include <optional>
 
-#include "exchange/post.hpp"
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
 
 namespace tidewright::exchange {
 
-// By how many stops a letter has left. Those on their last are always taken in, so that lane always drains.
-// Each other lane has credit of its own, and waits only on those before it. So no cycle of full buffers can
-// form.
-enum class Lane : std::uint8_t { last_stop, relayed, relayed_twice };
-constexpr std::size_t lane_count = 3;
+// Stepping waits for particles. Results pass between all nodes and all homes, and can wait for company.
+enum class Topic : std::uint8_t { particles, results };
+constexpr std::size_t topic_count = 2;
+
+constexpr std::size_t letter_bytes_max = MiB;
+
+// Letters on their last stop are always taken in, so that lane always drains. The other has credit of its
+// own, and waits only on the first. So no cycle of full buffers can form.
+enum class Lane : std::uint8_t { last_stop, relayed };
+constexpr std::size_t lane_count = 2;
 
 // Nodes that the sender cannot reach. Beyond 64 nodes it also names some that it can.
 struct Unreached {
@@ -32,9 +38,8 @@ struct Load {
     std::uint32_t window = 0;
   };
 
-  std::uint32_t backlog_us = 0;           // of work that could be stepped now, for each thread
-  std::uint32_t usual_backlog_us = 0;     // the same, averaged over the last few rounds
-  std::uint32_t field_loads_percent = 0;  // what it has generated, over its share of the field so far
+  std::uint32_t backlog_us = 0;        // of work that could be stepped now, for each thread
+  std::uint32_t usual_backlog_us = 0;  // the same, averaged over the last few rounds
   std::array<Mark, 3> marks{};
   Unreached unreached;  // filled in by the exchange
 };

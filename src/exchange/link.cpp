@@ -9,6 +9,7 @@ namespace {
 constexpr std::size_t batch_bytes = 96 * KiB;
 constexpr std::size_t credit_bytes = MiB;  // for each lane
 constexpr std::chrono::milliseconds doubted_after{500};
+constexpr std::size_t unechoed_frames_max = 256;  // older ones are taken to be lost
 
 // Moves `echoed` up to `echo`, if that lies between it and `sent`.
 bool accept(std::uint32_t& echoed, std::uint32_t echo, std::uint32_t sent) {
@@ -20,21 +21,22 @@ bool accept(std::uint32_t& echoed, std::uint32_t echo, std::uint32_t sent) {
 }  // namespace
 
 Link::Link(platform::Peer peer, std::uint32_t origin)
-    : peer_(peer), sent_{origin, origin, {origin, origin, origin}}, echoed_(sent_) {}
+    : peer_(peer), sent_{origin, origin, {origin, origin}}, echoed_(sent_) {}
 
-void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant due) {
+void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant now, Instant due) {
   Queue& queue = lanes_[static_cast<std::size_t>(lane)];
   const std::size_t size = sizeof envelope + envelope.size;
   if (queue.batches.empty() || queue.batches.back().size() >= batch_bytes) {
     queue.batches.emplace_back().reserve(sizeof(FrameHeader) + std::max(size, queue.usual_bytes) + KiB / 2);
     queue.batches.back().resize(sizeof(FrameHeader));
+    queue.begun.push_back(now);
   }
   Bytes& batch = queue.batches.back();
   append(batch, bytes_of(envelope));
   append(batch, head);
   append(batch, body);
   queue.bytes += size;
-  urgent_ |= is_urgent(envelope.topic);
+  urgent_ |= envelope.topic == Topic::particles;
   wake_by(due);
 }
 
@@ -47,8 +49,13 @@ bool Link::has_full_batch() const {
 std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instant now) {
   using Reply = FrameHeader::Reply;
   std::vector<Bytes> frames;
+  Instant oldest = Instant::max();
   const auto stamp = [&](Bytes frame, Reply reply) {
-    if (reply != Reply::none && sent_.frames++ == echoed_.frames) unanswered_since_ = now;
+    if (reply != Reply::none) {
+      if (sent_.frames++ == echoed_.frames) unanswered_since_ = now;
+      unechoed_.push_back(std::exchange(oldest, Instant::max()));
+      if (unechoed_.size() > unechoed_frames_max) unechoed_.pop_front();
+    }
     const FrameHeader header{self, reply, sent_, seen_, load};
     std::memcpy(frame.data(), &header, sizeof header);
     frames.push_back(std::move(frame));
@@ -63,6 +70,8 @@ std::vector<Bytes> Link::flush(NodeId self, const Load& load, bool probe, Instan
       const ByteView letters = ByteView(batch).subspan(sizeof(FrameHeader));
       if (!frame.empty() && frame.size() + letters.size() > batch_bytes)
         stamp(std::exchange(frame, {}), reply);
+      oldest = std::min(oldest, queue.begun.front());
+      queue.begun.pop_front();
       queue.bytes -= letters.size();
       queue.usual_bytes = std::min(std::max(letters.size(), queue.usual_bytes / 4 * 3), batch_bytes);
       sent_.bytes[lane] += letters.size();
@@ -93,6 +102,7 @@ std::vector<Bytes> Link::withdraw() {
   for (Queue& queue : lanes_) {
     std::ranges::move(queue.batches, std::back_inserter(batches));
     queue.batches.clear();
+    queue.begun.clear();
     queue.bytes = 0;
   }
   work_waiting_us_ = 0;
@@ -107,6 +117,7 @@ void Link::hear(const FrameHeader& header, std::size_t lanes_with_room, Instant 
   last_heard_ = now;
 
   if (accept(echoed_.frames, header.echo.frames, sent_.frames)) {
+    while (unechoed_.size() > sent_.frames - echoed_.frames) unechoed_.pop_front();
     unanswered_since_ = now;
     broken_ = false;
     ever_answered_ = true;
@@ -130,6 +141,14 @@ bool Link::has_credit(Lane lane) const {
 platform::Duration Link::unanswered_for(Instant now) const {
   if (sent_.frames == echoed_.frames) return {};
   return std::max(now - unanswered_since_, platform::Duration(1));
+}
+
+Link::Instant Link::oldest_undelivered() const {
+  Instant oldest = Instant::max();
+  for (const Instant added : unechoed_) oldest = std::min(oldest, added);
+  for (const Queue& queue : lanes_)
+    if (!queue.begun.empty()) oldest = std::min(oldest, queue.begun.front());
+  return oldest;
 }
 
 std::uint64_t Link::backlog_us() const {

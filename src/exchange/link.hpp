@@ -19,7 +19,7 @@ class Link {
   platform::Peer peer() const { return peer_; }
 
   // Sending.
-  void add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant due);
+  void add(Lane lane, const Envelope& envelope, ByteView head, ByteView body, Instant now, Instant due);
   void add_work(std::uint32_t work_us) { work_waiting_us_ += work_us; }
   void wake_by(Instant due) { due_ = std::min(due_, due); }
   Instant due() const { return due_; }
@@ -35,13 +35,15 @@ class Link {
   bool owes_much_credit() const;
   void mark_broken() { broken_ = true; }
 
-  std::size_t waiting_bytes() const { return lanes_[0].bytes + lanes_[1].bytes + lanes_[2].bytes; }
+  std::size_t waiting_bytes() const { return lanes_[0].bytes + lanes_[1].bytes; }
   std::size_t waiting_bytes(Lane lane) const { return lanes_[static_cast<std::size_t>(lane)].bytes; }
   bool has_credit(Lane lane) const;
   bool broken() const { return broken_; }
   bool ever_answered() const { return ever_answered_; }
   // How long the far side has owed an echo; zero if it owes none.
   platform::Duration unanswered_for(Instant now) const;
+  // When the oldest letter that the far side has not echoed was added. Instant::max() if there is none.
+  Instant oldest_undelivered() const;
   Instant last_sent() const { return last_sent_; }
 
   // The far side's load as last heard, and its backlog once it has all that we have for it.
@@ -53,6 +55,7 @@ class Link {
  private:
   struct Queue {
     std::deque<Bytes> batches;  // each begins with room for a header
+    std::deque<Instant> begun;  // when each of them was
     std::size_t bytes = 0;
     std::size_t usual_bytes = 0;  // of a large batch, lately: room for that spares the next one growing
   };
@@ -61,8 +64,9 @@ class Link {
 
   platform::Peer peer_;
   std::array<Queue, lane_count> lanes_;
-  Totals sent_, echoed_;  // ours
-  Totals seen_, told_;    // theirs
+  std::deque<Instant> unechoed_;  // for each frame that awaits an echo: when its oldest letter was added
+  Totals sent_, echoed_;          // ours
+  Totals seen_, told_;            // theirs
   std::uint32_t work_waiting_us_ = 0;
   std::uint32_t backlog_told_us_ = 0;
   Load load_;

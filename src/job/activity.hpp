@@ -7,6 +7,7 @@
 
 #include "base/ids.hpp"
 #include "base/result.hpp"
+#include "job/cut.hpp"
 
 namespace tidewright::job {
 
@@ -38,42 +39,44 @@ struct TimeSpent {
   void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle); }
 };
 
-// Seconds of a node's threads on one job's tasks, since it began.
-struct Effort {
-  double working_s = 0;
-  double as_replica_s = 0;  // the part that was in others' bricks
-
-  void serialize(auto& archive) { archive(working_s, as_replica_s); }
-};
-
-// For each member with particles waiting or being stepped: the first step of the oldest such window.
+// By member: the first step of the oldest window in which there are particles, or results on their way.
 using Frontier = std::map<std::uint32_t, Step>;
+// By member: the first leg whose results some home has no room for yet.
+using LegLimits = std::map<std::uint32_t, std::uint32_t>;
 
-// By node: the size of its block, for each of its threads. Empty while all are even.
-using BlockSizes = std::vector<std::uint8_t>;
-inline constexpr std::uint8_t even_block_size = 64;
+inline void lower(std::map<std::uint32_t, std::uint32_t>& least, std::uint32_t member, std::uint32_t value) {
+  std::uint32_t& known = least.try_emplace(member, value).first->second;
+  known = std::min(known, value);
+}
 
 struct Activity {
   JobId job = 0;
   Counts counts;
-  Effort effort;
+  Workload workload;
   Frontier frontier;
+  LegLimits leg_limits;
+  bool waits_for_homes = false;  // it has particles beyond the limits
   // Shards that this node is home to. One stays here until its last chunk is stored twice.
   std::vector<std::uint32_t> shards;
   // `unavailable` pauses the job for as long as it is reported. Any other kind fails the job.
   std::optional<Error> trouble;
   std::string printed;  // by the physics, all told; empty unless that has just changed
 
-  void serialize(auto& archive) { archive(job, counts, effort, frontier, shards, trouble, printed); }
+  void serialize(auto& archive) {
+    archive(job, counts, workload, frontier, leg_limits, waits_for_homes, shards, trouble, printed);
+  }
 };
 
+// The frontier and the limits are the least of those that all living nodes last reported.
 struct Pulse {
-  JobId job = 0;
-  // The least of the latest frontiers of all living nodes. It misses particles between nodes, so it
-  // is a hint, never a proof.
-  Frontier frontier;
-  std::uint64_t spare_steps = 0;  // that idle threads could have taken since the last pulse
-  BlockSizes block_sizes;
+  // It changes whenever every living node has reported afresh.
+  std::uint32_t survey = 0;
+  bool started_everywhere = false;
+  Frontier frontier;  // it may miss a particle between two nodes, so it is a hint, never a proof
+  LegLimits leg_limits;
+  std::optional<Cut> cut;  // while some node lacks it
+
+  void serialize(auto& archive) { archive(survey, started_everywhere, frontier, leg_limits, cut); }
 };
 
 }  // namespace tidewright::job

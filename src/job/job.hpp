@@ -106,21 +106,37 @@ struct Physics {
   }
 };
 
+// All that a cut needs to know of the field. The coordinator keeps no more.
+struct BrickGrid {
+  std::array<std::uint32_t, 3> counts{1, 1, 1};
+  std::array<double, 3> crossing{1, 1, 1};  // how long a particle takes to cross a brick, in any one unit
+
+  std::uint32_t place_of(field::BrickIndex brick, int axis) const {
+    return axis == 0   ? brick % counts[0]
+           : axis == 1 ? brick / counts[0] % counts[1]
+                       : brick / counts[0] / counts[1];
+  }
+  void fields(auto& visit) {
+    visit(1, counts);
+    visit(2, crossing);
+  }
+};
+
 // How the work is cut up. It is fixed at submission, and no record depends on it.
 // A job file's [tuning] may give any part; what is left at 0 is chosen to suit the cluster.
 struct Plan {
   field::BrickShape bricks;
   std::uint32_t shard_size = 0;  // trajectories; a member's last shard may have fewer
   Step leg_steps = 0;
-  std::uint32_t crew_size = 0;  // the fewest nodes that share one copy of a member's field
-  std::uint32_t teams = 0;      // the members that are traced at once; each team then goes on to another
+  std::uint32_t teams = 0;  // the most members that are traced at once
+  BrickGrid grid;
 
   void fields(auto& visit) {
     visit(1, bricks);
     visit(2, shard_size);
     visit(3, leg_steps);
-    visit(4, crew_size);
-    visit(5, teams);
+    visit(4, teams);
+    visit(5, grid);
   }
 };
 

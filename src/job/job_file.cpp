@@ -244,7 +244,8 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   if (tuning.has("shard_size")) plan.shard_size = tuning.whole("shard_size", 0, 1'000'000'000);
   if (tuning.has("leg_steps")) plan.leg_steps = tuning.whole("leg_steps", 0, 1'000'000'000);
   if (tuning.has("teams")) plan.teams = tuning.whole("teams", 0, 1'000'000);
-  if (tuning.has("crew_size")) plan.crew_size = tuning.whole("crew_size", 0, 1'000'000);
+  // Job files of 0.3.0 may have this. It no longer means anything.
+  if (tuning.has("crew_size")) tuning.whole("crew_size", 0, 1'000'000);
   return plan;
 }
 

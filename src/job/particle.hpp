@@ -21,11 +21,10 @@ struct ParticleHeader {
   static constexpr std::uint8_t at_release = 2;       // it has taken no step yet
   static constexpr std::uint8_t stopped_by_seed = 4;  // it ends once that record is made
   // For one journey only, and no part of any result.
-  static constexpr std::uint8_t stays_home = 8;       // its home steps it all the way
-  static constexpr std::uint8_t audit = 16;           // a second copy, traced to compare with the first
-  static constexpr std::uint8_t odd_leg = 32;         // tells apart the two legs that meet at a step
-  static constexpr std::uint8_t stays_in_group = 64;  // its home's group steps it all the way
-  static constexpr std::uint8_t journey = stays_home | audit | odd_leg | stays_in_group;
+  static constexpr std::uint8_t stays_home = 8;  // its home steps it all the way
+  static constexpr std::uint8_t audit = 16;      // a second copy, traced to compare with the first
+  static constexpr std::uint8_t returns = 32;    // it goes no further than the end of its leg
+  static constexpr std::uint8_t journey = stays_home | audit | returns;
 
   field::Vec position{};
   Trajectory trajectory = 0;

@@ -7,15 +7,28 @@ namespace tidewright::job {
 
 struct ClusterShape {
   std::uint32_t nodes = 1;
-  std::uint32_t threads = 1;                     // in all
-  std::uint64_t field_memory_bytes = 256 * MiB;  // of the node with the least
+  std::uint32_t threads = 1;                        // in all
+  std::uint64_t field_memory_bytes = 256 * MiB;     // of the node with the least
+  std::uint64_t particle_memory_bytes = 256 * MiB;  // likewise
 
-  void serialize(auto& archive) { archive(nodes, threads, field_memory_bytes); }
+  void serialize(auto& archive) { archive(nodes, threads, field_memory_bytes, particle_memory_bytes); }
 };
 
 // No chunk is larger than this, so each fits in a frame.
 constexpr std::size_t chunk_bytes_max = 12 * MiB;
 constexpr std::uint64_t shards_max = 2'000'000;
+
+// Particles go on into the next leg while the slowest finish theirs, so a home has room for two at least.
+constexpr std::uint32_t open_legs_min = 2;
+// Of a node's particle memory, this much is its homes', and the rest is for particles that wait to be
+// stepped.
+constexpr std::uint64_t homes_share_of(std::uint64_t particle_memory_bytes) {
+  return particle_memory_bytes / 4 * 3;
+}
+// The most that one trajectory's results of one leg take at its home.
+std::uint64_t leg_bytes(const Job& job);
+// How many legs a home can keep open with this much memory for each trajectory.
+std::uint64_t open_legs_within(const Job& job, std::uint64_t bytes);
 
 // Fills in whatever job.plan leaves at 0. The physics' columns and state must be known.
 // A plan that would overwhelm a node is bad input.

@@ -24,9 +24,10 @@ Windows::Windows(const Job& job) {
     const double reaches_next = std::ceil((times[traced(next)] - timeline.start) / timeline.dt - slack);
     const auto end = next == last ? timeline.steps
                                   : static_cast<Step>(std::clamp<double>(reaches_next, 0, timeline.steps));
-    if (end <= begin) continue;
-    windows_.push_back({begin, end, {traced(nth), traced(next)}});
-    begin = end;
+    for (; begin < end; begin = windows_.back().end) {
+      const Step leg_end = job.plan.leg_steps > 0 ? job.leg_end(begin / job.plan.leg_steps) : end;
+      windows_.push_back({begin, std::min(end, leg_end), {traced(nth), traced(next)}});
+    }
   }
 }
 

@@ -1,5 +1,5 @@
-// A window is a run of steps that begin between the same two snapshots. Windows are counted from 0
-// in the order traced, and each has at least one step.
+// A window is a run of steps of one leg that begin between the same two snapshots. Windows are counted
+// from 0 in the order traced, and each has at least one step.
 #pragma once
 
 #include "job/job.hpp"

@@ -1,7 +1,5 @@
 #include "ledger/home.hpp"
 
-#include <limits>
-
 namespace tidewright::ledger {
 namespace {
 
@@ -12,14 +10,15 @@ using platform::Instant;
 
 // A leg that was lost this often is stepped at home, where no link can lose it.
 constexpr std::uint32_t attempts_before_staying = 3;
-// Going back wastes half a leg on average. Stragglers cost more, by waiting for letters, while a leg takes
-// no longer than this many deliveries: about 3 s on 32 nodes.
-constexpr int short_leg_deliveries = 10;
+// Nodes do not answer a survey at the same instant, so a particle that hops can slip through one.
+constexpr std::uint32_t deserted_surveys_min = 2;
+// For when the frontier is held back for good, as by a node that is heard but cannot step.
+constexpr Duration silence_max = 120s;
 
 }  // namespace
 
-Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
-           store::Checkpoint checkpoint, Bytes& released, Instant now, std::size_t open_legs)
+Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self, Bytes seeds,
+           const store::Checkpoint& checkpoint, Bytes& released, Instant now)
     : job_(job),
       next_(first),
       end_leg_(end_leg),
@@ -27,189 +26,132 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       range_(job.trajectories_of(first.shard)),
       tally_(checkpoint.tally),
       released_(released),
-      began_(now),
+      seeds_(std::move(seeds)),
       last_closed_(now) {
-  TW_CHECK(checkpoint.particles.size() == range_.size() * job.particle_bytes() && first.leg < end_leg);
-  open_leg(std::make_shared<const Bytes>(std::move(checkpoint.particles)), now);
-  while (legs_.size() < open_legs && next_.leg < end_leg_) open_leg(legs_.back().leg.ends(), now);
-  for (std::size_t i = 0; i < range_.size(); ++i) move_on(i, legs_.front().leg.at_start(i), first.leg, now);
-  legs_.front().exposed = first.leg > 0;  // it takes over, most likely just after a failure
+  const std::size_t size = job.particle_bytes();
+  TW_CHECK(seeds_.size() == range_.size() * size && first.leg < end_leg);
+  auto releases = std::make_shared<std::vector<Step>>(range_.size());
+  for (std::size_t i = 0; i < range_.size(); ++i) {
+    (*releases)[i] = load<ParticleHeader>(&seeds_[i * size]).step;
+    const std::uint32_t leg = job.leg_of((*releases)[i]);
+    if (leg < first.leg || leg >= end_leg) continue;
+    ++released_in_[leg];
+    release_seed(i, 0);
+  }
+  releases_ = std::move(releases);
+
+  auto before = std::make_shared<Arrivals>(range_.size(), checkpoint_bytes(job));
+  Bytes saved;
+  for (ByteView rest = checkpoint.particles; !rest.empty(); rest = rest.subspan(size)) {
+    const auto header = load<ParticleHeader>(rest.data());
+    saved.clear();
+    append(saved, bytes_of(header.position));
+    append(saved, rest.first(size).subspan(sizeof header));
+    before->add(header.trajectory - range_.first, header.step, job::Ending::not_yet, saved);
+  }
+  open_next(before, now);
+  for (std::size_t i = 0; i < range_.size(); ++i)
+    if (before->is_alive(i)) release(legs_.front().leg, i, 0);
 }
 
-void Home::open_leg(SharedBytes starts, Instant now) {
-  legs_.push_back({Leg(job_, next_, std::move(starts)), now});
+void Home::open_next(std::shared_ptr<const Arrivals> before, Instant now) {
+  const auto released = released_in_.find(next_.leg);
+  legs_.push_back(
+      {Leg(job_, next_, releases_, released == released_in_.end() ? 0 : released->second, std::move(before)),
+       now});
   ++next_.leg;
 }
 
-Home::OpenLeg* Home::find(std::uint32_t leg) {
-  if (leg >= next_.leg || next_.leg - leg > legs_.size()) return nullptr;
-  return &legs_[legs_.size() - (next_.leg - leg)];
+std::optional<std::uint32_t> Home::oldest_leg() const {
+  return legs_.empty() ? std::nullopt : std::optional(legs_.front().leg.number());
 }
 
-// Enters the particle into `leg`, and into later ones while it has nothing to do in them.
-// It is read where it came, since reading back the leg's fresh copy would wait for every miss before it.
-void Home::move_on(std::size_t i, ByteView particle, std::uint32_t leg, Instant now) {
-  for (; OpenLeg* open = find(leg); ++leg)
-    if (open->leg.enter(i, particle)) {
-      open->last_news = now;
-      return release(particle, 0);
-    }
+Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
+  if (legs_.empty() || leg >= end_leg_ || leg - legs_.front().leg.number() >= ahead_max) return nullptr;
+  while (next_.leg <= leg) open_next(legs_.back().leg.arrivals(), now);
+  OpenLeg& open = legs_[leg - legs_.front().leg.number()];
+  open.last_news = now;
+  open.deserted_surveys = 0;
+  return &open.leg;
 }
 
-void Home::release(ByteView particle, std::uint8_t flags) {
-  const auto header = load<ParticleHeader>(particle.data());
-  append(released_, particle);
-  std::byte* sent = &released_[released_.size() - particle.size()];
-  __builtin_prefetch(sent + 512, 1);
+void Home::release(const Leg& leg, std::size_t i, std::uint8_t flags) {
+  if (leg.is_released_here(i)) return release_seed(i, flags);
+  leg.before().append_particle(i, range_.first + i, released_);
+  mark_released(flags);
+}
+
+void Home::release_seed(std::size_t i, std::uint8_t flags) {
+  append(released_, ByteView(seeds_).subspan(i * job_.particle_bytes(), job_.particle_bytes()));
+  mark_released(flags);
+}
+
+void Home::mark_released(std::uint8_t flags) {
+  // A home that only fills a hole must stop its particles at the end of it.
+  if (end_leg_ < job_.legs()) flags |= ParticleHeader::returns;
+  std::byte* sent = &released_[released_.size() - job_.particle_bytes()];
   std::memcpy(sent + offsetof(ParticleHeader, home), &self_, sizeof self_);
-  flags |= (header.flags & ~ParticleHeader::journey) |
-           (job_.leg_of(header.step) % 2 == 1 ? ParticleHeader::odd_leg : 0);
-  sent[offsetof(ParticleHeader, flags)] = std::byte{flags};
+  sent[offsetof(ParticleHeader, flags)] |= std::byte{flags};
 }
 
-// A result is made at the end of a step, except where a particle is released or cannot step at all.
-// So the step where two legs meet may belong to either.
-Home::OpenLeg* Home::leg_of_result(Step step, std::uint8_t flags) {
-  const bool odd = (flags & ParticleHeader::odd_leg) != 0;
-  for (OpenLeg& open : legs_)
-    if (open.leg.spans(step) && odd == (open.leg.number() % 2 == 1)) return &open;
-  return nullptr;
-}
-
-Result<> Home::take_bundle(const BundleHead& head, ByteView records, Instant now) {
-  OpenLeg* open = leg_of_result(head.step, head.flags);
-  if (open == nullptr) return {};
-  open->last_news = now;
-  const std::optional<BundleIndex> differing = open->leg.take_records(head.step, records);
-  if (!differing) return {};
-  return tl::unexpected(differing_results(job_, range_.first + *differing, head.step));
-}
-
-void Home::expect_arrival(const ParticleHeader& particle) {
-  const OpenLeg* open = leg_of_result(particle.step, particle.flags);
-  if (open == nullptr) return;
-  const std::size_t i = particle.trajectory - range_.first;
-  open->leg.expect_arrival(i);
-  if (const OpenLeg* next = find(open->leg.number() + 1)) next->leg.expect_entry(i);
-}
-
-Result<> Home::take_arrival(ByteView particle, Instant now) {
-  const auto header = load<ParticleHeader>(particle.data());
-  OpenLeg* open = leg_of_result(header.step, header.flags);
-  if (open == nullptr) return {};
-  const std::size_t i = header.trajectory - range_.first;
-  const Leg::Verdict verdict = open->leg.take_arrival(i, particle);
-  if (verdict == Leg::Verdict::differs)
-    return tl::unexpected(differing_results(job_, header.trajectory, header.step));
-  open->last_news = now;
-  if (verdict == Leg::Verdict::fresh) move_on(i, particle, open->leg.number() + 1, now);
-  return {};
+void Home::note_returned(std::uint32_t leg, std::size_t i) {
+  if (leg + 1 >= end_leg_) return;
+  const std::size_t place = leg - legs_.front().leg.number();
+  if (place + 1 == legs_.size()) open_next(legs_.back().leg.arrivals(), legs_.back().last_news);
+  OpenLeg& next = legs_[place + 1];
+  if (next.leg.has_heard_of(i)) return;
+  next.last_news = legs_[place].last_news;
+  next.deserted_surveys = 0;
+  release(next.leg, i, 0);
 }
 
 Home::Closed Home::close(Instant now) {
-  if (next_.leg < end_leg_) {
-    const Leg& last = legs_.back().leg;
-    open_leg(last.ends(), now);
-    for (std::size_t i = 0; i < range_.size(); ++i)
-      if (last.has_arrived(i)) move_on(i, last.at_end(i), last.number() + 1, now);
-  }
+  if (legs_.size() == 1 && next_.leg < end_leg_) open_next(legs_.back().leg.arrivals(), now);
   keeps_losing_ &= legs_.front().attempts > 0;
   Closed closed{std::move(legs_.front().leg), std::exchange(tally_, std::nullopt).value()};
   legs_.pop_front();
-  ++closed_;
+  released_in_.erase(closed.leg.number());
+  if (released_in_.empty()) seeds_ = Bytes();
   ++unstored_;
   leg_took_ = now - std::exchange(last_closed_, now);
   return closed;
 }
 
-// Under skew a queued leg looks just like a lost one. What tells them apart is that no node has
-// work left for the lost one. The long timeout is for when that news fails us.
+// A queued particle looks just like a lost one. What tells them apart is that no node has work left for the
+// lost one's leg.
 std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant now) {
+  // A particle may be lost before any result has opened its leg.
+  if (!legs_.empty() && next_.leg < end_leg_ && legs_.back().leg.arrivals()->alive() > 0)
+    open_next(legs_.back().leg.arrivals(), now);
   std::size_t count = 0;
   for (OpenLeg& open : legs_) {
     const std::uint32_t number = open.leg.number();
     const bool deserted = !frontier || (*frontier >= job_.leg_end(number) && number + 1 < job_.legs());
-    if (!deserted)
-      open.deserted_since.reset();
-    else if (!open.deserted_since)
-      open.deserted_since = now;
+    open.deserted_surveys = deserted ? open.deserted_surveys + 1 : 0;
     if (!open.leg.is_owed_anything()) continue;
-    doubt_the_last_few(open, quiet, now);
 
     const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
-    const bool lost = deserted && now - std::max(*open.deserted_since, open.last_news) >= quiet * backoff;
-    if (!lost && now - open.last_news < std::max<Duration>(120s, 10 * leg_took_) * backoff) continue;
+    const Duration silent = now - open.last_news;
+    const bool lost = open.deserted_surveys >= deserted_surveys_min && silent >= quiet * backoff;
+    const bool forsaken = &open == &legs_.front() && std::min(silent, now - last_closed_) >=
+                                                         std::max(silence_max, 10 * leg_took_) * backoff;
+    if (!lost && !forsaken) continue;
 
     keeps_losing_ |= ++open.attempts > attempts_before_staying;
-    const std::uint8_t flags = keeps_losing_ ? ParticleHeader::stays_home : 0;
     open.last_news = now;
-    open.doubtful.clear();
-    for (const std::uint32_t i : owed_in(open.leg)) {
-      release(open.leg.at_start(i), flags);
+    open.deserted_surveys = 0;
+    for (std::size_t i = 0; i < range_.size(); ++i) {
+      if (!open.leg.is_owed(i)) continue;
+      release(open.leg, i, ParticleHeader::returns | (keeps_losing_ ? ParticleHeader::stays_home : 0));
       ++count;
     }
-    for (OpenLeg& other : legs_) other.exposed = &other != &open;  // whatever lost these may have lost more
   }
   return count;
-}
-
-std::vector<std::uint32_t> Home::owed_in(const Leg& leg) const {
-  std::vector<std::uint32_t> owed;
-  for (std::uint32_t i = 0; i < range_.size(); ++i)
-    if (leg.is_owed(i)) owed.push_back(i);
-  return owed;
-}
-
-void Home::doubt() {
-  for (OpenLeg& open : legs_) {
-    open.doubtful = owed_in(open.leg);
-    open.exposed = true;
-  }
-}
-
-// Nodes learn of a failure at different times, so a few particles are lost even after it. The frontier
-// would show that only once every straggler of every crew had passed.
-void Home::doubt_the_last_few(OpenLeg& open, Duration quiet, Instant now) {
-  if (!open.exposed || !open.doubtful.empty() || now - open.last_news < quiet) return;
-  std::vector<std::uint32_t> owed = owed_in(open.leg);
-  if (owed.size() > divide_up(range_.size(), 8)) return;
-  open.doubtful = std::move(owed);
-  open.exposed = false;
-}
-
-// All open legs go at once. Left to `chase`, each would wait for the stragglers of the one before.
-std::size_t Home::spend(double spare_steps, Instant now) {
-  std::size_t count = 0;
-  for (OpenLeg& open : legs_) {
-    std::erase_if(open.doubtful, [&](std::uint32_t i) { return !open.leg.is_owed(i); });
-    count += open.doubtful.size();
-  }
-  spare_steps_ = count == 0 ? 0 : spare_steps_ + spare_steps;
-  if (spare_steps_ < static_cast<double>(count) * job_.plan.leg_steps) return 0;
-
-  spare_steps_ = 0;
-  for (OpenLeg& open : legs_)
-    for (const std::uint32_t i : std::exchange(open.doubtful, {})) {
-      release(open.leg.at_start(i), 0);
-      open.last_news = now;
-    }
-  return count;
-}
-
-void Home::start_again(Instant now) {
-  doubt();
-  spend(std::numeric_limits<double>::infinity(), now);
-}
-
-bool Home::has_short_legs(Duration quiet, Instant now) const {
-  const Duration short_leg_max = short_leg_deliveries * quiet;
-  return closed_ > 0 && (last_closed_ - began_) / closed_ <= short_leg_max &&
-         now - last_closed_ <= 2 * short_leg_max;
 }
 
 void Home::audit() {
   const Leg& first = legs_.front().leg;
-  if (first.is_owed(0)) release(first.at_start(0), ParticleHeader::stays_home | ParticleHeader::audit);
+  if (first.is_owed(0)) release(first, 0, ParticleHeader::stays_home | ParticleHeader::audit);
 }
 
 }  // namespace tidewright::ledger

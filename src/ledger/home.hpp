@@ -1,19 +1,20 @@
-// The home of one shard. It lets each particle out for one leg at a time, takes in the results,
-// and closes each leg that is complete. A particle that is back starts its next leg at once, so
-// nobody waits for the slowest until it is several legs behind.
+// The home of one shard. It releases its particles once, takes in their results as they carry on from leg to
+// leg, and closes each leg that is complete.
+//
+// There is one way to redo lost work. If a leg is owed results when no node has a particle left in it, the
+// home releases those particles again, from their last checkpoints. Such a copy returns after that leg, and
+// goes on only if the first has not been heard of.
 #pragma once
 
 #include <deque>
 
 #include "ledger/leg.hpp"
-#include "ledger/records.hpp"
 #include "platform/clock.hpp"
 
 namespace tidewright::ledger {
 
 class Home {
  public:
-  static constexpr std::size_t open_legs_max = 3;
   // Closed and not yet stored. Beyond this the shard waits for the disks.
   static constexpr std::size_t unstored_legs_max = 4;
 
@@ -23,41 +24,32 @@ class Home {
     store::Tally tally;  // at its start, and once it is sealed at its end
   };
 
-  // Traces legs [first.leg, end_leg). Particles to be stepped are appended to `released`, which
-  // holds at most a few copies of each. The job and `released` must outlive the home.
-  Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self,
-       store::Checkpoint checkpoint, Bytes& released, platform::Instant now,
-       std::size_t open_legs = open_legs_max);
+  // Traces legs [first.leg, end_leg). `seeds` are all the shard's particles, and `checkpoint` is that of the
+  // leg before, or empty. Particles to be stepped are appended to `released`, which holds at most a few
+  // copies of each. The job and `released` must outlive the home.
+  Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, NodeId self, Bytes seeds,
+       const store::Checkpoint& checkpoint, Bytes& released, platform::Instant now);
 
-  void expect_arrival(const job::ParticleHeader& particle);  // only warms the processor's cache
-  // Both fail if the result differs from an earlier copy.
-  Result<> take_bundle(const BundleHead& head, ByteView records, platform::Instant now);
-  Result<> take_arrival(ByteView particle, platform::Instant now);
+  // The oldest leg that is not closed, unless all are.
+  std::optional<std::uint32_t> oldest_leg() const;
+  // The account that takes a leg's results. Null if the leg is closed, or `ahead_max` beyond the oldest.
+  Leg* open(std::uint32_t leg, std::uint32_t ahead_max, platform::Instant now);
+  // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
+  void note_returned(std::uint32_t leg, std::size_t i);
 
   // A leg is closed, then sealed, then stored. The next can be closed once it is sealed.
   bool can_close() const {
-    return !legs_.empty() && legs_.front().leg.complete() && tally_ && unstored_ < unstored_legs_max;
+    return !legs_.empty() && !legs_.front().leg.is_owed_anything() && tally_ && unstored_ < unstored_legs_max;
   }
   Closed close(platform::Instant now);
   void note_sealed(const store::Tally& tally) { tally_ = tally; }
   void note_stored() { --unstored_; }
   bool finished() const { return legs_.empty() && unstored_ == 0; }
 
-  // Starts again whatever is owed for legs that seem lost. `frontier` is the oldest step at which
-  // any node says it has work for this member. `quiet` is how long a result may take to come home.
-  // Returns the number of particles released.
+  // Called once for each survey of the cluster. `frontier` is the oldest step at which any node has a
+  // particle of this member, or results on their way. `quiet` is how long a result may wait at a gateway.
+  // Returns the number of particles released again.
   std::size_t chase(std::optional<Step> frontier, platform::Duration quiet, platform::Instant now);
-
-  // A node has failed, so any leg that is owed now may be lost.
-  void doubt();
-  // Adds to what the home may spend, and starts all doubtful legs again once that would pay for them.
-  // The wait is short if few are left or the cluster is idle. Returns the number of particles released.
-  std::size_t spend(double spare_steps, platform::Instant now);
-  // Releases every particle that is owed, at once.
-  void start_again(platform::Instant now);
-  // Its legs take little time, and it closed one lately. So failures that keep coming cannot keep it going
-  // back.
-  bool has_short_legs(platform::Duration quiet, platform::Instant now) const;
 
   // Releases a second copy of one particle, to be stepped here, so that physics which depends on
   // the process it runs in is caught.
@@ -67,19 +59,14 @@ class Home {
   struct OpenLeg {
     Leg leg;
     platform::Instant last_news;
-    std::optional<platform::Instant> deserted_since;
+    std::uint32_t deserted_surveys = 0;  // in a row, and since the last news
     std::uint32_t attempts = 0;
-    std::vector<std::uint32_t> doubtful;  // particles; some may have settled since
-    bool exposed = false;                 // to a failure, and not yet looked at a second time
   };
 
-  OpenLeg* find(std::uint32_t leg);
-  OpenLeg* leg_of_result(Step step, std::uint8_t flags);
-  void open_leg(SharedBytes starts, platform::Instant now);
-  void move_on(std::size_t i, ByteView particle, std::uint32_t leg, platform::Instant now);
-  std::vector<std::uint32_t> owed_in(const Leg& leg) const;
-  void doubt_the_last_few(OpenLeg& open, platform::Duration quiet, platform::Instant now);
-  void release(ByteView particle, std::uint8_t flags);
+  void open_next(std::shared_ptr<const Arrivals> before, platform::Instant now);
+  void release(const Leg& leg, std::size_t i, std::uint8_t flags);
+  void release_seed(std::size_t i, std::uint8_t flags);
+  void mark_released(std::uint8_t flags);
 
   const job::Job& job_;
   store::ChunkKey next_;  // the first leg that is not yet open
@@ -88,12 +75,14 @@ class Home {
   job::TrajectoryRange range_;
   std::optional<store::Tally> tally_;  // away with a leg that is being sealed
   Bytes& released_;
+  Bytes seeds_;  // until the last leg with a release is closed
+  Leg::Releases releases_;
+  std::map<std::uint32_t, std::size_t> released_in_;  // by leg
   std::deque<OpenLeg> legs_;
-  std::size_t closed_ = 0, unstored_ = 0;
-  platform::Instant began_, last_closed_;
+  std::size_t unstored_ = 0;
+  platform::Instant last_closed_;
   platform::Duration leg_took_{};
-  bool keeps_losing_ = false;  // so late legs are stepped here at once, until one needs no second try
-  double spare_steps_ = 0;     // saved while some leg is doubtful
+  bool keeps_losing_ = false;  // so particles are stepped here, until a leg needs no second try
 };
 
 }  // namespace tidewright::ledger

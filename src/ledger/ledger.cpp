@@ -1,32 +1,26 @@
 #include "ledger/ledger.hpp"
 
+#include "job/plan.hpp"
+
 namespace tidewright::ledger {
 namespace {
-
-using job::ParticleHeader;
 
 constexpr std::uint32_t audited_shards = 4;
 // Beyond this a shard stores one chunk at a time. Each is held twice, here and by its second holder.
 constexpr std::size_t unstored_bytes_wanted = 4 * MiB;
 // A node's legs all end at about the same time. Beyond this, complete ones wait unsealed.
 constexpr std::size_t unstored_bytes_max = 16 * MiB;
+constexpr std::uint32_t open_legs_max = 24;
 
 }  // namespace
 
-Ledger::Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self,
-               bool short_of_memory)
-    : platform_(platform),
-      keeper_(keeper),
-      id_(id),
-      job_(job),
-      self_(self),
-      open_legs_(Home::open_legs_max - (short_of_memory ? 1 : 0)) {}
+Ledger::Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, const job::Job& job, NodeId self)
+    : platform_(platform), keeper_(keeper), id_(id), job_(job), self_(self), open_legs_(job::open_legs_min) {}
 
 void Ledger::trace(TraceOrder order) {
   const std::uint32_t number = order.shard;
   if (number >= job_.shards() || order.first_leg >= order.end_leg || order.end_leg > job_.legs()) return;
-  const bool needs_rows = order.first_leg == 0 && job_.seeding.listed;
-  if (order.seeds.size() != (needs_rows ? job_.trajectories_of(number).size() : 0)) return;
+  if (order.seeds.size() != (job_.seeding.listed ? job_.trajectories_of(number).size() : 0)) return;
   const auto here = shards_.find(number);
   if (here == shards_.end()) {
     waiting_.push_back(number);
@@ -42,32 +36,27 @@ void Ledger::trace(TraceOrder order) {
 void Ledger::abandon(std::uint32_t shard) {
   const auto found = shards_.find(shard);
   if (found == shards_.end()) return;
-  if (found->second.admitted) memory_bytes_ -= memory_bytes_of(shard);
+  if (found->second.admitted) trajectories_ -= job_.trajectories_of(shard).size();
   unstored_bytes_ -= found->second.unstored_bytes;
   shards_.erase(found);
-  recent_homes_.fill({});
   closable_.erase(shard);
   std::erase(waiting_, shard);
   std::erase(unseeded_, shard);
 }
 
-std::size_t Ledger::memory_bytes_of(std::uint32_t shard) const {
-  return Leg::memory_bytes(job_, shard) * (Home::open_legs_max + Home::unstored_legs_max / 2);
-}
-
 void Ledger::admit(std::size_t memory_bytes) {
-  while (!waiting_.empty()) {
+  for (; !waiting_.empty(); waiting_.pop_front()) {
     const std::uint32_t number = waiting_.front();
-    if (memory_bytes_ > 0 && memory_bytes_ + memory_bytes_of(number) > memory_bytes) {
-      if (!std::exchange(in_waves_, true))
+    const std::size_t with_it = trajectories_ + job_.trajectories_of(number).size();
+    if (trajectories_ > 0 && job::open_legs_within(job_, memory_bytes / with_it) < job::open_legs_min) {
+      if (!std::exchange(warned_of_room_, true))
         platform_.log.warn(
             "job {:016x}: {} shards must wait for room, and will load the field again; raise "
             "--particle-memory",
             id_, waiting_.size());
-      return;
+      break;
     }
-    waiting_.pop_front();
-    memory_bytes_ += memory_bytes_of(number);
+    trajectories_ = with_it;
     Shard& shard = shards_.at(number);
     shard.admitted = std::make_shared<bool>();
     if (shard.order.first_leg == 0) {
@@ -78,95 +67,102 @@ void Ledger::admit(std::size_t memory_bytes) {
         {id_, number, shard.order.first_leg - 1}, shard.order.holders,
         [this, number, here = std::weak_ptr(shard.admitted)](Result<store::Checkpoint> got) {
           if (here.expired()) return;
-          if (got) return begin(shards_.at(number), std::move(*got));
-          platform_.log.warn("giving up shard {}: {}", number, got.error().message);
-          abandon(number);
+          if (!got) {
+            platform_.log.warn("giving up shard {}: {}", number, got.error().message);
+            return abandon(number);
+          }
+          shards_.at(number).checkpoint = std::move(*got);
+          unseeded_.push_back(number);
         });
   }
+  open_legs_ = std::clamp<std::size_t>(
+      job::open_legs_within(job_, memory_bytes / std::max<std::size_t>(trajectories_, 1)), job::open_legs_min,
+      open_legs_max);
 }
 
+// A checkpoint holds only the particles that are alive. So a shard is seeded even when it is taken over.
 std::optional<Ledger::Seeding> Ledger::next_seeding() {
   if (unseeded_.empty()) return std::nullopt;
   const std::uint32_t number = unseeded_.front();
   unseeded_.pop_front();
-  return Seeding{number, std::move(shards_.at(number).order.seeds)};
+  Shard& shard = shards_.at(number);
+  return Seeding{number, shard.admitted, std::move(shard.order.seeds)};
 }
 
-void Ledger::take_seeded(std::uint32_t shard, Bytes particles) {
-  const auto found = shards_.find(shard);
-  if (found == shards_.end()) return;
-  Shard& seeded = found->second;
-  if (seeded.admitted && !seeded.home && seeded.order.first_leg == 0)
-    begin(seeded, {{}, std::move(particles)});
+void Ledger::put_back(Seeding seeding) {
+  if (seeding.admitted.expired()) return;
+  shards_.at(seeding.shard).order.seeds = std::move(seeding.rows);
+  unseeded_.push_front(seeding.shard);
 }
 
-void Ledger::begin(Shard& shard, store::Checkpoint checkpoint) {
+void Ledger::take_seeded(Seeding seeding) {
+  if (seeding.admitted.expired()) return;
+  Shard& shard = shards_.at(seeding.shard);
   const TraceOrder& order = shard.order;
-  shard.home =
-      std::make_unique<Home>(job_, store::ChunkKey{id_, order.shard, order.first_leg}, order.end_leg, self_,
-                             std::move(checkpoint), released_, platform_.clock.now(), open_legs_);
+  shard.home = std::make_unique<Home>(job_, store::ChunkKey{id_, order.shard, order.first_leg}, order.end_leg,
+                                      self_, std::move(seeding.particles),
+                                      std::exchange(shard.checkpoint, {}), released_, platform_.clock.now());
   if (job_.physics.builtin.empty() && order.first_leg == 0 && order.shard < audited_shards)
     shard.home->audit();
   closable_.insert(order.shard);
 }
 
-inline Home* Ledger::home_of_shard(std::uint32_t shard) {
-  if (failure_) return nullptr;
-  RecentHome& recent = recent_homes_[shard * 0x9e3779b9U >> 24];
-  if (recent.home == nullptr || recent.shard != shard) {
-    const auto found = shards_.find(shard);
-    if (found == shards_.end()) return nullptr;
-    recent = {shard, found->second.home.get()};
-  }
-  return recent.home;
+// Nodes learn late that the limit has fallen, so results from a little beyond it are taken too.
+inline const Ledger::Addressee& Ledger::addressee(std::uint32_t shard, std::uint32_t leg) {
+  std::optional<Addressee>& known = addressees_[shard % addressees_.size()];
+  if (known && known->shard == shard) return *known;
+  const auto found = shards_.find(shard);
+  Home* home = found == shards_.end() ? nullptr : found->second.home.get();
+  known = {shard, home, home == nullptr ? nullptr : home->open(leg, 2 * open_legs_, now_)};
+  if (known->leg != nullptr) closable_.insert(shard);
+  return *known;
 }
 
-inline Home* Ledger::home_of(Trajectory trajectory) {
-  if (trajectory >= job_.trajectories()) return nullptr;
-  // As Job::shard_of, but with one division in place of four while results are of one member.
-  if (trajectory - recent_member_.first >= job_.seeding.count) {
-    const Trajectory first = trajectory - trajectory % job_.seeding.count;
-    recent_member_ = {first, job_.shard_of(first)};
-  }
-  return home_of_shard(recent_member_.first_shard +
-                       (trajectory - recent_member_.first) / job_.plan.shard_size);
-}
-
-inline void Ledger::note(const Result<>& result) {
-  if (!result && !failure_) failure_ = result.error();
-}
-
-void Ledger::take_records(ByteView bundles) {
-  const platform::Instant now = platform_.clock.now();
-  const std::size_t record_bytes = sizeof(BundleIndex) + job_.record_bytes();
-  while (bundles.size() >= sizeof(BundleHead)) {
-    const auto head = load<BundleHead>(bundles.data());
-    if (head.count * record_bytes > bundles.size() - sizeof head) return;
-    const ByteView records = bundles.subspan(sizeof head, head.count * record_bytes);
-    bundles = bundles.subspan(sizeof head + records.size());
-    Home* home = home_of_shard(head.shard);
-    if (home == nullptr) continue;
-    note(home->take_bundle(head, records, now));
-    if (home->can_close()) closable_.insert(std::uint32_t{head.shard});
+// Calls take_one(addressee, i, rest of the item), which returns a Leg::Verdict.
+void Ledger::take_each(const BundleHead& head, ByteView items, auto&& take_one) {
+  const std::size_t size = item_bytes(job_, head.kind);
+  const std::uint32_t shard_size = job_.plan.shard_size, first_shard = head.member * job_.shards_per_member();
+  for (; items.size() >= size; items = items.subspan(size)) {
+    const auto id = load<ParticleId>(items.data());
+    if (id >= job_.seeding.count) continue;
+    const Addressee& to = addressee(first_shard + id / shard_size, head.leg);
+    if (to.leg == nullptr) continue;
+    if (take_one(to, id % shard_size, items.first(size).subspan(sizeof id)) != Leg::Verdict::differs)
+      continue;
+    failure_ = differing_results(job_, head.member * job_.seeding.count + id, job_.leg_end(head.leg));
+    return;
   }
 }
 
-void Ledger::take_arrivals(ByteView particles) {
-  const platform::Instant now = platform_.clock.now();
-  const std::size_t size = job_.particle_bytes();
-  // Each lands somewhere cold, so the misses are begun some particles ahead, where they overlap.
-  constexpr std::size_t particles_ahead = 8;
-  for (std::size_t expected = 0; particles.size() >= size; particles = particles.subspan(size), --expected) {
-    for (; expected < particles_ahead && (expected + 1) * size <= particles.size(); ++expected) {
-      const auto coming = load<ParticleHeader>(&particles[expected * size]);
-      if (Home* home = home_of(coming.trajectory)) home->expect_arrival(coming);
+void Ledger::take(const BundleHead& head, ByteView items) {
+  if (failure_ || head.member >= job_.field.members || head.leg >= job_.legs()) return;
+  now_ = platform_.clock.now();
+  addressees_.fill(std::nullopt);
+  const Step leg_end = job_.leg_end(head.leg);
+  switch (head.kind) {
+    case ResultKind::record: {
+      std::optional<std::size_t> row;
+      return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView values) {
+        if (!row) row = to.leg->row_of(head.step);
+        return row ? to.leg->take_record(i, *row, values) : Leg::Verdict::differs;
+      });
     }
-    const auto header = load<ParticleHeader>(particles.data());
-    if ((header.flags & ParticleHeader::audit) != 0) audit_steps_ += header.step;
-    Home* home = home_of(header.trajectory);
-    if (home == nullptr) continue;
-    note(home->take_arrival(particles.first(size), now));
-    if (home->can_close()) closable_.insert(job_.shard_of(header.trajectory));
+    case ResultKind::odd_record:
+      return take_each(head, items, [](const Addressee& to, std::size_t i, ByteView rest) {
+        return to.leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
+      });
+    case ResultKind::ending:
+      return take_each(head, items, [](const Addressee& to, std::size_t i, ByteView rest) {
+        return to.leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
+      });
+    case ResultKind::checkpoint:
+    case ResultKind::returned:
+      return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView checkpoint) {
+        const Leg::Verdict verdict = to.leg->take_arrival(i, leg_end, job::Ending::not_yet, checkpoint);
+        if (verdict == Leg::Verdict::fresh && head.kind == ResultKind::returned)
+          to.home->note_returned(head.leg, i);
+        return verdict;
+      });
   }
 }
 
@@ -176,15 +172,15 @@ std::optional<Ledger::Sealing> Ledger::next_sealing() {
     const Shard& shard = shards_.at(number);
     if (shard.unstored_bytes > 0 && unstored_bytes_ > unstored_bytes_wanted) continue;
     if (!shard.home->can_close()) continue;
-    sealing_bytes_ += Leg::memory_bytes(job_, number);
+    sealing_bytes_ += job_.trajectories_of(number).size() * job::leg_bytes(job_);
     return Sealing{number, shard.admitted, shard.home->close(platform_.clock.now())};
   }
   return std::nullopt;
 }
 
 void Ledger::take_sealed(Sealing sealing) {
-  sealing_bytes_ -= Leg::memory_bytes(job_, sealing.shard);
-  if (!sealing.chunk) return note(tl::unexpected(sealing.chunk.error()));
+  sealing_bytes_ -= job_.trajectories_of(sealing.shard).size() * job::leg_bytes(job_);
+  if (!sealing.chunk && !failure_) failure_ = sealing.chunk.error();
   if (failure_ || sealing.admitted.expired()) return;
   const std::uint32_t number = sealing.shard, leg = sealing.closed.leg.number();
   shards_.at(number).home->note_sealed(sealing.closed.tally);
@@ -205,55 +201,42 @@ void Ledger::take_sealed(Sealing sealing) {
                });
 }
 
-void Ledger::hear(const job::Pulse& pulse, platform::Duration quiet) {
+void Ledger::chase(const job::Frontier& frontier, platform::Duration quiet) {
   // What was released before has not even left yet, and this bounds it.
   if (failure_ || !released_.empty()) return;
   const platform::Instant now = platform_.clock.now();
-  const double spare_steps_each = static_cast<double>(pulse.spare_steps) / job_.shards_at_once();
-  std::size_t resent = 0, doubted = 0;
+  std::size_t count = 0;
   for (auto& [number, shard] : shards_) {
     if (!shard.home) continue;
-    const auto oldest = pulse.frontier.find(job_.member_of_shard(number));
-    const auto frontier = oldest == pulse.frontier.end() ? std::nullopt : std::optional(oldest->second);
-    resent += shard.home->chase(frontier, quiet, now);
-    doubted += shard.home->spend(spare_steps_each, now);
+    const auto oldest = frontier.find(job_.member_of_shard(number));
+    count += shard.home->chase(oldest == frontier.end() ? std::nullopt : std::optional(oldest->second), quiet,
+                               now);
   }
-  if (resent > 0)
-    platform_.log.info("job {:016x}: {} legs are late and no node has them, so they start again", id_,
-                       resent);
-  if (doubted > 0)
-    platform_.log.info("job {:016x}: {} legs may have been lost with a node, so they start again", id_,
-                       doubted);
-}
-
-bool Ledger::has_short_legs(std::uint32_t member, platform::Duration quiet) const {
-  return std::ranges::any_of(shards_, [&](const auto& entry) {
-    const auto& [number, shard] = entry;
-    return shard.home && job_.member_of_shard(number) == member &&
-           shard.home->has_short_legs(quiet, platform_.clock.now());
-  });
-}
-
-void Ledger::roll_back(std::uint32_t member) {
-  Bytes others;
-  for (std::size_t at = 0; at < released_.size(); at += job_.particle_bytes())
-    if (load<ParticleHeader>(&released_[at]).trajectory / job_.seeding.count != member)
-      append(others, ByteView(released_).subspan(at, job_.particle_bytes()));
-  released_ = std::move(others);
-  for (auto& [number, shard] : shards_) {
-    if (shard.home && job_.member_of_shard(number) == member) shard.home->start_again(platform_.clock.now());
-  }
-}
-
-void Ledger::doubt(std::uint32_t member) {
-  for (auto& [number, shard] : shards_)
-    if (shard.home && job_.member_of_shard(number) == member) shard.home->doubt();
+  if (count > 0)
+    platform_.log.info("job {:016x}: {} particles are late and no node has them, so they start again", id_,
+                       count);
 }
 
 std::vector<std::uint32_t> Ledger::shards() const {
   std::vector<std::uint32_t> numbers;
   for (const auto& [number, shard] : shards_) numbers.push_back(number);
   return numbers;
+}
+
+job::LegLimits Ledger::leg_limits() const {
+  job::LegLimits limits;
+  for (const auto& [number, shard] : shards_) {
+    if (!shard.admitted) continue;
+    const auto oldest = shard.home ? shard.home->oldest_leg() : shard.order.first_leg;
+    if (oldest) job::lower(limits, job_.member_of_shard(number), *oldest + open_legs_);
+  }
+  return limits;
+}
+
+bool Ledger::is_starting() const {
+  return !released_.empty() || (!waiting_.empty() && trajectories_ == 0) ||
+         std::ranges::any_of(shards_,
+                             [](const auto& entry) { return entry.second.admitted && !entry.second.home; });
 }
 
 }  // namespace tidewright::ledger

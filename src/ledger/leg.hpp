@@ -1,7 +1,8 @@
 // The account of one shard's leg: which of its results are in, and which are still owed.
+// Results may come in any order and any number of times, even before those of the leg before.
 #pragma once
 
-#include "ledger/records.hpp"
+#include "ledger/results.hpp"
 #include "store/chunk.hpp"
 
 namespace tidewright::ledger {
@@ -9,86 +10,109 @@ namespace tidewright::ledger {
 // The error for a particle that gave two different results.
 Error differing_results(const job::Job& job, Trajectory trajectory, Step step);
 
-class Leg {
+// How each particle of a shard left a leg: at a checkpoint, or by ending. It takes no memory until one has.
+class Arrivals {
  public:
-  // `starts` has each particle of the shard by the time that it enters: they are the last leg's `ends`.
-  Leg(const job::Job& job, store::ChunkKey key, SharedBytes starts);
-  Leg(Leg&&) = default;
+  Arrivals(std::size_t particles, std::size_t checkpoint_bytes)
+      : particles_(particles), checkpoint_bytes_(checkpoint_bytes) {}
 
-  std::uint32_t number() const { return key_.leg; }
-  bool spans(Step step) const { return step >= begin_ && step <= end_; }
-  static std::size_t memory_bytes(const job::Job& job, std::uint32_t shard);
+  // `checkpoint` is empty if the particle has ended.
+  void add(std::size_t i, Step step, job::Ending ending, ByteView checkpoint);
 
-  // Particle `i` of the shard enters the leg. False if it has no step or record to make in it, and
-  // so has already arrived. `particle` is at_start(i), but may still bear the marks of its last journey.
-  bool enter(std::size_t i, ByteView particle);
-  bool has_entered(std::size_t i) const { return accounts_[i].stage != Stage::before; }
-  bool has_arrived(std::size_t i) const { return accounts_[i].stage == Stage::arrived; }
-  // It has entered, and some result of it has not come.
-  bool is_owed(std::size_t i) const;
-  ByteView at_start(std::size_t i) const {
-    return ByteView(*starts_).subspan(i * particle_bytes_, particle_bytes_);
+  bool has(std::size_t i) const { return count_ > 0 && endings_[i] != none; }
+  bool is_alive(std::size_t i) const { return count_ > 0 && endings_[i] == job::Ending::not_yet; }
+  Step step(std::size_t i) const { return steps_[i]; }
+  job::Ending ending(std::size_t i) const { return endings_[i]; }
+  ByteView checkpoint(std::size_t i) const {
+    return {&checkpoints_[i * checkpoint_bytes_], checkpoint_bytes_};
   }
-  ByteView at_end(std::size_t i) const {
-    return ByteView(*ends_).subspan(i * particle_bytes_, particle_bytes_);
-  }
-  SharedBytes ends() const { return ends_; }
+  // Appends the particle's travelling form. One that has ended has no position or State.
+  void append_particle(std::size_t i, Trajectory trajectory, Bytes& to) const;
 
-  // These only warm the processor's cache.
-  void expect_entry(std::size_t i) const;
-  void expect_arrival(std::size_t i) const;
-  // The first copy of a result wins. A second one must have the same bytes.
-  enum class Verdict { fresh, repeated, differs };
-  // A bundle's records, of a step that the leg spans. Returns the first particle whose record differs.
-  std::optional<BundleIndex> take_records(Step step, ByteView records);
-  Verdict take_arrival(std::size_t i, ByteView particle);  // the marks of its journey are no part of it
-
-  bool is_owed_anything() const { return arrived_ < entered_ || records_ < records_due_; }
-  bool complete() const { return entered_ == accounts_.size() && !is_owed_anything(); }
-  // Only when complete. Brings `tally` from the start of the leg to its end. Fails if the records
-  // do not fit the arrivals, which only physics that differs between runs can cause.
-  Result<SharedBytes> seal(store::Tally& tally);
+  std::size_t count() const { return count_; }
+  std::size_t alive() const { return alive_; }
 
  private:
-  enum class Stage : std::uint8_t { before, away, arrived };
-  struct Account {
-    std::uint32_t records_due = 0;
-    Step first_step = 0;
-    Step odd_step = 0;  // of the record in the last place
-    Stage stage = Stage::before;
-    bool unrecorded = false;
+  static constexpr auto none = job::Ending{0xff};
+
+  std::size_t particles_, checkpoint_bytes_, count_ = 0, alive_ = 0;
+  std::vector<Step> steps_;
+  std::vector<job::Ending> endings_;
+  std::unique_ptr<std::byte[]> checkpoints_;
+};
+
+class Leg {
+ public:
+  using Releases = std::shared_ptr<const std::vector<Step>>;  // the step of each particle's
+
+  // `released` of the shard's particles begin in this leg. `before` may still be filling.
+  Leg(const job::Job& job, store::ChunkKey key, Releases releases, std::size_t released,
+      std::shared_ptr<const Arrivals> before);
+
+  std::uint32_t number() const { return key_.leg; }
+  const Arrivals& before() const { return *before_; }
+  std::shared_ptr<const Arrivals> arrivals() const { return arrivals_; }
+
+  // The first copy of a result wins. A second one must have the same bytes.
+  enum class Verdict { fresh, repeated, differs };
+  // The row of the records made at a multiple of record_every. Nothing if the leg has no such step.
+  std::optional<std::size_t> row_of(Step step) const;
+  Verdict take_record(std::size_t i, std::size_t row, ByteView values);
+  Verdict take_odd_record(std::size_t i, Step step, ByteView values);
+  Verdict take_arrival(std::size_t i, Step step, job::Ending ending, ByteView checkpoint);
+
+  bool is_released_here(std::size_t i) const { return job_->leg_of((*releases_)[i]) == key_.leg; }
+  // It is known to take part, and some result of it has not come.
+  bool is_owed(std::size_t i) const;
+  bool has_heard_of(std::size_t i) const;
+  bool is_owed_anything() const {
+    return arrivals_->count() < released_ + before_->alive() || records_ < records_due_;
+  }
+
+  // For a leg that is owed nothing, once the one before is sealed. Brings `tally` from the start of the leg
+  // to its end. Fails if the results do not fit each other, which only physics that differs between runs can
+  // cause. It only reads what it shares with other legs, so any thread may call it.
+  Result<SharedBytes> seal(store::Tally& tally) const;
+
+ private:
+  // A row holds each particle's record at one multiple of record_every. A release between multiples takes
+  // the row before, and an ending the row after, which that particle has no other use for.
+  struct Row {
+    std::unique_ptr<std::byte[]> values;
+    std::vector<bool> filled;
   };
 
-  // A particle's records have places: one for each multiple of record_every, counted from the last that is
-  // not after the leg begins, and a last one for an ending between multiples. The first place also
-  // takes the record where it entered, if that is between multiples.
-  Step step_at(const Account& account, std::size_t place) const;
-  std::uint32_t index_of(std::size_t i, std::size_t place) const { return place * accounts_.size() + i; }
-  bool is_filled(std::size_t i, std::size_t place) const { return is_filled(index_of(i, place)); }
-  bool is_filled(std::uint32_t index) const { return (filled_[index / 64] >> index % 64 & 1) != 0; }
-  Verdict take_odd_record(std::size_t i, Step step, ByteView values);
-  Verdict fill(std::size_t i, std::size_t place, ByteView values);
-  Verdict compare(std::uint32_t index, ByteView values);
-  std::size_t heap_bytes() const;
-  void begin_heap();
-  void sort_heaps();
-  void arrive(std::size_t i, ByteView particle);
+  bool takes_part(std::size_t i) const { return before_->is_alive(i) || is_released_here(i); }
+  Step first_step(std::size_t i) const { return std::max((*releases_)[i], begin_); }
+  bool is_filled(std::size_t i, std::size_t row) const { return rows_[row].values && rows_[row].filled[i]; }
+  // Calls visit(step, row) for each record that the particle's arrival implies.
+  void for_each_record_due(std::size_t i, auto&& visit) const;
 
-  const job::Job& job_;
+  const job::Job* job_;
   store::ChunkKey key_;
-  std::size_t particle_bytes_, record_bytes_, places_;
-  Step begin_, end_, every_, first_multiple_;
-  std::vector<Account> accounts_;
-  SharedBytes starts_;
-  std::shared_ptr<Bytes> ends_ = std::make_shared<Bytes>();  // empty until one arrives
-  // Putting each record in its place as it comes would miss the processor's caches every time. So records
-  // are heaped up, and sorted only to seal the leg or to compare a second copy.
-  std::vector<std::unique_ptr<std::byte[]>> heaps_;  // each record follows its index_of
-  std::span<std::byte> heap_room_;                   // at the end of the last
-  std::unique_ptr<std::byte[]> values_;  // by index_of; only those that are filled and sorted mean anything
-  std::vector<std::uint64_t> filled_;    // a bit for each index_of
-  std::size_t entered_ = 0, arrived_ = 0;
+  std::size_t record_bytes_;
+  Step begin_, end_, every_;
+  Releases releases_;
+  std::size_t released_;
+  std::shared_ptr<const Arrivals> before_;
+  std::shared_ptr<Arrivals> arrivals_;
+  std::vector<Row> rows_;
   std::uint64_t records_ = 0, records_due_ = 0;  // the latter for those that have arrived
 };
+
+inline Leg::Verdict Leg::take_record(std::size_t i, std::size_t row, ByteView values) {
+  Row& kept = rows_[row];
+  if (!kept.values) {
+    kept.values = std::make_unique_for_overwrite<std::byte[]>(releases_->size() * record_bytes_);
+    kept.filled.resize(releases_->size());
+  }
+  std::byte* place = &kept.values[i * record_bytes_];
+  if (kept.filled[i])
+    return std::memcmp(place, values.data(), record_bytes_) == 0 ? Verdict::repeated : Verdict::differs;
+  kept.filled[i] = true;
+  copy_small(values, place);
+  ++records_;
+  return Verdict::fresh;
+}
 
 }  // namespace tidewright::ledger

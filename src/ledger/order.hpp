@@ -10,7 +10,7 @@ struct TraceOrder {
   std::uint32_t shard = 0;
   std::uint32_t first_leg = 0, end_leg = 0;
   std::vector<NodeId> holders;   // of the leg before first_leg
-  std::vector<job::Seed> seeds;  // the shard's rows, if first_leg is 0 and the job has a seed file
+  std::vector<job::Seed> seeds;  // the shard's rows, if the job has a seed file
 
   void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, holders, seeds); }
 };

@@ -26,10 +26,13 @@ struct Member {
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 0;
   Standing standing = Standing::absent;
+  std::uint64_t particle_memory_bytes = 0;
+  std::uint32_t absences = 0;  // so that a node can tell that it was given up on, however briefly
 
   bool operator==(const Member&) const = default;
   void serialize(auto& archive) {
-    archive(address, host, disk, incarnation, threads, field_memory_bytes, standing);
+    archive(address, host, disk, incarnation, threads, field_memory_bytes, standing, particle_memory_bytes,
+            absences);
   }
 };
 

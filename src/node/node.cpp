@@ -13,7 +13,8 @@ struct Node::Parts {
                 {.address = settings.address,
                  .host = settings.host,
                  .threads = settings.threads,
-                 .field_memory_bytes = settings.field_memory_bytes},
+                 .field_memory_bytes = settings.field_memory_bytes,
+                 .particle_memory_bytes = settings.particle_memory_bytes},
                 store, tracing, settings.etcd_fault, settings.crashes) {}
 
   store::Store store;

@@ -3,14 +3,14 @@
 #include <algorithm>
 #include <cmath>
 
+#include "job/plan.hpp"
+
 namespace tidewright::node {
 namespace {
 
 using namespace std::chrono_literals;
 using platform::Duration;
 
-constexpr std::size_t early_bytes_max = 16 * MiB;
-constexpr Duration early_time_max = 3s;
 constexpr Duration printed_news_time = 2s;  // long enough for several reports
 constexpr double turn_us_max = 1000;
 constexpr double visit_ns_usual = 2000;  // a guess, since all nodes must keep the same pace
@@ -21,27 +21,22 @@ std::size_t memory_for_field(const Settings& settings) {
   return settings.field_memory_bytes - std::min(for_threads, settings.field_memory_bytes / 16);
 }
 
-// Nor should it grow with the particles at home. Up to this much, they fit beside the field memory.
-constexpr std::size_t homes_bytes_allowed = 48 * MiB;
-
 }  // namespace
 
 Tracing::Tracing(platform::Platform platform, const Settings& settings, store::Keeper& keeper)
     : platform_(platform),
       settings_(settings),
       keeper_(keeper),
-      exchange_(platform),
+      exchange_(platform, settings.threads),
       supply_(platform, {memory_for_field(settings), settings.threads, settings.await_loop}),
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);
-  exchange_.subscribe(exchange::Topic::releases, particles_);
-  exchange_.subscribe(exchange::Topic::arrivals, arrivals_);
-  exchange_.subscribe(exchange::Topic::records, records_);
+  exchange_.subscribe(exchange::Topic::results, results_);
 }
 
 void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
-  const auto before = std::exchange(view_, std::move(view));
+  view_ = std::move(view);
   self_ = self;
   double threads_here = 0;
   for (const membership::Member& member : view_->members)
@@ -52,11 +47,6 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
   for (auto& [id, run] : runs_)
     if (run.traversal) run.traversal->set_view(view_);
   set_pace();
-  for (NodeId node = 0; before && node < before->members.size(); ++node) {
-    if (node == self || !view_->has_lost(node, *before)) continue;
-    for (auto& [id, run] : runs_)
-      if (run.traversal) run.traversal->note_failure(node);
-  }
 }
 
 void Tracing::start(JobId id, job::SharedJob job) {
@@ -66,23 +56,16 @@ void Tracing::start(JobId id, job::SharedJob job) {
           .bytes_before = platform_.network.bytes_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
   if (auto program = physics::Program::load(job)) {
-    const std::size_t homes_bytes = std::min(ledger::Ledger::usual_memory_bytes(*job) / view_->members.size(),
-                                             settings_.particle_memory_bytes);
     run.traversal = std::make_unique<traversal::Traversal>(
         traversal::Surroundings{platform_, exchange_, supply_, keeper_, settings_.threads,
-                                settings_.visit_time_max, homes_bytes > homes_bytes_allowed / 2},
+                                settings_.visit_time_max},
         std::make_shared<traversal::Kit>(id, std::move(job), std::move(*program)), self_);
     run.traversal->set_view(view_);
   } else {
     run.failure = program.error();
   }
   runs_.emplace(id, std::move(run));
-
   set_pace();
-
-  early_bytes_ = 0;
-  for (const EarlyLetter& early : std::exchange(early_, {}))
-    if (platform_.clock.now() - early.came < early_time_max) take(exchange::Topic::particles, early.letter);
 }
 
 void Tracing::stop(JobId id) {
@@ -103,15 +86,12 @@ void Tracing::set_pace() {
   const bool crowded = threads_per_core_ > 2 && !runs_.empty();
   nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
                             60ms);
-  placement::Team widest;
-  for (const auto& [id, run] : runs_)
-    if (run.traversal && run.traversal->crew().size > widest.size) widest = run.traversal->crew();
   // With many particles for each thread a round is long, and a letter can afford to wait for company.
   double threads = 0;
   for (const membership::Member& member : view_->members) threads += std::max<int>(member.threads, 1);
   const Duration round(std::lround(particles / threads * visit_ns_usual));
   const auto part_of_round = std::min<Duration>(std::max(round / 16, round / 4 - 8ms), 10ms);
-  exchange_.set_pace(widest, std::max(nap_ * 3 / 2, part_of_round));
+  exchange_.set_batch_delay_min(std::max(nap_ * 3 / 2, part_of_round));
 }
 
 traversal::Traversal* Tracing::find(JobId id) {
@@ -127,34 +107,24 @@ void Tracing::abandon(JobId id, std::uint32_t shard) {
   if (traversal::Traversal* job = find(id)) job->ledger().abandon(shard);
 }
 
-void Tracing::hear(const job::Pulse& pulse) {
-  if (traversal::Traversal* job = find(pulse.job)) job->hear(pulse);
+void Tracing::hear(JobId id, const job::Pulse& pulse) {
+  if (traversal::Traversal* job = find(id)) job->hear(pulse);
 }
 
 void Tracing::take(exchange::Topic topic, ByteView letter) {
-  if (letter.size() < sizeof(JobId)) return;
-  traversal::Traversal* job = find(load<JobId>(letter.data()));
-  if (topic != exchange::Topic::particles) {
-    if (job != nullptr) job->take_results(topic, letter.subspan(sizeof(JobId)));
-  } else if (job == nullptr) {
-    keep_early(letter);
+  traversal::Traversal* job = letter.size() < sizeof(JobId) ? nullptr : find(load<JobId>(letter.data()));
+  if (job == nullptr) return;
+  if (topic == exchange::Topic::results) {
+    job->take_results(letter);
   } else if (waiting_bytes() < settings_.particle_memory_bytes + 4 * MiB) {
     // Senders were told long ago that there is no room. The homes will make up for what is dropped.
     job->take_particles(letter);
   }
 }
 
-void Tracing::keep_early(ByteView letter) {
-  const platform::Instant now = platform_.clock.now();
-  early_.push_back({now, {letter.begin(), letter.end()}});
-  early_bytes_ += letter.size() + sizeof(EarlyLetter);
-  for (; early_bytes_ > early_bytes_max || now - early_.front().came > early_time_max; early_.pop_front())
-    early_bytes_ -= early_.front().letter.size() + sizeof(EarlyLetter);
-}
-
 std::size_t Tracing::waiting_bytes() const {
   std::size_t bytes = 0;
-  for (const auto& [id, run] : runs_) bytes += run.traversal ? run.traversal->scheduler().waiting_bytes() : 0;
+  for (const auto& [id, run] : runs_) bytes += run.traversal ? run.traversal->waiting_bytes() : 0;
   return bytes;
 }
 
@@ -166,11 +136,10 @@ void Tracing::announce_load() {
     if (!run.traversal) continue;
     const traversal::Scheduler& scheduler = run.traversal->scheduler();
     backlog_ns += scheduler.backlog_ns();
-    load.field_loads_percent = std::max(load.field_loads_percent, run.traversal->field_loads_percent());
     for (const auto& [member, window] : scheduler.oldest_windows())
       if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window};
   }
-  load.backlog_us = waiting_bytes() > settings_.particle_memory_bytes / 2
+  load.backlog_us = waiting_bytes() > settings_.particle_memory_bytes / 3
                         ? exchange::Load::full
                         : static_cast<std::uint32_t>(std::min(backlog_ns / 1000 / settings_.threads, 1e9));
   exchange_.set_load(load);
@@ -186,9 +155,9 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   std::unique_ptr<traversal::Work> work;
   bool holding_back = false;
   for (Run* run : order) {
-    run->traversal->prepare(settings_.particle_memory_bytes / order.size());
+    run->traversal->prepare(job::homes_share_of(settings_.particle_memory_bytes) / order.size());
     holding_back |= run->traversal->is_holding_back();
-    if (exchange_.crowded() || !(work = run->traversal->next_work())) continue;
+    if (!(work = run->traversal->next_work())) continue;
     // A job that had nothing to do earns no right to keep the others waiting later.
     for (Run* other : order) other->served = std::max(other->served, run->served - 20ms);
     break;
@@ -198,16 +167,21 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
     ++tasks_out_;
     return work;
   }
-  if (tasks_out_ == 0) exchange_.hurry();
+  for (Run* run : order)
+    if (tasks_out_ == 0 && run->traversal->has_news()) tell_();
+  if (tasks_out_ == 0) exchange_.hurry(platform_.clock.now() - worked_at_ > exchange_.batch_delay());
+  // Once more after its last task, to send the results of that.
+  holding_back |= platform_.clock.now() - worked_at_ <= exchange_.batch_delay();
   if (holding_back && !look_again_->is_set()) look_again_->set(2 * exchange_.batch_delay());
   return nullptr;
 }
 
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   --tasks_out_;
+  worked_at_ = platform_.clock.now();
   auto& work = dynamic_cast<traversal::Work&>(*task);
-  loading_ += work.time_loading;
-  (work.sealing ? storing_ : stepping_) += took - work.time_loading;
+  loading_ += work.bricks.time_loading();
+  (work.sealing ? storing_ : stepping_) += took - work.bricks.time_loading();
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
     runs_.at(work.kit->id).served += took;
     job->finish(work, took);
@@ -222,8 +196,9 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
 std::vector<job::Activity> Tracing::activities() const {
   std::vector<job::Activity> activities;
   for (const auto& [id, run] : runs_) {
-    activities.push_back(run.traversal ? run.traversal->activity()
-                                       : job::Activity{.job = id, .trouble = run.failure});
+    activities.push_back(run.traversal ? run.traversal->activity() : job::Activity());
+    activities.back().job = id;
+    if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;
     activities.back().counts.messages = platform_.network.frames_sent() - run.frames_before;
     activities.back().counts.wire_bytes = platform_.network.bytes_sent() - run.bytes_before;

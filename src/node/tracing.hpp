@@ -2,8 +2,6 @@
 // for a large one.
 #pragma once
 
-#include <deque>
-
 #include "control/tracer.hpp"
 #include "node/node.hpp"
 #include "traversal/traversal.hpp"
@@ -19,7 +17,8 @@ class Tracing final : public control::Tracer {
   void stop(JobId id) override;
   void trace(ledger::TraceOrder order) override;
   void abandon(JobId id, std::uint32_t shard) override;
-  void hear(const job::Pulse& pulse) override;
+  void hear(JobId id, const job::Pulse& pulse) override;
+  void on_news(std::function<void()> tell) override { tell_ = std::move(tell); }
   std::vector<job::Activity> activities() const override;
   job::TimeSpent time_spent() const override;
   platform::Duration longest_nap() const override { return nap_; }
@@ -40,20 +39,15 @@ class Tracing final : public control::Tracer {
     std::string printed;  // by the physics
     platform::Instant printed_at{};
   };
-  struct Inbox final : exchange::Post::Reader {
+  struct Inbox final : exchange::Exchange::Reader {
     Inbox(Tracing& tracing, exchange::Topic letters) : owner(tracing), topic(letters) {}
     void on_letter(NodeId, ByteView letter) override { owner.take(topic, letter); }
     Tracing& owner;
     exchange::Topic topic;
   };
-  struct EarlyLetter {
-    platform::Instant came;
-    Bytes letter;
-  };
 
   traversal::Traversal* find(JobId id);
   void take(exchange::Topic topic, ByteView letter);
-  void keep_early(ByteView letter);
   std::size_t waiting_bytes() const;
   void announce_load();
   void set_pace();
@@ -64,18 +58,16 @@ class Tracing final : public control::Tracer {
   exchange::Exchange exchange_;
   supply::Supply supply_;
   Inbox particles_{*this, exchange::Topic::particles};
-  Inbox arrivals_{*this, exchange::Topic::arrivals}, records_{*this, exchange::Topic::records};
+  Inbox results_{*this, exchange::Topic::results};
+  std::function<void()> tell_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
   std::map<JobId, Run> runs_;
-  // Particles can outrun the news of their job.
-  std::deque<EarlyLetter> early_;
-  std::size_t early_bytes_ = 0;
   std::size_t tasks_out_ = 0;
   double threads_per_core_ = 0;  // of all the nodes on this machine
   platform::Duration nap_{};
   std::unique_ptr<platform::Alarm> look_again_;
-  platform::Instant started_;
+  platform::Instant started_, worked_at_{};
   platform::Duration stepping_{}, loading_{}, storing_{}, in_loop_{};
 };
 

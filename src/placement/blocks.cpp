@@ -1,67 +1,137 @@
 #include "placement/blocks.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <numeric>
-#include <optional>
-#include <tuple>
 
 namespace tidewright::placement {
 namespace {
 
-int longest_axis(std::span<const field::Index> places, const field::Index& cells) {
-  std::array<std::int64_t, 3> length{};
-  for (int axis = 0; axis < 3; ++axis) {
-    const auto [low, high] =
-        std::ranges::minmax(places, {}, [&](const field::Index& at) { return at[axis]; });
-    if (high[axis] > low[axis]) length[axis] = std::int64_t{high[axis] - low[axis] + 1} * cells[axis];
-  }
-  // Of equal sides the last: winds mostly blow along x, and should cross few cuts.
-  return 2 - static_cast<int>(std::max_element(length.rbegin(), length.rend()) - length.rbegin());
+using job::Cut;
+
+// A part of a brick that is less of a node's work than this is not worth loading the brick for.
+constexpr double sliver = 0.02;
+// Another axis must be this much better to be worth moving most particles.
+constexpr double axis_loyalty = 1.5;
+
+std::uint64_t rank_along(const job::BrickGrid& grid, int axis, field::BrickIndex brick) {
+  return std::uint64_t{grid.place_of(brick, axis)} << 32 | brick;
 }
 
-// Recursive bisection. A cut keeps the axis that it was first given.
-struct Cutter {
-  const field::Bricks& bricks;
-  std::vector<std::optional<int>> axes;  // by the index of the first block after the cut
-  std::vector<std::uint16_t> owners;
+double total(std::span<const Share> shares) {
+  return std::accumulate(shares.begin(), shares.end(), 0.0, [](double sum, Share s) { return sum + s.size; });
+}
 
-  // `weights` begin at index `first`.
-  void bisect(std::span<field::Index> places, std::span<const std::uint64_t> weights, std::size_t first) {
-    if (places.empty()) return;
-    if (weights.size() == 1) {
-      for (const field::Index& place : places) owners[bricks.at(place)] = static_cast<std::uint16_t>(first);
-      return;
-    }
-    const std::size_t half = weights.size() / 2;
-    const auto sum = [](auto range) { return std::accumulate(range.begin(), range.end(), std::uint64_t{0}); };
-    const std::size_t cut =
-        (2 * places.size() * sum(weights.first(half)) + sum(weights)) / (2 * sum(weights));
-    std::optional<int>& kept = axes[first + half];
-    const int axis = kept ? *kept : kept.emplace(longest_axis(places, bricks.shape().cells));
-    std::ranges::nth_element(
-        places, places.begin() + static_cast<std::ptrdiff_t>(cut), {},
-        [&](const field::Index& at) { return std::tuple(at[axis], at[2], at[1], at[0]); });
-    bisect(places.first(cut), weights.first(half), first);
-    bisect(places.subspan(cut), weights.subspan(half), first + half);
+double total(std::span<const WeightedBrick> bricks) {
+  return std::accumulate(bricks.begin(), bricks.end(), 0.0,
+                         [](double sum, WeightedBrick b) { return sum + b.work; });
+}
+
+class Bisection {
+ public:
+  Bisection(const job::BrickGrid& grid, std::span<const Share> shares, const Cut::Tree* before)
+      : grid_(grid), shares_(shares), before_(before) {
+    for (const Share& share : shares) tree_.nodes.push_back(share.node);
+    tree_.planes.resize(shares.size() - 1);
+    if (before_ != nullptr && before_->planes.size() != tree_.planes.size()) before_ = nullptr;
   }
+
+  Cut::Tree of(std::vector<WeightedBrick> bricks) && {
+    bisect(std::move(bricks), 0, shares_.size());
+    return std::move(tree_);
+  }
+
+ private:
+  // The one along which particles need longest to cross the work, so that few cross the plane.
+  std::uint8_t choose_axis(std::span<const WeightedBrick> bricks, std::size_t plane) const {
+    std::array<double, 3> spread{};
+    const double work = total(bricks);
+    for (int axis = 0; axis < 3; ++axis) {
+      double sum = 0, squares = 0;
+      for (const auto [brick, weight] : bricks) {
+        const double place = grid_.place_of(brick, axis);
+        sum += weight * place;
+        squares += weight * place * place;
+      }
+      spread[axis] = std::sqrt(std::max(squares - sum * sum / work, 0.0)) * grid_.crossing[axis];
+    }
+    if (before_ != nullptr) spread[before_->planes[plane].axis % 3] *= axis_loyalty;
+    return static_cast<std::uint8_t>(std::ranges::max_element(spread) - spread.begin());
+  }
+
+  void bisect(std::vector<WeightedBrick> bricks, std::size_t first, std::size_t end) {
+    if (end - first == 1) return;
+    const std::size_t middle = (first + end) / 2;
+    const std::uint8_t axis = choose_axis(bricks, middle - 1);
+    std::ranges::sort(bricks, {}, [&](WeightedBrick at) { return rank_along(grid_, axis, at.brick); });
+
+    const double work = total(bricks);
+    double wanted =
+        work * total(shares_.subspan(first, middle - first)) / total(shares_.subspan(first, end - first));
+    auto pivot = bricks.begin();
+    for (; pivot + 1 != bricks.end() && wanted > pivot->work; ++pivot) wanted -= pivot->work;
+    const double least = std::min(sliver * work / static_cast<double>(end - first), pivot->work / 2);
+    if (wanted < least && pivot != bricks.begin()) wanted = 0;
+    if (wanted > pivot->work - least && pivot + 1 != bricks.end()) wanted = pivot->work;
+    const double below = std::clamp(wanted / pivot->work, 0.0, 1.0);
+    tree_.planes[middle - 1] = {axis, pivot->brick, static_cast<float>(below)};
+
+    std::vector<WeightedBrick> lower(bricks.begin(), pivot), upper(pivot + 1, bricks.end());
+    if (below > 0 || lower.empty()) lower.push_back({pivot->brick, pivot->work * std::max(below, 1e-9)});
+    if (below < 1 || upper.empty()) upper.push_back({pivot->brick, pivot->work * std::max(1 - below, 1e-9)});
+    bisect(std::move(lower), first, middle);
+    bisect(std::move(upper), middle, end);
+  }
+
+  const job::BrickGrid& grid_;
+  std::span<const Share> shares_;
+  const Cut::Tree* before_;
+  Cut::Tree tree_;
 };
+
+// Leaves one entry for each brick, with some work.
+void merge_repeats(std::vector<WeightedBrick>& bricks) {
+  std::ranges::sort(bricks, {}, &WeightedBrick::brick);
+  std::vector<WeightedBrick> merged;
+  for (const auto [brick, work] : bricks) {
+    if (merged.empty() || merged.back().brick != brick) merged.push_back({brick, 1e-12});
+    merged.back().work += work;
+  }
+  bricks = std::move(merged);
+}
+
+void descend(const job::BrickGrid& grid, const Cut::Tree& tree, field::BrickIndex brick, std::size_t first,
+             std::size_t end, double share, std::vector<Share>& owners) {
+  while (end - first > 1) {
+    const std::size_t middle = (first + end) / 2;
+    const Cut::Plane& plane = tree.planes[middle - 1];
+    const int axis = plane.axis % 3;
+    const double below = brick == plane.brick ? plane.share_below
+                         : rank_along(grid, axis, brick) < rank_along(grid, axis, plane.brick) ? 1
+                                                                                               : 0;
+    if (below > 0 && below < 1) {
+      descend(grid, tree, brick, first, middle, share * below, owners);
+      share *= 1 - below;
+    }
+    (below >= 1 ? end : first) = middle;
+  }
+  owners.push_back({tree.nodes[first], share});
+}
 
 }  // namespace
 
-std::vector<std::uint16_t> cut_into_blocks(const field::Bricks& bricks, std::span<const Share> shares) {
-  std::vector<field::Index> places(bricks.count());
-  for (field::BrickIndex brick = 0; brick < bricks.count(); ++brick) places[brick] = bricks.place_of(brick);
-  std::vector<std::uint64_t> even, sized;
-  for (const Share& share : shares) {
-    even.push_back(share.threads);
-    sized.push_back(std::uint64_t{share.threads} * share.size);
-  }
-  Cutter cutter{bricks, std::vector<std::optional<int>>(shares.size()),
-                std::vector<std::uint16_t>(bricks.count())};
-  cutter.bisect(places, even, 0);
-  if (std::ranges::adjacent_find(shares, std::not_equal_to(), &Share::size) != shares.end())
-    cutter.bisect(places, sized, 0);
-  return std::move(cutter.owners);
+Cut::Tree cut_by_work(const job::BrickGrid& grid, std::vector<WeightedBrick> bricks,
+                      std::span<const Share> nodes, const Cut::Tree* before) {
+  TW_CHECK(!nodes.empty() && !bricks.empty());
+  merge_repeats(bricks);
+  return Bisection(grid, nodes, before).of(std::move(bricks));
+}
+
+void find_owners(const job::BrickGrid& grid, const Cut::Tree& tree, field::BrickIndex brick,
+                 std::vector<Share>& owners) {
+  owners.clear();
+  if (tree.nodes.size() == tree.planes.size() + 1)
+    descend(grid, tree, brick, 0, tree.nodes.size(), 1, owners);
 }
 
 }  // namespace tidewright::placement

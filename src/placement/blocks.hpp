@@ -1,24 +1,32 @@
-// Cuts a grid of bricks into compact blocks, one for each node of a team.
+// Blocks: the bricks that a cut gives each node. How a cut is made from the work, and how it is read.
 #pragma once
 
 #include <span>
-#include <vector>
 
-#include "field/brick.hpp"
+#include "job/cut.hpp"
+#include "job/job.hpp"
 
 namespace tidewright::placement {
 
-// A block holds bricks in proportion to the product of these.
 struct Share {
-  std::uint32_t threads = 1;  // in any unit
-  std::uint32_t size = 1;
-
-  auto operator<=>(const Share&) const = default;
+  NodeId node = no_node;
+  double size = 0;
 };
 
-// For each brick, the index in `shares` of its owner. Blocks with near indices are near each other, so that
-// a group's blocks are neighbours. Other sizes move the borders, but never turn them, so few bricks change
-// hands.
-std::vector<std::uint16_t> cut_into_blocks(const field::Bricks& bricks, std::span<const Share> shares);
+struct WeightedBrick {
+  field::BrickIndex brick = 0;
+  double work = 0;
+};
+
+// Bisects a member's space by work among these nodes, in proportion to their shares. A brick may occur twice.
+// Planes keep the axes of `before`, if there is one, where that costs little, so that fewer particles move.
+// There must be a node and a brick.
+job::Cut::Tree cut_by_work(const job::BrickGrid& grid, std::vector<WeightedBrick> bricks,
+                           std::span<const Share> nodes, const job::Cut::Tree* before);
+
+// The nodes that own a brick, with shares that add up to 1. Most bricks have one. The tree may be malformed,
+// and then there may be none.
+void find_owners(const job::BrickGrid& grid, const job::Cut::Tree& tree, field::BrickIndex brick,
+                 std::vector<Share>& owners);
 
 }  // namespace tidewright::placement

@@ -18,13 +18,13 @@ constexpr std::size_t position_bytes = sizeof(field::Vec);
 // The bits of the byte that begins each trajectory in a slice.
 constexpr std::uint8_t new_shape = 1;          // a Shape and its steps follow; else the last ones hold
 constexpr std::uint8_t position_recorded = 2;  // the position is how the last record begins
+constexpr std::uint8_t skipped = 128;          // the other bits count trajectories with no part in the leg
 
 // What most trajectories have in common with their neighbours, along with the steps of their records.
 struct [[gnu::packed]] Shape {
   Step step = 0;
   std::uint32_t records = 0;
   job::Ending ending = job::Ending::not_yet;
-  std::uint8_t flags = 0;
 
   bool operator==(const Shape&) const = default;
 };
@@ -32,7 +32,10 @@ struct [[gnu::packed]] Shape {
 // One trajectory's part of a slice.
 struct Row {
   Shape shape;
-  ByteView steps, values, position;
+  ByteView steps, values, position;  // the last only if it is alive
+  std::uint32_t index = 0;           // in the slice, or in the chunk
+
+  bool is_alive() const { return shape.ending == job::Ending::not_yet; }
 };
 
 bool same(ByteView one, ByteView other) {
@@ -57,9 +60,6 @@ std::size_t front_bytes(const ChunkHeader& header) {
   return sizeof header + std::size_t{header.slices} * sizeof(std::uint32_t);
 }
 
-// For a chunk whose header is intact.
-ByteView states_in(const ChunkHeader& header, ByteView chunk) { return chunk.last(header.states_bytes()); }
-
 std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<const std::uint32_t> offsets) {
   std::uint64_t sum = hash(std::as_bytes(offsets), hash(bytes_of(header.tally), 0));
   for (std::uint32_t i = 0; i < header.slices; ++i)
@@ -70,7 +70,7 @@ std::uint64_t fingerprint(const ChunkHeader& header, ByteView chunk, std::span<c
 void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_bytes) {
   std::uint8_t tag = 0;
   if (before == nullptr || before->shape != row.shape || !same(before->steps, row.steps)) tag |= new_shape;
-  if (row.shape.records > 0 && record_bytes >= position_bytes &&
+  if (row.is_alive() && row.shape.records > 0 && record_bytes >= position_bytes &&
       same(row.values.last(record_bytes).first(position_bytes), row.position)) {
     tag |= position_recorded;
   }
@@ -83,7 +83,7 @@ void write_row(Bytes& to, const Row& row, const Row* before, std::size_t record_
   if (!(tag & position_recorded)) append(to, row.position);
 }
 
-// False unless the slice is exactly `count` rows.
+// False unless the slice is exactly `count` trajectories.
 bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, auto&& visit) {
   ByteView rest = slice.subspan(checksum_bytes);
   const auto take = [&rest](ByteView& into, std::uint64_t size) {
@@ -97,6 +97,12 @@ bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, aut
     ByteView part;
     if (!take(part, 1)) return false;
     const auto tag = load<std::uint8_t>(part.data());
+    if (tag & skipped) {
+      const std::size_t run = tag - skipped;
+      if (run == 0 || run > count - i) return false;
+      i += run - 1;
+      continue;
+    }
     if (tag & new_shape) {
       if (!take(part, sizeof(Shape))) return false;
       row.shape = load<Shape>(part.data());
@@ -107,10 +113,11 @@ bool read_rows(ByteView slice, const SliceFormat& format, std::size_t count, aut
     if (tag & position_recorded) {
       if (row.shape.records == 0 || format.record_bytes < position_bytes) return false;
       row.position = row.values.last(format.record_bytes).first(position_bytes);
-    } else if (!take(row.position, position_bytes)) {
+    } else if (!take(row.position, row.is_alive() ? position_bytes : 0)) {
       return false;
     }
-    visit(i, row);
+    row.index = static_cast<std::uint32_t>(i);
+    visit(row);
   }
   return rest.empty();
 }
@@ -121,12 +128,15 @@ std::optional<std::vector<Row>> all_rows(ByteView chunk) {
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
   std::vector<Row> rows;
   for (std::uint32_t i = 0; i < header.slices; ++i) {
-    const auto count = std::min<std::size_t>(header.format.trajectories, header.trajectories - rows.size());
+    const std::uint32_t first = i * header.format.trajectories;
+    const std::size_t count = std::min(header.format.trajectories, header.trajectories - first);
     if (!read_rows(chunk.subspan(offsets[i], offsets[i + 1] - offsets[i]), header.format, count,
-                   [&](std::size_t, const Row& row) { rows.push_back(row); })) {
+                   [&](const Row& row) { rows.emplace_back(row).index += first; })) {
       return std::nullopt;
     }
   }
+  const std::uint64_t alive = std::ranges::count_if(rows, &Row::is_alive);
+  if (chunk.size() - offsets.back() != alive * header.format.state_bytes) return std::nullopt;
   return rows;
 }
 
@@ -147,9 +157,9 @@ SliceFormat SliceFormat::of(const job::Job& job) {
 
 ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles,
                            std::size_t records_expected)
-    : particles_(particles) {
+    : particles_(particles), rest_(particles) {
   const job::TrajectoryRange range = job.trajectories_of(key.shard);
-  TW_CHECK(particles.size() == range.size() * job.particle_bytes());
+  TW_CHECK(particles.size() % job.particle_bytes() == 0);
   header_.key = key;
   header_.first = range.first;
   header_.trajectories = static_cast<std::uint32_t>(range.size());
@@ -159,6 +169,11 @@ ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles
   chunk_.reserve(front_bytes(header_) + records_expected * job.record_bytes() + particles.size());
   chunk_.resize(front_bytes(header_));
   offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
+}
+
+bool ChunkBuilder::takes_part(std::uint32_t row) const {
+  return !rest_.empty() &&
+         load<Trajectory>(&rest_[offsetof(job::ParticleHeader, trajectory)]) == header_.first + row;
 }
 
 void ChunkBuilder::add(Trajectory trajectory, Step step, ByteView values) {
@@ -175,44 +190,49 @@ void ChunkBuilder::add(Trajectory trajectory, Step step, ByteView values) {
 // A row at a time, so that records pass through no large buffer on their way.
 void ChunkBuilder::end_row() {
   const SliceFormat& format = header_.format;
-  const auto row_of = [&](std::size_t index, const std::vector<Step>& steps) {
-    const ByteView particle = particles_.subspan(index * (sizeof(job::ParticleHeader) + format.state_bytes));
-    const auto head = load<job::ParticleHeader>(particle.data());
-    TW_CHECK(head.trajectory == header_.first + index);
-    return Row{.shape = {head.step, static_cast<std::uint32_t>(steps.size()), head.ending, head.flags},
-               .steps = std::as_bytes(std::span(steps)),
-               .position = particle.subspan(offsetof(job::ParticleHeader, position), position_bytes)};
-  };
-  Row row = row_of(rows_, steps_);
-  row.values = ByteView(values_).first(steps_.size() * format.record_bytes);
-  if (rows_in_slice_ == 0) {
-    chunk_.resize(chunk_.size() + checksum_bytes);
-    write_row(chunk_, row, nullptr, format.record_bytes);
-  } else {
-    const Row before = row_of(rows_ - 1, steps_before_);
-    write_row(chunk_, row, &before, format.record_bytes);
-  }
-  steps_before_.swap(steps_);
-  steps_.clear();
+  if (rows_ % format.trajectories == 0) chunk_.resize(chunk_.size() + checksum_bytes);
+  const bool has_row = takes_part(rows_);
+  TW_CHECK(has_row || steps_.empty());
+  const bool ends_slice = ++rows_ % format.trajectories == 0 || rows_ == header_.trajectories;
+  if (!has_row) ++skipped_;
+  if (skipped_ > 0 && (has_row || ends_slice || skipped_ == skipped - 1))
+    chunk_.push_back(std::byte(skipped | std::exchange(skipped_, 0)));
 
-  ++rows_;
-  if (++rows_in_slice_ < format.trajectories && rows_ < header_.trajectories) return;
+  if (has_row) {
+    const auto row_of = [](const job::ParticleHeader& head, const std::vector<Step>& steps) {
+      return Row{.shape = {head.step, static_cast<std::uint32_t>(steps.size()), head.ending},
+                 .steps = std::as_bytes(std::span(steps))};
+    };
+    const auto head = load<job::ParticleHeader>(rest_.data());
+    Row row = row_of(head, steps_);
+    row.values = ByteView(values_).first(steps_.size() * format.record_bytes);
+    if (row.is_alive()) row.position = rest_.subspan(offsetof(job::ParticleHeader, position), position_bytes);
+    const Row before = before_ ? row_of(*before_, steps_before_) : Row{};
+    write_row(chunk_, row, before_ ? &before : nullptr, format.record_bytes);
+    before_ = head;
+    rest_ = rest_.subspan(sizeof head + format.state_bytes);
+    steps_before_.swap(steps_);
+    steps_.clear();
+  }
+  if (ends_slice) end_slice();
+}
+
+void ChunkBuilder::end_slice() {
   const auto number = static_cast<std::uint32_t>(offsets_.size() - 1);
   const std::uint64_t checksum =
       slice_checksum(header_.key, number, ByteView(chunk_).subspan(offsets_.back()));
   std::memcpy(chunk_.data() + offsets_.back(), &checksum, sizeof checksum);
   offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
-  rows_in_slice_ = 0;
+  before_.reset();
 }
 
 SharedBytes ChunkBuilder::seal(const Tally& tally) && {
   while (rows_ < header_.trajectories) end_row();
-  const std::size_t state_bytes = header_.format.state_bytes;
-  const std::size_t particle_bytes = sizeof(job::ParticleHeader) + state_bytes;
-  chunk_.resize(chunk_.size() + header_.states_bytes());
-  for (std::size_t i = 0; i < rows_; ++i)
-    copy_small(particles_.subspan(i * particle_bytes, particle_bytes).last(state_bytes),
-               chunk_.data() + offsets_.back() + i * state_bytes);
+  TW_CHECK(rest_.empty());
+  const std::size_t particle_bytes = sizeof(job::ParticleHeader) + header_.format.state_bytes;
+  for (ByteView rest = particles_; !rest.empty(); rest = rest.subspan(particle_bytes))
+    if (load<job::ParticleHeader>(rest.data()).ending == job::Ending::not_yet)
+      append(chunk_, rest.first(particle_bytes).last(header_.format.state_bytes));
   TW_CHECK(chunk_.size() <= job::chunk_bytes_max);
 
   header_.tally = tally;
@@ -232,8 +252,7 @@ std::optional<ChunkHeader> read_header(ByteView bytes) {
   if (header.magic != ChunkHeader::signature || header.checksum != header_checksum(header))
     return std::nullopt;
   if (header.format.trajectories == 0 || header.slices != slices_for(header.trajectories, header.format) ||
-      header.bytes > job::chunk_bytes_max || header.bytes < front_bytes(header) ||
-      header.bytes - front_bytes(header) < header.states_bytes()) {
+      header.bytes > job::chunk_bytes_max || header.bytes < front_bytes(header)) {
     return std::nullopt;
   }
   return header;
@@ -243,8 +262,7 @@ std::optional<ChunkHeader> check_chunk(ByteView chunk) {
   const std::optional<ChunkHeader> header = read_header(chunk);
   if (!header || header->bytes != chunk.size()) return std::nullopt;
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
-  if (!std::ranges::is_sorted(offsets) || offsets.back() != chunk.size() - header->states_bytes())
-    return std::nullopt;
+  if (!std::ranges::is_sorted(offsets) || offsets.back() > chunk.size()) return std::nullopt;
   for (std::uint32_t i = 0; i < header->slices; ++i) {
     if (!check_slice(header->key, i, chunk.subspan(offsets[i], offsets[i + 1] - offsets[i])))
       return std::nullopt;
@@ -269,9 +287,8 @@ bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice) {
 
 bool read_slice(ChunkKey key, std::uint32_t number, ByteView slice, const SliceFormat& format,
                 std::span<job::Track> tracks) {
-  return check_slice(key, number, slice) &&
-         read_rows(slice, format, tracks.size(), [&](std::size_t i, const Row& row) {
-           job::Track& track = tracks[i];
+  return check_slice(key, number, slice) && read_rows(slice, format, tracks.size(), [&](const Row& row) {
+           job::Track& track = tracks[row.index];
            track.ending = row.shape.ending;
            for (std::size_t at = 0; at < row.steps.size(); at += sizeof(Step)) {
              track.steps.push_back(load<Step>(row.steps.data() + at));
@@ -286,19 +303,15 @@ Result<Checkpoint> read_checkpoint(ByteView chunk) {
   if (!rows) return unavailable("the chunk is damaged");
 
   Checkpoint checkpoint{.tally = header->tally};
-  checkpoint.particles.reserve(rows->size() * (sizeof(job::ParticleHeader) + header->format.state_bytes));
-  Trajectory trajectory = header->first;
-  const ByteView states = states_in(*header, chunk);
-  const std::size_t state_bytes = header->format.state_bytes;
+  ByteView states = chunk.subspan(slice_offsets(chunk).back());
   for (const Row& row : *rows) {
-    const ByteView state = states.subspan((trajectory - header->first) * state_bytes, state_bytes);
+    if (!row.is_alive()) continue;
     const job::ParticleHeader head = {.position = load<field::Vec>(row.position.data()),
-                                      .trajectory = trajectory++,
-                                      .step = row.shape.step,
-                                      .ending = row.shape.ending,
-                                      .flags = row.shape.flags};
+                                      .trajectory = header->first + row.index,
+                                      .step = row.shape.step};
     append(checkpoint.particles, bytes_of(head));
-    append(checkpoint.particles, state);
+    append(checkpoint.particles, states.first(header->format.state_bytes));
+    states = states.subspan(header->format.state_bytes);
   }
   return checkpoint;
 }
@@ -308,7 +321,7 @@ std::string describe_difference(ByteView one, ByteView other) {
   const auto ours = all_rows(one), theirs = all_rows(other);
   for (std::size_t i = 0; ours && theirs && i < std::min(ours->size(), theirs->size()); ++i) {
     const Row &a = (*ours)[i], &b = (*theirs)[i];
-    if (a.shape == b.shape && same(a.steps, b.steps) && same(a.values, b.values) &&
+    if (a.index == b.index && a.shape == b.shape && same(a.steps, b.steps) && same(a.values, b.values) &&
         same(a.position, b.position)) {
       continue;
     }
@@ -317,7 +330,7 @@ std::string describe_difference(ByteView one, ByteView other) {
         parted == a.values.end()
             ? a.shape.step
             : load<Step>(&a.steps[(parted - a.values.begin()) / header.format.record_bytes * sizeof(Step)]);
-    return fmt::format("trajectory {} by step {}", header.first + i, step);
+    return fmt::format("trajectory {} by step {}", header.first + std::min(a.index, b.index), step);
   }
   return fmt::format("one of trajectories {} to {}", header.first, header.first + header.trajectories - 1);
 }

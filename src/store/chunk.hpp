@@ -1,4 +1,4 @@
-// A chunk: one shard's records for one leg, and its particles at the end of that leg.
+// A chunk: one shard's records for one leg, and those of its particles that are alive at the end.
 // It is immutable, and but for its States, the same bytes whoever computes it. docs/storage.md gives the
 // format.
 #pragma once
@@ -35,7 +35,7 @@ struct Tally {
 // All that a home needs to begin the next leg.
 struct Checkpoint {
   Tally tally;
-  Bytes particles;  // every one of the shard's, in order, ended or not, with `home` set to no_node
+  Bytes particles;  // those that have been released and have not ended, in order, with `home` set to no_node
 };
 
 // A chunk is cut into slices of whole trajectories, at the same places in every leg. Each has its own
@@ -48,10 +48,10 @@ struct SliceFormat {
   static SliceFormat of(const job::Job& job);
 };
 
-// A chunk begins with this, as it lies in memory. Then come the slices' ends, the slices, and the particles'
-// States. Those lie apart because a reader has no use for them, and they may far outweigh the records.
+// A chunk begins with this, as it lies in memory. Then come the slices' ends, the slices, and the States of
+// the living. Those lie apart because a reader has no use for them, and they may far outweigh the records.
 struct ChunkHeader {
-  static constexpr std::uint64_t signature = 0x316b6e7568437754;  // "TwChunk1"
+  static constexpr std::uint64_t signature = 0x326b6e7568437754;  // "TwChunk2"
 
   std::uint64_t magic = signature;
   std::uint64_t checksum = 0;     // of the rest of the header
@@ -65,8 +65,6 @@ struct ChunkHeader {
   SliceFormat format;
   // Two runs may differ in bytes of a State that mean nothing, such as those of an empty std::optional.
   std::uint64_t states_checksum = 0;
-
-  std::uint64_t states_bytes() const { return std::uint64_t{trajectories} * format.state_bytes; }
 };
 static_assert(std::has_unique_object_representations_v<ChunkHeader>);
 
@@ -74,7 +72,8 @@ static_assert(std::has_unique_object_representations_v<ChunkHeader>);
 // It is smallest when legs end at records, and records begin with the position as three doubles.
 class ChunkBuilder {
  public:
-  // `particles` are as in Checkpoint, but their `home` is ignored. They must outlive the builder.
+  // `particles` are those that took part in the leg, in order, as they left it. Of one that has ended only
+  // the step and the ending count. They must outlive the builder.
   ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles, std::size_t records_expected = 0);
   // In order of trajectory, and then of step.
   void add(Trajectory trajectory, Step step, ByteView values);
@@ -82,12 +81,16 @@ class ChunkBuilder {
 
  private:
   void end_row();
+  void end_slice();
+  bool takes_part(std::uint32_t row) const;
 
   ChunkHeader header_;
-  ByteView particles_;
+  ByteView particles_, rest_;  // the latter have no row yet
   Bytes chunk_;
-  std::vector<std::uint32_t> offsets_;          // of the slices begun
-  std::uint32_t rows_ = 0, rows_in_slice_ = 0;  // written
+  std::vector<std::uint32_t> offsets_;         // of the slices begun
+  std::uint32_t rows_ = 0;                     // written or skipped
+  std::uint8_t skipped_ = 0;                   // and not yet written
+  std::optional<job::ParticleHeader> before_;  // of the slice's last row
   // The records of the next row.
   std::vector<Step> steps_, steps_before_;
   Bytes values_;  // longer than the records, since growing a vector by one is slow

@@ -10,8 +10,9 @@ using membership::Standing;
 using membership::View;
 
 // The anchor, its three partners, and then everyone, starting opposite the anchor.
-NodeId first_in_order(std::size_t nodes, NodeId anchor, const auto& fits) {
-  const std::size_t near[] = {0, nodes / 2, nodes / 4, nodes / 2 + nodes / 4};
+NodeId first_in_order(std::size_t nodes, NodeId anchor, std::uint32_t turn, const auto& fits) {
+  std::size_t near[] = {0, nodes / 2, nodes / 4, nodes / 2 + nodes / 4};
+  std::rotate(near + 1, near + 1 + turn % 3, std::end(near));
   for (std::size_t i = 0; i < std::size(near) + nodes; ++i) {
     const std::size_t distance = i < std::size(near) ? near[i] : nodes / 2 + i - std::size(near);
     const auto node = static_cast<NodeId>((anchor + distance) % nodes);
@@ -55,7 +56,7 @@ NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> hold
 }
 
 NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> holders,
-                   const std::function<bool(NodeId)>& usable, bool several_hosts) {
+                   const std::function<bool(NodeId)>& usable, bool several_hosts, std::uint32_t turn) {
   if (view.members.empty()) return no_node;
   const auto shares = [&](NodeId node, auto part) {
     return std::ranges::any_of(holders, [&](NodeId holder) {
@@ -64,7 +65,7 @@ NodeId next_holder(const View& view, NodeId anchor, std::span<const NodeId> hold
   };
   const auto search = [&](bool other_host) {
     for (const Standing standing : {Standing::present, Standing::slow}) {
-      const NodeId found = first_in_order(view.members.size(), anchor, [&](NodeId node) {
+      const NodeId found = first_in_order(view.members.size(), anchor, turn, [&](NodeId node) {
         return view.members[node].standing == standing && !shares(node, &Member::disk) &&
                !(other_host && shares(node, &Member::host)) && usable(node);
       });

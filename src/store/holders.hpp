@@ -3,6 +3,7 @@
 // A node's partners are those a half, a quarter and three quarters of the way round the ring of ids.
 // That is far enough to be on another machine, spreads copies evenly, and keeps them within sets of
 // four, so that few pairs of losses take both copies of anything. The rest of the ring follows.
+// Large chunks take the partners in turn, since one connection may carry far less than a machine can.
 #pragma once
 
 #include <functional>
@@ -25,8 +26,8 @@ bool stored_twice(const membership::View& view, std::span<const NodeId> holders,
 NodeId next_holder(
     const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
     const std::function<bool(NodeId)>& usable = [](NodeId) { return true; });
-// The same, as if several hosts were alive or not.
+// The same, as if several hosts were alive or not, and beginning with the partner whose turn it is.
 NodeId next_holder(const membership::View& view, NodeId anchor, std::span<const NodeId> holders,
-                   const std::function<bool(NodeId)>& usable, bool several_hosts);
+                   const std::function<bool(NodeId)>& usable, bool several_hosts, std::uint32_t turn = 0);
 
 }  // namespace tidewright::store

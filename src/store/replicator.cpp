@@ -9,6 +9,8 @@ constexpr std::uint32_t blocked_ticks_before_one_host = 8;
 constexpr std::uint32_t blocked_ticks_reported = 10;
 // When so many nodes have failed us the fault is general, and trying the rest would only cost sockets.
 constexpr std::size_t shunned_max = 40;
+// Smaller chunks are not worth more connections.
+constexpr std::size_t bulk_bytes = 256 * KiB;
 
 bool has(const std::vector<NodeId>& nodes, NodeId node) {
   return std::ranges::find(nodes, node) != nodes.end();
@@ -75,6 +77,9 @@ bool Replicator::advance(Pending& pending) {
   std::vector<NodeId> planned = pending.holders;
   planned.insert(planned.end(), pending.trying.begin(), pending.trying.end());
   const bool two_hosts = needs_two_hosts(pending);
+  // A home's shards are evenly spaced, so their numbers are scattered first.
+  const std::uint32_t turn =
+      pending.ticket.bytes < bulk_bytes ? 0 : pending.ticket.key.shard * 0x9e3779b9U >> 16;
   while (!stored_twice(*view_, planned, two_hosts)) {
     std::size_t passed_over = 0;
     const auto usable = [&](NodeId candidate) {
@@ -82,7 +87,7 @@ bool Replicator::advance(Pending& pending) {
       ++passed_over;
       return false;
     };
-    const NodeId node = next_holder(*view_, self_, planned, usable, two_hosts);
+    const NodeId node = next_holder(*view_, self_, planned, usable, two_hosts, turn);
     if (node == no_node) return false;
     planned.push_back(node);
     pending.trying.push_back(node);

@@ -1,1 +1,1 @@
-tidewright_library(traversal tw_physics tw_supply tw_exchange tw_placement tw_ledger)
+tidewright_library(traversal tw_physics tw_supply tw_ledger)

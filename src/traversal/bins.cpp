@@ -13,9 +13,21 @@ constexpr std::size_t spare_buffers_max = 16;
 
 }  // namespace
 
+void Bins::add_all(std::uint64_t key, ByteView items, std::size_t item_bytes) {
+  while (!items.empty()) {
+    const std::uint32_t entry = entry_for(key);
+    const std::size_t used = entry == 0 ? 0 : bins_[entry - 1].used;
+    const std::size_t room = used + item_bytes <= full_room_bytes ? full_room_bytes - used : full_room_bytes;
+    const std::size_t size = std::min(items.size(), std::max(room - room % item_bytes, item_bytes));
+    std::memcpy(extend(key, size), items.data(), size);
+    items = items.subspan(size);
+  }
+}
+
 Bins::Bin& Bins::make_room(std::uint64_t key, std::size_t size) {
   const std::uint32_t entry = entry_for(key);
-  if (entry == 0) return open(key, std::max(size, first_room_bytes));
+  if (entry == 0)
+    return open(key, std::max(size, size > full_room_bytes / 2 ? full_room_bytes : first_room_bytes));
   Bin& bin = bins_[entry - 1];
   if (bin.room >= full_room_bytes) return open(key, std::max(size, full_room_bytes));
   move_to_room(bin, std::max(std::min(4 * bin.room, full_room_bytes), bin.used + size));

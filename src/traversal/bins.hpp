@@ -29,6 +29,7 @@ class Bins {
   };
 
   void add(std::uint64_t key, ByteView item) { copy_small(item, extend(key, item.size())); }
+  void add_all(std::uint64_t key, ByteView items, std::size_t item_bytes);
   // Returns room for one item, which the caller fills before it adds another.
   std::byte* extend(std::uint64_t key, std::size_t size) {
     std::uint32_t& entry = entry_for(key);

@@ -16,6 +16,10 @@ struct Kit {
   field::Bricks bricks{job->field, job->plan.bricks};
   job::Windows windows{*job};
   std::size_t particle_bytes = job->particle_bytes();
+
+  bool from_files() const { return job->field.flow == field::Flow::files; }
+  std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
+  std::uint32_t leg_of_window(std::uint32_t window) const { return job->leg_of(windows.begin(window)); }
 };
 
 }  // namespace tidewright::traversal

@@ -22,6 +22,10 @@ void Pile::adopt(Bytes particles) {
   buffers_.push_back(std::move(particles));
 }
 
+void Pile::adopt(Pile other) {
+  for (Bytes& buffer : other.buffers_) adopt(std::move(buffer));
+}
+
 Pile Pile::take(std::size_t bytes) {
   if (bytes >= bytes_) return std::exchange(*this, {});
   Pile taken;

@@ -9,6 +9,7 @@ class Pile {
  public:
   void add(ByteView particles);
   void adopt(Bytes particles);
+  void adopt(Pile other);
   // Takes the last that were added: at most `bytes`, and at least half that if there are so many.
   // `bytes` is of whole particles.
   Pile take(std::size_t bytes);

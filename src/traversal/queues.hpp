@@ -1,4 +1,4 @@
-// The particles that wait on a node, by window and brick.
+// Particles that wait on a node, by window and brick.
 #pragma once
 
 #include <map>
@@ -13,31 +13,33 @@ struct QueueKey {
   std::uint32_t window = 0;
   std::uint32_t member = 0;
   field::BrickIndex brick = 0;
+  bool stays_home = false;  // the particles' flag: they go to no other node
 
   auto operator<=>(const QueueKey&) const = default;
 };
 
-// Bricks that are kept in the cache for a visit.
-using Pins = std::vector<supply::Lease>;
+using Leases = std::array<std::optional<supply::Lease>, 2>;  // on a window's two snapshots of a brick
 
 struct Queue {
   Pile particles;
-  Pins pins;
+  bool admitted = false;  // there is room for its bricks
+  Leases leases;
 };
 
 class Queues {
  public:
   using Map = std::map<QueueKey, Queue>;
 
-  Queue& add(QueueKey key, ByteView particles) {
-    Queue& queue = queues_[key];
+  void add(QueueKey key, ByteView particles) {
     bytes_ += particles.size();
-    queue.particles.add(particles);
-    return queue;
+    queues_[key].particles.add(particles);
   }
-
   void adopt(QueueKey key, Bytes particles) {
     bytes_ += particles.size();
+    queues_[key].particles.adopt(std::move(particles));
+  }
+  void adopt(QueueKey key, Pile particles) {
+    bytes_ += particles.bytes();
     queues_[key].particles.adopt(std::move(particles));
   }
 
@@ -49,14 +51,15 @@ class Queues {
     return taken;
   }
 
-  void drop(std::uint32_t member) {
+  // Calls take(key, particles) with each whole queue whose key is wanted.
+  void take_if(auto&& is_wanted, auto&& take_one) {
     for (auto queue = queues_.begin(); queue != queues_.end();) {
-      const auto next = std::next(queue);
-      if (queue->first.member == member) take(queue, bytes_);
-      queue = next;
+      const auto here = queue++;
+      if (const QueueKey key = here->first; is_wanted(key)) take_one(key, take(here, bytes_));
     }
   }
 
+  bool empty() const { return queues_.empty(); }
   std::size_t bytes() const { return bytes_; }
   Map::iterator begin() { return queues_.begin(); }
   Map::iterator end() { return queues_.end(); }

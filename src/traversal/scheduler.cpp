@@ -1,147 +1,222 @@
 #include "traversal/scheduler.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 namespace tidewright::traversal {
+namespace {
 
-Scheduler::Scheduler(const Kit& kit, supply::JobSupply& wind, const exchange::Exchange& exchange)
+// A node that finds itself waiting for wind reads further ahead.
+constexpr std::uint32_t windows_ahead_min = 2, windows_ahead_max = 6;
+constexpr std::size_t visits_max = 32;
+constexpr std::size_t held_queues_max = 256;
+
+}  // namespace
+
+Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange,
+                     Costs& costs)
     : kit_(kit),
-      wind_(wind),
+      supply_(supply),
       exchange_(exchange),
-      brick_ns_(kit.bricks.count()),
+      costs_(costs),
+      windows_ahead_(windows_ahead_min),
       strayed_from_(kit.bricks.count()) {}
 
 std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   std::map<std::uint32_t, std::uint32_t> oldest;
   for (const auto& [key, queue] : queues_) oldest.try_emplace(key.member, key.window);
-  for (const QueueKey& key : being_stepped_) {
-    std::uint32_t& window = oldest.try_emplace(key.member, key.window).first->second;
-    window = std::min(window, key.window);
-  }
+  for (const auto& [key, particles] : being_stepped_) job::lower(oldest, key.member, key.window);
   return oldest;
 }
 
-// Whether the queue's bricks are here. Work ahead of the frontier leaves room for the frontier's.
-bool Scheduler::prepare(QueueKey key, Queue& queue) {
-  if (queue.pins.empty()) {
-    const unsigned ahead = key.window - frontier_[key.member];
-    if (ahead > lead_max_ || wind_.bricks_held() + 2 > wind_.bricks_max() / (ahead > 0 ? 2 : 1)) return false;
-    for (const std::uint32_t snapshot : kit_.windows.snapshots(key.window))
-      queue.pins.push_back(wind_.hold({key.member, snapshot, key.brick}, ahead).value());
-  }
-  return std::ranges::all_of(queue.pins, &supply::Lease::ready);
+Scheduler::LiveBrick Scheduler::live_brick(field::BrickKey key) const {
+  return {key.member, kit_.job->timeline.dt < 0 ? -std::int64_t{key.snapshot} : key.snapshot, key.brick};
 }
 
-// Particles are in this brick now, so some will probably be in it in the next window.
+std::array<field::BrickKey, 2> Scheduler::bricks_of(QueueKey key) const {
+  const auto [first, second] = kit_.windows.snapshots(key.window);
+  return {{{key.member, first, key.brick}, {key.member, second, key.brick}}};
+}
+
+void Scheduler::advance_frontier() {
+  auto frontier = oldest_windows();
+  for (const auto& [member, window] : frontier_) {
+    // Where particles hop, a node often has none for a moment.
+    if (frontier.contains(member) || (leg_limits_.contains(member) && frontier.empty() &&
+                                      frontier_.size() == 1 && frontier.emplace(member, window).second))
+      continue;
+    if (const auto nearby = exchange_.oldest_window_nearby(tag_of(member))) {
+      frontier.emplace(member, *nearby);
+      continue;
+    }
+    constexpr auto first = std::numeric_limits<std::int64_t>::min();
+    live_.erase(live_.lower_bound({member, first, 0}), live_.lower_bound({member + 1, first, 0}));
+    supply_.set_oldest(member, std::nullopt);
+  }
+  for (auto& [member, window] : frontier) {
+    window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
+    window = std::min(window, kit_.windows.count() - 1);
+    if (const auto before = frontier_.find(member); before != frontier_.end() && before->second == window)
+      continue;
+    const std::uint32_t snapshot = kit_.windows.snapshots(window)[0];
+    live_.erase(live_.lower_bound({member, std::numeric_limits<std::int64_t>::min(), 0}),
+                live_.lower_bound(live_brick({member, snapshot, 0})));
+    supply_.set_oldest(member, snapshot);
+  }
+  frontier_ = std::move(frontier);
+}
+
+// Part of the memory is kept back, so that the frontier's own bricks need not evict those that came early.
+bool Scheduler::has_room() const { return 4 * live_.size() < 3 * supply_.bricks_max(); }
+
+bool Scheduler::is_within_limit(QueueKey key) const {
+  const auto limit = leg_limits_.find(key.member);
+  return limit != leg_limits_.end() && kit_.leg_of_window(key.window) < limit->second;
+}
+
+bool Scheduler::waits_for_homes() const {
+  return std::ranges::any_of(queues_, [this](const auto& entry) { return !is_within_limit(entry.first); });
+}
+
+bool Scheduler::admit(QueueKey key) {
+  if (!is_within_limit(key)) return false;
+  const auto bricks = bricks_of(key);
+  const auto is_live = [&](field::BrickKey brick) { return live_.contains(live_brick(brick)); };
+  if (key.window > frontier_.at(key.member) && !has_room() && !std::ranges::all_of(bricks, is_live))
+    return false;
+  for (const field::BrickKey brick : bricks) live_.insert(live_brick(brick));
+  return true;
+}
+
+bool Scheduler::hold(QueueKey key, Queue& queue) {
+  bool ready = true;
+  for (std::size_t i = 0; i < queue.leases.size(); ++i) {
+    std::optional<supply::Lease>& lease = queue.leases[i];
+    if (!lease) lease = supply_.hold(bricks_of(key)[i], key.window - frontier_.at(key.member));
+    ready &= lease && lease->ready();
+  }
+  return ready;
+}
+
+// Particles are in this brick now, so some will probably be in it in the next windows.
 void Scheduler::read_ahead(QueueKey key) {
-  const unsigned ahead = key.window + 1 - frontier_.at(key.member);
-  if (key.window + 1 < kit_.windows.count() && ahead <= lead_max_ &&
-      wind_.bricks_held() < wind_.bricks_max() / 2)
-    wind_.hold({key.member, kit_.windows.snapshots(key.window + 1)[1], key.brick}, ahead);
+  for (std::uint32_t ahead = 1; ahead <= windows_ahead_ && key.window + ahead < kit_.windows.count();
+       ++ahead) {
+    const field::BrickKey brick = bricks_of({key.window + ahead, key.member, key.brick})[1];
+    if (live_.contains(live_brick(brick))) continue;
+    if (!has_room() || 4 * fetching_.size() >= supply_.bricks_max()) return;
+    std::optional<supply::Lease> lease = supply_.hold(brick, key.window - frontier_.at(key.member) + ahead);
+    if (!lease) return;
+    live_.insert(live_brick(brick));
+    fetching_.push_back(std::move(*lease));
+  }
+}
+
+double Scheduler::work_ns(Queues::Map::iterator queue) const {
+  const std::size_t particles = queue->second.particles.bytes() / kit_.particle_bytes;
+  return static_cast<double>(particles) * costs_.of(queue->first.member, queue->first.brick).visit_ns;
 }
 
 void Scheduler::survey() {
-  const auto before = std::exchange(frontier_, oldest_windows());
-  for (const auto& [member, window] : before)
-    if (!frontier_.contains(member)) wind_.set_oldest(member, std::nullopt);
-  for (auto& [member, window] : frontier_) {
-    window = std::min(window, exchange_.oldest_window_nearby(tag_of(member)).value_or(window));
-    wind_.set_oldest(member, kit_.windows.snapshots(window)[0]);
-  }
-  const bool resting = wind_.trouble().has_value();
+  advance_frontier();
+  std::erase_if(fetching_, [](const supply::Lease& lease) { return lease.ready(); });
+  // Later queues give their leases up, so that the oldest can always have some.
+  std::size_t holds_left = std::clamp<std::size_t>(supply_.bricks_max() / 4, 1, held_queues_max);
+  std::optional<std::uint32_t> awaited;
 
   candidates_.clear();
   backlog_ns_ = 0;
   holding_back_ = false;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
-    const bool ready = !resting && prepare(key, queue);
-    holding_back_ |= !ready;
-    if (!ready) continue;
-    const std::size_t particles = queue.particles.bytes() / kit_.particle_bytes;
-    backlog_ns_ += static_cast<double>(particles) * visit_ns(key.brick);
-    candidates_.push_back(entry);
+    queue.admitted = queue.admitted || admit(key);
+    holding_back_ |= !queue.admitted;
+    if (!queue.admitted) continue;
+    backlog_ns_ += work_ns(entry);
+    if (holds_left == 0) {
+      queue.leases = {};
+      continue;
+    }
+    --holds_left;
+    if (hold(key, queue))
+      candidates_.push_back(entry);
+    else if (!awaited)
+      awaited = key.window;
+  }
+  holding_back_ |= awaited && candidates_.empty();
+  if (awaited > starved_in_ && candidates_.empty() && being_stepped_.empty()) {
+    starved_in_ = *awaited;
+    windows_ahead_ = std::min(windows_ahead_ + 1, windows_ahead_max);
   }
 }
 
 std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit_ns_max) {
-  constexpr std::size_t visits_max = 32;
   const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
   std::ranges::partial_sort(candidates_, last, {}, [this](Queues::Map::iterator entry) {
     const auto& [key, queue] = *entry;
     return std::tuple(key.window, key.member, key != unfinished_,
-                      -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key.brick);
+                      -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key.brick, key.stays_home);
   });
+  const auto kind_of = [this](QueueKey key) {
+    return std::tuple(key.member, kit_.leg_of_window(key.window), key.stays_home);
+  };
 
   std::vector<Work::Visit> visits;
   double task_ns = 0;
   for (auto candidate = candidates_.begin(); candidate != last && task_ns < task_ns_min; ++candidate) {
     const QueueKey key = (*candidate)->first;
-    if (!visits.empty() && key.member != visits.front().queue.member) break;
-    const auto particles_max = static_cast<std::size_t>(std::max(visit_ns_max / visit_ns(key.brick), 16.0));
-    const bool whole = (*candidate)->second.particles.bytes() <= particles_max * kit_.particle_bytes;
-    unfinished_ = whole ? std::nullopt : std::optional(key);
-    Pins pins = (*candidate)->second.pins;
-    Pile particles = queues_.take(*candidate, particles_max * kit_.particle_bytes);
-    task_ns += static_cast<double>(particles.bytes()) / static_cast<double>(kit_.particle_bytes) *
-               visit_ns(key.brick);
-    if (kit_.job->field.flow == field::Flow::files) read_ahead(key);
-    being_stepped_.insert(key);
-    visits.push_back({key, std::move(particles), std::move(pins), !strayed_from_[key.brick]});
+    if (!visits.empty() && kind_of(key) != kind_of(visits.front().queue)) break;
+    const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
+    const std::size_t bytes_max =
+        static_cast<std::size_t>(std::max(visit_ns_max / visit_ns, 16.0)) * kit_.particle_bytes;
+    unfinished_ = (*candidate)->second.particles.bytes() <= bytes_max ? std::nullopt : std::optional(key);
+    Leases leases = (*candidate)->second.leases;
+    Pile taken = queues_.take(*candidate, bytes_max);
+    const std::size_t particles = taken.bytes() / kit_.particle_bytes;
+    task_ns += static_cast<double>(particles) * visit_ns;
+    if (kit_.from_files()) read_ahead(key);
+    being_stepped_.emplace(key, particles);
+    visits.push_back({key, std::move(taken), std::move(leases), !strayed_from_[key.brick]});
   }
   candidates_.clear();
   return visits;
 }
 
-Work::Visit Scheduler::take_excess() {
-  const auto longest = std::ranges::max(candidates_, {}, [&](Queues::Map::iterator entry) {
-    return static_cast<double>(entry->second.particles.bytes()) * visit_ns(entry->first.brick);
-  });
+std::optional<Work::Visit> Scheduler::take_loan(double wanted_ns, double work_ns_min) {
   candidates_.clear();
-  const QueueKey key = longest->first;
-  const std::size_t half = longest->second.particles.bytes() / kit_.particle_bytes / 2;
-  Pile excess = queues_.take(longest, half * kit_.particle_bytes);
-  const std::size_t particles = excess.bytes() / kit_.particle_bytes;
-  backlog_ns_ -= static_cast<double>(particles) * visit_ns(key.brick);
-  return {key, std::move(excess)};
-}
-
-std::vector<Work::Visit> Scheduler::take_all() {
-  candidates_.clear();
-  backlog_ns_ = 0;
-  std::vector<Work::Visit> all;
-  while (queues_.begin() != queues_.end()) {
-    const QueueKey key = queues_.begin()->first;
-    all.push_back({key, queues_.take(queues_.begin(), queues_.bytes())});
+  auto longest = queues_.end();
+  for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
+    if (!entry->second.admitted || entry->first.stays_home) continue;
+    if (longest == queues_.end() || work_ns(entry) > work_ns(longest)) longest = entry;
   }
-  return all;
+  if (longest == queues_.end() || work_ns(longest) < work_ns_min) return std::nullopt;
+  const QueueKey key = longest->first;
+  const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
+  Pile taken =
+      queues_.take(longest, static_cast<std::size_t>(wanted_ns / visit_ns + 1) * kit_.particle_bytes);
+  const std::size_t particles = taken.bytes() / kit_.particle_bytes;
+  backlog_ns_ -= static_cast<double>(particles) * visit_ns;
+  return Work::Visit{key, std::move(taken)};
 }
 
 void Scheduler::finish(Work& work, platform::Duration took) {
-  std::uint64_t steps = 0;
-  for (const Work::Visit& visit : work.visits) {
-    being_stepped_.erase(being_stepped_.find(visit.queue));
-    steps += visit.steps;
-    if (visit.strayed) strayed_from_[visit.queue.brick] = true;
-  }
-  if (work.error) {
-    Bytes room;
-    for (const Work::Visit& visit : work.visits) queues_.add(visit.queue, visit.particles.joined(room));
-    return;
-  }
-  if (steps == 0) return;
-
-  // Averages that a large visit moves more than a small one.
-  const double step_ns = static_cast<double>((took - work.time_loading).count()) / static_cast<double>(steps);
-  for (const Work::Visit& visit : work.visits) {
-    const double particles =
-        static_cast<double>(visit.particles.bytes()) / static_cast<double>(kit_.particle_bytes);
-    const double ns = std::max(step_ns * static_cast<double>(visit.steps) / particles, 20.0);
-    const double known = visit_ns(visit.queue.brick);
-    brick_ns_[visit.queue.brick] = static_cast<float>(known + (ns - known) * particles / (particles + 128));
-    particles_timed_ = std::min(particles_timed_ + particles, particles + 16384);
-    typical_ns_ *= std::pow(ns / typical_ns_, particles / particles_timed_);
+  double steps = 0;
+  for (const Work::Visit& visit : work.visits) steps += static_cast<double>(visit.outcome.steps);
+  const double step_ns =
+      static_cast<double>((took - work.bricks.time_loading()).count()) / std::max(steps, 1.0);
+  for (Work::Visit& visit : work.visits) {
+    const std::size_t particles = visit.particles.bytes() / kit_.particle_bytes;
+    const auto [first, end] = being_stepped_.equal_range(visit.queue);
+    being_stepped_.erase(
+        std::find_if(first, end, [&](const auto& entry) { return entry.second == particles; }));
+    if (work.error) {
+      queues_.adopt(visit.queue, std::move(visit.particles));
+      continue;
+    }
+    if (visit.outcome.strayed) strayed_from_[visit.queue.brick] = true;
+    if (visit.queue.stays_home) continue;  // they are few, and mostly pay for starting a worker
+    const auto its_steps = static_cast<double>(visit.outcome.steps);
+    costs_.note_visit(visit.queue.member, visit.queue.brick, static_cast<double>(particles), its_steps,
+                      its_steps * step_ns);
   }
 }
 

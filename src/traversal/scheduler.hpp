@@ -1,79 +1,81 @@
-// Chooses which of one job's waiting particles a node steps next.
-//
-// The oldest window comes first, and in it the longest queue, because a brick costs the same to bring
-// into the processor's cache for ten particles as for a thousand. Work ahead of the frontier waits if
-// its bricks would crowd out those that the frontier still needs.
+// The particles that this node is to step, and which of them it steps next: the oldest whose bricks are here.
+// It gets those bricks early, and runs ahead of its neighbours only as far as the field memory allows.
 #pragma once
 
 #include <set>
 
 #include "exchange/exchange.hpp"
-#include "job/activity.hpp"
+#include "traversal/costs.hpp"
 #include "traversal/work.hpp"
 
 namespace tidewright::traversal {
 
+// All that it is given must outlive it.
 class Scheduler {
  public:
-  Scheduler(const Kit& kit, supply::JobSupply& wind, const exchange::Exchange& exchange);
+  Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange, Costs& costs);
 
-  void add(QueueKey key, ByteView particles) { queues_.add(key, particles); }
-  void adopt(QueueKey key, Bytes particles) { queues_.adopt(key, std::move(particles)); }
-  // With this many nodes, a node's share of so many windows fits in its memory.
-  void set_nodes(std::size_t nodes) {
-    const std::size_t share = divide_up(std::size_t{kit_.bricks.count()} * kit_.job->teams(), nodes);
-    lead_max_ = std::max<std::size_t>(wind_.bricks_max() / share, 2) - 2;
-  }
-  void drop(std::uint32_t member) { queues_.drop(member); }
-  // Finds what can be stepped now. What follows speaks of the last survey.
+  Queues& queues() { return queues_; }  // any change calls for a new survey
+  const Queues& queues() const { return queues_; }
+  // A member is stepped only within its limit.
+  void set_leg_limits(job::LegLimits limits) { leg_limits_ = std::move(limits); }
+
+  // Finds what can be stepped, and asks for bricks.
   void survey();
-  // A task's worth of visits, or none. They count as held here until `finish`.
+  // These follow a survey. The visits are as Work wants them, and take about `task_ns_min` or more.
   std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
-  // Up to half of the queue that would take longest, to be placed anew. Survey again afterwards.
-  Work::Visit take_excess();
-  // All that waits, likewise.
-  std::vector<Work::Visit> take_all();
-  // Learns what the visits cost, or puts them back if they are to be made again.
+  // For another node: about that much work, from the longest of the oldest queues. Nothing, if that queue has
+  // less than `work_ns_min`.
+  std::optional<Work::Visit> take_loan(double work_ns, double work_ns_min);
+  // After an error the particles go back to their queues.
   void finish(Work& work, platform::Duration took);
 
-  // What one particle's visit to the brick takes; or to the average brick, if this node has not been there.
-  double visit_ns(field::BrickIndex brick) const {
-    return brick_ns_[brick] > 0 ? brick_ns_[brick] : typical_ns_;
-  }
-  float measured_visit_ns(field::BrickIndex brick) const { return brick_ns_[brick]; }
-  void hear_visit_ns(field::BrickIndex brick, float ns) {
-    if (ns > 2 * visit_ns(brick) && ns < 1e12F) brick_ns_[brick] = ns;
-  }
-  // A geometric mean, which a few costly particles hardly move.
-  double typical_visit_ns() const { return typical_ns_; }
-  double backlog_ns() const { return backlog_ns_; }  // also counts what was added since
+  // Of what there is room to step, whether or not its bricks have come.
+  double backlog_ns() const { return backlog_ns_; }
   void add_backlog(double ns) { backlog_ns_ += ns; }
-  // Some particles wait for the frontier or for the files, which may move without an event here.
+  bool has_room() const;  // for a brick that it could do without
+  // Some queue waits for something that may end with no event on this node.
   bool is_holding_back() const { return holding_back_; }
-  std::size_t waiting_bytes() const { return queues_.bytes(); }
+  bool waits_for_homes() const;
+  const job::LegLimits& leg_limits() const { return leg_limits_; }
+  bool is_empty() const { return queues_.empty() && being_stepped_.empty(); }
 
-  // For each member, the oldest window of what waits or is being stepped here.
+  // By member, of the particles that wait or are being stepped.
   std::map<std::uint32_t, std::uint32_t> oldest_windows() const;
+  const std::multimap<QueueKey, std::size_t>& being_stepped() const { return being_stepped_; }  // particles
+  // Tells this job's members from others' in exchange::Load.
   std::uint32_t tag_of(std::uint32_t member) const {
-    return static_cast<std::uint32_t>(kit_.id + 2 * member) | 1;
+    return (static_cast<std::uint32_t>(kit_.id) + member * 0x9e3779b9U) | 1;
   }
 
  private:
-  bool prepare(QueueKey key, Queue& queue);
+  // Snapshots are counted in the order traced.
+  using LiveBrick = std::tuple<std::uint32_t, std::int64_t, field::BrickIndex>;
+
+  LiveBrick live_brick(field::BrickKey key) const;
+  std::array<field::BrickKey, 2> bricks_of(QueueKey key) const;
+  void advance_frontier();
+  bool is_within_limit(QueueKey key) const;
+  bool admit(QueueKey key);
+  bool hold(QueueKey key, Queue& queue);
   void read_ahead(QueueKey key);
+  double work_ns(Queues::Map::iterator queue) const;
 
   const Kit& kit_;
-  supply::JobSupply& wind_;
+  supply::JobSupply& supply_;
   const exchange::Exchange& exchange_;
+  Costs& costs_;
   Queues queues_;
-  std::map<std::uint32_t, std::uint32_t> frontier_;  // a window for each member
-  std::multiset<QueueKey> being_stepped_;
+  std::multimap<QueueKey, std::size_t> being_stepped_;
+  job::LegLimits leg_limits_;
+  // By member: the oldest window here or on a node that was heard from just now.
+  std::map<std::uint32_t, std::uint32_t> frontier_;
+  std::set<LiveBrick> live_;             // asked for, and not behind the frontier
+  std::vector<supply::Lease> fetching_;  // ahead of their particles
+  std::uint32_t windows_ahead_, starved_in_ = 0;
   std::vector<Queues::Map::iterator> candidates_;
-  std::optional<QueueKey> unfinished_;  // the last visit took only part of it, and its bricks are warm
-  std::vector<float> brick_ns_;
-  std::vector<bool> strayed_from_;  // by brick: a step has read beyond its halo, so none can be spared
-  double typical_ns_ = 1000, particles_timed_ = 0;
-  std::size_t lead_max_ = 0;
+  std::optional<QueueKey> unfinished_;  // its bricks are still in the processor's cache
+  std::vector<bool> strayed_from_;      // by brick: steps there reach too far to linger in its halo
   double backlog_ns_ = 0;
   bool holding_back_ = false;
 };

@@ -2,9 +2,7 @@
 // and go on to wherever placement says; their results go home. All of it is soft state.
 #pragma once
 
-#include "placement/placement.hpp"
-#include "traversal/letters.hpp"
-#include "traversal/scheduler.hpp"
+#include "traversal/dispatcher.hpp"
 
 namespace tidewright::traversal {
 
@@ -16,7 +14,6 @@ struct Surroundings {
   store::Keeper& keeper;
   std::uint16_t threads;
   platform::Duration visit_time_max;
-  bool homes_are_large = false;  // so the ledger is short of memory
 };
 
 class Traversal {
@@ -26,65 +23,50 @@ class Traversal {
   Traversal(const Traversal&) = delete;
   Traversal& operator=(const Traversal&) = delete;
 
-  // A node that turns slow hands on the particles that wait here, and those still on their way.
   void set_view(std::shared_ptr<const membership::View> view);
-  // `node` is lost in the view that was just set. If legs are short the crew goes back to the start of those
-  // in hand. Otherwise homes wait to see which particles survive. journal/recovering-from-a-failure.md
-  // compares them.
-  void note_failure(NodeId node);
   void hear(const job::Pulse& pulse);
   ledger::Ledger& ledger() { return ledger_; }
-  placement::Team crew() const { return placement_.crew(); }
   const Scheduler& scheduler() const { return scheduler_; }
+  std::size_t waiting_bytes() const { return dispatcher_.waiting_bytes(); }
 
-  // Letters of this job. Malformed ones are dropped.
-  void take_particles(ByteView letter);
-  void take_results(exchange::Topic topic, ByteView items);
+  // Messages of this job. Malformed ones are dropped.
+  void take_particles(ByteView message) { dispatcher_.take_message(message); }
+  void take_results(ByteView message);
 
-  // Sends out what the homes have released, and finds what can be stepped. Then ask for the work.
+  // Sends out what has no node yet, and finds what can be stepped. Then ask for the work.
   void prepare(std::size_t home_memory_bytes);
   std::unique_ptr<Work> next_work();
   // There may be something to do in a moment, even if nothing happens.
-  bool is_holding_back() { return scheduler_.is_holding_back() || !ledger_.released().empty(); }
+  bool is_holding_back() const { return scheduler_.is_holding_back() || !dispatcher_.is_empty(); }
   bool owns(const Work& work) const { return work.kit == kit_; }
   void finish(Work& work, platform::Duration took);
 
   job::Activity activity() const;
-  std::uint32_t field_loads_percent() const;  // as in exchange::Load
+  // For a node with nothing to step: whether, since the last call, that has changed in a way that others may
+  // be waiting for.
+  bool has_news();
 
  private:
-  bool is_slow() const;
-  void count_effort(const Work& work, platform::Duration took);
-  void roll_back(std::uint32_t member, std::uint64_t version);
-  void mark_crowds(std::span<std::byte> particles);
-  void send_out_released();
-  void place_anew(QueueKey queue, ByteView particles);
-  void dispatch(std::uint32_t member, Bins::Bin& bin, std::optional<field::BrickIndex> from);
-  void send_home(NodeId home, exchange::Topic topic, ByteView items);
+  bool may_release() const;
+  void drop_orphans(const job::LegLimits& limits);
 
   Surroundings around_;
   std::shared_ptr<const Kit> kit_;
   NodeId self_;
   std::shared_ptr<const membership::View> view_;
+  std::unique_ptr<supply::JobSupply> supply_;
   ledger::Ledger ledger_;
-  placement::Placement placement_;
-  std::unique_ptr<supply::JobSupply> wind_;
+  Costs costs_;
   Scheduler scheduler_;
+  Dispatcher dispatcher_;
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
-  std::map<std::uint32_t, std::uint64_t> rolled_back_at_;  // by member
-  job::Counts counts_;
-  job::Effort effort_;
-  std::uint32_t furthest_window_ = 0;
-  platform::Instant next_release_{}, next_shedding_{};
+  std::uint64_t steps_ = 0, audit_steps_ = 0;
+  std::uint32_t survey_ = 0;
+  std::map<std::uint32_t, std::uint32_t> surveys_homeless_;  // by member, in a row
+  bool homes_changed_ = false;
+  std::tuple<bool, job::LegLimits> news_;
+  platform::Instant resting_until_{};
   std::optional<Error> failure_;
-
-  // Where each member was last stepped. A particle spends part of its time between nodes, so a node
-  // goes on reporting it for a moment, lest its home take it for lost.
-  struct Sighting {
-    std::uint32_t window;
-    platform::Instant at;
-  };
-  std::map<std::uint32_t, Sighting> sightings_;
 };
 
 }  // namespace tidewright::traversal

@@ -3,7 +3,7 @@
 
 #include "ledger/ledger.hpp"
 #include "platform/clock.hpp"
-#include "traversal/bundler.hpp"
+#include "traversal/bins.hpp"
 #include "traversal/kit.hpp"
 #include "traversal/queues.hpp"
 #include "traversal/task.hpp"
@@ -13,33 +13,34 @@ namespace tidewright::traversal {
 // The key of a bin of departing particles.
 struct Departure {
   std::uint32_t window;
-  field::BrickIndex brick : 30;
-  bool stays_home : 1, stays_in_group : 1;
+  field::BrickIndex brick;
 
-  static Departure of(std::uint32_t window, field::BrickIndex brick, ByteView particle) {
-    const auto flags = load<std::uint8_t>(&particle[offsetof(job::ParticleHeader, flags)]);
-    return {window, brick, (flags & job::ParticleHeader::stays_home) != 0,
-            (flags & job::ParticleHeader::stays_in_group) != 0};
-  }
-  std::uint64_t key() const {
-    return std::uint64_t{window} << 32 | std::uint64_t{brick} << 2 | (stays_in_group ? 2 : 0) |
-           (stays_home ? 1 : 0);
-  }
+  std::uint64_t key() const { return std::uint64_t{window} << 32 | brick; }
   static Departure of(std::uint64_t key) {
-    return {static_cast<std::uint32_t>(key >> 32), static_cast<std::uint32_t>(key) >> 2, (key & 1) != 0,
-            (key & 2) != 0};
+    return {static_cast<std::uint32_t>(key >> 32), static_cast<field::BrickIndex>(key)};
+  }
+};
+
+// The key of a bin of results.
+struct Bundle {
+  NodeId home;
+  ledger::ResultKind kind;
+  Step step = 0;
+
+  std::uint64_t key() const { return std::uint64_t{home} << 40 | std::uint64_t(kind) << 32 | step; }
+  static Bundle of(std::uint64_t key) {
+    return {static_cast<NodeId>(key >> 40), static_cast<ledger::ResultKind>(key >> 32),
+            static_cast<Step>(key)};
   }
 };
 
 // What a task works with. It is handed from task to task, so that stepping seldom takes the heap's lock.
 struct Workbench {
-  explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()), records(*kit.job) {}
+  explicit Workbench(const Kit& kit) : stepper(kit.program->stepper()) {}
 
   std::unique_ptr<physics::Stepper> stepper;
   std::vector<Bytes> joined;  // for each visit
-  Bins departures;            // by Departure::key
-  Bins arrivals;              // by home
-  Bundler records;
+  Bins departures, results;
 };
 
 class Work final : public Task, private physics::Outlet {
@@ -47,37 +48,39 @@ class Work final : public Task, private physics::Outlet {
   struct Visit {
     QueueKey queue;
     Pile particles;
-    Pins pins;
+    Leases leases;
     bool may_linger = false;  // as in physics::Visit
-    bool strayed = false;     // it read another brick
-    std::uint64_t steps = 0;
+    physics::Visited outcome;
   };
 
   Work(std::shared_ptr<const Kit> job_kit, supply::Provider provider)
-      : kit(std::move(job_kit)), provider_(std::move(provider)) {}
+      : kit(std::move(job_kit)), bricks(std::move(provider)) {}
 
   Effort run() override;
 
-  // What to do. The visits are all of one member.
+  // What to do. The visits are all of one member and leg, and all or none stay home.
   std::shared_ptr<const Kit> kit;
+  supply::Provider bricks;
   std::unique_ptr<Workbench> bench;
   std::optional<ledger::Ledger::Seeding> seeding;
   std::optional<ledger::Ledger::Sealing> sealing;
   std::vector<Visit> visits;
   platform::Duration visit_time_max{};
-  std::uint64_t rolled_back_at = 0;
+  std::shared_ptr<const membership::View> view;
+  std::uint32_t cut = 0;  // the version when it began
 
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
-  Bytes seeded;
   std::optional<Error> error;
-  platform::Duration time_loading{};
+  std::uint64_t audit_steps = 0;
 
  private:
   void record(std::span<const physics::RecordKey> keys, ByteView values) override;
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override;
   void arrive(ByteView particles) override;
+  // Returns the place for the rest of the item.
+  std::byte* add_result(Bundle bundle, Trajectory trajectory, std::size_t rest_bytes);
 
-  supply::Provider provider_;
+  Trajectory first_of_member_ = 0;
 };
 
 }  // namespace tidewright::traversal

@@ -5,7 +5,7 @@ import struct
 from collections import Counter
 from typing import NamedTuple
 
-MAGIC = b"TwChunk1"
+MAGIC = b"TwChunk2"
 HEADER = struct.Struct("<36xI24xQ24xQII24x")
 
 

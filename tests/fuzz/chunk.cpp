@@ -11,12 +11,12 @@ std::uint64_t hash(ByteView bytes, std::uint64_t seed) {
   return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
 }
 
-Bytes chunk_around(ByteView rows, const SliceFormat& format) {
+Bytes chunk_around(ByteView rows, const SliceFormat& format, std::size_t alive) {
   ChunkHeader header{.trajectories = format.trajectories, .slices = 1, .format = format};
   const std::uint64_t slice_checksum = hash(bytes_of(header.key), hash(rows, 0));
   const std::uint32_t begin = sizeof header + sizeof(std::uint32_t);
   const std::uint32_t end = begin + sizeof slice_checksum + rows.size();
-  const Bytes states(header.states_bytes());
+  const Bytes states(alive * format.state_bytes);
   header.bytes = end + states.size();
   const std::array offsets{begin, end};
   header.fingerprint =
@@ -38,13 +38,15 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
   if (size < 3) return 0;
 
   const SliceFormat format{1 + unsigned(data[0]) % 8, unsigned(data[1]) % 64, unsigned(data[2]) % 16};
-  const Bytes chunk = chunk_around(bytes.subspan(3), format);
+  const Bytes chunk = chunk_around(bytes.subspan(3), format, unsigned(data[0]) / 8 % 9);
   TW_CHECK(check_chunk(chunk).has_value());
   std::vector<job::Track> tracks(format.trajectories);
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
   const bool readable =
       read_slice({}, 0, ByteView(chunk).first(offsets[1]).subspan(offsets[0]), format, tracks);
-  TW_CHECK(readable == read_checkpoint(chunk).has_value());
+  // The rows must also agree with the number of States.
+  const bool whole = read_checkpoint(chunk).has_value();
+  TW_CHECK(format.state_bytes == 0 ? readable == whole : readable || !whole);
   return 0;
 }
 

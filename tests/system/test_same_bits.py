@@ -45,14 +45,7 @@ def test_with_any_shards_and_legs(cluster, jobs, shard_size, leg_steps):
     check_all_at_once(cluster, {name: jobs[name] for name in ("jet", "drifters")}, *options)
 
 
-def test_in_crews_which_each_load_the_field(start_cluster, jobs):
-    cluster = start_cluster(7, 1)
-    file, reference = jobs["vortices"]
-    bricks = "--set=tuning.brick=[8, 8, 8]"
-    whole, split = (
-        check(cluster, cluster.submit(file, f"--set=tuning.crew_size={size}", bricks), reference) for size in (7, 1)
-    )
-    assert whole["hops"] > 2 * split["hops"]
+def test_with_a_tuning_key_that_no_longer_means_anything(cluster, jobs):
     check_all_at_once(cluster, jobs, "--set", "tuning.crew_size=2")
 
 
@@ -60,9 +53,8 @@ def test_with_members_that_share_nodes_or_wait_their_turn(start_cluster, tmp_pat
     cluster = start_cluster(4, 1)
     file = write_job(tmp_path, "vortices", field={"members": 5})
     reference = Reference(file)
-    statuses = {teams: check(cluster, cluster.submit(file, f"--set=tuning.teams={teams}"), reference) for teams in (5, 4, 1)}
-    assert statuses[4]["hops"] == 0, "each member had one node to itself"
-    assert 0 < statuses[5]["hops"] < statuses[1]["hops"]
+    for teams in (5, 4, 1):
+        check(cluster, cluster.submit(file, f"--set=tuning.teams={teams}"), reference)
 
 
 def test_when_bricks_are_evicted(start_cluster, jobs):

@@ -92,8 +92,7 @@ void Coordinator::on_report(const Report& report, NodeId relay) {
     const auto activity = std::ranges::find(report.activities, id, &job::Activity::job);
     const auto trouble = report.store_troubles.find(id);
     supervisor.report(report.node, activity == report.activities.end() ? nullptr : &*activity,
-                      trouble == report.store_troubles.end() ? nullptr : &trouble->second, report.time_spent,
-                      census);
+                      trouble == report.store_troubles.end() ? nullptr : &trouble->second, census);
   }
 }
 
@@ -160,8 +159,7 @@ void Coordinator::pulse() {
   std::vector<Nodes::Definition> definitions;
   for (auto& [id, supervisor] : supervisors_) {
     if (!supervisor.is_traced()) continue;
-    beat.traced.push_back({supervisor.status(), supervisor.frontier(nodes_->view()),
-                           supervisor.take_spare_steps(), supervisor.block_sizes()});
+    beat.traced.push_back({supervisor.status(), supervisor.pulse(nodes_->census())});
     if (supervisor.nodes_started() >= nodes_->view().members.size()) continue;
     if (SharedBytes bytes = book_.definition(id)) {
       const Supervisor* job = &supervisor;

@@ -167,12 +167,16 @@ bool Desk::is_erased(JobId id) const {
 }
 
 job::ClusterShape Desk::shape() const {
-  job::ClusterShape shape{.nodes = 0, .threads = 0, .field_memory_bytes = ~std::uint64_t{0}};
+  job::ClusterShape shape{.nodes = 0,
+                          .threads = 0,
+                          .field_memory_bytes = ~std::uint64_t{0},
+                          .particle_memory_bytes = ~std::uint64_t{0}};
   for (const membership::Member& member : nodes_.view().members) {
     if (member.standing == membership::Standing::absent) continue;
     ++shape.nodes;
     shape.threads += member.threads;
     shape.field_memory_bytes = std::min(shape.field_memory_bytes, member.field_memory_bytes);
+    shape.particle_memory_bytes = std::min(shape.particle_memory_bytes, member.particle_memory_bytes);
   }
   return shape;
 }

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/arithmetic.hpp"
-#include "placement/teams.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -17,7 +16,7 @@ constexpr Duration passing_slowness = 2s;
 
 }  // namespace
 
-// Deals shards to the least loaded nodes of their member's team.
+// Deals shards to the least loaded nodes.
 class Homes::Chooser {
  public:
   Chooser(const Homes& homes, const membership::View& view)
@@ -26,17 +25,25 @@ class Homes::Chooser {
       if (shard.ordered) ++shards_[shard.chosen];
       for (const NodeId home : shard.homes) ++shards_[home];
     }
+    for (const auto standing : {membership::Standing::present, membership::Standing::slow}) {
+      if (!queue_.empty()) break;
+      for (NodeId node = 0; node < shards_.size(); ++node) {
+        if (view.members[node].standing != standing) continue;
+        queue_.insert(place_of(node));
+        row_.insert(row_.end(), threads_of(node), node);
+      }
+    }
+    TW_CHECK(!queue_.empty());  // the coordinator is alive
   }
 
   // A holder of the checkpoint need not fetch it, and so is preferred while it has less than its share.
-  NodeId choose(std::uint32_t shard, const std::vector<NodeId>& holders, NodeId avoid) {
-    Queue& queue = queue_of(shard);
-    auto pick = queue.begin();
-    if (std::get<NodeId>(*pick) == avoid && queue.size() > 1) ++pick;
-    const std::size_t share = divide_up(homes_.outline_.shards_per_member(), queue.size());
+  NodeId choose(const std::vector<NodeId>& holders, NodeId avoid) {
+    auto pick = queue_.begin();
+    if (std::get<NodeId>(*pick) == avoid && queue_.size() > 1) ++pick;
+    const std::size_t share = divide_up(homes_.outline_.shards_at_once(), queue_.size());
     for (const NodeId holder : holders) {
-      const auto entry = queue.find(place_of(holder));
-      if (holder == avoid || entry == queue.end()) continue;
+      const auto entry = queue_.find(place_of(holder));
+      if (holder == avoid || entry == queue_.end()) continue;
       if (shards_[holder] < share || std::get<double>(*entry) <= std::get<double>(*pick)) pick = entry;
     }
     const NodeId node = std::get<NodeId>(*pick);
@@ -44,27 +51,22 @@ class Homes::Chooser {
     return node;
   }
 
-  // Loads mislead where teams share nodes, or where the homes of the member before have yet to leave.
+  // The first members lie in a row along the nodes, as in a cut, so that most results have not far to go.
   NodeId choose_first(std::uint32_t shard) {
-    const placement::Allotment allotment = allotment_of(shard);
-    const std::uint32_t shards = homes_.outline_.shards_per_member();
-    const NodeId node = allotment.node_at((shard % shards + 0.5) / shards);
-    const bool loads_tell = allotment.is_whole() && shard < homes_.outline_.shards_at_once();
-    if (loads_tell || !view_.present(node) || shards_[node] >= shards_per_node_max)
-      return choose(shard, {}, no_node);
+    const std::uint32_t shards = homes_.outline_.shards_at_once();
+    if (homes_.outline_.teams() == 1 || shard >= shards) return choose({}, no_node);
+    const NodeId node = row_[(2 * std::uint64_t{shard} + 1) * row_.size() / (2 * std::uint64_t{shards})];
+    if (shards_[node] >= shards_per_node_max) return choose({}, no_node);
     add(node, 1);
     return node;
   }
 
-  bool has_room_for(std::uint32_t shard) {
-    return shards_[std::get<NodeId>(*queue_of(shard).begin())] < shards_per_node_max;
-  }
+  bool has_room() const { return shards_[std::get<NodeId>(*queue_.begin())] < shards_per_node_max; }
 
-  // If another node would be clearly less loaded with the shard than `home` is, takes it off `home`.
-  bool relieve(std::uint32_t shard, NodeId home) {
-    Queue& queue = queue_of(shard);
-    const double load = static_cast<double>(shards_[home]) / std::max<int>(view_.members[home].threads, 1);
-    if (std::get<double>(*queue.begin()) >= load) return false;
+  // If another node would be clearly less loaded with a shard than `home` is, takes one off `home`.
+  bool relieve(NodeId home) {
+    if (std::get<double>(*queue_.begin()) >= static_cast<double>(shards_[home]) / threads_of(home))
+      return false;
     add(home, -1);
     return true;
   }
@@ -72,53 +74,25 @@ class Homes::Chooser {
  private:
   using Queue = std::set<std::tuple<double, std::uint64_t, NodeId>>;
 
+  int threads_of(NodeId node) const { return std::max<int>(view_.members[node].threads, 1); }
+
   // Ties go round from a node that depends on the job, so that small jobs do not all share one home.
   Queue::value_type place_of(NodeId node) const {
-    const double load = (shards_[node] + 1.0) / std::max<int>(view_.members[node].threads, 1);
-    return {load, (node + homes_.id_ % shards_.size()) % shards_.size(), node};
+    return {(shards_[node] + 1.0) / threads_of(node), (node + homes_.id_ % shards_.size()) % shards_.size(),
+            node};
   }
 
   void add(NodeId node, int shards) {
-    const Queue::value_type before = place_of(node);
+    const bool queued = queue_.erase(place_of(node)) > 0;
     shards_[node] += shards;
-    for (Queue* queue : queued_in_[node]) {
-      queue->erase(before);
-      queue->insert(place_of(node));
-    }
-  }
-
-  placement::Allotment allotment_of(std::uint32_t shard) const {
-    const job::Job& outline = homes_.outline_;
-    return placement::allotment_of(outline.member_of_shard(shard), outline.teams(), shards_.size());
-  }
-
-  Queue& queue_of(std::uint32_t shard) {
-    const placement::Team team = allotment_of(shard).team();
-    Queue& queue = queues_[team];
-    const auto fill = [&](std::size_t first, std::size_t end, membership::Standing standing) {
-      if (!queue.empty()) return;
-      for (auto node = static_cast<NodeId>(first); node < end; ++node) {
-        if (view_.members[node].standing != standing) continue;
-        queue.insert(place_of(node));
-        queued_in_[node].push_back(&queue);
-      }
-    };
-    if (!queue.empty()) return queue;
-    std::size_t present = 0;
-    for (std::size_t place = 0; place < team.size; ++place) present += view_.present(team[place]);
-    if (!placement::is_depleted(team, present))
-      fill(team.first, team.first + team.size, membership::Standing::present);
-    fill(0, shards_.size(), membership::Standing::present);
-    fill(0, shards_.size(), membership::Standing::slow);
-    TW_CHECK(!queue.empty());  // the coordinator is alive
-    return queue;
+    if (queued) queue_.insert(place_of(node));
   }
 
   const Homes& homes_;
   const membership::View& view_;
   std::vector<std::uint32_t> shards_;  // by NodeId
-  std::map<placement::Team, Queue> queues_;
-  std::map<NodeId, std::vector<Queue*>> queued_in_;
+  Queue queue_;
+  std::vector<NodeId> row_;  // once for each thread
 };
 
 Homes::Homes(JobId id, const job::Job& outline) : id_(id), outline_(outline), shards_(outline.shards()) {}
@@ -217,12 +191,14 @@ std::uint32_t Homes::first_to_trace(std::uint32_t index, const Catalog& catalog)
   return shards_[index].afresh ? 0 : catalog.cover(index).first_missing;
 }
 
-// A team begins a member once it has reached the end of the one before.
+// Members begin in order, each when there are fewer than `teams` unfinished ones before it.
 std::vector<bool> Homes::members_that_wait(const Catalog& catalog) const {
-  std::vector<bool> waits(outline_.field.members);
-  for (std::uint32_t index = 0; index + outline_.shards_at_once() < shards_.size(); ++index)
-    if (catalog.cover(index).reached < outline_.legs())
-      waits[outline_.member_of_shard(index) + outline_.teams()] = true;
+  std::vector<bool> unfinished(outline_.field.members), waits(outline_.field.members);
+  if (outline_.teams() == outline_.field.members) return waits;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index)
+    if (catalog.cover(index).reached < outline_.legs()) unfinished[outline_.member_of_shard(index)] = true;
+  for (std::uint32_t member = 0, before = 0; member < waits.size(); before += unfinished[member++] ? 1 : 0)
+    waits[member] = unfinished[member] && before >= outline_.teams();
   return waits;
 }
 
@@ -230,7 +206,7 @@ std::vector<bool> Homes::members_that_wait(const Catalog& catalog) const {
 std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Catalog& catalog,
                                                    const Census& census, const SeedSource& seeds) const {
   ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = first_to_trace(index, catalog)};
-  if (order.first_leg == 0 && outline_.seeding.listed) {
+  if (outline_.seeding.listed) {
     auto rows = seeds(index);
     if (!rows) return std::nullopt;
     order.seeds = std::move(*rows);
@@ -286,15 +262,15 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     const bool homeless = needs_home(shard, census, present > 0);
     if (!homeless && !(spread && shard.homes.size() == 1 && !shard.ordered && first_leg + 2 < legs)) continue;
     if (!chooser) chooser.emplace(*this, census.view);
-    if (!chooser->has_room_for(index)) continue;
-    if (!homeless && !chooser->relieve(index, shard.homes.front())) continue;
+    if (!chooser->has_room()) continue;
+    if (!homeless && !chooser->relieve(shard.homes.front())) continue;
 
     std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);
     if (!order) continue;
     if (homeless) bear_slowness_longer(shard, census);
     const NodeId last = homeless ? shard.chosen : shard.homes.front();
     shard.chosen = last == no_node && first_leg == 0 ? chooser->choose_first(index)
-                                                     : chooser->choose(index, order->holders, last);
+                                                     : chooser->choose(order->holders, last);
     shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got
     shard.chosen_at = census.now;
     shard.ordered = true;

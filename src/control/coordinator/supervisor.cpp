@@ -33,7 +33,7 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       catalog_(outline_.shards(), outline_.legs()),
       homes_(recorded_.id, outline_),
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
-      block_sizer_(outline_.teams()),
+      balancer_(outline_.plan.grid),
       state_(recorded_.state),
       reason_(recorded_.reason) {}
 
@@ -45,17 +45,12 @@ void Supervisor::set_record(const JobRecord& record) {
 }
 
 void Supervisor::report(NodeId node, const job::Activity* activity, const Error* store_trouble,
-                        const job::TimeSpent& time_spent, const Census& census) {
+                        const Census& census) {
   if (activity == nullptr) {
     if (has_started(node)) homes_.report(node, {}, census);
     return retire(node);
   }
   if (has_started(node) && activity->counts.steps < nodes_[node].counts.steps) retire(node);
-  if (const auto known = nodes_.find(node); known != nodes_.end() && census.view.present(node)) {
-    const Node& before = known->second;
-    spare_time_.add(activity->counts.steps - before.counts.steps, before.time_spent, time_spent);
-    block_sizer_.add(node, before.effort, activity->effort, time_spent.all() - before.time_spent.all());
-  }
   std::optional<Error> trouble = activity->trouble;
   if (!activity->printed.empty() &&
       (printed_.contains(node) || printed_.size() < printing_nodes_max + (trouble ? 2 : 0)))
@@ -65,11 +60,14 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
-  nodes_[node] = {activity->counts, activity->effort, time_spent, activity->frontier, std::move(trouble)};
+  nodes_[node] = {activity->counts, activity->frontier, activity->leg_limits, activity->waits_for_homes,
+                  std::move(trouble)};
+  balancer_.report(node, activity->workload);
   homes_.report(node, activity->shards, census);
 }
 
 void Supervisor::retire(NodeId node) {
+  balancer_.forget(node);
   if (const auto gone = nodes_.extract(node)) add(retired_, gone.mapped().counts);
 }
 
@@ -87,7 +85,9 @@ void Supervisor::note_crash(const job::Crash& crash) {
 bool Supervisor::take_stock(const Census& census) {
   catalog_.refresh(census.view, census.several_hosts);
   if (catalog_.shortfall()[1] > 0) covered_at_.reset();
-  if (catalog_.shortfall()[1] > 0 || covered_at_) return false;
+  if (catalog_.shortfall()[1] > 0)
+    return traced_ && (balancer_.owes_first_cut(census.view) || owes_limits(census.view));
+  if (covered_at_) return false;
   covered_at_ = census.now;
   if (recorded_.digest && *recorded_.digest != digest()) recomputed_differently_ = true;
   return is_open() || state_ == JobState::repairing;
@@ -181,16 +181,6 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   }
 }
 
-// Within less than a leg, nodes that have run ahead and wait would seem to have no work at all.
-void Supervisor::size_blocks(const Census& census) {
-  const std::uint64_t legs = catalog_.totals().legs_traced;
-  if (legs < sized_at_legs_ + outline_.shards_at_once() || census.now - sized_at_ < census.pace.patience())
-    return;
-  sized_at_ = census.now;
-  sized_at_legs_ = legs;
-  block_sizer_.review(census.view);
-}
-
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
 bool Supervisor::retrace_stuck_shards(const Census& census, const Leave& leave) {
   const std::vector<std::uint32_t> stuck = copies_.take_stuck(census);
@@ -211,7 +201,6 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   }
   if (!leave.informed || !traced_) return;
   place_homes(census, seeds, orders);
-  size_blocks(census);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);
@@ -291,16 +280,48 @@ JobStatus Supervisor::status() const {
   return status;
 }
 
-job::Frontier Supervisor::frontier(const membership::View& view) const {
-  job::Frontier least;
+bool Supervisor::is_surveyed(const Census& census) const {
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    if (census.view.alive(node) && census.nodes[node].as_of < survey_began_at_) return false;
+  return true;
+}
+
+job::LegLimits Supervisor::leg_limits(const membership::View& view) const {
+  job::LegLimits limits;
   for (const auto& [id, node] : nodes_) {
     if (!view.alive(id)) continue;
-    for (const auto& [member, step] : node.frontier) {
-      Step& oldest = least.try_emplace(member, step).first->second;
-      oldest = std::min(oldest, step);
-    }
+    for (const auto& [member, leg] : node.leg_limits) job::lower(limits, member, leg);
   }
-  return least;
+  return limits;
+}
+
+// Short legs would otherwise advance only a few for each beat.
+bool Supervisor::owes_limits(const membership::View& view) const {
+  return std::ranges::any_of(nodes_, [](const auto& entry) { return entry.second.waits_for_homes; }) &&
+         leg_limits(view) != limits_sent_;
+}
+
+job::Pulse Supervisor::pulse(const Census& census) {
+  const bool surveyed = is_surveyed(census);
+  if (surveyed) {
+    ++survey_;
+    survey_began_at_ = census.now;
+  }
+  if (surveyed || balancer_.owes_first_cut(census.view)) {
+    if (const char* reason = balancer_.review(census.view))
+      log_.info("job {}: cut {}, since {}", job_id_text(recorded_.id), balancer_.cut().version, reason);
+  }
+
+  job::Pulse pulse{.survey = survey_, .started_everywhere = true};
+  for (NodeId node = 0; node < census.view.members.size(); ++node)
+    pulse.started_everywhere &= has_started(node) || !census.view.present(node);
+  for (const auto& [id, node] : nodes_) {
+    if (!census.view.alive(id)) continue;
+    for (const auto& [member, step] : node.frontier) job::lower(pulse.frontier, member, step);
+  }
+  pulse.leg_limits = limits_sent_ = leg_limits(census.view);
+  if (!balancer_.everyone_has_cut(census.view)) pulse.cut = balancer_.cut();
+  return pulse;
 }
 
 }  // namespace tidewright::control

@@ -2,11 +2,10 @@
 // clients are told. It decides that a job has ended; the JobBook then makes that true.
 #pragma once
 
-#include "control/coordinator/block_sizer.hpp"
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/crashes.hpp"
 #include "control/coordinator/job_book.hpp"
-#include "control/coordinator/spare_time.hpp"
+#include "placement/balancer.hpp"
 
 namespace tidewright::control {
 
@@ -28,12 +27,12 @@ class Supervisor {
   Catalog& catalog() { return catalog_; }
   const Catalog& catalog() const { return catalog_; }
   // `activity` is null if the node has not started the job.
-  void report(NodeId node, const job::Activity* activity, const Error* store_trouble,
-              const job::TimeSpent& time_spent, const Census& census);
+  void report(NodeId node, const job::Activity* activity, const Error* store_trouble, const Census& census);
   void forget(NodeId node);
   void note_crash(const job::Crash& crash);
 
-  // Refreshes the catalog. Returns whether a pulse should follow at once, to confirm the job's end.
+  // Refreshes the catalog. Returns whether a pulse should follow at once, to confirm the job's end or to
+  // carry what nodes are waiting for.
   bool take_stock(const Census& census);
   // The final status to be recorded, if the job has ended.
   std::optional<JobStatus> ending(const Census& census) const;
@@ -51,16 +50,14 @@ class Supervisor {
   JobState state() const { return state_; }
   const std::string& reason() const { return reason_; }
   JobStatus status() const;
-  job::Frontier frontier(const membership::View& view) const;
-  std::uint64_t take_spare_steps() { return spare_time_.take_steps(); }
-  const job::BlockSizes& block_sizes() const { return block_sizer_.sizes(); }
+  job::Pulse pulse(const Census& census);  // for one that is about to leave
 
  private:
   struct Node {
     job::Counts counts;
-    job::Effort effort;
-    job::TimeSpent time_spent;
     job::Frontier frontier;
+    job::LegLimits leg_limits;
+    bool waits_for_homes = false;
     std::optional<Error> trouble;
   };
   void retire(NodeId node);
@@ -70,7 +67,9 @@ class Supervisor {
                       OrdersByNode& orders);
   bool retrace_stuck_shards(const Census& census, const Leave& leave);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
-  void size_blocks(const Census& census);
+  job::LegLimits leg_limits(const membership::View& view) const;
+  bool owes_limits(const membership::View& view) const;
+  bool is_surveyed(const Census& census) const;
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
   std::optional<std::string> reason_to_fail() const;
   JobStatus progress() const;
@@ -87,11 +86,11 @@ class Supervisor {
   Homes homes_;
   Copies copies_;
   Crashes crashes_;
-  SpareTime spare_time_;
-  BlockSizer block_sizer_;
-  Duration sized_at_{};
-  std::uint64_t sized_at_legs_ = 0;  // of all shards
-  std::map<NodeId, Node> nodes_;     // that have started the job
+  placement::Balancer balancer_;
+  job::LegLimits limits_sent_;
+  std::uint32_t survey_ = 0;
+  Duration survey_began_at_{};
+  std::map<NodeId, Node> nodes_;  // that have started the job
   std::map<NodeId, std::string> printed_;
   job::Counts retired_;  // of incarnations that are gone
 

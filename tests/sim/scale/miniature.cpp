@@ -10,7 +10,7 @@
 #include "physics/prepare.hpp"
 #include "store/chunk.hpp"
 #include "supply/messages.hpp"
-#include "traversal/letters.hpp"
+#include "traversal/messages.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -59,11 +59,9 @@ std::size_t Miniature::weigh(platform::Channel channel, ByteView frame) const {
     wind = wind_bytes(frame);
   } else if (channel == platform::Channel::exchange) {
     exchange::for_each_letter(frame, [&](const exchange::Envelope& envelope, ByteView letter) {
-      switch (envelope.topic) {
-        case exchange::Topic::arrivals:
-        case exchange::Topic::records: cargo += beyond(letter.size(), sizeof(JobId)); break;
-        default: cargo += beyond(letter.size(), sizeof(traversal::ParticlesHead));
-      }
+      const bool is_results = envelope.topic == exchange::Topic::results;
+      cargo += beyond(letter.size(),
+                      is_results ? sizeof(traversal::ResultsHead) : sizeof(traversal::ParticlesHead));
     });
   }
   return frame.size() + cargo * (particle_weight() - 1) + wind * (field_byte_weight - 1);
@@ -108,7 +106,6 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
   set("tuning.leg_steps", divide_up(full.plan.leg_steps, shrinkage.steps));
   set("tuning.shard_size", shard_size);
   set("tuning.teams", full.plan.teams);
-  set("tuning.crew_size", full.plan.crew_size);
   set("particles.count", divide_up(full.seeding.count * shard_size, full.plan.shard_size));
 
   Result<job::Submission> small = planned(job_file, settings, cluster, in_files);

@@ -305,7 +305,8 @@ class LargeRun {
 
 Result<> run_at_scale(const ScaleOptions& options) {
   const job::ClusterShape shape{options.nodes, options.nodes * options.threads,
-                                static_cast<std::uint64_t>(options.field_memory_mib * MiB)};
+                                static_cast<std::uint64_t>(options.field_memory_mib * MiB),
+                                static_cast<std::uint64_t>(options.particle_memory_mib * MiB)};
   Result<Miniature> job =
       shrink(options.job_file, options.settings, shape, options.shrinkage, options.file_mb_s > 0);
   TW_TRY(job);

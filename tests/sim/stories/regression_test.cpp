@@ -1,5 +1,6 @@
 // Each of these failed once. journal/bugs-the-simulator-found.md tells how.
 #include "control/messages.hpp"
+#include "placement/blocks.hpp"
 #include "sim/stories/story.hpp"
 #include "store/messages.hpp"
 
@@ -300,17 +301,25 @@ TEST(Regression, ANodeOfHalfTheSpeedGetsASmallerBlock) {
       physics.name = "rk4"
       tuning = {brick = [8, 8, 8], leg_steps = 8})");
   scenario.costs = {.step_ns = 40e9 / scenario.steps(), .task_max = 5ms};
-  job::BlockSizes sizes;
+  job::Cut cut;
+  job::BrickGrid grid{.counts = {4, 4, 4}};
   EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
     stage.world.after(900ms, [stage] { stage.cluster.machine(3).running()->loop.slow_down(2); });
     drop_frames(stage, [&](std::size_t, std::size_t, platform::Channel channel, ByteView frame) {
       const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
       const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
-      if (pulse != nullptr && !pulse->beat.traced.empty()) sizes = pulse->beat.traced.front().block_sizes;
+      if (pulse != nullptr && !pulse->beat.traced.empty())
+        cut = pulse->beat.traced.front().pulse.cut.value_or(cut);
       return false;
     });
   }));
-  ASSERT_EQ(sizes.size(), 4);
+  std::array<double, 4> sizes{};
+  std::vector<placement::Share> owners;
+  for (field::BrickIndex brick = 0; brick < 64; ++brick) {
+    placement::find_owners(grid, cut.trees.at(0), brick, owners);
+    for (const auto [node, share] : owners) sizes.at(node) += share;
+  }
+  EXPECT_GT(sizes[3], 0);
   EXPECT_LT(sizes[3], 0.8 * std::min({sizes[0], sizes[1], sizes[2]}));
 }
 

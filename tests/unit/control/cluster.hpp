@@ -36,13 +36,16 @@ class PretendTracer final : public Tracer {
     home->second->set(leg_time);
   }
   void abandon(JobId id, std::uint32_t shard) override { jobs_.at(id).homes.erase(shard); }
-  void hear(const job::Pulse&) override {}
+  void hear(JobId, const job::Pulse&) override {}
+  void on_news(std::function<void()>) override {}
   job::TimeSpent time_spent() const override { return {}; }
   Duration longest_nap() const override { return nap; }
   std::vector<job::Activity> activities() const override {
     std::vector<job::Activity> all;
     for (const auto& [id, work] : jobs_) {
-      all.push_back({.job = id, .counts = {.steps = work.steps}, .trouble = trouble});
+      all.emplace_back().job = id;
+      all.back().counts.steps = work.steps;
+      all.back().trouble = trouble;
       for (const auto& home : work.homes) all.back().shards.push_back(home.first);
     }
     return all;

@@ -52,7 +52,7 @@ TEST(Jobs, ADeadHomesShardsResumeFromTheirLastChunksOnSeveralNodes) {
   EXPECT_GE(cluster.least_copies(1, 32, 8), 2);
 }
 
-TEST(Jobs, ATeamBeginsItsNextMemberOnlyWhenItHasEndedTheLast) {
+TEST(Jobs, AMemberThatWaitsBeginsOnlyWhenAnotherHasEnded) {
   Cluster cluster(4);
   job::Job job = Cluster::make_job(4, 3);
   job.field.members = 5;
@@ -61,9 +61,12 @@ TEST(Jobs, ATeamBeginsItsNextMemberOnlyWhenItHasEndedTheLast) {
   cluster.world.run_for(500ms);
   for (const auto& node : cluster.nodes) EXPECT_EQ(node.tracer->orders.size(), 2U);
   ASSERT_TRUE(cluster.await(1, JobState::done, 10s));
-  std::multiset<std::size_t> orders;
-  for (const auto& node : cluster.nodes) orders.insert(node.tracer->orders.size());
-  EXPECT_EQ(orders, (std::multiset<std::size_t>{4, 4, 6, 6}));
+  std::size_t orders = 0;
+  for (const auto& node : cluster.nodes) {
+    orders += node.tracer->orders.size();
+    EXPECT_NEAR(static_cast<double>(node.tracer->orders.size()), 5, 1);
+  }
+  EXPECT_EQ(orders, 20U);
 }
 
 TEST(Jobs, MembersThatShareNodesGiveEachAsManyHomes) {
@@ -75,7 +78,7 @@ TEST(Jobs, MembersThatShareNodesGiveEachAsManyHomes) {
   for (const auto& node : cluster.nodes) EXPECT_EQ(node.tracer->orders.size(), 5U);
 }
 
-TEST(Jobs, ADepletedTeamsHomesGoToTheWholeCluster) {
+TEST(Jobs, TheHomesOfAMembersLostNodeGoToTheWholeCluster) {
   Cluster cluster(8);
   job::Job job = Cluster::make_job(14, 8);
   job.field.members = 4;

@@ -9,9 +9,9 @@ namespace {
 
 using namespace std::chrono_literals;
 
-struct Station : Post::Reader {
+struct Station : Exchange::Reader {
   explicit Station(sim::Process& process) : exchange(process.platform()) {
-    exchange.subscribe(Topic::arrivals, *this);
+    exchange.subscribe(Topic::results, *this);
   }
   void on_letter(NodeId from, ByteView letter) override { bytes_from[from] += letter.size(); }
 
@@ -32,7 +32,7 @@ struct Cluster {
     }
   }
   void send(NodeId from, NodeId to, std::size_t bytes) {
-    stations[from]->exchange.send(to, Topic::arrivals, {}, Bytes(bytes));
+    stations[from]->exchange.send(to, Topic::results, {}, Bytes(bytes));
   }
 
   sim::World world{1};
@@ -71,8 +71,8 @@ TEST(Exchange, AQuietNodeSendsAtOnceAndABusyOneGathers) {
   EXPECT_EQ(cluster.stations[1]->bytes_from[0], 20U);
 }
 
-// Every size of last group and last row, from one row to several.
-TEST(Routes, EveryLetterArrivesWithinItsStops) {
+// Every size of last group.
+TEST(Routes, EveryLetterArrivesWithinTwoStops) {
   for (NodeId nodes = 250; nodes <= 420; nodes += 3) {
     std::vector<Routes> routes;
     routes.reserve(nodes);
@@ -81,7 +81,7 @@ TEST(Routes, EveryLetterArrivesWithinItsStops) {
       for (NodeId to = 0; to < nodes; ++to) {
         int stops = 0;
         for (NodeId at = from; at != to; ++stops) {
-          ASSERT_LT(stops, routes[at].stops_max()) << from << " to " << to << " of " << nodes;
+          ASSERT_LT(stops, 2) << from << " to " << to << " of " << nodes;
           const auto ways = routes[at].next_stops(to);
           at = *std::ranges::find_if(ways, [&](NodeId next) { return next != at; });
         }
@@ -89,22 +89,48 @@ TEST(Routes, EveryLetterArrivesWithinItsStops) {
   }
 }
 
-// 400 nodes are 20 groups of 20, in rows of 5. Node 0's way to node 141 is by node 1, and then 41 or 101.
-TEST(Exchange, LettersGoByEitherCorner) {
-  for (const NodeId paused : {41, 101}) {
-    Cluster cluster(400);
-    cluster.processes[paused]->loop.pause();
-    cluster.send(0, 141, 1);
-    cluster.world.run_for(4s);
-    cluster.send(0, 141, 100);
-    cluster.world.run_for(1s);
-    EXPECT_GE(cluster.stations[141]->bytes_from[0], 100U);
-    EXPECT_EQ(cluster.processes[141]->network.connections_used_since(0s), 1U);
-    EXPECT_GT(cluster.processes[41 + 101 - paused]->network.frames_sent(), 0U);
-  }
+// 400 nodes are 20 groups of 20. Node 0's way to node 141 is by node 1, or else by node 140.
+TEST(Exchange, LettersGoRoundAPausedGateway) {
+  Cluster cluster(400);
+  cluster.processes[1]->loop.pause();
+  cluster.send(0, 141, 1);
+  cluster.world.run_for(4s);
+  cluster.send(0, 141, 100);
+  cluster.world.run_for(1s);
+  EXPECT_GE(cluster.stations[141]->bytes_from[0], 100U);
+  EXPECT_EQ(cluster.processes[141]->network.connections_used_since(0s), 1U);
+  EXPECT_GT(cluster.processes[140]->network.frames_sent(), 0U);
 }
 
-TEST(Exchange, ASlowAddresseeHoldsBackASenderThreeStopsAwayAndLosesNothing) {
+TEST(Exchange, BulkPassesNoGateway) {
+  Cluster cluster(400);
+  for (int turn = 0; turn < 100; ++turn) {
+    cluster.send(0, 141, 64 * KiB);
+    cluster.world.run_for(20ms);
+  }
+  EXPECT_LT(cluster.processes[1]->network.bytes_sent(), 10 * 64 * KiB);
+  EXPECT_GT(cluster.stations[141]->bytes_from[0], 90 * 64 * KiB);
+}
+
+TEST(Exchange, ALetterCountsAsDeliveredOnlyOnceItIsEchoedOrItsLinkIsGivenUp) {
+  Cluster cluster(2);
+  const Exchange& exchange = cluster.stations[0]->exchange;
+  const platform::Instant first = cluster.processes[0]->clock.now();
+  cluster.send(0, 1, 10);
+  EXPECT_LE(exchange.delivered_until(), first);
+  cluster.world.run_for(200ms);
+  EXPECT_GT(exchange.delivered_until(), first);
+
+  cluster.processes[1]->loop.pause();
+  const platform::Instant second = cluster.processes[0]->clock.now();
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(500ms);
+  EXPECT_LE(exchange.delivered_until(), second);
+  cluster.world.run_for(2s);
+  EXPECT_GT(exchange.delivered_until(), second);
+}
+
+TEST(Exchange, ASlowAddresseeHoldsBackASenderInAnotherGroupAndLosesNothing) {
   Cluster cluster(400);
   cluster.world.conditions.network.byte_cpu_ns = 1;
   cluster.processes[141]->loop.slow_down(40);  // 50 MB a second

@@ -132,16 +132,17 @@ TEST(JobFile, ReadsSeedsFromCsv) {
   expect_refusal(read("x,y,z,time\n0,0,0,-1\n", "1"), {"line 2", "outside the run"});
 }
 
-TEST(Plan, MakesCrewsOnlyWhereTheFieldIsCheapToLoadAgainAndFits) {
-  const auto crews = [](const std::string& particles, std::uint32_t nodes, std::uint64_t memory_bytes) {
-    Job job = job_of({"field.cells=[256,256,256]", "particles.count=" + particles});
-    EXPECT_TRUE(complete_plan(job, {nodes, nodes, memory_bytes}));
-    return std::max(nodes / job.plan.crew_size, 1U);
+TEST(Plan, HasFewCheckpointsWhereTheyWouldOutweighTheRecords) {
+  const auto legs = [](const std::string& count, const std::string& every) {
+    Job job =
+        job_of({"particles.count=" + count, "time.end=1", "time.step=0.0005", "time.record_every=" + every});
+    job.physics.columns.resize(3);
+    EXPECT_TRUE(complete_plan(job, {100, 800, GiB, 2 * GiB}));
+    return job.legs();
   };
-  EXPECT_EQ(crews("12288000", 1000, 64 * MiB), 40);
-  EXPECT_EQ(crews("12288000", 1000, 8 * MiB), 5);
-  EXPECT_EQ(crews("393216", 1000, 64 * MiB), 1);
-  EXPECT_EQ(crews("12288000", 48, 4096 * MiB), 1);
+  EXPECT_EQ(legs("5e7", "0.25"), 2);
+  EXPECT_EQ(legs("5e7", "0.05"), 10);
+  EXPECT_EQ(legs("1e5", "0.25"), 13);
 }
 
 TEST(Plan, TakesMembersInWavesOnlyIfTheFieldMemoryCannotHoldThemAll) {
@@ -151,14 +152,8 @@ TEST(Plan, TakesMembersInWavesOnlyIfTheFieldMemoryCannotHoldThemAll) {
     return job.teams();
   };
   EXPECT_EQ(teams("40", 64), 40);
-  EXPECT_EQ(teams("40", 32), 20);
-  EXPECT_EQ(teams("3", 4), 1);  // and not two, of which one would then be idle
-}
-
-TEST(Plan, GivesEachNodeOfASmallClusterABrickOfASmallField) {
-  Job job = job_of({});
-  ASSERT_TRUE(complete_plan(job, {16, 16}));
-  EXPECT_EQ(field::Bricks(job.field, job.plan.bricks).count(), 16);
+  EXPECT_EQ(teams("40", 32), 21);
+  EXPECT_EQ(teams("3", 4), 2);
 }
 
 // A job is durable before any node sees it, so one that crashed the nodes would do so after every restart.

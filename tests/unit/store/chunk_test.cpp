@@ -45,20 +45,23 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
     Checkpoint checkpoint{.tally = {{random(), random()}, random(), random()}};
     std::vector<job::Track> tracks(job.seeding.count);
     std::size_t bound = 4 * KiB;
+    Bytes alive;
     for (Trajectory trajectory = 0; trajectory < tracks.size(); ++trajectory) {
       job::Track& track = tracks[trajectory];
+      if (random() % 200 < std::uint64_t(round)) continue;  // it has no part in the leg
       for (Step step = 31 + random() % 40; step <= 60; step += 1 + random() % 20) {
         const Bytes values = noise(job.record_bytes());
         track.steps.push_back(step);
         append(track.values, values);
       }
       track.ending = job::Ending(random() % 5);
+      const std::size_t at = checkpoint.particles.size();
       append(checkpoint.particles, bytes_of(job::ParticleHeader{.position = {1, 2, double(random())},
                                                                 .trajectory = trajectory,
                                                                 .step = Step(59 + random() % 2),
-                                                                .ending = track.ending,
-                                                                .flags = std::uint8_t(random() % 2)}));
+                                                                .ending = track.ending}));
       append(checkpoint.particles, noise(job.physics.state_bytes));
+      if (track.ending == job::Ending::not_yet) append(alive, ByteView(checkpoint.particles).subspan(at));
       bound += track.steps.size() * (job.record_bytes() + 4) + job.particle_bytes() + 16;
     }
     ChunkBuilder builder(job, key, checkpoint.particles);
@@ -70,10 +73,16 @@ TEST(Chunk, KeepsRaggedResultsExactlyAndWithinItsBound) {
     const SharedBytes chunk = std::move(builder).seal(checkpoint.tally);
     EXPECT_LE(chunk->size(), bound);
     EXPECT_EQ(tracks_in(*chunk), tracks);
-    EXPECT_EQ(read_checkpoint(*chunk)->particles, checkpoint.particles);
+    EXPECT_EQ(read_checkpoint(*chunk)->particles, alive);
     checkpoint.tally.bytes += chunk->size();
     EXPECT_EQ(read_checkpoint(*chunk)->tally, checkpoint.tally);
   }
+}
+
+TEST(Chunk, TrajectoriesWithNoPartInTheLegCostAlmostNothing) {
+  job::Job job = sample::make_job(30'000, 30'000);
+  job.physics.state_bytes = 200;
+  EXPECT_LT(sample::without_records(job, key, {})->size(), 30'000 / 5);
 }
 
 TEST(Chunk, DoesNotDependOnTheHome) {

@@ -34,6 +34,7 @@ inline job::Track track(const job::Job& job, Trajectory trajectory, std::uint32_
   return track;
 }
 
+// With the particles that end there too, as a ChunkBuilder wants them.
 inline Checkpoint checkpoint(const job::Job& job, ChunkKey key, int variant = 0) {
   const job::TrajectoryRange range = job.trajectories_of(key.shard);
   const Step step = job.leg_end(key.leg);

@@ -1,0 +1,64 @@
+// How the coordinator divides a job's work among the nodes, and what they tell it to that end.
+// A cut is a hint: following an old or a bad one costs only time.
+#pragma once
+
+#include <map>
+
+#include "base/ids.hpp"
+#include "field/brick.hpp"
+
+namespace tidewright::job {
+
+struct Cut {
+  // Divides some nodes' bricks in two. Bricks are ordered along `axis` first. Those before `brick` go to the
+  // lower nodes, those after it to the upper, and `brick` itself may be shared.
+  struct Plane {
+    std::uint8_t axis = 0;
+    field::BrickIndex brick = 0;
+    float share_below = 0;
+
+    void serialize(auto& archive) { archive(axis, brick, share_below); }
+  };
+  // A k-d tree. A run of nodes is halved, and planes[n - 1] divides those before node n from the rest.
+  struct Tree {
+    std::vector<NodeId> nodes;
+    std::vector<Plane> planes;
+
+    void serialize(auto& archive) { archive(nodes, planes); }
+  };
+
+  std::uint32_t version = 0;            // it only rises; 0 before the first
+  std::map<std::uint32_t, Tree> trees;  // by member
+
+  void serialize(auto& archive) { archive(version, trees); }
+};
+
+// One node's work for one member. Seconds are of one of its threads. "Lately" is a few beats.
+struct MemberWork {
+  struct Brick {
+    field::BrickIndex brick = 0;
+    float left_s = 0;   // to take the particles that are in it to the end of the run
+    float spent_s = 0;  // lately
+
+    void serialize(auto& archive) { archive(brick, left_s, spent_s); }
+  };
+
+  std::vector<Brick> bricks;  // where there are many, some stand for their neighbours too
+  float particles = 0;
+  float steps = 0, hops = 0;  // lately
+
+  void serialize(auto& archive) { archive(bricks, particles, steps, hops); }
+};
+
+struct Workload {
+  std::uint32_t cut = 0;  // the version that the node has
+  bool settled = false;   // it has seeded its shards, and sent all particles that it can to their blocks
+  std::map<std::uint32_t, MemberWork> members;
+  float moving_s = 0;  // what it would cost to send all its particles away
+  // Since the cut: what it has spent on stepping, and on loading bricks outside its block.
+  float stepping_s = 0, straying_s = 0;
+
+  void serialize(auto& archive) { archive(cut, settled, members, moving_s, stepping_s, straying_s); }
+};
+
+}  // namespace tidewright::job

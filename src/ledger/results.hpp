@@ -1,0 +1,45 @@
+// How results travel home: in bundles, each of one member, one leg and one kind. An item is a particle's id
+// within its member, and then what the home does not know already.
+#pragma once
+
+#include "job/job.hpp"
+
+namespace tidewright::ledger {
+
+using ParticleId = std::uint32_t;
+
+enum class ResultKind : std::uint8_t {
+  record,      // its values, made at the bundle's step, which is a multiple of record_every
+  odd_record,  // a Step and the values: a release or an ending between multiples
+  ending,      // a Step and an Ending
+  checkpoint,  // the position and the State at the end of the leg, from where the particle carries on
+  returned,    // the same, but it goes no further unless its home releases it again
+};
+
+struct [[gnu::packed]] BundleHead {
+  std::uint32_t member = 0, leg = 0;
+  Step step = 0;
+  ResultKind kind = ResultKind::record;
+};
+
+inline std::size_t checkpoint_bytes(const job::Job& job) {
+  return sizeof(field::Vec) + job.physics.state_bytes;
+}
+
+// With the id. 0 if there is no such kind.
+inline std::size_t item_bytes(const job::Job& job, ResultKind kind) {
+  switch (kind) {
+    case ResultKind::record: return sizeof(ParticleId) + job.record_bytes();
+    case ResultKind::odd_record: return sizeof(ParticleId) + sizeof(Step) + job.record_bytes();
+    case ResultKind::ending: return sizeof(ParticleId) + sizeof(Step) + sizeof(job::Ending);
+    case ResultKind::checkpoint:
+    case ResultKind::returned: return sizeof(ParticleId) + checkpoint_bytes(job);
+  }
+  return 0;
+}
+
+// Every particle returns after every eighth leg. A home releases only the first copy that does, so the spare
+// copies that failures leave behind die out, and nobody has to find them.
+inline bool all_return_after(std::uint32_t leg) { return leg % 8 == 7; }
+
+}  // namespace tidewright::ledger

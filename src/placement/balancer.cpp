@@ -1,0 +1,205 @@
+#include "placement/balancer.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewright::placement {
+namespace {
+
+// A node's steps may be dear because of where its particles are. So no more than this is put down to the
+// node.
+constexpr double speed_min = 0.25, speed_max = 2;
+constexpr double speed_learning = 0.2;  // at each review
+constexpr double speed_evidence_s = 0.01;
+
+// Reports describe the last few beats, so sooner than this they speak of the cut before.
+constexpr std::uint32_t reviews_between_cuts = 4;
+// A node that never settles, or never seeds, must not keep the others from a cut.
+constexpr std::uint32_t reviews_waited_max = 3, unsettled_reviews_max = 20;
+
+// A cut may move every particle. So it is made only once this many times that cost has been spent on stepping
+// since the last, and if as much is left. Meanwhile nodes lend particles to those that run out.
+constexpr double stepping_per_move = 150;
+// Unless the last node has twice the mean's work, which lending would be slow to mend.
+constexpr double stepping_per_urgent_move = 20, urgent_lag = 1;
+constexpr double lag_min = 0.15;  // of the mean
+constexpr double lag_s_min = 0.1;
+constexpr double straying_per_move = 2;
+
+double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
+
+}  // namespace
+
+void Balancer::report(NodeId node, job::Workload workload) {
+  version_seen_ = std::max(version_seen_, workload.cut);
+  nodes_[node].workload = std::move(workload);
+}
+
+std::map<std::uint32_t, Balancer::Totals> Balancer::totals(const membership::View& view) const {
+  std::map<std::uint32_t, Totals> totals;
+  for (const auto& [id, node] : nodes_) {
+    if (!view.alive(id)) continue;
+    for (const auto& [member, work] : node.workload.members) {
+      Totals& sum = totals[member];
+      for (const job::MemberWork::Brick& brick : work.bricks) {
+        sum.left_s += sane(brick.left_s) * node.speed;
+        sum.spent_s += sane(brick.spent_s) * node.speed;
+      }
+      sum.particles += sane(work.particles);
+      sum.steps += sane(work.steps);
+      sum.hops += sane(work.hops);
+    }
+  }
+  return totals;
+}
+
+// A node is compared with those that step the same members, since members may differ in cost. One that has
+// its members to itself looks no faster or slower than it did, and its seconds still count as they are.
+void Balancer::learn_speeds(const membership::View& view) {
+  const auto members = totals(view);
+  for (auto& [id, node] : nodes_) {
+    if (!view.alive(id)) continue;
+    double spent_s = 0, usual_s = 0;
+    for (const auto& [member, work] : node.workload.members) {
+      const Totals& all = members.at(member);
+      for (const job::MemberWork::Brick& brick : work.bricks) spent_s += sane(brick.spent_s);
+      if (all.steps > 0) usual_s += sane(work.steps) * all.spent_s / all.steps;
+    }
+    if (spent_s < speed_evidence_s || usual_s == 0) continue;
+    const double learning = std::max(speed_learning, 2.0 / (++node.timings + 1));
+    node.speed *= std::pow(std::clamp(usual_s / spent_s, speed_min, speed_max) / node.speed, learning);
+  }
+}
+
+std::vector<Share> Balancer::shares(const membership::View& view) const {
+  std::vector<Share> shares;
+  for (const auto standing : {membership::Standing::present, membership::Standing::slow}) {
+    if (!shares.empty()) break;
+    for (NodeId id = 0; id < view.members.size(); ++id) {
+      const auto node = nodes_.find(id);
+      if (view.members[id].standing != standing || node == nodes_.end()) continue;
+      shares.push_back({id, std::max<int>(view.members[id].threads, 1) * node->second.speed});
+    }
+  }
+  return shares;
+}
+
+// Where particles stay, the work of a brick is what its particles have left to do. Where they hop, they are
+// found wherever they queue, and the time spent in a brick tells more.
+Balancer::Demand Balancer::demand(const membership::View& view) const {
+  const auto members = totals(view);
+  Demand demand;
+  for (const auto& [id, node] : nodes_) {
+    if (!view.alive(id)) continue;
+    for (const auto& [member, work] : node.workload.members) {
+      const Totals& all = members.at(member);
+      if (all.particles == 0) continue;
+      const double hopping = all.spent_s > 0 ? std::min(all.hops / all.particles, 1.0) : 0;
+      const double left_per_spent = all.spent_s > 0 ? all.left_s / all.spent_s : 0;
+      double here = 0;
+      for (const auto [brick, left_s, spent_s] : work.bricks) {
+        const double seconds =
+            node.speed * ((1 - hopping) * sane(left_s) + hopping * sane(spent_s) * left_per_spent);
+        demand.bricks[member].push_back({brick, seconds});
+        here += seconds;
+      }
+      if (work.bricks.empty()) continue;
+      demand.by_node[id] += here;
+      demand.members[member].work += here;
+      if (cut_.trees.contains(member)) demand.members[member].held.push_back({id, here});
+    }
+  }
+  return demand;
+}
+
+bool Balancer::lacks_a_member(const membership::View& view) const {
+  return std::ranges::any_of(nodes_, [&](const auto& entry) {
+    return view.alive(entry.first) &&
+           std::ranges::any_of(entry.second.workload.members, [&](const auto& work) {
+             return work.second.particles > 0 && !cut_.trees.contains(work.first);
+           });
+  });
+}
+
+bool Balancer::is_settled(const membership::View& view) const {
+  for (NodeId id = 0; id < view.members.size(); ++id) {
+    if (!view.present(id)) continue;
+    const auto node = nodes_.find(id);
+    if (node == nodes_.end() || !node->second.workload.settled) return false;
+  }
+  return true;
+}
+
+bool Balancer::everyone_has_cut(const membership::View& view) const {
+  return std::ranges::all_of(nodes_, [&](const auto& entry) {
+    return !view.alive(entry.first) || entry.second.workload.cut >= cut_.version;
+  });
+}
+
+bool Balancer::owes_first_cut(const membership::View& view) const {
+  return lacks_a_member(view) && is_settled(view) && everyone_has_cut(view);
+}
+
+const char* Balancer::reason_to_cut(const membership::View& view, std::span<const Share> shares,
+                                    const std::map<NodeId, double>& work) const {
+  if (lacks_a_member(view))
+    return is_settled(view) || reviews_uncut_ > reviews_waited_max ? "a member has begun" : nullptr;
+
+  double all_work = 0, all_shares = 0, last_s = 0, moving_s = 0, stepping_s = 0, straying_s = 0;
+  for (const auto [id, size] : shares) all_shares += size;
+  for (const auto& [id, seconds] : work) {
+    const job::Workload& workload = nodes_.at(id).workload;
+    const auto share = std::ranges::lower_bound(shares, id, {}, &Share::node);
+    // A node that should have no share is taken to be as slow as any can be.
+    const double size = share != shares.end() && share->node == id
+                            ? share->size
+                            : speed_min * std::max<int>(view.members[id].threads, 1);
+    all_work += seconds;
+    last_s = std::max(last_s, seconds / size);
+    moving_s += sane(workload.moving_s);
+    if (workload.cut < cut_.version) continue;
+    stepping_s += sane(workload.stepping_s);
+    straying_s += sane(workload.straying_s);
+  }
+  const auto can_afford = [&](double per_move) {
+    return stepping_s >= per_move * moving_s && all_work >= per_move * moving_s / 2;
+  };
+  if (!std::ranges::equal(shares, cut_among_, {}, &Share::node) && can_afford(stepping_per_move))
+    return "the nodes have changed";
+  const bool ripe = is_settled(view) && everyone_has_cut(view);
+  if (reviews_since_cut_ < (ripe ? reviews_between_cuts : unsettled_reviews_max)) return nullptr;
+
+  const double mean_s = all_work / all_shares, lag_s = last_s - mean_s;
+  if (lag_s > std::max(lag_min * mean_s, lag_s_min) &&
+      can_afford(lag_s > urgent_lag * mean_s ? stepping_per_urgent_move : stepping_per_move))
+    return "some nodes have far more left than others";
+  return straying_s > straying_per_move * moving_s && mean_s > lag_s_min && can_afford(stepping_per_move)
+             ? "particles have left their blocks"
+             : nullptr;
+}
+
+const char* Balancer::review(const membership::View& view) {
+  ++reviews_since_cut_;
+  reviews_uncut_ = lacks_a_member(view) ? reviews_uncut_ + 1 : 0;
+  learn_speeds(view);
+  Demand wanted = demand(view);
+  const std::vector<Share> nodes = shares(view);
+  if (wanted.members.empty() || nodes.empty()) return nullptr;
+  const char* reason = version_seen_ > cut_.version ? "the coordinator has changed"
+                                                    : reason_to_cut(view, nodes, wanted.by_node);
+  if (reason == nullptr) return nullptr;
+
+  const auto before = std::exchange(cut_.trees, {});
+  for (const auto& [member, its_nodes] : share_nodes(wanted.members, nodes)) {
+    const auto old = before.find(member);
+    cut_.trees[member] = cut_by_work(grid_, std::move(wanted.bricks.at(member)), its_nodes,
+                                     old == before.end() ? nullptr : &old->second);
+  }
+  cut_.version = std::max(cut_.version, version_seen_) + 1;
+  cut_among_.clear();
+  for (const Share& node : nodes) cut_among_.push_back(node.node);
+  reviews_since_cut_ = reviews_uncut_ = 0;
+  return reason;
+}
+
+}  // namespace tidewright::placement

@@ -1,0 +1,59 @@
+// The coordinator's side of placement, for one job: it learns where the work is and how fast each node is,
+// and cuts anew when that would save more than moving the particles costs. There is no barrier. A node takes
+// up a cut whenever it hears of it.
+#pragma once
+
+#include "membership/view.hpp"
+#include "placement/members.hpp"
+
+namespace tidewright::placement {
+
+class Balancer {
+ public:
+  explicit Balancer(const job::BrickGrid& grid) : grid_(grid) {}
+
+  void report(NodeId node, job::Workload workload);
+  void forget(NodeId node) { nodes_.erase(node); }
+
+  // Whether some member has work and no blocks, and the nodes have said enough to cut it.
+  bool owes_first_cut(const membership::View& view) const;
+  // Call it once for each survey of the nodes, and when a first cut is owed. Returns why it cut, if it did.
+  const char* review(const membership::View& view);
+
+  const job::Cut& cut() const { return cut_; }
+  bool everyone_has_cut(const membership::View& view) const;
+
+ private:
+  struct Node {
+    job::Workload workload;
+    double speed = 1;  // of one thread, against the mean
+    std::uint32_t timings = 0;
+  };
+  // In seconds of a mean thread.
+  struct Demand {
+    std::map<std::uint32_t, std::vector<WeightedBrick>> bricks;  // by member
+    std::map<std::uint32_t, MemberDemand> members;
+    std::map<NodeId, double> by_node;
+  };
+  struct Totals {
+    double left_s = 0, spent_s = 0, particles = 0, steps = 0, hops = 0;
+  };
+
+  std::map<std::uint32_t, Totals> totals(const membership::View& view) const;
+  void learn_speeds(const membership::View& view);
+  std::vector<Share> shares(const membership::View& view) const;
+  bool lacks_a_member(const membership::View& view) const;
+  bool is_settled(const membership::View& view) const;
+  Demand demand(const membership::View& view) const;
+  const char* reason_to_cut(const membership::View& view, std::span<const Share> shares,
+                            const std::map<NodeId, double>& work) const;
+
+  job::BrickGrid grid_;
+  std::map<NodeId, Node> nodes_;
+  job::Cut cut_;
+  std::vector<NodeId> cut_among_;
+  std::uint32_t version_seen_ = 0;  // an earlier coordinator may have cut too
+  std::uint32_t reviews_since_cut_ = 0, reviews_uncut_ = 0;
+};
+
+}  // namespace tidewright::placement

@@ -1,0 +1,139 @@
+#include "placement/router.hpp"
+
+#include <cmath>
+
+namespace tidewright::placement {
+namespace {
+
+// Particles stay if loading their brick adds no more than this to their work.
+constexpr double load_share_max = 0.05;
+
+// How much busier than this node an owner must be for particles to stay, in rounds: the time in which a node
+// visits each of its particles once. The first to stay in a window cost a load, and a passing backlog is not
+// worth that.
+constexpr double margin_if_kept = 0.25, margin_to_keep = 1.0;
+
+// A node is running out of work when it has this part of ours.
+constexpr double borrower_share = 0.25;
+constexpr double loan_loads_min = 4;  // a loan's work, over what the borrower must load
+constexpr std::size_t borrowers_tried = 32;
+
+constexpr std::size_t dealt_min = 32;  // particles; fewer are not worth a message of their own
+constexpr std::size_t streams_max = 1 << 16;
+
+double lasting_us(exchange::Exchange::Backlog backlog) { return (backlog.now_us + 3 * backlog.usual_us) / 4; }
+
+}  // namespace
+
+Router::Router(const job::Job& job, const exchange::Exchange& exchange, std::mt19937_64& random,
+               double load_us)
+    : job_(job), exchange_(exchange), random_(random), load_us_(load_us) {}
+
+void Router::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  view_ = std::move(view);
+  self_ = self;
+}
+
+void Router::set_cut(job::Cut cut) {
+  cut_ = std::move(cut);
+  streams_.clear();
+  straying_us_ = 0;
+}
+
+std::span<const Share> Router::owners_of(const Batch& batch) {
+  const auto tree = cut_.trees.find(batch.member);
+  if (tree == cut_.trees.end()) return {};
+  find_owners(job_.plan.grid, tree->second, batch.brick, owners_);
+  return owners_;
+}
+
+exchange::Exchange::Backlog Router::backlog_of(NodeId node) const {
+  constexpr double no_room = std::numeric_limits<double>::infinity();
+  if (!view_->alive(node)) return {no_room, no_room};
+  return exchange_.backlog(node).value_or(exchange::Exchange::Backlog{});
+}
+
+// A difference of much less than a batch delay is not worth acting on, whatever a round takes.
+double Router::round_us() const {
+  return std::max(exchange_.mean_backlog_us(), platform::seconds(exchange_.batch_delay()) * 1e6 / 2);
+}
+
+std::span<const Router::Part> Router::deal(const Batch& batch) {
+  parts_.clear();
+  const std::size_t lots = std::max<std::size_t>(batch.particles / dealt_min, 1);
+  // Rounding from a random offset gives each owner its share on average, however small the batch.
+  double end = std::uniform_real_distribution()(random_);
+  std::size_t dealt = 0, kept = batch.particles;
+  for (const auto [node, share] : owners_of(batch)) {
+    end += share * static_cast<double>(lots);
+    const std::size_t until = std::min(static_cast<std::size_t>(end), lots) * batch.particles / lots;
+    if (until <= dealt) continue;
+    const std::size_t particles = until - std::exchange(dealt, until);
+    if (node == self_ || std::isinf(backlog_of(node).now_us)) continue;
+    parts_.push_back({node, particles});
+    kept -= particles;
+  }
+  if (kept > 0) parts_.push_back({self_, kept});
+  return parts_;
+}
+
+Router::Stream& Router::count(const Batch& batch) {
+  if (streams_.size() >= streams_max) streams_.clear();
+  Stream& stream = streams_[std::uint64_t{batch.member} << 32 | batch.brick];
+  if (batch.window > stream.window) {
+    const bool follows = batch.window == stream.window + 1;
+    stream = {batch.window, 0, follows ? stream.work_us : 0, false, follows && stream.kept};
+  }
+  stream.work_us += batch.work_us;
+  return stream;
+}
+
+NodeId Router::draw(std::span<const Share> owners) {
+  if (owners.size() == 1) return owners.front().node;
+  double left = std::uniform_real_distribution()(random_);
+  for (const auto [node, share] : owners)
+    if ((left -= share) < 0) return node;
+  return owners.back().node;
+}
+
+NodeId Router::choose(const Batch& batch, const Here& here) {
+  const std::span<const Share> owners = owners_of(batch);
+  if (owners.empty() || std::ranges::count(owners, self_, &Share::node) > 0) return self_;
+
+  Stream& stream = count(batch);
+  const auto keep = [&] {
+    if (!std::exchange(stream.kept, true)) straying_us_ += load_us_;
+    return self_;
+  };
+  const bool may_load = stream.kept || here.has_room;
+  if (may_load && std::max(stream.work_us, stream.work_before_us) * load_share_max >= load_us_) return keep();
+
+  const NodeId one = draw(owners), other = draw(owners);
+  const NodeId owner = one == other || backlog_of(one).now_us <= backlog_of(other).now_us ? one : other;
+  const exchange::Exchange::Backlog theirs = backlog_of(owner);
+  if (std::isinf(theirs.now_us) || !exchange_.has_credit(owner)) return keep();
+  if (stream.kept) return theirs.now_us > here.backlog_us + margin_if_kept * round_us() ? self_ : owner;
+  const double ours_us = lasting_us({here.backlog_us, backlog_of(self_).usual_us});
+  const double margin_us = (stream.kept_before ? margin_if_kept : margin_to_keep) * round_us();
+  return may_load && std::min(lasting_us(theirs), theirs.now_us) > ours_us + margin_us ? keep() : owner;
+}
+
+std::optional<Router::Loan> Router::find_borrower(double backlog_us, unsigned threads) {
+  const double ours_us = std::min(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
+  const double least_us =
+      std::max(loan_loads_min * load_us_ / threads, platform::seconds(exchange_.batch_delay()) * 1e6 / 4);
+  if (ours_us < 4 * least_us) return std::nullopt;
+  const std::size_t nodes = view_->members.size(), first = random_() % nodes;
+  for (std::size_t tried = 0; tried < std::min(nodes, borrowers_tried); ++tried) {
+    const auto node = static_cast<NodeId>((first + tried) % nodes);
+    const auto theirs = node != self_ && view_->present(node) ? exchange_.backlog(node) : std::nullopt;
+    if (!theirs || std::max(theirs->now_us, lasting_us(*theirs)) > borrower_share * ours_us ||
+        !exchange_.has_credit(node))
+      continue;
+    // Others may be lending to it too.
+    return Loan{node, (backlog_us - theirs->now_us) / 4 * threads};
+  }
+  return std::nullopt;
+}
+
+}  // namespace tidewright::placement

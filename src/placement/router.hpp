@@ -1,0 +1,89 @@
+// A node's side of placement, for one job: which node steps a batch of particles. Any answer gives the same
+// bits. journal/blocks-follow-the-work.md has the numbers.
+//
+// A new cut moves every particle to its brick's owner, once. Between cuts a particle that enters another's
+// brick hops only if that is cheaper than fetching the wind, and the owner is not far busier. A node that
+// runs out of work is lent some.
+#pragma once
+
+#include <random>
+#include <unordered_map>
+
+#include "exchange/exchange.hpp"
+#include "placement/blocks.hpp"
+
+namespace tidewright::placement {
+
+// The job, the exchange and the random numbers must outlive it.
+class Router {
+ public:
+  // Particles whose next steps begin in one brick and window.
+  struct Batch {
+    std::uint32_t member = 0, window = 0;
+    field::BrickIndex brick = 0;
+    std::size_t particles = 0;
+    double work_us = 0;  // of their next visit
+  };
+  // How things stand on this node.
+  struct Here {
+    double backlog_us = 0;  // for each thread
+    bool has_room = true;   // for one more brick
+  };
+  struct Part {
+    NodeId node = no_node;
+    std::size_t particles = 0;
+  };
+  struct Loan {
+    NodeId node = no_node;
+    double work_us = 0;
+  };
+
+  // `load_us` is what it costs a node to get a brick.
+  Router(const job::Job& job, const exchange::Exchange& exchange, std::mt19937_64& random, double load_us);
+
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  void set_cut(job::Cut cut);
+  std::uint32_t cut_version() const { return cut_.version; }
+  bool has_blocks(std::uint32_t member) const { return cut_.trees.contains(member); }
+
+  // Divides a batch among its brick's owners. The answer lasts until the next call.
+  std::span<const Part> deal(const Batch& batch);
+  // For a batch that has just been stepped here.
+  NodeId choose(const Batch& batch, const Here& here);
+  // Other nodes have sent these.
+  void note_arrival(const Batch& batch) { count(batch); }
+  // A node that is running out of work, and how much it should get.
+  std::optional<Loan> find_borrower(double backlog_us, unsigned threads);
+
+  // Since the cut, on bricks outside this node's block.
+  double straying_us() const { return straying_us_; }
+  double load_us() const { return load_us_; }
+
+ private:
+  // The work that this node has lately had for a brick.
+  struct Stream {
+    std::uint32_t window = 0;
+    double work_us = 0, work_before_us = 0;  // in that window, and in the one before
+    bool kept = false, kept_before = false;
+  };
+
+  Stream& count(const Batch& batch);
+  std::span<const Share> owners_of(const Batch& batch);
+  NodeId draw(std::span<const Share> owners);
+  exchange::Exchange::Backlog backlog_of(NodeId node) const;
+  double round_us() const;
+
+  const job::Job& job_;
+  const exchange::Exchange& exchange_;
+  std::mt19937_64& random_;
+  const double load_us_;
+  std::shared_ptr<const membership::View> view_;
+  NodeId self_ = no_node;
+  job::Cut cut_;
+  std::unordered_map<std::uint64_t, Stream> streams_;  // by member and brick
+  double straying_us_ = 0;
+  std::vector<Share> owners_;
+  std::vector<Part> parts_;
+};
+
+}  // namespace tidewright::placement

@@ -1,0 +1,116 @@
+#include "traversal/costs.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tidewright::traversal {
+namespace {
+
+constexpr double kept_each_beat = 0.7, spent_ns_min = 1000;
+constexpr double particles_assumed = 64;
+constexpr float chance_ratio = 3;
+constexpr std::size_t bricks_remembered = 4096;  // beyond these, only the ones that were stepped in lately
+constexpr float visit_ns_min = 20;
+
+// Merges neighbours in the list until each entry has about an equal part of the work, or is a single brick.
+void thin_out(std::vector<job::MemberWork::Brick>& bricks, std::size_t count_max) {
+  double left_s = 1e-30, spent_s = 1e-30;
+  for (const auto& brick : bricks) left_s += brick.left_s, spent_s += brick.spent_s;
+  const double part = bricks.size() > count_max ? 2.0 / static_cast<double>(count_max) : 0;
+
+  std::vector<job::MemberWork::Brick> merged;
+  double gathered = part, heaviest = 0;
+  for (const auto& brick : bricks) {
+    const double weight = brick.left_s / left_s + brick.spent_s / spent_s;
+    if (gathered >= part || weight >= part) {
+      merged.emplace_back();
+      gathered = heaviest = 0;
+    }
+    gathered += weight;
+    if (weight >= heaviest) merged.back().brick = brick.brick, heaviest = weight;
+    merged.back().left_s += brick.left_s;
+    merged.back().spent_s += brick.spent_s;
+  }
+  bricks = std::move(merged);
+}
+
+}  // namespace
+
+Costs::Cost Costs::measured(std::uint32_t member, field::BrickIndex brick) const {
+  const auto found = bricks_.find(key_of(member, brick));
+  return found == bricks_.end() ? Cost{} : found->second.cost;
+}
+
+Costs::Cost Costs::of(std::uint32_t member, field::BrickIndex brick) const {
+  if (const Cost cost = measured(member, brick); cost.visit_ns > 0) return cost;
+  const auto found = members_.find(member);
+  return found == members_.end() ? Member{}.usual : found->second.usual;
+}
+
+void Costs::hear(std::uint32_t member, field::BrickIndex brick, Cost cost) {
+  if (cost.visit_ns >= visit_ns_min && cost.visit_ns < 1e12F && cost.step_ns > 0 && cost.step_ns < 1e12F)
+    bricks_.try_emplace(key_of(member, brick), Brick{cost});
+}
+
+Costs::Cost Costs::Lately::cost() const {
+  return {std::max(static_cast<float>(ns / particles), visit_ns_min),
+          std::max(static_cast<float>(ns / steps), 1e-3F)};
+}
+
+float Costs::lasting_step_ns(std::uint32_t member, field::BrickIndex brick) const {
+  const auto all = members_.find(member);
+  const float usual = all == members_.end() ? Member{}.usual.step_ns : all->second.usual.step_ns;
+  const float own = of(member, brick).step_ns;
+  return own > chance_ratio * usual || usual > chance_ratio * own ? own : usual;
+}
+
+void Costs::note_visit(std::uint32_t member, field::BrickIndex brick, double particles, double steps,
+                       double ns) {
+  if (steps == 0) return;
+  stepped_s_ += ns / 1e9;
+  Member& all = members_[member];
+  all.lately.add({ns, steps, particles});
+  all.usual = all.lately.cost();
+
+  // A few particles say little, so the last cost stands in for some more.
+  Brick& known = bricks_.try_emplace(key_of(member, brick), Brick{all.usual}).first->second;
+  known.lately.add({ns, steps, particles});
+  const double visits_ns = particles_assumed * known.cost.visit_ns;
+  Lately evidence{visits_ns, visits_ns / known.cost.step_ns, particles_assumed};
+  evidence.add(known.lately);
+  known.cost = evidence.cost();
+}
+
+void Costs::age() {
+  for (auto& [key, brick] : bricks_) brick.lately.scale(brick.lately.ns < spent_ns_min ? 0 : kept_each_beat);
+  if (bricks_.size() > bricks_remembered)
+    std::erase_if(bricks_, [](const auto& entry) { return entry.second.lately.ns == 0; });
+  for (auto& [member, all] : members_) {
+    all.lately.scale(all.lately.ns < spent_ns_min ? 0 : kept_each_beat);
+    all.hops *= kept_each_beat;
+  }
+}
+
+void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, std::size_t bricks_max) const {
+  for (const auto& [key, brick] : bricks_)
+    if (brick.lately.ns > 0)
+      members[key >> 32].bricks.push_back(
+          {static_cast<field::BrickIndex>(key), 0, static_cast<float>(brick.lately.ns / 1e9)});
+  for (auto& [member, work] : members) {
+    if (const auto all = members_.find(member); all != members_.end()) {
+      work.steps = static_cast<float>(all->second.lately.steps);
+      work.hops = static_cast<float>(all->second.hops);
+    }
+    std::ranges::stable_sort(work.bricks, {}, &job::MemberWork::Brick::brick);
+    std::vector<job::MemberWork::Brick> summed;
+    for (const auto& brick : work.bricks) {
+      if (summed.empty() || summed.back().brick != brick.brick) summed.push_back({brick.brick});
+      summed.back().left_s += brick.left_s;
+      summed.back().spent_s += brick.spent_s;
+    }
+    work.bricks = std::move(summed);
+    thin_out(work.bricks, std::max<std::size_t>(bricks_max / members.size(), 4));
+  }
+}
+
+}  // namespace tidewright::traversal

@@ -1,0 +1,62 @@
+// What stepping has cost on this node, by member and brick: to size tasks and backlogs, and for the next cut.
+#pragma once
+
+#include <unordered_map>
+
+#include "job/cut.hpp"
+
+namespace tidewright::traversal {
+
+class Costs {
+ public:
+  // For one particle.
+  struct Cost {
+    float visit_ns = 0, step_ns = 0;
+  };
+
+  // The member's usual cost, if the brick has none of its own.
+  Cost of(std::uint32_t member, field::BrickIndex brick) const;
+  // For the long run. A brick counts as usual unless it differs by more than chance would explain.
+  float lasting_step_ns(std::uint32_t member, field::BrickIndex brick) const;
+  // Zeros, if it has none of its own.
+  Cost measured(std::uint32_t member, field::BrickIndex brick) const;
+  // Another node's measure serves until this one has its own.
+  void hear(std::uint32_t member, field::BrickIndex brick, Cost cost);
+  void note_visit(std::uint32_t member, field::BrickIndex brick, double particles, double steps, double ns);
+  void note_hops(std::uint32_t member, double particles) { members_[member].hops += particles; }
+  double stepped_s() const { return stepped_s_; }  // in all
+  // Call it once a beat. What was done counts for less each time.
+  void age();
+
+  // Adds what was done lately to `members`, whose bricks say what is left, and leaves `bricks_max` in all.
+  void complete(std::map<std::uint32_t, job::MemberWork>& members, std::size_t bricks_max) const;
+
+ private:
+  // Totals that count for less with each beat, so that one stalled task hardly moves their ratios.
+  struct Lately {
+    double ns = 0, steps = 0, particles = 0;
+
+    void add(const Lately& more) { ns += more.ns, steps += more.steps, particles += more.particles; }
+    void scale(double share) { ns *= share, steps *= share, particles *= share; }
+    Cost cost() const;
+  };
+  struct Brick {
+    Cost cost;  // as last known
+    Lately lately;
+  };
+  struct Member {
+    Cost usual{20'000, 50};  // the first guess is high, since a short first task is harmless
+    Lately lately;
+    double hops = 0;
+  };
+
+  static std::uint64_t key_of(std::uint32_t member, field::BrickIndex brick) {
+    return std::uint64_t{member} << 32 | brick;
+  }
+
+  std::unordered_map<std::uint64_t, Brick> bricks_;
+  std::map<std::uint32_t, Member> members_;
+  double stepped_s_ = 0;
+};
+
+}  // namespace tidewright::traversal

@@ -1,0 +1,296 @@
+#include "traversal/dispatcher.hpp"
+
+#include "traversal/messages.hpp"
+
+namespace tidewright::traversal {
+namespace {
+
+using job::ParticleHeader;
+
+constexpr std::size_t message_body_bytes = 64 * KiB;  // or one particle, if that is larger
+constexpr double batch_ns_max = 2e6;                  // of work, so that a crowd is routed a part at a time
+constexpr std::size_t placed_bytes_max = 2 * MiB;     // in one turn of the event loop
+constexpr std::uint32_t born_windows_ahead = 4;
+constexpr std::size_t sent_remembered_max = 4096;
+// In all the nodes' reports together, and the bounds for one.
+constexpr std::size_t reported_bricks = 16384, reported_bricks_min = 16, reported_bricks_max = 256;
+
+// What a byte costs the nodes at both ends, in processor time. A network that is slow costs more.
+constexpr std::size_t travelling_byte_ns = 25;  // and how long it takes, on a slow link
+constexpr double generated_byte_ns = 0.3, sent_byte_ns = 4;
+
+void in_pieces(ByteView items, std::size_t item_bytes, std::size_t items_max, auto&& visit) {
+  const std::size_t piece_bytes =
+      std::clamp<std::size_t>(message_body_bytes / item_bytes, 1, items_max) * item_bytes;
+  for (std::size_t at = 0; at < items.size(); at += piece_bytes)
+    visit(items.subspan(at, std::min(piece_bytes, items.size() - at)));
+}
+
+bool always(QueueKey) { return true; }
+
+}  // namespace
+
+Dispatcher::Dispatcher(const Kit& kit, platform::Platform platform, exchange::Exchange& exchange,
+                       Scheduler& scheduler, Costs& costs, unsigned threads)
+    : kit_(kit),
+      clock_(platform.clock),
+      exchange_(exchange),
+      scheduler_(scheduler),
+      costs_(costs),
+      threads_(threads),
+      router_(*kit.job, exchange, platform.random,
+              static_cast<double>(kit.brick_bytes()) * (kit.from_files() ? sent_byte_ns : generated_byte_ns) /
+                  1000),
+      busy_at_(clock_.now()) {}
+
+void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
+  self_ = self;
+  nodes_ = view->members.size();
+  router_.set_view(std::move(view), self);
+}
+
+void Dispatcher::hear(const job::Pulse& pulse) {
+  cluster_frontier_ = pulse.frontier;
+  may_lend_ = pulse.started_everywhere;
+  for (const platform::Instant delivered = exchange_.delivered_until();
+       !sent_.empty() && sent_.front().at < delivered;)
+    sent_.pop_front();
+
+  Queues& queues = scheduler_.queues();
+  if (pulse.cut && pulse.cut->version > router_.cut_version()) {
+    router_.set_cut(*pulse.cut);
+    stepped_s_at_cut_ = costs_.stepped_s();
+    queues.take_if([&](QueueKey key) { return !key.stays_home && router_.has_blocks(key.member); },
+                   [&](QueueKey key, Pile particles) { displaced_.adopt(key, std::move(particles)); });
+    busy_at_ = displaced_at_ = clock_.now();
+    // While particles are on their way, their new nodes only seem to be running out.
+    const std::size_t bytes = displaced_.bytes() + released_.bytes();
+    next_loan_ = clock_.now() + std::chrono::nanoseconds(bytes * travelling_byte_ns);
+  }
+  early_.take_if(always, [&](QueueKey key, Pile particles) { queues.adopt(key, std::move(particles)); });
+}
+
+void Dispatcher::take_released(ByteView particles) {
+  const std::uint64_t count = kit_.job->seeding.count;
+  struct Kind {
+    std::uint32_t member;
+    bool stays_home, unborn;
+    auto operator<=>(const Kind&) const = default;
+  };
+  std::map<Kind, Bins> sorted;
+  // Most are of the same kind and window as the one before.
+  auto bins = sorted.end();
+  std::uint32_t window = 0;
+  for (; !particles.empty(); particles = particles.subspan(kit_.particle_bytes)) {
+    const auto header = load<ParticleHeader>(particles.data());
+    const Kind kind{static_cast<std::uint32_t>(header.trajectory / count),
+                    (header.flags & ParticleHeader::stays_home) != 0,
+                    (header.flags & ParticleHeader::at_release) != 0};
+    if (bins == sorted.end() || bins->first != kind) bins = sorted.try_emplace(kind).first;
+    if (header.step < kit_.windows.begin(window) || header.step >= kit_.windows.end(window))
+      window = kit_.windows.containing(header.step);
+    bins->second.add(Departure{window, kit_.bricks.containing(header.position)}.key(),
+                     particles.first(kit_.particle_bytes));
+  }
+  for (auto& [kind, its_bins] : sorted) {
+    Queues& pool = kind.stays_home ? scheduler_.queues() : kind.unborn ? unborn_ : released_;
+    for (const Bins::Bin& bin : its_bins) {
+      const auto to = Departure::of(bin.key);
+      pool.add({to.window, kind.member, to.brick, kind.stays_home}, bin.contents());
+    }
+  }
+}
+
+void Dispatcher::take_message(ByteView message) {
+  if (message.size() <= sizeof(ParticlesHead)) return;
+  const auto head = load<ParticlesHead>(message.data());
+  const ByteView particles = message.subspan(sizeof head);
+  if (head.window >= kit_.windows.count() || head.member >= kit_.job->field.members ||
+      head.brick >= kit_.bricks.count() || particles.size() % kit_.particle_bytes != 0)
+    return;
+  const QueueKey key{head.window, head.member, head.brick};
+  costs_.hear(key.member, key.brick, {head.visit_ns, head.step_ns});
+  router_.note_arrival(batch_of(key, particles.size()));
+  // Only what was sent under an older cut is passed on, so nothing goes round in circles.
+  const std::uint32_t cut = router_.cut_version();
+  (head.cut > cut                                      ? early_
+   : head.cut < cut && router_.has_blocks(head.member) ? displaced_
+                                                       : scheduler_.queues())
+      .add(key, particles);
+}
+
+placement::Router::Batch Dispatcher::batch_of(QueueKey key, std::size_t bytes) const {
+  const std::size_t particles = bytes / kit_.particle_bytes;
+  return {key.member, key.window, key.brick, particles,
+          static_cast<double>(particles) * costs_.of(key.member, key.brick).visit_ns / 1000};
+}
+
+void Dispatcher::note_sent(std::uint32_t member, std::uint32_t window) {
+  const platform::Instant now = clock_.now();
+  // An entry is of no use once a later one is of as old a window.
+  while (!sent_.empty() && sent_.back().member == member && sent_.back().window >= window) sent_.pop_back();
+  if (sent_.size() == sent_remembered_max) sent_.pop_front();
+  sent_.push_back({now, member, window});
+}
+
+void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
+  const Costs::Cost cost = costs_.measured(key.member, key.brick);
+  const ParticlesHead head{kit_.id,       key.window,  key.member, key.brick, router_.cut_version(),
+                           cost.visit_ns, cost.step_ns};
+  const double work_us = batch_of(key, particles.size()).work_us / threads_;
+  exchange_.add_work(to, static_cast<std::uint32_t>(std::min(work_us + 1, 1e8)));
+  in_pieces(particles, kit_.particle_bytes, particles.size(),
+            [&](ByteView piece) { exchange_.send(to, exchange::Topic::particles, bytes_of(head), piece); });
+  note_sent(key.member, key.window);
+}
+
+void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, std::uint32_t window,
+                              ByteView items) {
+  exchange_.send(home, exchange::Topic::results, bytes_of(ResultsHead{kit_.id, head}), items);
+  note_sent(head.member, window);
+}
+
+void Dispatcher::take_departures(Bins& bins, QueueKey from, std::uint32_t cut) {
+  const bool displaced = cut < router_.cut_version() && !from.stays_home && router_.has_blocks(from.member);
+  Queues& queues = displaced ? displaced_ : scheduler_.queues();
+  std::vector<ByteView> kept;
+  for (Bins::Bin& bin : bins) {
+    const auto to = Departure::of(bin.key);
+    const QueueKey key{to.window, from.member, to.brick, from.stays_home};
+    const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
+    std::size_t kept_bytes = 0;
+    kept.clear();
+    in_pieces(bin.contents(), kit_.particle_bytes,
+              static_cast<std::size_t>(std::max(batch_ns_max / visit_ns, 4.0)), [&](ByteView piece) {
+                const placement::Router::Batch batch = batch_of(key, piece.size());
+                const NodeId node = displaced || from.stays_home
+                                        ? self_
+                                        : router_.choose(batch, {scheduler_.backlog_ns() / 1000 / threads_,
+                                                                 scheduler_.has_room()});
+                if (node != self_) {
+                  hops_ += batch.particles;
+                  costs_.note_hops(key.member, static_cast<double>(batch.particles));
+                  return send(node, key, piece);
+                }
+                kept.push_back(piece);
+                kept_bytes += piece.size();
+                scheduler_.add_backlog(batch.work_us * 1000);
+              });
+    if (kept_bytes == bin.used && bin.is_worth_taking()) {
+      queues.adopt(key, bin.take());
+      continue;
+    }
+    for (const ByteView piece : kept) queues.add(key, piece);
+  }
+}
+
+// Particles that are released much later would mislead the cut, and be moved by every cut until then.
+void Dispatcher::bring_forth() {
+  if (unborn_.empty()) return;
+  const platform::Instant now = clock_.now();
+  if (!scheduler_.is_empty() || !released_.empty()) busy_at_ = now;
+  const bool idle = now - busy_at_ > 2 * exchange_.batch_delay() && router_.cut_version() > 0;
+  if (idle) busy_at_ = now;
+
+  const auto here = scheduler_.oldest_windows();
+  std::map<std::uint32_t, std::uint32_t> horizons;
+  const auto is_due = [&](QueueKey key) {
+    const auto [horizon, is_first] = horizons.try_emplace(key.member, 0);
+    if (is_first) {
+      const auto own = here.find(key.member);
+      const auto nearby = exchange_.oldest_window_nearby(scheduler_.tag_of(key.member));
+      const auto everywhere = cluster_frontier_.find(key.member);
+      horizon->second = own != here.end() ? own->second : nearby ? *nearby : idle ? key.window : 0;
+      if (everywhere != cluster_frontier_.end())
+        horizon->second = std::max(horizon->second, kit_.windows.containing(everywhere->second));
+    }
+    return key.window <= horizon->second + born_windows_ahead;
+  };
+  unborn_.take_if(is_due, [&](QueueKey key, Pile particles) { released_.adopt(key, std::move(particles)); });
+}
+
+void Dispatcher::place_from(Queues& pool, bool are_hops) {
+  std::size_t placed_bytes = 0;
+  Bytes room;
+  for (auto next = pool.begin();
+       next != pool.end() && placed_bytes < placed_bytes_max && !exchange_.crowded();) {
+    const QueueKey key = next->first;
+    const bool whole = next->second.particles.bytes() <= placed_bytes_max;
+    const auto queue = whole || !router_.has_blocks(key.member) ? next++ : next;
+    if (!router_.has_blocks(key.member)) continue;
+    Pile pile = pool.take(queue, placed_bytes_max - (whole ? 0 : placed_bytes_max % kit_.particle_bytes));
+    const auto parts = router_.deal(batch_of(key, pile.bytes()));
+    if (parts.front().node == self_) {
+      scheduler_.queues().adopt(key, std::move(pile));
+      continue;
+    }
+    placed_bytes += pile.bytes();
+    ByteView rest = pile.joined(room);
+    for (const auto [node, particles] : parts) {
+      const ByteView part = rest.first(particles * kit_.particle_bytes);
+      rest = rest.subspan(part.size());
+      node == self_ ? scheduler_.queues().add(key, part) : send(node, key, part);
+      if (node != self_ && are_hops) hops_ += particles;
+    }
+  }
+}
+
+void Dispatcher::place() {
+  bring_forth();
+  if (!displaced_.empty()) displaced_at_ = clock_.now();
+  place_from(displaced_, true);
+  place_from(released_, false);
+}
+
+bool Dispatcher::lend() {
+  const platform::Instant now = clock_.now();
+  if (!may_lend_ || now < next_loan_ || exchange_.crowded() || !displaced_.empty()) return false;
+  next_loan_ = now + exchange_.batch_delay();
+  const auto loan = router_.find_borrower(scheduler_.backlog_ns() / 1000 / threads_, threads_);
+  if (!loan) return false;
+  const auto lent = scheduler_.take_loan(loan->work_us * 1000, 2 * router_.load_us() * 1000);
+  if (!lent) return false;
+  Bytes room;
+  send(loan->node, lent->queue, lent->particles.joined(room));
+  hops_ += lent->particles.bytes() / kit_.particle_bytes;
+  return true;
+}
+
+void Dispatcher::drop(const std::function<bool(std::uint32_t)>& is_wanted) {
+  for (Queues* pool : {&displaced_, &early_, &scheduler_.queues()})
+    pool->take_if([&](QueueKey key) { return is_wanted(key.member); }, [](QueueKey, const Pile&) {});
+}
+
+job::Frontier Dispatcher::frontier() const {
+  job::Frontier oldest = scheduler_.oldest_windows();
+  for (const Queues* pool : {&unborn_, &released_, &displaced_, &early_})
+    for (const auto& [key, queue] : *pool) job::lower(oldest, key.member, key.window);
+  for (const Sent& sent : sent_) job::lower(oldest, sent.member, sent.window);
+  for (auto& [member, window] : oldest) window = kit_.windows.begin(window);
+  return oldest;
+}
+
+job::Workload Dispatcher::workload() const {
+  job::Workload workload{.cut = router_.cut_version(),
+                         .settled = displaced_.empty() && exchange_.delivered_until() >= displaced_at_,
+                         .stepping_s = static_cast<float>(costs_.stepped_s() - stepped_s_at_cut_),
+                         .straying_s = static_cast<float>(router_.straying_us() / 1e6)};
+  const auto add = [&](QueueKey key, std::size_t particles) {
+    if (key.stays_home) return;
+    const auto count = static_cast<float>(particles);
+    const auto steps = static_cast<float>(kit_.job->timeline.steps - kit_.windows.begin(key.window));
+    job::MemberWork& work = workload.members[key.member];
+    work.particles += count;
+    work.bricks.push_back({key.brick, count * steps * costs_.lasting_step_ns(key.member, key.brick) / 1e9F});
+    workload.moving_s +=
+        count * static_cast<float>(static_cast<double>(kit_.particle_bytes) * sent_byte_ns / 1e9);
+  };
+  for (const Queues* pool : {&released_, &displaced_, &early_, &std::as_const(scheduler_).queues()})
+    for (const auto& [key, queue] : *pool) add(key, queue.particles.bytes() / kit_.particle_bytes);
+  for (const auto& [key, particles] : scheduler_.being_stepped()) add(key, particles);
+  costs_.complete(workload.members,
+                  std::clamp(reported_bricks / nodes_, reported_bricks_min, reported_bricks_max));
+  return workload;
+}
+
+}  // namespace tidewright::traversal

@@ -1,0 +1,78 @@
+// Acts on placement: it holds the particles that have no node yet, and sends particles and results on their
+// way. It remembers what it has sent until that is delivered, so that no home takes it for lost.
+#pragma once
+
+#include "placement/router.hpp"
+#include "traversal/scheduler.hpp"
+
+namespace tidewright::traversal {
+
+// All that it is given must outlive it.
+class Dispatcher {
+ public:
+  Dispatcher(const Kit& kit, platform::Platform platform, exchange::Exchange& exchange, Scheduler& scheduler,
+             Costs& costs, unsigned threads);
+
+  void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  void hear(const job::Pulse& pulse);
+
+  void take_released(ByteView particles);  // from this node's homes
+  void take_message(ByteView message);     // of particles; a malformed one is dropped
+  // Those that a task has stepped, from the visit of `from`, under that version of the cut.
+  void take_departures(Bins& bins, QueueKey from, std::uint32_t cut);
+  void send_results(NodeId home, const ledger::BundleHead& head, std::uint32_t window, ByteView items);
+
+  // Sends particles that have no node to their blocks, as far as the exchange has room.
+  void place();
+  // Follows a survey. Returns whether it lent any particles.
+  bool lend();
+  // Forgets the particles of every member that is wanted, wherever they wait.
+  void drop(const std::function<bool(std::uint32_t member)>& is_wanted);
+
+  std::uint32_t cut_version() const { return router_.cut_version(); }
+  bool is_empty() const {
+    return unborn_.empty() && released_.empty() && displaced_.empty() && early_.empty();
+  }
+  std::size_t waiting_bytes() const {
+    return displaced_.bytes() + early_.bytes() + scheduler_.queues().bytes();
+  }
+  std::uint64_t hops() const { return hops_; }
+  // These include the scheduler's particles.
+  job::Frontier frontier() const;
+  job::Workload workload() const;
+
+ private:
+  struct Sent {
+    platform::Instant at;
+    std::uint32_t member, window;
+  };
+
+  placement::Router::Batch batch_of(QueueKey key, std::size_t bytes) const;
+  void send(NodeId to, QueueKey key, ByteView particles);
+  void note_sent(std::uint32_t member, std::uint32_t window);
+  void bring_forth();
+  void place_from(Queues& pool, bool are_hops);
+
+  const Kit& kit_;
+  const platform::Clock& clock_;
+  exchange::Exchange& exchange_;
+  Scheduler& scheduler_;
+  Costs& costs_;
+  const unsigned threads_;
+  placement::Router router_;
+  NodeId self_ = no_node;
+  std::size_t nodes_ = 1;
+
+  Queues unborn_;     // their release is still far off
+  Queues released_;   // by their homes
+  Queues displaced_;  // by a new cut
+  Queues early_;      // sent here under a cut that this node has yet to hear of
+  job::Frontier cluster_frontier_;
+  std::deque<Sent> sent_;
+  platform::Instant next_loan_{}, busy_at_{}, displaced_at_{};
+  std::uint64_t hops_ = 0;
+  double stepped_s_at_cut_ = 0;
+  bool may_lend_ = false;  // a node that has yet to start the job would drop a loan
+};
+
+}  // namespace tidewright::traversal

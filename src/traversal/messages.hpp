@@ -1,0 +1,21 @@
+// A message is one of these heads, and then whole items: particles, or results as in ledger/results.hpp.
+#pragma once
+
+#include "ledger/results.hpp"
+
+namespace tidewright::traversal {
+
+struct [[gnu::packed]] ParticlesHead {
+  JobId job;
+  std::uint32_t window, member;
+  field::BrickIndex brick;
+  std::uint32_t cut;        // the version that the sender had
+  float visit_ns, step_ns;  // what it found a particle to take there; 0 if it has stepped none
+};
+
+struct [[gnu::packed]] ResultsHead {
+  JobId job;
+  ledger::BundleHead bundle;
+};
+
+}  // namespace tidewright::traversal

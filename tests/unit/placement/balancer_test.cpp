@@ -1,0 +1,89 @@
+#include "placement/balancer.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidewright::placement {
+namespace {
+
+using membership::Standing;
+
+struct FourNodes : testing::Test {
+  FourNodes() { view.members.resize(4, {.standing = Standing::present}); }
+
+  // The node steps a million particles of the member in a brick of its own.
+  void report(NodeId node, float left_s, std::uint32_t member = 0, float step_s = 1e-7F) {
+    job::Workload workload{
+        .cut = balancer.cut().version, .settled = true, .moving_s = moving_s, .stepping_s = 10};
+    if (left_s > 0) workload.members[member] = {{{node, left_s, 0.1F}}, 1e6, 0.1F / step_s};
+    balancer.report(node, workload);
+  }
+  // Returns the number of cuts.
+  int run(int reviews, const std::function<void(NodeId)>& each_report) {
+    int cuts = 0;
+    while (reviews-- > 0) {
+      for (NodeId node = 0; node < 4; ++node) each_report(node);
+      cuts += balancer.review(view) != nullptr ? 1 : 0;
+    }
+    return cuts;
+  }
+  int run_evenly(int reviews) {
+    return run(reviews, [&](NodeId node) { report(node, 10); });
+  }
+
+  job::BrickGrid grid{.counts = {4, 1, 1}};
+  membership::View view;
+  Balancer balancer{grid};
+  float moving_s = 0.01F;
+};
+
+TEST_F(FourNodes, TheFirstCutWaitsAMomentForEveryNodeButNotForGood) {
+  for (NodeId node = 0; node < 3; ++node) report(node, 10);
+  EXPECT_FALSE(balancer.owes_first_cut(view));
+  EXPECT_EQ(balancer.review(view), nullptr);
+  EXPECT_EQ(run(5, [](NodeId) {}), 1);
+}
+
+TEST_F(FourNodes, EvenWorkIsCutOnce) { EXPECT_EQ(run_evenly(100), 1); }
+
+TEST_F(FourNodes, ALagIsMendedOnlyIfItCostsMoreThanMovingTheParticles) {
+  run_evenly(1);
+  const auto lagging = [&](NodeId node) { report(node, node == 0 ? 14 : 10); };
+  moving_s = 5;
+  EXPECT_EQ(run(20, lagging), 0);
+  moving_s = 0.01F;
+  EXPECT_EQ(run(1, lagging), 1);
+}
+
+TEST_F(FourNodes, ALostNodeLeavesTheCutAtOnceIfThatIsCheap) {
+  run_evenly(1);
+  view.members[2].standing = Standing::absent;
+  moving_s = 1;
+  EXPECT_EQ(run_evenly(20), 0);
+  moving_s = 0.01F;
+  EXPECT_EQ(run_evenly(1), 1);
+  EXPECT_EQ(balancer.cut().trees.at(0).nodes, (std::vector<NodeId>{0, 1, 3}));
+}
+
+TEST_F(FourNodes, ANodeOfAThirdOfTheSpeedGetsAThirdOfTheWork) {
+  run(40, [&](NodeId node) { node == 0 ? report(node, 30, 0, 3e-7F) : report(node, 10); });
+  std::vector<Share> owners;
+  find_owners(grid, balancer.cut().trees.at(0), 0, owners);
+  EXPECT_NEAR(owners.at(0).size, 0.4, 0.02);  // a tenth of four bricks
+}
+
+TEST_F(FourNodes, TheLastMemberGetsEveryNode) {
+  run(1, [&](NodeId node) { report(node, 10, node); });
+  EXPECT_EQ(balancer.cut().trees.at(3).nodes.size(), 1U);
+  run(5, [&](NodeId node) { report(node, node == 3 ? 10 : 0, node); });
+  EXPECT_EQ(balancer.cut().trees.at(3).nodes.size(), 4U);
+}
+
+TEST_F(FourNodes, ANewCoordinatorsCutIsNewerThanAnyThatNodesHave) {
+  report(0, 10);
+  balancer.report(1, {.cut = 41, .settled = true});
+  balancer.review(view);
+  EXPECT_EQ(balancer.cut().version, 42U);
+}
+
+}  // namespace
+}  // namespace tidewright::placement
