@@ -63,9 +63,10 @@ test-differential: built venv
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
 
+# When a physics exits or runs out of memory, the sanitizer makes calls of its own that a worker may not.
 test-sanitize: packages-test
 	$(call build,sanitize)
-	$(CTEST) --test-dir build-sanitize -E sim_scale
+	$(CTEST) --test-dir build-sanitize -E 'sim_scale|BadPhysics|Guest.IsConfined'
 	build-sanitize/bin/tidewright-sim --seeds $(SANITIZED_SEEDS) -j $(JOBS)
 
 test-fuzz: packages-test venv

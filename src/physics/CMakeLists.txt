@@ -5,6 +5,11 @@ set_source_files_properties(field_view.cpp batch_visitor.cpp PROPERTIES COMPILE_
 # The interpreter's loops over lanes must each become a few vector instructions, and never a call to memcpy.
 set_source_files_properties(program/machine.cpp program/functions.cpp PROPERTIES COMPILE_OPTIONS
   "-fno-math-errno;-fno-trapping-math;-mprefer-vector-width=512;$<$<CXX_COMPILER_ID:GNU>:-fno-tree-loop-distribute-patterns>")
+if(TIDEWRIGHT_SANITIZE)
+  # In a signal's handler, a sanitizer would open a file, which a worker may not.
+  set_source_files_properties(progress.cpp worker/confinement.cpp PROPERTIES
+    COMPILE_OPTIONS -fno-sanitize=all COMPILE_DEFINITIONS TIDEWRIGHT_SANITIZED)
+endif()
 
 # The kit (kit.hpp): what each user's physics is compiled with.
 set(include ${PROJECT_SOURCE_DIR}/include)

@@ -197,6 +197,9 @@ Result<> confine(int library) {
   filter.allow(SYS_access, {{1, F_OK}});  // a physics may hold back until some file exists
   // As abort() does. No other signal, since a worker that is killed or stopped is taken to be innocent.
   filter.allow(SYS_tgkill, {{0, static_cast<std::uint32_t>(getpid())}, {2, SIGABRT}});
+#ifdef TIDEWRIGHT_SANITIZED
+  filter.allow(SYS_pipe2);  // by which a sanitizer tests a pointer
+#endif
 
   file_to_open = library;
   if (filter.install()) return {};

@@ -253,6 +253,7 @@ Loss Process::loss_by_death() {
     what = signal == 0 ? fmt::format("called exit() with {}", WEXITSTATUS(status))
                        : fmt::format("crashed with SIG{}", sigabbrev_np(signal));
   }
+  if (signal == SIGSYS) what = "made a system call that a physics may not";
   // That is where a failed assert(), or the C library, says why.
   if (what.starts_with("aborted") && !last_printed_.empty())
     what += " after printing: " + last_line_of(last_printed_);
