@@ -79,7 +79,7 @@ def _units(random, truth, name):
     if name != "w" or truth.vertical == "pressure" or random.random() < 0.5:
         return {"units": units}, factor
     way = random.choice(["up", "down"])
-    told = random.choice([{"standard_name": f"{way}ward_air_velocity"}, {"positive": way}])
+    told = random.choice([{"standard_name": f"{way}ward_air_velocity"}, {"positive": way}, {"long_name": f"{way}ward speed"}])
     return {"units": units} | told, factor if (way == "up") == (truth.vertical == "height") else -factor
 
 

@@ -234,8 +234,7 @@ class Physics:
         self.moves_first = random.random() < 0.5
         self.reads = random.sample(sorted(READS), random.randint(1, 4))
         self.keepsakes = random.sample(KEEPSAKES, random.randint(0, 3))
-        # In a batch, a read of one point cannot say whose it is, so it must meet no fill value.
-        self.probes = random.random() < 0.6 and not (self.batch and math.isnan(truth.values["q"].sum()))
+        self.probes = random.random() < 0.6
         self.jumps_one_in, self.stops_one_in = random.choice([1, 3, 10**9]), random.choice([25, 10**9])
         # A little more than the grid, so that some jumps leave it and some reads are beyond a wall.
         self.box = [

@@ -173,3 +173,34 @@ def test_a_dimension_that_is_neither_an_axis_nor_members(tmp_path, name, remedy)
         file.createDimension(name, 2)
         file.createVariable("all", "f4", ("time", name, "y", "x")).units = "m/s"
     refused(write_job(tmp_path, winds, wind=["all", "v"]), "a.nc", f'"{name}"', remedy)
+
+
+def leave_a_gap(file):
+    file["lon"][:] = [*range(18), *range(342, 360)]
+
+
+def add_curved_longitudes(file, bend=0.1):
+    true = file.createVariable("geolon", "f8", ("lat", "lon"))
+    true.units, file["u"].coordinates = "degrees_east", "geolon"
+    true[:] = np.add.outer(bend * file["lat"][:], file["lon"][:])
+
+
+@pytest.mark.parametrize(
+    ("change", "told"),
+    [
+        (leave_a_gap, "a gap from 17 to 342"),
+        (add_curved_longitudes, "curvilinear"),
+        (lambda file: file["u"].setncattr("standard_name", "y_wind"), "blows along y"),
+        (lambda file: file.createVariable("pole", "i4").setncattr("grid_north_pole_latitude", 40.0), "rotated"),
+    ],
+)
+def test_a_globe_that_is_not_what_it_seems(tmp_path, change, told):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        change(file)
+    refused(write_job(tmp_path, winds), "a.nc", told)
+
+
+def test_longitudes_that_merely_repeat_the_axis_are_no_reason_to_refuse(tmp_path):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        add_curved_longitudes(file, bend=0)
+    tidewright("reference", write_job(tmp_path, winds))

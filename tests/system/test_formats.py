@@ -14,6 +14,7 @@ import numcodecs
 import numpy as np
 import pytest
 import stores
+import xarray
 import zarr
 from harness import Reference, shared_path
 from other_formats import as_dataset, exact_winds, grib_messages, joined, write_zarr
@@ -83,6 +84,7 @@ def write_hdf5(path, winds, libver="earliest", growing=0, **storage):
     ],
 )
 def test_hdf5(tmp_path, truth, storage):
+    hdf5plugin.register()  # or, if netCDF4 was imported first, h5py would use its filters, which do not fit
     write_hdf5(tmp_path / "a.nc", WINDS, **storage)
     assert digest(tmp_path) == truth
 
@@ -264,3 +266,14 @@ def test_real_forecasts_and_ensembles_agree_with_their_answers(tmp_path, cluster
     (tmp_path / "ours.csv").write_text(cluster.read(cluster.trace(job)))
     answer = job.with_name("reference_rk4.csv")
     subprocess.run([sys.executable, folder / "compare.py", answer, tmp_path / "ours.csv", "5", "0.001"], check=True)
+
+
+def test_zarr_2_stores_of_one_snapshot_each_as_xarray_writes_them(tmp_path):
+    winds = exact_winds()
+    data = xarray.decode_cf(as_dataset(winds)).drop_encoding()
+    for snapshot in range(data.sizes["time"]):
+        write_zarr(tmp_path / f"{snapshot}.zarr", data.isel(time=[snapshot]), version=2)
+    assert not (tmp_path / "0.zarr/time/0").exists()
+    write(tmp_path / "a.nc", winds)
+    truth = Reference(write_job(tmp_path, winds)).digest
+    assert Reference(write_job(tmp_path, winds, source="zarr", files=["*.zarr"])).digest == truth

@@ -39,6 +39,19 @@ bool goes_round(const std::vector<double>& ascending) {
   return gap > 0 && gap <= widest * (1 + cell_slack);
 }
 
+// A region that spans the seam, cut from a global grid, often keeps that grid's order: 0 to 10, then 350 to
+// 360. Taken as uneven points, it would be interpolated across the rest of the globe.
+std::optional<std::size_t> find_gap(const std::vector<double>& ascending) {
+  constexpr double degrees_min = 20, cells_min = 10;
+  std::vector<std::pair<double, std::size_t>> cells;
+  for (std::size_t i = 0; i + 1 < ascending.size(); ++i)
+    cells.emplace_back(ascending[i + 1] - ascending[i], i);
+  std::ranges::sort(cells, std::greater());
+  if (cells.size() < 2 || cells[0].first < std::max(degrees_min, cells_min * cells[1].first))
+    return std::nullopt;
+  return cells[0].second;
+}
+
 bool same_points(const Coordinate& a, const Coordinate& b) {
   const double scale = std::max(std::abs(a.points.front()), std::abs(a.points.back()));
   constexpr double float_slack = 2.5e-7;  // one file may have floats where another has doubles
@@ -93,6 +106,10 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
     if (std::ranges::adjacent_find(axis.points, std::greater_equal{}) != axis.points.end())
       return first.refuse(
           fmt::format("\"{}\" neither rises nor falls throughout; sort the file along it", coordinate.name));
+    if (const auto gap = sphere && a < 2 ? find_gap(axis.points) : std::nullopt)
+      return first.refuse(fmt::format(
+          "\"{}\" has a gap from {} to {}; if it is one region, roll it so that the gap is at its ends",
+          coordinate.name, axis.points[*gap], axis.points[*gap + 1]));
     if (sphere && a == 0 && goes_round(axis.points)) axis.period = turn;
     if (sphere && a == 1) {
       constexpr double pole = 90, rounding = 1e-4;
@@ -167,11 +184,12 @@ Result<double> direction_of(const Survey& wind, int axis) {
     const bool opposed = (toward == "up" && positive == "down") || (toward == "down" && positive == "up");
     return opposed && conversion(wind.axes[2].units, "m") ? -1 : 1;
   }
-  const bool along_x = toward == "east" || toward == "west", along_y = toward == "north" || toward == "south";
+  const bool along_x = is_any_of(toward, {"east", "west", "x"}),
+             along_y = is_any_of(toward, {"north", "south", "y"});
   if (axis == 0 ? along_y : along_x)
     return wind.refuse(fmt::format(
-        "it blows {}ward, but is named as the wind along \"{}\"; put [field] wind in the order x, y, z",
-        toward, wind.axes[axis].name));
+        "it blows {}, but is named as the wind along \"{}\"; put [field] wind in the order x, y, z",
+        toward.size() == 1 ? "along " + toward : toward + "ward", wind.axes[axis].name));
   return toward == "west" || toward == "south" ? -1 : 1;
 }
 

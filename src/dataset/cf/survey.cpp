@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
+#include <cmath>
 #include <numeric>
 
 #include "dataset/cf/levels.hpp"
@@ -45,9 +46,29 @@ std::string find_mapping(const Variable& variable) {
   const Array* mapping = variable.container().find(own.substr(0, own.find(':')));
   if (!own.empty())
     return mapping && mapping->has("grid_mapping_name") ? mapping->text("grid_mapping_name") : own;
-  for (const Array& other : variable.container().arrays())
+  for (const Array& other : variable.container().arrays()) {
     if (other.has("grid_mapping_name")) return other.text("grid_mapping_name");
+    if (other.has("grid_north_pole_latitude")) return "rotated_latitude_longitude";
+  }
   return {};
+}
+
+// Ocean models label a curved grid with nominal longitudes, and give the true ones as `coordinates`.
+bool has_other_longitudes(const Variable& variable) {
+  const Array* along_x = variable.coordinate(x);
+  return along_x && std::ranges::any_of(variable.attached(), [&](const Array* other) {
+           if (other->dimensions.size() != 2 || !spans(*other, variable.dimension(x)) ||
+               !spans(*other, variable.dimension(y)) || variable.role_of(*other) != x)
+             return false;
+           const auto nominal = variable.values_of(*along_x), own = variable.values_of(*other);
+           if (!nominal || !own || nominal->empty()) return true;
+           const std::size_t stride =
+               other->dimensions[1] == *variable.dimension(x) ? 1 : other->dimensions[1].length;
+           for (std::size_t i = 0; i < own->size(); ++i)
+             if (std::abs(std::remainder((*own)[i] - (*nominal)[i / stride % nominal->size()], 360)) > 1e-3)
+               return true;
+           return false;
+         });
 }
 
 // On a map, east is not along x, and a metre of x is not a metre of the Earth.
@@ -71,7 +92,7 @@ Result<> refuse_maps(const Variable& variable) {
                             (along_x && boost::istarts_with(along_x->name, "lon"));
   const bool mapped = (longitudes && longitudes->dimensions.size() >= 2) ||
                       (!units.empty() && !mapping.empty() && mapping != "latitude_longitude");
-  if (!rotated && (is_longitude || !mapped)) return {};
+  if (!rotated && (is_longitude ? !has_other_longitudes(variable) : !mapped)) return {};
   return variable.refuse(fmt::format(
       "it is on a curvilinear grid{}, which is not supported yet; regrid it to longitude and latitude, as "
       "`cdo remapbil` does",
@@ -187,6 +208,11 @@ Result<std::string> read_direction(const Variable& variable) {
           fmt::format("it is {}, but positive {}; correct one of them", meaning, positive));
     return word;
   }
+  if (meaning.ends_with("x_wind") || has_any_of(meaning, {"_x_velocity"})) return "x";
+  if (meaning.ends_with("y_wind") || has_any_of(meaning, {"_y_velocity"})) return "y";
+  const std::string words = variable.array().text("long_name");
+  const bool up = has_any_of(words, {"upward"}), down = has_any_of(words, {"downward"});
+  if (toward.empty() && up != down) return up ? "up" : "down";
   return toward;
 }
 

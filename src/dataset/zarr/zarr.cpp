@@ -240,6 +240,9 @@ class Store final : public Container {
                               storage.in_metadata_order(storage.object_chunks))];
     if (range != absent) return Piece{*object, range[0], range[1], storage.codecs};
     if (storage.fill) return Piece{.fill = storage.fill};
+    // xarray gives a lone snapshot the time 0, as an integer with no fill value, and writes no chunk of
+    // zeros.
+    if (!is_real(array.type) && values_in(array.shape()) == 1) return Piece{.fill = 0};
     return failure(grid_of(array).path_of(outer) +
                    " is missing, and its array has no fill value; fetch it again");
   }
