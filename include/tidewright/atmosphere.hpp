@@ -56,6 +56,7 @@ inline void mix_below(double height, Vec& position, double time, const Field& fi
 struct Diffusion {
   double horizontal, vertical;  // m2/s
 
+  Diffusion(double across, double upward) : horizontal(across), vertical(upward) {}
   explicit Diffusion(const Parameters& parameters)
       : horizontal(detail::not_negative(parameters, "horizontal_diffusivity", 50)),
         vertical(detail::not_negative(parameters, "vertical_diffusivity", 0.1)) {}

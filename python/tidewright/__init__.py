@@ -8,6 +8,7 @@ from .language.api import Field, Particle, euler, midpoint, rk4
 from .language.physics import Physics, physics
 
 if TYPE_CHECKING:
+    from . import atmosphere
     from .cluster import Cluster, Job, reference
     from .exports import open_dataset
     from .pictures import plot
@@ -24,10 +25,12 @@ _LATER = {
 }
 
 __all__ = ["BadInput", "Cluster", "Field", "Job", "Particle", "Physics", "TidewrightError"]
-__all__ += ["euler", "midpoint", "open_dataset", "physics", "plot", "reference", "rk4", "trace"]
+__all__ += ["atmosphere", "euler", "midpoint", "open_dataset", "physics", "plot", "reference", "rk4", "trace"]
 
 
 def __getattr__(name: str) -> Any:
+    if name == "atmosphere":
+        return importlib.import_module(".atmosphere", __name__)
     if name not in _LATER:
         raise AttributeError(f"module 'tidewright' has no attribute '{name}'")
     return getattr(importlib.import_module(f".{_LATER[name]}", __name__), name)

@@ -21,7 +21,7 @@ from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
 
-_PATH_KEYS = (("field", "files"), ("particles", "file"), ("physics", "source"))
+_PATH_KEYS = (("field", "files"), ("particles", "file"), ("particles", "from"), ("physics", "source"))
 
 
 @contextlib.contextmanager

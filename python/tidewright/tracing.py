@@ -5,7 +5,7 @@ import difflib
 import re
 import tempfile
 import warnings
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -29,12 +29,12 @@ _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
 _KEYS = {
     "field": "source wind scalars units calendar radius top_and_bottom projection".split() + _VERTICAL,
     "time": "start end runtime step record_every".split(),
-    "particles": "count region release seed outside".split(),
+    "particles": "count region release height uniform seed outside".split(),
 }
 _ARGUMENTS = {
     **{f"{section}.{key}": key for section, keys in _KEYS.items() for key in keys},
     **{"field.files": "field", "field.units": "units={...}", "physics.source": "physics", "particles.file": "seeds"},
-    "physics.parameters": "parameters",
+    **{"physics.parameters": "parameters", "particles.from": "continue_from"},
 }
 _LOADED_BYTES_MAX = 2 << 30
 
@@ -49,6 +49,8 @@ def trace(
     end: Any = None,
     runtime: Any = None,
     record_every: Any = None,
+    releases: Sequence[Mapping[str, Any]] = (),
+    continue_from: StrPath | None = None,
     parameters: Mapping[str, Any] | None = None,
     changes: Mapping[str, Any] | None = None,
     cluster: Cluster | StrPath | None = None,
@@ -74,7 +76,8 @@ def trace(
         raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
     sections, values = _sorted(more, keywords)
     columns = columns_of(seeds, values, keywords) if seeds is not None or values else None
-    if (columns is None) == ("count" not in sections["particles"]) or columns and "region" in sections["particles"]:
+    placed_by_the_job = releases or continue_from or {"count", "region"} & sections["particles"].keys()
+    if bool(columns) == bool(placed_by_the_job):
         raise BadInput("give either seeds, or lon= and lat=, or else count= and perhaps region=")
     if start is None and columns and "time" in columns:  # the run begins with the first release
         backward = any(_is_negative(duration) for duration in (step, runtime))
@@ -94,7 +97,8 @@ def trace(
             "name": python.__name__ if python else Path(physics).stem,
             "field": field_section(field, sections["field"], read, path.parent),
             "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
-            "particles": sections["particles"] | {"dropped": "dropped.txt"},
+            "particles": sections["particles"] | {"from": continue_from, "dropped": columns and "dropped.txt"},
+            "release": list(releases) or None,
             "physics": {} if python else _named_physics(physics, parameters),
         }
         with _in_own_words(path):

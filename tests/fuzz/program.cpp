@@ -25,7 +25,7 @@ constexpr Named operations[] = {
     {"int_subtract", 2, 1}, {"int_less", 2, 1}, {"and", 2, 1}, {"xor", 2, 1}, {"int_multiply", 2, 1},
     {"int_floor_divide", 2, 1}, {"int_modulo", 2, 1}, {"int_power", 2, 1}, {"shift_left", 2, 1},
     {"shift_right", 2, 1}, {"index", 2, 1}, {"look_up", 1, 1}, {"interpolate", 1, 1}, {"to_int", 1, 1},
-    {"uniform", 0, 1}, {"stop", 0, 0}, {"fail", 0, 0}, {"column", 1, 0}, {"starting_int", 1, 1}};
+    {"uniform", 0, 1}, {"stop", 0, 0}, {"fail", 0, 0}, {"demand", 1, 0}, {"column", 1, 0}, {"starting_int", 1, 1}};
 // clang-format on
 
 std::string from_recipe(FuzzedDataProvider input) {

@@ -18,7 +18,10 @@ def tame(x):
 
 
 class Writer:
-    """Floats are called f0 to f3, ints n0 to n2, and a pair of floats t. `m` is an int or a float, by the path."""
+    """Floats are called f0 to f3, ints n0 to n2, and a pair of floats t. `m` is an int or a float, by the path.
+
+    `late` is set only on some paths.
+    """
 
     def __init__(self, seed):
         self.random = random.Random(seed)
@@ -99,6 +102,8 @@ class Writer:
                         f"{choose(['n0', 'n1', 'p.k'])} {choose(['= 0', '= 1', '+= 1', '= n2'])}",
                         f"f{choose('0123')} += 0.125",
                         "f0, f1, f2 = f1, f2, f0",
+                        f"late, has_late = (tame({self.real(1)}), n0), True",
+                        f"f{choose('0123')} = tame(late[0] + late[1]) if has_late else f0",
                         f"t = t[1], tame({self.real(1)})",
                         f"m = {choose(['1', '2', '0.25', 'm + 1'])}",
                         f"p.flag = {self.truth(1)}",
@@ -133,7 +138,7 @@ class Writer:
         return [line for _ in range(count) for line in self.statement(depth, in_loop, returns)]
 
     def function(self, head, first, count, depth, returns):
-        lines = [first, "f1, f2, f3, n1, n2, m, t = 1.0, p.a, p.y, 2, p.k, 1, (0.5, p.b)"]
+        lines = [first, "f1, f2, f3, n1, n2, m, t = 1.0, p.a, p.y, 2, p.k, 1, (0.5, p.b)", "has_late = False"]
         lines += [*self.block(count, depth, False, returns), returns()]
         return f"\n{head}\n" + "".join(f"    {line}\n" for line in lines)
 

@@ -4,6 +4,7 @@ import math
 import os
 import textwrap
 
+import model_levels as model
 import numpy as np
 import pytest
 import python_programs
@@ -91,6 +92,46 @@ def test_it_has_the_bits_of_the_same_physics_in_cpp(tmp_path, cluster, name):
     assert done.status()["digest"] == expected.digest
 
 
+def test_the_air_and_its_processes_are_those_of_cpp(tmp_path):
+    values = model.VALUES | {"cape": model.VALUES["ps"] - 80e3, "blh": model.VALUES["ps"] / 80}
+    model.write_cf(tmp_path / "a.nc", names=list(values), values=values)
+    air = tw.atmosphere
+    ours = tw.physics(tw.rk4, air.diffusion, air.boundary_layer, air.convection, air.decay, mass=(1.0, "kg"))
+    parameters = {"boundary_layer": "blh", "cape": "cape", "half_life_days": 0.3, "vertical_diffusivity": 5}
+    common = {"wind": list("uvw"), "step": 600, "runtime": 7200, "progress": False, "temperature": "t"}
+    common |= {
+        "releases": [
+            {
+                "name": "a",
+                "region": [[model.LON[2], model.LON[-3]], sorted([model.LAT[2], model.LAT[-3]])],
+                "height": [0, 3000],
+                "mass": 7,
+                "count": 100,
+            }
+        ]
+    }
+    expected = tw.trace("atmosphere", tmp_path / "a.nc", parameters=parameters, **common)
+    for plain in (False, True):
+        result = tw.trace(ours, tmp_path / "a.nc", parameters=parameters, plain=plain, **common)
+        xr.testing.assert_equal(result[["lon", "lat", "z"]], expected[["lon", "lat", "z"]])
+        np.testing.assert_allclose(result.mass, expected.mass, rtol=1e-14 * plain)
+        assert result.mass.units == "kg"
+
+    @ours.seed
+    def _(p, field):
+        p.z = field.z_at_height(p, 100.0 + p.id) if field.has_ground() else 0
+
+    @ours.record
+    def _(p, field):
+        gas = p.z * field.pascals_per_unit() / field.air_density(p) / field.air_temperature(p)
+        return {"height": field.height(p), "gas": gas, "depth": field.surface_pressure(p) - p.z}
+
+    first = tw.trace(ours, tmp_path / "a.nc", **common).isel(obs=0)
+    np.testing.assert_allclose(first.height, 100 + np.arange(100), rtol=1e-3)
+    np.testing.assert_allclose(first.gas, 287, rtol=1e-3)
+    assert (first.depth > 0).all()
+
+
 def test_seed_record_parameters_and_steps_in_turn():
     @tw.physics(age=0)
     def grow(p, field, dt):
@@ -148,6 +189,7 @@ def test_plain_python_prints_and_raises_in_the_users_own_frame(capsys):
         ("p.x = ~(p.x > 0)", "~(p.x > 0)", "write `not`"),
         ("p.x = field.wind(p.x)", "field.wind(p.x)", "x, y, z and time"),
         ("p.x = field.salt(p)", "field.salt(p)", "no `salt`"),
+        ("p.x = mine(p, field, dt)", "mine(p, field, dt)", "recursion"),
         ("p.x = nowhere", "nowhere", "not defined"),
         ("a = []; a.append(p.x)", "a.append(p.x)", "items + [x]"),
         ("a = b = [1]; a += [2]", "a += [2]", "cannot be changed"),
@@ -173,6 +215,9 @@ def test_a_refusal_has_the_file_the_line_carets_and_the_remedy(tmp_path, body, m
         ("while p.x < 9: p.mass += 1", "still in this loop"),
         ("p.mass = TABLE[p.id]", "index 7"),
         ("p.mass = 1 // (p.id - 7)", "by zero"),
+        ("p.mass = 1 / (p.id - 7)", "by zero"),
+        ("p.mass = math.log(p.x - 9)", "outside its domain"),
+        ("for k in range(p.id - 7): last = k\n    p.mass = last", "`last` before it had a value"),
         ("p.mass = p.id ** 40", "more than 64 bits"),
         ("p.mass = p.id + (2**63 - 3)", "more than 64 bits"),
         ("p.mass = int(p.x / 0.0)", "cannot make an integer of inf"),
@@ -183,9 +228,10 @@ def test_a_failure_names_the_particle_and_the_line(tmp_path, cluster, line, said
     for where in (None, cluster.file):
         with pytest.raises(tw.TidewrightError) as failure:
             traced(physics, cluster=where)
-        assert all(part in str(failure.value) for part in ("particle 7, step 1", said, 'mine.py", line 8')), (
-            failure.value
-        )
+        assert all(
+            part in str(failure.value)
+            for part in ("particle 7, step 1", said, f'mine.py", line {8 + line.count(chr(10))}')
+        ), failure.value
 
 
 def test_a_file_that_was_edited_since_is_not_taken_for_the_function(tmp_path):

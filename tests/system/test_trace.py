@@ -179,3 +179,25 @@ def test_the_notebook(monkeypatch):
     outputs = [output for cell in notebook.cells for output in cell.get("outputs", [])]
     assert any("image/png" in output.get("data", {}) for output in outputs)
     assert sum(output.get("text", "").count("Particle(") for output in outputs) == 3
+
+
+def test_a_python_job_with_starting_values_outlives_a_node(start_cluster):
+    @tw.physics(size=0.0, turns=0)
+    def wander(p, field, dt):
+        while p.uniform() < 0.7:
+            p.turns += 1
+        tw.rk4(p, field, dt)
+        p.move(1e-3 * p.size * p.normal(), 0)
+
+    cluster = start_cluster(3)
+    job = {
+        "field": {"source": "jet", "cells": [32, 32, 32], "interval": 0.25},
+        "time": {"runtime": 10, "step": 0.005, "record_every": 1},
+        "physics": wander,
+    }
+    seeds = pd.DataFrame(np.random.default_rng(1).uniform(size=(20_000, 4)), columns=["size", "z", "y", "x"])
+    running = tw.Cluster(cluster.file).submit(job, seeds=seeds)
+    os.kill(int((cluster.folder / "nodes/1/pid").read_text()), signal.SIGKILL)
+    assert running.status()["state"] != "done"
+    here = tw.trace(wander, job["field"], seeds, **job["time"], threads=3, progress=False)
+    assert running.wait(progress=False).status()["digest"] == here.tidewright_digest

@@ -15,7 +15,7 @@ class Misuse(Exception):
 
 class Engine(Protocol):
     def call(self, name: str, signature: str, *arguments: Any, text: str = "") -> Any:
-        """The signature has the arguments' types, ">" and the results': `f` for a float and `i` for an int."""
+        """The signature has the arguments' types, ">" and the results': f for a float, i for an int, b for a bool."""
 
     def get(self, name: str) -> Any: ...
 
@@ -129,6 +129,33 @@ class Field:
         """In metres; 0 unless the grid is on a sphere."""
         return self._engine.call("radius", ">f")
 
+    def has_ground(self) -> Any:
+        return self._engine.call("has_ground", ">b")
+
+    def surface_pressure(self, *where: Any) -> Any:
+        """In the units of z."""
+        return self._engine.call("surface_pressure", "ffff>f", *_place(where))
+
+    def height(self, *where: Any) -> Any:
+        """In metres above the ground."""
+        return self._engine.call("height", "ffff>f", *_place(where))
+
+    def z_at_height(self, *where_and_metres: Any) -> Any:
+        """p.z = field.z_at_height(p, 100) puts a particle 100 m above the ground."""
+        return self._engine.call("z_at_height", "fffff>f", *_place(where_and_metres[:-1]), where_and_metres[-1])
+
+    def air_temperature(self, *where: Any) -> Any:
+        """In K. Without a field.temperature in the job, the air is the standard atmosphere."""
+        return self._engine.call("air_temperature", "ffff>f", *_place(where))
+
+    def air_density(self, *where: Any) -> Any:
+        """In kg/m3."""
+        return self._engine.call("air_density", "ffff>f", *_place(where))
+
+    def pascals_per_unit(self) -> Any:
+        """Of z; 0 unless it is a pressure."""
+        return self._engine.call("pascals_per_unit", ">f")
+
 
 class Variable:
     def __init__(self, field: Field, name: str) -> None:
@@ -166,3 +193,13 @@ def midpoint(p: Particle, field: Field, dt: Any) -> None:
 def euler(p: Particle, field: Field, dt: Any) -> None:
     """As rk4, by Euler's rule."""
     _advect("euler", p, field, dt)
+
+
+def diffuse(p: Particle, time: Any, dt: Any, horizontal: Any, vertical: Any) -> None:
+    """A random walk with these diffusivities, in m2/s, that keeps the air well mixed."""
+    p.x, p.y, p.z = p._engine.call("diffuse", "fffffff>fff", p.x, p.y, p.z, time, dt, horizontal, vertical)
+
+
+def mix_below(p: Particle, time: Any, height: Any) -> None:
+    """Gives a particle that is below this height a new place below it, with every kilogram of air as likely."""
+    p.z = p._engine.call("mix_below", "fffff>f", p.x, p.y, p.z, time, height)

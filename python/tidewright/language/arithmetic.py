@@ -79,6 +79,8 @@ class Arithmetic(Builder):
                 return fold(plain(a), plain(b))
             except (ArithmeticError, ValueError):  # perhaps no particle comes this way
                 pass
+        if symbol == "/" and kind < Kind.FLOAT:
+            self.demand(self.compare("!=", b, 0), "divided an integer by zero")
         if symbol in "&|^":
             return self.pure(str(on_ints), min(kind, Kind.INT), self.value(a, Kind.INT), self.value(b, Kind.INT))
         if on_ints and (kind < Kind.FLOAT or not on_floats):

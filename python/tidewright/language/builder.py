@@ -2,6 +2,7 @@
 
 What the compiler knows is a plain Python object, and what only the node will know is a Value. Tuples, lists
 and dicts may hold both. `Builder.names` says what each name means on the path that is being compiled.
+The key of a function's variable is a tuple.
 """
 
 import contextlib
@@ -9,7 +10,7 @@ import enum
 import struct
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, NoReturn
 
 import numpy as np
 
@@ -81,8 +82,16 @@ class Unusable:
     reason: str
 
 
-UNSET = Unusable("is not set on every path to here; set it before the `if` or the loop")
+UNSET = Unusable("has no value yet; set it first")
 MIXED = Unusable("is of different types or lengths on different paths; make it a number, or a tuple of one length")
+
+
+@dataclass(frozen=True, eq=False)
+class Maybe:
+    """What a name means if only some paths have set it."""
+
+    is_set: Any
+    value: Any
 
 
 class Unreachable(Exception):
@@ -121,6 +130,8 @@ def bits_of(x: float) -> int:
 
 
 def parts_of(x: Any) -> Iterable[Any]:
+    if isinstance(x, Maybe):
+        return x.is_set, x.value
     if isinstance(x, Float32 | Row):
         return [x.number if isinstance(x, Float32) else x.offset]
     return x.values() if isinstance(x, dict) else x if isinstance(x, tuple | list) else ()
@@ -142,11 +153,24 @@ def _columns(items: list[Any]) -> tuple[Callable[[list[Any]], Any], list[list[An
     for container in (tuple, list):
         if all(isinstance(item, container) and len(item) == len(first) for item in items):
             return container, [list(column) for column in zip(*items)]
+    if any(isinstance(item, Maybe) for item in items):
+        maybes = [item if isinstance(item, Maybe) else Maybe(True, item) for item in items]
+        return lambda parts: Maybe(*parts), [[item.is_set for item in maybes], [item.value for item in maybes]]
     if all(isinstance(item, Float32) for item in items):
         return lambda values: Float32(*values), [[item.number for item in items]]
     if all(isinstance(item, dict) and list(item) == list(first) for item in items):
         return lambda values: dict(zip(first, values)), [[item[key] for item in items] for key in first]
     return None
+
+
+def _not_yet(example: Any) -> Maybe:
+    """A name that is not set, with room for something like the example."""
+
+    def blank(x: Any) -> Any:
+        columns = _columns([x])
+        return columns[0]([blank(part) for (part,) in columns[1]]) if columns else x if kind_of(x) is None else False
+
+    return Maybe(False, blank(example.value if isinstance(example, Maybe) else example))
 
 
 class Builder:
@@ -214,13 +238,10 @@ class Builder:
                 raise Unreachable
             self.names = block.exits[0].names
             return
-        keys = dict.fromkeys(key for path in block.exits for key in path.names)
-        self.names = {
-            key: self._merge(
-                entering.get(key), [path.names.get(key, UNSET) for path in block.exits], block.exits, before
-            )
-            for key in keys
-        }
+        self.names = {}
+        for key, example in {key: x for path in block.exits for key, x in path.names.items()}.items():
+            items = [path.names[key] if key in path.names else _not_yet(example) for path in block.exits]
+            self.names[key] = self._merge(entering.get(key), items, block.exits, before)
 
     def leave(self, block: Block, truth: Any = True, *, when: bool = True) -> None:
         """Sends to the block's end those particles whose `truth`, which is an int or a bool, is as `when`."""
@@ -232,12 +253,23 @@ class Builder:
             self.emit("leave", [], target=block)
             raise Unreachable
 
+    def fail(self, text: str) -> NoReturn:
+        """The text says what the physics did."""
+        self.emit("fail", [], text=text, where=self.where())
+        raise Unreachable
+
+    def demand(self, truth: Any, otherwise: str) -> None:
+        if isinstance(truth, Value):
+            self.emit("demand", [], truth, text=otherwise, where=self.where())
+        elif not truth:
+            self.fail(otherwise)
+
     def loop(self, turn: Callable[[], None]) -> None:
         """Repeats until every particle has left for an outer block.
 
         The turn is compiled again until all that it changes is held in a variable of a wide enough kind.
         """
-        outer, entering, shapes = self.open[-1], self.names, dict(self.names)
+        outer, entering, shapes = self.open[-1], dict(self.names), dict(self.names)
         length, exits = len(outer.code), [len(block.exits) for block in self.open]
         while True:
             carried: list[Value] = []
@@ -247,10 +279,14 @@ class Builder:
             with self._inside(body):
                 turn()
                 wider = {key: _widen(shapes[key], self.names.get(key, UNSET)) for key in entering}
-                if all(wider[key] is shapes[key] for key in entering):
+                # The next turn may use a variable that this one has set for the first time.
+                new = {
+                    key: _not_yet(x) for key, x in self.names.items() if isinstance(key, tuple) and key not in entering
+                }
+                if not new and all(wider[key] is shapes[key] for key in entering):
                     self._go_round(shapes, first, carried)
                     raise Unreachable
-            shapes = wider
+            entering, shapes = entering | new, wider | new
             del outer.code[length:]
             for block, count in zip(self.open, exits):
                 del block.exits[count:]

@@ -6,6 +6,7 @@ Helper functions are inlined. A branch whose condition the compiler knows is the
 import ast
 import builtins
 import contextlib
+import enum
 import functools
 import inspect
 import re
@@ -20,7 +21,7 @@ import numpy as np
 from ..command import BadInput
 from . import api, library
 from .api import Misuse
-from .builder import UNSET, Block, Float32, Kind, Row, Unreachable, Unusable, Value, describe, kind_of
+from .builder import UNSET, Block, Float32, Kind, Maybe, Row, Unusable, Value, describe, kind_of
 from .arithmetic import Arithmetic, known, plain
 from .physics import Physics
 from .source import Source, source_of
@@ -101,6 +102,10 @@ class Compiler:
         for statement in statements:
             self.visit(statement)
 
+    def _in_loop(self) -> bool:
+        """If so, what looks like a mistake may only be the first turn's, in a branch that it never takes."""
+        return any(block.opening == "loop" for block in self.b.open)
+
     # Calls
 
     def call(self, function: Any, arguments: list[Any], keywords: dict[str, Any]) -> Any:
@@ -133,8 +138,9 @@ class Compiler:
 
     def _inline(self, function: FunctionType, arguments: list[Any], keywords: dict[str, Any]) -> Any:
         if len(self._frames) == _CALLS_MAX:
-            del self._frames[2:]
-            self.refuse("calls go too deep here; write recursion as a loop")
+            raise PhysicsError(
+                f"{self._frames[-1].source.point_at(self._frames[-1].node)}\nwrite this recursion as a loop"
+            )
         if inspect.iscoroutinefunction(function) or inspect.isgeneratorfunction(function):
             self.refuse(f"`{function.__name__}` must be a plain function, with no `yield` or `async`")
         source = source_of(function)
@@ -183,7 +189,10 @@ class Compiler:
         frame = self._frames[-1]
         code = frame.function.__code__
         if (frame, node.id) in self.b.names or node.id in code.co_varnames + code.co_cellvars:
-            value = self.b.names.get((frame, node.id), UNSET)
+            value = self.b.names.get((frame, node.id), Maybe(False, None) if self._in_loop() else UNSET)
+            if isinstance(value, Maybe):
+                self.b.demand(value.is_set, f"used `{node.id}` before it had a value")
+                value = self.b.names[frame, node.id] = value.value
             if isinstance(value, Unusable):
                 self.refuse(f"`{node.id}` {value.reason}")
             return value
@@ -233,9 +242,9 @@ class Compiler:
             try:
                 return sequence[index]
             except LookupError:
-                if not any(block.opening == "loop" for block in self.b.open):
+                if not self._in_loop():
                     self.refuse(f"there is nothing at [{index!r}]")
-                self._fail("used an index that is out of range")  # the loop may yet prove to change it
+                self.b.fail("used an index that is out of range")
         if isinstance(sequence, Mapping):
             self.refuse("a dict's key must be the same for all particles; use a list or an array")
         for each in index if isinstance(index, tuple) and isinstance(sequence, np.ndarray | Row) else [index]:
@@ -245,13 +254,20 @@ class Compiler:
         return sequence
 
     def _BinOp(self, node: ast.BinOp) -> Any:
-        return self._binary(node.op, self.visit(node.left), self.visit(node.right))
+        a, b = self.visit(node.left), self.visit(node.right)
+        if isinstance(node.op, ast.Pow) and isinstance(node.right, ast.UnaryOp) and isinstance(node.right.op, ast.USub):
+            a = self.b.to_float(a) if kind_of(a) is not None else a  # 2 ** -n is hardly ever an integer
+        return self._binary(node.op, a, b)
 
     def _binary(self, operator: ast.operator, a: Any, b: Any) -> Any:
         if type(operator) not in _SYMBOLS:
             self.refuse("this operator cannot be compiled; write out the sum")
         if isinstance(a, tuple | list) and isinstance(operator, ast.Add) and isinstance(b, type(a)):
             return a + b  # type: ignore[operator]
+        if isinstance(a, tuple | list):
+            self.refuse(
+                "a list cannot be multiplied or changed here; write a comprehension, as in [x for _ in range(3)]"
+            )
         return self.b.binary(_SYMBOLS[type(operator)], a, b)
 
     def _UnaryOp(self, node: ast.UnaryOp) -> Any:
@@ -266,7 +282,8 @@ class Compiler:
 
     def _compare(self, operator: ast.cmpop, a: Any, b: Any) -> Any:
         if isinstance(operator, ast.Is | ast.IsNot):
-            if a is not None and b is not None or isinstance(a, Unusable) or isinstance(b, Unusable):
+            is_certain = any(x is None or isinstance(x, enum.Enum) and kind_of(x) is None for x in (a, b))
+            if not is_certain or isinstance(a, Unusable) or isinstance(b, Unusable):
                 self.refuse("`is` can only test for a None that is the same for all particles; write ==")
             return (a is b) == isinstance(operator, ast.Is)
         if isinstance(operator, ast.In | ast.NotIn):
@@ -407,17 +424,14 @@ class Compiler:
         self._set_result(node.value and self.visit(node.value))
         self.b.leave(self._frames[-1].end)
 
-    def _fail(self, text: str) -> NoReturn:
-        self.b.emit("fail", [], text=text, where=self.where())
-        raise Unreachable
-
     def _Assert(self, node: ast.Assert) -> None:
-        with self.b.block() as end:
-            self.b.leave(end, self.b.truth(self.visit(node.test)))
-            self._fail("failed an assert" + (f": {node.msg.value!s}" if isinstance(node.msg, ast.Constant) else ""))
+        self.b.demand(
+            self.b.truth(self.visit(node.test)),
+            "failed an assert" + (f": {node.msg.value!s}" if isinstance(node.msg, ast.Constant) else ""),
+        )
 
     def _Raise(self, node: ast.Raise) -> None:
-        self._fail(f"raised {ast.unparse(node.exc) if node.exc else 'an exception'}")
+        self.b.fail(f"raised {ast.unparse(node.exc) if node.exc else 'an exception'}")
 
     def _Break(self, node: ast.Break) -> None:
         self.b.leave(self._frames[-1].loops[-1][0])
@@ -468,9 +482,7 @@ class Compiler:
         start, stop, step = (0, *bounds, 1) if len(bounds) == 1 else (*bounds, 1)[:3]
         for bound in bounds:
             self.b.value(bound, Kind.INT)
-        with self.b.block() as valid:
-            self.b.leave(valid, self.b.compare("!=", step, 0))
-            self._fail("used a range whose step is 0")
+        self.b.demand(self.b.compare("!=", step, 0), "used a range whose step is 0")
 
         def has_more() -> Any:
             count = self.b.names[end]

@@ -115,6 +115,35 @@ def _range(b: Arithmetic, *bounds: Any) -> range:
     return range(*bounds)
 
 
+def _strict(rule: Rule) -> Rule:
+    """math raises an exception where numpy gives NaN or infinity."""
+
+    def strict(b: Arithmetic, *arguments: Any) -> Any:
+        result = rule(b, *arguments)
+        fine = _is_finite(b, result)
+        for x in arguments:
+            fine = b.binary("|", fine, b.binary("^", _is_finite(b, x), True))
+        b.demand(fine, "gave a function of math a number outside its domain, or made it overflow")
+        return result
+
+    return strict
+
+
+def _square_root(b: Arithmetic, x: Any, /) -> Any:
+    b.demand(b.binary("^", b.compare("<", x, 0), True), "gave math.sqrt a negative number")
+    return b.floats("sqrt", x)
+
+
+def _is_finite(b: Arithmetic, x: Any, /) -> Any:
+    return math.isfinite(x) if known(x) else b.compare("<", b.floats("absolute", x), math.inf)
+
+
+def _truths(symbol: str, start: bool) -> Rule:
+    return lambda b, items, /: functools.reduce(
+        functools.partial(b.binary, symbol), map(b.truth, items_of(b, items)), start
+    )
+
+
 _MATHS = {
     **{name: name for name in "exp exp2 expm1 log10 log1p log2 cbrt sqrt sin cos tan sinh cosh tanh".split()},
     **{name: name for name in "asin acos atan asinh acosh atanh erf erfc lgamma".split()},
@@ -134,12 +163,13 @@ RULES: dict[Any, Rule] = {
     **dict.fromkeys((math.degrees, np.degrees, np.rad2deg), lambda b, x, /: b.binary("*", x, 180 / math.pi)),
     **dict.fromkeys((math.isnan, np.isnan), _is_nan),
     **dict.fromkeys((math.isinf, np.isinf), lambda b, x, /: b.compare("==", b.floats("absolute", x), math.inf)),
-    **dict.fromkeys((math.isfinite, np.isfinite), lambda b, x, /: b.compare("<", b.floats("absolute", x), math.inf)),
+    **dict.fromkeys((math.isfinite, np.isfinite), _is_finite),
     **dict.fromkeys((pow, np.power), _operator("**")),
     **dict.fromkeys((abs, np.abs), _absolute),
     **dict.fromkeys((float, np.float64), _float),
     **dict.fromkeys((int, np.int64), lambda b, x, /: b.to_int(x)),
     math.pow: _two("pow"),
+    math.sqrt: _square_root,
     math.log: _log,
     math.hypot: _hypot,
     np.hypot: _two("hypot"),
@@ -155,6 +185,11 @@ RULES: dict[Any, Rule] = {
     np.where: lambda b, condition, x, y, /: b.select(condition, x, y),
     np.interp: _interp,
     np.float32: lambda b, x, /: Float32(x),
+    np.logical_and: lambda b, x, y, /: b.binary("&", b.truth(x), b.truth(y)),
+    np.logical_or: lambda b, x, y, /: b.binary("|", b.truth(x), b.truth(y)),
+    np.logical_not: lambda b, x, /: b.binary("^", b.truth(x), True),
+    any: _truths("|", False),
+    all: _truths("&", True),
     bool: lambda b, x, /: b.truth(x),
     round: _to_whole("rint"),
     divmod: lambda b, x, y, /: (b.binary("//", x, y), b.binary("%", x, y)),
@@ -166,6 +201,8 @@ RULES: dict[Any, Rule] = {
     tuple: lambda b, items, /: tuple(items_of(b, items)),
     list: lambda b, items, /: items_of(b, items),
 }
+_RAISING = "exp exp2 expm1 log log2 log10 log1p pow fmod asin acos acosh atanh sinh cosh gamma lgamma".split()
+RULES |= {getattr(math, name): _strict(RULES[getattr(math, name)]) for name in _RAISING}
 
 # These use up a generator at once, so it is as good as a list.
 CONSUMERS = (min, max, sum, tuple, list)

@@ -25,7 +25,11 @@ class Physics:
 
     def __init__(self, steps: Sequence[Function], keywords: Mapping[str, Any]) -> None:
         self._steps = list(steps)
-        self._keywords = {name: _checked(name, value) for name, value in keywords.items()}
+        pairs = {
+            name: value for name, value in keywords.items() if isinstance(value, tuple) and isinstance(value[-1], str)
+        }
+        self._units = {name: pair[-1] for name, pair in pairs.items() if len(pair) == 2}
+        self._keywords = {name: _checked(name, x[0] if name in self._units else x) for name, x in keywords.items()}
         self._seed: Function | None = None
         self._record: Function | None = None
         for step in self._steps:
@@ -71,6 +75,9 @@ class Physics:
         inner = [each for step in self._steps if isinstance(step, Physics) for each in step.records()]
         return list(dict.fromkeys([*inner, *self._keywords]))
 
+    def units(self, keyword: str) -> str:
+        return str({name: units for part in self.parts() for name, units in part._units.items()}.get(keyword, ""))
+
     def keywords(self) -> dict[str, bool | int | float]:
         merged = dict(self._keywords)
         for step in self._steps:
@@ -83,7 +90,7 @@ class Physics:
         return merged
 
 
-def physics(*steps: Function | Sequence[Function], **keywords: float) -> Any:
+def physics(*steps: Function | Sequence[Function], **keywords: float | tuple[float, str]) -> Any:
     """@tw.physics(mass=1.0) makes a physics of one function. tw.physics(a, b, mass=1.0) runs several in turn."""
     if not steps:
         return lambda step: physics(step, **keywords)
@@ -96,7 +103,9 @@ def _checked(name: str, value: Any) -> bool | int | float:
         raise BadInput(f"@tw.physics({name}=...): that name is taken; choose another")
     value = value.item() if getattr(value, "shape", None) == () else value
     if not isinstance(value, numbers.Real):
-        raise BadInput(f"@tw.physics({name}=...): a keyword is one number; give each particle its own among the seeds")
+        raise BadInput(
+            f"@tw.physics({name}=...): a keyword is one number, or a number and its units; give each particle its own among the seeds"
+        )
     return value if isinstance(value, bool | int) else float(value)
 
 

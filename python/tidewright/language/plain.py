@@ -73,7 +73,7 @@ class Conversation:
         return function(*arguments, **parameters_for(function, self._parameters, len(arguments)))
 
     def _columns(self, each: Any) -> Iterable[list[Any]]:
-        entries = {each: float(self._names[each])} if isinstance(each, str) else self._run(each)
+        entries = self._run(each) if callable(each) else {each: (float(self._names[each]), self._physics.units(each))}
         for name, (number, units) in columns_in(entries).items():
             if kind_of(number) in (Kind.BOOL, Kind.INT):
                 yield [name, "i64", units, int(number)]
@@ -91,7 +91,10 @@ class Conversation:
             raise TidewrightError(f"the physics {answer['failure']}")
         if answer["missing"]:
             raise _FillValue
-        results = [_float_of(word) if kind == "f" else word for kind, word in zip(gives, answer["results"])]
+        results = [
+            _float_of(word) if kind == "f" else bool(word) if kind == "b" else word
+            for kind, word in zip(gives, answer["results"])
+        ]
         return results[0] if len(results) == 1 else tuple(results)
 
     def names(self) -> Iterable[str]:

@@ -13,7 +13,7 @@ from .arithmetic import plain, widest
 from .physics import Physics, check_parameters, parameters_for
 
 VERSION = 1
-_KINDS = {"f": Kind.FLOAT, "i": Kind.INT}
+_KINDS = {"f": Kind.FLOAT, "i": Kind.INT, "b": Kind.BOOL}
 
 
 class _Routines:
@@ -97,7 +97,11 @@ class _Routines:
         with self.b.routine() as routine:
             self._load()
             for each in self._physics.records():
-                entries = {each: self.b.to_float(self.get(each))} if isinstance(each, str) else self._run(each)
+                entries = (
+                    self._run(each)
+                    if callable(each)
+                    else {each: (self.b.to_float(self.get(each)), self._physics.units(each))}
+                )
                 for name, (number, units) in columns_in(entries).items():
                     self._column(name, number, units)
         return routine

@@ -15,6 +15,14 @@ struct Loaded {
   detail::Entry entry;
 };
 
+bool samples_in_seed(const Program& program) {
+  return std::ranges::any_of(program.code(Routine::seed), [&](const Instruction& each) {
+    const Function* function =
+        each.operation == Operation::call ? program.calls[each.literal].function : nullptr;
+    return function && (function->samples || function->names_a_variable);
+  });
+}
+
 // One thread's. A Performer is a Machine, or a Conversation with Python itself.
 template <class Performer>
 class Instance {
@@ -27,15 +35,15 @@ class Instance {
     return {.state_size = static_cast<std::uint32_t>(state_words * sizeof(Word)),
             .state_is_plain = true,
             .takes_batches = true,
-            .seeds_with_field = false,
+            .seeds_with_field = loaded.job.physics.converses || samples_in_seed(loaded.program),
             .seeds_with_start = true,
             .size = sizeof(Instance),
             .alignment = alignof(Instance),
             .create = [](void* place, const Parameters&,
                          const void* shared) { new (place) Instance(*static_cast<const Loaded*>(shared)); },
             .destroy = [](void* self) { at(self).~Instance(); },
-            .seed = [](const void* self, detail::Bunch& bunch, int lane, const Field&,
-                       const Parameters&) { at(self).seed(bunch, lane); },
+            .seed = [](const void* self, detail::Bunch& bunch, int lane, const Field& field,
+                       const Parameters&) { at(self).seed(bunch, lane, field); },
             .step = step,
             .step_with_avx2 = step,
             .record = [](const void* self, const detail::Bunch& bunch, int lane, const Field& field,
@@ -56,7 +64,7 @@ class Instance {
   // Only its registers change, and nothing in them outlasts a call.
   static Instance& at(const void* self) { return *static_cast<Instance*>(const_cast<void*>(self)); }
 
-  void seed(detail::Bunch& bunch, int lane) {
+  void seed(detail::Bunch& bunch, int lane, const Field& field) {
     for (std::size_t column = 0; column < std::min(keywords_by_column_.size(), bunch.starting_values.size());
          ++column) {
       if (const std::size_t keyword = keywords_by_column_[column]; keyword < starting_.size())
@@ -66,6 +74,7 @@ class Instance {
     run({.routine = Routine::seed,
          .bunch = &bunch,
          .first = lane,
+         .field = &field,
          .seed_random = &random,
          .starting = starting_},
         1);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <tidewright/atmosphere.hpp>
 
 #include "field/maths.hpp"
 #include "physics/complaint.hpp"
@@ -82,6 +83,18 @@ constexpr Function of_two(std::string_view name) {
 template <Word (*code)(Word, Word)>
 constexpr Function of_ints(std::string_view name) {
   return each(name, for_particles, [](Lane, Word x, Word y) { return code(x, y); });
+}
+
+constexpr Function sampling(Function function) {
+  function.samples = true;
+  return function;
+}
+
+template <double (Field::*read)(const Vec&, double) const>
+constexpr Function of_a_place(std::string_view name) {
+  return sampling(each(name, for_particles, [](Lane l, double x, double y, double z, double time) {
+    return (l.field().*read)({x, y, z}, time);
+  }));
 }
 
 constexpr Function naming_a_variable(Function function) {
@@ -329,6 +342,24 @@ constexpr Function functions[] = {
     }),
     each("snapshots", for_particles, [](Lane l) { return Word{l.field().snapshots()}; }),
     each("snapshot_time", for_particles, [](Lane l, Word snapshot) { return l.field().snapshot_time(snapshot); }),
+    each("has_ground", for_particles, [](Lane l) { return Word{l.field().has_ground()}; }),
+    each("pascals_per_unit", for_particles, [](Lane l) { return l.field().pascals_per_unit(); }),
+    of_a_place<&Field::surface_pressure>("surface_pressure"), of_a_place<&Field::height>("height"),
+    of_a_place<&Field::air_temperature>("air_temperature"), of_a_place<&Field::air_density>("air_density"),
+    sampling(each("z_at_height", for_particles, [](Lane l, double x, double y, double z, double time, double metres) {
+      return l.field().z_at_height({x, y, z}, time, metres);
+    })),
+    sampling(each("diffuse", for_changing, [](Lane l, double x, double y, double z, double time, double dt,
+                                              double horizontal, double vertical) {
+      Vec position = {x, y, z};
+      Diffusion(horizontal, vertical).apply(position, time, l.field(), dt, l.random());
+      return position;
+    })),
+    sampling(each("mix_below", for_changing, [](Lane l, double x, double y, double z, double time, double height) {
+      Vec position = {x, y, z};
+      mix_below(height, position, time, l.field(), l.random());
+      return position[2];
+    })),
     each("radius", for_particles, [](Lane l) { return l.field().radius(); }),
 };
 // clang-format on

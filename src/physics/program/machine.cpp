@@ -142,6 +142,10 @@ template <int width>
       case Operation::leave_if:       leave(lanes_where<width>(LANE(x.word[i] != 0))); break;
       case Operation::leave_unless:   leave(lanes_where<width>(LANE(x.word[i] == 0))); break;
       // clang-format on
+      case Operation::demand:
+        if (const LaneMask failing = lanes_where<width>(LANE(x.word[i] == 0)); (failing & active) != 0)
+          fail_any(failing, program_.texts[now.literal].c_str());
+        break;
       case Operation::int_add:
         make(LANE(wrapped(std::uint64_t(x.word[i]) + y.word[i])));
         fail_any(lanes_where<width>(LANE(((x.word[i] ^ to().word[i]) & (y.word[i] ^ to().word[i])) < 0)),

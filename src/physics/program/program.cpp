@@ -63,6 +63,7 @@ constexpr InLine in_line[] = {
     {"set_position", Operation::set_position, {1, 0, for_changing, Literal::axis}},
     {"set_time", Operation::set_time, {1, 0, only(Routine::seed)}},
     {"set_keyword", Operation::set_keyword, {1, 0, for_changing, Literal::keyword}},
+    {"demand", Operation::demand, {1, 0, for_particles}},
     {"block", Operation::block, {0, 0, for_particles}}, {"loop", Operation::loop, {0, 0, for_particles}},
     {"end", Operation::end, {0, 0, for_particles}},     {"leave", Operation::leave, {0, 0, for_particles}},
     {"leave_if", Operation::leave_if, {1, 0, for_particles}},
@@ -180,6 +181,7 @@ class Assembler {
     switch (instruction.operation) {
       case Operation::assign:
         return demand(values_[line.arguments[0]].is_variable, "only a variable can be assigned to");
+      case Operation::demand: instruction.literal = static_cast<Word>(line.text); return;
       case Operation::block:
       case Operation::loop:
         return open({.is_loop = instruction.operation == Operation::loop, .first_line = lines_.size()});

@@ -41,7 +41,7 @@ enum class Operation : std::uint8_t {
   less, less_equal, equal, not_equal,
   int_add, int_subtract, int_less, int_less_equal, int_equal, int_not_equal, bit_and, bit_or, bit_xor,
   position, time, id, member, keyword, set_position, set_time, set_keyword,
-  block, loop, end, leave, leave_if, leave_unless,
+  demand, block, loop, end, leave, leave_if, leave_unless,
   call, again, finish, add_products,  // these are made by check()
   // clang-format on
 };
