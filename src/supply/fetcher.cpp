@@ -41,6 +41,8 @@ Fetcher::~Fetcher() { platform_.network.stop_listening(Channel::wind); }
 void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   const auto before = std::exchange(view_, std::move(view));
   self_ = self;
+  for (NodeId node = 0; node < before->members.size(); ++node)
+    if (before->present(node) && !view_->present(node)) server_.forget_asker(peer_of(node));
   const auto is_lost = [&](const Request& request) {
     return request.reader != here &&
            (!view_->present(request.reader) || view_->has_lost(request.reader, *before));
@@ -66,19 +68,32 @@ void Fetcher::close(JobId job) {
   std::erase_if(resting_, [&](const Need& need) { return job_of(*need.fetch) == nullptr; });
 }
 
-void Fetcher::set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot) {
-  auto& oldest = jobs_.at(job).oldest;
-  if (snapshot)
-    oldest[member] = *snapshot;
-  else
-    oldest.erase(member);
+void Fetcher::set_oldest(JobId id, std::uint32_t member, std::optional<std::uint32_t> snapshot) {
+  Job& job = jobs_.at(id);
+  const auto known = job.oldest.extract(member);
+  if (snapshot) job.oldest[member] = *snapshot;
+  if (known && known.mapped() == snapshot) return;
+  const Progress progress{id, member, snapshot};
+  server_.on_progress(SlabServer::here, progress);
+  if (const auto watchers = job.watchers.extract(member))
+    for (const Peer watcher : watchers.mapped())
+      platform_.network.send(watcher, Channel::wind, wire::encode(Message{progress}));
 }
 
-void Fetcher::fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, unsigned windows_ahead) {
+void Fetcher::on_watch(Peer from, const Watch& watch) {
+  Progress progress{watch.job, watch.member};
+  if (const auto job = jobs_.find(watch.job);
+      job != jobs_.end() && job->second.oldest.contains(watch.member)) {
+    progress.oldest = job->second.oldest.at(watch.member);
+    if (progress.oldest == watch.oldest) return void(job->second.watchers[watch.member].insert(from));
+  }
+  platform_.network.send(from, Channel::wind, wire::encode(Message{progress}));
+}
+
+void Fetcher::fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, std::uint8_t urgency) {
   Job& job = jobs_.at(pin->shelf->id);
   const std::vector<field::Part> parts = field::parts_of(job.shelf->bricks, key);
-  const auto priority = static_cast<std::uint8_t>(std::min(windows_ahead, 255U));
-  const auto fetch = std::make_shared<Fetch>(Fetch{key, std::move(pin), priority, parts.size()});
+  const auto fetch = std::make_shared<Fetch>(Fetch{key, std::move(pin), urgency, parts.size()});
   job.fetches[key] = fetch;
   for (const field::Part& part : parts) queue({fetch, part});
   if (!ticker_->is_set()) ticker_->set(tick);
@@ -108,8 +123,7 @@ NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
 void Fetcher::queue(Need need) {
   const Fetch& fetch = *need.fetch;
   const Job& job = *job_of(fetch);
-  const Batch batch{fetch.windows_ahead, job.shelf->id, fetch.key.member, fetch.key.snapshot,
-                    reader_of(job, need)};
+  const Batch batch{fetch.urgency, job.shelf->id, fetch.key.member, fetch.key.snapshot, reader_of(job, need)};
   unsent_[batch].push_back(std::move(need));
   wake();
 }
@@ -137,7 +151,7 @@ void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
           batch.member,
           batch.snapshot,
           oldest.contains(batch.member) ? oldest.at(batch.member) : batch.snapshot,
-          batch.windows_ahead};
+          batch.urgency};
   for (const Need& need : needs)
     ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
   requests_.emplace(first, Request{batch.job, batch.reader, std::move(needs)});
@@ -156,6 +170,8 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
   }
   if (Ask* ask = std::get_if<Ask>(&message)) return server_.on_ask(from, std::move(*ask));
   if (const Probe* probe = std::get_if<Probe>(&message)) return server_.on_probe(from, *probe);
+  if (const Watch* watch = std::get_if<Watch>(&message)) return on_watch(from, *watch);
+  if (const Progress* progress = std::get_if<Progress>(&message)) return server_.on_progress(from, *progress);
 
   silent_ticks_.erase(from);
   if (const Delivery* delivery = std::get_if<Delivery>(&message)) {

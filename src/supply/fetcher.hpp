@@ -19,8 +19,9 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void close(JobId job);
   void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
 
-  // Fills the pin's slot, which is not yet being fetched, and keeps the pin until then.
-  void fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, unsigned windows_ahead);
+  // Fills the pin's slot, which is not yet being fetched, and keeps the pin until then. `urgency` is as in
+  // Ask.
+  void fetch(field::BrickKey key, std::shared_ptr<const Pin> pin, std::uint8_t urgency);
   // The brick is being fetched. The waiter is woken when it is here, or when the job is in trouble.
   void await(JobId job, field::BrickKey key, std::shared_ptr<Waiter> waiter);
   std::optional<Error> trouble(JobId job) const;
@@ -29,7 +30,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   struct Fetch {
     field::BrickKey key;
     std::shared_ptr<const Pin> pin;
-    std::uint8_t windows_ahead;
+    std::uint8_t urgency;
     std::size_t parts_missing = 0;
     std::vector<std::shared_ptr<Waiter>> waiters;
     int ticks = 0;
@@ -52,12 +53,13 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::shared_ptr<Shelf> shelf;
     Readers readers{shelf->field()};
     std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;
-    std::map<std::uint32_t, std::uint32_t> oldest;  // by member
+    std::map<std::uint32_t, std::uint32_t> oldest;               // by member
+    std::map<std::uint32_t, std::set<platform::Peer>> watchers;  // likewise
     std::optional<Error> trouble;
   };
   // The needs of one turn of the event loop that agree in these go in one request.
   struct Batch {
-    std::uint8_t windows_ahead;
+    std::uint8_t urgency;
     JobId job;
     std::uint32_t member, snapshot;
     NodeId reader;
@@ -78,6 +80,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   platform::Peer peer_of(NodeId node) const { return platform_.network.peer(view_->members[node].address); }
   Job* job_of(const Fetch& fetch);
   NodeId reader_of(const Job& job, const Need& need) const;
+  void on_watch(platform::Peer from, const Watch& watch);
   void queue(Need need);
   void wake();
   void work();

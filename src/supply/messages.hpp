@@ -23,15 +23,17 @@ struct Want {
 
 // Asks for parts of one snapshot. Their tickets count up from `first`, which also names the request.
 struct Ask {
+  static constexpr std::uint8_t a_step_waits = 0;
+
   JobId job = 0;
   Ticket first = 0;
   std::uint32_t member = 0, snapshot = 0;
   std::uint32_t oldest = 0;  // of the member's snapshots that the asker still needs
-  std::uint8_t windows_ahead = 0;
+  std::uint8_t urgency = 0;  // a_step_waits, or else one more than the windows until it is needed
   std::vector<Want> wants;
 
   field::SlabKey slab_of(const Want& want) const { return {member, snapshot, want.variable, want.slab}; }
-  void serialize(auto& archive) { archive(job, first, member, snapshot, oldest, windows_ahead, wants); }
+  void serialize(auto& archive) { archive(job, first, member, snapshot, oldest, urgency, wants); }
 };
 
 // The floats follow it in the frame, part after part.
@@ -64,7 +66,23 @@ struct Refusal {
   void serialize(auto& archive) { archive(request, error); }
 };
 
-using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal>;
+// A reader is holding others back for this asker. It wants a Progress once the asker's oldest is another.
+struct Watch {
+  JobId job = 0;
+  std::uint32_t member = 0, oldest = 0;
+
+  void serialize(auto& archive) { archive(job, member, oldest); }
+};
+
+struct Progress {
+  JobId job = 0;
+  std::uint32_t member = 0;
+  std::optional<std::uint32_t> oldest;
+
+  void serialize(auto& archive) { archive(job, member, oldest); }
+};
+
+using Message = std::variant<Ask, Delivery, Probe, Unknown, Refusal, Watch, Progress>;
 
 constexpr std::size_t wants_per_ask_max = 4096;
 

@@ -1,21 +1,8 @@
 #include "supply/slab_cache.hpp"
 
-#include <xxhash.h>
-
 #include <algorithm>
 
 namespace tidewright::supply {
-namespace {
-
-// An asker that has been quiet for this long has probably gone on to another member.
-constexpr platform::Duration asker_lifetime = std::chrono::seconds(20);
-
-}  // namespace
-
-Moment Moment::of(const field::Description& field, std::uint32_t member, std::uint32_t snapshot) {
-  const std::string& path = field::Slabs(field, {member, 0, 0, 0}).file().path;
-  return {XXH3_64bits_withSeed(path.data(), path.size(), member), field.times[snapshot]};
-}
 
 void SlabCache::resize(std::size_t bytes_max) {
   bytes_max_ = bytes_max;
@@ -39,38 +26,26 @@ void SlabCache::add(const SlabId& id, Moment moment, field::SharedSlab slab) {
   Snapshot& snapshot = snapshots_[moment];
   snapshot.used_at = ++uses_;
   bytes_ += slab->bytes;
+  snapshot.bytes += slab->bytes;
   slabs_[id] = {std::move(slab), moment, snapshot.uses.insert(snapshot.uses.end(), id)};
 }
 
-void SlabCache::note_asker(JobId job, platform::Peer asker, Moment wanted, double oldest, bool backward) {
-  const double direction = backward ? -1 : 1, at = wanted.time * direction;
-  oldest = std::min(oldest * direction, at);
-  Asker& known = askers_[wanted.member].try_emplace({job, asker}, Asker{oldest, at}).first->second;
-  // One that has gone back no longer holds what it asked for before.
-  known = {oldest, oldest < known.oldest ? at : std::max(known.newest, at), direction, clock_.now()};
-}
-
-void SlabCache::forget_askers(JobId job) {
-  for (auto& [member, askers] : askers_)
-    std::erase_if(askers, [&](const auto& entry) { return entry.first.first == job; });
-  std::erase_if(askers_, [](const auto& entry) { return entry.second.empty(); });
-}
-
-double SlabCache::distance(Moment moment) const {
-  const auto askers = askers_.find(moment.member);
-  if (askers == askers_.end()) return never;
-  const platform::Instant since = clock_.now() - asker_lifetime;
-  double nearest = never;
-  for (const auto& [name, asker] : askers->second)
-    if (const double at = moment.time * asker.direction; at >= asker.oldest && asker.heard_at > since)
-      nearest = std::min(nearest, std::max(at - asker.newest, 0.0));
-  return nearest;
+std::int64_t SlabCache::snapshots_that_fit(std::uint64_t member) const {
+  std::size_t all_bytes = 1;
+  for (auto next = snapshots_.begin(); next != snapshots_.end();) {
+    const std::uint64_t its_member = next->first.member;
+    std::size_t largest = 0;
+    for (; next != snapshots_.end() && next->first.member == its_member; ++next)
+      largest = std::max(largest, next->second.bytes);
+    if (its_member == member || cursors_.is_active(its_member)) all_bytes += largest;
+  }
+  return static_cast<std::int64_t>(bytes_max_ / all_bytes);
 }
 
 bool SlabCache::make_room(std::size_t bytes, double distance) {
   for (bool ranked = false; bytes_ + bytes > bytes_max_;) {
-    const bool may_go =
-        !victims_.empty() && (victims_.back().distance == never || victims_.back().distance > distance);
+    const bool may_go = !victims_.empty() &&
+                        (victims_.back().distance == Cursors::never || victims_.back().distance > distance);
     if (!ranked && (!may_go || evicted_since_ranked_ > bytes_max_ / 16)) {
       rank_victims();
       ranked = true;
@@ -101,6 +76,7 @@ bool SlabCache::evict_from(Moment moment) {
   if (idle == uses.end()) return false;
   const std::size_t bytes = slabs_.extract(*idle).mapped().slab->bytes;
   bytes_ -= bytes;
+  snapshot->second.bytes -= bytes;
   evicted_since_ranked_ += bytes;
   uses.erase(idle);
   if (uses.empty()) snapshots_.erase(snapshot);

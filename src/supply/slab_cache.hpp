@@ -5,15 +5,12 @@
 // the least recently used would throw out just what the next asker is about to want.
 #pragma once
 
-#include <limits>
 #include <list>
 #include <map>
 #include <unordered_map>
 
-#include "base/ids.hpp"
 #include "dataset/dataset.hpp"
-#include "platform/clock.hpp"
-#include "platform/network.hpp"
+#include "supply/cursors.hpp"
 
 namespace tidewright::supply {
 
@@ -24,20 +21,9 @@ struct SlabIdHash {
   std::size_t operator()(const SlabId& id) const { return id[0]; }
 };
 
-// One snapshot of one member, likewise.
-struct Moment {
-  std::uint64_t member = 0;  // a hash
-  double time = 0;
-
-  static Moment of(const field::Description& field, std::uint32_t member, std::uint32_t snapshot);
-  auto operator<=>(const Moment&) const = default;
-};
-
 class SlabCache {
  public:
-  static constexpr double never = std::numeric_limits<double>::infinity();
-
-  explicit SlabCache(const platform::Clock& clock) : clock_(clock) {}
+  explicit SlabCache(const Cursors& cursors) : cursors_(cursors) {}
 
   void resize(std::size_t bytes_max);
   std::size_t bytes_max() const { return bytes_max_; }
@@ -47,11 +33,9 @@ class SlabCache {
   field::SharedSlab use(const SlabId& id);
   void add(const SlabId& id, Moment moment, field::SharedSlab slab);
 
-  // An asker wants `wanted` now, and needs nothing that is traced before the time `oldest`.
-  void note_asker(JobId job, platform::Peer asker, Moment wanted, double oldest, bool backward);
-  void forget_askers(JobId job);
-  // How far it is, in the field's time, ahead of the nearest asker that will come to it. Or `never`.
-  double distance(Moment moment) const;
+  double distance(Moment moment) const { return cursors_.distance(moment); }
+  // Of this member, beside as many of the others that are in use, to judge by the slabs that are here.
+  std::int64_t snapshots_that_fit(std::uint64_t member) const;
 
   // Evicts until `bytes` more fit, and says whether they do. Only slabs that nobody will come to, or that are
   // further off than `distance`, make way.
@@ -66,11 +50,7 @@ class SlabCache {
   struct Snapshot {
     std::list<SlabId> uses;  // least recent first
     std::uint64_t used_at = 0;
-  };
-  struct Asker {
-    double oldest = 0, newest = 0;  // times, multiplied by the direction
-    double direction = 1;
-    platform::Instant heard_at;
+    std::size_t bytes = 0;
   };
   struct Victim {
     double distance;
@@ -81,12 +61,11 @@ class SlabCache {
   void rank_victims();
   bool evict_from(Moment moment);
 
-  const platform::Clock& clock_;
+  const Cursors& cursors_;
   std::size_t bytes_max_ = 0, bytes_ = 0;
   std::uint64_t uses_ = 0;
   std::unordered_map<SlabId, Entry, SlabIdHash> slabs_;
   std::map<Moment, Snapshot> snapshots_;
-  std::map<std::uint64_t, std::map<std::pair<JobId, platform::Peer>, Asker>> askers_;  // by Moment::member
   // Ranking takes a pass over all snapshots and askers, so one serves for a while. The first to go is last.
   std::vector<Victim> victims_;
   std::size_t evicted_since_ranked_ = 0;

@@ -42,7 +42,12 @@ SlabServer::SlabServer(platform::Platform platform, const Settings& settings, As
     : platform_(platform),
       asker_(asker),
       queued_bytes_max_(std::min(settings.memory_bytes / 16, 32 * MiB)),
-      cache_(platform.clock),
+      cursors_(platform.clock),
+      cache_(cursors_),
+      pacer_(platform.clock, cursors_, cache_,
+             [this](Peer to, const Watch& watch) {
+               if (to != here) platform_.network.send(to, Channel::wind, wire::encode(Message{watch}));
+             }),
       loader_(platform, cache_, settings.threads, std::bind_front(&SlabServer::on_loaded, this)),
       copier_(platform.background, settings.threads),
       alarm_(platform.clock.alarm([this] { work(); })),
@@ -51,6 +56,7 @@ SlabServer::SlabServer(platform::Platform platform, const Settings& settings, As
 void SlabServer::open(const std::shared_ptr<Shelf>& shelf) {
   jobs_[shelf->id] = shelf;
   loader_.open(shelf);
+  pacer_.open(*shelf);
   for (const auto& [name, request] : std::map(requests_))
     if (request->ask.job == shelf->id) begin(request, *shelf);
 }
@@ -58,7 +64,11 @@ void SlabServer::open(const std::shared_ptr<Shelf>& shelf) {
 void SlabServer::close(JobId job) {
   jobs_.erase(job);
   loader_.close(job);
-  cache_.forget_askers(job);
+  pacer_.close(job);
+  cursors_.forget(job);
+  std::erase_if(early_, [&](const auto& entry) { return entry.first.first == job; });
+  cursors_moved_ = true;
+  wake();
   for (const auto& [name, request] : std::map(requests_))
     if (request->ask.job == job) refuse(request, std::nullopt);
   for (auto& [id, waiters] : waiting_)
@@ -70,7 +80,7 @@ void SlabServer::on_ask(Peer from, Ask ask) {
   if (ask.wants.empty() || ask.wants.size() > wants_per_ask_max || requests_.contains({from, ask.first}))
     return;
   if (from != here && wants_held_ > wants_held_max) return;  // its asker will find out
-  const platform::Instant due = platform_.clock.now() + ask.windows_ahead * delay_per_window_ahead;
+  const platform::Instant due = platform_.clock.now() + ask.urgency * delay_per_window_ahead;
   const auto request = std::make_shared<Request>(Request{from, std::move(ask), due});
   requests_[{from, request->ask.first}] = request;
   wants_held_ += request->ask.wants.size();
@@ -83,8 +93,18 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
   const field::Description& field = shelf.field();
   if (!makes_sense(field, ask)) return refuse(request, std::nullopt);
   request->begun = true;
-  cache_.note_asker(ask.job, request->from, Moment::of(field, ask.member, ask.snapshot),
-                    field.times[ask.oldest], shelf.backward());
+  cursors_.note_ask({ask.job, request->from, field, ask.member, shelf.backward()}, ask.oldest, ask.snapshot);
+  cursors_moved_ = true;
+  if (!admit(request, shelf))
+    early_[{ask.job, ask.member}].emplace(shelf.backward() ? -std::int64_t{ask.snapshot} : ask.snapshot,
+                                          request);
+  wake();
+}
+
+bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
+  const Ask& ask = request->ask;
+  const field::Description& field = shelf.field();
+  if (pacer_.is_early(shelf, ask)) return false;
   for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
     const field::SlabKey key = ask.slab_of(ask.wants[want]);
     const SlabId id = dataset::identity_of(field, key);
@@ -95,7 +115,33 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
       loader_.want(ask.job, key, id, request->due);
     }
   }
-  wake();
+  return true;
+}
+
+void SlabServer::admit_early() {
+  for (auto& [name, requests] : early_)
+    for (; !requests.empty(); requests.erase(requests.begin())) {
+      const SharedRequest request = requests.begin()->second.lock();
+      if (request && !request->ended && !admit(request, *jobs_.at(name.first))) break;
+    }
+  std::erase_if(early_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void SlabServer::on_progress(Peer from, const Progress& progress) {
+  const auto job = jobs_.find(progress.job);
+  if (job == jobs_.end()) return;
+  const field::Description& field = job->second->field();
+  if (progress.member >= field.members || progress.oldest.value_or(0) >= field.times.size()) return;
+  cursors_.note_oldest({progress.job, from, field, progress.member, job->second->backward()},
+                       progress.oldest);
+  cursors_moved_ = true;
+  if (!early_.empty()) wake();
+}
+
+void SlabServer::forget_asker(Peer asker) {
+  cursors_.forget_asker(asker);
+  cursors_moved_ = true;
+  if (!early_.empty()) wake();
 }
 
 void SlabServer::on_probe(Peer from, const Probe& probe) {
@@ -143,6 +189,7 @@ void SlabServer::wake() {
 }
 
 void SlabServer::work() {
+  if (std::exchange(cursors_moved_, false)) admit_early();
   awake_ = false;
   for (const Refusal& refusal : std::exchange(own_refusals_, {})) asker_.on_refusal(refusal);
   if (const auto own = outboxes_.find(here); own != outboxes_.end()) answer_here(own->second);
@@ -226,6 +273,10 @@ void SlabServer::on_tick() {
       for (const auto& [place, request] : std::map(outbox.requests)) end(request);
       wake();
     }
+  if (!early_.empty()) {
+    cursors_moved_ = true;
+    wake();
+  }
   if (!requests_.empty()) ticker_->set(tick);
 }
 

@@ -5,7 +5,7 @@
 #include <deque>
 
 #include "supply/copier.hpp"
-#include "supply/messages.hpp"
+#include "supply/pacer.hpp"
 #include "supply/slab_loader.hpp"
 
 namespace tidewright::supply {
@@ -29,6 +29,8 @@ class SlabServer {
   void close(JobId job);
   void on_ask(platform::Peer from, Ask ask);
   void on_probe(platform::Peer from, const Probe& probe);
+  void on_progress(platform::Peer from, const Progress& progress);
+  void forget_asker(platform::Peer asker);
   // Call it on letting go of slabs: a read may be waiting for their room.
   void wake();
 
@@ -51,6 +53,8 @@ class SlabServer {
   };
 
   void begin(const SharedRequest& request, const Shelf& shelf);
+  bool admit(const SharedRequest& request, const Shelf& shelf);
+  void admit_early();
   void on_loaded(const SlabId& id, const Result<field::SharedSlab>& slab);
   void make_ready(const SharedRequest& request, std::uint32_t want, field::SharedSlab slab);
   void refuse(const SharedRequest& request, std::optional<Error> error);
@@ -63,12 +67,17 @@ class SlabServer {
   platform::Platform platform_;
   Asker& asker_;
   const std::size_t queued_bytes_max_;  // for all askers together
+  Cursors cursors_;
   SlabCache cache_;
+  Pacer pacer_;
   SlabLoader loader_;
   Copier copier_;
   std::map<JobId, std::shared_ptr<Shelf>> jobs_;
   std::map<std::pair<platform::Peer, Ticket>, SharedRequest> requests_;
   std::size_t wants_held_ = 0;
+  // Requests that the pacer holds back, by job, member, and snapshot in the order traced.
+  std::map<std::pair<JobId, std::uint32_t>, std::multimap<std::int64_t, std::weak_ptr<Request>>> early_;
+  bool cursors_moved_ = false;
   std::unordered_map<SlabId, std::vector<std::pair<std::weak_ptr<Request>, std::uint32_t>>, SlabIdHash>
       waiting_;
   std::map<platform::Peer, Outbox> outboxes_;

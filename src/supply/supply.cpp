@@ -94,7 +94,7 @@ class Supply::Parts::Handle final : public JobSupply {
     shelf_->fetch = [this](field::BrickKey key, const std::shared_ptr<Slot>& slot,
                            std::shared_ptr<Waiter> waiter) {
       if (slot->fetched) return waiter->wake({});
-      pin(key, slot, 0);
+      pin(key, slot, Ask::a_step_waits);
       parts_.fetcher.await(shelf_->id, key, std::move(waiter));
     };
   }
@@ -112,7 +112,7 @@ class Supply::Parts::Handle final : public JobSupply {
     const bool has_room = bricks_held() < bricks_max();
     const auto slot = has_room ? parts_.cache->claim(shelf_->id, key) : parts_.cache->find(shelf_->id, key);
     if (!slot || (!has_room && slot->pin.expired())) return std::nullopt;
-    return Lease(pin(key, slot, windows_ahead));
+    return Lease(pin(key, slot, static_cast<std::uint8_t>(std::min(windows_ahead, 254U) + 1)));
   }
 
   std::size_t bricks_max() const override {
@@ -134,13 +134,13 @@ class Supply::Parts::Handle final : public JobSupply {
 
  private:
   std::shared_ptr<const Pin> pin(field::BrickKey key, const std::shared_ptr<Slot>& slot,
-                                 unsigned windows_ahead) {
+                                 std::uint8_t urgency) {
     if (auto known = slot->pin.lock()) return known;
     auto made = std::make_shared<const Pin>(shelf_, slot);
     slot->pin = made;
     if (shelf_->dataset && !slot->fetched) {
       parts_.populate(slot, brick_bytes_);
-      parts_.fetcher.fetch(key, made, windows_ahead);
+      parts_.fetcher.fetch(key, made, urgency);
     }
     return made;
   }

@@ -64,6 +64,72 @@ TEST_F(SupplyTest, AJobThatIsFarBehindFindsWhatFitsOfItsLeadersSlabs) {
   EXPECT_LT(times_read(), 1.7);
 }
 
+// Each traces on its own, a snapshot at a time. The last takes 100 ms for each, or stops for good.
+struct Drifting : SupplyTest {
+  struct Runner {
+    NodeId node;
+    JobId job;
+    std::uint32_t next = 0;
+    platform::Duration free_at{};
+  };
+
+  // Returns when the first has all.
+  platform::Duration race(std::vector<Runner> runners, std::uint32_t last_stops_at = WindFiles::snapshots) {
+    std::optional<platform::Duration> first_done;
+    const auto is_waiting = [&](const Runner& runner) {
+      return std::ranges::count(wanted_, &wind(runner.node, runner.job), &Wanted::wind) > 0;
+    };
+    while (!first_done || runners.back().next < last_stops_at || !wanted_.empty()) {
+      for (Runner& runner : runners) {
+        const bool is_last = &runner == &runners.back();
+        if (is_waiting(runner) || world_.now() < runner.free_at) continue;
+        if (runner.next == (is_last ? last_stops_at : WindFiles::snapshots)) {
+          if (!is_last && !first_done) first_done = world_.now();
+          continue;
+        }
+        wind(runner.node, runner.job).set_oldest(0, in_order(std::max(runner.next, 1U) - 1));
+        for (field::BrickIndex brick = 0; brick < bricks_->count(); ++brick)
+          fetch(runner.node, {0, in_order(runner.next), brick}, runner.job);
+        ++runner.next;
+        runner.free_at = world_.now() + (is_last ? 100ms : 0ms);
+      }
+      advance();
+      world_.run_for(1ms);
+      if (world_.now() > 60s) return world_.now();
+    }
+    return *first_done;
+  }
+
+  const WindFiles files{1, {1, 1, 19, 36}};
+};
+
+TEST_F(Drifting, AFastNodeStaysWithinWhatTheReadersCanKeepForASlowOne) {
+  start(files, 3, 2.5, true);
+  EXPECT_LT(race({{0, job_id}, {1, job_id}}), 1600ms);
+  EXPECT_EQ(times_read(), 1);
+}
+
+TEST_F(Drifting, SoDoesAFastJob) {
+  start(files, 2, 3.5);
+  open(job_id + 1);
+  EXPECT_LT(race({{0, job_id}, {0, job_id + 1}}), 1600ms);
+  EXPECT_EQ(times_read(), 1);
+}
+
+TEST_F(Drifting, NobodyWaitsLongForOneThatHasStopped) {
+  start(files, 3, 2.5);
+  EXPECT_LT(race({{0, job_id}, {1, job_id}}, 2), 5s);
+}
+
+TEST_F(Drifting, ASmallJobDoesNotWaitForALargeOne) {
+  start(files, 2, 3.5);
+  const auto large = std::make_shared<job::Job>(*job_);
+  large->seeding.count = 1'000'000;
+  job_ = large;
+  open(job_id + 1);
+  EXPECT_LT(race({{0, job_id}, {0, job_id + 1}}), 500ms);
+}
+
 TEST_F(SupplyTest, AJobThatAsksForLittleIsNotStarvedByOneThatAsksForAll) {
   const WindFiles files(1, {1, 1, 19, 36});
   world_.conditions.background_latency = 100ms;

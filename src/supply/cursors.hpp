@@ -1,0 +1,69 @@
+// Where each asker is in each member's snapshots, as a reader knows it. Tracing passes through them in order,
+// so this tells which slabs will be wanted again, and who would lose if others ran further ahead.
+#pragma once
+
+#include <limits>
+#include <map>
+
+#include "base/ids.hpp"
+#include "field/description.hpp"
+#include "platform/clock.hpp"
+#include "platform/network.hpp"
+
+namespace tidewright::supply {
+
+// One snapshot of one member. It is the same in every job that has it.
+struct Moment {
+  std::uint64_t member = 0;  // a hash
+  double time = 0;
+
+  static Moment of(const field::Description& field, std::uint32_t member, std::uint32_t snapshot);
+  auto operator<=>(const Moment&) const = default;
+};
+
+struct Cursor {
+  std::uint32_t member = 0, oldest_snapshot = 0;  // as its job numbers them
+  double direction = 1;
+  // Times, multiplied by the direction.
+  double oldest = 0;  // that it still needs
+  double newest = 0;  // that it has asked for
+  platform::Instant heard_at, advanced_at;
+  // Since when others have waited for it to get further, if they have; and when it was last asked to tell.
+  std::optional<platform::Instant> awaited_since, watched_at;
+};
+
+class Cursors {
+ public:
+  static constexpr double never = std::numeric_limits<double>::infinity();
+  using OfMember = std::map<std::pair<JobId, platform::Peer>, Cursor>;
+
+  explicit Cursors(const platform::Clock& clock) : clock_(clock) {}
+
+  struct Place {
+    JobId job;
+    platform::Peer asker;
+    const field::Description& field;
+    std::uint32_t member;
+    bool backward;
+  };
+  void note_ask(const Place& place, std::uint32_t oldest, std::uint32_t wanted);
+  // Nothing, if it needs no more of the member.
+  void note_oldest(const Place& place, std::optional<std::uint32_t> oldest);
+  void forget(JobId job);
+  void forget_asker(platform::Peer asker);
+
+  // How far it is, in the field's time, beyond what the nearest asker that will come to it has asked for.
+  // Or `never`.
+  double distance(Moment moment) const;
+  // Whether anybody has asked for that member just now.
+  bool is_active(std::uint64_t member) const;
+  OfMember& of(std::uint64_t member) { return members_[member]; }
+
+ private:
+  void move(Cursor& cursor, const Place& place, std::uint32_t oldest) const;
+
+  const platform::Clock& clock_;
+  std::map<std::uint64_t, OfMember> members_;  // by Moment::member
+};
+
+}  // namespace tidewright::supply
