@@ -14,7 +14,7 @@ CF coordinates. The other way, a describer for each format, would have had the m
 | NetCDF, classic | 16-18, with a load of 45 |
 | Zarr 2, blosc, chunks of 25 MB | 6.2-6.7 |
 | Zarr 3, zstd, shards | 6.6-7.2 |
-| GRIB 2, simple | about 1.2 |
+| GRIB 2, simple | 1.1-1.5 |
 
 GRIB is held back by its index, which this benchmark makes for one file at a time.
 
@@ -37,7 +37,8 @@ what looks like a message, and a part counts only if the one before leads to it.
 
 **Slabs are as small as a request is worth.** They were 2 MiB of whole levels, and the planner cut them into bands when memory was short. But a plume needs few
 rows of few levels, whatever the memory. Now a plain file always goes in bands of 64 KiB by four levels. From a URL a request costs as much as 4 MB of data,
-so there a slab is one range of 2 MiB. These sizes are reasoned, not tuned.
+so there a slab is one range of 2 MiB. These sizes are reasoned, not tuned. The first 12 hours of the uneven fleet job, with 500,000 parcels on 4 nodes,
+read 29% of the files. With bricks of 16 cells a side it is 23%.
 
 **Large pieces.** libdeflate needs a whole piece in memory, so a piece that does not fit goes through zlib or zstd as a stream, and only the wanted
 bytes are kept. It runs to the end even so, because the checksum is there. Blosc's blocks stand alone, and we hand the library one at a time. Spilling

@@ -2,9 +2,19 @@
 // and ecCodes's crashes; with them, it steers by our own code only.
 #pragma once
 
+#include <sanitizer/lsan_interface.h>
+#include <udunits2.h>
+
 #include "dataset/dataset.hpp"
 #include "dataset/describe.hpp"
 #include "unit/dataset/memory_store.hpp"
+
+// UDUNITS loses a word of a unit that it cannot parse. Only a client parses units, and it soon exits.
+extern "C" ut_unit* __real_ut_parse(const ut_system*, const char*, ut_encoding);
+extern "C" ut_unit* __wrap_ut_parse(const ut_system* system, const char* text, ut_encoding encoding) {
+  const __lsan::ScopedDisabler leaks_are_the_librarys;
+  return __real_ut_parse(system, text, encoding);
+}
 
 namespace tidewright::dataset {
 

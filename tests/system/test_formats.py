@@ -21,6 +21,9 @@ from other_formats import as_dataset, exact_winds, grib_messages, joined, write_
 from wind_files import check, globe_winds, write, write_job
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
 
+# If netCDF4 was imported first, h5py finds its plugins, which belong to another copy of HDF5.
+hdf5plugin.register(force=True)
+
 WINDS = exact_winds()
 HOLED = WINDS.with_values(**{n: np.where(WINDS.axes["lon"] >= 270, np.nan, v) for n, v in WINDS.values.items()})
 MEMBERS = [exact_winds(seed) for seed in range(1, 6)]
