@@ -34,6 +34,7 @@ CASES = {
     "small-even": variant(False, 4_000_000, grid=COARSE, field_memory="256MiB"),
     "small-uneven": variant(True, 4_000_000, grid=COARSE, field_memory="256MiB"),
     "small-forty": variant(True, 100_000, grid=COARSE, members=40, field_memory="256MiB"),
+    "one-of-forty": variant(True, 1_250_000, nodes=3, field_memory="4GiB"),
     "thirty-days": variant(True, 4_000_000, grid=COARSE, hours=720, field_memory="256MiB"),
 }
 

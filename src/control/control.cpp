@@ -78,10 +78,7 @@ class Control::Parts final : public platform::Network::Receiver {
     tick_alarm_->set(delay);
   }
 
-  bool stutters() const { return lateness_.read().last_two > beat_.pace.stutter; }
-
   void tick() {
-    const bool stuttered = stutters();
     lateness_.add(platform_.clock.now() - tick_due_, tracer_.longest_nap());
     const Duration now = watch_.now();
     const Pace& pace = beat_.pace;
@@ -94,8 +91,6 @@ class Control::Parts final : public platform::Network::Receiver {
     if (!unheard) route_.straighten(now);
     if (unheard && now - rerouted_at_ > pace.detour()) {
       detour();
-    } else if (stutters() && !stuttered && view().present(id_)) {
-      report_soon();  // its particles fall behind, and soon everyone would wait for them
     } else if (now - reported_at_ > pace.beat() * 3 / 2) {
       report(false);
     }

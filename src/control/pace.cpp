@@ -29,14 +29,12 @@ void LatenessMeter::add(Duration late, Duration nap) {
   const std::size_t ring = next_++ % rings_.size();
   rings_[ring] = std::clamp<Duration>(late, 0s, 2s);
   beyond_naps_[ring] = std::clamp<Duration>(late - nap, 0s, 2s);
-  // A node naps because it shares its core with many. Two late alarms then prove nothing.
-  last_two_ = {last_two_[1], nap > 0s ? 0s : rings_[ring]};
 }
 
 Lateness LatenessMeter::read() const {
   const Duration sum = std::accumulate(beyond_naps_.begin(), beyond_naps_.end(), Duration{});
   return {(sum - std::ranges::max(beyond_naps_)) / static_cast<int>(rings_.size() - 1),
-          std::ranges::max(rings_), std::ranges::min(last_two_)};
+          std::ranges::max(rings_)};
 }
 
 }  // namespace tidewright::control

@@ -11,15 +11,11 @@ namespace tidewright::control {
 using platform::Duration;
 using namespace std::chrono_literals;
 
-constexpr Duration stutter_min = 30ms;
-
 // Set by the coordinator, and the same on every node that hears it.
 struct Pace {
   std::uint32_t nodes = 0;
   bool busy = false;  // some job needs attention
   Duration slack{};   // added to timeouts while the whole cluster runs late
-  // A node is slow as soon as two alarms in a row ring this late, which is far beyond most nodes' worst.
-  Duration stutter = stutter_min;
 
   // Grows with sqrt(N), as the coordinator's fan-out does: 0.1 s at 32 nodes, 0.5 s at 1,000.
   Duration beat() const;
@@ -32,7 +28,7 @@ struct Pace {
   // Long enough for the effects of an event to have been reported by everyone.
   Duration patience() const { return 3 * beat() + slack / 2; }
 
-  void serialize(auto& archive) { archive(nodes, busy, slack, stutter); }
+  void serialize(auto& archive) { archive(nodes, busy, slack); }
 };
 
 // Time that this node was awake to see. A pause or a leap of the clock counts as one stride, so a node
@@ -56,9 +52,8 @@ class Watch {
 struct Lateness {
   Duration usual{};  // the mean without the worst or naps, so that neither makes the node seem slow
   Duration worst{};
-  Duration last_two{};  // the lesser; nothing on a node that naps
 
-  void serialize(auto& archive) { archive(usual, worst, last_two); }
+  void serialize(auto& archive) { archive(usual, worst); }
 };
 
 class LatenessMeter {
@@ -68,7 +63,6 @@ class LatenessMeter {
 
  private:
   std::array<Duration, 8> rings_{}, beyond_naps_{};
-  std::array<Duration, 2> last_two_{};
   std::size_t next_ = 0;
 };
 

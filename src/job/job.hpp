@@ -110,6 +110,7 @@ struct Physics {
 struct BrickGrid {
   std::array<std::uint32_t, 3> counts{1, 1, 1};
   std::array<double, 3> crossing{1, 1, 1};  // how long a particle takes to cross a brick, in any one unit
+  double settling_s = 0.1;                  // how long particles that are moved wait for their bricks
 
   std::uint32_t place_of(field::BrickIndex brick, int axis) const {
     return axis == 0   ? brick % counts[0]
@@ -119,6 +120,7 @@ struct BrickGrid {
   void fields(auto& visit) {
     visit(1, counts);
     visit(2, crossing);
+    visit(3, settling_s);
   }
 };
 

@@ -22,6 +22,7 @@ constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split 
 // The least that the nodes of one member should hold. With files, part of it is the readers'.
 constexpr std::uint64_t snapshots_generated = 4, snapshots_read = 8;
 
+constexpr double fetching_s = 0.4, generating_s = 0.05;
 constexpr double step_s = 50e-9;  // a guess, since the physics has not been timed
 // A failure repeats up to a leg of some particles, and prefixes grow by legs. Checkpoints cost traffic.
 constexpr double leg_s_min = 0.5, leg_s_max = 20;
@@ -89,7 +90,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   return with_halo(job, cells);
 }
 
-BrickGrid grid_of(const Job& job) {
+BrickGrid grid_of(const Job& job, const ClusterShape& cluster) {
   const field::Bricks bricks(job.field, job.plan.bricks);
   // Physics moves particles too, in ways that the wind does not show.
   const double speed_min = std::max(std::ranges::max(job.field.speed_max) / 8, 1e-30);
@@ -98,6 +99,10 @@ BrickGrid grid_of(const Job& job) {
     grid.counts[axis] = bricks.counts()[axis];
     grid.crossing[axis] = bricks.shape().cells[axis] / std::max(job.field.speed_max[axis], speed_min);
   }
+  grid.settling_s = job.field.flow == field::Flow::files ? fetching_s : generating_s;
+  // Files are read by rows, so planes should not cross them.
+  if (job.field.flow == field::Flow::files && divide_up(cluster.nodes, job.teams()) <= few_nodes_max)
+    grid.crossing[0] /= 64;
   return grid;
 }
 
@@ -197,7 +202,7 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   if (job.seeding.count > std::numeric_limits<std::uint32_t>::max())
     return bad_input("particles.count: a member may have 4,294,967,295 particles at most; split the job");
   TW_TRY(check_bricks(job));
-  plan.grid = grid_of(job);
+  plan.grid = grid_of(job, cluster);
   return {};
 }
 

@@ -18,6 +18,9 @@ struct ClusterShape {
 constexpr std::size_t chunk_bytes_max = 12 * MiB;
 constexpr std::uint64_t shards_max = 2'000'000;
 
+// Up to this many nodes can divide a member into whole rows of bricks, and each read its own.
+constexpr std::uint32_t few_nodes_max = 8;
+
 // Particles go on into the next leg while the slowest finish theirs, so a home has room for two at least.
 constexpr std::uint32_t open_legs_min = 2;
 // Of a node's particle memory, this much is its homes', and the rest is for particles that wait to be

@@ -28,7 +28,8 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
       settings_(settings),
       keeper_(keeper),
       exchange_(platform, settings.threads),
-      supply_(platform, {memory_for_field(settings), settings.threads, settings.await_loop}),
+      supply_(platform, {memory_for_field(settings), settings.threads, settings.await_loop,
+                         settings.cache_disk_bytes > 0}),
       look_again_(platform.clock.alarm([] {})),
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);
@@ -136,7 +137,7 @@ void Tracing::announce_load() {
     if (!run.traversal) continue;
     const traversal::Scheduler& scheduler = run.traversal->scheduler();
     backlog_ns += scheduler.backlog_ns();
-    for (const auto& [member, window] : scheduler.oldest_windows())
+    for (const auto& [member, window] : scheduler.surveyed_oldest())
       if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window};
   }
   load.backlog_us = waiting_bytes() > settings_.particle_memory_bytes / 3

@@ -23,7 +23,6 @@ constexpr double stepping_per_move = 150;
 // Unless the last node has twice the mean's work, which lending would be slow to mend.
 constexpr double stepping_per_urgent_move = 20, urgent_lag = 1;
 constexpr double lag_min = 0.15;  // of the mean
-constexpr double lag_s_min = 0.1;
 constexpr double straying_per_move = 2;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
@@ -150,10 +149,9 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
   for (const auto& [id, seconds] : work) {
     const job::Workload& workload = nodes_.at(id).workload;
     const auto share = std::ranges::lower_bound(shares, id, {}, &Share::node);
-    // A node that should have no share is taken to be as slow as any can be.
     const double size = share != shares.end() && share->node == id
                             ? share->size
-                            : speed_min * std::max<int>(view.members[id].threads, 1);
+                            : nodes_.at(id).speed * std::max<int>(view.members[id].threads, 1);
     all_work += seconds;
     last_s = std::max(last_s, seconds / size);
     moving_s += sane(workload.moving_s);
@@ -164,16 +162,18 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
   const auto can_afford = [&](double per_move) {
     return stepping_s >= per_move * moving_s && all_work >= per_move * moving_s / 2;
   };
-  if (!std::ranges::equal(shares, cut_among_, {}, &Share::node) && can_afford(stepping_per_move))
+  if (!std::ranges::equal(shares, cut_among_, {}, &Share::node) && can_afford(stepping_per_move) &&
+      last_s > 2 * grid_.settling_s)
     return "the nodes have changed";
   const bool ripe = is_settled(view) && everyone_has_cut(view);
   if (reviews_since_cut_ < (ripe ? reviews_between_cuts : unsettled_reviews_max)) return nullptr;
 
   const double mean_s = all_work / all_shares, lag_s = last_s - mean_s;
-  if (lag_s > std::max(lag_min * mean_s, lag_s_min) &&
+  if (lag_s > std::max(lag_min * mean_s, 2 * grid_.settling_s) &&
       can_afford(lag_s > urgent_lag * mean_s ? stepping_per_urgent_move : stepping_per_move))
     return "some nodes have far more left than others";
-  return straying_s > straying_per_move * moving_s && mean_s > lag_s_min && can_afford(stepping_per_move)
+  return straying_s > straying_per_move * moving_s && mean_s > 2 * grid_.settling_s &&
+                 can_afford(stepping_per_move)
              ? "particles have left their blocks"
              : nullptr;
 }

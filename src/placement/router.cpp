@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "job/plan.hpp"
+
 namespace tidewright::placement {
 namespace {
 
@@ -45,6 +47,13 @@ std::span<const Share> Router::owners_of(const Batch& batch) {
   if (tree == cut_.trees.end()) return {};
   find_owners(job_.plan.grid, tree->second, batch.brick, owners_);
   return owners_;
+}
+
+NodeId Router::owner_among_few(std::uint32_t member, field::BrickIndex brick) {
+  const auto tree = cut_.trees.find(member);
+  if (tree == cut_.trees.end() || tree->second.nodes.size() > job::few_nodes_max || 0 > 0) return no_node;
+  const std::span<const Share> owners = owners_of({.member = member, .brick = brick});
+  return owners.empty() ? no_node : std::ranges::max(owners, {}, &Share::size).node;
 }
 
 exchange::Exchange::Backlog Router::backlog_of(NodeId node) const {

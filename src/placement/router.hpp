@@ -46,6 +46,9 @@ class Router {
   std::uint32_t cut_version() const { return cut_.version; }
   bool has_blocks(std::uint32_t member) const { return cut_.trees.contains(member); }
 
+  // As supply::FindOwner.
+  NodeId owner_among_few(std::uint32_t member, field::BrickIndex brick);
+
   // Divides a batch among its brick's owners. The answer lasts until the next call.
   std::span<const Part> deal(const Batch& batch);
   // For a batch that has just been stepped here.

@@ -115,7 +115,10 @@ Fetcher::Job* Fetcher::job_of(const Fetch& fetch) {
 
 NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
   if (need.attempt >= attempt_here) return here;
-  NodeId reader = job.readers.of(need.part.slab, *view_);
+  NodeId reader = jobs_.size() == 1 && job.owners
+                      ? job.readers.owner_of(need.part.slab, job.shelf->bricks, job.owners)
+                      : no_node;
+  if (!view_->present(reader)) reader = job.readers.of(need.part.slab, *view_);
   if (need.attempt > 0) reader = job.readers.of(need.part.slab, *view_, reader);
   return reader == self_ ? here : reader;
 }

@@ -50,6 +50,18 @@ Readers::Readers(const field::Description& field) : field_(field) {
     name_hashes_.push_back(XXH3_64bits(variable.name.data(), variable.name.size()));
 }
 
+NodeId Readers::owner_of(field::SlabKey slab, const field::Bricks& bricks, const FindOwner& owners) const {
+  const field::Slabs slabs(field_, slab);
+  const field::Layout& layout = slabs.layout();
+  const bool stands_alone = layout.slab_members == 1 && layout.piece_slabs == field::Index{1, 1, 1};
+  if (!stands_alone || slabs.count() < runs_per_snapshot_min) return no_node;
+  const field::Box box = slabs.box(slab.slab);
+  field::Index middle;
+  for (int axis = 0; axis < 3; ++axis)
+    middle[axis] = std::min(box.first[axis] + box.size[axis] / 2, std::max(field_.axes[axis].cells() - 1, 0));
+  return owners(slab.member, bricks.owning(middle));
+}
+
 NodeId Readers::of(field::SlabKey slab, const membership::View& view, NodeId avoided) const {
   if (view.members.empty()) return no_node;
   const field::Slabs slabs(field_, slab);

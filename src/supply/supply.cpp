@@ -126,6 +126,12 @@ class Supply::Parts::Handle final : public JobSupply {
     if (shelf_->dataset) parts_.fetcher.set_oldest(shelf_->id, member, snapshot);
   }
 
+  // A later job must find a slab in the disk cache of the node that it asks.
+  void set_owners(FindOwner owners) override {
+    if (shelf_->dataset && !parts_.settings.has_disk_cache)
+      parts_.fetcher.set_owners(shelf_->id, std::move(owners));
+  }
+
   Provider provider() const override { return Provider(shelf_); }
   std::optional<Error> trouble() const override {
     return shelf_->dataset ? parts_.fetcher.trouble(shelf_->id) : std::nullopt;

@@ -1,5 +1,5 @@
 // How wind gets from its source to a stepping thread. A formula's bricks are generated where they are used.
-// A slab of a dataset is read by one node, whatever the job, and the others ask that node for the parts that
+// A slab of a dataset is read by one node, and the others ask that node for the parts that
 // their bricks need. Nothing is read that no node has asked for.
 //
 // Everything here is called on the event loop, unless it says otherwise.
@@ -13,6 +13,7 @@
 #include "job/job.hpp"
 #include "membership/view.hpp"
 #include "platform/platform.hpp"
+#include "supply/readers.hpp"
 
 namespace tidewright::supply {
 
@@ -24,6 +25,7 @@ struct Settings {
   std::size_t memory_bytes = 256 * MiB;  // for all jobs' bricks and slabs
   unsigned threads = 1;
   AwaitLoop await_loop;  // empty where a task cannot wait, as in the simulator: it then reads for itself
+  bool has_disk_cache = false;
 };
 
 class Shelf;
@@ -81,6 +83,9 @@ class JobSupply {
   // A hint for eviction: the first snapshot, in the order traced, that this node still needs of a member.
   // Nothing, if it needs none.
   virtual void set_oldest(std::uint32_t member, std::optional<std::uint32_t> snapshot) = 0;
+
+  // A hint for choosing readers. It must stay callable for as long as the job is open.
+  virtual void set_owners(FindOwner owners) = 0;
 
   virtual Provider provider() const = 0;
   // As in job::Activity. Bricks that are held go on being tried while the source is `unavailable`.

@@ -242,18 +242,18 @@ void Dispatcher::place() {
   place_from(released_, false);
 }
 
-bool Dispatcher::lend() {
+void Dispatcher::lend() {
   const platform::Instant now = clock_.now();
-  if (!may_lend_ || now < next_loan_ || exchange_.crowded() || !displaced_.empty()) return false;
+  if (!may_lend_ || now < next_loan_ || exchange_.crowded() || !displaced_.empty()) return;
+  if (scheduler_.left_ns() / threads_ < kit_.job->plan.grid.settling_s * 1e9 / 2) return;
   next_loan_ = now + exchange_.batch_delay();
   const auto loan = router_.find_borrower(scheduler_.backlog_ns() / 1000 / threads_, threads_);
-  if (!loan) return false;
+  if (!loan) return;
   const auto lent = scheduler_.take_loan(loan->work_us * 1000, 2 * router_.load_us() * 1000);
-  if (!lent) return false;
+  if (!lent) return;
   Bytes room;
   send(loan->node, lent->queue, lent->particles.joined(room));
   hops_ += lent->particles.bytes() / kit_.particle_bytes;
-  return true;
 }
 
 void Dispatcher::drop(const std::function<bool(std::uint32_t)>& is_wanted) {

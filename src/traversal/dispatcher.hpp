@@ -24,11 +24,12 @@ class Dispatcher {
 
   // Sends particles that have no node to their blocks, as far as the exchange has room.
   void place();
-  // Follows a survey. Returns whether it lent any particles.
-  bool lend();
+  // Follows a survey.
+  void lend();
   // Forgets the particles of every member that is wanted, wherever they wait.
   void drop(const std::function<bool(std::uint32_t member)>& is_wanted);
 
+  placement::Router& router() { return router_; }
   std::uint32_t cut_version() const { return router_.cut_version(); }
   bool is_empty() const {
     return unborn_.empty() && released_.empty() && displaced_.empty() && early_.empty();

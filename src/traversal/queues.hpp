@@ -59,6 +59,8 @@ class Queues {
     }
   }
 
+  Map::iterator find(QueueKey key) { return queues_.find(key); }
+  std::size_t size() const { return queues_.size(); }
   bool empty() const { return queues_.empty(); }
   std::size_t bytes() const { return bytes_; }
   Map::iterator begin() { return queues_.begin(); }

@@ -7,7 +7,8 @@ namespace {
 
 // A node that finds itself waiting for wind reads further ahead.
 constexpr std::uint32_t windows_ahead_min = 2, windows_ahead_max = 6;
-constexpr std::size_t visits_max = 32;
+constexpr std::size_t visits_max = 64;
+constexpr std::size_t queues_surveyed_per_task = 48, tasks_per_survey_max = 8;
 constexpr std::size_t held_queues_max = 256;
 
 }  // namespace
@@ -38,7 +39,7 @@ std::array<field::BrickKey, 2> Scheduler::bricks_of(QueueKey key) const {
 }
 
 void Scheduler::advance_frontier() {
-  auto frontier = oldest_windows();
+  auto frontier = surveyed_oldest_ = oldest_windows();
   for (const auto& [member, window] : frontier_) {
     // Where particles hop, a node often has none for a moment.
     if (frontier.contains(member) || (leg_limits_.contains(member) && frontier.empty() &&
@@ -117,31 +118,39 @@ double Scheduler::work_ns(Queues::Map::iterator queue) const {
 }
 
 void Scheduler::survey() {
+  if (tasks_until_survey_ > 0 && !candidates_.empty()) return;
+  tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max);
   advance_frontier();
   std::erase_if(fetching_, [](const supply::Lease& lease) { return lease.ready(); });
   // Later queues give their leases up, so that the oldest can always have some.
   std::size_t holds_left = std::clamp<std::size_t>(supply_.bricks_max() / 4, 1, held_queues_max);
   std::optional<std::uint32_t> awaited;
 
-  candidates_.clear();
-  backlog_ns_ = 0;
+  std::vector<std::tuple<std::uint32_t, std::uint32_t, bool, std::ptrdiff_t, QueueKey>> ranked;
+  backlog_ns_ = left_ns_ = 0;
   holding_back_ = false;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
     queue.admitted = queue.admitted || admit(key);
     holding_back_ |= !queue.admitted;
     if (!queue.admitted) continue;
-    backlog_ns_ += work_ns(entry);
+    const double ns = work_ns(entry);
+    backlog_ns_ += ns;
+    left_ns_ += ns * (kit_.windows.count() - key.window);
     if (holds_left == 0) {
       queue.leases = {};
       continue;
     }
     --holds_left;
     if (hold(key, queue))
-      candidates_.push_back(entry);
+      ranked.emplace_back(key.window, key.member, key != unfinished_,
+                          -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key);
     else if (!awaited)
       awaited = key.window;
   }
+  std::ranges::sort(ranked, std::greater());
+  candidates_.clear();
+  for (const auto& rank : ranked) candidates_.push_back(std::get<QueueKey>(rank));
   holding_back_ |= awaited && candidates_.empty();
   if (awaited > starved_in_ && candidates_.empty() && being_stepped_.empty()) {
     starved_in_ = *awaited;
@@ -150,39 +159,40 @@ void Scheduler::survey() {
 }
 
 std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit_ns_max) {
-  const auto last = candidates_.begin() + std::min<std::ptrdiff_t>(std::ssize(candidates_), visits_max);
-  std::ranges::partial_sort(candidates_, last, {}, [this](Queues::Map::iterator entry) {
-    const auto& [key, queue] = *entry;
-    return std::tuple(key.window, key.member, key != unfinished_,
-                      -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key.brick, key.stays_home);
-  });
   const auto kind_of = [this](QueueKey key) {
     return std::tuple(key.member, kit_.leg_of_window(key.window), key.stays_home);
   };
 
   std::vector<Work::Visit> visits;
   double task_ns = 0;
-  for (auto candidate = candidates_.begin(); candidate != last && task_ns < task_ns_min; ++candidate) {
-    const QueueKey key = (*candidate)->first;
+  while (!candidates_.empty() && visits.size() < visits_max && task_ns < task_ns_min) {
+    const QueueKey key = candidates_.back();
+    const auto queue = queues_.find(key);
+    // Since the survey it may have been lent, or moved by a cut.
+    if (queue == queues_.end() || !queue->second.leases[1]) {
+      candidates_.pop_back();
+      continue;
+    }
     if (!visits.empty() && kind_of(key) != kind_of(visits.front().queue)) break;
     const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
     const std::size_t bytes_max =
         static_cast<std::size_t>(std::max(visit_ns_max / visit_ns, 16.0)) * kit_.particle_bytes;
-    unfinished_ = (*candidate)->second.particles.bytes() <= bytes_max ? std::nullopt : std::optional(key);
-    Leases leases = (*candidate)->second.leases;
-    Pile taken = queues_.take(*candidate, bytes_max);
+    unfinished_ = queue->second.particles.bytes() <= bytes_max ? std::nullopt : std::optional(key);
+    if (!unfinished_) candidates_.pop_back();
+    Leases leases = queue->second.leases;
+    Pile taken = queues_.take(queue, bytes_max);
     const std::size_t particles = taken.bytes() / kit_.particle_bytes;
     task_ns += static_cast<double>(particles) * visit_ns;
     if (kit_.from_files()) read_ahead(key);
     being_stepped_.emplace(key, particles);
     visits.push_back({key, std::move(taken), std::move(leases), !strayed_from_[key.brick]});
   }
-  candidates_.clear();
+  backlog_ns_ = std::max(backlog_ns_ - task_ns, 0.0);
+  tasks_until_survey_ -= std::min<std::size_t>(tasks_until_survey_, 1);
   return visits;
 }
 
 std::optional<Work::Visit> Scheduler::take_loan(double wanted_ns, double work_ns_min) {
-  candidates_.clear();
   auto longest = queues_.end();
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     if (!entry->second.admitted || entry->first.stays_home) continue;

@@ -15,12 +15,12 @@ class Scheduler {
  public:
   Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange, Costs& costs);
 
-  Queues& queues() { return queues_; }  // any change calls for a new survey
+  Queues& queues() { return queues_; }
   const Queues& queues() const { return queues_; }
   // A member is stepped only within its limit.
   void set_leg_limits(job::LegLimits limits) { leg_limits_ = std::move(limits); }
 
-  // Finds what can be stepped, and asks for bricks.
+  // Finds what can be stepped, and asks for bricks. Where queues are many, one survey serves several tasks.
   void survey();
   // These follow a survey. The visits are as Work wants them, and take about `task_ns_min` or more.
   std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
@@ -32,6 +32,7 @@ class Scheduler {
 
   // Of what there is room to step, whether or not its bricks have come.
   double backlog_ns() const { return backlog_ns_; }
+  double left_ns() const { return left_ns_; }  // to take those particles to the end of the run
   void add_backlog(double ns) { backlog_ns_ += ns; }
   bool has_room() const;  // for a brick that it could do without
   // Some queue waits for something that may end with no event on this node.
@@ -42,6 +43,8 @@ class Scheduler {
 
   // By member, of the particles that wait or are being stepped.
   std::map<std::uint32_t, std::uint32_t> oldest_windows() const;
+  // The same, as of the last survey.
+  const std::map<std::uint32_t, std::uint32_t>& surveyed_oldest() const { return surveyed_oldest_; }
   const std::multimap<QueueKey, std::size_t>& being_stepped() const { return being_stepped_; }  // particles
   // Tells this job's members from others' in exchange::Load.
   std::uint32_t tag_of(std::uint32_t member) const {
@@ -73,10 +76,12 @@ class Scheduler {
   std::set<LiveBrick> live_;             // asked for, and not behind the frontier
   std::vector<supply::Lease> fetching_;  // ahead of their particles
   std::uint32_t windows_ahead_, starved_in_ = 0;
-  std::vector<Queues::Map::iterator> candidates_;
+  std::map<std::uint32_t, std::uint32_t> surveyed_oldest_;
+  std::vector<QueueKey> candidates_;  // the next is last
+  std::size_t tasks_until_survey_ = 0;
   std::optional<QueueKey> unfinished_;  // its bricks are still in the processor's cache
   std::vector<bool> strayed_from_;      // by brick: steps there reach too far to linger in its halo
-  double backlog_ns_ = 0;
+  double backlog_ns_ = 0, left_ns_ = 0;
   bool holding_back_ = false;
 };
 

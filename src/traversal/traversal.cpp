@@ -22,7 +22,9 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       supply_(around.supply.open(kit_->id, kit_->job)),
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
       scheduler_(*kit_, *supply_, around.exchange, costs_),
-      dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {}
+      dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {
+  supply_->set_owners(std::bind_front(&placement::Router::owner_among_few, &dispatcher_.router()));
+}
 
 Traversal::~Traversal() { kit_->program->interrupt(); }
 
@@ -80,7 +82,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   }
   dispatcher_.place();
   scheduler_.survey();
-  if (dispatcher_.lend()) scheduler_.survey();
+  dispatcher_.lend();
 }
 
 bool Traversal::has_news() {
@@ -93,7 +95,7 @@ bool Traversal::has_news() {
 std::unique_ptr<Work> Traversal::next_work() {
   if (failure_ || ledger_.failure()) return nullptr;
   // Threads take turns at the event loop, so the more there are, the longer each should stay away.
-  const double task_ns_min = 500e3 * std::min<int>(around_.threads, 4);
+  const double turn_ns = 500e3 * std::min<int>(around_.threads, 4);
   // Messages wait during a visit, but a small part of a round is no loss. Long rounds can spare a larger
   // part.
   const double visit_ns_max = std::clamp(around_.exchange.mean_backlog_us() * 1000 / 8 - 2e6, 2e6, 9e6);
@@ -101,7 +103,7 @@ std::unique_ptr<Work> Traversal::next_work() {
   const bool may_step = !sealing && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
   auto seeding = may_step ? ledger_.next_seeding() : std::nullopt;
   auto visits = may_step && !seeding && !around_.exchange.crowded()
-                    ? scheduler_.take_visits(task_ns_min, visit_ns_max)
+                    ? scheduler_.take_visits(std::max(turn_ns, visit_ns_max * 0.5 - 1e6), visit_ns_max)
                     : std::vector<Work::Visit>();
   if (!sealing && !seeding && visits.empty()) return nullptr;
 

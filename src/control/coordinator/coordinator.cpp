@@ -66,11 +66,10 @@ void Coordinator::on_record(const JobRecord& record) {
 
 void Coordinator::on_bundle(Bundle bundle) {
   if (!nodes_ || !book_.loaded()) return;
-  const Duration stutter = nodes_->census().pace.stutter;
   bool accusations = false;
   for (const Report& report : bundle.reports) {
     on_report(report, bundle.relay);
-    accusations |= !report.refused.empty() || (report.urgent && report.lateness.last_two > stutter);
+    accusations |= !report.refused.empty();
   }
   if (accusations && nodes_->judge()) pulse_soon();
   if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();

@@ -9,10 +9,8 @@ namespace {
 using membership::Standing;
 
 constexpr Duration slack_max = 10s;
-constexpr Duration slow_lateness_min = 20ms;
+constexpr Duration slow_lateness_min = 30ms;
 constexpr int slow_lateness_factor = 6;
-// Among more nodes than this, some always have two late alarms by chance.
-constexpr std::size_t stutter_nodes_max = 64;
 constexpr Duration stranded_max = 3s;
 constexpr Duration slow_hold = 2s;
 constexpr std::uint32_t relapses_max = 4;
@@ -49,8 +47,7 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
   }
   node.bypassed_at.reset();
   const auto plausible = [](Duration late) { return std::clamp<Duration>(late, 0s, 1h); };
-  node.lateness = {
-      .usual = plausible(lateness.usual), .worst = plausible(lateness.worst), .last_two = lateness.last_two};
+  node.lateness = {.usual = plausible(lateness.usual), .worst = plausible(lateness.worst)};
   node.witnesses.clear();
   // A node that speaks but does not hear is no use either.
   node.heard_at = std::min(now, std::max(node.heard_at, std::min(round, now) + pace.silence()));
@@ -75,24 +72,19 @@ Duration Detector::late_for(NodeId id) const {
 }
 
 Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) {
-  std::vector<Duration> usual, worst, worst_of_present;
-  std::size_t quiet = 0;
+  std::vector<Duration> usual, worst;
+  std::size_t quiet = 0, slow = 0;
   for (const Node& node : nodes_) {
     if (node.standing == Standing::absent) continue;
     usual.push_back(node.lateness.usual);
     worst.push_back(node.lateness.worst);
-    if (node.standing == Standing::present) worst_of_present.push_back(node.lateness.worst);
+    if (node.standing == Standing::slow) ++slow;
     if (now - node.heard_at > pace.silence() / 2) ++quiet;
   }
-  Climate climate{.alive = usual.size(),
-                  .slow = usual.size() - worst_of_present.size(),
-                  .silence = pace.silence(),
-                  .usual = typical(usual)};
+  Climate climate{.alive = usual.size(), .slow = slow, .silence = pace.silence(), .usual = typical(usual)};
   // A round trip passes four event loops, each of which may be that late.
   const Duration lag = std::max(typical(worst), nodes_.at(self).lateness.usual);
   slack_ = std::min(6 * lag, slack_max);
-  stutter_ = nodes_.size() > stutter_nodes_max ? Duration::max()
-                                               : std::max(stutter_min, 3 * typical(worst_of_present));
   // When many fall quiet at once, overload is likelier than death.
   if (quiet >= 3 && quiet * 4 > climate.alive) climate.silence *= 2;
   return climate;
@@ -125,9 +117,8 @@ bool Detector::may_return(Node& node, const Climate& climate, Duration now, cons
   return node.heard_at - *node.back_since >= probation;
 }
 
-bool Detector::is_late(const Node& node, const Climate& climate, const Pace& pace) {
-  return node.lateness.usual > std::max(slow_lateness_min, slow_lateness_factor * climate.usual) ||
-         node.lateness.last_two > pace.stutter;
+bool Detector::is_late(const Node& node, const Climate& climate) {
+  return node.lateness.usual > std::max(slow_lateness_min, slow_lateness_factor * climate.usual);
 }
 
 void Detector::note_lateness(Node& node, bool stranded, Duration now, const Pace& pace) {
@@ -135,24 +126,17 @@ void Detector::note_lateness(Node& node, bool stranded, Duration now, const Pace
     const Duration soon = stranded ? 1min : pace.silence() * 3 / 2;
     node.relapses = now - node.slow_at < soon ? std::min(node.relapses + 1, relapses_max) : 0;
   }
-  if (node.standing != Standing::slow) {
-    node.late_since = now;
-    node.late_without_work = false;
-  }
+  if (node.standing != Standing::slow) node.late_since = now;
   node.late_at = now;
-  node.late_without_work |= now - node.late_since > pace.patience() && node.lateness.last_two > pace.stutter;
   node.was_stranded = stranded;
 }
 
 // How long a node stays slow after it was last late. It may be late only while it has work. Its punctuality
-// then proves nothing, so it is kept out for longer each time that it relapses at once. The other cases are
-// short, or slowness that wanders would soon keep most nodes out.
+// then proves nothing, so it is kept out for longer each time that it relapses at once. While many are slow
+// the wait is short, or slowness that wanders would soon keep most nodes out.
 Duration Detector::hold(const Node& node, const Climate& climate) {
   const Duration full = slow_hold * (1 << node.relapses);
-  if (node.was_stranded) return full;
-  if (node.late_without_work)
-    return std::clamp((node.late_at - node.late_since) / 4, slow_hold / 4, slow_hold);
-  return climate.slow > std::max<std::size_t>(1, climate.alive / 8) ? full / 4 : full;
+  return climate.slow > std::max<std::size_t>(1, climate.alive / 8) && !node.was_stranded ? full / 4 : full;
 }
 
 std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const Pace& pace) {
@@ -167,7 +151,7 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
       continue;
     }
     const bool stranded = node.stranded_since && now - *node.stranded_since > stranded_max + pace.slack;
-    const bool late = climate.alive >= 3 && (is_late(node, climate, pace) || stranded);
+    const bool late = climate.alive >= 3 && (is_late(node, climate) || stranded);
     if (late) note_lateness(node, stranded, now, pace);
     const bool slow =
         late || (node.standing != Standing::present && now - node.late_at < hold(node, climate));

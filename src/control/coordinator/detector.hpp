@@ -35,7 +35,6 @@ class Detector {
   Duration late_for(NodeId node) const;
   // For Pace, as of the last judgement.
   Duration slack() const { return slack_; }
-  Duration stutter() const { return stutter_; }
 
  private:
   // Each offence within a minute of the last doubles the time to be served.
@@ -56,7 +55,7 @@ class Detector {
     std::map<NodeId, Duration> witnesses;
     Duration late_since{}, late_at{}, slow_at{};
     std::uint32_t relapses = 0;  // into slowness, in a row
-    bool late_without_work = false, was_stranded = false;
+    bool was_stranded = false;
     Record absences;
   };
   struct Climate {
@@ -68,12 +67,12 @@ class Detector {
   Climate survey(NodeId self, Duration now, const Pace& pace);
   const char* reason_for_absence(NodeId id, const Climate& climate, Duration now) const;
   bool may_return(Node& node, const Climate& climate, Duration now, const Pace& pace) const;
-  static bool is_late(const Node& node, const Climate& climate, const Pace& pace);
+  static bool is_late(const Node& node, const Climate& climate);
   static void note_lateness(Node& node, bool stranded, Duration now, const Pace& pace);
   static Duration hold(const Node& node, const Climate& climate);
 
   std::vector<Node> nodes_;
-  Duration slack_{}, stutter_ = stutter_min;
+  Duration slack_{};
 };
 
 }  // namespace tidewright::control

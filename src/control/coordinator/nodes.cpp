@@ -132,7 +132,6 @@ bool Nodes::on_inventory(const Report& report) {
 bool Nodes::judge() {
   const auto verdicts = detector_.judge(self_, watch_.now(), pace_);
   pace_.slack = detector_.slack();
-  pace_.stutter = detector_.stutter();
   for (const auto& [node, standing, reason] : verdicts) {
     membership::Member member = view().members[node];
     platform_.log.info("node {} ({}) is {}: {}", node, member.address, name_of(standing), reason);

@@ -183,16 +183,14 @@ TEST(Membership, AThrottledNodeIsSlowUntilItHasBeenPunctualForAWhile) {
   EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 3s));
 }
 
-TEST(Membership, SlownessThatWandersIsFoundAtOnceAndKeepsFewNodesOut) {
+TEST(Membership, SlownessThatWandersMovesNoHomeAndKeepsFewNodesOut) {
   Cluster cluster(9);
   cluster.submit(1, 18, 2000);
   cluster.world.run_for(1s);
   const auto homes_of = [&](NodeId node) { return cluster.nodes[node].tracer->activities().front().shards; };
   for (int turn = 0; turn < 32; ++turn) {
     const NodeId node = cluster.other(turn % 8);
-    throttle(cluster, node, 400ms);
-    ASSERT_EQ(cluster.view().members[node].standing, Standing::slow) << turn;
-    throttle(cluster, node, 600ms);
+    throttle(cluster, node, 1s);
     ASSERT_GE(cluster.present(), 7U) << turn;
     ASSERT_EQ(homes_of(node).size(), 2U) << turn;
   }
