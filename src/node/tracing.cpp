@@ -5,6 +5,8 @@
 
 #include "job/plan.hpp"
 
+#include "base/at_work.hpp"
+
 namespace tidewright::node {
 namespace {
 
@@ -52,7 +54,8 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
 
 void Tracing::start(JobId id, job::SharedJob job) {
   if (runs_.contains(id)) return;
-  Run run{.particles = job->trajectories_at_once(),
+  Run run{.id = id,
+          .particles = job->trajectories_at_once(),
           .frames_before = platform_.network.frames_sent(),
           .bytes_before = platform_.network.bytes_sent()};
   for (const auto& [other, running] : runs_) run.served = std::max(run.served, running.served);
@@ -115,6 +118,7 @@ void Tracing::hear(JobId id, const job::Pulse& pulse) {
 void Tracing::take(exchange::Topic topic, ByteView letter) {
   traversal::Traversal* job = letter.size() < sizeof(JobId) ? nullptr : find(load<JobId>(letter.data()));
   if (job == nullptr) return;
+  const AtWork at_work(load<JobId>(letter.data()));
   if (topic == exchange::Topic::results) {
     job->take_results(letter);
   } else if (waiting_bytes() < settings_.particle_memory_bytes + 4 * MiB) {
@@ -156,6 +160,7 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   std::unique_ptr<traversal::Work> work;
   bool holding_back = false;
   for (Run* run : order) {
+    const AtWork at_work(run->id);
     run->traversal->prepare(job::homes_share_of(settings_.particle_memory_bytes) / order.size());
     holding_back |= run->traversal->is_holding_back();
     if (!(work = run->traversal->next_work())) continue;
@@ -181,6 +186,7 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   --tasks_out_;
   worked_at_ = platform_.clock.now();
   auto& work = dynamic_cast<traversal::Work&>(*task);
+  const AtWork at_work(work.kit->id);
   loading_ += work.bricks.time_loading();
   (work.sealing ? storing_ : stepping_) += took - work.bricks.time_loading();
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {

@@ -31,6 +31,7 @@ class Tracing final : public control::Tracer {
 
  private:
   struct Run {
+    JobId id = 0;
     std::unique_ptr<traversal::Traversal> traversal;  // null if the physics would not load
     std::optional<Error> failure;
     std::uint64_t particles = 0;
