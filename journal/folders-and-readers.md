@@ -7,6 +7,9 @@ For the folders above, ssh's rule was the obvious one: refuse unless all belong 
 which is where clusters are run. Holding the folder by a descriptor would close the race instead, but etcd takes paths. So they draw a warning, and a swapped folder is
 refused at the next start. A swap under a running cluster is not defended against.
 
+The first rule refused a newly mounted tmpfs as a data folder, and the test of a full disk failed. That is how people give a node a disk, so a sticky data folder is
+now accepted, and each file in it is checked instead.
+
 **Readers.** Three ways to give someone results without the right to run code:
 
 | Option | Why not |

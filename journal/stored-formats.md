@@ -11,7 +11,7 @@ and tried again. The next version was to add fields to five structs.
 | **Protocol Buffers by protozero, with `visit(number, member)` beside the struct** | A line | |
 
 protozero was a dependency already. Our part is the 250 lines that map C++ types to its fields. The first three were not built, so they have no figures.
-The target's 28,800 files still travel in under 512 KiB, as `unit/field` demands.
+The target's 28,800 files still travel in under 512 KiB, as `unit/field` demands. 100,000 files of four variables are 1.5 MB, and take 72 ms to encode and 50 ms to decode (one run, processor time).
 
 Protocol Buffers skip what they do not know. Here that would be a wrong answer: a reader would pass over a feature and carry on. So an unknown number is refused,
 unless it is 100 or more. Empty lists and optionals are not written, so only a feature that is used stops an older reader. Zeros are written, so that no default is part of the format.

@@ -76,10 +76,9 @@ Result<> run_node(NodeOptions options) {
     return bad_input("--listen is also how the others reach this node; give this machine's name or address");
   }
   if (options.settings.host.empty()) options.settings.host = address->host;
-  const auto data = deploy::claim_folder(options.data);
+  const auto data = deploy::claim_folder(options.data, deploy::check_data_folder);
   TW_TRY(data);
-  TW_TRY(deploy::check_private(*data / "etcd"));
-  TW_TRY(deploy::check_data_format(*data));
+  if (options.settings.cache_disk_bytes > 0) TW_TRY(deploy::claim_folder(*data / "cache"));
   TW_TRY(start_log(options.log));
   options.settings.crashes = node::read_crash_notes(*data, options.settings.address);
   node::keep_crash_notes(
@@ -89,6 +88,7 @@ Result<> run_node(NodeOptions options) {
   const auto member =
       std::ranges::find(cluster->etcd, options.settings.address, &ClusterFile::EtcdMember::node);
   if (member != cluster->etcd.end()) {
+    TW_TRY(deploy::claim_folder(*data / "etcd"));
     auto started = deploy::EtcdSupervisor::start(*cluster, member - cluster->etcd.begin(), *data / "etcd",
                                                  options.trust_etcd_disk, *spdlog::default_logger_raw());
     TW_TRY(started);

@@ -80,26 +80,29 @@ auto refusal(const fs::path& path, const std::string& fault) {
       path.string(), fault));
 }
 
-}  // namespace
-
-Result<> check_private(const fs::path& path) {
+Result<> check_access(const fs::path& path, bool sticky_will_do) {
   if (const auto link = foreign_link_on(path)) return refusal(*link, "is a link that another user made");
   Status status{};
   if (::stat(path.c_str(), &status) != 0) return {};
   if (!is_trusted(status.st_uid))
     return refusal(path, fmt::format("belongs to another user ({})", status.st_uid));
-  if (others_can_write(path, status)) return refusal(path, "can be written by another user");
+  if (others_can_write(path, status) && !(sticky_will_do && (status.st_mode & S_ISVTX) != 0))
+    return refusal(path, "can be written by another user");
   return {};
 }
 
-Result<fs::path> claim_folder(const fs::path& folder) {
+}  // namespace
+
+Result<> check_private(const fs::path& path) { return check_access(path, false); }
+
+Result<fs::path> claim_folder(const fs::path& folder, Check check) {
   ::umask(::umask(077) | 022);
-  TW_TRY(check_private(folder));
+  TW_TRY(check(folder));
   TW_TRY(platform::create_folder(folder));
   // Another user may have been quicker to make it.
   const fs::path found = fs::canonical(folder);
-  TW_TRY(check_private(folder));
-  TW_TRY(check_private(found));
+  TW_TRY(check(folder));
+  TW_TRY(check(found));
   if (const auto parent = unsafe_parent_of(found)) {
     fmt::print(stderr,
                "tidewright: warning: another user can change {}, and so could swap {} for their own while "
@@ -109,9 +112,11 @@ Result<fs::path> claim_folder(const fs::path& folder) {
   return found;
 }
 
-Result<> check_data_format(const fs::path& data) {
+Result<> check_data_folder(const fs::path& data) {
+  TW_TRY(check_access(data, true));
   std::error_code error;
   for (fs::directory_iterator at(data, error), end; !error && at != end; at.increment(error)) {
+    TW_TRY(check_private(at->path()));
     const auto format = store::format_named_by(at->path().filename().string());
     if (format) TW_TRY(stored::check_format(*format, data.string()));
   }

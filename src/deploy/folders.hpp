@@ -11,11 +11,13 @@ namespace tidewright::deploy {
 // A path to nothing passes, unless such a link is on the way.
 Result<> check_private(const std::filesystem::path& path);
 
-// Creates it if need be, checks that it is private, and returns its path with no link in it. What the
-// process creates from then on is private too. It warns if a folder above would let another user move it.
-Result<std::filesystem::path> claim_folder(const std::filesystem::path& folder);
+// For a node's data folder, which must also have a format that this version reads. It may be sticky and open
+// to all, as a newly mounted tmpfs is, if all that it holds is private: others cannot replace any of that.
+Result<> check_data_folder(const std::filesystem::path& data);
 
-// Bad input if a node's data folder has a format that this version does not read.
-Result<> check_data_format(const std::filesystem::path& data);
+// Creates it if need be, checks it, and returns its path with no link in it. What the process creates from
+// then on is private too. It warns if a folder above would let another user move it.
+using Check = Result<> (*)(const std::filesystem::path&);
+Result<std::filesystem::path> claim_folder(const std::filesystem::path& folder, Check check = check_private);
 
 }  // namespace tidewright::deploy

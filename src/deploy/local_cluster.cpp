@@ -172,9 +172,9 @@ Result<> check_contents(const fs::path& folder) {
   for (const char* kind : {"nodes", "etcd"}) {
     TW_TRY(check_private(folder / kind));
     for (const Process& process : processes_in(folder / kind)) {
-      for (const fs::path& path : {process.folder(), process.folder() / "pid", process.log(), process.data()})
+      for (const fs::path& path : {process.folder(), process.folder() / "pid", process.log()})
         TW_TRY(check_private(path));
-      TW_TRY(check_data_format(process.data()));
+      TW_TRY(check_data_folder(process.data()));
     }
   }
   if (fs::exists(cluster_file_in(folder))) TW_TRY(ClusterFile::load(cluster_file_in(folder)));

@@ -46,8 +46,8 @@ void leave_note(JobId job, int signal) {
   fmt::format_to(own.job.data(), "{:016x}", job);
   fmt::format_to(own.signal.data(), "SIG{}", ::sigabbrev_np(signal));
   fmt::format_to(own.note.data(), "{:016x}.crash", job);
-  const int note =
-      ::openat(own.folder.get(), own.note.data(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600);
+  const int note = ::openat(own.folder.get(), own.note.data(),
+                            O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600);
   write_text(note, own.signal.data());
   std::array<char, 128> line{};
   fmt::format_to(line.data(), "tidewright: {} while working for job {}\n", own.signal.data(), own.job.data());

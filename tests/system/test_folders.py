@@ -55,7 +55,7 @@ PARTS = [".", "cluster.toml", "settings.toml", "nodes", "nodes/1/log", "nodes/0/
 
 @pytest.mark.parametrize("part", PARTS)
 def test_what_others_can_write_is_refused(folder, part):
-    (folder / part).chmod(0o1777)
+    (folder / part).chmod(0o777 if part == "nodes/0/data" else 0o1777)
     assert "can be written by another user" in up(folder)
     if part in ("cluster.toml", "nodes/0/data"):
         assert "can be written by another user" in node(folder)
@@ -66,6 +66,14 @@ def test_what_others_can_write_is_refused(folder, part):
 def test_what_another_user_owns_is_refused(folder, part):
     os.chown(folder / part, STRANGER, STRANGER)
     assert f"belongs to another user ({STRANGER})" in up(folder)
+
+
+@needs_root
+def test_a_sticky_data_folder_may_hold_nothing_of_another_user(folder):
+    (folder / "nodes/0/data").chmod(0o1777)
+    (planted := folder / "nodes/0/data/etcd").mkdir()
+    os.chown(planted, STRANGER, STRANGER)
+    assert "etcd belongs to another user" in up(folder) and "etcd belongs to another user" in node(folder)
 
 
 @needs_root

@@ -18,6 +18,9 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t write_back_bytes = MiB;
 constexpr std::size_t open_files_max = 32;
 
+// Where the folder is sticky, another user may have put a file in it.
+bool is_foreign(const struct stat& status) { return status.st_uid != 0 && status.st_uid != ::geteuid(); }
+
 // Carries out changes, on one thread.
 class Writer {
  public:
@@ -83,8 +86,14 @@ class Writer {
     if (const auto found = files_.find(name); found != files_.end()) return &found->second;
     // A file that is not yet synced stays open, or the kernel might forget that writing it failed.
     if (files_.size() >= open_files_max) close_synced_files();
-    Descriptor fd(::open((folder_ / name).c_str(), O_WRONLY | O_APPEND | O_CLOEXEC | flags, 0600));
-    if (!fd) return nullptr;
+    Descriptor fd(
+        ::open((folder_ / name).c_str(), O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC | flags, 0600));
+    struct stat status {};
+    if (!fd || ::fstat(fd.get(), &status) != 0) return nullptr;
+    if (is_foreign(status)) {
+      errno = EACCES;
+      return nullptr;
+    }
     const auto closed = closed_sizes_.extract(name);
     const std::uint64_t size = closed ? closed.mapped() : ::lseek(fd.get(), 0, SEEK_END);
     return &(files_[name] = {.fd = std::move(fd), .size = size});
@@ -131,6 +140,7 @@ Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
   std::vector<Disk::File> files;
   std::error_code error;
   for (fs::directory_iterator at(folder, error), end; !error && at != end; at.increment(error)) {
+    if (struct stat status{}; ::lstat(at->path().c_str(), &status) == 0 && is_foreign(status)) continue;
     if (at->is_regular_file(error)) files.push_back({at->path().filename(), at->file_size(error)});
     if (error) break;
   }
