@@ -1,5 +1,6 @@
 """A job that crashes one node after another is failed. What is done to nodes from outside never counts."""
 
+import json
 import os
 import signal
 import subprocess
@@ -40,7 +41,9 @@ def test_a_job_that_crashes_every_node_fails_when_they_return(start_cluster, poi
 
     def failed():
         cluster.up(env=poisoned)
-        return cluster.status(job_id)["state"] == "failed"
+        status = cluster("status", job_id, "--json", expect=None)
+        assert status.returncode == 0 or living(cluster) == 0  # `up` may have come just before the crashes
+        return status.returncode == 0 and json.loads(status.stdout)["state"] == "failed"
 
     until(failed, "the job fails")
     assert cause in cluster("wait", job_id, expect=1).stderr
