@@ -207,7 +207,8 @@ def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: b
     try:
         job.wait(progress=progress)
     except KeyboardInterrupt:
-        job.cancel()
+        with contextlib.suppress(TidewrightError):  # it may just have ended
+            job.cancel()
         raise
     dataset = job.dataset() if out is None else open_dataset(job.export(out))
     if out is None and dataset.nbytes <= _LOADED_BYTES_MAX:
