@@ -74,7 +74,7 @@ def trace(
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
     if (end is None) == (runtime is None):
         raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
-    sections, values = _sorted(more, keywords)
+    sections, values = _sorted(more, keywords if seeds is not None or ALIASES.keys() & more.keys() else {})
     columns = columns_of(seeds, values, keywords) if seeds is not None or values else None
     placed_by_the_job = releases or continue_from or {"count", "region"} & sections["particles"].keys()
     if bool(columns) == bool(placed_by_the_job):

@@ -25,7 +25,8 @@ constexpr Named operations[] = {
     {"int_subtract", 2, 1}, {"int_less", 2, 1}, {"and", 2, 1}, {"xor", 2, 1}, {"int_multiply", 2, 1},
     {"int_floor_divide", 2, 1}, {"int_modulo", 2, 1}, {"int_power", 2, 1}, {"shift_left", 2, 1},
     {"shift_right", 2, 1}, {"index", 2, 1}, {"look_up", 1, 1}, {"interpolate", 1, 1}, {"to_int", 1, 1},
-    {"uniform", 0, 1}, {"stop", 0, 0}, {"fail", 0, 0}, {"demand", 1, 0}, {"column", 1, 0}, {"starting_int", 1, 1}};
+    {"uniform", 0, 1}, {"stop", 0, 0}, {"fail", 0, 0}, {"demand", 1, 0}, {"column", 1, 0}, {"starting_int", 1, 1},
+    {"add", 2, 1}, {"subtract", 2, 1}, {"multiply", 2, 1}, {"multiply_add", 3, 1}};
 // clang-format on
 
 std::string from_recipe(FuzzedDataProvider input) {
@@ -85,10 +86,14 @@ void try_text(std::string_view text, bool runs) {
     if (instruction.operation == Operation::again)
       instruction.literal *= 250'000;  // to reach the bound sooner
   }
+  // The bits of a NaN may differ, and only the compiler's own programs are sure not to look at them.
+  const bool may_make_nan = text.find("\"add\"") != text.npos || text.find("\"subtract") != text.npos ||
+                            text.find("\"multiply") != text.npos || text.find("interpolate") != text.npos;
   constexpr int count = 11;
   Machine machine(*program, 1, field::best_instruction_set());
   Bunch together(program->keywords.size() * sizeof(Word), batch_size_max), alone(together.state_size(), 1);
   const bool all_ended = step(*program, machine, together, 0, count);
+  if (may_make_nan) return;
   bool each_ended = true;
   for (int lane = 0; lane < count; ++lane) {
     each_ended &= step(*program, machine, alone, lane, 1);

@@ -1,12 +1,13 @@
 """Physics in Python: what a user writes (docs/python-physics.md), and its compiler.
 
-api        Particle, Field and the integrators, over an Engine that either computes or emits code
-physics    the decorator
-source     a function's syntax tree, and messages that point into it
-builder    instructions, blocks and variables; src/physics/program/program.hpp has the format
-arithmetic Python's arithmetic as instructions
-library    the functions of math, numpy and the builtins that may be called
-compiler   expressions and statements
-program    a whole physics as the text that nodes get
-plain      the same functions, run by Python itself
+api          Particle, Field and the integrators, over an Engine that either computes or emits code
+physics      the decorator
+source       a function's syntax tree, and messages that point into it
+builder      instructions, blocks and variables; src/physics/program/program.hpp has the format
+arithmetic   Python's arithmetic as instructions
+library      the functions of math, numpy and the builtins that may be called
+expressions  expressions, and calls
+compiler     statements
+program      a whole physics as the text that nodes get
+plain        the same functions, run by Python itself
 """

@@ -3,11 +3,12 @@
 #include <bit>
 
 #include "physics/complaint.hpp"
+#include "physics/program/fusion.hpp"
 
 namespace tidewright::physics::program {
 namespace {
 
-// Results never share a register with arguments, which is what `ivdep` promises.
+// Two registers are the same or apart, so no lane depends on another, which is what `ivdep` promises.
 #define EACH_LANE _Pragma("GCC ivdep") _Pragma("GCC unroll 8") for (Word i = 0; i < width; ++i)
 
 alignas(64) constexpr Lanes<Word> bit_of = [] {
@@ -27,6 +28,26 @@ constexpr const char* endless = "is still in this loop after 50 million operatio
 static_assert(work_max == 50'000'000);
 
 Word wrapped(std::uint64_t sum) { return static_cast<Word>(sum); }
+
+constexpr int operator+(Operation operation) { return static_cast<int>(operation); }
+
+template <int width, Operation first, Then then>
+[[gnu::always_inline]] inline void both(Register* registers, const Instruction& one, const Instruction& two) {
+  const Register &a = registers[one.from[0]], &b = registers[one.from[1]], &c = registers[one.from[2]];
+  const Register &y = registers[two.from[1]], &z = registers[two.from[2]];
+  Register& result = registers[two.to];
+  EACH_LANE {
+    const double r = first == Operation::add        ? a.real[i] + b.real[i]
+                     : first == Operation::subtract ? a.real[i] - b.real[i]
+                     : first == Operation::multiply ? a.real[i] * b.real[i]
+                                                    : a.real[i] * b.real[i] + c.real[i];
+    result.real[i] = then == Then::r_plus_y    ? r + y.real[i]
+                     : then == Then::r_minus_y ? r - y.real[i]
+                     : then == Then::y_minus_r ? y.real[i] - r
+                     : then == Then::r_times_y ? r * y.real[i]
+                                               : r * y.real[i] + z.real[i];
+  }
+}
 
 // States lie particle by particle. In line, these two would take the interpreter's registers.
 [[gnu::noinline]] void load_keyword(const Word* values, std::ptrdiff_t stride, int lanes, Register& to) {
@@ -100,63 +121,71 @@ template <int width>
     };
 #define LANE(value) \
   [&](Word i) __attribute__((always_inline)) { return (void)i, (value); }
+#define PAIR(first, then)                                                    \
+  case +pair_of(first, Then::then):                                          \
+    both<width, first_of_pairs[first], Then::then>(registers, now, *next++); \
+    break;
+#define PAIRS(first)    \
+  PAIR(first, r_plus_y) \
+  PAIR(first, r_minus_y) PAIR(first, y_minus_r) PAIR(first, r_times_y) PAIR(first, r_times_y_plus_z)
 
-    switch (now.operation) {
+    switch (+now.operation) {
       // clang-format off
-      case Operation::constant:       make(LANE(now.literal)); break;
-      case Operation::dt:             make(LANE(dt_)); break;
-      case Operation::variable:       make(LANE(x.word[i])); break;
-      case Operation::assign:         copy_active(registers[now.from[0]].word.data(), y.word); break;
-      case Operation::select:         make(LANE(z.word[i] ^ ((y.word[i] ^ z.word[i]) & -Word{x.word[i] != 0}))); break;
-      case Operation::to_float:       make(LANE(static_cast<double>(x.word[i]))); break;
-      case Operation::add:            make(LANE(x.real[i] + y.real[i])); break;
-      case Operation::subtract:       make(LANE(x.real[i] - y.real[i])); break;
-      case Operation::multiply:       make(LANE(x.real[i] * y.real[i])); break;
-      case Operation::multiply_add:   make(LANE(x.real[i] * y.real[i] + z.real[i])); break;  // rounded twice
-      case Operation::divide:         make(LANE(x.real[i] / y.real[i])); break;
-      case Operation::negate:         make(LANE(-x.real[i])); break;
-      case Operation::absolute:       make(LANE(std::fabs(x.real[i]))); break;
-      case Operation::sqrt:           make(LANE(std::sqrt(x.real[i]))); break;
-      case Operation::floor:          make(LANE(std::floor(x.real[i]))); break;
-      case Operation::ceil:           make(LANE(std::ceil(x.real[i]))); break;
-      case Operation::trunc:          make(LANE(std::trunc(x.real[i]))); break;
-      case Operation::rint:           make(LANE(std::rint(x.real[i]))); break;
-      case Operation::less:           make(LANE(Word{x.real[i] < y.real[i]})); break;
-      case Operation::less_equal:     make(LANE(Word{x.real[i] <= y.real[i]})); break;
-      case Operation::equal:          make(LANE(Word{x.real[i] == y.real[i]})); break;
-      case Operation::not_equal:      make(LANE(Word{x.real[i] != y.real[i]})); break;
-      case Operation::int_less:       make(LANE(Word{x.word[i] < y.word[i]})); break;
-      case Operation::int_less_equal: make(LANE(Word{x.word[i] <= y.word[i]})); break;
-      case Operation::int_equal:      make(LANE(Word{x.word[i] == y.word[i]})); break;
-      case Operation::int_not_equal:  make(LANE(Word{x.word[i] != y.word[i]})); break;
-      case Operation::bit_and:        make(LANE(x.word[i] & y.word[i])); break;
-      case Operation::bit_or:         make(LANE(x.word[i] | y.word[i])); break;
-      case Operation::bit_xor:        make(LANE(x.word[i] ^ y.word[i])); break;
-      case Operation::position:       make(LANE(bunch->position[now.literal][first + i])); break;
-      case Operation::time:           make(LANE(bunch->time[first + i])); break;
-      case Operation::id:             make(LANE(static_cast<Word>(bunch->id[first + i]))); break;
-      case Operation::member:         make(LANE(Word{bunch->member})); break;
-      case Operation::set_position:   copy_active(&bunch->position[now.literal][first], x.real); break;
-      case Operation::set_time:       copy_active(&bunch->time[first], x.real); break;
-      case Operation::leave:          leave(active); break;
-      case Operation::leave_if:       leave(lanes_where<width>(LANE(x.word[i] != 0))); break;
-      case Operation::leave_unless:   leave(lanes_where<width>(LANE(x.word[i] == 0))); break;
-      // clang-format on
-      case Operation::demand:
-        if (const LaneMask failing = lanes_where<width>(LANE(x.word[i] == 0)); (failing & active) != 0)
-          fail_any(failing, program_.texts[now.literal].c_str());
+      case +Operation::constant:       make(LANE(now.literal)); break;
+      case +Operation::dt:             make(LANE(dt_)); break;
+      case +Operation::variable:       make(LANE(x.word[i])); break;
+      case +Operation::assign:         copy_active(registers[now.from[0]].word.data(), y.word); break;
+      case +Operation::select:         make(LANE(z.word[i] ^ ((y.word[i] ^ z.word[i]) & -Word{x.word[i] != 0}))); break;
+      case +Operation::to_float:       make(LANE(static_cast<double>(x.word[i]))); break;
+      case +Operation::add:            make(LANE(x.real[i] + y.real[i])); break;
+      case +Operation::subtract:       make(LANE(x.real[i] - y.real[i])); break;
+      case +Operation::multiply:       make(LANE(x.real[i] * y.real[i])); break;
+      case +Operation::multiply_add:   make(LANE(x.real[i] * y.real[i] + z.real[i])); break;  // rounded twice
+      case +Operation::divide:         make(LANE(x.real[i] / y.real[i])); break;
+      case +Operation::negate:         make(LANE(-x.real[i])); break;
+      case +Operation::absolute:       make(LANE(std::fabs(x.real[i]))); break;
+      case +Operation::sqrt:           make(LANE(std::sqrt(x.real[i]))); break;
+      case +Operation::floor:          make(LANE(std::floor(x.real[i]))); break;
+      case +Operation::ceil:           make(LANE(std::ceil(x.real[i]))); break;
+      case +Operation::trunc:          make(LANE(std::trunc(x.real[i]))); break;
+      case +Operation::rint:           make(LANE(std::rint(x.real[i]))); break;
+      case +Operation::less:           make(LANE(Word{x.real[i] < y.real[i]})); break;
+      case +Operation::less_equal:     make(LANE(Word{x.real[i] <= y.real[i]})); break;
+      case +Operation::equal:          make(LANE(Word{x.real[i] == y.real[i]})); break;
+      case +Operation::not_equal:      make(LANE(Word{x.real[i] != y.real[i]})); break;
+      case +Operation::int_less:       make(LANE(Word{x.word[i] < y.word[i]})); break;
+      case +Operation::int_less_equal: make(LANE(Word{x.word[i] <= y.word[i]})); break;
+      case +Operation::int_equal:      make(LANE(Word{x.word[i] == y.word[i]})); break;
+      case +Operation::int_not_equal:  make(LANE(Word{x.word[i] != y.word[i]})); break;
+      case +Operation::bit_and:        make(LANE(x.word[i] & y.word[i])); break;
+      case +Operation::bit_or:         make(LANE(x.word[i] | y.word[i])); break;
+      case +Operation::bit_xor:        make(LANE(x.word[i] ^ y.word[i])); break;
+      case +Operation::position:       make(LANE(bunch->position[now.literal][first + i])); break;
+      case +Operation::time:           make(LANE(bunch->time[first + i])); break;
+      case +Operation::id:             make(LANE(static_cast<Word>(bunch->id[first + i]))); break;
+      case +Operation::member:         make(LANE(Word{bunch->member})); break;
+      case +Operation::set_position:   copy_active(&bunch->position[now.literal][first], x.real); break;
+      case +Operation::set_time:       copy_active(&bunch->time[first], x.real); break;
+      case +Operation::leave:          leave(active); break;
+      case +Operation::leave_if:       leave(lanes_where<width>(LANE(x.word[i] != 0))); break;
+      case +Operation::leave_unless:   leave(lanes_where<width>(LANE(x.word[i] == 0))); break;
+      PAIRS(0) PAIRS(1) PAIRS(2) PAIRS(3)
+            // clang-format on
+            case +Operation::demand
+            : if (const LaneMask failing = lanes_where<width>(LANE(x.word[i] == 0)); (failing & active) != 0)
+                  fail_any(failing, program_.texts[now.literal].c_str());
         break;
-      case Operation::int_add:
+      case +Operation::int_add:
         make(LANE(wrapped(std::uint64_t(x.word[i]) + y.word[i])));
         fail_any(lanes_where<width>(LANE(((x.word[i] ^ to().word[i]) & (y.word[i] ^ to().word[i])) < 0)),
                  overflow);
         break;
-      case Operation::int_subtract:
+      case +Operation::int_subtract:
         make(LANE(wrapped(std::uint64_t(x.word[i]) - y.word[i])));
         fail_any(lanes_where<width>(LANE(((x.word[i] ^ y.word[i]) & (x.word[i] ^ to().word[i])) < 0)),
                  overflow);
         break;
-      case Operation::add_products: {
+      case +Operation::add_products: {
         alignas(64) double sums[width];
         EACH_LANE sums[i] = z.real[i];
         for (next = &now; next != &now + now.next; ++next) {
@@ -167,9 +196,9 @@ template <int width>
         EACH_LANE result.real[i] = sums[i];
         break;
       }
-      case Operation::keyword: load_keyword(&state(now.literal), keywords, lanes, to()); break;
-      case Operation::set_keyword: store_keyword(x, active, &state(now.literal), keywords); break;
-      case Operation::call: {
+      case +Operation::keyword: load_keyword(&state(now.literal), keywords, lanes, to()); break;
+      case +Operation::set_keyword: store_keyword(x, active, &state(now.literal), keywords); break;
+      case +Operation::call: {
         const Call& call = program_.calls[now.literal];
         // An old integer in an idle lane would look like a subnormal number, on which arithmetic is slow.
         for (int k = 0; active != all && k < call.function->shape.results; ++k) {
@@ -180,11 +209,11 @@ template <int width>
         if (call.function->samples && context.routine == Routine::step) active &= ~context.field->missing();
         break;
       }
-      case Operation::end:
+      case +Operation::end:
         active |= std::exchange(waiting_[now.to], 0);
         if (active == 0) next = code + now.next;
         break;
-      case Operation::again: {
+      case +Operation::again: {
         if (active == 0) break;
         const Word bits = active, before = work == 0 ? 0 : ~Word{0}, cost = now.literal;
         EACH_LANE work_.word[i] = (work_.word[i] & before) + ((bits & bit_of[i]) != 0 ? cost : 0);
@@ -192,9 +221,9 @@ template <int width>
         next = code + now.next;
         break;
       }
-      case Operation::finish: return;
-      case Operation::block:
-      case Operation::loop: __builtin_unreachable();  // check() leaves them out
+      case +Operation::finish: return;
+      case +Operation::block:
+      case +Operation::loop: __builtin_unreachable();  // check() leaves them out
     }
   }
 }

@@ -4,6 +4,8 @@
 
 #include <nlohmann/json.hpp>
 
+#include "physics/program/fusion.hpp"
+
 namespace tidewright::physics::program {
 namespace {
 
@@ -233,13 +235,13 @@ class Assembler {
     return instruction;
   }
 
-  // Whether this multiply_add adds to the one just before it, whose result nothing else needs.
-  bool adds_to_the_last(const Line& line) const {
-    if (&line == lines_.data()) return false;
-    const Line& last = *(&line - 1);
-    const std::size_t sum = line.arguments[2];
-    return last.instruction.operation == Operation::multiply_add && last.results[0] == sum &&
-           std::ranges::count(line.arguments, sum) == 1 && std::ranges::count(line.dying, sum) == 1;
+  // Which of its arguments, if just one, is the last use of what the line before it made.
+  std::optional<int> fed_argument(const Line& line) const {
+    if (&line == lines_.data() || (&line - 1)->results.size() != 1) return std::nullopt;
+    const std::size_t made = (&line - 1)->results[0];
+    if (std::ranges::count(line.arguments, made) != 1 || std::ranges::count(line.dying, made) != 1)
+      return std::nullopt;
+    return static_cast<int>(std::ranges::find(line.arguments, made) - line.arguments.begin());
   }
 
   std::vector<Instruction> encode() {
@@ -251,7 +253,7 @@ class Assembler {
     std::vector<Instruction> code;
     std::vector<Opened> opened(1);
     Word cost = 0;
-    std::uint32_t run_length = 0;
+    std::vector<std::optional<int>> fed;
     const auto close_here = [&] {
       for (const std::size_t from : opened.back().skipping)
         code[from].next = static_cast<std::uint32_t>(code.size());
@@ -273,18 +275,13 @@ class Assembler {
       if (operation == Operation::end || operation == Operation::again) close_here();
       if (operation >= Operation::end && operation <= Operation::leave_unless)
         opened.back().skipping.push_back(code.size());
-      if (operation == Operation::multiply_add && adds_to_the_last(line)) {
-        // The first of such a run says how long it is, and the sums between are never stored.
-        Instruction& head = code[code.size() - ++run_length];
-        head.operation = Operation::add_products;
-        head.next = run_length + 1;
-      } else {
-        run_length = 0;
-      }
+      fed.push_back(fed_argument(line));
       code.push_back(instruction);
     }
     close_here();
     code.emplace_back();
+    fed.emplace_back();
+    fuse(code, fed);
     return code;
   }
 

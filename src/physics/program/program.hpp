@@ -16,7 +16,7 @@
 // runs once, can be used anywhere.
 //
 // So a program that passes check() touches only its own registers, ends, and gives each particle a result
-// that does not depend on the rest of its batch.
+// that does not depend on the rest of its batch (but for which bits a NaN has).
 #pragma once
 
 #include <string_view>
@@ -42,7 +42,7 @@ enum class Operation : std::uint8_t {
   int_add, int_subtract, int_less, int_less_equal, int_equal, int_not_equal, bit_and, bit_or, bit_xor,
   position, time, id, member, keyword, set_position, set_time, set_keyword,
   demand, block, loop, end, leave, leave_if, leave_unless,
-  call, again, finish, add_products,  // these are made by check()
+  call, again, finish, add_products, first_pair,  // these are made by check()
   // clang-format on
 };
 
