@@ -67,4 +67,6 @@ One file for each key decision: the problem, the options and their numbers, what
 **What users see**
 - [Near a pole, only the step changes coordinates](the-poles.md)
 - [Exports: one padded layout, two formats, and nodes as writers](exports.md)
+- [Python physics is data that the engine interprets](python-physics.md)
+- [One call and one install](one-call-and-one-install.md)
 - [Python and plots go through the program](python-and-plots.md)

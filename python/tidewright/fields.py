@@ -1,5 +1,6 @@
 """A field as people have it, turned into a job's [field]."""
 
+import contextlib
 import glob
 import os
 import re
@@ -95,6 +96,10 @@ def _pattern(name: str) -> str:
 def _format_of(name: str) -> str:
     if re.search(r"\.zarr/?$", name) or os.path.isdir(name):
         return "zarr"
+    for path in [name] if os.path.isfile(name) else sorted(glob.glob(_pattern(name)))[:1]:
+        with contextlib.suppress(OSError), open(path, "rb") as file:
+            if file.read(4) == b"GRIB":  # such files often have no suffix
+                return "grib"
     return "grib" if re.search(r"\.(grib|grb)[12]?$", name, re.IGNORECASE) else "netcdf"
 
 

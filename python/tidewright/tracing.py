@@ -13,7 +13,7 @@ import numpy as np
 import xarray as xr
 
 from .cluster import Cluster, Job, progress_bar
-from .command import BadInput, StrPath, TidewrightError, started
+from .command import BadInput, StrPath, TidewrightError, run, started
 from .exports import open_dataset
 from .fields import field_section, holds_datasets
 from .job_file import changed, in_own_words, write_job
@@ -36,6 +36,7 @@ _ARGUMENTS = {
     **{"field.files": "field", "field.units": "units={...}", "physics.source": "physics", "particles.file": "seeds"},
     **{"physics.parameters": "parameters", "particles.from": "continue_from"},
 }
+_GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass"}
 _LOADED_BYTES_MAX = 2 << 30
 
 
@@ -51,6 +52,7 @@ def trace(
     record_every: Any = None,
     releases: Sequence[Mapping[str, Any]] = (),
     continue_from: StrPath | None = None,
+    grid: Mapping[str, Any] | None = None,
     parameters: Mapping[str, Any] | None = None,
     changes: Mapping[str, Any] | None = None,
     cluster: Cluster | StrPath | None = None,
@@ -99,20 +101,28 @@ def trace(
             "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
             "particles": sections["particles"] | {"from": continue_from, "dropped": columns and "dropped.txt"},
             "release": list(releases) or None,
+            "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
             "physics": {} if python else _named_physics(physics, parameters),
         }
         with _in_own_words(path):
             write_job(path, changed(job, changes), program, columns, Path.cwd())
             if cluster:
-                dataset = _on_a_cluster(cluster, path, out, progress)
+                dataset = _on_a_cluster(cluster, path, out, progress, _grid_flags(grid))
             else:
                 talk = Conversation(python, parameters or {}) if plain and python else None
-                dataset = _here(path, out, threads, progress, talk)
-        if columns and sections["particles"].get("outside") == "drop":
+                dataset = _here(path, out, threads, progress, talk, _grid_flags(grid))
+        if columns and not grid and sections["particles"].get("outside") == "drop":
             dropped = np.array(path.with_name("dropped.txt").read_text().split(), np.int64)
             kept = np.delete(np.arange(len(columns["x"])), dropped)
             dataset = dataset.assign_coords(seed=("trajectory", np.resize(kept, dataset.sizes["trajectory"])))
     return dataset
+
+
+def _grid_flags(grid: Mapping[str, Any] | None) -> list[str]:
+    if not grid:
+        return []
+    options = [f"{flag}={str(grid[key]).replace('_', '-')}" for key, flag in _GRID_OPTIONS.items() if key in grid]
+    return [f"--grid={grid.get('name', 'grid')}", *options]
 
 
 def _is_negative(duration: Any) -> bool:
@@ -184,25 +194,32 @@ def _dataset_name(file: re.Match[str]) -> str:
     return "field" if file[1] == "0" else f"field[{file[1]}]"
 
 
-def _here(job: Path, out: StrPath | None, threads: int | None, progress: bool, talk: Conversation | None) -> xr.Dataset:
+def _here(
+    job: Path, out: StrPath | None, threads: int | None, progress: bool, talk: Conversation | None, grid: list[str]
+) -> xr.Dataset:
     export = job.with_name("trajectories.nc") if out is None else out
     how = ["--converse"] if talk else ["--fast", "--progress", f"--threads={threads or 0}"]
     with progress_bar(disable=not progress or bool(talk)) as bar:
-        with started("reference", job, "-o", export, *how) as process:
+        with started("reference", job, "-o", export, *how, *grid) as process:
             assert process.stdin and process.stdout
             if talk:
                 talk.serve(process.stdout, process.stdin)
             for line in () if talk else process.stdout:
                 bar.update(min(float(line), 1) - bar.n)
         bar.update(1 - bar.n)
+    dataset = _opened(export, load=out is None)
+    return dataset if grid else _with_warning(dataset)
+
+
+def _opened(export: StrPath, load: bool) -> xr.Dataset:
     dataset = open_dataset(export)
-    if out is None:
+    if load:
         with dataset:
             dataset.load()
-    return _with_warning(dataset)
+    return dataset
 
 
-def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: bool) -> xr.Dataset:
+def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: bool, grid: list[str]) -> xr.Dataset:
     job: Job = cluster.submit(path)
     try:
         job.wait(progress=progress)
@@ -210,6 +227,10 @@ def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: b
         with contextlib.suppress(TidewrightError):  # it may just have ended
             job.cancel()
         raise
+    if grid:
+        export = out or path.with_name("grid.nc")
+        run("export", job.id, "--cluster", cluster.file, "-o", export, *grid)
+        return _opened(export, load=out is None).assign_attrs(tidewright_job=job.id)
     dataset = job.dataset() if out is None else open_dataset(job.export(out))
     if out is None and dataset.nbytes <= _LOADED_BYTES_MAX:
         dataset.load()
