@@ -16,7 +16,7 @@ from .command import BadInput, StrPath
 from .language.physics import Physics
 from .language.physics import physics as physics_of
 from .language.program import compile_physics
-from .seeds import ALIASES, Columns, columns_of, floats_in, write_seeds
+from .seeds import Columns, columns_of, floats_in, other_numbers, write_seeds
 from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
@@ -42,7 +42,7 @@ def job_file(
         columns = None
         if seeds is not None:
             # Only the physics knows its keywords, and one in a file is not run here: so every column is passed on.
-            keywords = physics.keywords() if physics else _other_numbers(seeds)
+            keywords = physics.keywords() if physics else other_numbers(seeds)
             columns = columns_of(seeds, {} if release is None else {"time": release}, keywords)
         path = Path(folder, "job.toml" if isinstance(job, Mapping) else Path(job).name)
         program = None
@@ -107,11 +107,6 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
     message = re.sub(seeds, "seeds", message)
     spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)"
     return re.sub(spelt, lambda m: arguments.get(".".join(filter(None, m.groups())), m[0]), message)
-
-
-def _other_numbers(seeds: Any) -> list[str]:
-    names = [name for name in seeds.keys() if isinstance(name, str)] if hasattr(seeds, "keys") else []
-    return [name for name in names if name.lower() not in ALIASES and np.asarray(seeds[name]).dtype.kind in "biuf"]
 
 
 def _load(path: Path) -> dict[str, Any]:

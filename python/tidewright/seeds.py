@@ -43,6 +43,12 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     return {name: np.broadcast_to(values.ravel(), int(np.prod(shape))) for name, values in columns.items()}
 
 
+def other_numbers(seeds: Any) -> list[str]:
+    """The columns that could be starting values."""
+    names = [name for name in seeds.keys() if isinstance(name, str)] if hasattr(seeds, "keys") else []
+    return [name for name in names if name.lower() not in ALIASES and np.asarray(seeds[name]).dtype.kind in "biuf"]
+
+
 def floats_in(columns: Columns | None) -> list[str]:
     return [name for name, values in (columns or {}).items() if values.dtype.kind == "f"]
 

@@ -5,7 +5,7 @@ import difflib
 import re
 import tempfile
 import warnings
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -17,11 +17,11 @@ from .command import BadInput, StrPath, TidewrightError, run, started
 from .exports import open_dataset
 from .fields import field_section, holds_datasets
 from .job_file import changed, in_own_words, write_job
-from .language.physics import Physics
+from .language.physics import Physics, load
 from .language.physics import physics as physics_of
 from .language.plain import Conversation
 from .language.program import compile_physics, variables_in
-from .seeds import ALIASES, Columns, columns_of, floats_in
+from .seeds import ALIASES, Columns, columns_of, floats_in, other_numbers
 from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
@@ -70,8 +70,11 @@ def trace(
     seeds     a DataFrame, a dict of arrays, or rows of x, y, z. Or give lon=, lat=, z=, time= and the physics'
               keywords as arguments; or count= and region=
     """
+    if _is_named(physics) and Path(physics).suffix == ".py":
+        physics = load(Path(physics).absolute())
     python = physics if isinstance(physics, Physics) else None if _is_named(physics) else physics_of(physics)
-    keywords = python.keywords() if python else {}
+    # Any other physics is offered every column, since it cannot be asked what it takes.
+    keywords = python.keywords() if python else other_numbers(seeds)
     if plain and (cluster or not python):
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
     if (end is None) == (runtime is None):
@@ -95,7 +98,7 @@ def trace(
         read = (
             _variables_read(python, parameters or {}) if plain and python else variables_in(program) if program else []
         )
-        job = {
+        job: dict[str, Any] = {
             "name": python.__name__ if python else Path(physics).stem,
             "field": field_section(field, sections["field"], read, path.parent),
             "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
@@ -104,6 +107,8 @@ def trace(
             "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
             "physics": {} if python else _named_physics(physics, parameters),
         }
+        if not python and keywords and Path(physics).suffix:
+            job["particles"]["values"] = list(keywords)
         with _in_own_words(path):
             write_job(path, changed(job, changes), program, columns, Path.cwd())
             if cluster:
@@ -138,7 +143,7 @@ def _named_physics(physics: StrPath, parameters: Mapping[str, Any] | None) -> di
     return {"source" if Path(physics).suffix else "name": physics, "parameters": parameters}
 
 
-def _sorted(more: Mapping[str, Any], keywords: Mapping[str, Any]) -> tuple[dict[str, dict[str, Any]], Columns]:
+def _sorted(more: Mapping[str, Any], keywords: Collection[str]) -> tuple[dict[str, dict[str, Any]], Columns]:
     """The job's keys by their section, and the seeds' columns."""
     sections: dict[str, dict[str, Any]] = {section: {} for section in _KEYS}
     values = {}
@@ -207,13 +212,13 @@ def _here(
             for line in () if talk else process.stdout:
                 bar.update(min(float(line), 1) - bar.n)
         bar.update(1 - bar.n)
-    dataset = _opened(export, load=out is None)
+    dataset = _opened(export, in_memory=out is None)
     return dataset if grid else _with_warning(dataset)
 
 
-def _opened(export: StrPath, load: bool) -> xr.Dataset:
+def _opened(export: StrPath, in_memory: bool) -> xr.Dataset:
     dataset = open_dataset(export)
-    if load:
+    if in_memory:
         with dataset:
             dataset.load()
     return dataset
@@ -230,7 +235,7 @@ def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: b
     if grid:
         export = out or path.with_name("grid.nc")
         run("export", job.id, "--cluster", cluster.file, "-o", export, *grid)
-        return _opened(export, load=out is None).assign_attrs(tidewright_job=job.id)
+        return _opened(export, in_memory=out is None).assign_attrs(tidewright_job=job.id)
     dataset = job.dataset() if out is None else open_dataset(job.export(out))
     if out is None and dataset.nbytes <= _LOADED_BYTES_MAX:
         dataset.load()

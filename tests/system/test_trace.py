@@ -100,6 +100,30 @@ def test_seeds_go_by_name_with_their_starting_values(field, cluster):
     xr.testing.assert_equal(tw.trace(carry, field, seeds, heat=7, **RUN, threads=1), here)
 
 
+def test_a_physics_in_a_file_gets_its_starting_values_too(field, tmp_path):
+    (tmp_path / "mine.py").write_text("import tidewright as tw\nmine = tw.physics(tw.rk4, mass=1.0)\n")
+    (tmp_path / "mine.cpp").write_text(
+        "#include <tidewright/atmosphere.hpp>\nTIDEWRIGHT_PHYSICS(tidewright::Atmosphere)\n"
+    )
+    seeds = pd.DataFrame({"x": 1000, "y": 500, "mass": np.arange(200.0)})
+    for physics in (tmp_path / "mine.py", tmp_path / "mine.cpp", "atmosphere"):
+        np.testing.assert_array_equal(tw.trace(physics, field, seeds, threads=2, **RUN).mass[:, 0], seeds.mass)
+
+
+def test_going_on_from_an_earlier_job_keeps_keywords_and_gives_new_particles_their_defaults(field, tmp_path):
+    @tw.physics(hours=0, mass=1.0, source=0)
+    def count(p, field, dt):
+        p.hours += 1
+
+    day = RUN | {"runtime": "1d"}
+    tw.trace(count, field, **PLACE, mass=[5, 6], **day, out=tmp_path / "first.nc").close()
+    more = [{"name": "late", "place": [3000, 500], "mass": 7, "count": 1}]
+    last = tw.trace(count, field, start="2020-01-02", continue_from=tmp_path / "first.nc", releases=more, **day).isel(
+        obs=-1
+    )
+    assert (last.hours.values.tolist(), last.mass.values.tolist()) == ([48, 48, 24], [5, 6, 7])
+
+
 def test_seeds_outside_are_dropped_only_if_asked(field):
     seeds = {"x": [-5, 1000, 20000, 3000], "y": 500, "mass": [1, 2, 3, 4]}
     with pytest.raises(tw.BadInput, match='^seeds: seed 0: -5 is outside the grid.* outside = "drop"'):

@@ -131,6 +131,8 @@ def check_parameters(physics: Physics, given: Mapping[str, Any]) -> None:
 
 def load(file: Path) -> Physics:
     """Runs a file as a module, and returns its physics. It may import its neighbours."""
+    if not file.is_file():
+        raise BadInput(f"physics: there is no file {file}")
     module = sys.modules["__physics__"] = types.ModuleType("__physics__")
     module.__file__ = str(file)
     sys.path.insert(0, str(file.parent))

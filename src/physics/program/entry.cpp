@@ -55,6 +55,7 @@ class Instance {
  private:
   explicit Instance(const Loaded& loaded)
       : program_(loaded.program),
+        seeding_(loaded.job.seeding),
         performer_(program_, loaded.job.timeline.dt, loaded.set),
         starting_(program_.keywords.size()) {
     for (const std::string& column : loaded.job.seeding.columns)
@@ -65,10 +66,14 @@ class Instance {
   static Instance& at(const void* self) { return *static_cast<Instance*>(const_cast<void*>(self)); }
 
   void seed(detail::Bunch& bunch, int lane, const Field& field) {
+    // A release has NaN for the values that only an earlier job's particles bring.
+    const bool is_released = !seeding_.releases.empty() && bunch.id[lane] >= seeding_.continued;
+    std::ranges::fill(starting_, std::nullopt);
     for (std::size_t column = 0; column < std::min(keywords_by_column_.size(), bunch.starting_values.size());
          ++column) {
-      if (const std::size_t keyword = keywords_by_column_[column]; keyword < starting_.size())
-        starting_[keyword] = bunch.starting_values[column];
+      const std::size_t keyword = keywords_by_column_[column];
+      const double value = bunch.starting_values[column];
+      if (keyword < starting_.size() && !(is_released && std::isnan(value))) starting_[keyword] = value;
     }
     Random random(bunch.seed, bunch.id[lane], detail::seeding);
     run({.routine = Routine::seed,
@@ -103,6 +108,7 @@ class Instance {
   }
 
   const Program& program_;
+  const job::Seeding& seeding_;
   Performer performer_;
   std::vector<std::size_t> keywords_by_column_;
   std::vector<std::optional<double>> starting_;
