@@ -35,4 +35,4 @@ They could have been tables in the program, but a job may have 6 MiB, which is a
 ## The wheel is the bundle
 
 Taking NetCDF and ecCodes from their own wheels would be smaller (13 MB was measured for NetCDF alone), but our reading would then change with their versions. With Debian's
-libraries inside it is about 55 MB. It needs the glibc that it was built on, 2.36, which leaves out RHEL 9 and Ubuntu 22.04. Building on an older base would mend that, and was not tried.
+libraries inside it is 48 MB. It needs the glibc that it was built on, 2.36, which leaves out RHEL 9 and Ubuntu 22.04. Building on an older base would mend that, and was not tried.
