@@ -56,6 +56,8 @@ class Exchange final : private platform::Network::Receiver {
   };
   // Infinite if the node has no room. Otherwise it is known only of those that are sent to directly.
   std::optional<Backlog> backlog(NodeId of) const;
+  bool has_link(NodeId node) const { return links_[node] != nullptr; }
+  bool answers(NodeId node) const;                             // or has not been asked
   double mean_backlog_us() const { return mean_backlog_us_; }  // the usual, here and on those nodes
   // The oldest window under this tag on any node that was heard from just now.
   std::optional<std::uint32_t> oldest_window_nearby(std::uint32_t tag) const;
@@ -68,7 +70,6 @@ class Exchange final : private platform::Network::Receiver {
   Link& link_to(NodeId node);
   bool stalled(const Link& link) const;
   bool may_pass(NodeId node, NodeId to) const;  // by the view
-  bool answers(NodeId node) const;
   NodeId next_stop(NodeId to, std::uint8_t stops_made) const;
   static Lane lane_of(NodeId next, NodeId to);
   std::size_t lanes_with_room() const;

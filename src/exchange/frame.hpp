@@ -10,8 +10,8 @@
 namespace tidewright::exchange {
 
 // Stepping waits for particles. Results pass between all nodes and all homes, and can wait for company.
-enum class Topic : std::uint8_t { particles, results };
-constexpr std::size_t topic_count = 2;
+enum class Topic : std::uint8_t { particles, results, stealing };
+constexpr std::size_t topic_count = 3;
 
 constexpr std::size_t letter_bytes_max = MiB;
 

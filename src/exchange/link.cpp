@@ -36,7 +36,7 @@ void Link::add(Lane lane, const Envelope& envelope, ByteView head, ByteView body
   append(batch, head);
   append(batch, body);
   queue.bytes += size;
-  urgent_ |= envelope.topic == Topic::particles;
+  urgent_ |= envelope.topic != Topic::results;
   wake_by(due);
 }
 

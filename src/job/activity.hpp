@@ -71,12 +71,12 @@ struct Activity {
 struct Pulse {
   // It changes whenever every living node has reported afresh.
   std::uint32_t survey = 0;
-  bool started_everywhere = false;
-  Frontier frontier;  // it may miss a particle between two nodes, so it is a hint, never a proof
+  bool settled = false;  // the particles that the last cut moved have arrived
+  Frontier frontier;     // it may miss a particle between two nodes, so it is a hint, never a proof
   LegLimits leg_limits;
   std::optional<Cut> cut;  // while some node lacks it
 
-  void serialize(auto& archive) { archive(survey, started_everywhere, frontier, leg_limits, cut); }
+  void serialize(auto& archive) { archive(survey, settled, frontier, leg_limits, cut); }
 };
 
 }  // namespace tidewright::job

@@ -1,5 +1,7 @@
 #include "node/threads.hpp"
 
+#include "base/processor_time.hpp"
+
 #include <ctime>
 #include <thread>
 
@@ -41,8 +43,10 @@ void Threads::step() {
   while (TaskPointer task = await_task(lock)) {
     lock.unlock();
     const platform::Instant began = clock_.now();
+    const platform::Duration spent = processor_time();
     task->run();
     const platform::Duration took = clock_.now() - began;
+    task->processor_time = processor_time() - spent;
     lock.lock();
     finished_.emplace_back(std::move(task), took);
     if (asleep_in_loop_) loop_.wake();

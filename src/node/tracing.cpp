@@ -36,6 +36,7 @@ Tracing::Tracing(platform::Platform platform, const Settings& settings, store::K
       started_(platform.clock.now()) {
   exchange_.subscribe(exchange::Topic::particles, particles_);
   exchange_.subscribe(exchange::Topic::results, results_);
+  exchange_.subscribe(exchange::Topic::stealing, stealing_);
 }
 
 void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
@@ -115,12 +116,14 @@ void Tracing::hear(JobId id, const job::Pulse& pulse) {
   if (traversal::Traversal* job = find(id)) job->hear(pulse);
 }
 
-void Tracing::take(exchange::Topic topic, ByteView letter) {
+void Tracing::take(exchange::Topic topic, NodeId from, ByteView letter) {
   traversal::Traversal* job = letter.size() < sizeof(JobId) ? nullptr : find(load<JobId>(letter.data()));
   if (job == nullptr) return;
   const AtWork at_work(load<JobId>(letter.data()));
   if (topic == exchange::Topic::results) {
     job->take_results(letter);
+  } else if (topic == exchange::Topic::stealing) {
+    job->take_steal(from, letter);
   } else if (waiting_bytes() < settings_.particle_memory_bytes + 4 * MiB) {
     // Senders were told long ago that there is no room. The homes will make up for what is dropped.
     job->take_particles(letter);

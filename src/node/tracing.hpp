@@ -42,13 +42,13 @@ class Tracing final : public control::Tracer {
   };
   struct Inbox final : exchange::Exchange::Reader {
     Inbox(Tracing& tracing, exchange::Topic letters) : owner(tracing), topic(letters) {}
-    void on_letter(NodeId, ByteView letter) override { owner.take(topic, letter); }
+    void on_letter(NodeId from, ByteView letter) override { owner.take(topic, from, letter); }
     Tracing& owner;
     exchange::Topic topic;
   };
 
   traversal::Traversal* find(JobId id);
-  void take(exchange::Topic topic, ByteView letter);
+  void take(exchange::Topic topic, NodeId from, ByteView letter);
   std::size_t waiting_bytes() const;
   void announce_load();
   void set_pace();
@@ -60,6 +60,7 @@ class Tracing final : public control::Tracer {
   supply::Supply supply_;
   Inbox particles_{*this, exchange::Topic::particles};
   Inbox results_{*this, exchange::Topic::results};
+  Inbox stealing_{*this, exchange::Topic::stealing};
   std::function<void()> tell_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;

@@ -52,10 +52,11 @@ struct Task {
 };
 
 struct Visited {
-  std::uint64_t steps = 0;  // one that ends as missing_data does not count
-  bool strayed = false;     // it read another brick
+  std::uint64_t steps = 0;      // one that ends as missing_data does not count
+  bool strayed = false;         // it read another brick
+  std::uint64_t worker_ns = 0;  // of processor time, if another process did the stepping
 
-  void serialize(auto& archive) { archive(steps, strayed); }
+  void serialize(auto& archive) { archive(steps, strayed, worker_ns); }
 };
 
 // For one thread at a time. If the physics throws, crashes, hangs, yields NaN or differs between

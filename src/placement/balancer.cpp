@@ -18,9 +18,9 @@ constexpr std::uint32_t reviews_between_cuts = 4;
 constexpr std::uint32_t reviews_waited_max = 3, unsettled_reviews_max = 20;
 
 // A cut may move every particle. So it is made only once this many times that cost has been spent on stepping
-// since the last, and if as much is left. Meanwhile nodes lend particles to those that run out.
+// since the last, and if as much is left. Meanwhile nodes that run out steal particles.
 constexpr double stepping_per_move = 150;
-// Unless the last node has twice the mean's work, which lending would be slow to mend.
+// Unless the last node has twice the mean's work, which stealing would be slow to mend.
 constexpr double stepping_per_urgent_move = 20, urgent_lag = 1;
 constexpr double lag_min = 0.15;  // of the mean
 constexpr double straying_per_move = 2;
@@ -140,13 +140,13 @@ bool Balancer::owes_first_cut(const membership::View& view) const {
 }
 
 const char* Balancer::reason_to_cut(const membership::View& view, std::span<const Share> shares,
-                                    const std::map<NodeId, double>& work) const {
+                                    const Demand& wanted) const {
   if (lacks_a_member(view))
     return is_settled(view) || reviews_uncut_ > reviews_waited_max ? "a member has begun" : nullptr;
 
   double all_work = 0, all_shares = 0, last_s = 0, moving_s = 0, stepping_s = 0, straying_s = 0;
   for (const auto [id, size] : shares) all_shares += size;
-  for (const auto& [id, seconds] : work) {
+  for (const auto& [id, seconds] : wanted.by_node) {
     const job::Workload& workload = nodes_.at(id).workload;
     const auto share = std::ranges::lower_bound(shares, id, {}, &Share::node);
     const double size = share != shares.end() && share->node == id
@@ -159,6 +159,11 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
     stepping_s += sane(workload.stepping_s);
     straying_s += sane(workload.straying_s);
   }
+  // Stealing hides that a member has too few nodes, but the thieves hold no blocks and spend their time on
+  // wind.
+  for (const auto& [member, its] : wanted.members)
+    if (const auto given = given_.find(member); given != given_.end())
+      last_s = std::max(last_s, its.work / given->second);
   const auto can_afford = [&](double per_move) {
     return stepping_s >= per_move * moving_s && all_work >= per_move * moving_s / 2;
   };
@@ -181,16 +186,20 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
 const char* Balancer::review(const membership::View& view) {
   ++reviews_since_cut_;
   reviews_uncut_ = lacks_a_member(view) ? reviews_uncut_ + 1 : 0;
+  has_settled_ |= cut_.version > 0 && ((is_settled(view) && everyone_has_cut(view)) ||
+                                       reviews_since_cut_ > unsettled_reviews_max);
   learn_speeds(view);
   Demand wanted = demand(view);
   const std::vector<Share> nodes = shares(view);
   if (wanted.members.empty() || nodes.empty()) return nullptr;
-  const char* reason = version_seen_ > cut_.version ? "the coordinator has changed"
-                                                    : reason_to_cut(view, nodes, wanted.by_node);
+  const char* reason =
+      version_seen_ > cut_.version ? "the coordinator has changed" : reason_to_cut(view, nodes, wanted);
   if (reason == nullptr) return nullptr;
 
   const auto before = std::exchange(cut_.trees, {});
+  given_.clear();
   for (const auto& [member, its_nodes] : share_nodes(wanted.members, nodes)) {
+    for (const Share& node : its_nodes) given_[member] += node.size;
     const auto old = before.find(member);
     cut_.trees[member] = cut_by_work(grid_, std::move(wanted.bricks.at(member)), its_nodes,
                                      old == before.end() ? nullptr : &old->second);
@@ -199,6 +208,7 @@ const char* Balancer::review(const membership::View& view) {
   cut_among_.clear();
   for (const Share& node : nodes) cut_among_.push_back(node.node);
   reviews_since_cut_ = reviews_uncut_ = 0;
+  has_settled_ = false;
   return reason;
 }
 

@@ -21,6 +21,8 @@ class Balancer {
   const char* review(const membership::View& view);
 
   const job::Cut& cut() const { return cut_; }
+  // The particles that the cut moved have arrived, or should have.
+  bool has_settled() const { return has_settled_; }
   bool everyone_has_cut(const membership::View& view) const;
 
  private:
@@ -46,14 +48,16 @@ class Balancer {
   bool is_settled(const membership::View& view) const;
   Demand demand(const membership::View& view) const;
   const char* reason_to_cut(const membership::View& view, std::span<const Share> shares,
-                            const std::map<NodeId, double>& work) const;
+                            const Demand& wanted) const;
 
   job::BrickGrid grid_;
   std::map<NodeId, Node> nodes_;
   job::Cut cut_;
   std::vector<NodeId> cut_among_;
-  std::uint32_t version_seen_ = 0;  // an earlier coordinator may have cut too
+  std::map<std::uint32_t, double> given_;  // to each member by the cut, in mean threads
+  std::uint32_t version_seen_ = 0;         // an earlier coordinator may have cut too
   std::uint32_t reviews_since_cut_ = 0, reviews_uncut_ = 0;
+  bool has_settled_ = false;
 };
 
 }  // namespace tidewright::placement

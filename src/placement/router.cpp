@@ -15,10 +15,11 @@ constexpr double load_share_max = 0.05;
 // worth that.
 constexpr double margin_if_kept = 0.25, margin_to_keep = 1.0;
 
-// A node is running out of work when it has this part of ours.
-constexpr double borrower_share = 0.25;
-constexpr double loan_loads_min = 4;  // a loan's work, over what the borrower must load
-constexpr std::size_t borrowers_tried = 32;
+// A node is running out of work when it has this part of another's.
+constexpr double thief_share = 0.25;
+constexpr double stolen_share = 0.33;  // of the difference
+constexpr double theft_loads_min = 4;  // the stolen work, over what the thief must load
+constexpr std::size_t victims_compared = 4;
 
 constexpr std::size_t dealt_min = 32;  // particles; fewer are not worth a message of their own
 constexpr std::size_t streams_max = 1 << 16;
@@ -127,22 +128,35 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
   return may_load && std::min(lasting_us(theirs), theirs.now_us) > ours_us + margin_us ? keep() : owner;
 }
 
-std::optional<Router::Loan> Router::find_borrower(double backlog_us, unsigned threads) {
-  const double ours_us = std::min(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
+bool Router::can_spare(double victims_us, double thiefs_us, unsigned threads) const {
   const double least_us =
-      std::max(loan_loads_min * load_us_ / threads, platform::seconds(exchange_.batch_delay()) * 1e6 / 4);
-  if (ours_us < 4 * least_us) return std::nullopt;
+      std::max(theft_loads_min * load_us_ / threads, platform::seconds(exchange_.batch_delay()) * 1e6 / 4);
+  return victims_us >= 4 * least_us && thiefs_us <= thief_share * victims_us;
+}
+
+NodeId Router::find_victim(double backlog_us, unsigned threads) {
+  if (!view_->present(self_)) return no_node;
+  const double ours_us = std::max(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
   const std::size_t nodes = view_->members.size(), first = random_() % nodes;
-  for (std::size_t tried = 0; tried < std::min(nodes, borrowers_tried); ++tried) {
-    const auto node = static_cast<NodeId>((first + tried) % nodes);
-    const auto theirs = node != self_ && view_->present(node) ? exchange_.backlog(node) : std::nullopt;
-    if (!theirs || std::max(theirs->now_us, lasting_us(*theirs)) > borrower_share * ours_us ||
-        !exchange_.has_credit(node))
-      continue;
-    // Others may be lending to it too.
-    return Loan{node, (backlog_us - theirs->now_us) / 4 * threads};
+  NodeId victim = no_node, stranger = no_node;
+  double most_us = 0;
+  for (std::size_t at = 0, found = 0; at < nodes && found < victims_compared; ++at) {
+    const auto node = static_cast<NodeId>((first + at) % nodes);
+    const auto theirs = node != self_ && view_->alive(node) ? exchange_.backlog(node) : std::nullopt;
+    if (!theirs || !exchange_.answers(node)) continue;
+    if (!exchange_.has_link(node)) stranger = node;
+    const double theirs_us = std::min(theirs->now_us, lasting_us(*theirs));
+    if (!can_spare(theirs_us, ours_us, threads)) continue;
+    ++found;
+    if (theirs_us > most_us) victim = node, most_us = theirs_us;
   }
-  return std::nullopt;
+  // Once asked, a node keeps telling its backlog.
+  return victim == no_node && backlog_us == 0 ? stranger : victim;
+}
+
+double Router::spare_us(double backlog_us, double thiefs_us, unsigned threads) const {
+  const double ours_us = std::min(backlog_us, lasting_us({backlog_us, backlog_of(self_).usual_us}));
+  return can_spare(ours_us, thiefs_us, threads) ? (backlog_us - thiefs_us) * stolen_share : 0;
 }
 
 }  // namespace tidewright::placement

@@ -3,7 +3,7 @@
 //
 // A new cut moves every particle to its brick's owner, once. Between cuts a particle that enters another's
 // brick hops only if that is cheaper than fetching the wind, and the owner is not far busier. A node that
-// runs out of work is lent some.
+// runs out of work steals some.
 #pragma once
 
 #include <random>
@@ -33,10 +33,6 @@ class Router {
     NodeId node = no_node;
     std::size_t particles = 0;
   };
-  struct Loan {
-    NodeId node = no_node;
-    double work_us = 0;
-  };
 
   // `load_us` is what it costs a node to get a brick.
   Router(const job::Job& job, const exchange::Exchange& exchange, std::mt19937_64& random, double load_us);
@@ -55,8 +51,10 @@ class Router {
   NodeId choose(const Batch& batch, const Here& here);
   // Other nodes have sent these.
   void note_arrival(const Batch& batch) { count(batch); }
-  // A node that is running out of work, and how much it should get.
-  std::optional<Loan> find_borrower(double backlog_us, unsigned threads);
+  // A node with work to spare, if this one is running out. Backlogs are for each thread.
+  NodeId find_victim(double backlog_us, unsigned threads);
+  // How much of this node's backlog a thief should get.
+  double spare_us(double backlog_us, double thiefs_us, unsigned threads) const;
 
   // Since the cut, on bricks outside this node's block.
   double straying_us() const { return straying_us_; }
@@ -75,6 +73,7 @@ class Router {
   NodeId draw(std::span<const Share> owners);
   exchange::Exchange::Backlog backlog_of(NodeId node) const;
   double round_us() const;
+  bool can_spare(double victims_us, double thiefs_us, unsigned threads) const;
 
   const job::Job& job_;
   const exchange::Exchange& exchange_;

@@ -1,6 +1,7 @@
 // What stepping has cost on this node, by member and brick: to size tasks and backlogs, and for the next cut.
 #pragma once
 
+#include <algorithm>
 #include <unordered_map>
 
 #include "job/cut.hpp"
@@ -24,6 +25,9 @@ class Costs {
   void hear(std::uint32_t member, field::BrickIndex brick, Cost cost);
   void note_visit(std::uint32_t member, field::BrickIndex brick, double particles, double steps, double ns);
   void note_hops(std::uint32_t member, double particles) { members_[member].hops += particles; }
+  void note_processor_time(double seconds) { processor_s_ += seconds; }
+  // How much longer things take here than on a processor of their own. A physics may also be asleep.
+  double crowding() const { return std::clamp(stepped_s_ / std::max(processor_s_, 1e-9), 1.0, 16.0); }
   double stepped_s() const { return stepped_s_; }  // in all
   // Call it once a beat. What was done counts for less each time.
   void age();
@@ -56,7 +60,7 @@ class Costs {
 
   std::unordered_map<std::uint64_t, Brick> bricks_;
   std::map<std::uint32_t, Member> members_;
-  double stepped_s_ = 0;
+  double stepped_s_ = 0, processor_s_ = 0;
 };
 
 }  // namespace tidewright::traversal

@@ -12,11 +12,11 @@ constexpr double batch_ns_max = 2e6;                  // of work, so that a crow
 constexpr std::size_t placed_bytes_max = 2 * MiB;     // in one turn of the event loop
 constexpr std::uint32_t born_windows_ahead = 4;
 constexpr std::size_t sent_remembered_max = 4096;
+constexpr std::chrono::seconds answer_awaited{1};
 // In all the nodes' reports together, and the bounds for one.
 constexpr std::size_t reported_bricks = 16384, reported_bricks_min = 16, reported_bricks_max = 256;
 
 // What a byte costs the nodes at both ends, in processor time. A network that is slow costs more.
-constexpr std::size_t travelling_byte_ns = 25;  // and how long it takes, on a slow link
 constexpr double generated_byte_ns = 0.3, sent_byte_ns = 4;
 
 void in_pieces(ByteView items, std::size_t item_bytes, std::size_t items_max, auto&& visit) {
@@ -51,7 +51,7 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
 
 void Dispatcher::hear(const job::Pulse& pulse) {
   cluster_frontier_ = pulse.frontier;
-  may_lend_ = pulse.started_everywhere;
+  may_steal_ = pulse.settled;
   for (const platform::Instant delivered = exchange_.delivered_until();
        !sent_.empty() && sent_.front().at < delivered;)
     sent_.pop_front();
@@ -63,9 +63,7 @@ void Dispatcher::hear(const job::Pulse& pulse) {
     queues.take_if([&](QueueKey key) { return !key.stays_home && router_.has_blocks(key.member); },
                    [&](QueueKey key, Pile particles) { displaced_.adopt(key, std::move(particles)); });
     busy_at_ = displaced_at_ = clock_.now();
-    // While particles are on their way, their new nodes only seem to be running out.
-    const std::size_t bytes = displaced_.bytes() + released_.bytes();
-    next_loan_ = clock_.now() + std::chrono::nanoseconds(bytes * travelling_byte_ns);
+    dealing_ = true;
   }
   early_.take_if(always, [&](QueueKey key, Pile particles) { queues.adopt(key, std::move(particles)); });
 }
@@ -237,23 +235,47 @@ void Dispatcher::place_from(Queues& pool, bool are_hops) {
 
 void Dispatcher::place() {
   bring_forth();
-  if (!displaced_.empty()) displaced_at_ = clock_.now();
+  dealing_ &= !released_.empty();
+  if (dealing_ || !displaced_.empty()) displaced_at_ = clock_.now();
   place_from(displaced_, true);
   place_from(released_, false);
 }
 
-void Dispatcher::lend() {
+// A thief asks one node at a time. When busy nodes gave unasked, a hundred of them buried the same idle one.
+void Dispatcher::steal() {
   const platform::Instant now = clock_.now();
-  if (!may_lend_ || now < next_loan_ || exchange_.crowded() || !displaced_.empty()) return;
-  if (scheduler_.left_ns() / threads_ < kit_.job->plan.grid.settling_s * 1e9 / 2) return;
-  next_loan_ = now + exchange_.batch_delay();
-  const auto loan = router_.find_borrower(scheduler_.backlog_ns() / 1000 / threads_, threads_);
-  if (!loan) return;
-  const auto lent = scheduler_.take_loan(loan->work_us * 1000, 2 * router_.load_us() * 1000);
-  if (!lent) return;
+  if (!may_steal_ || now < next_theft_ || !displaced_.empty()) return;
+  next_theft_ = now + exchange_.batch_delay();
+  const double backlog_us = scheduler_.backlog_ns() / 1000 / threads_;
+  const NodeId victim = router_.find_victim(backlog_us, threads_);
+  if (victim == no_node) return;
+  next_theft_ = now + answer_awaited;
+  exchange_.send(victim, exchange::Topic::stealing,
+                 bytes_of(Steal{kit_.id, static_cast<float>(backlog_us), 0}), {});
+}
+
+void Dispatcher::take_steal(NodeId from, ByteView message) {
+  if (message.size() != sizeof(Steal)) return;
+  const auto steal = load<Steal>(message.data());
+  if (steal.is_answer != 0) {
+    next_theft_ = clock_.now() + exchange_.batch_delay();
+    return;
+  }
+  // Near the end, the particles would be done here before the thief had their wind.
+  const bool has_time = scheduler_.left_ns() / threads_ >= kit_.job->plan.grid.settling_s * 1e9 / 2;
+  const double backlog_ns = scheduler_.backlog_ns();
+  const double kept_ns =
+      backlog_ns -
+      1000.0 * threads_ * router_.spare_us(backlog_ns / 1000 / threads_, steal.backlog_us, threads_);
   Bytes room;
-  send(loan->node, lent->queue, lent->particles.joined(room));
-  hops_ += lent->particles.bytes() / kit_.particle_bytes;
+  while (has_time && scheduler_.backlog_ns() > kept_ns && !exchange_.crowded()) {
+    const auto stolen =
+        scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns, 2 * router_.load_us() * 1000);
+    if (!stolen) break;
+    send(from, stolen->queue, stolen->particles.joined(room));
+    hops_ += stolen->particles.bytes() / kit_.particle_bytes;
+  }
+  exchange_.send(from, exchange::Topic::stealing, bytes_of(Steal{kit_.id, 0, 1}), {});
 }
 
 void Dispatcher::drop(const std::function<bool(std::uint32_t)>& is_wanted) {
@@ -271,10 +293,11 @@ job::Frontier Dispatcher::frontier() const {
 }
 
 job::Workload Dispatcher::workload() const {
-  job::Workload workload{.cut = router_.cut_version(),
-                         .settled = displaced_.empty() && exchange_.delivered_until() >= displaced_at_,
-                         .stepping_s = static_cast<float>(costs_.stepped_s() - stepped_s_at_cut_),
-                         .straying_s = static_cast<float>(router_.straying_us() / 1e6)};
+  job::Workload workload{
+      .cut = router_.cut_version(),
+      .settled = !dealing_ && displaced_.empty() && exchange_.delivered_until() >= displaced_at_,
+      .stepping_s = static_cast<float>(costs_.stepped_s() - stepped_s_at_cut_),
+      .straying_s = static_cast<float>(router_.straying_us() * costs_.crowding() / 1e6)};
   const auto add = [&](QueueKey key, std::size_t particles) {
     if (key.stays_home) return;
     const auto count = static_cast<float>(particles);
@@ -282,8 +305,8 @@ job::Workload Dispatcher::workload() const {
     job::MemberWork& work = workload.members[key.member];
     work.particles += count;
     work.bricks.push_back({key.brick, count * steps * costs_.lasting_step_ns(key.member, key.brick) / 1e9F});
-    workload.moving_s +=
-        count * static_cast<float>(static_cast<double>(kit_.particle_bytes) * sent_byte_ns / 1e9);
+    workload.moving_s += count * static_cast<float>(static_cast<double>(kit_.particle_bytes) * sent_byte_ns *
+                                                    costs_.crowding() / 1e9);
   };
   for (const Queues* pool : {&released_, &displaced_, &early_, &std::as_const(scheduler_).queues()})
     for (const auto& [key, queue] : *pool) add(key, queue.particles.bytes() / kit_.particle_bytes);

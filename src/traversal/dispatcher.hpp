@@ -18,6 +18,7 @@ class Dispatcher {
 
   void take_released(ByteView particles);  // from this node's homes
   void take_message(ByteView message);     // of particles; a malformed one is dropped
+  void take_steal(NodeId from, ByteView message);
   // Those that a task has stepped, from the visit of `from`, under that version of the cut.
   void take_departures(Bins& bins, QueueKey from, std::uint32_t cut);
   void send_results(NodeId home, const ledger::BundleHead& head, std::uint32_t window, ByteView items);
@@ -25,7 +26,7 @@ class Dispatcher {
   // Sends particles that have no node to their blocks, as far as the exchange has room.
   void place();
   // Follows a survey.
-  void lend();
+  void steal();
   // Forgets the particles of every member that is wanted, wherever they wait.
   void drop(const std::function<bool(std::uint32_t member)>& is_wanted);
 
@@ -70,10 +71,11 @@ class Dispatcher {
   Queues early_;      // sent here under a cut that this node has yet to hear of
   job::Frontier cluster_frontier_;
   std::deque<Sent> sent_;
-  platform::Instant next_loan_{}, busy_at_{}, displaced_at_{};
+  platform::Instant next_theft_{}, busy_at_{}, displaced_at_{};
   std::uint64_t hops_ = 0;
   double stepped_s_at_cut_ = 0;
-  bool may_lend_ = false;  // a node that has yet to start the job would drop a loan
+  bool dealing_ = false;    // what had been released when the cut came
+  bool may_steal_ = false;  // while a cut moves particles, their new nodes only seem to be running out
 };
 
 }  // namespace tidewright::traversal

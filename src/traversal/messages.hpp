@@ -13,6 +13,14 @@ struct [[gnu::packed]] ParticlesHead {
   float visit_ns, step_ns;  // what it found a particle to take there; 0 if it has stepped none
 };
 
+// A node that is running out of work asks another for some. The answer follows the particles, if there are
+// any.
+struct [[gnu::packed]] Steal {
+  JobId job;
+  float backlog_us;  // the thief's, for each thread
+  std::uint8_t is_answer;
+};
+
 struct [[gnu::packed]] ResultsHead {
   JobId job;
   ledger::BundleHead bundle;

@@ -168,7 +168,7 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
   while (!candidates_.empty() && visits.size() < visits_max && task_ns < task_ns_min) {
     const QueueKey key = candidates_.back();
     const auto queue = queues_.find(key);
-    // Since the survey it may have been lent, or moved by a cut.
+    // Since the survey it may have been stolen, or moved by a cut.
     if (queue == queues_.end() || !queue->second.leases[1]) {
       candidates_.pop_back();
       continue;
@@ -192,7 +192,7 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
   return visits;
 }
 
-std::optional<Work::Visit> Scheduler::take_loan(double wanted_ns, double work_ns_min) {
+std::optional<Work::Visit> Scheduler::take_spare(double wanted_ns, double work_ns_min) {
   auto longest = queues_.end();
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     if (!entry->second.admitted || entry->first.stays_home) continue;
@@ -209,8 +209,12 @@ std::optional<Work::Visit> Scheduler::take_loan(double wanted_ns, double work_ns
 }
 
 void Scheduler::finish(Work& work, platform::Duration took) {
-  double steps = 0;
-  for (const Work::Visit& visit : work.visits) steps += static_cast<double>(visit.outcome.steps);
+  double steps = 0, processor_s = platform::seconds(work.processor_time.value_or(took));
+  for (const Work::Visit& visit : work.visits) {
+    steps += static_cast<double>(visit.outcome.steps);
+    processor_s += static_cast<double>(visit.outcome.worker_ns) / 1e9;
+  }
+  if (steps > 0 && !work.visits.front().queue.stays_home) costs_.note_processor_time(processor_s);
   const double step_ns =
       static_cast<double>((took - work.bricks.time_loading()).count()) / std::max(steps, 1.0);
   for (Work::Visit& visit : work.visits) {

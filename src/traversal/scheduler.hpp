@@ -26,7 +26,7 @@ class Scheduler {
   std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
   // For another node: about that much work, from the longest of the oldest queues. Nothing, if that queue has
   // less than `work_ns_min`.
-  std::optional<Work::Visit> take_loan(double work_ns, double work_ns_min);
+  std::optional<Work::Visit> take_spare(double work_ns, double work_ns_min);
   // After an error the particles go back to their queues.
   void finish(Work& work, platform::Duration took);
 

@@ -1,7 +1,9 @@
 // A millisecond or so of work for a stepping thread.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
+#include <optional>
 
 namespace tidewright::traversal {
 
@@ -18,6 +20,9 @@ class Task {
   virtual ~Task() = default;
   // Called once, off the event loop, beside other tasks. It waits for the event loop only for a brick.
   virtual Effort run() = 0;
+
+  // What its thread spent on it. The one who runs it may set this.
+  std::optional<std::chrono::nanoseconds> processor_time;
 };
 
 }  // namespace tidewright::traversal

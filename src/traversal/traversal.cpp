@@ -82,7 +82,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   }
   dispatcher_.place();
   scheduler_.survey();
-  dispatcher_.lend();
+  dispatcher_.steal();
 }
 
 bool Traversal::has_news() {

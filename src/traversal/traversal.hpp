@@ -31,6 +31,7 @@ class Traversal {
 
   // Messages of this job. Malformed ones are dropped.
   void take_particles(ByteView message) { dispatcher_.take_message(message); }
+  void take_steal(NodeId from, ByteView message) { dispatcher_.take_steal(from, message); }
   void take_results(ByteView message);
 
   // Sends out what has no node yet, and finds what can be stepped. Then ask for the work.

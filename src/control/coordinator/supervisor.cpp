@@ -312,9 +312,7 @@ job::Pulse Supervisor::pulse(const Census& census) {
       log_.info("job {}: cut {}, since {}", job_id_text(recorded_.id), balancer_.cut().version, reason);
   }
 
-  job::Pulse pulse{.survey = survey_, .started_everywhere = true};
-  for (NodeId node = 0; node < census.view.members.size(); ++node)
-    pulse.started_everywhere &= has_started(node) || !census.view.present(node);
+  job::Pulse pulse{.survey = survey_, .settled = balancer_.has_settled()};
   for (const auto& [id, node] : nodes_) {
     if (!census.view.alive(id)) continue;
     for (const auto& [member, step] : node.frontier) job::lower(pulse.frontier, member, step);

@@ -125,6 +125,7 @@ class WorkerStepper final : public Stepper {
     for (std::size_t i = 0; i < steps->size(); ++i) {
       visited[i].steps += (*steps)[i];
       visited[i].strayed |= done->visited[i].strayed;
+      visited[i].worker_ns += done->visited[i].worker_ns;
     }
     return {};
   }

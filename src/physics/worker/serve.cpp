@@ -1,4 +1,5 @@
 #include "physics/worker/serve.hpp"
+#include "base/processor_time.hpp"
 
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -172,6 +173,7 @@ class Server {
     runner_.take(advance.precautions);
     const Task task{advance.member, {}, std::chrono::nanoseconds(advance.visit_ns_max)};
     Done done;
+    const auto began = processor_time();
     records_.clear();
     Outcomes outcomes{desk_.particles.data(), desk_.destinations.data(), records_};
     for (const Advance::Visit& visit : advance.visits) {
@@ -183,6 +185,7 @@ class Server {
       done.visited.push_back(*visited);
       outcomes.first += visit.particles;
     }
+    if (!done.visited.empty()) done.visited.back().worker_ns = (processor_time() - began).count();
     done.sums = hand_over_sums();
     done.records = hand_over_records();
     return done;
