@@ -46,8 +46,9 @@ struct MemberWork {
   std::vector<Brick> bricks;  // where there are many, some stand for their neighbours too
   float particles = 0;
   float steps = 0, hops = 0;  // lately
+  bool unplaced = false;      // the node's cut has no blocks for this member
 
-  void serialize(auto& archive) { archive(bricks, particles, steps, hops); }
+  void serialize(auto& archive) { archive(bricks, particles, steps, hops, unplaced); }
 };
 
 struct Workload {

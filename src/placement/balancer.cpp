@@ -111,11 +111,14 @@ Balancer::Demand Balancer::demand(const membership::View& view) const {
   return demand;
 }
 
+// A node may have the right version and yet another cut, from an earlier coordinator that nobody else heard.
 bool Balancer::lacks_a_member(const membership::View& view) const {
   return std::ranges::any_of(nodes_, [&](const auto& entry) {
     return view.alive(entry.first) &&
            std::ranges::any_of(entry.second.workload.members, [&](const auto& work) {
-             return work.second.particles > 0 && !cut_.trees.contains(work.first);
+             return work.second.particles > 0 &&
+                    (!cut_.trees.contains(work.first) ||
+                     (work.second.unplaced && entry.second.workload.cut == cut_.version));
            });
   });
 }

@@ -304,6 +304,7 @@ job::Workload Dispatcher::workload() const {
     const auto steps = static_cast<float>(kit_.job->timeline.steps - kit_.windows.begin(key.window));
     job::MemberWork& work = workload.members[key.member];
     work.particles += count;
+    work.unplaced = !router_.has_blocks(key.member);
     work.bricks.push_back({key.brick, count * steps * costs_.lasting_step_ns(key.member, key.brick) / 1e9F});
     workload.moving_s += count * static_cast<float>(static_cast<double>(kit_.particle_bytes) * sent_byte_ns *
                                                     costs_.crowding() / 1e9);

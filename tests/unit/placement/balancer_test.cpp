@@ -45,6 +45,15 @@ TEST_F(FourNodes, TheFirstCutWaitsAMomentForEveryNodeButNotForGood) {
 
 TEST_F(FourNodes, EvenWorkIsCutOnce) { EXPECT_EQ(run_evenly(100), 1); }
 
+TEST_F(FourNodes, ACutOfTheSameVersionThatLacksAMemberIsReplaced) {
+  run_evenly(10);
+  job::Workload workload{.cut = balancer.cut().version, .settled = true, .moving_s = moving_s};
+  workload.members[0] = {.bricks = {{3, 10, 0.1F}}, .particles = 1e6, .unplaced = true};
+  balancer.report(3, workload);
+  EXPECT_STREQ(balancer.review(view), "a member has begun");
+  EXPECT_EQ(run_evenly(10), 0);
+}
+
 TEST_F(FourNodes, ALagIsMendedOnlyIfItCostsMoreThanMovingTheParticles) {
   run_evenly(1);
   const auto lagging = [&](NodeId node) { report(node, node == 0 ? 14 : 10); };
