@@ -255,15 +255,52 @@ TEST(Regression, NodesThatHaveNeverJoinedGetATurnToLead) {
   }
 }
 
+// A deaf coordinator says that it reaches one node. Those who hear that must not take it for their own side.
+TEST(Regression, NodesThatCanHearSoonTakeTheLeadFromOneThatCannot) {
+  for (const Duration found_at : {40s, 47s, 54s}) {
+    std::optional<std::size_t> lead;
+    EXPECT_SOUND(tell(plain_scenario({"a", "b", "c", "d", "e", "f"}), [&](const Stage& stage) {
+      stage.world.after(1500ms, [stage] {
+        for (std::size_t node = 0; node < 4; ++node) deafen(stage, node);
+        stage.world.registry.cut_off = {stage.cluster.machine(4).number, stage.cluster.machine(5).number};
+      });
+      // News is lost with the gatherers, so the two do not learn that they are taken for absent.
+      drop_frames(stage, [stage](std::size_t from, std::size_t to, platform::Channel channel,
+                                 ByteView frame) {
+        const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
+        const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
+        return pulse != nullptr && stage.world.now() > 1500ms && from != to &&
+               from < stage.cluster.machine(4).number && !pulse->news.members.empty();
+      });
+      stage.world.after(found_at, [stage] { stage.world.registry.cut_off.clear(); });
+      stage.world.after(found_at + 8s, [&, stage] { lead = stage.cluster.index_of(stage.onlooker.lead()); });
+    }));
+    EXPECT_GE(lead.value_or(4), 4U);  // the job may be done by then
+  }
+}
+
 TEST(Regression, WhicheverNodeDoesTheWorkSeemsSlow) {
   Scenario scenario = plain_scenario({"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"});
-  // One home steps it all, for 10 s a leg, in tasks so long that its alarms ring late.
+  // Its tasks are so long that alarms ring late.
   scenario.errands[0].job = sample_job(R"(
       field = {source = "vortices", cells = [8, 8, 8], interval = 0.5}
       time = {start = 0, end = 2, step = 0.03125, record_every = 0.125}
       particles.count = 96
       physics.name = "rk4"
-      tuning = {brick = [4, 4, 4], shard_size = 96, leg_steps = 32, crew_size = 1})");
+      tuning = {brick = [4, 4, 4], shard_size = 96, leg_steps = 32})");
+  scenario.costs = {.step_ns = 20e9 / scenario.steps(), .task_max = 100ms};
+  EXPECT_SOUND(tell(scenario, {}));
+}
+
+// Cuts spread the job above. One particle cannot be divided, so here one node at a time has all the work.
+TEST(Regression, TheOneNodeThatDoesAllTheWorkSeemsSlow) {
+  Scenario scenario = plain_scenario({"a", "b", "c", "d", "e", "f", "g", "h", "i", "j", "k", "l"});
+  scenario.errands[0].job = sample_job(R"(
+      field = {source = "vortices", cells = [8, 8, 8], interval = 0.02}
+      time = {start = 0, end = 4, step = 0.02, record_every = 0.2}
+      particles.count = 1
+      physics.name = "rk4"
+      tuning = {brick = [8, 8, 8], leg_steps = 100})");
   scenario.costs = {.step_ns = 20e9 / scenario.steps(), .task_max = 100ms};
   EXPECT_SOUND(tell(scenario, {}));
 }
