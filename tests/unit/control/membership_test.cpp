@@ -188,12 +188,15 @@ TEST(Membership, SlownessThatWandersMovesNoHomeAndKeepsFewNodesOut) {
   cluster.submit(1, 18, 2000);
   cluster.world.run_for(1s);
   const auto homes_of = [&](NodeId node) { return cluster.nodes[node].tracer->activities().front().shards; };
+  int found = 0;
   for (int turn = 0; turn < 32; ++turn) {
     const NodeId node = cluster.other(turn % 8);
     throttle(cluster, node, 1s);
+    found += cluster.view().members[node].standing == Standing::slow ? 1 : 0;
     ASSERT_GE(cluster.present(), 7U) << turn;
     ASSERT_EQ(homes_of(node).size(), 2U) << turn;
   }
+  EXPECT_EQ(found, 32);
 }
 
 TEST(Membership, ANodeThatNapsOnPurposeIsNotSlow) {
