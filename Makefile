@@ -52,6 +52,7 @@ test-unit: built
 
 test-sim: built
 	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
+	build/bin/tidewright-sim --seeds $$(($(SEEDS) / 2)) -j $(JOBS) --demand-coverage --unequal
 
 test-system: built venv
 	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore $(THOUSAND)

@@ -72,13 +72,14 @@ int run(int argc, char** argv) {
   app.add_option("--from", sweep.first_seed, "The first of them")->capture_default_str();
   app.add_option("-j,--processes", sweep.processes, "How many to run at once")->check(CLI::PositiveNumber);
   app.add_flag("--demand-coverage", sweep.demand_coverage, "Fail unless every fault and rare event was seen");
+  app.add_flag("--unequal", sweep.unequal, "Draw ensembles of unequal members, and aim faults at their cuts");
 
   ScaleOptions scale;
   CLI::App* at_scale = app.add_subcommand("scale", "Reckon what one job costs on a large cluster");
   add_scale_options(*at_scale, scale);
   CLI11_PARSE(app, argc, argv);
 
-  if (!*at_scale) return (seed ? run_seed(*seed, show_logs) : run_sweep(sweep)) ? 0 : 1;
+  if (!*at_scale) return (seed ? run_seed(*seed, sweep.unequal, show_logs) : run_sweep(sweep)) ? 0 : 1;
   const Result<> ran = run_at_scale(scale);
   if (!ran) fmt::print(stderr, "tidewright-sim: {}\n", ran.error().message);
   return ran ? 0 : 1;

@@ -44,6 +44,15 @@ constexpr std::array rare_events = {
     "verify found a damaged copy",
 };
 
+constexpr std::array rare_events_if_unequal = {
+    "a fault struck during a cut",
+    "seeds in which a late release was made again",
+    "seeds in which a leg limit fell",
+    "seeds in which a node passed to a member that began late",
+    "seeds in which a node passed to a member under way",
+    "seeds in which particles were released again",
+};
+
 // In memory that a child shares with its parent, and so outlives it.
 struct Desk {
   std::uint64_t seed = 0;  // being run
@@ -70,29 +79,29 @@ void add(Marks& to, const Marks& more) {
   for (const auto& [what, count] : more) to[what] += count;
 }
 
-void report(std::uint64_t seed, std::string_view how) {
-  fmt::print("seed {0} FAILED: {1}\n  repeat it with: build/bin/tidewright-sim --seed {0} --log\n", seed,
-             how);
+void report(std::uint64_t seed, bool unequal, std::string_view how) {
+  fmt::print("seed {0} FAILED: {1}\n  repeat it with: build/bin/tidewright-sim --seed {0}{2} --log\n", seed,
+             how, unequal ? " --unequal" : "");
   std::fflush(stdout);
 }
 
-Findings judge_seed(std::uint64_t seed, bool twice, bool show_logs) {
-  Findings findings = run_trial(seed, {.show_logs = show_logs});
+Findings judge_seed(std::uint64_t seed, bool unequal, bool twice, bool show_logs) {
+  Findings findings = run_trial(seed, {.show_logs = show_logs, .unequal = unequal});
   if (twice) {
     findings.mark("seeds run twice");
-    if (run_trial(seed).trace != findings.trace)
+    if (run_trial(seed, {.unequal = unequal}).trace != findings.trace)
       findings.breach(Promise::repeatable, "two runs had different traces");
   }
-  if (!findings.sound()) report(seed, findings.how);
+  if (!findings.sound()) report(seed, unequal, findings.how);
   return findings;
 }
 
-[[noreturn]] void work(Desk& desk, std::atomic<std::uint64_t>& next_seed, std::uint64_t end_seed) {
+[[noreturn]] void work(Desk& desk, std::atomic<std::uint64_t>& next_seed, const Sweep& sweep) {
   Marks marks = desk.marks();
-  while ((desk.seed = next_seed++) < end_seed) {
+  while ((desk.seed = next_seed++) < sweep.first_seed + sweep.seeds) {
     const itimerval limit{.it_value = {.tv_sec = cpu_seconds_max}};
     setitimer(ITIMER_VIRTUAL, &limit, nullptr);
-    const Findings findings = judge_seed(desk.seed, desk.seed % run_twice_every == 0, false);
+    const Findings findings = judge_seed(desk.seed, sweep.unequal, desk.seed % run_twice_every == 0, false);
     desk.failures += !findings.sound();
     add(marks, findings.marks);
     desk.set_marks(marks);
@@ -100,13 +109,14 @@ Findings judge_seed(std::uint64_t seed, bool twice, bool show_logs) {
   std::_Exit(0);
 }
 
-bool is_covered(const Marks& marks, std::uint64_t seeds) {
+bool is_covered(const Marks& marks, const Sweep& sweep) {
   std::vector<std::string> wanted(rare_events.begin(), rare_events.end());
+  if (sweep.unequal) wanted.assign(rare_events_if_unequal.begin(), rare_events_if_unequal.end());
   for (const Faults::Kind& kind : Faults::kinds())
     wanted.push_back(fmt::format("running job hit by: {}", kind.name));
   std::erase_if(wanted, [&](const std::string& what) { return marks.contains(what); });
   const auto hit = marks.find("seeds in which a running job was hit");
-  if (hit == marks.end() || hit->second < seeds / 2)
+  if (hit == marks.end() || hit->second < sweep.seeds / 2)
     wanted.push_back("a running job hit in half of the seeds");
   for (const std::string& what : wanted) fmt::print("FAILED, since this never came about: {}\n", what);
   return wanted.empty();
@@ -114,22 +124,22 @@ bool is_covered(const Marks& marks, std::uint64_t seeds) {
 
 }  // namespace
 
-bool run_seed(std::uint64_t seed, bool show_logs) {
-  const Findings findings = judge_seed(seed, true, show_logs);
+bool run_seed(std::uint64_t seed, bool unequal, bool show_logs) {
+  const Findings findings = judge_seed(seed, unequal, true, show_logs);
   for (const auto& [what, count] : findings.marks) fmt::print("{:>10} {}\n", count, what);
   fmt::print("seed {} has the trace {:016x}\n", seed, findings.trace);
   return findings.sound();
 }
 
 bool run_sweep(const Sweep& sweep) {
-  prepare_job_inputs();
+  prepare_job_inputs(sweep.unequal);
   auto* const next_seed = share<std::atomic<std::uint64_t>>();
   *next_seed = sweep.first_seed;
   std::map<pid_t, Desk*> children;
   const auto hire = [&](Desk* desk) {
     const pid_t child = fork();
     TW_CHECK(child >= 0);
-    if (child == 0) work(*desk, *next_seed, sweep.first_seed + sweep.seeds);
+    if (child == 0) work(*desk, *next_seed, sweep);
     children[child] = desk;
   };
   for (unsigned process = 0; process < sweep.processes; ++process) hire(share<Desk>());
@@ -147,13 +157,14 @@ bool run_sweep(const Sweep& sweep) {
       continue;
     }
     ++failures;
-    report(desk->seed, WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "its process gave up");
+    report(desk->seed, sweep.unequal,
+           WIFSIGNALED(status) ? strsignal(WTERMSIG(status)) : "its process gave up");
     if (desk->seed < sweep.first_seed + sweep.seeds) hire(desk);
   }
 
   for (const auto& [what, count] : marks) fmt::print("{:>12} {}\n", count, what);
   fmt::print("{} seeds from {}: {} failed\n", sweep.seeds, sweep.first_seed, failures);
-  return (!sweep.demand_coverage || is_covered(marks, sweep.seeds)) && failures == 0;
+  return (!sweep.demand_coverage || is_covered(marks, sweep)) && failures == 0;
 }
 
 }  // namespace tidewright::sim

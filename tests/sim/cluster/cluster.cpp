@@ -25,7 +25,9 @@ class Cluster::Shell {
     while (loop_.has_free_thread()) {
       std::unique_ptr<traversal::Task> next = node_.next_task();
       if (!next) return rest();
-      const Duration cost = charge(next->run());
+      const auto& work = dynamic_cast<const traversal::Work&>(*next);
+      cluster_.on_work(work);
+      const Duration cost = charge(next->run(), dearness_of(work));
       const auto task = out_.insert(out_.end(), std::move(next));
       loop_.occupy_thread(cost, [this, task](Duration took) {
         node_.finish(std::move(*task), took);
@@ -44,14 +46,20 @@ class Cluster::Shell {
     });
   }
 
-  Duration charge(const traversal::Task::Effort& effort) {
+  double dearness_of(const traversal::Work& work) const {
+    const std::vector<double>& dearness = cluster_.costs_.dearness;
+    const std::uint32_t member = work.visits.empty() ? 0 : work.visits.front().queue.member;
+    return member < dearness.size() ? dearness[member] : 1;
+  }
+
+  Duration charge(const traversal::Task::Effort& effort, double dearness) {
     cluster_.effort_.steps += effort.steps;
     cluster_.effort_.visits += effort.visits;
     cluster_.effort_.particles += effort.particles;
     cluster_.effort_.field_bytes_generated += effort.field_bytes_generated;
     if (effort.steps > 0) cluster_.last_to_step_ = index_;
     const TaskCosts& costs = cluster_.costs_;
-    const double ns = effort.steps * costs.step_ns + effort.particles * costs.particle_ns +
+    const double ns = effort.steps * costs.step_ns * dearness + effort.particles * costs.particle_ns +
                       effort.visits * costs.visit_ns + effort.field_bytes_generated * costs.field_byte_ns;
     return std::min(costs.task + scaled(1ns, ns), costs.task_max);
   }

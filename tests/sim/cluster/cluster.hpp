@@ -5,6 +5,10 @@
 #include "node/node.hpp"
 #include "sim/world/world.hpp"
 
+namespace tidewright::traversal {
+class Work;
+}
+
 namespace tidewright::sim {
 
 struct TaskCosts {
@@ -17,6 +21,7 @@ struct TaskCosts {
   // A node that finds no task does not look again for this long. The real one does, so this only saves our
   // time.
   Duration rest{};
+  std::vector<double> dearness;  // of a step, by member; 1 for those beyond it
 };
 
 class Cluster {
@@ -35,6 +40,8 @@ class Cluster {
 
   const traversal::Task::Effort& effort() const { return effort_; }  // of all tasks so far
   std::size_t last_to_step() const { return last_to_step_; }
+
+  std::function<void(const traversal::Work&)> on_work = [](const auto&) {};  // before it runs
 
  private:
   class Shell;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <numeric>
+#include <ranges>
 
 #include "control/route.hpp"
 #include "membership/groups.hpp"
@@ -73,6 +74,14 @@ void Saboteur::plan_storm(std::uint64_t steps) {
   await_next();
 }
 
+void Saboteur::aim_at_cuts() {
+  for (Strike& strike : plan_ | std::views::drop(next_)) {
+    if (strike.cue == Cue::done || dice_.chance(0.5)) continue;
+    strike.cue = Cue::new_cut;
+    strike.delay = dice_.any_scale(10us, 30ms);
+  }
+}
+
 void Saboteur::watch_progress() {
   const std::uint64_t steps = cluster_.effort().steps;
   if (next_ == plan_.size()) return;
@@ -92,7 +101,8 @@ void Saboteur::await_next() {
   const Cue cue = plan_[next_].cue;
   if (cue == Cue::last_strike) return launch();
   // A cue may never come, and a view or a coordinator changes soon after a strike or not at all.
-  const bool reaction = next_ > 0 && (cue == Cue::new_view || cue == Cue::new_coordinator);
+  const bool reaction =
+      next_ > 0 && (cue == Cue::new_view || cue == Cue::new_coordinator || cue == Cue::new_cut);
   world_.after(reaction ? cue_awaited_max / 3 : cue_awaited_max, [this, awaited = next_] {
     if (next_ == awaited) launch();
   });
@@ -119,6 +129,7 @@ void Saboteur::deal(const Strike& strike) {
     findings_.mark(fmt::format("running job hit in: {}", role));
     findings_.marks["seeds in which a running job was hit"] = 1;
   }
+  on_strike();
   if (strike.lasting) findings_.mark("a fault was never undone");
   if (strike.cue == Cue::done && strike.role == Role::everyone) findings_.mark("every node was hit at done");
 

@@ -11,18 +11,21 @@ namespace tidewright::sim {
 
 class Saboteur {
  public:
-  enum class Cue { progress, last_strike, submission, new_view, new_coordinator, done };
+  enum class Cue { progress, last_strike, submission, new_view, new_coordinator, new_cut, done };
 
   Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Durability& durability,
            std::vector<User*> users, Findings& findings, Dice dice);
 
   void plan_storm(std::uint64_t steps);  // that the jobs need in all
+  void aim_at_cuts();                    // about half of the strikes that are planned
   void watch_progress();                 // after every event
   void cue(Cue cue);
   // Every strike has been dealt, and undone unless it is to last.
   bool finished() const { return next_ == plan_.size() && pending_ == 0; }
   bool is_lost(std::size_t node) const { return faults_.is_lost(node); }
   void start(std::size_t node) { faults_.start(node); }
+
+  std::function<void()> on_strike = [] {};
 
  private:
   enum class Role { anyone, several, everyone, coordinator, gatherer, stepper, holders, group, host, count };

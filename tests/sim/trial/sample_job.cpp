@@ -36,22 +36,61 @@ struct Wanderer {
 TIDEWRIGHT_PHYSICS(Wanderer)
 )";
 
+// Each member has its own span of life within the run. In some, particles are released throughout that span.
+constexpr std::string_view mayfly = R"(
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Mayfly {
+  struct State { double age, dies_at; };
+  double length, turn;
+  explicit Mayfly(const tw::Parameters& p) : length(p.number("length", 1)), turn(p.number("turn", 0)) {}
+  void seed(tw::Particle<State>& p, tw::Random& random) const {
+    // As parts of the run: the first release, the time over which they are spread, and the longest life.
+    constexpr double lives[][3] = {{0, 0, 1}, {0, 0, 0.2}, {0.5, 0, 1}, {0, 0.95, 0.1},
+                                   {0.2, 0.7, 1}, {0, 0, 0.5}, {0.9, 0.05, 0.02}};
+    const auto [first, spread, life] = lives[(p.member + static_cast<unsigned>(turn)) % 7];
+    p.time += length * (first + spread * random.uniform());
+    p.state.dies_at = p.time + length * life * (0.7 + 0.4 * random.uniform());
+  }
+  void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
+    tw::euler(p, field, dt);
+    p.position[0] += 0.005 * random.normal();
+    p.state.age += 1;
+    if (p.time >= p.state.dies_at) p.stop();
+  }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out.position(p);
+    out("age", p.state.age);
+  }
+};
+TIDEWRIGHT_PHYSICS(Mayfly)
+)";
+
 template <class T>
 T must(Result<T> result) {
   if (!result) throw std::runtime_error("a drawn job was refused: " + result.error().message);
   if constexpr (!std::is_void_v<T>) return std::move(*result);
 }
 
-job::Physics compile_wanderer(std::size_t ballast_bytes) {
+job::Physics compile(std::string source) {
   job::Submission submission = must(job::parse_job(R"(
       field = {source = "jet", cells = [4, 4, 4], interval = 1}
       time = {start = 0, end = 1, step = 1, record_every = 1}
       particles.count = 1
       physics.name = "rk4")"));
-  submission.job.physics = {.source = fmt::format("#define BALLAST {}\n{}", ballast_bytes, wanderer)};
+  submission.job.physics = {.source = std::move(source)};
   must(physics::prepare(submission));
   submission.job.physics.trial.clear();  // it holds for this job alone
   return submission.job.physics;
+}
+
+job::Physics compile_wanderer(std::size_t ballast_bytes) {
+  return compile(fmt::format("#define BALLAST {}\n{}", ballast_bytes, wanderer));
+}
+
+const job::Physics& compiled_mayfly() {
+  static const job::Physics physics = compile(std::string(mayfly));
+  return physics;
 }
 
 const job::Physics& light_wanderer() {
@@ -83,7 +122,6 @@ class JobText {
     if (dice.chance(0.9)) set("tuning.shard_size", dice.between(count / 12 + 1, count / 2 + 1));
     if (dice.chance(0.9)) set("tuning.leg_steps", dice.between(steps_ / 16 + 1, steps_ / 2 + 1));
     if (steps_ % 3 == 0) set("tuning.teams", 1 + count % 2);
-    if (count % 3 == 0) set("tuning.crew_size", 1 + steps_ % 4);
   }
   const std::string& text() const { return text_; }
 
@@ -196,6 +234,35 @@ SampleJob draw_job(Dice dice, const std::string& name) {
   return sample;
 }
 
+SampleJob draw_unequal_job(Dice dice) {
+  const std::uint64_t steps = dice.between(40, 160), members = dice.between(1, 6);
+  const std::uint64_t count = dice.between(4, 240 / members), brick = dice.between(2, 5);
+  const double step = 1.0 / 32, length = steps * step;
+  std::string text =
+      fmt::format("field = {{source = '{}', cells = [8, 8, 8], interval = {}, members = {}}}\n",
+                  dice.one_of({"jet", "vortices"}), length / dice.one_of({1, 3, 8}), members);
+  text += fmt::format("time = {{start = 0, end = {}, step = {}, record_every = {}}}\n", length, step,
+                      step * dice.one_of({1, 3, 7, 50}));
+  text += fmt::format("particles.count = {}\nphysics.name = 'euler'\n", count);
+  text += fmt::format("tuning.brick = [{0}, {0}, 8]\n", brick);
+  text += fmt::format("tuning.shard_size = {}\n", dice.between(count / 6 + 1, count));
+  text += fmt::format("tuning.leg_steps = {}\n", dice.between(steps / 30 + 1, steps / 4));
+  text += fmt::format("tuning.teams = {}\n", dice.one_of<std::uint64_t>({1, 2, members, members}));
+  // A worker for each node is slow to simulate, so most have only a release that goes on.
+  const bool has_lives = dice.chance(0.4);
+  if (!has_lives) text += fmt::format("particles.release = [0, {}]\n", length * dice.one_of({0.1, 0.6, 1.0}));
+
+  job::Submission submission = must(job::parse_job(text));
+  if (has_lives) {
+    const double turn = dice.below(7);
+    submission.job.physics = compiled_mayfly();
+    submission.job.physics.parameters["length"] = length;
+    submission.job.physics.parameters["turn"] = turn;
+    submission.job.text += fmt::format("# with members of unequal lives, from the one of turn {}\n", turn);
+  }
+  return trace_alone(std::move(submission));
+}
+
 SampleJob sample_job(std::string_view text) { return trace_alone(must(job::parse_job(text))); }
 
 SampleJob heavy_sample_job(std::string_view text) {
@@ -204,7 +271,8 @@ SampleJob heavy_sample_job(std::string_view text) {
   return trace_alone(std::move(submission));
 }
 
-void prepare_job_inputs() {
+void prepare_job_inputs(bool unequal) {
+  if (unequal) compiled_mayfly();
   light_wanderer();
   heavy_wanderer();
   wind_files();

@@ -17,6 +17,8 @@ struct SampleJob {
 };
 
 SampleJob draw_job(Dice dice, const std::string& name);
+// An ensemble of many legs, whose members differ in when they are released and in how long they live.
+SampleJob draw_unequal_job(Dice dice);
 // From the text of a job file with a built-in physics.
 SampleJob sample_job(std::string_view text);
 // The same, with a compiled physics in its place whose State is 24 KiB.
@@ -24,6 +26,6 @@ SampleJob heavy_sample_job(std::string_view text);
 
 // Compiles the physics and writes the wind files that some jobs use. That is otherwise done on first use,
 // and takes seconds, so do it before forking. A child must then end by _Exit, or it removes the files.
-void prepare_job_inputs();
+void prepare_job_inputs(bool unequal);
 
 }  // namespace tidewright::sim

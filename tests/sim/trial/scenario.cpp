@@ -79,12 +79,18 @@ std::string Scenario::describe() const {
   return text;
 }
 
-Scenario draw_scenario(Dice dice) {
+Scenario draw_scenario(Dice dice, bool unequal) {
   Scenario scenario{.conditions = draw_conditions(dice.fork()),
                     .nodes = draw_nodes(dice.fork()),
                     .errands = draw_errands(dice.fork())};
+  if (unequal) {
+    scenario.errands.resize(std::min<std::size_t>(scenario.errands.size(), 2));
+    scenario.errands[0].job = draw_unequal_job(dice.fork());
+    scenario.costs.dearness.resize(scenario.errands[0].job.submission.job.field.members);
+    for (double& dearness : scenario.costs.dearness) dearness = dice.one_of({0.1, 1.0, 1.0, 3.0});
+  }
   // Steps are made dear, so that a tiny job lasts long enough to meet timeouts and chains of faults.
-  const Duration stepping = dice.any_scale(50ms, 6s) * scenario.nodes.size();
+  const Duration stepping = dice.any_scale(unequal ? 1s : 50ms, 6s) * scenario.nodes.size();
   scenario.costs.step_ns = static_cast<double>(stepping.count()) / (scenario.steps() + 1);
   scenario.costs.task_max = dice.one_of({5ms, 15ms, 40ms});
   return scenario;

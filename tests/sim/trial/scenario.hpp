@@ -30,6 +30,6 @@ struct Scenario {
   std::string describe() const;
 };
 
-Scenario draw_scenario(Dice dice);
+Scenario draw_scenario(Dice dice, bool unequal);
 
 }  // namespace tidewright::sim

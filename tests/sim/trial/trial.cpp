@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/results.hpp"
+#include "sim/trial/cut_watcher.hpp"
 #include "sim/trial/saboteur.hpp"
 #include "sim/trial/scripts.hpp"
 
@@ -20,7 +21,7 @@ class Trial {
   Trial(std::uint64_t seed, const TrialOptions& options)
       : stormy_(!options.scenario),
         dice_(seed),
-        scenario_(options.scenario ? *options.scenario : draw_scenario(dice_.fork())),
+        scenario_(options.scenario ? *options.scenario : draw_scenario(dice_.fork(), options.unequal)),
         world_(dice_.bits(), scenario_.conditions),
         cluster_(make_cluster()),
         onlooker_(world_),
@@ -35,7 +36,12 @@ class Trial {
     for (std::size_t node = 0; node < cluster_.size(); ++node) {
       world_.after(scenario_.nodes[node].starts_at, [this, node] { saboteur_.start(node); });
     }
+    cluster_.on_work = [this](const traversal::Work& work) { cuts_.on_work(work); };
+    saboteur_.on_strike = [this] {
+      if (cuts_.is_moving() && onlooker_.any_job_open()) findings_.mark("a fault struck during a cut");
+    };
     if (stormy_) saboteur_.plan_storm(scenario_.steps());
+    if (stormy_ && options.unequal) saboteur_.aim_at_cuts();
     if (options.meddle) options.meddle({world_, cluster_, onlooker_, durability_, users_});
   }
   ~Trial() { world_.end(); }
@@ -97,6 +103,9 @@ class Trial {
     onlooker_.on_view = [this] {
       judge_.on_view();
       saboteur_.cue(Cue::new_view);
+    };
+    onlooker_.on_pulse = [this](JobId id, const job::Pulse& pulse) {
+      if (cuts_.on_pulse(id, pulse)) saboteur_.cue(Cue::new_cut);
     };
     onlooker_.on_record = [this](const control::JobRecord& record) {
       judge_.on_record(record);
@@ -193,6 +202,7 @@ class Trial {
   const bool stormy_;
   Dice dice_;
   Findings findings_;
+  CutWatcher cuts_{findings_};
   const Scenario scenario_;
   World world_;
   Cluster cluster_;

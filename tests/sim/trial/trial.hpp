@@ -20,6 +20,7 @@ struct Stage {
 
 struct TrialOptions {
   bool show_logs = false;
+  bool unequal = false;  // draws an ensemble of unequal members, and aims faults at its cuts
   // In place of the one that the seed would draw. There is then no storm, but for what `meddle` does.
   std::optional<Scenario> scenario;
   // Is given the stage before anything runs, to script a fault or to plant a defect.

@@ -1,0 +1,56 @@
+#include "sim/trial/cut_watcher.hpp"
+
+#include "traversal/work.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+std::map<NodeId, std::set<std::uint32_t>> members_by_node(const job::Cut& cut) {
+  std::map<NodeId, std::set<std::uint32_t>> members;
+  for (const auto& [member, tree] : cut.trees)
+    for (const NodeId node : tree.nodes) members[node].insert(member);
+  return members;
+}
+
+}  // namespace
+
+bool CutWatcher::on_pulse(JobId id, const job::Pulse& pulse) {
+  for (const auto& [member, limit] : std::exchange(limits_[id], pulse.leg_limits)) {
+    const auto now = pulse.leg_limits.find(member);
+    if (now != pulse.leg_limits.end() && now->second < limit) note("a leg limit fell");
+  }
+  if (!pulse.cut) moving_.erase(id);
+  if (!pulse.cut || pulse.cut->version == cuts_[id].version) return false;
+  const job::Cut before = std::exchange(cuts_[id], *pulse.cut);
+  if (before.version == 0) return false;
+  compare(before, *pulse.cut);
+  moving_.insert(id);
+  return true;
+}
+
+void CutWatcher::compare(const job::Cut& before, const job::Cut& after) {
+  const auto had = members_by_node(before);
+  for (const auto& [node, members] : members_by_node(after)) {
+    const auto old = had.find(node);
+    if (old == had.end()) continue;
+    for (const std::uint32_t member : members) {
+      if (old->second.contains(member)) continue;
+      note(before.trees.contains(member) ? "a node passed to a member under way"
+                                         : "a node passed to a member that began late");
+    }
+  }
+}
+
+void CutWatcher::on_work(const traversal::Work& work) {
+  for (const traversal::Work::Visit& visit : work.visits) {
+    Bytes room;
+    const auto flags = load<job::ParticleHeader>(visit.particles.joined(room).data()).flags;
+    if ((flags & job::ParticleHeader::returns) == 0) continue;
+    note("particles were released again");
+    if (visit.queue.stays_home) note("particles that kept getting lost were stepped at home");
+    if ((flags & job::ParticleHeader::at_release) != 0 && work.kit->leg_of_window(visit.queue.window) > 0)
+      note("a late release was made again");
+  }
+}
+
+}  // namespace tidewright::sim
