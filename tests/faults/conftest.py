@@ -68,10 +68,11 @@ def root():
 
 @pytest.fixture
 def separate(root, begin, tmp_path):
-    """`with separate(nodes, with_disks=) as trial`: a cluster of separate machines."""
+    """`with separate(nodes, with_disks=, options=) as trial`: a cluster of separate machines."""
 
     @contextlib.contextmanager
-    def start(nodes, with_disks=False):
-        yield from judged(begin(machines.Machines(tmp_path, nodes, with_disks)))
+    def start(nodes, with_disks=False, options=()):
+        rig = machines.Machines(tmp_path, nodes, with_disks, lambda node: ["--threads", "1", *options])
+        yield from judged(begin(rig))
 
     return start

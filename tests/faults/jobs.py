@@ -35,7 +35,9 @@ def _pace(file, step_us, crawl_after):
     return {"step_us": step_us, "crawl_after": crawl_after, "gate": str(file.with_suffix(".gate"))}
 
 
-def synthetic(folder, name, threads, *, flow="jet", physics="plain", members=1, shards=None, leg_s=0.5, crawl=True):
+def synthetic(
+    folder, name, threads, *, flow="jet", physics="plain", members=1, shards=None, release=None, leg_s=0.5, crawl=True
+):
     """Each leg takes `threads` threads at least `leg_s`, until the job is hurried."""
     trajectories, leg_steps, end = 2400, 20, LEGS * Job.leg_time
     step_us = 1e6 * leg_s * threads / (trajectories * leg_steps)
@@ -46,7 +48,7 @@ def synthetic(folder, name, threads, *, flow="jet", physics="plain", members=1, 
         code=_code(physics),
         field={"members": members},
         time={"end": end, "step": Job.leg_time / leg_steps, "record_every": Job.leg_time},
-        particles={"count": trajectories // members},
+        particles={"count": trajectories // members} | ({"release": release} if release else {}),
         tuning={"leg_steps": leg_steps, "shard_size": shards and trajectories // shards},
     )
     job = tomllib.loads(file.read_text())

@@ -1,4 +1,4 @@
-"""Faults in clusters that use gateways (from 65 nodes) and corners (from 273), and cuts that leave some links.
+"""Faults in clusters that use gateways (from 65 nodes), and cuts that leave some links.
 
 They need about 16 cores, so `make test` leaves them out. Name this file to pytest. All namespaces share the kernel's
 one table of neighbours, so raise net.ipv4.neigh.default.gc_thresh3 to the square of the nodes.
@@ -12,8 +12,7 @@ import pytest
 from machines import apart, one_way
 from rig import frozen, kill, repeating
 
-ONE_CREW = 1000  # so that particles cross the whole cluster
-SHAPES = [(72, 0), (72, ONE_CREW), (289, 0), (289, ONE_CREW)]
+SIZES = [72, 289]
 
 
 def advance(trial, job, what):
@@ -26,10 +25,10 @@ def by_id(rig):
     return [entry["node"] for entry in rig.status()["nodes"]]
 
 
-@pytest.mark.parametrize("nodes, crew_size", SHAPES)
-def test_gateways_are_killed_paused_and_restarted(local, nodes, crew_size):
+@pytest.mark.parametrize("nodes", SIZES)
+def test_gateways_are_killed_paused_and_restarted(local, nodes):
     with local(nodes) as trial:
-        rig, job = trial.rig, trial.start(crew_size=crew_size, physics="walkers", flow="gyre", leg_s=0.2)
+        rig, job = trial.rig, trial.start(physics="walkers", flow="gyre", leg_s=0.2)
         ring, dice = by_id(rig), random.Random(nodes)
         advance(trial, job, "no fault")
         with trial.fault("kill the coordinator's group, and one node in nine"):
@@ -46,10 +45,10 @@ def test_gateways_are_killed_paused_and_restarted(local, nodes, crew_size):
         trial.finish(job)
 
 
-@pytest.mark.parametrize("nodes, crew_size", SHAPES)
-def test_a_third_is_cut_off_and_connections_are_reset(separate, nodes, crew_size):
+@pytest.mark.parametrize("nodes", SIZES)
+def test_a_third_is_cut_off_and_connections_are_reset(separate, nodes):
     with separate(nodes) as trial:
-        rig, job = trial.rig, trial.start(jobs.on_files, crew_size=crew_size, leg_s=0.2)
+        rig, job = trial.rig, trial.start(jobs.on_files, leg_s=0.2)
         dice = random.Random(nodes)
         advance(trial, job, "no fault")
         side = dice.sample([node for node in rig.nodes if node not in rig.etcd_nodes[1:]], nodes // 3)
@@ -71,10 +70,10 @@ def test_a_third_is_cut_off_and_connections_are_reset(separate, nodes, crew_size
 
 
 @pytest.mark.parametrize("cut", ["both_ways", "deaf", "mute", "with_coordinator", "from_coordinator"])
-@pytest.mark.parametrize("nodes, crew_size", [(16, 0), *SHAPES[:3]])
-def test_a_few_are_cut_for_good_from_many_but_not_all(separate, nodes, crew_size, cut):
+@pytest.mark.parametrize("nodes", [16, *SIZES])
+def test_a_few_are_cut_for_good_from_many_but_not_all(separate, nodes, cut):
     with separate(nodes) as trial:
-        rig, job = trial.rig, trial.start(crew_size=crew_size, leg_s=0.2)
+        rig, job = trial.rig, trial.start(leg_s=0.2)
         dice, (coordinator,) = random.Random(nodes), rig.in_role("coordinator")
         advance(trial, job, "no fault")
         others = [node for node in rig.nodes if node != coordinator and node not in rig.etcd_nodes]
@@ -100,7 +99,7 @@ def absences(rig):
 @pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"])
 def test_the_view_settles_though_the_coordinator_and_a_few_are_cut_from_most(separate, verdict):
     with separate(72) as trial:
-        rig, job = trial.rig, trial.start(crew_size=0, leg_s=0.2)
+        rig, job = trial.rig, trial.start(leg_s=0.2)
         (coordinator,) = rig.in_role("coordinator")
         others = [node for node in rig.nodes if node != coordinator and node not in rig.etcd_nodes]
         random.Random(72).shuffle(others)

@@ -2,12 +2,13 @@
 
 import random
 import shutil
+import signal
 import time
 
 import damage
 from machines import Machines, apart, one_way
 from product import until
-from rig import copy_folder, empty_folder, frozen, kill, slowed
+from rig import copy_folder, empty_folder, frozen, kill, send, slowed
 
 
 class Nemesis:
@@ -128,7 +129,16 @@ class OfMachines(OfProcesses):
     """Adds harms that need separate machines, and that aim at what a job has only just stored."""
 
     def harms(self):
-        return [*super().harms(), self.vanish, self.cut_all_power_at_done, self.lose_both_copies, self.crash_members]
+        more = [self.vanish, self.cut_all_power_at_done, self.lose_both_copies, self.crash_members, self.harm_workers]
+        return super().harms() + more
+
+    def harm_workers(self):
+        """Those that are stopped are never woken."""
+        nodes, number = self.some(), self.dice.choice([signal.SIGKILL, signal.SIGSTOP])
+        with self.fault(f"{number.name} for the workers of {nodes}"):
+            for _ in range(self.dice.randint(1, 10)):
+                send(self.rig.workers(nodes), number)
+                time.sleep(0.1)
 
     def vanish(self):
         nodes = self.some()

@@ -4,12 +4,14 @@ import contextlib
 import json
 import math
 import os
+import re
 import shutil
 import signal
 import subprocess
 import threading
 import time
 import tomllib
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -126,6 +128,21 @@ class Rig:
 
     def all_data(self):
         return [self.data(node) for node in self.nodes]
+
+    def count_in_logs(self, pattern):
+        """By node."""
+        logs = {node: self.data(node).with_name("log").read_text() for node in self.nodes}
+        return Counter({node: len(re.findall(pattern, log)) for node, log in logs.items()})
+
+    def workers(self, nodes):
+        """The processes in which those nodes run physics."""
+        parents, found = {self.pid(node) for node in nodes}, []
+        for stat in Path("/proc").glob("[0-9]*/stat"):
+            with contextlib.suppress(OSError, ValueError):
+                pid, name, state, parent = stat.read_text().split()[:4]
+                if name == "(physics-worker)" and state != "Z" and int(parent) in parents:
+                    found.append(int(pid))
+        return found
 
     def tamper(self, nodes, order, text=""):
         """See tamper.c. With None for `text`, takes the order back."""

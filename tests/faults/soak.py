@@ -57,6 +57,7 @@ class Load:
             self.kinds += [jobs.lopsided(folder, "lopsided", 3000 * nodes)]
         if mix == "varied":
             self.kinds = self.kinds[1:3] + varied.kinds(folder, nodes)
+            self.kinds += [jobs.synthetic(folder, "unequal", nodes, physics="unequal", members=6, **pace)]
 
     def run(self, seed):
         clients, dice = self.clients, random.Random(seed)
@@ -170,7 +171,7 @@ def main():
     parser.add_argument("--nodes", type=int, default=9)
     for mix, what in {
         "uneven": "add skewed jobs; as root, nodes have 1 to 3 threads",
-        "varied": "heavier jobs with random tuning and crews; as root, nodes have 1 to 6 threads and little memory",
+        "varied": "heavier jobs with random tuning; as root, nodes have 1 to 6 threads and little memory",
     }.items():
         parser.add_argument(f"--{mix}", dest="mix", action="store_const", const=mix, default="even", help=what)
     parser.add_argument("--cluster", help="an existing cluster's file; its nodes must see the folder's .nc file")

@@ -25,12 +25,9 @@ class Trial:
         self._waiters = {}
         self._stored_at_most = {}
 
-    def write(self, kind=jobs.synthetic, crew_size=None, **options):
+    def write(self, kind=jobs.synthetic, **options):
         self._jobs += 1
-        job = kind(self.folder, f"job{self._jobs}", len(self.rig.nodes), **options)
-        if crew_size is not None:
-            job.settings = (f"tuning.crew_size={crew_size}",)
-        return job
+        return kind(self.folder, f"job{self._jobs}", len(self.rig.nodes), **options)
 
     def submit(self, job):
         """From here on it is read all the time."""
@@ -80,6 +77,13 @@ class Trial:
         stored = (self._stored_at_most[job.id] - job.start) / job.leg_time
         goal = job.start + (min(min(traced, stored + LEAD_LEGS_MAX) + legs, jobs.LEGS) - 0.5) * job.leg_time
         self.await_status(job, lambda status: status["stored_until"] > goal, f"the job is stored until {goal:.2f}")
+
+    def trace_until(self, job, share):
+        """`stored_until` says nothing while a member waits."""
+        return self.await_status(job, lambda status: status["share_done"] > share, f"{share:.2f} of it is traced")
+
+    def trace_more(self, job, share=0.03):
+        self.trace_until(job, self.trace_until(job, 0)["share_done"] + share)
 
     def await_done(self, job):
         job.hurry()

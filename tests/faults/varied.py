@@ -41,7 +41,7 @@ def wide_field(folder, name, count):
 
 
 def many_members(folder, name, count, members):
-    """Unless its tuning says otherwise, teams share nodes or take the members in waves."""
+    """Unless its tuning says otherwise, members share nodes or wait their turn."""
     time = {"end": 3.0, "step": 0.0025, "record_every": 0.25}
     field = {"members": members, "cells": [72, 64, 56]}
     file = write_job(folder, "vortices", name=name, field=field, time=time, particles={"count": count})
@@ -107,7 +107,6 @@ def kinds(folder, nodes):
 def draw_tuning(dice):
     """As settings for `submit`. A 0 leaves the choice to the cluster."""
     return (
-        f"tuning.crew_size={dice.choice([0, 1, 2, 2, 3, 3, 4])}",
         f"tuning.leg_steps={dice.choice([0, 0, 23, 60, 170])}",
         f"tuning.shard_size={dice.choice([0, 0, 37, 500])}",
         f"tuning.teams={dice.choice([0, 0, 1, 2, 4, 5, 99])}",

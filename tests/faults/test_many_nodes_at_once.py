@@ -1,4 +1,4 @@
-"""A team works as several crews. Nodes that are lost here do not come back, so the rest must take their particles."""
+"""Many nodes go or come at once. Those that are lost do not come back, so the rest must take their particles."""
 
 import jobs
 import pytest
@@ -17,10 +17,9 @@ def by_id(rig, ids):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_a_whole_crew_is_killed_and_then_all_but_one_of_another(local, kind):
+def test_three_nodes_are_killed_and_then_two_more(local, kind):
     with local(12) as trial:
-        rig, job = trial.rig, trial.start(crew_size=3, **KINDS[kind])
-        # Crews are dealt in turn: four of one team of twelve, or two of each team of six.
+        rig, job = trial.rig, trial.start(**KINDS[kind])
         victims = [[0, 4, 8], [1, 5]] if kind == "walkers" else [[0, 2, 4], [1, 3]]
         for nodes in [by_id(rig, ids) for ids in victims]:
             with trial.fault(f"kill {nodes}"):
@@ -31,9 +30,9 @@ def test_a_whole_crew_is_killed_and_then_all_but_one_of_another(local, kind):
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_half_the_nodes_sleep_and_wake_far_behind(local, kind):
-    """With two members, they are a whole team."""
+    """With two members, they are all the nodes of one."""
     with local(8) as trial:
-        rig, job = trial.rig, trial.start(crew_size=2, **KINDS[kind])
+        rig, job = trial.rig, trial.start(**KINDS[kind])
         with trial.fault("pause half"), frozen(rig.pids(by_id(rig, range(4, 8)))):
             trial.advance(job, legs=8)
         trial.advance(job)
@@ -41,9 +40,9 @@ def test_half_the_nodes_sleep_and_wake_far_behind(local, kind):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-def test_nodes_join_so_that_crews_are_dealt_anew(local, kind):
+def test_nodes_join_and_most_of_the_first_are_killed(local, kind):
     with local(4) as trial:
-        rig, job = trial.rig, trial.start(crew_size=2, **KINDS[kind])
+        rig, job = trial.rig, trial.start(**KINDS[kind])
         with trial.fault("five nodes join"):
             rig.up(9)
         trial.advance(job)

@@ -1,30 +1,21 @@
-"""Members of an ensemble share nodes, or wait for a team to take them in a later wave."""
+"""Members of an ensemble share nodes, or wait their turn."""
 
 import jobs
 import pytest
 from rig import empty_folder, frozen, kill
 
 NODES, MEMBERS = 5, 6
-# Two teams share the middle node, and have three waves. Six teams each have parts of one node or two.
-TEAMS = {"waves": 2, "shared": MEMBERS}
+# Two members share the middle node, in three waves. Six each have parts of one node or two.
+AT_ONCE = {"waves": 2, "shared": MEMBERS}
 KINDS = {"walkers": {"physics": "walkers", "flow": "gyre"}, "files": {"kind": jobs.on_files}}
 
 
-def start(trial, teams, kind):
+def start(trial, at_once, kind):
     job = trial.write(members=MEMBERS, leg_s=0.4, **KINDS[kind])
-    job.settings = (f"tuning.teams={teams}",)
+    job.settings = (f"tuning.teams={at_once}",)
     trial.submit(job)
     trial.begin_waiting(job)
     return job
-
-
-def trace_until(trial, job, share):
-    """`stored_until` says nothing while a member waits."""
-    return trial.await_status(job, lambda status: status["share_done"] > share, f"{share:.2f} of it is traced")
-
-
-def trace_more(trial, job):
-    trace_until(trial, job, trace_until(trial, job, 0)["share_done"] + 0.03)
 
 
 def wipe(rig, nodes):
@@ -35,30 +26,30 @@ def wipe(rig, nodes):
 
 
 @pytest.mark.parametrize("kind", KINDS)
-@pytest.mark.parametrize("teams", TEAMS)
-def test_nodes_sleep_and_are_killed_one_by_one(local, teams, kind):
+@pytest.mark.parametrize("at_once", AT_ONCE)
+def test_nodes_sleep_and_are_killed_one_by_one(local, at_once, kind):
     """Those that are killed stay dead, so the rest must take their homes and their reading."""
     with local(NODES, threads=3) as trial:
-        rig, job = trial.rig, start(trial, TEAMS[teams], kind)
-        trace_more(trial, job)
+        rig, job = trial.rig, start(trial, AT_ONCE[at_once], kind)
+        trial.trace_more(job)
         ids = {entry["id"]: entry["node"] for entry in rig.status()["nodes"]}
         with trial.fault("pause the middle node"), frozen(rig.pids([ids[NODES // 2]])):
-            trace_more(trial, job)
+            trial.trace_more(job)
         for role in ("coordinator", "home"):
             nodes = rig.in_role(role)
             with trial.fault(f"kill the {role}"):
                 kill(rig.pids(nodes))
-            trace_more(trial, job)
+            trial.trace_more(job)
         trial.finish(job)
 
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_the_first_wave_is_lost_during_the_second(local, kind):
     with local(NODES, threads=3) as trial:
-        rig, job = trial.rig, start(trial, TEAMS["waves"], kind)
-        trace_more(trial, job)
+        rig, job = trial.rig, start(trial, AT_ONCE["waves"], kind)
+        trial.trace_more(job)
         assert not trial.clients.read(job, (job.trajectories - 8, job.trajectories))["runs"], "no member waits"
-        before = trace_until(trial, job, 0.36)["share_done"]
+        before = trial.trace_until(job, 0.36)["share_done"]
         with trial.fault("wipe all nodes but one"):
             wipe(rig, rig.nodes[1:])
         trial.await_status(job, lambda status: 0 < status["share_done"] < before, "results are missed")
@@ -67,19 +58,19 @@ def test_the_first_wave_is_lost_during_the_second(local, kind):
 
 def test_all_nodes_restart_between_waves_and_more_join(local):
     with local(NODES, threads=3) as trial:
-        rig, job = trial.rig, start(trial, TEAMS["waves"], "files")
-        trace_until(trial, job, 0.32)
+        rig, job = trial.rig, start(trial, AT_ONCE["waves"], "files")
+        trial.trace_until(job, 0.32)
         with trial.fault("kill all, and start three more"):
             kill(rig.pids(rig.nodes))
             rig.up(NODES + 3)
-        trace_more(trial, job)
+        trial.trace_more(job)
         trial.finish(job)
 
 
 def test_a_done_job_is_traced_again_in_waves(local):
     with local(NODES) as trial:
-        rig, job = trial.rig, start(trial, TEAMS["waves"], "walkers")
-        trace_more(trial, job)
+        rig, job = trial.rig, start(trial, AT_ONCE["waves"], "walkers")
+        trial.trace_more(job)
         trial.finish(job)
         with trial.fault("wipe every node", after_done=True):
             wipe(rig, rig.nodes)

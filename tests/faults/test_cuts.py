@@ -1,0 +1,127 @@
+"""Faults while a cut moves particles, while nodes pass between members, and while particles are being released.
+
+The logs must show that the cuts were made, and that particles were lost and released again.
+"""
+
+import itertools
+import time
+
+import jobs
+import machines
+import pytest
+from rig import frozen, kill
+from trial import STALL_S
+
+CUT, RELEASED_AGAIN = r"cut \d+, since ", "so they start again"
+UNEQUAL = {"physics": "unequal", "members": 6, "leg_s": 0.25}
+
+
+def next_cut(trial, cause=lambda: None):
+    """Returns the coordinator within milliseconds of its making a cut."""
+    before, deadline = trial.rig.count_in_logs(CUT), time.monotonic() + STALL_S
+    cause()
+    while not (new := trial.rig.count_in_logs(CUT) - before):
+        assert time.monotonic() < deadline, "no cut was made"
+        time.sleep(0.002)
+    return next(iter(new))
+
+
+def another(rig, node, turn):
+    others = [each for each in rig.nodes if each != node]
+    return others[turn % len(others)]
+
+
+def start(trial, *settings, **options):
+    job = trial.write(**options)
+    job.settings = settings
+    trial.submit(job)
+    trial.begin_waiting(job)
+    trial.trace_more(job)
+    return job
+
+
+def was_logged(trial, pattern):
+    return trial.rig.count_in_logs(pattern).total()
+
+
+@pytest.mark.parametrize("victim", ["coordinator", "other"])
+@pytest.mark.parametrize("harm", ["kill", "pause"])
+def test_a_node_fails_as_a_cut_is_made(local, harm, victim):
+    with local(6) as trial:
+        rig, job = trial.rig, start(trial, **UNEQUAL)
+        # The pulse that bears the cut has yet to leave, is on its way, or has set the particles moving.
+        for turn, delay_s in enumerate([0, 0.005, 0.02, 0.06]):
+            coordinator = next_cut(trial)
+            pids = rig.pids([coordinator if victim == "coordinator" else another(rig, coordinator, turn)])
+            time.sleep(delay_s)
+            with trial.fault(f"{harm} the {victim} {delay_s} s after a cut"), frozen(pids):
+                if harm == "kill":
+                    kill(pids)
+                trial.trace_more(job)
+            rig.up()
+        trial.finish(job)
+        assert was_logged(trial, CUT + "a member has begun") > 1
+        assert was_logged(trial, RELEASED_AGAIN)
+
+
+def test_links_fail_as_a_cut_is_made(separate):
+    """Resets lose the particles that are on their way, though no node is ever absent."""
+    with separate(6) as trial:
+        rig, job = trial.rig, start(trial, **UNEQUAL)
+        for turn, verdict in enumerate(["reject with tcp reset", "drop"] * 2):
+            coordinator = next_cut(trial)
+            side = [coordinator if turn == 3 else another(rig, coordinator, turn)]
+            with trial.fault(f"{verdict} to {side} after a cut"):
+                rig.block(machines.one_way(rig.nodes, side), verdict)
+                time.sleep(0.3 if turn % 2 == 0 else 3)
+                assert rig.packets_blocked() > 0
+                rig.heal()
+            trial.trace_more(job)
+        trial.finish(job)
+        assert was_logged(trial, RELEASED_AGAIN)
+
+
+def test_nodes_fail_as_waiting_members_begin(local):
+    with local(5, threads=2) as trial:
+        rig, job = trial.rig, start(trial, "tuning.teams=2", **UNEQUAL)
+        for turn in itertools.count():
+            if trial.await_status(job, bool, "status answers")["share_done"] > 0.55:
+                break
+            coordinator = next_cut(trial)
+            pids = rig.pids([coordinator if turn % 2 else another(rig, coordinator, turn)])
+            with trial.fault("kill or pause a node after a cut"), frozen(pids):
+                if turn % 3 == 0:
+                    kill(pids)
+                trial.trace_more(job, 0.05)
+            rig.up()
+        trial.finish(job)
+        assert was_logged(trial, CUT + "a member has begun") > 1
+
+
+def test_nodes_fail_during_a_continuous_release(local):
+    with local(5) as trial:
+        rig, job = trial.rig, trial.start(physics="walkers", flow="gyre", release=[0.0, 4.0], leg_s=2)
+        for role in ("home", "coordinator", "home"):
+            with trial.fault(f"pause the {role}"), frozen(rig.pids(rig.in_role(role))):
+                trial.advance(job)
+            with trial.fault(f"restart the {role}"):
+                kill(rig.pids(rig.in_role(role)))
+                rig.up()
+            trial.advance(job, legs=2)
+        unborn = job.trajectories - len(trial.clients.read(job)["runs"])
+        trial.finish(job)
+        assert unborn > 0, "the release was over before the faults were"
+        assert was_logged(trial, RELEASED_AGAIN)
+
+
+def test_shards_wait_for_room_while_their_homes_fail(separate):
+    with separate(5, options=["--particle-memory", "4MiB"]) as trial:
+        rig, job = trial.rig, start(trial, "tuning.teams=6", shards=24, **UNEQUAL)
+        for role in ("home", "coordinator"):
+            with trial.fault(f"pause the {role}"), frozen(rig.pids(rig.in_role(role))):
+                trial.trace_more(job)
+            with trial.fault("kill a node for good"):
+                kill(rig.pids([next(n for n in rig.nodes if n not in rig.etcd_nodes and rig.pids([n]))]))
+            trial.trace_more(job)
+        trial.finish(job)
+        assert was_logged(trial, "must wait for room")
