@@ -16,7 +16,8 @@ add_test(NAME sim_scale_files
 # planted_test.cpp plants defects by wrapping these shipped functions, so change their names here with them.
 set(stored_twice _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
 set(add_record _ZN10tidewright5store12ChunkBuilder3addEmjSt4spanIKSt4byteLm18446744073709551615EE)
-add_executable(sim_stories stories/planted_test.cpp stories/reading_test.cpp stories/regression_test.cpp)
+add_executable(sim_stories stories/garbling_test.cpp stories/planted_test.cpp stories/reading_test.cpp
+                           stories/regression_test.cpp)
 target_compile_definitions(sim_stories PRIVATE STORED_TWICE="${stored_twice}" ADD_RECORD="${add_record}")
 target_link_options(sim_stories PRIVATE LINKER:--wrap=${stored_twice} LINKER:--wrap=${add_record})
 target_link_libraries(sim_stories PRIVATE tw_simtrial GTest::gtest_main)
