@@ -44,9 +44,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::byte* data, std::size_t size) {
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
   const bool readable =
       read_slice({}, 0, ByteView(chunk).first(offsets[1]).subspan(offsets[0]), format, tracks);
-  // The rows must also agree with the number of States.
-  const bool whole = read_checkpoint(chunk).has_value();
-  TW_CHECK(format.state_bytes == 0 ? readable == whole : readable || !whole);
+  // Rows that can be read fit exactly one number of States, and other rows fit none.
+  int fits = 0;
+  for (std::size_t alive = 0; alive <= (format.state_bytes == 0 ? 0 : format.trajectories); ++alive)
+    fits += read_checkpoint(chunk_around(bytes.subspan(3), format, alive)) ? 1 : 0;
+  TW_CHECK(fits == (readable ? 1 : 0));
+  TW_CHECK(readable || !read_checkpoint(chunk));
   return 0;
 }
 
