@@ -1,5 +1,6 @@
 """Counts a job's copies in the data folders, by docs/storage.md and with no help from the product."""
 
+import ctypes
 import hashlib
 import struct
 from collections import Counter
@@ -8,6 +9,9 @@ from typing import NamedTuple
 MAGIC = b"TwChunk2"
 HEADER = struct.Struct("<36xI24xQ24xQII24x")
 
+XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+XXH3.argtypes, XXH3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
+
 
 class Chunk(NamedTuple):
     leg: int
@@ -15,6 +19,7 @@ class Chunk(NamedTuple):
     trajectories: int
     finished: int
     content: str  # a hash of every byte
+    has_true_header: bool
 
 
 def files_of(data, job_id):
@@ -32,12 +37,14 @@ def chunks_in(file):
         leg, finished, first, trajectories, size = HEADER.unpack_from(content, at)
         if HEADER.size <= size <= len(content) - at:
             digest = hashlib.blake2b(content[at : at + size], digest_size=8).hexdigest()
-            yield at, size, Chunk(leg, first, trajectories, finished, digest)
+            (checksum,), rest = struct.unpack_from("<Q", content, at + 8), content[at + 16 : at + HEADER.size]
+            yield at, size, Chunk(leg, first, trajectories, finished, digest, checksum == XXH3(rest, len(rest)))
         at = content.find(MAGIC, at + 1)
 
 
 def chunks_on(data, job_id):
-    return {chunk for file in files_of(data, job_id) for _, _, chunk in chunks_in(file)}
+    """A damaged header may name a leg that does not exist, so its chunk is not counted."""
+    return {chunk for file in files_of(data, job_id) for _, _, chunk in chunks_in(file) if chunk.has_true_header}
 
 
 def count_copies(disks):

@@ -97,6 +97,14 @@ def test_an_export_of_other_values(sound):
     assert names(sound.judged_with("export", ids=[11, 21])) == ["wrong export"]
 
 
+def test_a_chunk_with_a_flipped_header_is_not_a_copy(sound, tmp_path):
+    file = census.files_of(sound.rig.data(0), sound.job.id)[0]
+    content, (at, _, chunk) = bytearray(file.read_bytes()), next(census.chunks_in(file))
+    content[at + 39] ^= 2  # in its leg
+    (tmp_path / file.name).write_bytes(content)
+    assert census.chunks_on(tmp_path, sound.job.id) == {each for _, _, each in census.chunks_in(file)} - {chunk}
+
+
 @pytest.mark.parametrize("which", [min, max])
 def test_one_chunk_with_one_copy(sound, which):
     disks = [census.chunks_on(data, sound.job.id) for data in sound.rig.all_data()]
