@@ -52,7 +52,7 @@ std::span<const Share> Router::owners_of(const Batch& batch) {
 
 NodeId Router::owner_among_few(std::uint32_t member, field::BrickIndex brick) {
   const auto tree = cut_.trees.find(member);
-  if (tree == cut_.trees.end() || tree->second.nodes.size() > job::few_nodes_max || 0 > 0) return no_node;
+  if (tree == cut_.trees.end() || tree->second.nodes.size() > job::few_nodes_max) return no_node;
   const std::span<const Share> owners = owners_of({.member = member, .brick = brick});
   return owners.empty() ? no_node : std::ranges::max(owners, {}, &Share::size).node;
 }
