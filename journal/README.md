@@ -5,6 +5,8 @@ One file for each key decision: the problem, the options and their numbers, what
 **The design**
 - [The job and the target](the-job-and-the-target.md)
 - [Count results, not messages](count-results-not-messages.md)
+- [Sums that no order can change](sums-in-any-order.md)
+- [Each step is in a grid once, by marks that cancel](each-step-once.md)
 - [The target job takes about 21 minutes, which is the time to read its files](the-target.md)
 
 **Speed**
@@ -66,6 +68,8 @@ One file for each key decision: the problem, the options and their numbers, what
 
 **What users see**
 - [Near a pole, only the step changes coordinates](the-poles.md)
+- [Hybrid levels are sampled as they are, in whole columns](hybrid-levels.md)
+- [A study of the atmosphere is a job file](a-study-without-code.md)
 - [Exports: one padded layout, two formats, and nodes as writers](exports.md)
 - [Python physics is data that the engine interprets](python-physics.md)
 - [One call and one install](one-call-and-one-install.md)

@@ -15,7 +15,7 @@ from string import Template
 
 from cluster import ROOT, tidewright
 
-EXAMPLE = ROOT / "examples/marrowfield"
+HERE = Path(__file__).parent
 SIZE = "--members 4 --shape 32 181 360 --days 4 --interval-h 1"
 LAYOUTS = {
     "marrowfield": "",
@@ -54,9 +54,9 @@ class Marrowfield:
         self.folder = Path(os.environ.get("TIDEWRIGHT_WINDS", "/var/tmp/tidewright-winds")) / name
         python = os.environ.get("PYTHON", "/usr/bin/python3")  # `make` gives it netCDF4
         subprocess.run(
-            [python, EXAMPLE / "winds.py", self.folder, *f"{SIZE} {LAYOUTS[name]}".split()], check=True
+            [python, HERE / "winds.py", self.folder, *f"{SIZE} {LAYOUTS[name]}".split()], check=True
         )
-        shutil.copy(EXAMPLE / "co2.cpp", self.folder)
+        shutil.copy(HERE / "co2.cpp", self.folder)
         members = [f"{member.name}/*.nc" for member in sorted(self.folder.glob("m*/"))]
         job = Template(Path(__file__).with_name("job.toml").read_text())
         self.job_file = self.folder / "job.toml"

@@ -1,134 +1,80 @@
-"""Writes a made-up global ensemble as CF NetCDF, laid out as a weather centre would ship it.
+"""Writes a made-up global ensemble on hybrid levels, as CF NetCDF: winds.py FOLDER
 
-Each hemisphere has a meandering westerly jet. In the tropics, air crosses the equator northward near the
-ground and returns aloft, and a travelling wave sways it to and fro. Members differ in their waves' phases.
+Each hemisphere has meandering westerlies, and the tropics have trade winds and convection. Three mountain
+ranges lift the levels. The boundary layer is deep by day and shallow by night. Members differ in their waves' phases.
 """
 
-import argparse
-import os
-from concurrent.futures import ProcessPoolExecutor
-from dataclasses import dataclass
+import sys
 from pathlib import Path
 
 import netCDF4
 import numpy as np
 
-DAY_S = 86400
-RADIUS_M = 6_371_229
-TOP_HPA, GROUND_HPA = 100, 1000
-COMPONENTS = {
-    "u": ("eastward_wind", "m s-1"),
-    "v": ("northward_wind", "m s-1"),
-    "w": ("lagrangian_tendency_of_air_pressure", "Pa s-1"),
+MEMBERS, DAYS, RADIUS_M = 4, 7, 6_371_229
+AXES = {
+    "time": (np.arange(0.0, 24 * DAYS + 1, 6), "hours since 2020-01-01 00:00:00"),
+    "lev": (np.array([0.1, 0.18, 0.27, 0.38, 0.5, 0.62, 0.73, 0.83, 0.9, 0.95, 0.98, 0.996]), "1"),
+    "lat": (np.linspace(90, -90, 61), "degrees_north"),
+    "lon": (np.arange(0.0, 360, 3), "degrees_east"),
 }
+ETA = AXES["lev"][0]
+B = np.maximum((ETA - 0.18) / 0.82, 0) ** 1.3
+AP = (ETA - B) * 1e5
+MOUNTAINS = [(88, 33, 16, 6, 4500), (250, 42, 8, 12, 1900), (291, -22, 4, 14, 3000)]  # where, how wide, and metres high
 
 
-@dataclass(frozen=True)
-class Ensemble:
-    members: int = 3
-    shape: tuple[int, int, int] = (12, 46, 90)  # levels, latitudes, longitudes
-    days: int = 20
-    interval_h: int = 6
-    snapshots_per_file: int = 1
-    format: str = "NETCDF4"
-    compress: bool = False
-    chunk: tuple[int, int, int, int] | None = None  # the library chooses, if None
+def weather(member):
+    """Each variable, with its units."""
+    hours, eta, lat, lon = np.meshgrid(*(values for values, _ in AXES.values()), indexing="ij", sparse=True)
+    x, y, days = np.radians(lon), np.radians(lat), hours / 24
+    terrain = sum(top * np.exp(-(((lon - x0) / dx) ** 2) - ((lat - y0) / dy) ** 2) for x0, y0, dx, dy, top in MOUNTAINS)
+    ps = 101_325 * np.exp(-terrain / 8000) + 0 * hours
 
-    def hours(self):
-        return np.arange(0, 24 * self.days + 1, self.interval_h)
+    tropics = np.exp(-((y / 0.35) ** 2))
+    u, v = -6 * tropics * eta, 3 * tropics * np.sin(3 * x + days + member) - 6 * y * tropics * (2 * eta - 1)
+    for centre, waves, period_days in ((0.8, 5, 9), (-0.85, 4, 7)):
+        angle = waves * x - 2 * np.pi * days / period_days + 0.5 * member
+        speed = np.exp(-(((y - centre - 0.1 * np.sin(angle)) / 0.3) ** 2)) * (7 + 30 * np.exp(-(((eta - 0.25) / 0.35) ** 2)))
+        u = u + speed * np.cos(y) / np.cos(centre)
+        v = v + speed * 0.13 * waves * np.cos(angle) * np.cos(y) / np.cos(centre)
+    # Air follows the ground where it blows over mountains, and rises where it blows poleward.
+    eastward = (np.roll(ps, -1, 3) - np.roll(ps, 1, 3)) / (np.radians(6) * np.maximum(np.cos(y), 0.01))
+    climbing = (u * eastward + v * np.gradient(ps, y.ravel(), axis=2)) / RADIUS_M
+    w = B[:, None, None] * climbing - np.sin(np.pi * (eta - 0.1) / 0.9) * (0.012 * v * np.sin(y) + 0.03 * tropics**2)
 
-    def axes(self):
-        levels, rows, columns = self.shape
-        return {
-            "level": TOP_HPA + (GROUND_HPA - TOP_HPA) * np.sin(np.linspace(0, 1.2, levels)) / np.sin(1.2),
-            "latitude": np.linspace(90, -90, rows),
-            "longitude": np.arange(columns) * 360 / columns,
-        }
-
-
-def wind(axes, member, seconds):
-    """u, v and w. Each is a sum of maps times vertical profiles, which is quick to compute."""
-    lon, lat = np.radians(axes["longitude"])[None, :], np.radians(axes["latitude"])[:, None]
-    height = (GROUND_HPA - axes["level"]) / (GROUND_HPA - TOP_HPA)
-    days, phase = seconds / DAY_S, 2.4 * member
-
-    jet_u = jet_v = 0
-    for centre, waves, period_days in ((0.7, 5, 9), (-0.8, 4, 7)):
-        angle = waves * lon - 2 * np.pi * days / period_days + phase
-        speed = 50 * np.exp(-(((lat - centre - 0.12 * np.sin(angle)) / 0.16) ** 2))
-        jet_u = jet_u + speed * np.cos(lat) / np.cos(centre)
-        jet_v = jet_v + speed * 0.12 * waves * np.cos(angle) / np.cos(centre)
-
-    tropics = np.exp(-((lat / 0.4) ** 2))
-    sway = 7 * tropics * np.sin(3 * lon + 2 * np.pi * days / 6 + 1.7 * phase)
-    overturning = 4 * tropics * (1 + 0.6 * np.cos(lon - 1.4 + 0.2 * phase))
-    # Air rises where the surface flow slows down, so that none is lost.
-    rising = overturning * 2 * lat / 0.4**2 / RADIUS_M * (GROUND_HPA - TOP_HPA) * 100 / np.pi
-
-    def times(profile, chart):
-        return profile.astype("f4")[:, None, None] * np.broadcast_to(chart, jet_u.shape).astype("f4")
-
-    jet = 0.15 + 0.85 * np.exp(-(((height - 0.83) / 0.35) ** 2))
+    pressure = AP[:, None, None] + B[:, None, None] * ps
+    sun = np.maximum(-np.cos(2 * np.pi * days + x), 0) * np.cos(y)
     return {
-        "u": times(jet, jet_u) + times(1 - 0.6 * height, -6 * tropics),
-        "v": times(jet, jet_v + sway) + times(np.cos(np.pi * height), overturning),
-        "w": times(np.sin(np.pi * height), -rising),
+        "u": (u, "m s-1"),
+        "v": (v, "m s-1"),
+        "w": (w, "Pa s-1"),
+        "t": (np.maximum((300 - 45 * np.sin(y) ** 2) * (pressure / 1e5) ** 0.19, 210), "K"),
+        "ps": (ps[:, 0], "Pa"),
+        "blh": ((400 + 1500 * sun)[:, 0], "m"),
+        "cape": ((1500 * tropics * sun)[:, 0], "J kg-1"),
     }
 
 
-def write_file(path, ensemble, member, hours):
-    axes = ensemble.axes()
-    snapshots = [wind(axes, member, 3600 * hour) for hour in hours]
-    units = ("hours since 2020-01-01 00:00:00", "hPa", "degrees_north", "degrees_east")
-    unfinished = path.with_suffix(".part")
-    with netCDF4.Dataset(unfinished, "w", format=ensemble.format) as file:
-        file.Conventions = "CF-1.11"
-        file.set_fill_off()
-        for (name, values), unit in zip(({"time": hours} | axes).items(), units, strict=True):
+def write(path, member):
+    with netCDF4.Dataset(path, "w") as file:
+
+        def add(name, dimensions, values, units):
+            variable = file.createVariable(name, "f4" if len(dimensions) > 1 else "f8", dimensions)
+            variable[:], variable.units = values, units
+
+        for name, (values, units) in AXES.items():
             file.createDimension(name, len(values))
-            file.createVariable(name, "f8", (name,)).units = unit
-        for name, (meaning, unit) in COMPONENTS.items():
-            chunk = ensemble.chunk and np.minimum(ensemble.chunk, (len(hours), *ensemble.shape))
-            variable = file.createVariable(
-                name, "f4", ("time", *axes), zlib=ensemble.compress, complevel=1, chunksizes=chunk
-            )
-            variable.setncatts({"standard_name": meaning, "units": unit})
-        for name, values in ({"time": hours} | axes).items():
-            file[name][:] = values
-        for name in COMPONENTS:
-            file[name][:] = np.stack([snapshot[name] for snapshot in snapshots])
-    unfinished.rename(path)
-
-
-def write(folder, ensemble):
-    """Writes the files that `folder` does not have yet, as m00/wind_0000.nc and so on."""
-    hours, each = ensemble.hours(), ensemble.snapshots_per_file
-    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as workers:
-        writing = []
-        for member in range(ensemble.members):
-            (folder / f"m{member:02}").mkdir(parents=True, exist_ok=True)
-            for first in range(0, len(hours), each):
-                path = folder / f"m{member:02}/wind_{hours[first]:04}.nc"
-                if not path.exists():
-                    writing.append(
-                        workers.submit(write_file, path, ensemble, member, hours[first : first + each])
-                    )
-        for file in writing:
-            file.result()
-
-
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("folder", type=Path)
-    for name in ("members", "days", "interval-h", "snapshots-per-file"):
-        parser.add_argument(f"--{name}", type=int)
-    parser.add_argument("--shape", type=int, nargs=3, metavar=("LEVELS", "LATITUDES", "LONGITUDES"))
-    parser.add_argument("--chunk", type=int, nargs=4, metavar=("TIMES", "LEVELS", "LATITUDES", "LONGITUDES"))
-    parser.add_argument("--format", choices=("NETCDF4", "NETCDF3_64BIT_OFFSET"))
-    parser.add_argument("--compress", action="store_true")
-    given = {name: value for name, value in vars(parser.parse_args()).items() if value is not None}
-    write(given.pop("folder"), Ensemble(**given))
+            add(name, [name], values, units)
+        file["lev"].standard_name = "atmosphere_hybrid_sigma_pressure_coordinate"
+        file["lev"].formula_terms = "ap: ap b: b ps: ps"
+        add("ap", ["lev"], AP, "Pa")
+        add("b", ["lev"], B, "1")
+        for name, (values, units) in weather(member).items():
+            add(name, [axis for axis in AXES if axis != "lev" or values.ndim == 4], values, units)
 
 
 if __name__ == "__main__":
-    main()
+    folder = Path(sys.argv[1])
+    folder.mkdir(parents=True, exist_ok=True)
+    for each in range(MEMBERS):
+        write(folder / f"m{each}.nc", each)

@@ -9,7 +9,7 @@ from .language.physics import Physics, physics
 
 if TYPE_CHECKING:
     from . import atmosphere
-    from .cluster import Cluster, Job, reference
+    from .cluster import Cluster, Job, reference, reference_grid
     from .exports import open_dataset
     from .pictures import plot
     from .tracing import trace
@@ -19,13 +19,15 @@ _LATER = {
     "Cluster": "cluster",
     "Job": "cluster",
     "reference": "cluster",
+    "reference_grid": "cluster",
     "open_dataset": "exports",
     "plot": "pictures",
     "trace": "tracing",
 }
 
 __all__ = ["BadInput", "Cluster", "Field", "Job", "Particle", "Physics", "TidewrightError"]
-__all__ += ["atmosphere", "euler", "midpoint", "open_dataset", "physics", "plot", "reference", "rk4", "trace"]
+__all__ += ["atmosphere", "euler", "midpoint", "open_dataset", "physics", "plot", "reference", "reference_grid"]
+__all__ += ["rk4", "trace"]
 
 
 def __getattr__(name: str) -> Any:

@@ -36,6 +36,14 @@ def _ids(ids: range | None) -> str | None:
     return None if ids is None else f"{ids.start}:{ids.stop}"
 
 
+def _grid(command: list[object], name: str, quantity: str, molar_mass: float | None, **only: int | None) -> xr.Dataset:
+    with tempfile.TemporaryDirectory() as folder:
+        out = Path(folder, "grid.nc")
+        run(*command, "-o", out, "--as", quantity.replace("_", "-"), *_options(grid=name, molar_mass=molar_mass, **only))
+        with open_dataset(out) as dataset:
+            return dataset.load()
+
+
 class Cluster:
     """A running cluster, found through its cluster file or $TIDEWRIGHT_CLUSTER."""
 
@@ -161,6 +169,12 @@ class Job:
             chunks,
         )
 
+    def grid(
+        self, name: str, quantity: str = "sum", *, molar_mass: float | None = None, member: int | None = None
+    ) -> xr.Dataset:
+        """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio or footprint."""
+        return _grid(self._command("export"), name, quantity, molar_mass, member=member)
+
     def export(
         self, out: StrPath, *, ids: range | None = None, partial: bool = False, parallel: bool = False
     ) -> Path:
@@ -198,3 +212,17 @@ def reference(
         run("reference", path, "-o", out, *_options(ids=_ids(ids)))
         with open_dataset(out) as dataset:
             return dataset.load()
+
+
+def reference_grid(
+    job: JobSpec,
+    name: str,
+    quantity: str = "sum",
+    *,
+    changes: Mapping[str, Any] | None = None,
+    molar_mass: float | None = None,
+    member: int | None = None,
+) -> xr.Dataset:
+    """Job.grid() of the single-machine run."""
+    with job_file(job, changes, None, None) as path:
+        return _grid(["reference", path], name, quantity, molar_mass, member=member)

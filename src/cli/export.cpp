@@ -4,6 +4,7 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "cli/grid_options.hpp"
 #include "client/results.hpp"
 
 namespace tidewright::cli {
@@ -12,6 +13,7 @@ namespace {
 struct Options {
   std::string cluster_file, id, out, ids;
   bool partial = false, parallel = false;
+  exports::GridRequest grid;
 };
 
 Result<job::Digest> by_the_nodes(client::Client& client, const client::Results& results,
@@ -42,6 +44,10 @@ Result<> export_job(const Options& options) {
   TW_TRY(client);
   const auto results = client::Results::open(**client, *id);
   TW_TRY(results);
+  if (exports::GridRequest grid = options.grid; !grid.grid.empty()) {
+    grid.out = options.out;
+    return export_grid(*results, grid);
+  }
   const auto range = range_in(options.ids, results->job());
   TW_TRY(range);
   if (!results->complete() && !options.partial) {
@@ -60,12 +66,14 @@ Result<> export_job(const Options& options) {
 
 void add_export(CLI::App& app, Action& action) {
   const auto options = std::make_shared<Options>();
-  CLI::App& command = *app.add_subcommand("export", "Write a job's trajectories as CF NetCDF or Zarr");
+  CLI::App& command =
+      *app.add_subcommand("export", "Write a job's trajectories, or one of its grids, as CF NetCDF or Zarr");
   command.add_option("ID", options->id, "The job")->required();
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   command.add_flag("--partial", options->partial, "Accept an unfinished job, and write its prefixes");
   command.add_flag("--parallel", options->parallel, "Let the nodes write the Zarr store, in a shared folder");
+  add_grid_options(command, options->grid)->excludes("--ids", "--partial", "--parallel");
   add_cluster_option(command, options->cluster_file);
   command.footer(
       "Examples:\n"

@@ -1,6 +1,21 @@
 #include "cli/grid_options.hpp"
 
+#include <fmt/format.h>
+
 namespace tidewright::cli {
+
+Result<> export_grid(const client::Results& results, const exports::GridRequest& request) {
+  TW_TRY(exports::check(results.job(), request));
+  if (!results.complete()) {
+    return failure(fmt::format("job {} is {}, not done; a grid can be exported only once it is",
+                               control::job_id_text(results.status().id),
+                               control::name_of(results.status().state)));
+  }
+  const auto source = [&](sums::Sheet sheet) { return results.sheet(sheet); };
+  return exports::write_grid(results.job(), source, request).map([](const job::Digest& digest) {
+    fmt::print(stderr, "digest {}\n", digest.hex());
+  });
+}
 
 CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) {
   using enum exports::Quantity;

@@ -3,9 +3,13 @@
 
 #include <CLI/CLI.hpp>
 
+#include "client/results.hpp"
 #include "export/grid_export.hpp"
 
 namespace tidewright::cli {
+
+// Of a job that is done.
+Result<> export_grid(const client::Results& results, const exports::GridRequest& request);
 
 // `request.grid` stays empty unless --grid is given. `request.out` is left to the caller.
 // Returns the option --grid.

@@ -9,6 +9,7 @@
 
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
+#include "cli/grid_options.hpp"
 #include "cli/progress.hpp"
 #include "client/results.hpp"
 #include "deploy/local_cluster.hpp"
@@ -25,6 +26,7 @@ struct Options {
   std::string job_file, out;
   std::vector<std::string> settings;
   deploy::LocalOptions cluster;
+  exports::GridRequest grid;
 };
 
 volatile std::sig_atomic_t interrupted = 0;
@@ -78,7 +80,7 @@ class Janitor {
   int pipe_;
 };
 
-Result<> trace_and_export(const fs::path& folder, job::Submission submission, const std::string& out) {
+Result<> trace_and_export(const fs::path& folder, job::Submission submission, const Options& options) {
   const auto client = client::Client::open(deploy::cluster_file_in(folder));
   TW_TRY(client);
   const Result<JobId> id = (*client)->submit(std::move(submission));
@@ -88,14 +90,15 @@ Result<> trace_and_export(const fs::path& folder, job::Submission submission, co
 
   const auto results = client::Results::open(**client, *id);
   TW_TRY(results);
+  if (!options.grid.grid.empty()) return export_grid(*results, options.grid);
   const job::TrackSource source = [&](job::TrajectoryRange range, const job::TrackSink& sink) {
     return results->source()(range, [&](std::span<const job::Track> tracks) {
       return interrupted == 0 ? sink(tracks) : Result<>(failure("interrupted"));
     });
   };
   TW_TRY(exports::write(results->job(), source,
-                        {.out = out, .range = {0, status->trajectories}, .digest = status->digest}));
-  fmt::print(stderr, "wrote {} trajectories to {}\ndigest {}\n", status->trajectories, out,
+                        {.out = options.out, .range = {0, status->trajectories}, .digest = status->digest}));
+  fmt::print(stderr, "wrote {} trajectories to {}\ndigest {}\n", status->trajectories, options.out,
              status->digest->hex());
   return {};
 }
@@ -104,6 +107,8 @@ Result<> run(Options options) {
   TW_TRY(exports::check_destination(options.out));
   auto submission = physics::read_and_prepare(options.job_file, options.settings);
   TW_TRY(submission);
+  options.grid.out = options.out;
+  if (!options.grid.grid.empty()) TW_TRY(exports::check(submission->job, options.grid));
   if (!options.cluster.nodes) {
     options.cluster.nodes =
         std::clamp<std::uint32_t>(deploy::usable_cores() / options.cluster.threads.value_or(1), 2, 32);
@@ -119,7 +124,7 @@ Result<> run(Options options) {
   TW_TRY(janitor);
   catch_interruptions();
   Result<> outcome = deploy::up(folder, options.cluster);
-  if (outcome) outcome = trace_and_export(folder, std::move(*submission), options.out);
+  if (outcome) outcome = trace_and_export(folder, std::move(*submission), options);
   return !outcome && interrupted != 0 ? failure("interrupted; nothing was written") : outcome;
 }
 
@@ -130,6 +135,7 @@ void add_run(CLI::App& app, Action& action) {
   CLI::App& command = *app.add_subcommand("run", "Trace a job on a local cluster of its own, and export it");
   add_job_options(command, options->job_file, options->settings);
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
+  add_grid_options(command, options->grid);
   command.add_option("--nodes", options->cluster.nodes, "How many: at least 2");
   add_resource_options(command, options->cluster,
                        "Stepping threads in each node (default: its share of the cores)");

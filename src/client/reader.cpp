@@ -12,6 +12,7 @@ using namespace std::chrono_literals;
 
 constexpr std::size_t batch_bytes_wanted = 2 * MiB;
 constexpr std::size_t window_bytes_max = 32 * MiB;
+constexpr std::size_t pieces_at_once = 4;
 constexpr std::uint32_t shards_located_at_once = 512;
 
 // Patience is counted in ticks, so time spent in a slow sink is not held against the holders.
@@ -54,12 +55,20 @@ Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, con
   alarm_->set(tick_interval);
 }
 
+Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+               std::vector<Piece> pieces)
+    : Reader(clock, network, id, job, {}, Extent::whole) {
+  range_ = {0, pieces.size()};
+  pieces_ = std::move(pieces);
+  batches_max_ = pieces_at_once;
+}
+
 std::optional<Reader::Shards> Reader::wanted() const {
-  const bool run_out = next_ < range_.end && job_.shard_of(next_) >= located_.end;
+  const bool run_out = next_ < range_.end && shard_at(next_) >= located_.end;
   if (!run_out && !(lost_ && ticks_since_located_ >= relocate_ticks)) return std::nullopt;
   if (finished()) return std::nullopt;
-  const std::uint32_t first = batches_.empty() ? job_.shard_of(next_) : batches_.front().shard;
-  return Shards{first, std::min(first + shards_located_at_once, job_.shard_of(range_.end - 1) + 1)};
+  const std::uint32_t first = batches_.empty() ? shard_at(next_) : batches_.front().shard;
+  return Shards{first, std::min(first + shards_located_at_once, shard_at(range_.end - 1) + 1)};
 }
 
 void Reader::locate(Shards shards, const control::Locations& locations) {
@@ -88,15 +97,30 @@ bool Reader::ready() const {
   return !batches_.empty() && (batches_.front().complete() || ticks_since_progress_ > no_progress_ticks_max);
 }
 
-Result<std::span<const job::Track>> Reader::take() {
+Result<Reader::Batch> Reader::take_batch() {
   TW_CHECK(ready());
-  const Batch batch = std::move(batches_.front());
+  Batch batch = std::move(batches_.front());
   if (!batch.complete()) return tl::unexpected(failure_of(batch));
   batches_.pop_front();
   std::erase_if(calls_, [&](const auto& call) { return call.second.batch == batch.number; });
   ticks_since_progress_ = 0;
   open_batches();
+  return batch;
+}
 
+Result<std::vector<Bytes>> Reader::take_piece() {
+  Result<Batch> batch = take_batch();
+  TW_TRY(batch);
+  std::vector<Bytes> slices;
+  for (Leg& leg : batch->legs)
+    if (!leg.slices->bytes.empty()) slices.push_back(std::move(leg.slices->bytes));
+  return slices;
+}
+
+Result<std::span<const job::Track>> Reader::take() {
+  const Result<Batch> taken = take_batch();
+  TW_TRY(taken);
+  const Batch& batch = *taken;
   tracks_.resize(batch.range.size());
   Trajectory trajectory = batch.range.first;
   for (job::Track& track : tracks_) {
@@ -138,16 +162,22 @@ Error Reader::failure_of(const Batch& batch) const {
                 "they are on {}, but cannot be had from here, nor through other nodes; "
                 "mend the network, or read from another machine",
                 fmt::join(silent, ", "));
+  const std::string what = pieces_.empty()
+                               ? fmt::format("trajectories {} to {}", batch.range.first, batch.range.end - 1)
+                               : "the grid's sums";
   return {Error::Kind::unavailable,
-          fmt::format("no node can serve trajectories {} to {} from step {} on: {}", batch.range.first,
-                      batch.range.end - 1, job_.leg_begin(leg), why)};
+          fmt::format("no node can serve {} from step {} on: {}", what, job_.leg_begin(leg), why)};
 }
 
 void Reader::open_batches() {
   // The window opens as batches are taken, so that patience learns of a slow link before much is asked twice.
   const std::size_t window = std::min<std::size_t>(batches_max_, 2 + batches_opened_ - batches_.size());
-  while (next_ < range_.end && batches_.size() < window && job_.shard_of(next_) < located_.end) {
-    Batch batch{.number = batches_opened_++, .shard = job_.shard_of(next_)};
+  while (next_ < range_.end && batches_.size() < window && shard_at(next_) < located_.end) {
+    Batch batch{.number = batches_opened_++, .shard = shard_at(next_)};
+    if (!pieces_.empty()) {
+      open_piece(std::move(batch));
+      continue;
+    }
     const job::TrajectoryRange shard = job_.trajectories_of(batch.shard);
     const auto slice_of = [&](Trajectory trajectory) {
       return (trajectory - shard.first) / format_.trajectories;
@@ -163,6 +193,15 @@ void Reader::open_batches() {
     next_ = std::min(batch.range.end, range_.end);
     advance(batches_.emplace_back(std::move(batch)));
   }
+}
+
+void Reader::open_piece(Batch batch) {
+  const Piece& piece = pieces_[next_++];
+  batch.first_slice = piece.slice;
+  batch.end_slice = piece.slice + 1;
+  batch.legs.resize(piece.end_leg);
+  for (std::uint32_t leg = 0; leg < piece.first_leg; ++leg) batch.legs[leg].slices.emplace();  // not wanted
+  advance(batches_.emplace_back(std::move(batch)));
 }
 
 // Asks for each missing leg that no responsive holder is being asked for.

@@ -23,6 +23,13 @@ class Reader : private StoreChannel {
   // The job must outlive it, and the range must lie within the job.
   Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
          job::TrajectoryRange range, Extent extent);
+  // One slice of some legs of a sum shard.
+  struct Piece {
+    std::uint32_t shard = 0, slice = 0, first_leg = 0, end_leg = 0;
+  };
+  // Reads these instead of trajectories, and whole. They are in the order of their shards.
+  Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
+         std::vector<Piece> pieces);
 
   // Shards that it would like to have located, for the first time or afresh.
   std::optional<Shards> wanted() const;
@@ -36,6 +43,8 @@ class Reader : private StoreChannel {
   bool ready() const;
   // When ready: the next trajectories, valid until the next call. After an error it is of no more use.
   Result<std::span<const job::Track>> take();
+  // Instead, for pieces: each leg's slice of the next one.
+  Result<std::vector<Bytes>> take_piece();
 
  private:
   struct Leg {
@@ -74,7 +83,12 @@ class Reader : private StoreChannel {
   void accept(Batch& batch, const Call& call, store::Slices slices);
   bool intact(const Batch& batch, const store::Slices::Leg& slices) const;
 
+  std::uint32_t shard_at(std::uint64_t place) const {
+    return pieces_.empty() ? job_.shard_of(place) : pieces_[place].shard;
+  }
+  Result<Batch> take_batch();
   void open_batches();
+  void open_piece(Batch batch);
   void advance(Batch& batch);
   const Copy* choose(const Batch& batch, std::uint32_t leg) const;
   bool hopeless(const Batch& batch, std::uint32_t leg) const;
@@ -86,7 +100,8 @@ class Reader : private StoreChannel {
 
   const JobId id_;
   const job::Job& job_;
-  const job::TrajectoryRange range_;
+  job::TrajectoryRange range_;  // or the places of the pieces
+  std::vector<Piece> pieces_;
   const Extent extent_;
   const store::SliceFormat format_;
   std::uint32_t batch_slices_ = 1;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "client/reader.hpp"
+#include "sums/parts.hpp"
 
 namespace tidewright::client {
 namespace {
@@ -39,12 +40,45 @@ Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink) c
   Connection& connection = client_->connection();
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, range,
                 complete() ? Reader::Extent::whole : Reader::Extent::prefixes);
+  return drive(reader, [&] { return reader.take().and_then(sink); });
+}
+
+Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
+  constexpr std::uint32_t legs_at_once = 4;
+  TW_CHECK(complete());
+  const Step every = job_->grids.at(sheet.grid).every, first_step = sheet.bin * every;
+  const std::uint32_t end_leg = job_->leg_of(first_step + (every - 1)) + 1,
+                      slice = sums::SliceIndex(*job_).of(sheet);
+  std::vector<Reader::Piece> pieces;
+  for (std::uint32_t part = 0; part < job_->plan.sum_parts; ++part)
+    for (std::uint32_t leg = job_->leg_of(first_step); leg < end_leg; leg += legs_at_once)
+      pieces.push_back(
+          {job_->sum_shard(sheet.member, part), slice, leg, std::min(leg + legs_at_once, end_leg)});
+
+  Connection& connection = client_->connection();
+  Reader reader(connection.clock(), connection.network(), status_.id, *job_, std::move(pieces));
+  sums::Table table;
+  const auto take = [&]() -> Result<> {
+    const Result<std::vector<Bytes>> slices = reader.take_piece();
+    TW_TRY(slices);
+    for (const Bytes& each : *slices) {
+      const ByteView bytes = store::sums_in(each);
+      const std::optional<sums::Entries> entries = bytes.empty() ? sums::Entries() : sums::decode(bytes);
+      if (!entries) return failure("a chunk of the grid's sums does not fit its job");
+      table.add(sums::within(*entries, sums::Cells(*job_).range_of(sheet)));
+    }
+    return {};
+  };
+  TW_TRY(drive(reader, take));
+  return table.take_sorted();
+}
+
+Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take) const {
+  Connection& connection = client_->connection();
   while (!reader.finished()) {
     run_until(connection, [&] { return reader.ready() || reader.wanted() || reader.wants_go_betweens(); });
     if (reader.ready()) {
-      const Result<std::span<const job::Track>> tracks = reader.take();
-      TW_TRY(tracks);
-      TW_TRY(sink(*tracks));
+      TW_TRY(take());
       // Sends the requests that `take` made, so that the holders work while the sink does.
       connection.run_until([] { return false; }, 0s);
     } else if (reader.wants_go_betweens()) {

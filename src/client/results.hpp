@@ -4,8 +4,11 @@
 #include "client/client.hpp"
 #include "client/verifier.hpp"
 #include "job/track.hpp"
+#include "sums/table.hpp"
 
 namespace tidewright::client {
+
+class Reader;
 
 // The client must outlive it, and any source made from it.
 class Results {
@@ -23,6 +26,8 @@ class Results {
 
   // A range that reaches beyond the job is bad input.
   job::TrackSource source() const;
+  // For a job that is complete. Like the source, it waits at any chunk that is being made again.
+  Result<sums::Entries> sheet(sums::Sheet sheet) const;
   Result<Verification> verify() const;
 
  private:
@@ -33,6 +38,9 @@ class Results {
         may_be_done_(snapshot.may_be_done) {}
 
   Result<> read(job::TrajectoryRange range, const job::TrackSink& sink) const;
+
+  // Calls `take` whenever the reader is ready, until it has finished.
+  Result<> drive(Reader& reader, const std::function<Result<>()>& take) const;
 
   Client* client_;
   control::JobStatus status_;

@@ -8,6 +8,7 @@
 #include "base/ids.hpp"
 #include "base/result.hpp"
 #include "job/cut.hpp"
+#include "job/summing.hpp"
 
 namespace tidewright::job {
 
@@ -58,12 +59,16 @@ struct Activity {
   bool waits_for_homes = false;  // it has particles beyond the limits
   // Shards that this node is home to. One stays here until its last chunk is stored twice.
   std::vector<std::uint32_t> shards;
+  std::vector<SumProgress> sums;  // of the sum shards among those
+  LegLimits sum_limits;           // likewise
+  bool lacks_room = false;        // some of those must wait until others have finished
   // `unavailable` pauses the job for as long as it is reported. Any other kind fails the job.
   std::optional<Error> trouble;
   std::string printed;  // by the physics, all told; empty unless that has just changed
 
   void serialize(auto& archive) {
-    archive(job, counts, workload, frontier, leg_limits, waits_for_homes, shards, trouble, printed);
+    archive(job, counts, workload, frontier, leg_limits, waits_for_homes, shards, sums, sum_limits,
+            lacks_room, trouble, printed);
   }
 };
 
@@ -74,9 +79,10 @@ struct Pulse {
   bool settled = false;  // the particles that the last cut moved have arrived
   Frontier frontier;     // it may miss a particle between two nodes, so it is a hint, never a proof
   LegLimits leg_limits;
-  std::optional<Cut> cut;  // while some node lacks it
+  std::optional<Cut> cut;                    // while some node lacks it
+  std::map<std::uint32_t, Summing> summing;  // by member
 
-  void serialize(auto& archive) { archive(survey, settled, frontier, leg_limits, cut); }
+  void serialize(auto& archive) { archive(survey, settled, frontier, leg_limits, cut, summing); }
 };
 
 }  // namespace tidewright::job

@@ -132,6 +132,7 @@ struct Plan {
   Step leg_steps = 0;
   std::uint32_t teams = 0;  // the most members that are traced at once
   BrickGrid grid;
+  std::uint32_t sum_parts = 0;  // the sum shards of each member; none unless the job has grids
 
   void fields(auto& visit) {
     visit(1, bricks);
@@ -139,6 +140,7 @@ struct Plan {
     visit(3, leg_steps);
     visit(4, teams);
     visit(5, grid);
+    visit(6, sum_parts);
   }
 };
 
@@ -177,12 +179,21 @@ struct Job {
 
   // A shard is a range of one member's trajectories.
   std::uint32_t shards_per_member() const { return divide_up(seeding.count, plan.shard_size); }
-  std::uint32_t shards() const { return shards_per_member() * field.members; }
-  std::uint32_t member_of_shard(std::uint32_t shard) const { return shard / shards_per_member(); }
+  std::uint32_t particle_shards() const { return shards_per_member() * field.members; }
+  // After those come the sum shards. Each has a part of one member's cells of the grids, and no trajectories.
+  std::uint32_t sum_shard(std::uint32_t member, std::uint32_t part) const {
+    return particle_shards() + member * plan.sum_parts + part;
+  }
+  std::uint32_t shards() const { return sum_shard(field.members, 0); }
+  std::uint32_t member_of_shard(std::uint32_t shard) const {
+    return shard < particle_shards() ? shard / shards_per_member()
+                                     : (shard - particle_shards()) / std::max(plan.sum_parts, 1U);
+  }
   std::uint32_t shard_of(Trajectory trajectory) const {
     return trajectory / seeding.count * shards_per_member() + trajectory % seeding.count / plan.shard_size;
   }
   TrajectoryRange trajectories_of(std::uint32_t shard) const {
+    if (shard >= particle_shards()) return {};
     const Trajectory base = member_of_shard(shard) * seeding.count;
     const std::uint64_t first = std::uint64_t{shard % shards_per_member()} * plan.shard_size;
     return {base + first, base + std::min(first + plan.shard_size, seeding.count)};

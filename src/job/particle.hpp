@@ -24,7 +24,9 @@ struct ParticleHeader {
   static constexpr std::uint8_t stays_home = 8;  // its home steps it all the way
   static constexpr std::uint8_t audit = 16;      // a second copy, traced to compare with the first
   static constexpr std::uint8_t returns = 32;    // it goes no further than the end of its leg
-  static constexpr std::uint8_t journey = stays_home | audit | returns;
+  // A multiple of the unit is the tag of a recount, whose copies make no results but their sums.
+  static constexpr std::uint8_t recount_unit = 64, recount = 3 * recount_unit;
+  static constexpr std::uint8_t journey = stays_home | audit | returns | recount;
 
   field::Vec position{};
   Trajectory trajectory = 0;

@@ -152,6 +152,24 @@ std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
   return std::min(std::max<std::uint64_t>(divide_up(per_node, shards), 64), fits);
 }
 
+// Enough for all the cells that a leg could reach, as far as the nodes have room. Most grids are far from
+// full, so one that would not fit if it were is tried all the same.
+std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
+  constexpr std::uint64_t part_bytes = 32 * MiB, parts_min = 4, parts_max = 1024;
+  const std::uint64_t leg = job.plan.leg_steps;
+  std::uint64_t cells = 0;
+  for (const Grid& grid : job.grids) {
+    const std::uint64_t bins = grid.every % leg == 0
+                                   ? 1
+                                   : std::min(divide_up(leg, grid.every) + 1,
+                                              divide_up(std::uint64_t{job.timeline.steps}, grid.every));
+    cells +=
+        std::min(grid.cells() * bins, job.seeding.count * leg) * (grid.air_sum == Grid::AirSum::none ? 1 : 2);
+  }
+  const std::uint64_t room = cluster.nodes * cluster.particle_memory_bytes / job.teams() / part_bytes;
+  return std::min(divide_up(cells, cells_per_sum_part), std::clamp(room, parts_min, parts_max));
+}
+
 // Every node keeps a few bytes for each brick, and the kernels count within one in 32 bits.
 Result<> check_bricks(const Job& job) {
   constexpr std::uint64_t bricks_max = 1 << 25, brick_bytes_max = 256 * MiB;
@@ -178,9 +196,6 @@ std::uint64_t open_legs_within(const Job& job, std::uint64_t bytes) {
 }
 
 Result<> complete_plan(Job& job, const ClusterShape& cluster) {
-  if (!job.grids.empty())
-    return bad_input(
-        "grid: a cluster cannot make grids yet; use `tidewright reference JOB --grid NAME -o OUT`");
   Plan& plan = job.plan;
   if (plan.teams == 0) plan.teams = choose_teams(job, cluster);
   plan.bricks = choose_bricks(job, cluster);
@@ -188,6 +203,7 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   plan.leg_steps = std::min(plan.leg_steps, std::max<Step>(job.timeline.steps, 1));
   if (plan.shard_size == 0) plan.shard_size = choose_shard_size(job, cluster);
   plan.shard_size = std::min<std::uint64_t>(plan.shard_size, job.seeding.count);
+  if (plan.sum_parts == 0 || job.grids.empty()) plan.sum_parts = choose_sum_parts(job, cluster);
 
   if (job.particle_bytes() > 256 * KiB || job.record_bytes() > 256 * KiB)
     return bad_input("physics.source: the State or a record is over 256 KiB; make it smaller");
@@ -195,7 +211,7 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
     return bad_input(
         fmt::format("tuning.shard_size and tuning.leg_steps make chunks of over {} MiB; lower either",
                     chunk_bytes_max / MiB));
-  if (divide_up(job.seeding.count, plan.shard_size) * job.field.members > shards_max)
+  if ((divide_up(job.seeding.count, plan.shard_size) + plan.sum_parts) * job.field.members > shards_max)
     return bad_input(fmt::format(
         "particles.count: the job would have over {} shards; raise tuning.shard_size, or split it",
         shards_max));

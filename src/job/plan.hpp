@@ -16,6 +16,8 @@ struct ClusterShape {
 
 // No chunk is larger than this, so each fits in a frame.
 constexpr std::size_t chunk_bytes_max = 12 * MiB;
+// What a sum shard is planned to have in one leg. It has room for a few times as many.
+constexpr std::uint64_t cells_per_sum_part = 250'000;
 constexpr std::uint64_t shards_max = 2'000'000;
 
 // Up to this many nodes can divide a member into whole rows of bricks, and each read its own.

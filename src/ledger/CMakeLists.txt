@@ -1,1 +1,1 @@
-tidewright_library(ledger tw_store)
+tidewright_library(ledger tw_store tw_sums)

@@ -19,7 +19,8 @@ Ledger::Ledger(platform::Platform platform, store::Keeper& keeper, JobId id, con
 
 void Ledger::trace(TraceOrder order) {
   const std::uint32_t number = order.shard;
-  if (number >= job_.shards() || order.first_leg >= order.end_leg || order.end_leg > job_.legs()) return;
+  if (number >= job_.particle_shards() || order.first_leg >= order.end_leg || order.end_leg > job_.legs())
+    return;
   if (order.seeds.size() != (job_.seeding.listed ? job_.trajectories_of(number).size() : 0)) return;
   const auto here = shards_.find(number);
   if (here == shards_.end()) {
@@ -155,6 +156,7 @@ void Ledger::take(const BundleHead& head, ByteView items) {
       return take_each(head, items, [](const Addressee& to, std::size_t i, ByteView rest) {
         return to.leg->take_arrival(i, load<Step>(rest.data()), load<job::Ending>(&rest[sizeof(Step)]), {});
       });
+    case ResultKind::sums: return;
     case ResultKind::checkpoint:
     case ResultKind::returned:
       return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView checkpoint) {

@@ -26,8 +26,12 @@ class Ledger {
     std::weak_ptr<bool> admitted;
     Home::Closed closed;
     Result<SharedBytes> chunk;
+    Marks opening = 0;  // if the job has grids
 
-    void run() { chunk = closed.leg.seal(closed.tally); }  // on any thread
+    void run() {  // on any thread
+      chunk = closed.leg.seal(closed.tally);
+      opening = closed.leg.opening();
+    }
   };
 
   // The job must outlive the ledger.
@@ -57,6 +61,7 @@ class Ledger {
 
   std::vector<std::uint32_t> shards() const;
   job::LegLimits leg_limits() const;
+  bool lacks_room() const { return !waiting_.empty(); }
   // Some shard that has been admitted has yet to release its particles.
   bool is_starting() const;
   const std::optional<Error>& failure() const { return failure_; }

@@ -127,6 +127,14 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) const {
   return sealed;
 }
 
+Marks Leg::opening() const {
+  const Trajectory first = job_->trajectories_of(key_.shard).first;
+  Marks marks = 0;
+  for (std::size_t i = 0; i < releases_->size() && !job_->grids.empty(); ++i)
+    if (takes_part(i)) marks += mark_of(first + i, first_step(i));
+  return marks;
+}
+
 Error differing_results(const job::Job& job, Trajectory trajectory, Step step) {
   return {Error::Kind::failure,
           fmt::format(

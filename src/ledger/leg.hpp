@@ -3,6 +3,7 @@
 #pragma once
 
 #include "ledger/results.hpp"
+#include "ledger/sum_message.hpp"
 #include "store/chunk.hpp"
 
 namespace tidewright::ledger {
@@ -73,6 +74,7 @@ class Leg {
   // to its end. Fails if the results do not fit each other, which only physics that differs between runs can
   // cause. It only reads what it shares with other legs, so any thread may call it.
   Result<SharedBytes> seal(store::Tally& tally) const;
+  Marks opening() const;  // likewise; 0 unless the job has grids
 
  private:
   // A row holds each particle's record at one multiple of record_every. A release between multiples takes

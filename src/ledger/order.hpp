@@ -11,8 +11,13 @@ struct TraceOrder {
   std::uint32_t first_leg = 0, end_leg = 0;
   std::vector<NodeId> holders;   // of the leg before first_leg
   std::vector<job::Seed> seeds;  // the shard's rows, if the job has a seed file
+  // If this is a job::Recount's serial, the node is to be no home, but to release copies for first_leg alone.
+  std::uint32_t recount = 0;
+  bool stays_home = false;  // and to step those itself
 
-  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, holders, seeds); }
+  void serialize(auto& archive) {
+    archive(job, shard, first_leg, end_leg, holders, seeds, recount, stays_home);
+  }
 };
 
 }  // namespace tidewright::ledger

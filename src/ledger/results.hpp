@@ -14,6 +14,7 @@ enum class ResultKind : std::uint8_t {
   ending,      // a Step and an Ending
   checkpoint,  // the position and the State at the end of the leg, from where the particle carries on
   returned,    // the same, but it goes no further unless its home releases it again
+  sums,        // no items, but one SumMessage
 };
 
 struct [[gnu::packed]] BundleHead {
@@ -32,6 +33,7 @@ inline std::size_t item_bytes(const job::Job& job, ResultKind kind) {
     case ResultKind::record: return sizeof(ParticleId) + job.record_bytes();
     case ResultKind::odd_record: return sizeof(ParticleId) + sizeof(Step) + job.record_bytes();
     case ResultKind::ending: return sizeof(ParticleId) + sizeof(Step) + sizeof(job::Ending);
+    case ResultKind::sums: return 0;
     case ResultKind::checkpoint:
     case ResultKind::returned: return sizeof(ParticleId) + checkpoint_bytes(job);
   }

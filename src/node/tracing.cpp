@@ -105,11 +105,11 @@ traversal::Traversal* Tracing::find(JobId id) {
 }
 
 void Tracing::trace(ledger::TraceOrder order) {
-  if (traversal::Traversal* job = find(order.job)) job->ledger().trace(std::move(order));
+  if (traversal::Traversal* job = find(order.job)) job->trace(std::move(order));
 }
 
 void Tracing::abandon(JobId id, std::uint32_t shard) {
-  if (traversal::Traversal* job = find(id)) job->ledger().abandon(shard);
+  if (traversal::Traversal* job = find(id)) job->abandon(shard);
 }
 
 void Tracing::hear(JobId id, const job::Pulse& pulse) {

@@ -127,6 +127,7 @@ std::optional<std::vector<Row>> all_rows(ByteView chunk) {
   const auto header = load<ChunkHeader>(chunk.data());
   const std::vector<std::uint32_t> offsets = slice_offsets(chunk);
   std::vector<Row> rows;
+  if (header.format.holds_sums()) return rows;
   for (std::uint32_t i = 0; i < header.slices; ++i) {
     const std::uint32_t first = i * header.format.trajectories;
     const std::size_t count = std::min(header.format.trajectories, header.trajectories - first);
@@ -142,6 +143,20 @@ std::optional<std::vector<Row>> all_rows(ByteView chunk) {
 
 std::uint64_t slices_for(std::uint64_t trajectories, const SliceFormat& format) {
   return divide_up(trajectories, format.trajectories);
+}
+
+// Fills in the front of the chunk.
+SharedBytes finished(ChunkHeader header, Bytes chunk, std::span<const std::uint32_t> offsets,
+                     const Tally& tally) {
+  header.tally = tally;
+  header.tally.bytes += chunk.size();
+  header.bytes = static_cast<std::uint32_t>(chunk.size());
+  header.fingerprint = fingerprint(header, chunk, offsets);
+  header.states_checksum = hash(ByteView(chunk).subspan(offsets.back()), 0);
+  header.checksum = header_checksum(header);
+  std::memcpy(chunk.data(), &header, sizeof header);
+  std::memcpy(chunk.data() + sizeof header, offsets.data() + 1, header.slices * sizeof(std::uint32_t));
+  return std::make_shared<const Bytes>(std::move(chunk));
 }
 
 }  // namespace
@@ -235,16 +250,27 @@ SharedBytes ChunkBuilder::seal(const Tally& tally) && {
       append(chunk_, rest.first(particle_bytes).last(header_.format.state_bytes));
   TW_CHECK(chunk_.size() <= job::chunk_bytes_max);
 
-  header_.tally = tally;
-  header_.tally.bytes += chunk_.size();
-  header_.bytes = static_cast<std::uint32_t>(chunk_.size());
-  header_.fingerprint = fingerprint(header_, chunk_, offsets_);
-  header_.states_checksum = hash(ByteView(chunk_).subspan(offsets_.back()), 0);
-  header_.checksum = header_checksum(header_);
-  std::memcpy(chunk_.data(), &header_, sizeof header_);
-  std::memcpy(chunk_.data() + sizeof header_, offsets_.data() + 1, header_.slices * sizeof(std::uint32_t));
-  return std::make_shared<const Bytes>(std::move(chunk_));
+  return finished(header_, std::move(chunk_), offsets_, tally);
 }
+
+SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally) {
+  const auto slices = static_cast<std::uint32_t>(contents.size());
+  const ChunkHeader header{
+      .key = key, .trajectories = slices, .slices = slices, .format = SliceFormat::of_sums()};
+  Bytes chunk(front_bytes(header));
+  std::vector<std::uint32_t> offsets{static_cast<std::uint32_t>(chunk.size())};
+  for (std::uint32_t number = 0; number < slices; ++number) {
+    if (chunk.size() + checksum_bytes + contents[number].size() > job::chunk_bytes_max) return nullptr;
+    chunk.resize(chunk.size() + checksum_bytes);
+    append(chunk, contents[number]);
+    const std::uint64_t checksum = slice_checksum(key, number, ByteView(chunk).subspan(offsets.back()));
+    std::memcpy(&chunk[offsets.back()], &checksum, sizeof checksum);
+    offsets.push_back(static_cast<std::uint32_t>(chunk.size()));
+  }
+  return finished(header, std::move(chunk), offsets, tally);
+}
+
+ByteView sums_in(ByteView slice) { return slice.subspan(checksum_bytes); }
 
 std::optional<ChunkHeader> read_header(ByteView bytes) {
   if (bytes.size() < sizeof(ChunkHeader)) return std::nullopt;
@@ -318,6 +344,7 @@ Result<Checkpoint> read_checkpoint(ByteView chunk) {
 
 std::string describe_difference(ByteView one, ByteView other) {
   const auto header = load<ChunkHeader>(one.data());
+  if (header.format.holds_sums()) return "the sums of the grids";
   const auto ours = all_rows(one), theirs = all_rows(other);
   for (std::size_t i = 0; ours && theirs && i < std::min(ours->size(), theirs->size()); ++i) {
     const Row &a = (*ours)[i], &b = (*theirs)[i];

@@ -45,6 +45,9 @@ struct SliceFormat {
   std::uint32_t record_bytes = 0;
   std::uint32_t state_bytes = 0;
 
+  // A sum shard's chunk has a format that no job has, and its `trajectories` count its slices.
+  static SliceFormat of_sums() { return {.trajectories = 1, .state_bytes = ~0U}; }
+  bool holds_sums() const { return state_bytes == of_sums().state_bytes; }
   static SliceFormat of(const job::Job& job);
 };
 
@@ -95,6 +98,11 @@ class ChunkBuilder {
   std::vector<Step> steps_, steps_before_;
   Bytes values_;  // longer than the records, since growing a vector by one is slow
 };
+
+// A sum shard's chunk has no trajectories, and its slices hold these bytes. Null if it would be too large.
+SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally);
+// What a checked slice of such a chunk holds.
+ByteView sums_in(ByteView slice);
 
 // Everything below is safe on any bytes.
 

@@ -36,6 +36,31 @@ void Traversal::set_view(std::shared_ptr<const membership::View> view) {
   dispatcher_.set_view(std::move(view), self_);
 }
 
+void Traversal::trace(ledger::TraceOrder order) {
+  if (order.recount != 0) return recounter_.take(std::move(order));
+  order.shard < kit_->job->particle_shards() ? ledger_.trace(std::move(order)) : sum_homes_.trace(order);
+}
+
+void Traversal::abandon(std::uint32_t shard) {
+  ledger_.abandon(shard);
+  sum_homes_.abandon(shard);
+}
+
+// By member, of the particles that are here to be stepped.
+std::map<std::uint32_t, std::uint32_t> Traversal::oldest_legs() const {
+  std::map<std::uint32_t, std::uint32_t> oldest = scheduler_.oldest_windows();
+  for (auto& [member, window] : oldest) window = kit_->leg_of_window(window);
+  return oldest;
+}
+
+void Traversal::send_sums(NodeId home, std::uint32_t member, std::uint32_t leg,
+                          const ledger::SumMessage& message) {
+  if (home == self_) return sum_homes_.take(member, leg, message);
+  if (home >= view_->members.size()) return;
+  dispatcher_.send_results(home, {member, leg, 0, ledger::ResultKind::sums},
+                           kit_->windows.containing(kit_->job->leg_begin(leg)), wire::encode(message));
+}
+
 // Spare copies can outlive their member's last home.
 void Traversal::drop_orphans(const job::LegLimits& limits) {
   std::map<std::uint32_t, std::uint32_t> homeless;
@@ -52,6 +77,8 @@ void Traversal::drop_orphans(const job::LegLimits& limits) {
 void Traversal::hear(const job::Pulse& pulse) {
   scheduler_.set_leg_limits(pulse.leg_limits);
   dispatcher_.hear(pulse);
+  sum_homes_.hear(pulse);
+  sum_outbox_.hear(pulse);
   if (std::exchange(survey_, pulse.survey) == pulse.survey) return;
   costs_.age();
   drop_orphans(pulse.leg_limits);
@@ -60,7 +87,10 @@ void Traversal::hear(const job::Pulse& pulse) {
 
 void Traversal::take_results(ByteView message) {
   if (message.size() < sizeof(ResultsHead)) return;
-  ledger_.take(load<ResultsHead>(message.data()).bundle, message.subspan(sizeof(ResultsHead)));
+  const ledger::BundleHead head = load<ResultsHead>(message.data()).bundle;
+  const ByteView body = message.subspan(sizeof(ResultsHead));
+  if (head.kind != ledger::ResultKind::sums) return ledger_.take(head, body);
+  if (const auto sums = wire::decode<ledger::SumMessage>(body)) sum_homes_.take(head.member, head.leg, *sums);
 }
 
 // A home that begins far behind the others must wait until the nodes know, or its particles would run on to
@@ -80,7 +110,11 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
     released.clear();
     if (released.capacity() > released_room_bytes_kept) released = Bytes();
   }
+  if (Bytes& copies = recounter_.released(); !copies.empty())
+    dispatcher_.take_released(std::exchange(copies, {}));
   dispatcher_.place();
+  while (!sum_outbox_.is_empty() && !around_.exchange.crowded() && sum_outbox_.send_next(oldest_legs())) {
+  }
   scheduler_.survey();
   dispatcher_.steal();
 }
@@ -88,7 +122,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
 bool Traversal::has_news() {
   const bool waits = scheduler_.waits_for_homes();
   if (!std::exchange(homes_changed_, false) && waits == std::get<bool>(news_)) return false;
-  auto news = std::tuple(waits, ledger_.leg_limits());
+  auto news = std::tuple(waits, ledger_.leg_limits(), sum_homes_.leg_limits());
   return std::exchange(news_, news) != news;
 }
 
@@ -100,16 +134,20 @@ std::unique_ptr<Work> Traversal::next_work() {
   // part.
   const double visit_ns_max = std::clamp(around_.exchange.mean_backlog_us() * 1000 / 8 - 2e6, 2e6, 9e6);
   auto sealing = ledger_.next_sealing();
-  const bool may_step = !sealing && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
+  auto errand = sealing ? std::nullopt : sum_homes_.next_sealing();
+  const bool may_step =
+      !sealing && !errand && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
   auto seeding = may_step ? ledger_.next_seeding() : std::nullopt;
-  auto visits = may_step && !seeding && !around_.exchange.crowded()
+  if (may_step && !seeding) errand = recounter_.next_seeding();
+  auto visits = may_step && !seeding && !errand && !around_.exchange.crowded()
                     ? scheduler_.take_visits(std::max(turn_ns, visit_ns_max * 0.5 - 1e6), visit_ns_max)
                     : std::vector<Work::Visit>();
-  if (!sealing && !seeding && visits.empty()) return nullptr;
+  if (!sealing && !seeding && !errand && visits.empty()) return nullptr;
 
   auto work = std::make_unique<Work>(kit_, supply_->provider());
   work->sealing = std::move(sealing);
   work->seeding = std::move(seeding);
+  work->errand = std::move(errand);
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
   work->view = view_;
@@ -123,6 +161,7 @@ std::unique_ptr<Work> Traversal::next_work() {
 void Traversal::finish(Work& work, platform::Duration took) {
   scheduler_.finish(work, took);
   Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
+  if (work.errand) work.errand->finish(!work.error);
   if (work.error) {
     resting_until_ = around_.platform.clock.now() + rest;
     if (work.error->kind != Error::Kind::unavailable && !failure_) failure_ = work.error;
@@ -130,6 +169,10 @@ void Traversal::finish(Work& work, platform::Duration took) {
     return;
   }
   homes_changed_ |= work.visits.empty();
+  if (work.errand) return;
+  if (const auto& sealing = work.sealing; sealing && sealing->chunk && !kit_->job->grids.empty())
+    sum_outbox_.add(kit_->job->member_of_shard(sealing->shard), sealing->closed.leg.number(),
+                    ledger::Opening{sealing->shard, sealing->opening});
   if (work.sealing) return ledger_.take_sealed(std::move(*work.sealing));
   if (work.seeding) return ledger_.take_seeded(std::move(*work.seeding));
 
@@ -141,6 +184,8 @@ void Traversal::finish(Work& work, platform::Duration took) {
   }
   steps_ += steps;
   audit_steps_ += work.audit_steps;
+  for (const Counted& counted : work.counted)
+    sum_outbox_.add(from.member, kit_->leg_of_window(from.window), counted);
   dispatcher_.take_departures(bench.departures, from, work.cut);
   for (const Bins::Bin& bin : bench.results) {
     const auto [home, kind, step] = Bundle::of(bin.key);
@@ -159,13 +204,19 @@ job::Activity Traversal::activity() const {
                          .frontier = dispatcher_.frontier(),
                          .leg_limits = ledger_.leg_limits(),
                          .waits_for_homes = scheduler_.waits_for_homes(),
-                         .shards = ledger_.shards()};
+                         .shards = ledger_.shards(),
+                         .lacks_room = ledger_.lacks_room()};
   activity.counts.steps = steps_ - std::min(steps_, audit_steps_);
   activity.counts.hops = dispatcher_.hops();
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;
   activity.counts.source_bytes_read = supplied.source_bytes_read;
   activity.workload.settled &= !ledger_.is_starting();
   activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : supply_->trouble();
+  std::map<std::uint32_t, std::uint32_t> pending;
+  sum_outbox_.lower(pending);
+  recounter_.lower(pending);
+  for (const auto& [member, leg] : pending) job::lower(activity.frontier, member, kit_->job->leg_begin(leg));
+  sum_homes_.report(activity);
   return activity;
 }
 

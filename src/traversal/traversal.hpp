@@ -3,6 +3,8 @@
 #pragma once
 
 #include "traversal/dispatcher.hpp"
+#include "traversal/recounter.hpp"
+#include "traversal/sum_homes.hpp"
 
 namespace tidewright::traversal {
 
@@ -25,7 +27,8 @@ class Traversal {
 
   void set_view(std::shared_ptr<const membership::View> view);
   void hear(const job::Pulse& pulse);
-  ledger::Ledger& ledger() { return ledger_; }
+  void trace(ledger::TraceOrder order);
+  void abandon(std::uint32_t shard);
   const Scheduler& scheduler() const { return scheduler_; }
   std::size_t waiting_bytes() const { return dispatcher_.waiting_bytes(); }
 
@@ -49,6 +52,8 @@ class Traversal {
 
  private:
   bool may_release() const;
+  std::map<std::uint32_t, std::uint32_t> oldest_legs() const;
+  void send_sums(NodeId home, std::uint32_t member, std::uint32_t leg, const ledger::SumMessage& message);
   void drop_orphans(const job::LegLimits& limits);
 
   Surroundings around_;
@@ -60,12 +65,15 @@ class Traversal {
   Costs costs_;
   Scheduler scheduler_;
   Dispatcher dispatcher_;
+  SumHomes sum_homes_{around_.keeper, kit_->id, kit_->job};
+  SumOutbox sum_outbox_{kit_->job->plan.sum_parts, std::bind_front(&Traversal::send_sums, this)};
+  Recounter recounter_{around_.keeper, sum_outbox_, kit_->job, self_};
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
   std::uint64_t steps_ = 0, audit_steps_ = 0;
   std::uint32_t survey_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveys_homeless_;  // by member, in a row
   bool homes_changed_ = false;
-  std::tuple<bool, job::LegLimits> news_;
+  std::tuple<bool, job::LegLimits, job::LegLimits> news_;
   platform::Instant resting_until_{};
   std::optional<Error> failure_;
 };

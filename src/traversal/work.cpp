@@ -17,6 +17,8 @@ Task::Effort Work::run() {
       error = done.error();
     effort.particles = range.size();
   }
+  if (const Result<> done = errand ? errand->run(*bench->stepper, bricks) : Result<>(); !done)
+    error = done.error();
   if (visits.empty()) return effort;
 
   const std::uint32_t member = visits.front().queue.member;
@@ -30,14 +32,69 @@ Task::Effort Work::run() {
                        visit.particles.joined(bench->joined[planned.size()]), visit.may_linger});
     effort.particles += visit.particles.bytes() / kit->particle_bytes;
   }
-  const auto visited = bench->stepper->advance({member, planned, visit_time_max}, bricks, *this);
-  if (!visited) error = visited.error();
-  for (std::size_t i = 0; visited && i < visits.size(); ++i) {
-    visits[i].outcome = (*visited)[i];
-    effort.steps += visits[i].outcome.steps;
-  }
+  const Result<> advanced = kit->job->grids.empty() ? advance(planned) : advance_and_count(planned);
+  if (!advanced) error = advanced.error();
+  for (const Visit& visit : visits) effort.steps += visit.outcome.steps;
   effort.field_bytes_generated = bricks.bytes_generated();
   return effort;
+}
+
+// Of `planned`, those that have particles.
+Result<> Work::advance(std::span<const physics::Visit> planned) {
+  std::vector<physics::Visit> made;
+  std::ranges::copy_if(planned, std::back_inserter(made),
+                       [](const physics::Visit& visit) { return !visit.particles.empty(); });
+  const auto visited =
+      bench->stepper->advance({visits.front().queue.member, made, visit_time_max}, bricks, *this);
+  TW_TRY(visited);
+  for (std::size_t i = 0, next = 0; i < visits.size(); ++i) {
+    if (planned[i].particles.empty()) continue;
+    visits[i].outcome.steps += (*visited)[next].steps;
+    visits[i].outcome.worker_ns += (*visited)[next].worker_ns;
+    visits[i].outcome.strayed |= (*visited)[next++].strayed;
+  }
+  return {};
+}
+
+// Sums do not say whose they are, so particles of different attempts are stepped apart. That is rare.
+Result<> Work::advance_and_count(std::span<const physics::Visit> planned) {
+  const std::size_t size = kit->particle_bytes;
+  const auto kind_of = [](ByteView particle) {
+    return std::to_integer<unsigned>(particle[offsetof(ParticleHeader, flags)]) &
+           (ParticleHeader::recount | ParticleHeader::audit);
+  };
+  std::vector<unsigned> kinds;
+  for (const physics::Visit& visit : planned) {
+    for (ByteView rest = visit.particles; !rest.empty(); rest = rest.subspan(size))
+      if (std::ranges::count(kinds, kind_of(rest)) == 0) kinds.push_back(kind_of(rest));
+  }
+  for (const unsigned kind : kinds) {
+    std::vector some(planned.begin(), planned.end());
+    std::vector<Bytes> chosen(some.size());
+    counted.push_back({static_cast<std::uint8_t>(kind / ParticleHeader::recount_unit)});
+    for (std::size_t i = 0; i < some.size(); ++i) {
+      for (ByteView rest = some[i].particles; kinds.size() > 1 && !rest.empty(); rest = rest.subspan(size))
+        if (kind_of(rest) == kind) append(chosen[i], rest.first(size));
+      if (kinds.size() > 1) some[i].particles = chosen[i];
+      counted.back().marks -= marks_of(some[i].particles);
+    }
+    TW_TRY(advance(some));
+    if (kind & ParticleHeader::audit) counted.pop_back();
+  }
+  return {};
+}
+
+ledger::Marks Work::marks_of(ByteView particles) const {
+  ledger::Marks marks = 0;
+  for (; !particles.empty(); particles = particles.subspan(kit->particle_bytes)) {
+    const auto header = load<ParticleHeader>(particles.data());
+    marks += ledger::mark_of(header.trajectory, header.step);
+  }
+  return marks;
+}
+
+void Work::add(std::span<const sums::Entry> entries) {
+  counted.back().entries.insert(counted.back().entries.end(), entries.begin(), entries.end());
 }
 
 inline std::byte* Work::add_result(Bundle bundle, Trajectory trajectory, std::size_t rest_bytes) {
@@ -50,6 +107,7 @@ inline std::byte* Work::add_result(Bundle bundle, Trajectory trajectory, std::si
 void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
   const std::size_t bytes = kit->job->record_bytes();
   const Step every = kit->job->timeline.record_every;
+  if (is_recounting()) return;
   for (const physics::RecordKey& key : keys) {
     if (key.step % every == 0) {
       copy_small(values.first(bytes),
@@ -64,10 +122,12 @@ void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
 }
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) {
+  if (!counted.empty()) counted.back().marks += marks_of(particles);
   bench->departures.add_all(Departure{window, brick}.key(), particles, kit->particle_bytes);
 }
 
 void Work::arrive(ByteView particles) {
+  if (is_recounting()) return;
   const std::size_t size = kit->particle_bytes, checkpoint_bytes = ledger::checkpoint_bytes(*kit->job);
   const std::uint32_t leg = kit->leg_of_window(visits.front().queue.window);
   const std::uint32_t next_window = kit->windows.containing(kit->job->leg_end(leg));

@@ -4,8 +4,10 @@
 #include "ledger/ledger.hpp"
 #include "platform/clock.hpp"
 #include "traversal/bins.hpp"
+#include "traversal/errand.hpp"
 #include "traversal/kit.hpp"
 #include "traversal/queues.hpp"
+#include "traversal/sum_outbox.hpp"
 #include "traversal/task.hpp"
 
 namespace tidewright::traversal {
@@ -64,6 +66,7 @@ class Work final : public Task, private physics::Outlet {
   std::unique_ptr<Workbench> bench;
   std::optional<ledger::Ledger::Seeding> seeding;
   std::optional<ledger::Ledger::Sealing> sealing;
+  std::optional<Errand> errand;
   std::vector<Visit> visits;
   platform::Duration visit_time_max{};
   std::shared_ptr<const membership::View> view;
@@ -72,8 +75,14 @@ class Work final : public Task, private physics::Outlet {
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
   std::optional<Error> error;
   std::uint64_t audit_steps = 0;
+  std::vector<Counted> counted;  // if the job has grids
 
  private:
+  Result<> advance(std::span<const physics::Visit> planned);
+  Result<> advance_and_count(std::span<const physics::Visit> planned);
+  ledger::Marks marks_of(ByteView particles) const;
+  bool is_recounting() const { return !counted.empty() && counted.back().tag != 0; }
+  void add(std::span<const sums::Entry> entries) override;
   void record(std::span<const physics::RecordKey> keys, ByteView values) override;
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override;
   void arrive(ByteView particles) override;

@@ -11,20 +11,20 @@ from pathlib import Path
 
 import harness
 import pytest
-from harness import BINARY, PATIENCE_S, ROOT, Reference, until
+from harness import ROOT, Reference, until
 from wind_files import edit, flat_winds, write, write_job
 
-EXAMPLE = ROOT / "examples/marrowfield"
+BENCHMARK = ROOT / "bench/marrowfield"
 
 
 def ensemble(folder, options):
-    """Three days of the example: three members, and parcels from pole to pole."""
+    """Three days of a small benchmark: three members, and parcels from pole to pole."""
     subprocess.run(
-        [sys.executable, EXAMPLE / "winds.py", folder / "winds", "--days=3", *options.split()], check=True
+        [sys.executable, BENCHMARK / "winds.py", folder / "winds", "--days=3", *options.split()], check=True
     )
-    shutil.copy(EXAMPLE / "co2.cpp", folder)
+    shutil.copy(BENCHMARK / "co2.cpp", folder)
     return [
-        shutil.copy(EXAMPLE / "job.toml", folder),
+        shutil.copy(BENCHMARK / "small.toml", folder / "job.toml"),
         "--set=time.end=2020-01-04T00:00:00Z",
         "--set=particles.region=[[-180, 180], [-90, 90], [200, 950]]",
     ]
@@ -192,14 +192,3 @@ def test_a_file_that_changes_fails_its_job_and_no_other(held_job):
     assert cluster.status(job_id)["state"] == "failed"
     job = last.with_name("job.toml")
     assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
-
-
-def test_the_example_reports_that_parcels_near_the_equator_cross_soonest(tmp_path):
-    environment = os.environ | {"PYTHON": sys.executable, "TIDEWRIGHT_BIN": str(BINARY)}
-    report = subprocess.check_output(
-        [EXAMPLE / "run", tmp_path], env=environment, text=True, timeout=PATIENCE_S
-    )
-    shutil.rmtree(tmp_path / "winds")
-    assert "of 9000 parcels changed hemisphere" in report
-    far, middle, near = (float(line.split()[-1]) for line in report.splitlines()[-6:-3])
-    assert 20 > far > middle > near > 0

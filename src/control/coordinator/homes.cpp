@@ -206,7 +206,7 @@ std::vector<bool> Homes::members_that_wait(const Catalog& catalog) const {
 std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Catalog& catalog,
                                                    const Census& census, const SeedSource& seeds) const {
   ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = first_to_trace(index, catalog)};
-  if (outline_.seeding.listed) {
+  if (outline_.seeding.listed && index < outline_.particle_shards()) {
     auto rows = seeds(index);
     if (!rows) return std::nullopt;
     order.seeds = std::move(*rows);

@@ -30,10 +30,11 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
                     job.engine, TIDEWRIGHT_VERSION));
   }
   if (job.seeding.count == 0 || job.field.members == 0 || job.timeline.steps == 0 ||
-      job.plan.shard_size == 0 || job.plan.leg_steps == 0) {
+      job.plan.shard_size == 0 || job.plan.leg_steps == 0 || job.grids.empty() != (job.plan.sum_parts == 0)) {
     return failure("the job is incomplete: it has no particles, no steps or no plan");
   }
-  if (divide_up(job.seeding.count, job.plan.shard_size) > job::shards_max / job.field.members) {
+  if (divide_up(job.seeding.count, job.plan.shard_size) + job.plan.sum_parts >
+      job::shards_max / job.field.members) {
     return failure("the job has too many shards");
   }
   if (job.seeding.listed &&

@@ -60,14 +60,16 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
-  nodes_[node] = {activity->counts, activity->frontier, activity->leg_limits, activity->waits_for_homes,
-                  std::move(trouble)};
+  nodes_[node] = {activity->counts,          activity->frontier,   activity->leg_limits, activity->sum_limits,
+                  activity->waits_for_homes, activity->lacks_room, std::move(trouble)};
   balancer_.report(node, activity->workload);
   homes_.report(node, activity->shards, census);
+  recounts_.report(node, activity->sums);
 }
 
 void Supervisor::retire(NodeId node) {
   balancer_.forget(node);
+  recounts_.report(node, {});
   if (const auto gone = nodes_.extract(node)) add(retired_, gone.mapped().counts);
 }
 
@@ -109,6 +111,7 @@ std::optional<std::string> Supervisor::reason_to_fail() const {
   }
   if (const auto conflict = catalog_.conflict()) {
     const job::TrajectoryRange range = outline_.trajectories_of(conflict->first);
+    if (range.size() == 0) return fmt::format("two runs give different grids: {}", not_deterministic);
     return fmt::format("two runs of particles {} to {} differ by step {}: {}", range.first, range.end - 1,
                        outline_.leg_end(conflict->second), not_deterministic);
   }
@@ -179,6 +182,8 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
     log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
               job_id_text(recorded_.id), placed, outline_.shards());
   }
+  if (outline_.plan.sum_parts > 0)
+    recounts_.reconcile(catalog_, census, {survey_, frontier(census.view)}, seeds, orders);
 }
 
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
@@ -286,11 +291,26 @@ bool Supervisor::is_surveyed(const Census& census) const {
   return true;
 }
 
+job::Frontier Supervisor::frontier(const membership::View& view) const {
+  job::Frontier oldest;
+  for (const auto& [id, node] : nodes_) {
+    if (!view.alive(id)) continue;
+    for (const auto& [member, step] : node.frontier) job::lower(oldest, member, step);
+  }
+  return oldest;
+}
+
 job::LegLimits Supervisor::leg_limits(const membership::View& view) const {
+  // No leg's sums balance until every shard is through it. So if shards take turns, they must not wait for
+  // sums.
+  const bool take_turns = std::ranges::any_of(
+      nodes_, [&](const auto& entry) { return entry.second.lacks_room && view.alive(entry.first); });
   job::LegLimits limits;
   for (const auto& [id, node] : nodes_) {
     if (!view.alive(id)) continue;
     for (const auto& [member, leg] : node.leg_limits) job::lower(limits, member, leg);
+    for (const auto& [member, leg] : node.sum_limits)
+      job::lower(limits, member, take_turns ? outline_.legs() : leg);
   }
   return limits;
 }
@@ -313,10 +333,8 @@ job::Pulse Supervisor::pulse(const Census& census) {
   }
 
   job::Pulse pulse{.survey = survey_, .settled = balancer_.has_settled()};
-  for (const auto& [id, node] : nodes_) {
-    if (!census.view.alive(id)) continue;
-    for (const auto& [member, step] : node.frontier) job::lower(pulse.frontier, member, step);
-  }
+  pulse.frontier = frontier(census.view);
+  pulse.summing = recounts_.summing(catalog_, census.view);
   pulse.leg_limits = limits_sent_ = leg_limits(census.view);
   if (!balancer_.everyone_has_cut(census.view)) pulse.cut = balancer_.cut();
   return pulse;

@@ -5,6 +5,7 @@
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/crashes.hpp"
 #include "control/coordinator/job_book.hpp"
+#include "control/coordinator/recounts.hpp"
 #include "placement/balancer.hpp"
 
 namespace tidewright::control {
@@ -56,8 +57,8 @@ class Supervisor {
   struct Node {
     job::Counts counts;
     job::Frontier frontier;
-    job::LegLimits leg_limits;
-    bool waits_for_homes = false;
+    job::LegLimits leg_limits, sum_limits;
+    bool waits_for_homes = false, lacks_room = false;
     std::optional<Error> trouble;
   };
   void retire(NodeId node);
@@ -67,6 +68,7 @@ class Supervisor {
                       OrdersByNode& orders);
   bool retrace_stuck_shards(const Census& census, const Leave& leave);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
+  job::Frontier frontier(const membership::View& view) const;
   job::LegLimits leg_limits(const membership::View& view) const;
   bool owes_limits(const membership::View& view) const;
   bool is_surveyed(const Census& census) const;
@@ -84,6 +86,7 @@ class Supervisor {
 
   Catalog catalog_;
   Homes homes_;
+  Recounts recounts_{recorded_.id, outline_, log_};
   Copies copies_;
   Crashes crashes_;
   placement::Balancer balancer_;

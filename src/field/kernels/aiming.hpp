@@ -101,9 +101,11 @@ Floats ground_at(Focus& focus, int lane, unsigned live, Words offset, Floats x, 
       const std::uint32_t first = columns.offsets[lane + __builtin_ctz(moved)];
       const std::size_t at = start + (focus.components == 3 ? first / 3 : first / 2);
 #pragma GCC unroll 8
-      for (int c = 0; c < 8; ++c)
-        corners[c] = with(moved & -moved, (c < 4 ? focus.earlier : focus.later)[at + c % 2 + c / 2 % 2 * dy],
-                          corners[c]);
+      for (int c = 0; c < 4; ++c) {
+        const std::size_t corner = at + c % 2 + c / 2 * dy;
+        corners[c] = with(moved & -moved, focus.earlier[corner], corners[c]);
+        corners[c + 4] = with(moved & -moved, focus.later[corner], corners[c + 4]);
+      }
     }
 #pragma GCC unroll 8
     for (int c = 0; c < 8; ++c) write(&columns.grounds[c][lane], corners[c]);

@@ -162,6 +162,17 @@ void Judge::on_error(JobId id, const Error& error) {
   breach(promise, id, "a client was told: " + error.message);
 }
 
+void Judge::on_sheet(JobId id, sums::Sheet sheet, const sums::Entries& entries) {
+  const SampleJob& sample = *jobs_.at(id).sample;
+  if (!entries.empty()) findings_.marks["seeds in which a grid was read"] = 1;
+  if (std::ranges::equal(entries,
+                         sums::within(sample.sums, sums::Cells(sample.submission.job).range_of(sheet))))
+    return;
+  breach(Promise::exact_trajectories, id,
+         fmt::format("grid {} of member {} differs from the single-machine run's in bin {}", sheet.grid,
+                     sheet.member, sheet.bin));
+}
+
 void Judge::on_tracks(JobId id, job::TrajectoryRange range, std::span<const job::Track> tracks, bool whole) {
   const Promise promise = whole ? Promise::exact_trajectories : Promise::true_prefixes;
   const SampleJob& sample = *jobs_.at(id).sample;

@@ -24,6 +24,7 @@ class Judge {
   void on_error(JobId id, const Error& error);
   // `whole` if the client took the job for complete.
   void on_tracks(JobId id, job::TrajectoryRange range, std::span<const job::Track> tracks, bool whole);
+  void on_sheet(JobId id, sums::Sheet sheet, const sums::Entries& entries);
   // Whether any client has been told so.
   bool was_shown_done(JobId id) const { return jobs_.at(id).shown_done; }
   // A read that began after that took the job for unfinished, and claimed to be sure.

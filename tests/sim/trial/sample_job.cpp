@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "job/grids.hpp"
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
 #include "physics/reference.hpp"
@@ -175,6 +176,24 @@ class JobText {
   std::uint64_t steps_ = 0, members_ = 1;
 };
 
+// A job's text, with grids that miss a part of its domain.
+std::string with_grids_drawn(Dice dice, std::string text) {
+  const job::Job job = must(job::parse_job(text)).job;
+  text += fmt::format("tuning.sum_parts = {}\n", dice.one_of({0, 1, 2, 5}));
+  for (std::uint64_t grid = dice.between(1, 2); grid-- > 0;) {
+    text += fmt::format(
+        "[[grid]]\nname = 'grid{}'\nevery = {}\n", grid,
+        std::abs(job.timeline.dt) * dice.between(1 + job.timeline.steps / 12, job.timeline.steps));
+    for (int axis = 0; axis < 2; ++axis) {
+      const auto [low, high] = job.seeding.region[axis];
+      text += fmt::format("{} = [{}, {}, {}]\n", "xy"[axis], low + (high - low) / 16, high,
+                          dice.between(1, dice.one_of({4, 200})));
+    }
+    if (job.field.flow != field::Flow::files && dice.chance(0.5)) text += "weight = 'x'\n";
+  }
+  return text;
+}
+
 // As if they had come from a seed file.
 void list_seeds(Dice& dice, job::Submission& submission) {
   job::Job& job = submission.job;
@@ -192,13 +211,17 @@ void list_seeds(Dice& dice, job::Submission& submission) {
 }
 
 SampleJob trace_alone(job::Submission submission) {
-  if (!submission.job.physics.builtin.empty()) must(physics::prepare(submission));
+  must(submission.job.physics.builtin.empty() ? job::complete_grids(submission.job)
+                                              : physics::prepare(submission));
   SampleJob sample{std::move(submission)};
   const job::Job& job = sample.submission.job;
-  must(must(physics::reference(sample.submission))({0, job.trajectories()}, [&](auto tracks) -> Result<> {
-    sample.tracks.insert(sample.tracks.end(), tracks.begin(), tracks.end());
-    return {};
-  }));
+  sums::Table table;
+  must(must(physics::reference(sample.submission, physics::Pace::plain, &table))(
+      {0, job.trajectories()}, [&](auto tracks) -> Result<> {
+        sample.tracks.insert(sample.tracks.end(), tracks.begin(), tracks.end());
+        return {};
+      }));
+  sample.sums = table.take_sorted();
   for (const job::Track& track : sample.tracks) {
     sample.steps += track.steps.back() - track.steps.front();
     for (std::size_t record = 0; record < track.steps.size(); ++record) {
@@ -220,8 +243,9 @@ void doom(Dice& dice, SampleJob& sample) {
 
 }  // namespace
 
-SampleJob draw_job(Dice dice, const std::string& name) {
-  job::Submission submission = must(job::parse_job(JobText(dice, name).text()));
+SampleJob draw_job(Dice dice, const std::string& name, bool with_grids) {
+  const std::string text = JobText(dice, name).text();
+  job::Submission submission = must(job::parse_job(with_grids ? with_grids_drawn(dice.fork(), text) : text));
   job::Job& job = submission.job;
   if (dice.chance(0.15)) list_seeds(dice, submission);
   const bool wanders = dice.chance(0.15) && job.field.flow != field::Flow::files;
@@ -234,7 +258,7 @@ SampleJob draw_job(Dice dice, const std::string& name) {
   return sample;
 }
 
-SampleJob draw_unequal_job(Dice dice) {
+SampleJob draw_unequal_job(Dice dice, bool with_grids) {
   const std::uint64_t steps = dice.between(40, 160), members = dice.between(1, 6);
   const std::uint64_t count = dice.between(4, 240 / members), brick = dice.between(2, 5);
   const double step = 1.0 / 32, length = steps * step;
@@ -251,6 +275,7 @@ SampleJob draw_unequal_job(Dice dice) {
   // A worker for each node is slow to simulate, so most have only a release that goes on.
   const bool has_lives = dice.chance(0.4);
   if (!has_lives) text += fmt::format("particles.release = [0, {}]\n", length * dice.one_of({0.1, 0.6, 1.0}));
+  if (with_grids) text = with_grids_drawn(dice.fork(), text);
 
   job::Submission submission = must(job::parse_job(text));
   if (has_lives) {

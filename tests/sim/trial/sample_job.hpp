@@ -4,6 +4,7 @@
 #include "job/digest.hpp"
 #include "job/track.hpp"
 #include "sim/world/dice.hpp"
+#include "sums/table.hpp"
 
 namespace tidewright::sim {
 
@@ -11,14 +12,15 @@ struct SampleJob {
   job::Submission submission;
   std::vector<job::Track> tracks;  // by trajectory
   job::Digest digest;
+  sums::Entries sums;
   std::uint64_t steps = 0;
   // Its physics throws, so it must fail. The tracks are what it would have given otherwise.
   bool doomed = false;
 };
 
-SampleJob draw_job(Dice dice, const std::string& name);
+SampleJob draw_job(Dice dice, const std::string& name, bool with_grids);
 // An ensemble of many legs, whose members differ in when they are released and in how long they live.
-SampleJob draw_unequal_job(Dice dice);
+SampleJob draw_unequal_job(Dice dice, bool with_grids);
 // From the text of a job file with a built-in physics.
 SampleJob sample_job(std::string_view text);
 // The same, with a compiled physics in its place whose State is 24 KiB.

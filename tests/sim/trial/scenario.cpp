@@ -43,12 +43,12 @@ std::vector<Scenario::Node> draw_nodes(Dice dice) {
   return nodes;
 }
 
-std::vector<Scenario::Errand> draw_errands(Dice dice) {
+std::vector<Scenario::Errand> draw_errands(Dice dice, bool with_grids) {
   using Aim = Scenario::Errand::Aim;
   // Ten are more than a cluster traces at once.
   std::vector<Scenario::Errand> errands(dice.chance(0.005) ? 10 : dice.one_of({1, 1, 1, 1, 2, 3}));
   for (std::size_t index = 0; index < errands.size(); ++index) {
-    errands[index] = {.job = draw_job(dice.fork(), fmt::format("job{}", index)),
+    errands[index] = {.job = draw_job(dice.fork(), fmt::format("job{}", index), with_grids),
                       .submitted_at = dice.between(0s, dice.one_of({1s, 3s})),
                       .aim = index > 0 ? dice.one_of({Aim::finish, Aim::cancel, Aim::erase}) : Aim::finish,
                       .regret_after = dice.any_scale(10ms, 4s),
@@ -79,13 +79,13 @@ std::string Scenario::describe() const {
   return text;
 }
 
-Scenario draw_scenario(Dice dice, bool unequal) {
+Scenario draw_scenario(Dice dice, bool unequal, bool with_grids) {
   Scenario scenario{.conditions = draw_conditions(dice.fork()),
                     .nodes = draw_nodes(dice.fork()),
-                    .errands = draw_errands(dice.fork())};
+                    .errands = draw_errands(dice.fork(), with_grids)};
   if (unequal) {
     scenario.errands.resize(std::min<std::size_t>(scenario.errands.size(), 2));
-    scenario.errands[0].job = draw_unequal_job(dice.fork());
+    scenario.errands[0].job = draw_unequal_job(dice.fork(), with_grids);
     scenario.costs.dearness.resize(scenario.errands[0].job.submission.job.field.members);
     for (double& dearness : scenario.costs.dearness) dearness = dice.one_of({0.1, 1.0, 1.0, 3.0});
   }

@@ -10,6 +10,19 @@ using control::JobState;
 
 constexpr Duration retry_after = 200ms;
 
+bool read_grids(const client::Results& results, Judge& judge, JobId id) {
+  const sums::Cells cells(results.job());
+  for (sums::Cell cell = 0; cell < cells.end(); cell = cells.range_of(cells.sheet_of(cell)).end) {
+    const Result<sums::Entries> entries = results.sheet(cells.sheet_of(cell));
+    if (!entries) {
+      judge.on_error(id, entries.error());
+      return false;
+    }
+    judge.on_sheet(id, cells.sheet_of(cell), *entries);
+  }
+  return true;
+}
+
 }  // namespace
 
 bool read_range(client::Client& client, Judge& judge, JobId id, job::TrajectoryRange range) {
@@ -30,7 +43,7 @@ bool read_range(client::Client& client, Judge& judge, JobId id, job::TrajectoryR
   if (read && left.size() > 0)
     judge.on_error(id, {Error::Kind::failure, "a read that left trajectories out"});
   if (read && after_done && !results->complete() && !results->may_be_done()) judge.on_silent_hole(id);
-  return read && results->complete();
+  return read && results->complete() && read_grids(*results, judge, id);
 }
 
 void Scripts::own(client::Client& client) {

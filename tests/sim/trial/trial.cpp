@@ -21,7 +21,9 @@ class Trial {
   Trial(std::uint64_t seed, const TrialOptions& options)
       : stormy_(!options.scenario),
         dice_(seed),
-        scenario_(options.scenario ? *options.scenario : draw_scenario(dice_.fork(), options.unequal)),
+        scenario_(options.scenario
+                      ? *options.scenario
+                      : draw_scenario(dice_.fork(), options.unequal, seed >= first_seed_with_grids)),
         world_(dice_.bits(), scenario_.conditions),
         cluster_(make_cluster()),
         onlooker_(world_),

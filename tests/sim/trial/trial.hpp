@@ -27,6 +27,9 @@ struct TrialOptions {
   std::function<void(const Stage&)> meddle;
 };
 
+// From this seed on, every job has grids.
+constexpr std::uint64_t first_seed_with_grids = 1'000'000'000'000;
+
 Findings run_trial(std::uint64_t seed, const TrialOptions& options = {});
 
 }  // namespace tidewright::sim

@@ -1,0 +1,136 @@
+#include "control/coordinator/recounts.hpp"
+
+namespace tidewright::control {
+namespace {
+
+// Nodes do not answer a survey at the same instant, so a particle that hops can slip through one.
+constexpr std::uint32_t deserted_surveys_min = 3;
+constexpr Duration quiet_min = 300ms;
+// For when the frontier is held back for good, as by a node that is heard but cannot step.
+constexpr Duration silence_max = 120s;
+// A leg that was spoilt this often is stepped where it is released, so that no link can lose its particles.
+constexpr std::uint32_t attempts_before_staying = 3;
+
+}  // namespace
+
+void Recounts::report(NodeId node, const std::vector<job::SumProgress>& homes) {
+  if (homes.empty())
+    reported_.erase(node);
+  else
+    reported_[node] = homes;
+}
+
+std::map<std::uint32_t, Recounts::HomesByPart> Recounts::living_homes(const membership::View& view) const {
+  std::map<std::uint32_t, HomesByPart> found;
+  for (const auto& [node, homes] : reported_) {
+    for (const job::SumProgress& progress : homes) {
+      if (!view.alive(node) || progress.shard < outline_.particle_shards() ||
+          progress.shard >= outline_.shards())
+        continue;
+      const std::uint32_t member = outline_.member_of_shard(progress.shard);
+      found[member].try_emplace(progress.shard - outline_.sum_shard(member, 0), Home{node, progress});
+    }
+  }
+  return found;
+}
+
+bool Recounts::is_finished(std::uint32_t member, std::uint32_t part, const Catalog& catalog) const {
+  return catalog.cover(outline_.sum_shard(member, part)).first_missing == outline_.legs();
+}
+
+std::map<std::uint32_t, job::Summing> Recounts::summing(const Catalog& catalog,
+                                                        const membership::View& view) const {
+  std::map<std::uint32_t, job::Summing> all;
+  for (const auto& [member, homes] : living_homes(view)) {
+    job::Summing& summing = all[member];
+    for (std::uint32_t part = 0; part < outline_.plan.sum_parts; ++part)
+      summing.homes.push_back(homes.contains(part)                 ? homes.at(part).node
+                              : is_finished(member, part, catalog) ? job::Summing::finished
+                                                                   : no_node);
+    if (members_.contains(member)) summing.recount = members_.at(member).recount;
+  }
+  return all;
+}
+
+bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Catalog& catalog,
+                      const Census& census, const Survey& survey) {
+  Member& state = members_[member];
+  std::uint32_t leg = outline_.legs(), news = 0;
+  for (const auto& [part, home] : homes) leg = std::min(leg, home.progress.leg);
+  for (const auto& [part, home] : homes)
+    news += home.progress.leg == leg ? home.progress.news + home.node + 1 : 0;
+  if (std::exchange(state.leg, leg) != leg) state.attempts = state.shards_to_order = state.news = 0;
+
+  bool is_ripe = leg < outline_.legs() && state.shards_to_order == 0;
+  for (std::uint32_t part = 0; is_ripe && part < outline_.plan.sum_parts; ++part)
+    is_ripe = homes.contains(part) || is_finished(member, part, catalog);
+  for (std::uint32_t nth = 0; is_ripe && nth < outline_.shards_per_member(); ++nth)
+    is_ripe = catalog.cover(member * outline_.shards_per_member() + nth).first_missing > leg;
+  const bool is_quiet = std::exchange(state.news, news) == news && is_ripe;
+  if (!is_quiet) state.quiet_since = census.now;
+
+  const auto oldest = survey.frontier.find(member);
+  if (!is_quiet || (oldest != survey.frontier.end() && outline_.leg_of(oldest->second) <= leg)) {
+    state.deserted_from_survey = survey.number;
+    state.deserted_since = census.now;
+  }
+  const int backoff = 1 << std::min<std::uint32_t>(state.attempts, 5);
+  return census.now - state.quiet_since >= silence_max * backoff ||
+         (survey.number - state.deserted_from_survey >= deserted_surveys_min &&
+          census.now - state.deserted_since >= quiet_min * backoff + census.pace.slack);
+}
+
+void Recounts::reconcile(const Catalog& catalog, const Census& census, const Survey& survey,
+                         const SeedSource& seeds, OrdersByNode& orders) {
+  for (const auto& [member, homes] : living_homes(census.view)) {
+    const bool due = is_due(member, homes, catalog, census, survey);
+    Member& state = members_[member];
+    if (due) {
+      for (const auto& [part, home] : homes)
+        state.recount.serial = std::max(state.recount.serial, home.progress.recount.serial);
+      state.recount = {state.leg, state.recount.serial + 1};
+      ++state.attempts;
+      state.shards_to_order = outline_.shards_per_member();
+      log_.info("job {}: the sums of member {} do not balance in leg {}, so it is counted again",
+                job_id_text(id_), member, state.leg);
+    }
+    // Until they have heard of it, the homes would turn its sums away.
+    const auto has_heard = [&](const auto& entry) { return entry.second.progress.recount == state.recount; };
+    if (state.shards_to_order > 0 && std::ranges::all_of(homes, has_heard))
+      order(member, catalog, census, seeds, orders);
+  }
+}
+
+void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census& census,
+                     const SeedSource& seeds, OrdersByNode& orders) {
+  Member& state = members_[member];
+  const auto [leg, serial] = state.recount;
+  std::vector<NodeId> present, alive;
+  for (NodeId node = 0; node < census.view.members.size(); ++node) {
+    if (census.view.present(node)) present.push_back(node);
+    if (census.view.alive(node)) alive.push_back(node);
+  }
+  for (; state.shards_to_order > 0; --state.shards_to_order) {
+    const std::uint32_t shard = (member + 1) * outline_.shards_per_member() - state.shards_to_order;
+    ledger::TraceOrder order{.job = id_,
+                             .shard = shard,
+                             .first_leg = leg,
+                             .end_leg = leg + 1,
+                             .recount = serial,
+                             .stays_home = state.attempts > attempts_before_staying};
+    if (outline_.seeding.listed) {
+      auto rows = seeds(shard);
+      if (!rows) return;
+      order.seeds = std::move(*rows);
+    }
+    for (Catalog::Stretch& stretch : catalog.stretches(shard, census.view, census.several_hosts))
+      if (stretch.first_leg < leg && leg <= stretch.end_leg) order.holders = std::move(stretch.holders);
+    // A holder need not fetch the checkpoint.
+    std::vector<NodeId> able = order.holders;
+    std::erase_if(able, [&](NodeId node) { return !census.view.present(node); });
+    const std::vector<NodeId>& choice = !able.empty() ? able : !present.empty() ? present : alive;
+    orders[choice[(shard + serial) % choice.size()]].trace.push_back(std::move(order));
+  }
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,55 @@
+// Tells nodes where one job's sums go, and orders a recount of a member's leg whose sums do not balance
+// though its particles have long been through it. A recount that was not needed costs only time.
+#pragma once
+
+#include "control/coordinator/homes.hpp"
+
+namespace tidewright::control {
+
+class Recounts {
+ public:
+  // What the living nodes last said together.
+  struct Survey {
+    std::uint32_t number = 0;
+    job::Frontier frontier;
+  };
+
+  Recounts(JobId id, const job::Job& outline, spdlog::logger& log) : id_(id), outline_(outline), log_(log) {}
+
+  void report(NodeId node, const std::vector<job::SumProgress>& homes);
+  // The orders must leave in the next pulse.
+  void reconcile(const Catalog& catalog, const Census& census, const Survey& survey, const SeedSource& seeds,
+                 OrdersByNode& orders);
+  // For the members that have a living home of sums.
+  std::map<std::uint32_t, job::Summing> summing(const Catalog& catalog, const membership::View& view) const;
+
+ private:
+  struct Home {
+    NodeId node;
+    job::SumProgress progress;
+  };
+  using HomesByPart = std::map<std::uint32_t, Home>;
+  struct Member {
+    job::Recount recount;
+    std::uint32_t attempts = 0;         // at that leg
+    std::uint32_t shards_to_order = 0;  // the member's last so many
+    // The oldest leg that does not balance, and since when nothing has come for it, or no node has had it.
+    std::uint32_t leg = 0, news = 0, deserted_from_survey = 0;
+    Duration quiet_since{}, deserted_since{};
+  };
+
+  std::map<std::uint32_t, HomesByPart> living_homes(const membership::View& view) const;
+  bool is_finished(std::uint32_t member, std::uint32_t part, const Catalog& catalog) const;
+  bool is_due(std::uint32_t member, const HomesByPart& homes, const Catalog& catalog, const Census& census,
+              const Survey& survey);
+  void order(std::uint32_t member, const Catalog& catalog, const Census& census, const SeedSource& seeds,
+             OrdersByNode& orders);
+
+  const JobId id_;
+  const job::Job& outline_;
+  spdlog::logger& log_;
+  std::map<NodeId, std::vector<job::SumProgress>> reported_;
+  std::map<std::uint32_t, Member> members_;
+};
+
+}  // namespace tidewright::control

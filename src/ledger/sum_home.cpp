@@ -1,0 +1,107 @@
+#include "ledger/sum_home.hpp"
+
+#include <fmt/format.h>
+
+#include "job/plan.hpp"
+
+namespace tidewright::ledger {
+namespace {
+
+constexpr std::uint32_t open_legs_max = 24;
+constexpr std::size_t cells_max =
+    4 * job::cells_per_sum_part;  // of one leg; and as many in all, where it can
+
+auto too_large() {
+  return failure(
+      "the job's grids are too large for this cluster: give them fewer cells or a longer `every`, lower "
+      "tuning.leg_steps, or raise tuning.sum_parts");
+}
+
+}  // namespace
+
+Result<SharedBytes> SumHome::Closed::seal(const job::Job& job, store::Tally& tally) && {
+  const sums::Cells cells(job);
+  const sums::SliceIndex index(job);
+  const sums::Entries entries = table.take_sorted();
+  std::vector<sums::Entries> sorted(index.count());
+  for (std::span<const sums::Entry> rest = entries; !rest.empty();) {
+    const sums::Sheet sheet = cells.sheet_of(rest.front().cell);
+    const std::span some = sums::within(rest, cells.range_of(sheet));
+    sorted[index.of(sheet)].insert(sorted[index.of(sheet)].end(), some.begin(), some.end());
+    rest = rest.subspan(some.size());
+  }
+  std::vector<Bytes> slices;
+  for (const sums::Entries& each : sorted) slices.push_back(each.empty() ? Bytes() : sums::encode(each));
+  SharedBytes chunk = store::seal_sums(key, slices, tally);
+  if (!chunk) return too_large();
+  tally.bytes += chunk->size();
+  return chunk;
+}
+
+// Nodes learn late that the limit has fallen, so sums from beyond it are taken too. What is further
+// ahead is turned away, and will be counted again.
+SumHome::Account* SumHome::open(std::uint32_t leg) {
+  if (leg < next_.leg || leg >= end_leg_ || leg - next_.leg >= 2 * (leg_limit() - next_.leg) ||
+      is_balanced(leg))
+    return nullptr;
+  Account& account = legs_[leg];
+  account.opened.resize(job_.shards_per_member());
+  return &account;
+}
+
+bool SumHome::is_balanced(std::uint32_t leg) const {
+  const auto found = legs_.find(leg);
+  return found != legs_.end() && found->second.openings == job_.shards_per_member() &&
+         found->second.opening_marks + found->second.marks == 0;
+}
+
+Result<> SumHome::take(std::uint32_t leg, const SumMessage& message) {
+  Account* account = open(leg);
+  if (!account) return {};
+  ++account->news;
+  const std::uint32_t first_shard = job_.member_of_shard(next_.shard) * job_.shards_per_member();
+  for (const auto [shard, marks] : message.openings) {
+    if (shard - first_shard >= account->opened.size() || account->opened[shard - first_shard]) continue;
+    account->opened[shard - first_shard] = true;
+    ++account->openings;
+    account->opening_marks += marks;
+  }
+  if (message.tag != account->tag) return {};
+  const std::optional<sums::Entries> entries =
+      message.entries.empty() ? sums::Entries() : sums::decode(message.entries);
+  if (!entries || (!entries->empty() && entries->back().cell >= sums::Cells(job_).end())) return {};
+  account->table.add(*entries);
+  account->marks += message.marks;
+  cells_most_ = std::max(cells_most_, account->table.size());
+  if (cells_most_ > cells_max) return too_large();
+  return {};
+}
+
+void SumHome::hear(job::Recount recount) {
+  if (recount.serial == 0 || std::exchange(recount_, recount) == recount) return;
+  Account* account = open(recount.leg);
+  if (!account) return;
+  account->tag = recount.tag();
+  account->table = {};
+  account->marks = 0;
+}
+
+SumHome::Closed SumHome::close() {
+  Closed closed{next_, std::move(legs_.extract(next_.leg).mapped().table)};
+  ++next_.leg;
+  return closed;
+}
+
+job::SumProgress SumHome::progress() const {
+  std::uint32_t leg = next_.leg;
+  while (is_balanced(leg)) ++leg;
+  return {next_.shard, leg < end_leg_ ? leg : job_.legs(), legs_.contains(leg) ? legs_.at(leg).news : 0,
+          recount_};
+}
+
+std::uint32_t SumHome::leg_limit() const {
+  return next_.leg +
+         std::clamp<std::size_t>(cells_max / (cells_most_ + 1), job::open_legs_min + 1, open_legs_max);
+}
+
+}  // namespace tidewright::ledger

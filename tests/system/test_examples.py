@@ -1,0 +1,32 @@
+"""The examples of the atmosphere, as their scripts run them."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+import xarray as xr
+from harness import BINARY, PATIENCE_S, ROOT
+
+
+def run(example, folder, result):
+    environment = os.environ | {"PYTHON": sys.executable, "TIDEWRIGHT_BIN": str(BINARY)}
+    subprocess.run([ROOT / "examples" / example / "run", folder], env=environment, timeout=PATIENCE_S, check=True)
+    shutil.rmtree(folder / "winds")
+    assert (folder / f"{result}.png").stat().st_size > 20_000
+    return xr.open_dataset(folder / f"{result}.nc")
+
+
+def test_co2_builds_up_and_members_differ(tmp_path):
+    co2 = run("marrowfield", tmp_path, "co2")
+    lowest = co2.mixing_ratio_mean.isel(z=0).weighted(np.cos(np.radians(co2.y)))
+    assert (lowest.mean(["x", "y"]).diff("time") > 0).all()
+    assert co2.mixing_ratio_spread.max() > 0.05 * co2.mixing_ratio_mean.max() > 0.05
+
+
+def test_a_footprint_is_greatest_near_its_tower(tmp_path):
+    footprint = run("footprint", tmp_path, "footprint").footprint.sum(["member", "time", "z"])
+    greatest = footprint.isel(footprint.argmax(...))
+    assert (greatest.x.item(), greatest.y.item()) == pytest.approx((4.926, 51.970), abs=0.5)
