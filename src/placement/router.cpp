@@ -50,6 +50,11 @@ std::span<const Share> Router::owners_of(const Batch& batch) {
   return owners_;
 }
 
+std::span<const NodeId> Router::nodes_of(std::uint32_t member) const {
+  const auto tree = cut_.trees.find(member);
+  return tree == cut_.trees.end() ? std::span<const NodeId>() : tree->second.nodes;
+}
+
 NodeId Router::owner_among_few(std::uint32_t member, field::BrickIndex brick) {
   const auto tree = cut_.trees.find(member);
   if (tree == cut_.trees.end() || tree->second.nodes.size() > job::few_nodes_max) return no_node;

@@ -42,7 +42,8 @@ class Router {
   std::uint32_t cut_version() const { return cut_.version; }
   bool has_blocks(std::uint32_t member) const { return cut_.trees.contains(member); }
 
-  // As supply::FindOwner.
+  // As in supply::Owners.
+  std::span<const NodeId> nodes_of(std::uint32_t member) const;
   NodeId owner_among_few(std::uint32_t member, field::BrickIndex brick);
 
   // Divides a batch among its brick's owners. The answer lasts until the next call.

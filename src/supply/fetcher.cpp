@@ -115,7 +115,7 @@ Fetcher::Job* Fetcher::job_of(const Fetch& fetch) {
 
 NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
   if (need.attempt >= attempt_here) return here;
-  NodeId reader = jobs_.size() == 1 && job.owners
+  NodeId reader = jobs_.size() == 1 && job.owners.of_brick
                       ? job.readers.owner_of(need.part.slab, job.shelf->bricks, job.owners)
                       : no_node;
   if (!view_->present(reader)) reader = job.readers.of(need.part.slab, *view_);

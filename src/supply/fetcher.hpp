@@ -17,7 +17,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void set_slab_bytes(std::size_t bytes) { server_.set_cache_bytes(bytes); }
   void open(const std::shared_ptr<Shelf>& shelf);
   void close(JobId job);
-  void set_owners(JobId job, FindOwner owners) { jobs_.at(job).owners = std::move(owners); }
+  void set_owners(JobId job, Owners owners) { jobs_.at(job).owners = std::move(owners); }
   void set_oldest(JobId job, std::uint32_t member, std::optional<std::uint32_t> snapshot);
 
   // Fills the pin's slot, which is not yet being fetched, and keeps the pin until then. `urgency` is as in
@@ -57,7 +57,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member
     std::map<std::uint32_t, std::set<platform::Peer>> watchers;  // likewise
     std::optional<Error> trouble;
-    FindOwner owners;
+    Owners owners;
   };
   // The needs of one turn of the event loop that agree in these go in one request.
   struct Batch {

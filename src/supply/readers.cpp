@@ -50,20 +50,7 @@ Readers::Readers(const field::Description& field) : field_(field) {
     name_hashes_.push_back(XXH3_64bits(variable.name.data(), variable.name.size()));
 }
 
-NodeId Readers::owner_of(field::SlabKey slab, const field::Bricks& bricks, const FindOwner& owners) const {
-  const field::Slabs slabs(field_, slab);
-  const field::Layout& layout = slabs.layout();
-  const bool stands_alone = layout.slab_members == 1 && layout.piece_slabs == field::Index{1, 1, 1};
-  if (!stands_alone || slabs.count() < runs_per_snapshot_min) return no_node;
-  const field::Box box = slabs.box(slab.slab);
-  field::Index middle;
-  for (int axis = 0; axis < 3; ++axis)
-    middle[axis] = std::min(box.first[axis] + box.size[axis] / 2, std::max(field_.axes[axis].cells() - 1, 0));
-  return owners(slab.member, bricks.owning(middle));
-}
-
-NodeId Readers::of(field::SlabKey slab, const membership::View& view, NodeId avoided) const {
-  if (view.members.empty()) return no_node;
+std::uint64_t Readers::hash_of(field::SlabKey slab) const {
   const field::Slabs slabs(field_, slab);
   const field::SlabKey leader = slabs.leader();
   const std::size_t slab_bytes = slabs.box(0).points() * sizeof(float);
@@ -74,8 +61,33 @@ NodeId Readers::of(field::SlabKey slab, const membership::View& view, NodeId avo
   std::uint64_t hash = mix(leader.member, std::bit_cast<std::uint64_t>(field_.times[leader.snapshot]));
   hash = mix(hash, leader.slab / run);
   // Where slabs are many and small, the variables stay together, so that a brick has fewer readers.
-  if (run == 1) hash = mix(hash, name_hashes_[slab.variable]);
+  return run == 1 ? mix(hash, name_hashes_[slab.variable]) : hash;
+}
 
+NodeId Readers::owner_of(field::SlabKey slab, const field::Bricks& bricks, const Owners& owners) const {
+  const field::Slabs slabs(field_, slab);
+  const field::Layout& layout = slabs.layout();
+  if (layout.slab_members > 1) return no_node;
+  if (layout.piece_slabs == field::Index{1, 1, 1} && slabs.count() >= runs_per_snapshot_min) {
+    const field::Box box = slabs.box(slab.slab);
+    field::Index middle;
+    for (int axis = 0; axis < 3; ++axis)
+      middle[axis] =
+          std::min(box.first[axis] + box.size[axis] / 2, std::max(field_.axes[axis].cells() - 1, 0));
+    if (const NodeId owner = owners.of_brick(slab.member, bricks.owning(middle)); owner != no_node)
+      return owner;
+  }
+  // Rendezvous hashing, so that a new cut moves few slabs. A lone member has all the nodes anyway.
+  const std::span<const NodeId> nodes = owners.of_member(slab.member);
+  if (nodes.empty() || field_.members == 1) return no_node;
+  return std::ranges::max(nodes, {}, std::bind_front(mix, hash_of(slab)));
+}
+
+NodeId Readers::of(field::SlabKey slab, const membership::View& view, NodeId avoided) const {
+  if (view.members.empty()) return no_node;
+  const field::Slabs slabs(field_, slab);
+  const field::SlabKey leader = slabs.leader();
+  const std::uint64_t hash = hash_of(slab);
   const auto nodes = static_cast<double>(view.members.size());
   const std::uint32_t end = std::min(leader.member + slabs.layout().slab_members, field_.members);
   const NodeId near =

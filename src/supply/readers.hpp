@@ -4,8 +4,9 @@
 // The members lie in a row over the nodes, in equal stretches, and a member's slabs are hashed over its
 // stretch. A node that is lost gives up only its own slabs, and one that joins takes few besides its own.
 //
-// A job that has nobody to share with may do better: if a member has few nodes, their blocks hold whole
-// slabs, and a slab that its owner reads need not be sent at all.
+// A job that has nobody to share with does better. Its readers are the nodes that step each member now, so
+// they follow the work. If those are few, their blocks hold whole slabs, and a slab that its owner reads need
+// not be sent at all.
 #pragma once
 
 #include <functional>
@@ -16,8 +17,12 @@
 
 namespace tidewright::supply {
 
-// The node that steps a member's brick. no_node if it is not known, or the member has many nodes.
-using FindOwner = std::function<NodeId(std::uint32_t member, field::BrickIndex brick)>;
+// Where particles are stepped, as far as is known.
+struct Owners {
+  // no_node if the member has many nodes.
+  std::function<NodeId(std::uint32_t member, field::BrickIndex brick)> of_brick;
+  std::function<std::span<const NodeId>(std::uint32_t member)> of_member;
+};
 
 // It refers to the description.
 class Readers {
@@ -26,11 +31,13 @@ class Readers {
 
   // The first choice among the nodes that are present, other than `avoided`. no_node if there is none.
   NodeId of(field::SlabKey slab, const membership::View& view, NodeId avoided = no_node) const;
-  // The owner of the brick in the middle of the slab. no_node if there is none, or the slab is a large part
-  // of the field or is decoded along with others.
-  NodeId owner_of(field::SlabKey slab, const field::Bricks& bricks, const FindOwner& owners) const;
+  // A node that steps the slab's member: where they are few, the owner of the brick in its middle. no_node if
+  // none is known, or the slab holds other members too.
+  NodeId owner_of(field::SlabKey slab, const field::Bricks& bricks, const Owners& owners) const;
 
  private:
+  std::uint64_t hash_of(field::SlabKey slab) const;
+
   const field::Description& field_;
   std::vector<std::uint64_t> name_hashes_;  // by variable
 };

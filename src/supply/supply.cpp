@@ -127,7 +127,7 @@ class Supply::Parts::Handle final : public JobSupply {
   }
 
   // A later job must find a slab in the disk cache of the node that it asks.
-  void set_owners(FindOwner owners) override {
+  void set_owners(Owners owners) override {
     if (shelf_->dataset && !parts_.settings.has_disk_cache)
       parts_.fetcher.set_owners(shelf_->id, std::move(owners));
   }

@@ -23,7 +23,8 @@ Traversal::Traversal(Surroundings around, std::shared_ptr<const Kit> kit, NodeId
       ledger_(around.platform, around.keeper, kit_->id, *kit_->job, self),
       scheduler_(*kit_, *supply_, around.exchange, costs_),
       dispatcher_(*kit_, around.platform, around.exchange, scheduler_, costs_, around.threads) {
-  supply_->set_owners(std::bind_front(&placement::Router::owner_among_few, &dispatcher_.router()));
+  supply_->set_owners({std::bind_front(&placement::Router::owner_among_few, &dispatcher_.router()),
+                       std::bind_front(&placement::Router::nodes_of, &dispatcher_.router())});
 }
 
 Traversal::~Traversal() { kit_->program->interrupt(); }
@@ -116,7 +117,7 @@ void Traversal::prepare(std::size_t home_memory_bytes) {
   while (!sum_outbox_.is_empty() && !around_.exchange.crowded() && sum_outbox_.send_next(oldest_legs())) {
   }
   scheduler_.survey();
-  dispatcher_.steal();
+  if (!supply_->trouble()) dispatcher_.steal();
 }
 
 bool Traversal::has_news() {
