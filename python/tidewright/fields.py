@@ -19,6 +19,8 @@ _NAMES = [
     ("u", "v", "w omega"),
     ("U", "V", "W OMEGA"),
     ("uo", "vo", "wo"),
+    ("vozocrtx", "vomecrty", "vovecrtz"),
+    ("UVEL", "VVEL", "WVEL"),
     ("ua", "va", "wap wa"),
     ("uwnd", "vwnd", "omega"),
     ("water_u", "water_v", "water_w"),

@@ -21,7 +21,7 @@ from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
 
-_PATH_KEYS = (("field", "files"), ("particles", "file"), ("particles", "from"), ("physics", "source"))
+_PATH_KEYS = (("field", "files"), ("field", "mesh"), ("particles", "file"), ("particles", "from"), ("physics", "source"))
 
 
 @contextlib.contextmanager
@@ -154,6 +154,6 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
 
     for section, key in _PATH_KEYS:
         if isinstance(keys := table.get(section), dict) and key in keys:
-            # `files` holds patterns, in which the folder's own name must match only itself.
-            base = escaped(str(folder)) if key == "files" else str(folder)
+            # `files` and `mesh` are patterns, in which the folder's own name must match only itself.
+            base = escaped(str(folder)) if section == "field" else str(folder)
             keys[key] = anchored(keys[key], base)

@@ -25,9 +25,10 @@ from .seeds import ALIASES, Columns, columns_of, floats_in, other_numbers
 from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
+_OCEAN = ["land", "steady", "mesh", "coordinates", "staggering", "wind_along"]
 # The arguments that are keys of a job file, by their section.
 _KEYS = {
-    "field": "source wind scalars units calendar radius top_and_bottom projection".split() + _VERTICAL,
+    "field": "source wind scalars units calendar radius top_and_bottom projection".split() + _VERTICAL + _OCEAN,
     "time": "start end runtime step record_every".split(),
     "particles": "count region release height uniform seed outside".split(),
 }

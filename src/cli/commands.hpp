@@ -24,6 +24,7 @@ void add_crashed(CLI::App& app, Action& action);
 void add_read(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
 void add_reference(CLI::App& app, Action& action);
+void add_describe(CLI::App& app, Action& action);
 void add_run(CLI::App& app, Action& action);
 void add_submit(CLI::App& app, Action& action);
 void add_wait(CLI::App& app, Action& action);

@@ -4,11 +4,13 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/contents.hpp"
+#include "dataset/mesh.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/speed.hpp"
 #include "dataset/vertical.hpp"
@@ -67,11 +69,14 @@ class Describer {
   }
 
  private:
-  Calendar calendar() const { return first_->times.calendar; }
+  Calendar calendar() const {
+    return first_ ? first_->times.calendar
+                  : field::calendar_named(request_.calendar).value_or(Calendar::standard);
+  }
   std::string date_of(double time) const { return to_string(date_at(time, calendar())); }
   const std::string& path_of(std::uint32_t file) const { return paths_[file]; }
   const std::string& first_path_at(std::size_t snapshot) const {
-    return path_of(field_.files.stretch(0, 0, snapshot).file);
+    return path_of(field_.files.stretch(0, dated_, snapshot).file);
   }
   std::string shown(const std::string& pattern) const {
     return platform::is_url(pattern) ? pattern : (request_.folder / pattern).string();
@@ -138,8 +143,13 @@ class Describer {
 
   Result<> add_member(const std::string& pattern, std::optional<double> number,
                       const std::vector<Records>& all) {
-    field_.files.members.emplace_back();
-    for (std::size_t v = 0; v < names_.size(); ++v) {
+    field_.files.members.emplace_back(names_.size());
+    // Those with times come first, since they say how many snapshots the steady ones must fill.
+    std::vector<std::size_t> order(names_.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::stable_partition(order, [&](std::size_t v) { return !firsts_[v]->steady; });
+    dated_ = order[0];
+    for (const std::size_t v : order) {
       // A scalar that has one number throughout, such as the control's, serves all members.
       const bool is_ground = v == field_.vertical.surface_pressure;
       const bool is_shared = all[v].size() == 1 && v >= request_.wind.size() && !is_ground;
@@ -152,9 +162,39 @@ class Describer {
             fmt::format("{}: variable \"{}\" lacks the member with number {}; add the missing file",
                         shown(pattern), names_[v], *number));
       std::ranges::stable_sort(records, {}, &Record::time);
-      if (is_ground) keep_those_of_the_wind(records);
+      if (firsts_[v]->steady) TW_TRY(fill_all_times(v, records));
+      if (is_ground && v != dated_) keep_those_of_the_wind(records);
       TW_TRY(check_times(v, records, pattern));
-      add_stretches(records);
+      add_stretches(records, field_.files.members.back()[v]);
+    }
+    return {};
+  }
+
+  // A variable with no time serves every snapshot. If each file has a copy, it serves that file's.
+  Result<> fill_all_times(std::size_t v, std::vector<Record>& records) {
+    if (field_.times.empty()) {
+      const double start = request_.start ? seconds_since_1970(*request_.start, calendar()).value_or(0) : 0;
+      const double end =
+          request_.end ? seconds_since_1970(*request_.end, calendar()).value_or(0) : start + request_.runtime;
+      field_.times = {std::min(start, end), start == end ? end + 1 : std::max(start, end)};
+    }
+    std::vector<Record> copies = std::exchange(records, {});
+    std::ranges::stable_sort(copies, {}, &Record::file);
+    const auto member = static_cast<std::uint32_t>(field_.files.members.size() - 1);
+    for (std::uint32_t snapshot = 0; snapshot < field_.times.size(); ++snapshot) {
+      auto copy = copies.begin();
+      if (copies.size() > 1) {
+        const std::uint32_t file =
+            !firsts_[dated_]->steady ? field_.files.stretch(member, dated_, snapshot).file : ~0u;
+        copy = std::ranges::lower_bound(copies, file, {}, &Record::file);
+        if (copy == copies.end() || copy->file != file)
+          return cf::refusal(
+              path_of(copies[1].file), names_[v],
+              fmt::format("it has no time, and is also in {}; add a time coordinate, or keep it in one file",
+                          path_of(copies[0].file)));
+      }
+      records.push_back(*copy);
+      records.back().time = field_.times[snapshot];
     }
     return {};
   }
@@ -194,11 +234,20 @@ class Describer {
                                       fmt::join(lines.begin(), lines.begin() + 2, ", ")));
     }
     if (!firsts_[v]) firsts_[v] = found;
-    if (!first_) first_ = found;
+    if (!first_ && !found.steady) first_ = found;
+    // In a file with a single time, a scalar with none passes for a snapshot.
+    const bool is_timeless =
+        is_scalar && found.dimensions[cf::time] < 0 && firsts_[v]->dimensions[cf::time] < 0;
+    if (is_timeless) firsts_[v]->steady |= found.steady;
+    if (!is_timeless && found.steady != firsts_[v]->steady)
+      return found.refuse(
+          fmt::format("it has no time in only one of this file and {}; add a time coordinate, and leave out "
+                      "[field] steady",
+                      firsts_[v]->path));
     // A variable's files are held to its first one, and the first ones to each other later.
     TW_TRY(cf::check_same_grid(*firsts_[v], found, false));
     if (!firsts_[v]->lone_level) firsts_[v]->lone_level = found.lone_level;
-    TW_TRY(check_calendar(found));
+    if (!found.steady) TW_TRY(check_calendar(found));
 
     const std::optional<double> factor = cf::conversion(found.units, firsts_[v]->units);
     if (!factor)
@@ -253,12 +302,11 @@ class Describer {
               : ""));
     };
     if (theirs == field_.times.end() || (ours != records.end() && ours->time < *theirs))
-      return lacks(request_.patterns[0], names_[0], ours->time, names_[v], path_of(ours->file));
-    return lacks(pattern, names_[v], *theirs, names_[0], first_path_at(theirs - field_.times.begin()));
+      return lacks(request_.patterns[0], names_[dated_], ours->time, names_[v], path_of(ours->file));
+    return lacks(pattern, names_[v], *theirs, names_[dated_], first_path_at(theirs - field_.times.begin()));
   }
 
-  void add_stretches(const std::vector<Record>& records) {
-    std::vector<field::Stretch>& stretches = field_.files.members.back().emplace_back();
+  static void add_stretches(const std::vector<Record>& records, std::vector<field::Stretch>& stretches) {
     for (std::uint32_t snapshot = 0; snapshot < records.size(); ++snapshot) {
       const Record& record = records[snapshot];
       if (!stretches.empty() && stretches.back().file == record.file) {
@@ -271,11 +319,20 @@ class Describer {
   }
 
   Result<> describe_variables() {
-    TW_TRY(cf::describe_grid(*firsts_[0], request_.radius, field_));
+    for (std::size_t v = 0; v < names_.size(); ++v)
+      field_.variables.push_back({.name = names_[v],
+                                  .units = firsts_[v]->units,
+                                  .on_surface = v >= request_.wind.size() &&
+                                                firsts_[v]->axes[2].points.size() == 1 &&
+                                                firsts_[request_.wind.size() - 1]->axes[2].points.size() > 1,
+                                  .steady = firsts_[v]->steady});
+    TW_TRY(needs_mesh(request_, firsts_) ? describe_mesh(objects_, request_, firsts_, field_)
+                                         : cf::describe_grid(*firsts_[0], request_.radius, field_));
+    TW_TRY(describe_land());
     field_.calendar = name_of(calendar());
     for (std::size_t v = 0; v < names_.size(); ++v) {
       const bool is_scalar = v >= request_.wind.size();
-      TW_TRY(cf::check_same_grid(*firsts_[0], *firsts_[v], is_scalar));
+      if (!field_.mesh) TW_TRY(cf::check_same_grid(*firsts_[0], *firsts_[v], is_scalar));
       if (v == 2 && !is_scalar && field_.axes[2].points.size() == 1)
         return firsts_[v]->refuse("it has a single level; leave it out of [field] wind");
       if (v == 2 && !is_scalar && firsts_[0]->hybrid && cf::has_any_of(names_[v], {"etadot", "eta_dot"}))
@@ -285,10 +342,23 @@ class Describer {
       const Result<double> factor =
           is_scalar ? 1 : cf::wind_to_grid_units(*firsts_[v], static_cast<int>(v), field_);
       TW_TRY(factor);
-      field_.variables.push_back({names_[v], firsts_[v]->units, *factor * first_direction(v)});
-      field_.variables[v].on_surface = firsts_[v]->axes[2].points.size() < field_.axes[2].points.size();
+      field_.variables[v].to_grid_units *= *factor * first_direction(v);
     }
     return describe_vertical(firsts_, field_);
+  }
+
+  Result<> describe_land() {
+    const bool has_faces = field_.mesh && field_.mesh->winds == field::Mesh::Winds::through_faces;
+    if (has_faces && request_.land_is_still == false)
+      return firsts_[0]->refuse(
+          "it is on a C-grid, where a fill value is a closed face; leave out [field] land");
+    if (!request_.land_is_still.value_or(has_faces)) return {};
+    if (field_.vertical.surface_pressure)
+      return firsts_[0]->refuse(
+          "it has a surface pressure, which says where the ground is; leave out [field] land");
+    for (std::size_t v = 0; v < names_.size(); ++v)
+      field_.variables[v].fill = v < request_.wind.size() ? field::Fill::still : field::Fill::dry;
+    return {};
   }
 
   // Returns a snapshot at the start of the run.
@@ -308,9 +378,10 @@ class Describer {
       if (*time < times.front() || *time > times.back())
         return bad_input(fmt::format(
             "{}: variable \"{}\": the data runs from {} to {}, but {} is {}; shorten the "
-            "run, or add files",
+            "run, or add files{}",
             first_path_at(*time < times.front() ? 0 : times.size() - 1), names_[0], date_of(times.front()),
-            date_of(times.back()), date ? fmt::format("[time] {}", key) : "the run's end", date_of(*time)));
+            date_of(times.back()), date ? fmt::format("[time] {}", key) : "the run's end", date_of(*time),
+            times.size() == 1 ? ", or set [field] steady = true" : ""));
       snapshot = static_cast<std::uint32_t>(std::ranges::lower_bound(times, *time) - times.begin());
     }
     return snapshot;
@@ -322,7 +393,8 @@ class Describer {
   std::vector<std::string> paths_;             // of all patterns
   std::vector<Result<Contents>> looked_into_;  // the latest of them
   std::vector<std::optional<Survey>> firsts_;  // each variable, as its first file has it
-  std::optional<Survey> first_;                // the first of them all, which sets the calendar
+  std::optional<Survey> first_;                // the first of them with times, which sets the calendar
+  std::size_t dated_ = 0;                      // the first variable with times, if any has
   field::Description field_;
 };
 

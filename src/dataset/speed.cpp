@@ -4,6 +4,7 @@
 #include <cmath>
 
 #include "dataset/dataset.hpp"
+#include "field/locator.hpp"
 #include "field/maths.hpp"
 
 namespace tidewright::dataset {
@@ -23,7 +24,7 @@ double cell_width(const Axis& axis, std::size_t point) {
 }
 
 double speed_max_in(const Slab& slab, const Description& field, int axis) {
-  const bool on_sphere = field.radius > 0 && axis < 2;
+  const bool on_sphere = field.radius > 0 && axis < 2 && !field.mesh;
   std::vector<float> row(slab.box.size[0]);
   double fastest = 0;
   Index point = slab.box.first;
@@ -31,6 +32,7 @@ double speed_max_in(const Slab& slab, const Description& field, int axis) {
   for (point[2] = slab.box.first[2]; point[2] < end(2); ++point[2])
     for (point[1] = slab.box.first[1]; point[1] < end(1); ++point[1]) {
       double to_axis_units = std::abs(field.variables[axis].to_grid_units);
+      if (field.mesh && axis < 2) to_axis_units /= field::Locator::of(field).usual_widths()[axis];
       if (on_sphere) to_axis_units /= field.radius * maths::degree;
       if (on_sphere && axis == 0) {
         const double latitude = std::abs(field.axes[1].points[point[1]]);

@@ -62,6 +62,8 @@ class Bricks {
   BrickIndex at(Index place) const;
   // The brick whose cells hold the position, or the nearest one. Any position will do, even NaN.
   BrickIndex containing(const Vec& position) const {
+    if (field_->mesh) [[unlikely]]
+      return containing_on_mesh(position);
     return owning({rulers_[0].locate(position[0]).cell, rulers_[1].locate(position[1]).cell,
                    rulers_[2].locate(position[2]).cell});
   }
@@ -75,6 +77,8 @@ class Bricks {
   std::size_t floats_max() const;
 
  private:
+  BrickIndex containing_on_mesh(const Vec& position) const;
+
   const Description* field_;
   BrickShape shape_;
   std::array<Ruler, 3> rulers_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "field/files.hpp"
+#include "field/mesh.hpp"
 
 namespace tidewright::field {
 
@@ -29,6 +30,26 @@ struct Axis {
   }
 };
 
+// Where a variable's own points are on a mesh: the grid's point p is its p + shift, or the nearest that it
+// has. On a periodic mesh that is counted round the grid, from its `first_column`.
+struct Offsets {
+  Index shifts{}, lengths{};
+  std::int32_t first_column = 0;
+
+  void fields(auto& visit) {
+    visit(1, shifts);
+    visit(2, lengths);
+    visit(3, first_column);
+  }
+};
+
+// What a fill value means.
+enum class Fill : std::uint8_t {
+  missing,
+  still,  // for the wind: bricks hold 0
+  dry,    // for a scalar: the other corners of the cell are used
+};
+
 struct Variable {
   std::string name;
   std::string units;  // as the files give them
@@ -37,6 +58,9 @@ struct Variable {
   double to_grid_units = 1;  // for the surface pressure, it gives z's units
   bool on_surface = false;   // it has no levels
   bool logarithmic = false;  // the files hold its logarithm, and bricks hold the value
+  bool steady = false;       // it has no time, and is the same in every snapshot
+  Fill fill = Fill::missing;
+  std::optional<Offsets> offsets;  // if there is a mesh
 
   void fields(auto& visit) {
     visit(1, name);
@@ -44,6 +68,9 @@ struct Variable {
     visit(3, to_grid_units);
     visit(4, on_surface);
     visit(5, logarithmic);
+    visit(6, steady);
+    visit(7, fill);
+    visit(8, offsets);
   }
 };
 
@@ -88,6 +115,8 @@ struct Description {
   std::vector<Variable> variables;    // the wind's components, then the scalars
   Vec speed_max{};                    // a guess, in cells per unit of time, that sizes halos
   Files files;
+  // With this, the points of x and y only count its columns and rows. Their units are still a position's.
+  std::optional<Mesh> mesh;
 
   // At 4 bytes a value.
   std::uint64_t snapshot_bytes() const {
@@ -112,6 +141,7 @@ struct Description {
     visit(10, variables);
     visit(11, speed_max);
     visit.compressed(12, files);  // a job may name 100,000 files, and they are much alike
+    visit(13, mesh);
   }
 };
 

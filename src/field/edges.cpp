@@ -5,12 +5,14 @@
 #include <limits>
 
 #include "field/levels.hpp"
+#include "field/locator.hpp"
 #include "field/sphere.hpp"
 
 namespace tidewright::field {
 namespace {
 
 constexpr double far = std::numeric_limits<double>::max();
+constexpr Edges::Interior nowhere = {{1, 1, 1}, {-1, -1, -1}};
 
 // Of a place that is counted in cells. It goes round a periodic axis, and stops at the end of another.
 double coordinate_at(const Ruler& ruler, double place) {
@@ -23,21 +25,24 @@ double coordinate_at(const Ruler& ruler, double place) {
 
 }  // namespace
 
-Edges::Edges(const Bricks& bricks) : bricks_(bricks), on_sphere_(bricks.field().radius > 0) {
+Edges::Edges(const Bricks& bricks)
+    : bricks_(bricks), on_sphere_(bricks.field().radius > 0), on_mesh_(bricks.field().mesh.has_value()) {
   const Description& field = bricks.field();
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks.ruler(a);
-    const bool open = ruler.periodic || (a == 0 && circles_the_globe(field)) ||
+    const bool open = ruler.periodic || (a < 2 && on_mesh_) || (a == 0 && circles_the_globe(field)) ||
                       (a == 2 && ruler.cells == 0 && field.wind_components == 2) ||
                       (a == 2 && field.vertical.surface_pressure);
     wrap_low_[a] = ruler.low;
-    period_[a] = field.axes[a].period;
+    period_[a] = on_mesh_ ? 0 : field.axes[a].period;
     wall_low_[a] = open ? -far : ruler.low;
     wall_high_[a] = open ? far : ruler.high;
   }
   if (on_sphere_) {
     wrap_low_[0] = -180;
     period_[0] = 360;
+  }
+  if (on_sphere_ && !on_mesh_) {
     wall_low_[1] = latitudes_covered(field)[0];
     wall_high_[1] = latitudes_covered(field)[1];
   }
@@ -61,7 +66,7 @@ bool Edges::settle_at_edge(Vec& position) const {
   position[2] = confined(position[2], {wall_low_[2], wall_high_[2]}, bricks_.field().vertical.top_and_bottom);
   Vec on_grid = position;
   if (on_sphere_) on_grid[0] = bricks_.ruler(0).centred(position[0]);
-  bool inside = true;
+  bool inside = !on_mesh_ || Locator::of(bricks_.field()).locate(position[0], position[1]).is_inside;
   for (int a = 0; a < 3; ++a) inside = inside && on_grid[a] >= wall_low_[a] && on_grid[a] <= wall_high_[a];
   return inside;
 }
@@ -78,6 +83,7 @@ Edges::Interior Edges::interior(BrickIndex brick) const {
 }
 
 Edges::Vicinity Edges::vicinity(BrickIndex brick, const Vec& cells) const {
+  if (on_mesh_) return {nowhere, nowhere.low, nowhere.high};
   const Index first = end_of(brick, 0), last = end_of(brick, 1);
   Vicinity near{interior_of(first, last)};
   for (int a = 0; a < 3; ++a) {
@@ -107,6 +113,7 @@ bool Edges::includes(const Vicinity& vicinity, const Vec& settled) const {
 }
 
 Edges::Interior Edges::interior_of(const Index& first_point, const Index& last_point) const {
+  if (on_mesh_) return nowhere;
   Interior box;
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks_.ruler(a);

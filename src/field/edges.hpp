@@ -41,6 +41,7 @@ class Edges {
 
   const Bricks& bricks_;
   bool on_sphere_;
+  const bool on_mesh_;         // then no box of positions is known to be inside, and each is looked up
   Vec wrap_low_{}, period_{};  // a period of 0 does not wrap
   Vec wall_low_{}, wall_high_{};
   Interior settled_;  // of the whole grid

@@ -7,6 +7,8 @@
 #include <optional>
 #include <utility>
 
+#include "field/locator.hpp"
+
 namespace tidewright::field {
 namespace {
 
@@ -36,6 +38,23 @@ Corners without_weightless(Corners corners) {
   if (corners.later_weight <= time_weight_slack) corners.later = corners.earlier;
   if (corners.later_weight >= 1 - time_weight_slack) corners.earlier = corners.later;
   return corners;
+}
+
+// Of a scalar, beside land. NaN if no corner that has any weight is wet.
+double mean_of_wet(const Corners& corners) {
+  double sum = 0, weights = 0;
+  for (int corner = 0; corner < 16; ++corner) {
+    double weight = corner < 8 ? 1 - corners.later_weight : corners.later_weight;
+    const float* value = corner < 8 ? corners.earlier : corners.later;
+    for (int a = 0; a < 3; ++a) {
+      weight *= corner >> a & 1 ? corners.parts[a] : 1 - corners.parts[a];
+      value += corner >> a & 1 ? corners.strides[a] : 0;
+    }
+    if (std::isnan(*value) || weight <= 0) continue;
+    sum += weight * *value;
+    weights += weight;
+  }
+  return weights > 0 ? sum / weights : nan;
 }
 
 // Adds a stage's slope to the sum. Returns where the next stage samples, or after the last, where the step
@@ -68,8 +87,9 @@ std::optional<Vec> take_stages(const Scheme& scheme, const Vec& from, double tim
 Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
     : bricks_(bricks),
       field_(bricks.field()),
-      kernels_(kernels_for(set)),
+      kernels_(kernels_for(field_.mesh ? InstructionSet::plain : set)),  // the others need axes
       levels_(bricks),
+      locator_(field_.mesh ? &Locator::of(field_) : nullptr),
       fetch_(std::move(fetch)),
       slots_(field_.variables.size()) {
   focus_.slots = slots_.data();
@@ -89,6 +109,8 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
   if (field_.radius == 0) return;
   focus_.is_simple = false;
   focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
+  focus_.plain_latitudes = {-polar_latitude, polar_latitude};
+  if (locator_) return;
   latitudes_covered_ = latitudes_covered(field_);
   const Ruler& rows = bricks.ruler(1);
   focus_.grid_latitudes = {latitudes_covered_[0] == -90 ? std::max(rows.low, -90.0) : -90,
@@ -184,12 +206,16 @@ Sampler::Spot Sampler::spot_of(std::size_t variable, Index cell) const {
 }
 
 Sampler::Aim Sampler::aim(std::size_t variable, const Vec& position, Place level, double time) {
+  return aim(variable, {bricks_.ruler(0).locate(position[0]), bricks_.ruler(1).locate(position[1]), level},
+             time);
+}
+
+Sampler::Aim Sampler::aim(std::size_t variable, const std::array<Place, 3>& places, double time) {
   Corners corners;
   Index cell;
   for (int a = 0; a < 3; ++a) {
-    const Place place = a == 2 ? level : bricks_.ruler(a).locate(position[a]);
-    cell[a] = place.cell;
-    corners.parts[a] = place.part;
+    cell[a] = places[a].cell;
+    corners.parts[a] = places[a].part;
   }
   std::array<std::uint32_t, 2> snapshots = snapshots_;
   corners.later_weight = static_cast<float>((time - focus_.earlier_time) * focus_.per_duration);
@@ -225,7 +251,9 @@ Vec Sampler::blend(std::size_t variable, const Corners& corners) const {
     return Vec{values[0], count > 1 ? values[1] : 0, count > 2 ? values[2] : 0};
   };
   const Vec values = of(corners);
-  return has_nan(values) ? of(without_weightless(corners)) : values;
+  if (!has_nan(values)) return values;
+  return field_.variables[variable].fill == Fill::dry ? Vec{mean_of_wet(corners)}
+                                                      : of(without_weightless(corners));
 }
 
 // East and north vary smoothly along a meridian, right up to the pole. Across it they change sign.
@@ -250,12 +278,14 @@ Vec Sampler::sample_level(std::size_t variable, const Vec& position, Place level
 }
 
 Vec Sampler::sample(std::size_t variable, const Vec& position, double time) {
+  if (locator_) return sample_mesh(variable, position, time);
   if (field_.variables[variable].on_surface) return sample_level(variable, position, {}, time);
   const std::optional<Place> level = levels_.locate(position[2], focus_.hybrid ? ground(position, time) : 0);
   return level ? sample_level(variable, position, *level, time) : Vec{nan, nan, nan};
 }
 
 Vec Sampler::wind(const Vec& position, double time) {
+  if (locator_) return sample_mesh(the_wind, position, time);
   Vec wind;
   if (try_wind(position, time, wind)) return wind;
   wind = sample(the_wind, position, time);
@@ -264,7 +294,11 @@ Vec Sampler::wind(const Vec& position, double time) {
 }
 
 double Sampler::scalar(std::size_t variable, const Vec& position, double time) {
-  if (variable < field_.wind_components) return sample(the_wind, position, time)[variable];
+  if (variable < field_.wind_components) {
+    // On a mesh it has been turned east and north, and converted.
+    const double factor = locator_ ? focus_.to_grid_units[variable] : 1;
+    return sample(the_wind, position, time)[variable] / (variable < 2 ? std::abs(factor) : factor);
+  }
   return sample(variable, position, time)[0];
 }
 

@@ -12,12 +12,14 @@ namespace tidewright::field {
 
 // A compiler copies a Vec with a wide load, which stalls if x and y were stored one at a time.
 inline Vec stored_together(double x, double y, double z) {
-  using Pair = double __attribute__((vector_size(16), aligned(8)));
+  using Doubles = double __attribute__((vector_size(16), aligned(8)));
   Vec vec;
-  *reinterpret_cast<Pair*>(vec.data()) = Pair{x, y};
+  *reinterpret_cast<Doubles*>(vec.data()) = Doubles{x, y};
   vec[2] = z;
   return vec;
 }
+
+struct Location;
 
 // For one thread. Positions and times must be finite. A result that sampled a fill value has a NaN.
 class Sampler {
@@ -119,6 +121,10 @@ class Sampler {
   };
 
   Aim aim(std::size_t variable, const Vec& position, Place level, double time);
+  Aim aim(std::size_t variable, const std::array<Place, 3>& places, double time);
+  Vec sample_mesh(std::size_t variable, Vec position, double time);  // the wind is in grid units
+  Vec blend_near_pole(Corners corners, const Location& place, const Vec& position) const;
+  Vec wind_through_faces(const Corners& corners, const Location& place, double latitude) const;
   Vec sample(std::size_t variable, const Vec& position, double time);
   Vec sample_level(std::size_t variable, const Vec& position, Place level, double time);
   Vec sample_near_pole(std::size_t variable, Vec position, Place level, double time);
@@ -139,6 +145,7 @@ class Sampler {
   const Description& field_;
   const Kernels& kernels_;
   const Levels levels_;
+  const Locator* locator_;  // if the field has a mesh
   Fetch fetch_;
   std::array<double, 2> latitudes_covered_{};
 

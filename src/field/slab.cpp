@@ -1,6 +1,7 @@
 #include "field/slab.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <utility>
 
 #include "field/maths.hpp"
@@ -8,24 +9,32 @@
 namespace tidewright::field {
 namespace {
 
-std::int32_t length(const Axis& axis) { return static_cast<std::int32_t>(axis.points.size()); }
+std::int32_t length(const Description& field, std::uint32_t variable, int a) {
+  const std::optional<Offsets>& offsets = field.variables[variable].offsets;
+  return offsets ? offsets->lengths[a] : static_cast<std::int32_t>(field.axes[a].points.size());
+}
 
 // The points of a brick along one axis that lie in one slab.
 struct Span {
   std::int32_t slab, first, size, place;
 };
 
-std::vector<Span> spans_of(const Axis& axis, std::int32_t first, std::int32_t size, std::int32_t slab_size,
-                           std::int32_t size_max) {
-  const std::int32_t n = length(axis);
+std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int a, const Box& box,
+                           std::int32_t slab_size, std::int32_t size_max) {
+  const Axis& axis = field.axes[a];
+  const Offsets offsets = field.variables[variable].offsets.value_or(Offsets{});
+  const auto n = static_cast<std::int32_t>(axis.points.size());
+  const std::int32_t begin = a == 0 ? offsets.first_column : 0, own_length = length(field, variable, a);
+  const std::int32_t end = axis.period > 0 ? begin + n : own_length;
   std::vector<Span> spans;
-  for (std::int32_t place = 0; place < size; place += spans.back().size) {
-    const std::int32_t point = ((first + place) % n + n) % n;
-    const std::int32_t in_file = axis.reversed ? n - 1 - point : point;
+  for (std::int32_t place = 0; place < box.size[a]; place += spans.back().size) {
+    const std::int32_t shifted = box.first[a] + place + offsets.shifts[a];
+    const std::int32_t point = axis.period > 0 ? begin + (shifted % n + n) % n : std::min(shifted, end - 1);
+    const std::int32_t in_file = axis.reversed ? own_length - 1 - point : point;
     const std::int32_t in_slab = in_file % slab_size;
     const std::int32_t to_slab_end = axis.reversed ? in_slab + 1 : slab_size - in_slab;
-    spans.push_back(
-        {in_file / slab_size, point, std::min({to_slab_end, n - point, size - place, size_max}), place});
+    spans.push_back({in_file / slab_size, point,
+                     std::min({to_slab_end, end - point, box.size[a] - place, size_max}), place});
   }
   return spans;
 }
@@ -51,7 +60,7 @@ template <std::size_t components>
 
 Slabs::Slabs(const Description& field, SlabKey any)
     : field_(field), key_(any), stretch_(field.files.stretch(any.member, any.variable, any.snapshot)) {
-  for (int a = 0; a < 3; ++a) counts_[a] = (length(field.axes[a]) - 1) / layout().slab[a] + 1;
+  for (int a = 0; a < 3; ++a) counts_[a] = (length(field, any.variable, a) - 1) / layout().slab[a] + 1;
   if (field.variables[any.variable].on_surface) counts_[2] = 1;
 }
 
@@ -59,7 +68,7 @@ Box Slabs::box_in_file(std::uint32_t slab) const {
   Box box;
   for (int a = 0; a < 3; slab /= counts_[a++]) {
     box.first[a] = static_cast<std::int32_t>(slab % counts_[a]) * layout().slab[a];
-    box.size[a] = std::min(layout().slab[a], length(field_.axes[a]) - box.first[a]);
+    box.size[a] = std::min(layout().slab[a], length(field_, key_.variable, a) - box.first[a]);
   }
   if (field_.variables[key_.variable].on_surface) box.size[2] = 1;
   return box;
@@ -68,7 +77,7 @@ Box Slabs::box_in_file(std::uint32_t slab) const {
 Box Slabs::box(std::uint32_t slab) const {
   Box box = box_in_file(slab);
   for (int a = 0; a < 3; ++a)
-    if (field_.axes[a].reversed) box.first[a] = length(field_.axes[a]) - box.first[a] - box.size[a];
+    if (field_.axes[a].reversed) box.first[a] = length(field_, key_.variable, a) - box.first[a] - box.size[a];
   if (field_.variables[key_.variable].on_surface) box.first[2] = 0;
   return box;
 }
@@ -157,7 +166,7 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
     std::array<std::vector<Span>, 3> spans;
     std::int32_t room = part_bytes_max / sizeof(float);
     for (int a = 0; a < 3; ++a) {
-      spans[a] = spans_of(field.axes[a], box.first[a], box.size[a], slabs.layout().slab[a], room);
+      spans[a] = spans_of(field, variable, a, box, slabs.layout().slab[a], room);
       room /= std::ranges::max(spans[a], {}, &Span::size).size;
     }
     if (field.variables[variable].on_surface) spans[2] = {{.size = 1}};
@@ -205,6 +214,8 @@ void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
   std::vector<float> apart(bricks.field().wind_components * points);
   for (std::int32_t z = 0; z < box.size[2]; ++z, values += apart.size()) {
     std::copy_n(values, apart.size(), apart.begin());
+    if (bricks.field().variables[0].fill == Fill::still)
+      for (float& value : apart) value = std::isnan(value) ? 0 : value;
     (bricks.field().wind_components == 2 ? interleave_two : interleave_three)(apart.data(), points, values);
   }
 }

@@ -73,7 +73,7 @@ using SharedSlab = std::shared_ptr<const Slab>;
 // What a brick takes from one slab.
 struct Part {
   SlabKey slab;
-  Box box;        // in the grid, never wrapping
+  Box box;        // among the variable's own points, never wrapping
   Index place{};  // of box.first in the brick's own box
 
   std::size_t bytes() const { return box.points() * sizeof(float); }
@@ -89,7 +89,8 @@ Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& p
 void paste(const Box& part, const std::byte* from, Destination target);
 // For one scalar, if the files hold its logarithm.
 void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values);
-// Once all parts are in place, brings each point's wind together, as Bricks says, and undoes logarithms.
+// Once all parts are in place, brings each point's wind together, as Bricks says, undoes logarithms,
+// and stills the land.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
 
 }  // namespace tidewright::field

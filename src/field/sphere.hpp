@@ -15,15 +15,20 @@ std::array<double, 2> latitudes_covered(const Description& field);
 // A step that samples nearer a pole than this is taken on the polar plane.
 constexpr double polar_latitude = 82;
 
-// Metres east and north to degrees, up to the polar latitude. The cosine is its series, which is
-// good to 1e-10 there, and has the same bits in a vector.
+// By its series, which is good to 1e-10 at the polar latitude, and has the same bits in a vector.
 template <class Real>
-[[gnu::always_inline]] inline void to_degrees(Real& east, Real& north, Real latitude,
-                                              double degrees_per_metre) {
+[[gnu::always_inline]] inline Real cosine_of(Real latitude) {
   const Real angle = latitude * maths::degree, a2 = angle * angle, a4 = a2 * a2;
   const Real early = (1 - a2 * (1. / 2)) + a4 * (1. / 24 - a2 * (1. / 720));
   const Real late = (1. / 40320 - a2 * (1. / 3628800)) + a4 * (1. / 479001600 - a2 * (1. / 87178291200));
-  east = east * (degrees_per_metre / (early + a4 * a4 * late));
+  return early + a4 * a4 * late;
+}
+
+// Metres east and north to degrees, up to the polar latitude.
+template <class Real>
+[[gnu::always_inline]] inline void to_degrees(Real& east, Real& north, Real latitude,
+                                              double degrees_per_metre) {
+  east = east * (degrees_per_metre / cosine_of(latitude));
   north = north * degrees_per_metre;
 }
 

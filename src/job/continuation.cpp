@@ -184,6 +184,9 @@ void read_continuation(const Section& particles, const std::filesystem::path& fo
         earlier.refuse(fmt::format("trajectory {} ends at {}, outside {}; use winds that cover it", row, x,
                                    extent_text(job.field, a)));
     }
+    const auto [x, y, z] = seed.position;
+    if (const std::string why = why_off_mesh(job.field, {x, x}, {y, y}); !why.empty())
+      earlier.refuse(fmt::format("trajectory {}: {}; use winds that cover it", row, why));
   }
 }
 

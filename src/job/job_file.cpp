@@ -11,6 +11,7 @@
 #include "job/atmosphere.hpp"
 #include "job/grids.hpp"
 #include "job/levels.hpp"
+#include "job/ocean.hpp"
 #include "job/seeds.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
@@ -129,18 +130,21 @@ void read_patterns(const Section& field, dataset::Request& request) {
 
 void read_files(const Section& field, const Section& time, field::Format format, const fs::path& folder,
                 Job& job) {
-  field.allow_only({"source", "files", "wind", "scalars", "units", "calendar", "radius", "members",
-                    "top_and_bottom", "projection", "levels", "half_levels", "surface_pressure",
-                    "temperature"});
+  field.allow_only(
+      {"source",           "files",       "wind",           "scalars",    "units",  "calendar",
+       "radius",           "members",     "top_and_bottom", "projection", "levels", "half_levels",
+       "surface_pressure", "temperature", "land",           "steady",     "mesh",   "coordinates",
+       "staggering",       "wind_along"});
   dataset::Request request{.folder = folder,
                            .wind = field.texts("wind", R"(["u", "v", "w"])"),
                            .start = date_in(time, "start"),
                            .end = date_in(time, "end"),
                            .format = format,
                            .ignore_projection = says(field, "projection", "ignore"),
-                           .runtime = runtime_in(time, true)};
+                           .runtime = time.keys().empty() ? 0 : runtime_in(time, true)};
   read_patterns(field, request);
   read_levels(field, request);
+  read_ocean_keys(field, request);
   if (request.patterns.empty()) field.refuse("files", "is empty; give a pattern for each member");
   if (request.wind.size() != 2 && request.wind.size() != 3) {
     field.refuse("wind", R"(must name two or three variables, such as ["u", "v", "w"])");
@@ -164,10 +168,10 @@ void read_files(const Section& field, const Section& time, field::Format format,
     field.refuse("files",
                  fmt::format("an axis has more than {} cells; use a part of the grid", field::cells_max));
   }
-  job.timeline = timeline_in(time, job.field);
 }
 
-void read_field_and_time(const Section& field, const Section& time, const fs::path& folder, Job& job) {
+// A synthetic field's snapshots depend on the run, so that sets the timeline too.
+void read_any_field(const Section& field, const Section& time, const fs::path& folder, Job& job) {
   static const std::map<std::string, field::Format> formats = {
       {"netcdf", field::Format::netcdf}, {"zarr", field::Format::zarr}, {"grib", field::Format::grib}};
   static const std::map<std::string, field::Flow> flows = {{"double-gyre", field::Flow::double_gyre},
@@ -269,7 +273,8 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   job.physics = physics_in(physics, folder);
   if (const Result<> seen = on_physics ? on_physics(job.physics) : Result<>(); !seen)
     physics.refuse("source", fmt::format("{}: {}", job.physics.path, seen.error().message));
-  read_field_and_time(root.section("field"), time, folder, job);
+  read_any_field(root.section("field"), time, folder, job);
+  job.timeline = timeline_in(time, job.field);
   check_atmosphere(physics, job);
   read_particles(root, folder, submission);
   read_grids(root, job);
@@ -277,23 +282,43 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   return submission;
 }
 
-}  // namespace
-
-Result<Submission> parse_job(std::string_view text, const fs::path& file,
-                             const std::vector<std::string>& settings, const OnPhysics& on_physics) {
+// Gives the job file's table to `read`, and returns its mistakes.
+template <class Read>
+Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, const fs::path& file,
+                                                       const std::vector<std::string>& settings, Read read) {
   try {
     toml::table table = toml::parse(text);
     for (const std::string& setting : settings) apply(parse_setting(setting), table);
-    Submission submission = submission_in(table, file, on_physics);
-    submission.job.text =
-        settings.empty() ? std::string(text) : (std::ostringstream() << table << '\n').str();
-    return submission;
+    return read(table);
   } catch (const toml::parse_error& error) {
     return bad_input(fmt::format("{}, line {}: {}; correct the TOML there", file.string(),
                                  error.source().begin.line, error.description()));
   } catch (const Mistake& mistake) {
     return bad_input(fmt::format("{}: {}", file.string(), mistake.message));
   }
+}
+
+}  // namespace
+
+Result<Submission> parse_job(std::string_view text, const fs::path& file,
+                             const std::vector<std::string>& settings, const OnPhysics& on_physics) {
+  return parsed(text, file, settings, [&](const toml::table& table) {
+    Submission submission = submission_in(table, file, on_physics);
+    submission.job.text =
+        settings.empty() ? std::string(text) : (std::ostringstream() << table << '\n').str();
+    return submission;
+  });
+}
+
+Result<field::Description> read_field(const fs::path& file, const std::vector<std::string>& settings) {
+  const Result<std::string> text = read_text(file);
+  TW_TRY(text);
+  return parsed(*text, file, settings, [&](const toml::table& table) {
+    const Section root(table);
+    Job job;
+    read_any_field(root.section("field"), root.section("time"), fs::absolute(file).parent_path(), job);
+    return job.field;
+  });
 }
 
 Result<Submission> read_job_file(const fs::path& file, const std::vector<std::string>& settings,

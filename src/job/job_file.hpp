@@ -24,4 +24,8 @@ Result<Submission> read_job_file(const std::filesystem::path& file,
 Result<Submission> parse_job(std::string_view text, const std::filesystem::path& file = "job.toml",
                              const std::vector<std::string>& settings = {}, const OnPhysics& on_physics = {});
 
+// Only the field. One that is in files needs no other table.
+Result<field::Description> read_field(const std::filesystem::path& file,
+                                      const std::vector<std::string>& settings);
+
 }  // namespace tidewright::job

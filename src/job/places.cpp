@@ -4,6 +4,7 @@
 
 #include <cmath>
 
+#include "field/locator.hpp"
 #include "field/sphere.hpp"
 #include "job/times.hpp"
 
@@ -22,6 +23,7 @@ std::optional<Span> pair_of(const toml::node& node, auto number_of) {
 
 Span extent_of(const field::Description& field, int a) {
   const field::Axis& axis = field.axes[a];
+  if (a < 2 && field.mesh) return field::Locator::of(field).extent(a);
   if (a == 1 && field.radius > 0) return field::latitudes_covered(field);
   if (const field::Vertical& vertical = field.vertical; a == 2 && vertical.surface_pressure) {
     constexpr double deepest_ground_pa = 115'000;
@@ -32,6 +34,7 @@ Span extent_of(const field::Description& field, int a) {
 }
 
 bool covers(const field::Description& field, int a, Span span) {
+  if (a < 2 && field.mesh) return true;
   const auto [low, high] = extent_of(field, a);
   if (field.axes[a].points.size() == 1) return true;                    // a single level stands for any z
   const double slack = 1e-7 * std::max(std::abs(low), std::abs(high));  // files keep coordinates as floats
@@ -41,6 +44,25 @@ bool covers(const field::Description& field, int a, Span span) {
     span = {span[0] - 360 * turns, span[1] - 360 * turns};
   }
   return span[0] >= low - slack && span[1] <= high + slack;
+}
+
+std::string why_off_mesh(const field::Description& field, Span x, Span y) {
+  constexpr int probes = 100;  // along a side
+  const int columns = x[0] < x[1] ? probes : 0, rows = y[0] < y[1] ? probes : 0;
+  for (int j = 0; field.mesh && j <= rows; ++j)
+    for (int i = 0; i <= columns; ++i) {
+      const double east = std::lerp(x[0], x[1], 1.0 * i / probes),
+                   north = std::lerp(y[0], y[1], 1.0 * j / probes);
+      if ((field.radius > 0 && std::abs(north) > 90) ||
+          !field::Locator::of(field).locate(east, north).is_inside)
+        return fmt::format("({:.9g}, {:.9g}) is outside the grid, in none of its cells", east, north);
+    }
+  return {};
+}
+
+void check_on_mesh(const Section& section, const field::Description& field, const Region& region) {
+  if (const std::string why = why_off_mesh(field, region[0], region[1]); !why.empty())
+    section.refuse(section.has("place") ? "place" : "region", why + "; give one that is within it");
 }
 
 std::string extent_text(const field::Description& field, int a) {

@@ -87,6 +87,11 @@ def test_the_ftle_example(checkout, tmp_path):
     assert (tmp_path / "ftle.png").stat().st_size > 50_000  # an even field would be a tenth of that
 
 
+def test_the_ocean_example(checkout, tmp_path):
+    checkout(f"{shlex.quote(sys.executable)} examples/islands/islands.py islands.png")
+    assert (tmp_path / "islands.png").stat().st_size > 50_000
+
+
 @functools.cache
 def options_of(command):
     assert re.search(rf"^\s+{command}\s", tidewright("--help").stdout, re.M), f"there is no command {command}"

@@ -157,14 +157,15 @@ def test_a_staggered_grid(tmp_path):
 
 
 @pytest.mark.parametrize("rotated_pole", [False, True])
-def test_a_curvilinear_grid(tmp_path, rotated_pole):
+def test_a_curvilinear_grid_that_does_not_say_where_it_is(tmp_path, rotated_pole):
     with edit(write(tmp_path / "a.nc", winds := flat_winds(), format="NETCDF3_CLASSIC")) as file:
         if rotated_pole:
             file["x"].setncatts({"standard_name": "grid_longitude", "units": "degrees"})
+            file["x"][:] = winds.axes["x"] / 1e5
         else:
             file.renameVariable("x", "column")
             file.createVariable("nav_lon", "f4", ("y", "x")).units = "degrees_east"
-    refused(write_job(tmp_path, winds), "a.nc", '"u"', "curvilinear", "regrid")
+    refused(write_job(tmp_path, winds), "a.nc", '"u"', "curvilinear", "[field]")
 
 
 @pytest.mark.parametrize(("name", "remedy"), [("expver", "select one of its"), ("step", "one forecast")])

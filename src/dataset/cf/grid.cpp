@@ -52,15 +52,6 @@ std::optional<std::size_t> find_gap(const std::vector<double>& ascending) {
   return cells[0].second;
 }
 
-bool same_points(const Coordinate& a, const Coordinate& b) {
-  const double scale = std::max(std::abs(a.points.front()), std::abs(a.points.back()));
-  constexpr double float_slack = 2.5e-7;  // one file may have floats where another has doubles
-  return std::ranges::equal(a.points, b.points, [&](double p, double q) {
-    // GRIB 1 says -5 where GRIB 2 says 355.
-    return std::abs(in_degrees(a) ? std::remainder(p - q, turn) : p - q) <= float_slack * scale;
-  });
-}
-
 // Levels can agree over the standard surface pressure, and over no other.
 bool same_coefficients(const Survey& a, const Survey& b) {
   return !a.hybrid || std::ranges::equal(a.hybrid->b, b.hybrid->b,
@@ -88,6 +79,15 @@ std::string summary(const Coordinate& coordinate) {
 }
 
 }  // namespace
+
+bool same_points(const Coordinate& a, const Coordinate& b) {
+  const double scale = std::max(std::abs(a.points.front()), std::abs(a.points.back()));
+  constexpr double float_slack = 2.5e-7;  // one file may have floats where another has doubles
+  return std::ranges::equal(a.points, b.points, [&](double p, double q) {
+    // GRIB 1 says -5 where GRIB 2 says 355.
+    return std::abs(in_degrees(a) ? std::remainder(p - q, turn) : p - q) <= float_slack * scale;
+  });
+}
 
 Result<> describe_grid(const Survey& first, double radius, field::Description& field) {
   const bool sphere = in_degrees(first.axes[0]);
@@ -127,6 +127,12 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
 }
 
 Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar) {
+  if (first.curved.has_value() != other.curved.has_value() ||
+      (first.curved && !first.curved->has_the_points_of(*other.curved)))
+    return other.refuse(
+        fmt::format("the grids disagree: its curvilinear grid or map projection is not that of \"{}\" in {}; "
+                    "regrid the files to one grid",
+                    first.name, first.path));
   for (int a = 0; a < 3; ++a) {
     const Coordinate &ours = first.axes[a], &theirs = other.axes[a];
     if (a == 2 && is_scalar && theirs.points.size() == 1) continue;
@@ -143,9 +149,10 @@ Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scala
     const std::string both = fmt::format("it has {}, but \"{}\" in {} has {}", summary(theirs), first.name,
                                          first.path, summary(ours));
     if (other.name != first.name && is_staggered(ours.points, theirs.points))
-      return other.refuse(fmt::format(
-          "it is on a staggered grid, which is not supported yet: {}; interpolate them to the same points",
-          both));
+      return other.refuse(
+          fmt::format("it is on a staggered grid that is not a C-grid with ascending axes: {}; interpolate "
+                      "them to the same points",
+                      both));
     if (a == 2 && other.name == first.name)
       return other.refuse(fmt::format("the levels disagree: {}; give each file all the levels", both));
     return other.refuse(fmt::format("the grids disagree: {}; regrid the files to one grid", both));

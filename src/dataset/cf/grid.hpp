@@ -9,6 +9,8 @@ namespace tidewright::dataset::cf {
 // Sets the axes, the radius and z_positive.
 Result<> describe_grid(const Survey& first, double radius, field::Description& field);
 
+bool same_points(const Coordinate& a, const Coordinate& b);
+
 // A scalar may have a single level where the wind has many.
 Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar);
 

@@ -14,6 +14,10 @@ struct HalfLevels {
   std::vector<double> ap, b;
 };
 
+// Where the wind's components are in a cell: all at its corners, or on its faces as one of these models has
+// them.
+enum class Staggering { none, nemo, roms, mitgcm };
+
 struct Request {
   std::filesystem::path folder;       // patterns that are not URLs are relative to this
   std::vector<std::string> patterns;  // `files`: shell patterns, each for one member or several
@@ -32,6 +36,13 @@ struct Request {
   double runtime = 0;  // in seconds, if there is no `end`; negative when tracing backward
   // By an entry of `patterns`: more patterns, whose files belong with its own.
   std::map<std::size_t, std::vector<std::string>> more_patterns;
+
+  bool steady = false;                // a variable's only snapshot holds at all times
+  std::optional<bool> land_is_still;  // these three overrule what is usual, or what the files say
+  std::optional<Staggering> staggering;
+  std::optional<bool> along_grid;
+  std::string mesh;                      // a file that has the grid
+  std::vector<std::string> coordinates;  // none, or the two arrays that give its points or corners
 };
 
 }  // namespace tidewright::dataset

@@ -10,6 +10,7 @@
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
+#include "field/ruler.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
@@ -22,81 +23,34 @@ Result<> refuse_staggering(const Variable& variable) {
       std::ranges::none_of(array.dimensions, [](auto& d) { return d.name.ends_with("_stag"); }))
     return {};
   return variable.refuse(
-      "it is on a staggered grid, which is not supported yet; interpolate the wind to the cells' centres");
+      "it is on WRF's staggered grid, which is not supported; interpolate the wind to the cells' centres");
 }
 
-// Longitudes of the grid's points, other than its own x coordinate.
-const Array* find_longitudes(const Variable& variable) {
-  for (const Array& other : variable.container().arrays()) {
-    if (&other == variable.coordinate(x) || &other == &variable.array()) continue;
-    const bool on_grid = spans(other, variable.dimension(x)) || spans(other, variable.dimension(y));
-    const std::string units = variable.units_of(other);
-    const bool named =
-        has_any_of(other.name, {"lon"}) && (units.empty() || has_any_of(units, {"deg", "rad"}));
-    if (on_grid && (named || other.text("standard_name") == "longitude" ||
-                    (has_any_of(units, {"deg"}) && is_longitude_unit(units))))
-      return &other;
-  }
-  return nullptr;
+Result<> refuse_unstructured(const Variable& variable) {
+  const Array& array = variable.array();
+  const auto counts_cells = [](const Dimension& d) {
+    return is_any_of(d.name, {"node", "nele", "ncells", "nedges", "nod2", "elem"}) ||
+           has_any_of(d.name, {"hgrid_node"});
+  };
+  if (array.text("mesh").empty() && std::ranges::none_of(array.dimensions, counts_cells)) return {};
+  return variable.refuse(
+      "it is on an unstructured mesh, which is not supported; interpolate it to a grid fine enough for the "
+      "coasts, and set [field] land = \"still\"");
 }
 
-// The variable's own mapping, or else any in the file, since often only some variables name it.
-std::string find_mapping(const Variable& variable) {
-  const std::string own = variable.array().text("grid_mapping");
-  const Array* mapping = variable.container().find(own.substr(0, own.find(':')));
-  if (!own.empty())
-    return mapping && mapping->has("grid_mapping_name") ? mapping->text("grid_mapping_name") : own;
-  for (const Array& other : variable.container().arrays()) {
-    if (other.has("grid_mapping_name")) return other.text("grid_mapping_name");
-    if (other.has("grid_north_pole_latitude")) return "rotated_latitude_longitude";
-  }
-  return {};
+// An ocean model's levels that follow the sea floor.
+bool is_sigma_of_the_sea(const Variable& variable) {
+  const Dimension* along = variable.dimension(z);
+  const Array* level = variable.coordinate(z);
+  return along && along->length > 1 &&
+         (is_any_of(along->name, {"s_rho", "s_w", "siglay", "siglev"}) ||
+          (level && has_any_of(level->text("standard_name"), {"ocean_s", "ocean_double_sigma"})));
 }
 
-// Ocean models label a curved grid with nominal longitudes, and give the true ones as `coordinates`.
-bool has_other_longitudes(const Variable& variable) {
-  const Array* along_x = variable.coordinate(x);
-  return along_x && std::ranges::any_of(variable.attached(), [&](const Array* other) {
-           if (other->dimensions.size() != 2 || !spans(*other, variable.dimension(x)) ||
-               !spans(*other, variable.dimension(y)) || variable.role_of(*other) != x)
-             return false;
-           const auto nominal = variable.values_of(*along_x), own = variable.values_of(*other);
-           if (!nominal || !own || nominal->empty()) return true;
-           const std::size_t stride =
-               other->dimensions[1] == *variable.dimension(x) ? 1 : other->dimensions[1].length;
-           for (std::size_t i = 0; i < own->size(); ++i)
-             if (std::abs(std::remainder((*own)[i] - (*nominal)[i / stride % nominal->size()], 360)) > 1e-3)
-               return true;
-           return false;
-         });
-}
-
-// On a map, east is not along x, and a metre of x is not a metre of the Earth.
-Result<> refuse_maps(const Variable& variable) {
-  const Array* along_x = variable.coordinate(x);
-  const std::string units = along_x ? variable.units_of(*along_x) : "", mapping = find_mapping(variable);
-  const Array* longitudes = find_longitudes(variable);
-  if (conversion(units, "m")) {
-    if (variable.request().ignore_projection || (mapping.empty() && !longitudes)) return {};
-    return variable.refuse(
-        fmt::format("it is on a map projection ({}), which is not supported yet; regrid it to longitude and "
-                    "latitude, or set "
-                    "[field] projection = \"ignore\" to take it as flat, with the winds along its axes",
-                    mapping.empty() ? fmt::format("its longitudes are \"{}\"", longitudes->name) : mapping));
-  }
-  const std::string meaning = along_x ? along_x->text("standard_name") : "";
-  const bool rotated =
-      meaning == "grid_longitude" || has_any_of(mapping, {"rotated"}) ||
-      (along_x && has_any_of(along_x->name + along_x->text("long_name"), {"rlon", "rotated"}));
-  const bool is_longitude = is_longitude_unit(units) || meaning == "longitude" ||
-                            (along_x && boost::istarts_with(along_x->name, "lon"));
-  const bool mapped = (longitudes && longitudes->dimensions.size() >= 2) ||
-                      (!units.empty() && !mapping.empty() && mapping != "latitude_longitude");
-  if (!rotated && (is_longitude ? !has_other_longitudes(variable) : !mapped)) return {};
-  return variable.refuse(fmt::format(
-      "it is on a curvilinear grid{}, which is not supported yet; regrid it to longitude and latitude, as "
-      "`cdo remapbil` does",
-      rotated ? " (a rotated pole)" : ""));
+bool is_steady(const Variable& variable) {
+  const Dimension* along = variable.dimension(time);
+  if (variable.request().steady) return !along || along->length == 1;
+  return !along && !time_coordinate(variable);
 }
 
 Result<> require_coordinates(const Variable& variable, const Survey& found) {
@@ -106,10 +60,13 @@ Result<> require_coordinates(const Variable& variable, const Survey& found) {
     const Dimension* dimension = variable.dimension(role);
     const Array* coordinate = role == time ? time_coordinate(variable) : variable.coordinate(role);
     if (role == z && (!dimension || dimension->length == 1 || !found.axes[z].units.empty())) continue;
-    if (!coordinate && !dimension) return variable.refuse("it has no time; add a time coordinate");
+    if (role == time ? found.steady : role != z && found.curved) continue;
     if (!coordinate)
-      return variable.refuse(
-          fmt::format("its dimension \"{}\" has no coordinate variable; add one", dimension->name));
+      return variable.refuse(fmt::format("its dimension \"{}\" has no coordinate variable; add one{}",
+                                         dimension->name,
+                                         role == z      ? ""
+                                         : role == time ? ", or set [field] steady = true"
+                                                        : ", or name the grid's file in [field] mesh"));
     if (variable.units_of(*coordinate).empty())
       lines.push_back(fmt::format("{} = \"{}\"", coordinate->name, examples[role]));
   }
@@ -208,8 +165,8 @@ Result<std::string> read_direction(const Variable& variable) {
           fmt::format("it is {}, but positive {}; correct one of them", meaning, positive));
     return word;
   }
-  if (meaning.ends_with("x_wind") || has_any_of(meaning, {"_x_velocity"})) return "x";
-  if (meaning.ends_with("y_wind") || has_any_of(meaning, {"_y_velocity"})) return "y";
+  if (meaning.ends_with("x_wind") || has_any_of("_" + meaning, {"_x_velocity", "_x_sea_"})) return "x";
+  if (meaning.ends_with("y_wind") || has_any_of("_" + meaning, {"_y_velocity", "_y_sea_"})) return "y";
   const std::string words = variable.array().text("long_name");
   const bool up = has_any_of(words, {"upward"}), down = has_any_of(words, {"downward"});
   if (toward.empty() && up != down) return up ? "up" : "down";
@@ -224,23 +181,42 @@ Result<Survey> survey(Variable variable) {
   if (const Result<Packing> packing = Packing::of(array); !packing)
     return variable.refuse(packing.error().message);
   TW_TRY(refuse_staggering(variable));
+  TW_TRY(refuse_unstructured(variable));
   TW_TRY(variable.find_roles());
-  TW_TRY(refuse_maps(variable));
+  if (is_sigma_of_the_sea(variable))
+    return variable.refuse(
+        "it is on sigma levels, which are not supported; keep one of them, as `ncks -d s_rho,-1` keeps the "
+        "top one, or interpolate it to depths");
 
   Survey found{variable.path(), array.name, variable.units_of(array)};
   found.dimensions = variable.dimensions();
   const auto keep = [](auto result, auto& in) {
     return result.map([&](auto& value) { in = std::move(value); });
   };
+  TW_TRY(keep(find_curved(variable), found.curved));
   for (const Role role : {x, y, z})
     TW_TRY(keep(read_axis(variable, variable.coordinate(role), role), found.axes[role]));
+  for (const Role role : {x, y}) {
+    const Dimension& along = *variable.dimension(role);
+    found.dimension_names[role] = along.name;
+    if (!found.curved || variable.coordinate(role)) continue;
+    if (along.length == 0 || along.length > field::cells_max)
+      return variable.refuse(
+          fmt::format("it has {} values along \"{}\"; supply another region", along.length, along.name));
+    found.axes[role] = {along.name, "", std::vector<double>(along.length)};
+    std::iota(found.axes[role].points.begin(), found.axes[role].points.end(), 0);
+  }
+  found.steady = is_steady(variable);
   found.is_logarithm = is_logarithm_of_pressure(array);
   TW_TRY(resolve_levels(variable, found));
   TW_TRY(check_lengths(variable));
   TW_TRY(require_coordinates(variable, found));
   if (const Array* level = find_lone(variable, z))
     TW_TRY(keep(read_axis(variable, level, z), found.lone_level));
-  TW_TRY(keep(read_times(variable), found.times));
+  if (found.steady)
+    found.times.seconds = {0};
+  else
+    TW_TRY(keep(read_times(variable), found.times));
   TW_TRY(keep(read_members(variable), found.members));
   TW_TRY(keep(read_direction(variable), found.toward));
   return found;

@@ -1,6 +1,7 @@
 // What one file says about one variable: its coordinates, its times, its members and its units.
 #pragma once
 
+#include "dataset/cf/curved.hpp"
 #include "dataset/cf/hybrid.hpp"
 #include "dataset/cf/times.hpp"
 
@@ -18,9 +19,12 @@ struct Survey {
   std::string units;   // may be empty
   std::string toward;  // where a positive wind blows, such as "up" or "east", if the file says
   std::array<Coordinate, 3> axes;
-  std::optional<Coordinate> lone_level;  // a level that is given as a single number, with no dimension
-  std::optional<Hybrid> hybrid;          // then z's points are its pressures()
-  bool is_logarithm = false;             // as far as its names tell
+  std::optional<Coordinate> lone_level;        // a level that is given as a single number, with no dimension
+  std::optional<Hybrid> hybrid;                // then z's points are its pressures()
+  bool is_logarithm = false;                   // as far as its names tell
+  std::optional<Curved> curved;                // then x and y only label its columns and rows
+  std::array<std::string, 2> dimension_names;  // of x and y
+  bool steady = false;                         // then it has one time, which means nothing
   Times times;
   std::vector<double> members;              // their numbers, in the file's order; empty if it gives none
   std::array<std::int8_t, 5> dimensions{};  // as in Layout

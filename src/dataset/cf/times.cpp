@@ -121,8 +121,9 @@ Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
   if (!unit_s || !epoch)
     return variable.refuse(fmt::format(
         "the units \"{}\" of \"{}\" are not seconds, minutes, hours or days since a date; give them "
-        "under [field.units], such as {} = \"hours since 2020-01-01\"",
-        units, coordinate.name, coordinate.name));
+        "under [field.units], such as {} = \"hours since 2020-01-01\"{}",
+        units, coordinate.name, coordinate.name,
+        values_in(coordinate.shape()) == 1 ? ", or set [field] steady = true" : ""));
   Result<std::vector<double>> seconds = seconds_in(variable, coordinate, *unit_s, *epoch);
   TW_TRY(seconds);
   return Times{*calendar, std::move(*seconds)};

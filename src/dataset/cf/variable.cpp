@@ -158,6 +158,25 @@ void Variable::assign(Role role, int d) {
   coordinates_[role] = coordinate_of(array_.dimensions[d]);
 }
 
+Result<> Variable::add_samples(const Array& coordinate, std::vector<double>& samples) const {
+  constexpr std::size_t count = 7;
+  const Result<Packing> packing = Packing::of(coordinate);
+  if (!packing || values_in(coordinate.shape()) == 0) return {};
+  std::array<std::array<std::byte, 8>, count> stored{};
+  std::vector<Selection> selections;
+  for (std::size_t n = 0; n < count; ++n) {
+    Shape start = coordinate.shape();
+    for (std::uint64_t& index : start) index = (2 * n + 1) * index / (2 * count);
+    selections.push_back({start, Shape(start.size(), 1), stored[n].data()});
+  }
+  TW_TRY(container_.read(means_, coordinate, selections));
+  for (const auto& bytes : stored)
+    samples.push_back(packing->unpack(with_type(coordinate.type, [&](auto zero) {
+      return static_cast<double>(load<decltype(zero)>(bytes.data()));
+    })));
+  return {};
+}
+
 Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {
   Array trusted = coordinate;
   // Longitudes are often turned to another range, and left with the old one's limits.

@@ -42,6 +42,8 @@ class Variable {
   bool is_forecast_period(const Array& coordinate) const;
   // Unpacked. It refuses missing values.
   Result<std::vector<double>> values_of(const Array& coordinate) const;
+  // Adds a few values from along its diagonal. Those that are missing are NaN.
+  Result<> add_samples(const Array& coordinate, std::vector<double>& samples) const;
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {
     return refusal(path_, array_.name, problem_and_remedy);
   }

@@ -1,0 +1,358 @@
+#include "dataset/mesh.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <numeric>
+
+#include "dataset/cf/grid.hpp"
+#include "dataset/cf/units.hpp"
+#include "dataset/sheet.hpp"
+#include "field/locator.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using cf::Coordinate, cf::Survey;
+using Winds = field::Mesh::Winds;
+
+// How far the cells' centres are numbered ahead of the faces: centre k + shift lies between faces k and k
+// + 1. Nothing unless each pair of faces has one. Both ascend.
+std::optional<std::int32_t> shift_between(const std::vector<double>& faces,
+                                          const std::vector<double>& centres) {
+  const auto shift = static_cast<std::size_t>(std::ranges::upper_bound(centres, faces[0]) - centres.begin());
+  if (faces.size() < 2 || shift + faces.size() - 1 > centres.size()) return std::nullopt;
+  for (std::size_t k = 0; k + 1 < faces.size(); ++k)
+    if (!(faces[k] < centres[k + shift] && centres[k + shift] < faces[k + 1])) return std::nullopt;
+  return static_cast<std::int32_t>(shift);
+}
+
+// u has the faces along x and v those along y, and each has the centres that the other lacks.
+std::optional<std::array<std::int32_t, 2>> shifts_of_axes(const Survey& u, const Survey& v) {
+  const auto along_x = shift_between(u.axes[0].points, v.axes[0].points);
+  const auto along_y = shift_between(v.axes[1].points, u.axes[1].points);
+  return along_x && along_y ? std::optional(std::array{*along_x, *along_y}) : std::nullopt;
+}
+
+std::int32_t length(const Survey& survey, int axis) {
+  return static_cast<std::int32_t>(survey.axes[axis].points.size());
+}
+bool is_geographic(const Survey& wind) {
+  return cf::is_any_of(wind.toward, {"east", "west", "north", "south"});
+}
+
+class MeshFinder {
+ public:
+  MeshFinder(platform::Objects& objects, const Request& request, Surveys surveys, field::Description& field)
+      : request_(request),
+        surveys_(surveys),
+        u_(*surveys[0]),
+        v_(*surveys[1]),
+        field_(field),
+        files_(objects, request, u_) {}
+
+  Result<> run() {
+    if (u_.hybrid || field_.vertical.surface_pressure)
+      return u_.refuse(
+          "hybrid levels and a surface pressure are not supported on a curvilinear, projected or "
+          "staggered grid; interpolate it to fixed levels, and leave out [field] surface_pressure");
+    TW_TRY(files_.open());
+    const Result<Staggering> staggering = find_staggering();
+    TW_TRY(staggering);
+    staggering_ = *staggering;
+    Result<Sheet> sheet = staggering_ == Staggering::none ? read_points() : read_corners();
+    TW_TRY(sheet);
+    const Result<Winds> winds = find_winds();
+    TW_TRY(winds);
+    if (sheet->columns < 2 || sheet->rows < 2)
+      return u_.refuse("its grid has too few points, or too many for a mesh; supply another region");
+    TW_TRY(staggering_ == Staggering::none ? place_on_points(*sheet) : place_on_faces(*sheet));
+    if (staggering_ == Staggering::roms && files_.has("mask_rho")) TW_TRY(close_faces(*sheet));
+    TW_TRY(make_grid(*sheet, *winds));
+    return check_cells(*sheet);
+  }
+
+ private:
+  bool is_on_axes() const { return !u_.curved && request_.coordinates.empty(); }
+
+  Result<Staggering> find_staggering() const {
+    if (request_.staggering) return *request_.staggering;
+    if (u_.dimension_names[0] == "xi_u" && v_.dimension_names[1] == "eta_v") return Staggering::roms;
+    if (is_on_axes() || (files_.has("XG") && u_.dimension_names != v_.dimension_names))
+      return Staggering::mitgcm;
+    const bool are_located = v_.curved && !u_.curved->samples.empty();
+    const bool are_together =
+        u_.dimension_names == v_.dimension_names && v_.curved && u_.curved->has_the_points_of(*v_.curved);
+    const bool says_nemo = (u_.axes[2].name == "depthu" && v_.axes[2].name == "depthv") ||
+                           (u_.curved->longitudes.starts_with("nav_lon") && !are_together) ||
+                           (files_.has("glamf") && are_located && !are_together);
+    if (says_nemo) return Staggering::nemo;
+    // Some NEMO files label every variable with the centres' positions.
+    const bool may_be_nemo = files_.has("glamf") || u_.curved->longitudes.starts_with("nav_lon");
+    const bool is_plain = (are_located || !u_.curved->mapping.empty()) && (!may_be_nemo || is_geographic(u_));
+    if (are_together && is_plain) return Staggering::none;
+    return u_.refuse(fmt::format(
+        R"(it is on a curvilinear grid, and the files do not say whether it and "{}" are at the same points; set )"
+        R"([field] staggering to "none", or for a C-grid to "nemo", "roms" or "mitgcm")",
+        v_.name));
+  }
+
+  Result<Winds> find_winds() const {
+    const bool say_east = is_geographic(u_) && is_geographic(v_),
+               say_grid = u_.toward == "x" && v_.toward == "y";
+    if (staggering_ != Staggering::none) {
+      if (is_on_axes() || request_.along_grid.value_or(!is_geographic(u_) && !is_geographic(v_)))
+        return Winds::through_faces;
+      return u_.refuse(
+          R"(it is eastward, but on the faces of a curvilinear C-grid, which is not supported; supply the )"
+          R"(model's own currents, or if these are they, set [field] wind_along = "grid")");
+    }
+    if (request_.along_grid || say_east || say_grid)
+      return request_.along_grid.value_or(say_grid) ? Winds::along_the_grid : Winds::east_and_north;
+    return u_.refuse(fmt::format(
+        R"(it is on a curvilinear grid or a map, and has no standard_name that says which way it points; set [field] )"
+        R"(wind_along to "grid" or "east and north"{})",
+        u_.curved->is_map ? R"(, or projection = "ignore" to take the map as flat)" : ""));
+  }
+
+  Result<Sheet> read_points() const {
+    if (!request_.coordinates.empty()) return files_.read(request_.coordinates[0], request_.coordinates[1]);
+    const cf::Curved& curved = *u_.curved;
+    if (!curved.longitudes.empty()) return files_.read(curved.longitudes, curved.latitudes);
+    if (curved.pole.size() == 2 && cf::has_any_of(u_.axes[0].units, {"deg"})) {
+      Sheet sheet = sheet_of_axes(u_.axes[0], u_.axes[1]);
+      unrotate(sheet, curved.pole[0], curved.pole[1]);
+      return sheet;
+    }
+    return u_.refuse(
+        fmt::format("it is on a curvilinear grid{}, but has no longitudes and latitudes; name them in "
+                    "[field] coordinates, and their file in [field] mesh",
+                    curved.mapping.empty() ? "" : " (" + curved.mapping + ")"));
+  }
+
+  Result<Sheet> read_corners() const {
+    if (!request_.coordinates.empty()) return files_.read(request_.coordinates[0], request_.coordinates[1]);
+    if (staggering_ == Staggering::roms) return read_roms_corners();
+    if (is_on_axes()) {
+      // MOM labels its tripolar grid with longitudes and latitudes that are true only in the south.
+      if (u_.axes[0].name == "xq" && cf::has_any_of(u_.axes[0].units, {"deg"}))
+        return u_.refuse(R"("xq" may be nominal; name the true corners in [field] coordinates, such as )"
+                         R"(["geolon_c", "geolat_c"], and their file in [field] mesh)");
+      return sheet_of_axes(u_.axes[0], v_.axes[1]);
+    }
+    return staggering_ == Staggering::nemo ? files_.read("glamf", "gphif") : files_.read("XG", "YG");
+  }
+
+  // Files often lack the psi points, or have zeros for them.
+  Result<Sheet> read_roms_corners() const {
+    const bool is_flat = !files_.has("lon_psi") && !files_.has("lon_rho") && files_.has("x_rho");
+    const std::string x = is_flat ? "x" : "lon", y = is_flat ? "y" : "lat";
+    if (files_.has(x + "_psi")) {
+      Result<Sheet> corners = files_.read(x + "_psi", y + "_psi");
+      if (!corners || corners->distance(corners->points[0], corners->points[corners->points.size() / 2]) > 0)
+        return corners;
+    }
+    return files_.read(x + "_rho", y + "_rho").map(corners_between);
+  }
+
+  tl::unexpected<Error> refuse_shape(const Survey& survey, const Sheet& sheet) const {
+    return survey.refuse(fmt::format(
+        "its {} by {} points do not fit the {} by {} of {}; correct [field] mesh, coordinates or staggering",
+        length(survey, 0), length(survey, 1), sheet.columns, sheet.rows, sheet.origin));
+  }
+
+  Result<> place_on_points(const Sheet& sheet) {
+    if (std::cmp_not_equal(length(u_, 0), sheet.columns) || std::cmp_not_equal(length(u_, 1), sheet.rows))
+      return refuse_shape(u_, sheet);
+    for (std::size_t n = 0; n < surveys_.size(); ++n) {
+      TW_TRY(cf::check_same_grid(u_, *surveys_[n], n >= field_.wind_components));
+      field_.variables[n].offsets = {.lengths = {length(u_, 0), length(u_, 1), length(u_, 2)}};
+    }
+    return {};
+  }
+
+  Result<> place_on_faces(const Sheet& corners) {
+    std::array<std::int32_t, 2> shifts{};
+    if (staggering_ != Staggering::mitgcm) shifts = {1, 1};
+    if (is_on_axes() && staggering_ != Staggering::roms) {
+      const auto found = shifts_of_axes(u_, v_);
+      if (!found || cf::conversion(u_.axes[0].units, v_.axes[1].units).value_or(corners.units.empty()) != 1)
+        return u_.refuse(
+            fmt::format("its axes and those of \"{}\" are not a C-grid's, ascending and in one unit; sort "
+                        "the files along them, or leave out [field] staggering",
+                        v_.name));
+      shifts = *found;
+    }
+    const Result<std::int32_t> layer_shift = find_layers();
+    TW_TRY(layer_shift);
+    for (std::size_t n = 0; n < surveys_.size(); ++n) {
+      const Survey& survey = *surveys_[n];
+      const bool is_w = n == 2 && field_.wind_components == 3;
+      field::Offsets offsets{
+          .shifts = {n == 0 ? 0 : shifts[0], n == 1 ? 0 : shifts[1], is_w ? 0 : *layer_shift},
+          .lengths = {length(survey, 0), length(survey, 1), length(survey, 2)}};
+      for (int a = 0; a < 2; ++a) {
+        // There may be a centre beyond the last corner, and in ROMS's subsets a face too.
+        const bool has_faces = std::cmp_equal(n, a);
+        const auto cells = static_cast<std::int32_t>(a == 0 ? corners.columns : corners.rows) - 1;
+        const std::int32_t spare = offsets.lengths[a] - (has_faces ? cells + 1 : offsets.shifts[a] + cells);
+        if (spare < 0 ||
+            spare >
+                (staggering_ == Staggering::roms || (!has_faces && (is_on_axes() || shifts[a] == 0)) ? 1 : 0))
+          return refuse_shape(survey, corners);
+      }
+      if (n > 1) TW_TRY(check_centred(survey));
+      if (!is_w && !field_.variables[n].on_surface && !cf::same_points(u_.axes[2], survey.axes[2]))
+        return survey.refuse(
+            fmt::format("it is not on the levels of \"{}\"; supply it in the same layers", u_.name));
+      field_.variables[n].offsets = offsets;
+    }
+    return check_mesh_fits(corners);
+  }
+
+  Result<> check_centred(const Survey& other) const {
+    const auto shares_points_with = [&](const Survey& wind) {
+      return other.curved && wind.curved && !wind.curved->samples.empty() &&
+             other.curved->has_the_points_of(*wind.curved);
+    };
+    if (cf::same_points(v_.axes[0], other.axes[0]) && cf::same_points(u_.axes[1], other.axes[1]) &&
+        shares_points_with(u_) == shares_points_with(v_))
+      return {};
+    return other.refuse("it is not at the centres of the C-grid's cells; interpolate it to them");
+  }
+
+  // A mesh of the right shape may still be another region's, or cut out a column further on.
+  Result<> check_mesh_fits(const Sheet& corners) const {
+    if (!u_.curved || u_.curved->longitudes.empty() || !corners.units.empty()) return {};
+    Result<Sheet> own = files_.read(u_.curved->longitudes, u_.curved->latitudes);
+    TW_TRY(own);
+    forget_placeholders(*own);
+    const auto shift = static_cast<std::size_t>(field_.variables[0].offsets->shifts[1]);
+    std::int64_t balance = 0;
+    for (std::size_t j = 0; j + 1 < corners.rows && j + shift < own->rows; j += corners.rows / 32 + 1)
+      for (std::size_t i = 1; i < std::min(corners.columns, own->columns); i += corners.columns / 32 + 1) {
+        const field::MeshPoint &point = own->at(i, j + shift), &from = corners.at(i, j),
+                               &to = corners.at(i, j + 1);
+        // It is on its face, or else labelled with the centre beside it.
+        const double apart = corners.distance(point, from) + corners.distance(point, to);
+        const double room =
+            1.02 * std::hypot(corners.distance(from, to), corners.distance(from, corners.at(i - 1, j)));
+        balance += apart <= room ? 1 : apart > room ? -1 : 0;
+      }
+    if (balance >= 0) return {};
+    return u_.refuse(
+        fmt::format("its \"{}\" is not on the faces between {}; correct [field] mesh or staggering",
+                    u_.curved->longitudes, corners.origin));
+  }
+
+  // With a vertical velocity, z is cut at its levels, and the other variables are in the layers between.
+  Result<std::int32_t> find_layers() {
+    if (field_.wind_components == 2) return 0;
+    const Survey& w = *surveys_[2];
+    Coordinate faces = w.axes[2], centres = u_.axes[2];
+    const bool descend = faces.points.front() > faces.points.back();
+    for (Coordinate* levels : {&faces, &centres})
+      if (descend) std::ranges::reverse(levels->points);
+    const std::optional<std::int32_t> shift = shift_between(faces.points, centres.points);
+    if (!shift || cf::conversion(faces.units, centres.units) != 1)
+      return w.refuse(
+          fmt::format("its levels are not the tops and bottoms of the layers of \"{}\"; supply the model's "
+                      "own, or leave it out of [field] wind",
+                      u_.name));
+    if (w.toward.empty() && faces.positive == "down" && cf::conversion(faces.units, "m")) {
+      if (staggering_ != Staggering::nemo)
+        return w.refuse(
+            R"(it may be upward or downward; give it the standard_name "upward_sea_water_velocity")");
+      field_.variables[2].to_grid_units *= -1;
+    }
+    return *shift;
+  }
+
+  // Packed ROMS files have no fill value on land, and what is there unpacks to a current.
+  Result<> close_faces(Sheet& corners) const {
+    const Result<Sheet> mask = files_.read("mask_rho", "mask_rho");
+    TW_TRY(mask);
+    if (std::cmp_not_equal(mask->columns, length(v_, 0)) || std::cmp_not_equal(mask->rows, length(u_, 1)))
+      return refuse_shape(u_, *mask);
+    const auto is_dry = [&](std::size_t i, std::size_t j) {
+      return i < mask->columns && j < mask->rows && !(mask->at(i, j).x > 0.5);
+    };
+    for (std::size_t j = 0; j < corners.rows; ++j)
+      for (std::size_t i = 0; i < corners.columns; ++i) {
+        corners.at(i, j).u_closed = is_dry(i, j + 1) || is_dry(i + 1, j + 1);
+        corners.at(i, j).v_closed = is_dry(i + 1, j) || is_dry(i + 1, j + 1);
+      }
+    return {};
+  }
+
+  Result<> make_grid(Sheet& sheet, Winds winds) {
+    forget_placeholders(sheet);
+    const bool on_sphere = sheet.units.empty();
+    const Seam seam = trim_seam(sheet);
+    if (seam.is_periodic && !trim_fold(sheet))
+      return u_.refuse(
+          "its grid is tripolar, and its last row stops short of the fold, which is not supported; supply "
+          "the model's own C-grid, or add the row across the fold");
+    Survey indexed = staggering_ != Staggering::none && field_.wind_components == 3 ? *surveys_[2] : u_;
+    for (int a = 0; a < 2; ++a) {
+      indexed.axes[a] = {"index", "1", std::vector<double>(a == 0 ? sheet.columns : sheet.rows)};
+      std::iota(indexed.axes[a].points.begin(), indexed.axes[a].points.end(), 0);
+    }
+    TW_TRY(cf::describe_grid(indexed, 0, field_));
+    field_.radius = on_sphere ? request_.radius : 0;
+    field_.axes[0].units = on_sphere ? "degrees_east" : sheet.units;
+    field_.axes[1].units = on_sphere ? "degrees_north" : sheet.units;
+    field_.axes[0].period = seam.is_periodic ? static_cast<double>(sheet.columns) : 0;
+    for (std::size_t n = 0; n < surveys_.size(); ++n) {
+      field::Offsets& offsets = *field_.variables[n].offsets;
+      offsets.first_column = seam.first_column;
+      if (seam.is_periodic && std::cmp_less(offsets.lengths[0] - seam.first_column, sheet.columns))
+        return refuse_shape(*surveys_[n], sheet);
+    }
+    constexpr std::array layouts = {"", "NEMO's layout, corners ", "ROMS's layout, corners ",
+                                    "MITgcm's layout, corners "};
+    field_.mesh = {winds, layouts[static_cast<int>(staggering_)] + sheet.origin};
+    field_.mesh->set_points(sheet.points, sheet.columns, on_sphere);
+    return {};
+  }
+
+  Result<> check_cells(const Sheet& sheet) {
+    const field::Locator& locator = field::Locator::of(field_);
+    if (4 * locator.usable_cells() < (sheet.columns - 1) * (sheet.rows - 1))
+      return u_.refuse(
+          fmt::format("{} do not make a grid; correct [field] mesh or coordinates", sheet.origin));
+    if (field_.mesh->winds == Winds::east_and_north) return {};
+    // A wind along a map's axis runs the way that axis rises, however the file is sorted.
+    bool is_right_handed = locator.is_right_handed();
+    for (int a = 0; a < 2 && staggering_ == Staggering::none; ++a) {
+      if (u_.axes[a].points.front() < u_.axes[a].points.back()) continue;
+      field_.variables[a].to_grid_units *= -1;
+      is_right_handed = !is_right_handed;
+    }
+    if (is_right_handed) return {};
+    return u_.refuse(
+        "its grid is mirrored, so the sign of a wind along it is in doubt; reverse the files along x or y");
+  }
+
+  const Request& request_;
+  const Surveys surveys_;
+  const Survey &u_, &v_;
+  field::Description& field_;
+  SheetFiles files_;
+  Staggering staggering_ = Staggering::none;
+};
+
+}  // namespace
+
+bool needs_mesh(const Request& request, Surveys surveys) {
+  const Survey &u = *surveys[0], &v = *surveys[1];
+  return u.curved ||
+         (request.staggering ? request.staggering != Staggering::none : !v.curved && shifts_of_axes(u, v));
+}
+
+Result<> describe_mesh(platform::Objects& objects, const Request& request, Surveys surveys,
+                       field::Description& field) {
+  return MeshFinder(objects, request, surveys, field).run();
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,21 @@
+// Curvilinear grids, maps and C-grids: which kind the files are on, and where its points are.
+#pragma once
+
+#include <span>
+
+#include "dataset/cf/survey.hpp"
+#include "field/description.hpp"
+
+namespace tidewright::dataset {
+
+// Each variable as its first file has it: the wind, then the scalars.
+using Surveys = std::span<const std::optional<cf::Survey>>;
+
+bool needs_mesh(const Request& request, Surveys surveys);
+
+// Sets the axes, the radius, z_positive and the mesh. Of the variables, which are there already, it sets the
+// offsets, and the signs of to_grid_units. It refuses whatever the files and the request leave in doubt.
+Result<> describe_mesh(platform::Objects& objects, const Request& request, Surveys surveys,
+                       field::Description& field);
+
+}  // namespace tidewright::dataset
