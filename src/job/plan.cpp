@@ -63,6 +63,26 @@ std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
       job.field.members);
 }
 
+// Particles that are in every large brick of a wide region, but few in any small one, need all its wind
+// anyway. Small bricks would only add their halos, and cost more to look after than to step in.
+bool is_thinly_spread(const Job& job) {
+  constexpr double particles_worth_a_brick = 100;
+  if (!job.seeding.releases.empty()) return false;
+  double small_bricks = 1;
+  for (int axis = 0; axis < 3; ++axis) {
+    const field::Axis& grid = job.field.axes[axis];
+    if (grid.cells() == 0) continue;
+    const auto [from, to] = job.seeding.region[axis];
+    const double share =
+        job.seeding.listed ? 1 : std::abs(to - from) / (grid.points.back() - grid.points.front());
+    small_bricks *= std::max(std::min(share, 1.0) * grid.cells() / std::cbrt(fetched_brick_cells_max), 1.0);
+  }
+  const double large_bricks = small_bricks * fetched_brick_cells_max / brick_cells_max;
+  const auto count = static_cast<double>(job.seeding.count);
+  return large_bricks >= bricks_to_share && count >= 4 * large_bricks &&
+         count < particles_worth_a_brick * small_bricks;
+}
+
 // Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
 field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   field::Index cells = job.plan.bricks.cells;
@@ -75,10 +95,13 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t bricks_wanted = std::max<std::uint64_t>(
       bricks_per_node * divide_up(cluster.nodes, job.teams()), job.teams() > 1 ? bricks_to_share : 0);
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
+  const bool is_fetched = job.field.flow == field::Flow::files;
+  const std::uint64_t volume_max =
+      is_fetched && !is_thinly_spread(job) ? fetched_brick_cells_max : brick_cells_max;
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
     if (volume <= 4 * 4 * 4 || (whole_columns && cells[0] * cells[1] <= 4 * 4)) break;
-    if (volume <= (job.field.flow == field::Flow::files ? fetched_brick_cells_max : brick_cells_max)) {
+    if (volume <= volume_max) {
       const field::Bricks bricks(job.field, with_halo(job, cells));
       const bool fits = bricks.floats_max() * sizeof(float) * bricks_in_memory <= cluster.field_memory_bytes;
       if (fits && (bricks.count() >= bricks_wanted || volume <= brick_cells_min)) break;
