@@ -1,9 +1,11 @@
 """Object stores on loopback: nginx, SeaweedFS, and a server that misbehaves to order."""
 
 import contextlib
+import getpass
 import http.server
 import os
 import shutil
+import signal
 import socket
 import struct
 import subprocess
@@ -28,7 +30,7 @@ def free_ports(count):
 
 @contextlib.contextmanager
 def _running(command, is_ready, log, env=None):
-    with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output, env=env) as process:
+    with log.open("w") as output, subprocess.Popen(command, stdout=output, stderr=output, env=env, process_group=0) as process:
         try:
             deadline = time.monotonic() + 120
             while not is_ready():
@@ -36,7 +38,7 @@ def _running(command, is_ready, log, env=None):
                 time.sleep(0.05)
             yield
         finally:
-            process.kill()
+            os.killpg(process.pid, signal.SIGKILL)
 
 
 def _listens(port):
@@ -45,7 +47,7 @@ def _listens(port):
 
 
 @contextlib.contextmanager
-def nginx(root, folder, *, tls=False, latency_s=0, stream_rate="0"):
+def nginx(root, folder, *, tls=False, latency_s=0, stream_rate="0", workers=1):
     """Serves `root`, and yields its URL. `folder` gets access.log, with each body's size, and cert.pem."""
     (port,) = free_ports(1)
     folder.mkdir(parents=True, exist_ok=True)
@@ -56,13 +58,13 @@ def nginx(root, folder, *, tls=False, latency_s=0, stream_rate="0"):
     temporary = "".join(f"{use}_temp_path tmp;" for use in ("client_body", "proxy", "fastcgi", "uwsgi", "scgi"))
     (folder / "nginx.conf").write_text(f"""
         load_module /usr/lib/nginx/modules/ngx_http_echo_module.so;
-        daemon off; master_process off; pid pid;
+        daemon off; user {getpass.getuser()}; worker_processes {workers}; pid pid;
         events {{ worker_connections 8192; }}
         http {{
           {temporary} log_format sizes '$body_bytes_sent'; access_log access.log sizes;
           sendfile on; keepalive_requests 1000000; autoindex on; limit_rate {stream_rate};
           server {{
-            listen 127.0.0.1:{port} backlog=4096 {"ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem" * tls};
+            listen 127.0.0.1:{port} reuseport backlog=4096 {"ssl; ssl_certificate cert.pem; ssl_certificate_key key.pem" * tls};
             location / {{ {f"echo_sleep {latency_s}; echo_exec /late$uri;" if latency_s else f"root {root};"} }}
             location /late/ {{ internal; alias {root}/; }}
           }}
