@@ -24,6 +24,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [With slow physics, the oldest particles go first](slow-physics-goes-oldest-first.md)
 - [Raw OpenSSL with a pre-shared key, and the kernel as the judge of dead links](the-transport.md)
 - [Reading each wind file once](reading-files-once.md)
+- [One supply for all jobs](one-supply-for-all-jobs.md)
+- [Stores block, and the disk cache keeps ranges](stores-and-the-disk-cache.md)
 - [One path for every format, and the size of a slab](one-path-for-every-format.md)
 - [The main job's time goes in a thousand small costs](the-cost-of-a-record.md)
 - [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)

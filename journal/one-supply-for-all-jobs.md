@@ -1,0 +1,43 @@
+# One supply for all jobs
+
+This replaces most of [reading each wind file once](reading-files-once.md). In 0.3.0 a node had one read in flight, its caches were keyed by job, and wind
+shared the exchange's credit. An independent review saw three jobs read the same files 4 to 15 times: the job with the lowest id took the credit, and
+the others shunned healthy readers. On 102 machines, readers were shunned 50 times with no fault.
+
+The figures are from `bench/reading`, on 2.5 GB of floats in 25 snapshots. Other work loaded the machine heavily, so trust bytes and processor time, and not seconds.
+
+## What was chosen
+
+- **A slab is named by its content**, and its reader by the member, the time and the view. Dealing in turn is more even, but depends on the job's variables
+  and on the count of nodes. Hashing costs slack: the unit test of reading once needs room for 4 snapshots a node, where dealing needed 2.5.
+- **The reader sends parts, not stored pieces.** A brick wants a corner of each of its slabs. Sending pieces would have every asker fetch and decode whole levels.
+- **Wind has its own channel, and the reader paces it** by what is queued on the link. The asker needs no credit, since it has set the brick's room aside.
+  A window at the asker would also have limited the reads in flight, which a store 50 ms away cannot afford.
+- **A late request is probed, not repeated.** The reply names the requests that the reader does not know, so a slow disk is waited for, and a lost frame is found.
+- **A step that waits does not run the event loop itself.** The thread that stands by does, so a task's stack and guards never hold the loop.
+- **A waiting step is let go when its job pauses.** Otherwise a hung filesystem would keep the thread from every other job.
+
+## A wrong guess: that a good eviction rule would do
+
+The cache knows where each asker is, and evicts what lies furthest ahead of the nearest one. We hoped that this would make a limit on running ahead needless.
+It did while particles hopped, which kept nodes together. Once particles stayed on their nodes, a log of requests showed them 15 to 20 snapshots apart.
+
+| 4 nodes; times the files were read by one job, and by three at once | 256 MiB a node | 512 MiB | 1 GiB |
+|---|---|---|---|
+| Eviction alone, particles hop | 1.49; 3.4 | | 1.00; 1.15 |
+| Eviction alone, particles stay | 4.6; 14.6 | 2.0; 11 | 3.4; 2.6 |
+| The reader holds early requests back | ONCE256 | ONCE512 | ONCE1G |
+
+The reader decides, since only it knows how much of a snapshot is really wanted. A limit worked out from the field's size would hold back a plume that
+reads a tenth of it. Waiting is bounded, since a stale hint or a much slower job must not stall anyone.
+
+## Small bricks can cost three times the time
+
+Bricks of 16³ cells suit dense plumes. With 20,000 particles all over the globe, they doubled the wind on the wire (3.2 GB against 1.6) and the job took
+10.9 s against 3.7, nearly all in the event loop. So the plan takes large bricks where particles are in all of those but few in any small one.
+
+## Fresh memory
+
+Taking a huge page for bricks cost the event loop about a millisecond, and 15% of all processor time in one profile. It is now done on another thread,
+while the parts are on their way. Slabs that nobody will come to are still kept until the cache is full, at about a quarter of the cost of reading
+deflated files, because a job that is submitted a second later wants them.
