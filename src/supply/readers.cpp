@@ -70,12 +70,17 @@ NodeId Readers::owner_of(field::SlabKey slab, const field::Bricks& bricks, const
   if (layout.slab_members > 1) return no_node;
   if (layout.piece_slabs == field::Index{1, 1, 1} && slabs.count() >= runs_per_snapshot_min) {
     const field::Box box = slabs.box(slab.slab);
-    field::Index middle;
-    for (int axis = 0; axis < 3; ++axis)
-      middle[axis] =
-          std::min(box.first[axis] + box.size[axis] / 2, std::max(field_.axes[axis].cells() - 1, 0));
-    if (const NodeId owner = owners.of_brick(slab.member, bricks.owning(middle)); owner != no_node)
-      return owner;
+    const auto owner_at = [&](field::Index point) {
+      for (int axis = 0; axis < 3; ++axis)
+        point[axis] =
+            std::clamp(box.first[axis] + point[axis], 0, std::max(field_.axes[axis].cells() - 1, 0));
+      return owners.of_brick(slab.member, bricks.owning(point));
+    };
+    // Rows are long and often cross blocks, so the owners of their two ends share the reading. A slab that
+    // crosses blocks another way too, as a whole level does, is nobody's: one node would read them all.
+    const std::int32_t x = mix(slab.snapshot, slab.slab) % 2 == 1 ? box.size[0] - 1 : 0;
+    const NodeId owner = owner_at({x, 0, 0});
+    if (owner != no_node && owner == owner_at({x, box.size[1] - 1, box.size[2] - 1})) return owner;
   }
   // Rendezvous hashing, so that a new cut moves few slabs. A lone member has all the nodes anyway.
   const std::span<const NodeId> nodes = owners.of_member(slab.member);

@@ -31,7 +31,7 @@ class Readers {
 
   // The first choice among the nodes that are present, other than `avoided`. no_node if there is none.
   NodeId of(field::SlabKey slab, const membership::View& view, NodeId avoided = no_node) const;
-  // A node that steps the slab's member: where they are few, the owner of the brick in its middle. no_node if
+  // A node that steps the slab's member: where they are few, the owner of the bricks at one end. no_node if
   // none is known, or the slab holds other members too.
   NodeId owner_of(field::SlabKey slab, const field::Bricks& bricks, const Owners& owners) const;
 

@@ -366,6 +366,25 @@ TEST_F(WhoReads, MembersLieInARowOverTheNodes) {
   EXPECT_EQ(std::set(second.begin(), second.end()), (std::set<NodeId>{2, 3, 4}));
 }
 
+TEST_F(WhoReads, OwnersWhoseBlocksARowCrossesShareIt) {
+  field::Description field = job->field;
+  for (field::Layout& layout : field.files.layouts) layout.slab = {WindFiles::nx, 2, 1};
+  const field::Bricks bricks(field, job->plan.bricks);
+  const auto owners = [&](std::uint32_t, field::BrickIndex brick) -> NodeId {
+    return bricks.place_of(brick)[0] > 0;
+  };
+  const auto none = [](std::uint32_t) { return std::span<const NodeId>(); };
+  int second_reads = 0;
+  for (std::uint32_t slab = 0; slab < 60; ++slab)
+    second_reads += Readers(field).owner_of({0, 0, 0, slab}, bricks, {owners, none});
+  EXPECT_NEAR(second_reads, 30, 12);
+  const auto by_rows = [&](std::uint32_t, field::BrickIndex brick) -> NodeId {
+    return bricks.place_of(brick)[1] > 0;
+  };
+  for (field::Layout& layout : field.files.layouts) layout.slab = {4, WindFiles::ny, 1};
+  EXPECT_EQ(Readers(field).owner_of({}, bricks, {by_rows, none}), no_node);
+}
+
 TEST_F(WhoReads, ALostNodeMovesOnlyItsOwnSlabs) {
   set_nodes(8);
   const auto before = deal(0);
