@@ -26,7 +26,10 @@ It did while particles hopped, which kept nodes together. Once particles stayed 
 |---|---|---|---|
 | Eviction alone, particles hop | 1.49; 3.4 | | 1.00; 1.15 |
 | Eviction alone, particles stay | 4.6; 14.6 | 2.0; 11 | 3.4; 2.6 |
-| The reader holds early requests back | ONCE256 | ONCE512 | ONCE1G |
+| The reader holds early requests back, and bricks are large (below) | 1.00 to 1.08; 1.08 | 1.00; 1.00 | 1.00; 1.00 |
+
+Each cell is one run, but for the last row's first, which is 16 of 19. The other three read 1.3 to 1.9 times, while the machine had over four
+runnable threads for each core. We take it that nodes were then passed over for not moving, but did not catch it in a log.
 
 The reader decides, since only it knows how much of a snapshot is really wanted. A limit worked out from the field's size would hold back a plume that
 reads a tenth of it. Waiting is bounded, since a stale hint or a much slower job must not stall anyone.
@@ -35,6 +38,13 @@ reads a tenth of it. Waiting is bounded, since a stale hint or a much slower job
 
 Bricks of 16³ cells suit dense plumes. With 20,000 particles all over the globe, they doubled the wind on the wire (3.2 GB against 1.6) and the job took
 10.9 s against 3.7, nearly all in the event loop. So the plan takes large bricks where particles are in all of those but few in any small one.
+
+## One node read everything
+
+A job that runs alone lets a slab be read by the owner of a brick in it. With whole-level chunks, the middle brick of every slab had the same owner, and
+we first took the slow result for a lack of reading ahead. Ten windows ahead changed nothing; the nodes' `rchar` showed it. Such slabs are hashed again.
+
+It did show what one node can do. With 4 threads it took in 1.15 to 1.2 GB/s from nginx with 50 ms of latency, and decoded 1.2 to 2.2 GB/s of deflated floats.
 
 ## Fresh memory
 

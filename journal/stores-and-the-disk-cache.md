@@ -29,4 +29,6 @@ in which each miss throws out what is wanted next.
 
 | | Share of the files read from the source | Seconds, with `submit` |
 |---|---|---|
-CACHETABLE
+| The first job | 1.02 | 24.2 |
+| A second | 0 | 1.4 |
+| After one node is lost | 0.056 (0.092 in another run) | 1.9 |
