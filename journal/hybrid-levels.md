@@ -14,7 +14,8 @@ so most stages search for nothing. `field/levels.hpp` is all that the sampler kn
 
 **How we know.** Over the Alps it is within 0.02 m of an independent RK4, and 0.13 m of MPTRAC.
 
-**What it costs.** The first kernel, in doubles, took 34 ns a step against 20 on pressure levels. The column is now worked in floats, in registers.
+**What it costs.** The first kernel, in doubles, took 34 ns a step against 20 on pressure levels. The column is now worked in floats, in registers:
+25 against 18 with AVX-512, and 35 against 23 with AVX2, at best on a busy machine.
 
 **A wrong guess.** The kernels once gave wrong answers under the sanitizers alone, and we suspected our own aliasing. It was GCC 12:
 with `-fsanitize=undefined` it miscompiles `(c < 4 ? a : b)[i + c % 2]`, which five lines show.

@@ -24,7 +24,38 @@ constexpr Step no_bin = Step{1} << 31;  // further from every step than any bin 
   return left & lanes;
 }
 
+// Adds the terms that are of their sum's size, which most are. Returns the other lanes.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask add_alike(
+    LaneMask lanes, const double* __restrict terms, const std::int64_t* __restrict top,
+    std::int64_t* __restrict first, std::int64_t* __restrict second, std::int64_t* __restrict third) {
+  std::uint64_t left = 0;
+  for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
+    const Sum term = Sum::of_nonzero(terms[i]);  // a zero has digits of zero, and changes nothing here
+    const std::uint64_t alike = term.top == top[i];
+    const auto taken = -static_cast<std::int64_t>(alike & (std::uint64_t{lanes} >> i));
+    first[i] += term.digits[0] & taken;
+    second[i] += term.digits[1] & taken;
+    third[i] += term.digits[2] & taken;
+    left |= (alike ^ 1) << i;
+  }
+  return left & lanes;
+}
+
 }  // namespace
+
+void Binner::LaneSums::set(int lane, const Sum& sum) {
+  top[lane] = sum.top;
+  for (int place = 0; place < Sum::places; ++place) digits[place][lane] = sum.digits[place];
+}
+
+void Binner::LaneSums::add(LaneMask lanes, const Lanes<double>& terms) {
+  for (LaneMask rest =
+           add_alike(lanes, terms.data(), top.data(), digits[0].data(), digits[1].data(), digits[2].data());
+       rest != 0; rest &= rest - 1) {
+    const int lane = std::countr_zero(rest);
+    set(lane, at(lane) += Sum::of(terms[lane]));
+  }
+}
 
 Binner::Line::Line(const std::vector<double>& edges, bool is_longitude) : cuts{-infinity} {
   // The edges are moved by whole turns, and not the particle, which rounding could carry over one.
@@ -37,11 +68,15 @@ Binner::Line::Line(const std::vector<double>& edges, bool is_longitude) : cuts{-
       cells.push_back(static_cast<std::int32_t>(closes_circle ? edges.size() - 1 : i) - 1);
     }
   }
+  if (cuts.size() > 2) per_width = (cuts.size() - 2.0) / (cuts.back() - cuts[1]);
   cuts.push_back(infinity);
   cells.push_back(edges.empty() ? 0 : -1);
 }
 
 std::int32_t Binner::Line::stretch_of(double x) const {
+  const auto guess =
+      static_cast<std::int32_t>(std::min(std::max(0.0, (x - cuts[1]) * per_width + 1), cells.size() - 1.0));
+  if (x >= cuts[guess] && x < cuts[guess + 1]) return guess;
   std::int32_t first = 0;
   for (auto count = static_cast<std::int32_t>(cells.size()); count > 1;) {  // without branches
     const std::int32_t half = count / 2;
@@ -74,11 +109,8 @@ void Binner::add(LaneMask lanes, const Terms& terms) {
   moved |= count_or_leave(lanes & ~moved, terms.x.data(), terms.y.data(), terms.z.data(), low_, high_,
                           terms.step.data(), bin_begin_.data(), grid_.every, ones_.data());
   for (; moved != 0; moved &= moved - 1) move(std::countr_zero(moved), terms);
-  for (LaneMask rest = terms.weights || terms.air_weights ? lanes : 0; rest != 0; rest &= rest - 1) {
-    const int lane = std::countr_zero(rest);
-    if (terms.weights) sums_[lane] += Sum::of((*terms.weights)[lane]);
-    if (terms.air_weights) air_sums_[lane] += Sum::of((*terms.air_weights)[lane]);
-  }
+  if (terms.weights) sums_.add(lanes, *terms.weights);
+  if (terms.air_weights) air_sums_.add(lanes, *terms.air_weights);
 }
 
 void Binner::move(int lane, const Terms& terms) {
@@ -106,11 +138,12 @@ void Binner::move(int lane, const Terms& terms) {
 
 void Binner::flush(int lane) {
   if (cell_[lane] != outside && ones_[lane] > 0) {
-    table_.add(cell_[lane], grid_.weight.empty() ? Sum::of_ones(ones_[lane]) : sums_[lane]);
-    if (grid_.air_sum != job::Grid::AirSum::none) table_.add(cell_[lane] + grid_.cells(), air_sums_[lane]);
+    table_.add(cell_[lane], grid_.weight.empty() ? Sum::of_ones(ones_[lane]) : sums_.at(lane));
+    if (grid_.air_sum != job::Grid::AirSum::none) table_.add(cell_[lane] + grid_.cells(), air_sums_.at(lane));
   }
   ones_[lane] = 0;
-  sums_[lane] = air_sums_[lane] = {};
+  if (!grid_.weight.empty()) sums_.set(lane, {});
+  if (grid_.air_sum != job::Grid::AirSum::none) air_sums_.set(lane, {});
 }
 
 void Binner::flush() {

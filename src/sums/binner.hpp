@@ -35,9 +35,20 @@ class Binner {
   struct Line {
     std::vector<double> cuts;         // from minus infinity to infinity
     std::vector<std::int32_t> cells;  // by stretch; -1 for none
+    double per_width = 0;             // of the mean stretch: a guess, which is right if they are even
 
     Line(const std::vector<double>& edges, bool is_longitude);
     std::int32_t stretch_of(double x) const;
+  };
+
+  // A Sum for each lane, laid out for vectors.
+  struct LaneSums {
+    Lanes<std::int64_t> top{};
+    std::array<Lanes<std::int64_t>, Sum::places> digits{};
+
+    Sum at(int lane) const { return {top[lane], {digits[0][lane], digits[1][lane], digits[2][lane]}}; }
+    void set(int lane, const Sum& sum);
+    void add(LaneMask lanes, const Lanes<double>& terms);
   };
 
   void flush(int lane);
@@ -57,7 +68,7 @@ class Binner {
   Lanes<std::int64_t> ones_{};
   std::array<Lanes<std::int32_t>, 3> place_{};
   Lanes<Cell> sheet_{}, cell_{};
-  Lanes<Sum> sums_{}, air_sums_{};
+  LaneSums sums_, air_sums_;
 };
 
 }  // namespace tidewright::sums

@@ -26,19 +26,22 @@ struct Sum {
 
   static Sum of_ones(std::int64_t count) { return count == 0 ? Sum{} : Sum{place_of_one, {count}}; }
   // The term is finite.
-  static Sum of(double term) {
-    if (term == 0) return {};
+  static Sum of(double term) { return term == 0 ? Sum{} : of_nonzero(term); }
+  // It has no branches, so that a loop over lanes can be made of vectors.
+  [[gnu::always_inline]] static Sum of_nonzero(double term) {
     const auto bits = std::bit_cast<std::uint64_t>(term);
-    const int exponent = static_cast<int>(bits >> 52 & 0x7ff);
-    const std::uint64_t mantissa = (bits & ((1ULL << 52) - 1)) | (exponent > 0 ? 1ULL << 52 : 0);
-    const int leading = std::max(exponent, 1) - 1023 + digit_bits * static_cast<int>(place_of_one);
-    // The leading bit goes to its place within the first digit, which is bits 48 to 71.
-    const auto window = (static_cast<unsigned __int128>(mantissa) << (leading % digit_bits)) >> 4;
-    const auto digit = [&](int place) {
-      const auto size = static_cast<std::int64_t>(window >> (place * digit_bits)) & ((1 << digit_bits) - 1);
-      return term < 0 ? -size : size;
+    const std::uint64_t exponent = bits >> 52 & 0x7ff, is_normal = (exponent + 0x7ff) >> 11;
+    const std::uint64_t mantissa = (bits & ((1ULL << 52) - 1)) | is_normal << 52;
+    const std::uint64_t leading = exponent + 1 - is_normal - 1023 + digit_bits * place_of_one;
+    // The leading bit, which is bit 52, goes to its place within the first digit.
+    const std::uint64_t place = static_cast<std::uint32_t>(leading) / digit_bits,
+                        shift = leading - place * digit_bits;
+    const auto digit = [sign = -(bits >> 63)](std::uint64_t size) {
+      return static_cast<std::int64_t>(((size & ((1 << digit_bits) - 1)) ^ sign) - sign);
     };
-    return {leading / digit_bits, {digit(2), digit(1), digit(0)}};
+    return {static_cast<std::int64_t>(place),
+            {digit(mantissa >> (52 - shift)), digit(mantissa >> (52 - digit_bits - shift)),
+             digit(mantissa << shift >> (52 - 2 * digit_bits))}};
   }
 
   Sum& operator+=(Sum other) {
