@@ -3,9 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "base/result.hpp"
 #include "field/maths.hpp"
-#include "field/ruler.hpp"
 
 namespace tidewright::field {
 namespace {
@@ -13,55 +11,66 @@ namespace {
 // Cells change shape a little here, so it is north of every coast.
 constexpr double tangent_latitude = 85;
 constexpr double part_slack = 1e-9;  // so that rounding leaves no gap between two cells
-constexpr std::int32_t block_cells = 4, moves_max = 8;
-constexpr double bins_per_cell = 4, bins_max = 1 << 22;
+constexpr std::int32_t moves_max = 8;
 
-Pair operator-(const Pair& a, const Pair& b) { return {a[0] - b[0], a[1] - b[1]}; }
-double cross(const Pair& a, const Pair& b) { return a[0] * b[1] - a[1] * b[0]; }
-double dot(const Vec& a, const Vec& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
-double within_half_a_turn(double degrees) { return degrees - 360 * nearest_whole(degrees * (1. / 360)); }
-double between(double x, double low, double high) { return x > low ? std::min(x, high) : low; }  // NaN is low
+[[gnu::always_inline]] inline bool is_in_cell(double s, double t, double discriminant) {
+  return (std::abs(s - 0.5) <= 0.5 + part_slack) & (std::abs(t - 0.5) <= 0.5 + part_slack) &
+         (discriminant >= 0);
+}
 
-double distance(const Vec& a, const Vec& b) {
-  const Vec apart = {a[0] - b[0], a[1] - b[1], a[2] - b[2]};
-  return std::sqrt(dot(apart, apart));
+// A cell, as the points a + b s + c t + d s t.
+struct Patch {
+  [[gnu::always_inline]] explicit Patch(const std::array<Pair, 4>& corners)
+      : a(corners[0]), b(corners[1] - a), c(corners[2] - a), d(corners[3] - corners[2] - b) {}
+
+  [[gnu::always_inline]] Pair along_x(double t) const { return {b[0] + d[0] * t, b[1] + d[1] * t}; }
+  [[gnu::always_inline]] Pair along_y(double s) const { return {c[0] + d[0] * s, c[1] + d[1] * s}; }
+  // The s and t of the origin, and a number that is negative if there are none.
+  [[gnu::always_inline]] Vec origin(double handedness) const {
+    const double square = cross(c, d), linear = cross(a, d) + cross(c, b), constant = cross(a, b);
+    const double discriminant = linear * linear - 4 * square * constant;
+    const double t = 2 * constant / (handedness * std::sqrt(discriminant > 0 ? discriminant : 0) - linear);
+    const Pair side = along_x(t);
+    return {-((a[0] + c[0] * t) * side[0] + (a[1] + c[1] * t) * side[1]) /
+                (side[0] * side[0] + side[1] * side[1]),
+            t, discriminant};
+  }
+
+  Pair a, b, c, d;
+};
+
+struct alignas(64) Patches {
+  std::array<Lanes<double>, 8> corners;
+  std::array<Lanes<double>, 2> parts;
+  std::array<Lanes<double>, 4> sides;
+  Lanes<std::int64_t> is_outside;
+};
+
+[[gnu::target_clones("avx2", "default")]] void solve(Patches& all, int count, double handedness) {
+  for (int n = 0; n < count; ++n) {
+    const auto corner = [&](int k) { return Pair{all.corners[2 * k][n], all.corners[2 * k + 1][n]}; };
+    const Patch patch({corner(0), corner(1), corner(2), corner(3)});
+    const auto [s, t, discriminant] = patch.origin(handedness);
+    const Pair along_x = patch.along_x(t), along_y = patch.along_y(s);
+    const bool is_inside = is_in_cell(s, t, discriminant);
+    all.parts[0][n] = is_inside ? between(s, 0, 1) : s;
+    all.parts[1][n] = is_inside ? between(t, 0, 1) : t;
+    all.sides[0][n] = along_x[0];
+    all.sides[1][n] = along_x[1];
+    all.sides[2][n] = along_y[0];
+    all.sides[3][n] = along_y[1];
+    all.is_outside[n] = is_inside ? 0 : 1;
+  }
 }
 
 }  // namespace
-
-const Locator& Locator::of(const Description& field) {
-  Mesh::Cache& cache = *field.mesh->cache;
-  std::call_once(cache.once, [&] { cache.locator = std::make_shared<Locator>(field); });
-  return *cache.locator;
-}
-
-Locator::Locator(const Description& field)
-    : radius_(field.radius),
-      periodic_(field.axes[0].period > 0),
-      cells_{field.axes[0].cells(), field.axes[1].cells()} {
-  const std::size_t columns = field.axes[0].points.size();
-  const std::vector<MeshPoint> given = field.mesh->points(columns);
-  TW_CHECK(given.size() == columns * field.axes[1].points.size());
-  std::vector<MeshPoint> points;
-  for (std::int32_t j = 0; j <= cells_[1]; ++j)
-    for (std::int32_t i = 0; i <= cells_[0]; ++i) {
-      const MeshPoint& point = points.emplace_back(given[j * columns + i % columns]);
-      points_.push_back({point.x, point.y});
-      in_space_.push_back(in_space(points_.back()));
-    }
-  find_usable_cells();
-  measure_faces(points);
-  find_extent();
-  fill_bins();
-  bound_blocks();
-}
 
 std::array<std::size_t, 4> Locator::corners_of(std::int32_t i, std::int32_t j) const {
   const std::size_t first = index_of(i, j), above = index_of(i, j + 1);
   return {first, first + 1, above, above + 1};
 }
 
-inline bool Locator::is_polar(double y) const { return radius_ > 0 && std::abs(y) > tangent_latitude; }
+bool Locator::is_polar(double y) const { return radius_ > 0 && std::abs(y) > tangent_latitude; }
 
 Vec Locator::in_space(const Pair& point) const {
   if (radius_ == 0) return {point[0], point[1], 0};
@@ -84,7 +93,10 @@ Vec Locator::in_space(const Pair& point) const {
   return quad;
 }
 
-Locator::Quad Locator::seen_from_near_pole(const Pair& position, std::int32_t i, std::int32_t j) const {
+Locator::Quad Locator::shape_of(std::int32_t i, std::int32_t j) const { return seen_from(point(i, j), i, j); }
+
+[[gnu::noinline]] Locator::Quad Locator::seen_from_near_pole(const Pair& position, std::int32_t i,
+                                                             std::int32_t j) const {
   const double longitude = position[0] * maths::degree, latitude = position[1] * maths::degree;
   const double sin_x = maths::sin(longitude), cos_x = maths::cos(longitude), sin_y = maths::sin(latitude);
   const Vec east = {-sin_x, cos_x, 0}, north = {-sin_y * cos_x, -sin_y * sin_x, maths::cos(latitude)};
@@ -97,31 +109,36 @@ Locator::Quad Locator::seen_from_near_pole(const Pair& position, std::int32_t i,
   return quad;
 }
 
-// Solves a + b s + c t + d s t = 0. The parts may lie beyond the cell, or be NaN.
+// The parts may lie beyond the cell, or be NaN.
 [[gnu::always_inline]] inline Location Locator::place_in(const Pair& position, std::int32_t i,
                                                          std::int32_t j) const {
   const Quad quad = seen_from(position, i, j);
-  const Pair a = quad[0], b = quad[1] - a, c = quad[2] - a, d = quad[3] - quad[2] - b;
-  const double square = cross(c, d), linear = cross(a, d) + cross(c, b), constant = cross(a, b);
-  const double discriminant = linear * linear - 4 * square * constant;
-  const double t = 2 * constant / (handedness_ * std::sqrt(std::max(discriminant, 0.0)) - linear);
-  const Pair along_x = {b[0] + d[0] * t, b[1] + d[1] * t};
-  const double s = -((a[0] + c[0] * t) * along_x[0] + (a[1] + c[1] * t) * along_x[1]) /
-                   (along_x[0] * along_x[0] + along_x[1] * along_x[1]);
-  const bool is_inside =
-      std::abs(s - 0.5) <= 0.5 + part_slack && std::abs(t - 0.5) <= 0.5 + part_slack && discriminant >= 0;
-  if (is_inside)
-    return {i, j, {s, t}, along_x, {c[0] + d[0] * s, c[1] + d[1] * s}, is_polar(position[1]), true};
-  const double edge_s = between(s, 0, 1), edge_t = between(t, 0, 1);
+  const Patch patch(quad);
+  const auto [s, t, discriminant] = patch.origin(handedness_);
+  const bool is_inside = is_in_cell(s, t, discriminant);
   return {i,
           j,
           {s, t},
-          {b[0] + d[0] * edge_t, b[1] + d[1] * edge_t},
-          {c[0] + d[0] * edge_s, c[1] + d[1] * edge_s},
-          is_polar(position[1])};
+          patch.along_x(is_inside ? t : between(t, 0, 1)),
+          patch.along_y(is_inside ? s : between(s, 0, 1)),
+          is_polar(position[1]),
+          is_inside};
 }
 
-inline std::size_t Locator::bin_of(const Pair& position) const {
+// To the cell that the parts point at. False if the walk ends here.
+inline bool Locator::walk_on(std::int32_t& i, std::int32_t& j, const Pair& parts) const {
+  const auto cells_to = [](double part) {
+    return static_cast<std::int32_t>(between(part, -64, 64) + 64) - 64;
+  };
+  const std::int32_t from_i = i, from_j = j;
+  i += cells_to(parts[0]);
+  i = periodic_ && (i < 0 || i >= cells_[0]) ? (i % cells_[0] + cells_[0]) % cells_[0]
+                                             : std::clamp(i, 0, cells_[0] - 1);
+  j = std::clamp(j + cells_to(parts[1]), 0, cells_[1] - 1);
+  return (i != from_i || j != from_j) && usable_[index_of(i, j)];
+}
+
+std::size_t Locator::bin_of(const Pair& position) const {
   const double middle = (low_[0] + high_[0]) / 2;
   const double x = radius_ > 0 ? middle + within_half_a_turn(position[0] - middle) : position[0];
   const auto column = static_cast<std::int32_t>(between((x - low_[0]) * bins_per_unit_[0], 0, bins_[0] - 1));
@@ -130,26 +147,67 @@ inline std::size_t Locator::bin_of(const Pair& position) const {
   return std::size_t{1} * row * bins_[0] + column;
 }
 
-Location Locator::locate(double x, double y) const {
+[[gnu::noinline]] Location Locator::locate(double x, double y) const {
   const Pair position = {x, y};
   auto [i, j] = starts_[bin_of(position)];
   Location found;
   for (int move = 0; move < moves_max; ++move) {
     found = place_in(position, i, j);
-    if (found.is_inside) break;
-    const auto cells_to = [](double part) {
-      return static_cast<std::int32_t>(between(part, -64, 64) + 64) - 64;
-    };
-    i += cells_to(found.parts[0]);
-    i = periodic_ && (i < 0 || i >= cells_[0]) ? (i % cells_[0] + cells_[0]) % cells_[0]
-                                               : std::clamp(i, 0, cells_[0] - 1);
-    j = std::clamp(j + cells_to(found.parts[1]), 0, cells_[1] - 1);
-    if ((i == found.i && j == found.j) || !usable_[index_of(i, j)]) break;
+    if (found.is_inside || !walk_on(i, j, found.parts)) break;
   }
   if (!found.is_inside && std::isfinite(x + y))
     search(position, in_space(position), tiers_.size() - 1, 0, 0, found);
   for (double& part : found.parts) part = between(part, 0, 1);
   return found;
+}
+
+// The same walk, a move at a time for all that are still walking, so that the arithmetic is done in vectors.
+[[gnu::flatten]] void Locator::locate(LaneMask lanes, const Vecs& positions, Lanes<Location>& found) const {
+  Lanes<int> walking;
+  int count = 0;
+  LaneMask undone = 0;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    const auto [i, j] = starts_[bin_of({positions[0][lane], positions[1][lane]})];
+    found[lane].i = i;
+    found[lane].j = j;
+    if (is_polar(positions[1][lane]))
+      undone |= LaneMask{1} << lane;
+    else
+      walking[count++] = lane;
+  }
+  Patches patches;
+  for (int move = 0; move < moves_max && count > 0; ++move) {
+    for (int n = 0; n < count; ++n) {
+      const int lane = walking[n];
+      const Quad quad = seen_from({positions[0][lane], positions[1][lane]}, found[lane].i, found[lane].j);
+#pragma GCC unroll 8
+      for (int k = 0; k < 8; ++k) patches.corners[k][n] = quad[k / 2][k % 2];
+    }
+    solve(patches, count, handedness_);
+    LaneMask outside = 0;
+    for (int n = 0; n < count; ++n) {
+      Location& place = found[walking[n]];
+      place.parts = {patches.parts[0][n], patches.parts[1][n]};
+      place.along_x = {patches.sides[0][n], patches.sides[1][n]};
+      place.along_y = {patches.sides[2][n], patches.sides[3][n]};
+      place.is_tangent = false;
+      place.is_inside = true;
+      outside |= static_cast<LaneMask>(patches.is_outside[n]) << n;
+    }
+    for (count = 0; outside != 0; outside &= outside - 1) {
+      const int lane = walking[std::countr_zero(outside)];
+      if (walk_on(found[lane].i, found[lane].j, found[lane].parts))
+        walking[count++] = lane;
+      else
+        undone |= LaneMask{1} << lane;
+    }
+  }
+  for (int n = 0; n < count; ++n) undone |= LaneMask{1} << walking[n];
+  for (; undone != 0; undone &= undone - 1) {
+    const int lane = std::countr_zero(undone);
+    found[lane] = locate(positions[0][lane], positions[1][lane]);
+  }
 }
 
 bool Locator::search(const Pair& position, const Vec& point, std::size_t tier, std::int32_t i, std::int32_t j,
@@ -173,138 +231,6 @@ bool Locator::search(const Pair& position, const Vec& point, std::size_t tier, s
       }
     }
   return false;
-}
-
-// Models leave twisted cells on land, round the poles of their grids. They would overlap true ones.
-void Locator::find_usable_cells() {
-  std::vector<std::int8_t> turns(points_.size());
-  std::int64_t balance = 0;
-  for (std::int32_t j = 0; j < cells_[1]; ++j)
-    for (std::int32_t i = 0; i < cells_[0]; ++i) {
-      const auto [a, b, c, d] = seen_from(points_[index_of(i, j)], i, j);
-      const std::array areas = {cross(b - a, c - a), cross(b - a, d - b), cross(d - c, c - a),
-                                cross(d - c, d - b)};
-      const double sum = areas[0] + areas[1] + areas[2] + areas[3];
-      const bool is_convex = std::ranges::all_of(areas, [&](double area) { return area / sum >= -1e-6; });
-      turns[index_of(i, j)] = static_cast<std::int8_t>(!is_convex || sum == 0 ? 0 : sum > 0 ? 1 : -1);
-      balance += turns[index_of(i, j)];
-    }
-  handedness_ = balance >= 0 ? 1 : -1;
-  for (const std::int8_t turn : turns) usable_.push_back(turn == handedness_ ? 1 : 0);
-  usable_cells_ = std::ranges::count(usable_, 1);
-}
-
-void Locator::measure_faces(const std::vector<MeshPoint>& points) {
-  const auto width = [&](std::size_t from, std::size_t to) {
-    const Pair apart = points_[to] - points_[from];
-    if (radius_ == 0) return maths::hypot(apart[0], apart[1]);
-    const double latitude = points_[from][1] + apart[1] / 2;
-    if (is_polar(latitude)) return radius_ * distance(in_space_[from], in_space_[to]);
-    return radius_ * maths::degree *
-           maths::hypot(within_half_a_turn(apart[0]) * maths::cos(latitude * maths::degree), apart[1]);
-  };
-  for (std::int32_t j = 0; j <= cells_[1]; ++j)
-    for (std::int32_t i = 0; i <= cells_[0]; ++i) {
-      const std::size_t at = index_of(i, j);
-      const double west = j < cells_[1] ? width(at, index_of(i, j + 1)) : 0;
-      const double south = i < cells_[0] ? width(at, at + 1) : 0;
-      widths_.push_back({points[at].u_closed ? 0 : static_cast<float>(west),
-                         points[at].v_closed ? 0 : static_cast<float>(south)});
-      if (!usable_[at]) continue;
-      usual_widths_[0] += south / static_cast<double>(usable_cells_);
-      usual_widths_[1] += west / static_cast<double>(usable_cells_);
-    }
-}
-
-// Longitudes are counted from -180 or from 0, whichever gives the narrower extent.
-void Locator::find_extent() {
-  Bounds bounds;
-  for (std::int32_t j = 0; j < cells_[1]; ++j)
-    for (std::int32_t i = 0; i < cells_[0]; ++i)
-      for (const std::size_t corner : corners_of(i, j)) {
-        const auto [x, y] = points_[corner];
-        if (!usable_[index_of(i, j)]) continue;
-        bounds.include(
-            radius_ > 0 ? Vec{within_half_a_turn(x), y, 180 + within_half_a_turn(x - 180)} : Vec{x, y, x}, 0);
-      }
-  if (usable_cells_ == 0) return;
-  const int x = bounds.high[2] - bounds.low[2] < bounds.high[0] - bounds.low[0] - 1 ? 2 : 0;
-  low_ = {bounds.low[x], bounds.low[1]};
-  high_ = {bounds.high[x], bounds.high[1]};
-  if (radius_ == 0 || (!periodic_ && high_[0] - low_[0] < 350)) return;
-  low_[0] = -180;
-  high_[0] = 180;
-}
-
-void Locator::fill_bins() {
-  const double fineness = std::sqrt(std::min(bins_per_cell, bins_max / cells_[0] / cells_[1]));
-  for (int a = 0; a < 2 && usable_cells_ > 0; ++a) {
-    bins_[a] = static_cast<std::int32_t>(std::ceil(cells_[a] * fineness));
-    bins_per_unit_[a] = bins_[a] / (high_[a] - low_[a]);
-  }
-  constexpr std::array<std::int32_t, 2> none = {-1, -1};
-  starts_.assign(std::size_t{1} * bins_[0] * bins_[1], none);
-  std::vector<std::size_t> filled;
-  for (std::int32_t j = 0; j < cells_[1]; ++j)
-    for (std::int32_t i = 0; i < cells_[0]; ++i) {
-      if (!usable_[index_of(i, j)]) continue;
-      const auto corners = corners_of(i, j);
-      for (int k = 0; k < 4; ++k) {  // a quarter of the way from each corner to the opposite one
-        const Pair from = points_[corners[k]], across = points_[corners[3 - k]] - from;
-        const double east = radius_ > 0 ? within_half_a_turn(across[0]) : across[0];
-        const std::size_t bin = bin_of({from[0] + east / 4, from[1] + across[1] / 4});
-        if (starts_[bin] != none) continue;
-        starts_[bin] = {i, j};
-        filled.push_back(bin);
-      }
-    }
-  if (filled.empty()) std::ranges::fill(starts_, std::array{0, 0});
-  // Each empty bin takes after the nearest that is not.
-  for (std::size_t next = 0, row = bins_[0]; next < filled.size(); ++next) {
-    const std::size_t bin = filled[next];
-    for (const std::size_t beside :
-         {bin % row > 0 ? bin - 1 : bin, (bin + 1) % row > 0 ? bin + 1 : bin, bin - row, bin + row}) {
-      if (beside >= starts_.size() || starts_[beside] != none) continue;
-      starts_[beside] = starts_[bin];
-      filled.push_back(beside);
-    }
-  }
-}
-
-void Locator::Bounds::include(const Vec& point, double margin) {
-  for (int a = 0; a < 3; ++a) {
-    low[a] = std::min(low[a], point[a] - margin);
-    high[a] = std::max(high[a], point[a] + margin);
-  }
-}
-
-void Locator::bound_blocks() {
-  const auto add_tier = [&](std::int32_t columns, std::int32_t rows) {
-    tiers_.push_back({columns, rows, std::vector<Bounds>(std::size_t{1} * columns * rows)});
-  };
-  const auto last_tier_at = [&](std::int32_t i, std::int32_t j) -> Bounds& {
-    return tiers_.back().blocks[std::size_t{1} * j * tiers_.back().columns + i];
-  };
-  add_tier((cells_[0] - 1) / block_cells + 1, (cells_[1] - 1) / block_cells + 1);
-  for (std::int32_t j = 0; j < cells_[1]; ++j)
-    for (std::int32_t i = 0; i < cells_[0]; ++i) {
-      if (!usable_[index_of(i, j)]) continue;
-      const auto corners = corners_of(i, j);
-      const double bulge =
-          distance(in_space_[corners[0]], in_space_[corners[3]]) / 4;  // more than any side has
-      for (const std::size_t corner : corners)
-        last_tier_at(i / block_cells, j / block_cells).include(in_space_[corner], bulge);
-    }
-  while (tiers_.back().blocks.size() > 1) {
-    add_tier((tiers_.back().columns + 1) / 2, (tiers_.back().rows + 1) / 2);
-    const Tier& below = tiers_[tiers_.size() - 2];
-    for (std::int32_t j = 0; j < below.rows; ++j)
-      for (std::int32_t i = 0; i < below.columns; ++i) {
-        const Bounds& block = below.blocks[std::size_t{1} * j * below.columns + i];
-        if (block.low[0] > block.high[0]) continue;
-        for (const Vec& corner : {block.low, block.high}) last_tier_at(i / 2, j / 2).include(corner, 0);
-      }
-  }
 }
 
 }  // namespace tidewright::field

@@ -6,11 +6,10 @@
 // that touches the sphere at the position.
 #pragma once
 
-#include "field/description.hpp"
+#include "field/kernels/kernels.hpp"
+#include "field/plane.hpp"
 
 namespace tidewright::field {
-
-using Pair = std::array<double, 2>;
 
 struct Location {
   std::int32_t i = 0, j = 0;
@@ -29,6 +28,7 @@ class Locator {
 
   // Any position will do, even NaN.
   Location locate(double x, double y) const;
+  void locate(LaneMask lanes, const Vecs& positions, Lanes<Location>& found) const;  // with the same bits
 
   // Of the west and south faces of a cell, in metres or as the flat grid has it; 0 if a mask closes the face.
   // `i` and `j` may be one beyond the last cell.
@@ -40,6 +40,8 @@ class Locator {
   Pair usual_widths() const { return usual_widths_; }                // of a cell, along x and y
 
  private:
+  static constexpr std::int32_t block_cells = 4;
+
   using Quad = std::array<Pair, 4>;  // x fastest
   struct Bounds {
     Vec low{1e300, 1e300, 1e300}, high{-1e300, -1e300, -1e300};
@@ -57,8 +59,10 @@ class Locator {
   bool is_polar(double y) const;
   Vec in_space(const Pair& point) const;
   Quad seen_from(const Pair& position, std::int32_t i, std::int32_t j) const;
+  Quad shape_of(std::int32_t i, std::int32_t j) const;
   Quad seen_from_near_pole(const Pair& position, std::int32_t i, std::int32_t j) const;
   Location place_in(const Pair& position, std::int32_t i, std::int32_t j) const;
+  bool walk_on(std::int32_t& i, std::int32_t& j, const Pair& parts) const;
   std::size_t bin_of(const Pair& position) const;
   bool search(const Pair& position, const Vec& point, std::size_t tier, std::int32_t i, std::int32_t j,
               Location& found) const;

@@ -2,7 +2,6 @@
 // any other grid.
 #include <cmath>
 
-#include "field/locator.hpp"
 #include "field/sampler.hpp"
 
 namespace tidewright::field {
@@ -46,6 +45,12 @@ double value_at(const Corners& corners, std::int32_t offset, bool in_layer) {
   return std::isnan(lower + upper) ? std::fmax(lower, upper) : lerp(lower, upper, corners.parts[2]);
 }
 
+[[gnu::target_clones("avx2", "default")]] void to_degrees_in_lanes(int count, Vecs& __restrict winds,
+                                                                   const Lanes<double>& __restrict latitudes,
+                                                                   double degrees_per_metre) {
+  for (int n = 0; n < count; ++n) to_degrees(winds[0][n], winds[1][n], latitudes[n], degrees_per_metre);
+}
+
 }  // namespace
 
 // Delandmeter and van Sebille (2019): each flux is linear between the cell's two faces, and nothing is
@@ -86,6 +91,16 @@ Vec Sampler::blend_near_pole(Corners corners, const Location& place, const Vec& 
   return sum;
 }
 
+Vec Sampler::wind_at(const Corners& corners, const Location& place, const Vec& position) const {
+  const Mesh::Winds winds = field_.mesh->winds;
+  if (winds == Mesh::Winds::through_faces) return wind_through_faces(corners, place, position[1]);
+  if (winds == Mesh::Winds::east_and_north && place.is_tangent)
+    return blend_near_pole(corners, place, position);
+  const Vec wind = in_grid_units(blend(the_wind, corners), focus_);
+  return winds == Mesh::Winds::east_and_north ? wind
+                                              : turned_from_grid(wind, {place, position[1], field_.radius});
+}
+
 Vec Sampler::sample_mesh(std::size_t variable, Vec position, double time) {
   const bool folded = field_.radius > 0 && std::abs(position[1]) > 90 && fold_over_pole(position);
   const Location place = locator_->locate(position[0], position[1]);
@@ -96,21 +111,106 @@ Vec Sampler::sample_mesh(std::size_t variable, Vec position, double time) {
                                 level}},
                               time)
                               .corners;
-  const Mesh::Winds winds = field_.mesh->winds;
   if (variable != the_wind)
-    return winds == Mesh::Winds::through_faces ? Vec{value_at(corners, 0, focus_.components == 3)}
-                                               : blend(variable, corners);
-  Vec wind;
-  if (winds == Mesh::Winds::through_faces) {
-    wind = wind_through_faces(corners, place, position[1]);
-  } else if (winds == Mesh::Winds::along_the_grid) {
-    wind = turned_from_grid(in_grid_units(blend(the_wind, corners), focus_),
-                            {place, position[1], field_.radius});
-  } else {
-    wind = place.is_tangent ? blend_near_pole(corners, place, position)
-                            : in_grid_units(blend(the_wind, corners), focus_);
-  }
+    return field_.mesh->winds == Mesh::Winds::through_faces
+               ? Vec{value_at(corners, 0, focus_.components == 3)}
+               : blend(variable, corners);
+  const Vec wind = wind_at(corners, place, position);
   return folded ? Vec{-wind[0], -wind[1], wind[2]} : wind;
+}
+
+// One sample is a long chain of divisions, each waiting for the last. What follows takes a batch through each
+// link together. It has the bits of the above, and leaves undone what the kernels would.
+
+void Sampler::locate_lanes(LaneMask lanes, const Vecs& at) {
+  LaneMask moved = 0;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    for (int a = 0; a < 2; ++a) {
+      const auto bits = [](double x) { return std::bit_cast<std::uint64_t>(x); };
+      moved |= static_cast<LaneMask>(bits(at[a][lane]) != bits(located_at_[a][lane])) << lane;
+      located_at_[a][lane] = at[a][lane];
+    }
+  }
+  locator_->locate(moved, at, located_);
+}
+
+[[gnu::flatten]] LaneMask Sampler::wind_on_mesh(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
+                                                Vecs& winds) {
+  locate_lanes(lanes, at);
+  const Ruler &columns = bricks_.ruler(0), &levels = bricks_.ruler(2);
+  LaneMask undone = 0;
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    const Vec position = {at[0][lane], at[1][lane], at[2][lane]};
+    const Location& place = located_[lane];
+    const Place level = levels.cells > 0 ? levels.locate(position[2]) : Place{};
+    Index local = {place.i - box_.first[0], place.j - box_.first[1], level.cell - box_.first[2]};
+    if (columns.periodic)
+      local[0] += local[0] < 0 ? columns.cells : local[0] >= focus_.cells[0] ? -columns.cells : 0;
+    const auto later_weight = static_cast<float>((times[lane] - focus_.earlier_time) * focus_.per_duration);
+    bool is_at_hand = later_weight >= -time_weight_slack && later_weight <= 1 + time_weight_slack &&
+                      std::isfinite(position[0] + position[1] + position[2]) &&
+                      (field_.radius == 0 || is_plain(position[1]));
+    std::ptrdiff_t offset = 0;
+    for (int a = 0; a < 3; ++a) {
+      is_at_hand &= local[a] >= 0 && local[a] < std::max(focus_.cells[a], 1);
+      offset += std::ptrdiff_t{local[a]} * focus_.strides[a];
+    }
+    Vec wind = {NAN, NAN, NAN};
+    if (is_at_hand)
+      wind = wind_at({focus_.earlier + offset,
+                      focus_.later + offset,
+                      focus_.strides,
+                      {static_cast<float>(place.parts[0]), static_cast<float>(place.parts[1]), level.part},
+                      later_weight},
+                     place, position);
+    for (int a = 0; a < 3; ++a) winds[a][lane] = wind[a];
+    undone |= static_cast<LaneMask>(!std::isfinite(wind[0] + wind[1] + wind[2])) << lane;
+  }
+  return undone;
+}
+
+LaneMask Sampler::advect_on_mesh(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
+                                 double dt) {
+  alignas(64) Vecs probes = positions, slopes{}, sums;
+  alignas(64) Lanes<double> when;
+  LaneMask lanes = first_lanes(count);
+  for (int stage = 0; stage < scheme.stages; ++stage) {
+    for (int n = 0; n < count; ++n) when[n] = times[n] + dt * scheme.when[stage];
+    lanes &= ~wind_on_mesh(lanes, probes, when, slopes);
+    if (field_.radius > 0) to_degrees_in_lanes(count, slopes, probes[1], focus_.degrees_per_metre);
+    const bool last = stage + 1 == scheme.stages;
+    const double reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1],
+                 weight = scheme.weight[stage];
+    for (int a = 0; a < 3; ++a)
+      for (int n = 0; n < count; ++n) {
+        sums[a][n] = stage == 0 ? weight * slopes[a][n] : sums[a][n] + weight * slopes[a][n];
+        probes[a][n] = positions[a][n] + reach * (last ? sums[a][n] : slopes[a][n]);
+      }
+  }
+  for (int n = 0; n < count; ++n) {
+    if (!std::isfinite(probes[0][n] + probes[1][n] + probes[2][n])) lanes &= ~(LaneMask{1} << n);
+    for (int a = 0; a < 3 && lanes >> n & 1; ++a) positions[a][n] = probes[a][n];
+  }
+  return first_lanes(count) & ~lanes;
+}
+
+LaneMask Sampler::outside_on_mesh(int count, const Vecs& at) {
+  locate_lanes(first_lanes(count), at);
+  const Ruler& levels = bricks_.ruler(2);
+  LaneMask outside = 0;
+  for (int n = 0; n < count; ++n) {
+    const double x = at[0][n], y = at[1][n], z = at[2][n];
+    const bool is_settled = std::isfinite(x + y + z) &&
+                            (field_.radius == 0 || (x >= -180 && x < 180 && std::abs(y) <= 90)) &&
+                            (levels.cells == 0 || (z >= levels.low && z <= levels.high));
+    const Location& place = located_[n];
+    const bool is_here =
+        is_settled && place.is_inside && bricks_.owning({place.i, place.j, levels.locate(z).cell}) == brick_;
+    outside |= static_cast<LaneMask>(!is_here) << n;
+  }
+  return outside;
 }
 
 }  // namespace tidewright::field

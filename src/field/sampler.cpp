@@ -7,8 +7,6 @@
 #include <optional>
 #include <utility>
 
-#include "field/locator.hpp"
-
 namespace tidewright::field {
 namespace {
 
@@ -90,8 +88,10 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
       kernels_(kernels_for(field_.mesh ? InstructionSet::plain : set)),  // the others need axes
       levels_(bricks),
       locator_(field_.mesh ? &Locator::of(field_) : nullptr),
+      batches_on_mesh_(locator_ && set != InstructionSet::plain),
       fetch_(std::move(fetch)),
       slots_(field_.variables.size()) {
+  for (Lanes<double>& coordinates : located_at_) coordinates.fill(nan);
   focus_.slots = slots_.data();
   focus_.hybrid = field_.vertical.is_hybrid() ? &levels_ : nullptr;
   if (focus_.hybrid) focus_.columns.begin(levels_);

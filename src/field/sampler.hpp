@@ -6,6 +6,7 @@
 
 #include "field/brick.hpp"
 #include "field/kernels/kernels.hpp"
+#include "field/locator.hpp"
 #include "field/sphere.hpp"
 
 namespace tidewright::field {
@@ -18,8 +19,6 @@ inline Vec stored_together(double x, double y, double z) {
   vec[2] = z;
   return vec;
 }
-
-struct Location;
 
 // For one thread. Positions and times must be finite. A result that sampled a fill value has a NaN.
 class Sampler {
@@ -91,14 +90,18 @@ class Sampler {
   }
   // These return the lanes left undone.
   LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
+    if (batches_on_mesh_) return wind_on_mesh(first_lanes(count), at, times, winds);
     return kernels_.wind(focus_, count, at, times, winds);
   }
   LaneMask try_advect(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
                       double dt) {
+    if (batches_on_mesh_) return advect_on_mesh(scheme, count, positions, times, dt);
     const LaneMask undone = kernels_.advect(focus_, scheme, count, positions, times, dt);
     return undone != 0 && field_.radius > 0 ? advect_near_poles(scheme, undone, positions, times, dt)
                                             : undone;
   }
+  // For a mesh: the lanes that may be beyond the focused brick's own cells, or in need of Edges::settle().
+  LaneMask outside_on_mesh(int count, const Vecs& at);
 
  private:
   static constexpr std::size_t the_wind = 0;  // as a variable: all its components at once
@@ -123,6 +126,11 @@ class Sampler {
   Aim aim(std::size_t variable, const Vec& position, Place level, double time);
   Aim aim(std::size_t variable, const std::array<Place, 3>& places, double time);
   Vec sample_mesh(std::size_t variable, Vec position, double time);  // the wind is in grid units
+  Vec wind_at(const Corners& corners, const Location& place, const Vec& position) const;
+  void locate_lanes(LaneMask lanes, const Vecs& at);
+  LaneMask wind_on_mesh(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Vecs& winds);
+  LaneMask advect_on_mesh(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
+                          double dt);
   Vec blend_near_pole(Corners corners, const Location& place, const Vec& position) const;
   Vec wind_through_faces(const Corners& corners, const Location& place, double latitude) const;
   Vec sample(std::size_t variable, const Vec& position, double time);
@@ -146,6 +154,7 @@ class Sampler {
   const Kernels& kernels_;
   const Levels levels_;
   const Locator* locator_;  // if the field has a mesh
+  const bool batches_on_mesh_;
   Fetch fetch_;
   std::array<double, 2> latitudes_covered_{};
 
@@ -159,6 +168,9 @@ class Sampler {
   std::array<Held, 4> others_;  // the least recently used makes room
   std::uint64_t uses_ = 0;
   const float* last_expected_ = nullptr;  // only compared
+  // Where each lane was last located on the mesh. A step begins where the last was found to end.
+  Lanes<Location> located_;
+  std::array<Lanes<double>, 2> located_at_;
 };
 
 }  // namespace tidewright::field

@@ -129,7 +129,8 @@ class BatchVisitor final : public Visitor {
       const LaneMask timed = tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
       if (job_.field.vertical.surface_pressure)
         TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
-      const LaneMask outside = kernels_.outside(bunch_.size, bunch_.position, low, high);
+      const LaneMask outside = job_.field.mesh ? runner_.outside_on_mesh(bunch_)
+                                               : kernels_.outside(bunch_.size, bunch_.position, low, high);
       const LaneMask due = *missing | outside | timed | grounded_.left | grounded_.missing;
       TW_TRY(due != 0 ? attend(due, *missing, outside) : grids_.add(bunch_, field::first_lanes(bunch_.size)));
       if (stint.is_over()) put_off_the_rest();

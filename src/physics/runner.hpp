@@ -40,6 +40,9 @@ class Runner {
   void expect(std::size_t particles) { sampler_->expect(particles); }
   bool has_strayed() const { return has_strayed_; }  // since then, into another brick
   Result<field::Sampler::Grounded> meet_ground(Bunch& bunch, LaneMask lanes);
+  LaneMask outside_on_mesh(const Bunch& bunch) {
+    return sampler_->outside_on_mesh(bunch.size, bunch.position);
+  }
   // For the engine's own reads of the field.
   Result<> read(const std::function<void(field::Sampler&)>& code);
   void let_go() { sampler_->let_go(); }

@@ -146,6 +146,8 @@ def seeds_through(shape, columns, rows, count=60):
 
 def error_km(folder, field, seeds):
     """The furthest that any record is from the closed form. No particle may end early."""
-    rows = traced(write_job(folder, field, seeds)).reshape(len(seeds), DAYS + 1, -1)
+    rows = traced(job := write_job(folder, field, seeds))
+    np.testing.assert_array_equal(traced(job, "--fast"), rows)
+    rows = rows.reshape(len(seeds), DAYS + 1, -1)
     truth = np.stack([turned(vectors(*seeds.T), SPIN * (86400 * day + 1e-9)) for day in range(DAYS + 1)], 1)
     return np.linalg.norm(vectors(rows[..., 2], rows[..., 3]) - truth, axis=-1).max() * RADIUS / 1000
