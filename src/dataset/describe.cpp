@@ -328,7 +328,7 @@ class Describer {
                                   .steady = firsts_[v]->steady});
     TW_TRY(needs_mesh(request_, firsts_) ? describe_mesh(objects_, request_, firsts_, field_)
                                          : cf::describe_grid(*firsts_[0], request_.radius, field_));
-    TW_TRY(describe_land());
+    TW_TRY(describe_land(request_, *firsts_[0], field_));
     field_.calendar = name_of(calendar());
     for (std::size_t v = 0; v < names_.size(); ++v) {
       const bool is_scalar = v >= request_.wind.size();
@@ -345,20 +345,6 @@ class Describer {
       field_.variables[v].to_grid_units *= *factor * first_direction(v);
     }
     return describe_vertical(firsts_, field_);
-  }
-
-  Result<> describe_land() {
-    const bool has_faces = field_.mesh && field_.mesh->winds == field::Mesh::Winds::through_faces;
-    if (has_faces && request_.land_is_still == false)
-      return firsts_[0]->refuse(
-          "it is on a C-grid, where a fill value is a closed face; leave out [field] land");
-    if (!request_.land_is_still.value_or(has_faces)) return {};
-    if (field_.vertical.surface_pressure)
-      return firsts_[0]->refuse(
-          "it has a surface pressure, which says where the ground is; leave out [field] land");
-    for (std::size_t v = 0; v < names_.size(); ++v)
-      field_.variables[v].fill = v < request_.wind.size() ? field::Fill::still : field::Fill::dry;
-    return {};
   }
 
   // Returns a snapshot at the start of the run.

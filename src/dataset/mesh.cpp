@@ -355,4 +355,16 @@ Result<> describe_mesh(platform::Objects& objects, const Request& request, Surve
   return MeshFinder(objects, request, surveys, field).run();
 }
 
+Result<> describe_land(const Request& request, const Survey& wind, field::Description& field) {
+  const bool has_faces = field.mesh && field.mesh->winds == field::Mesh::Winds::through_faces;
+  if (has_faces && request.land_is_still == false)
+    return wind.refuse("it is on a C-grid, where a fill value is a closed face; leave out [field] land");
+  if (!request.land_is_still.value_or(has_faces)) return {};
+  if (field.vertical.surface_pressure)
+    return wind.refuse("it has a surface pressure, which says where the ground is; leave out [field] land");
+  for (std::size_t v = 0; v < field.variables.size(); ++v)
+    field.variables[v].fill = v < request.wind.size() ? field::Fill::still : field::Fill::dry;
+  return {};
+}
+
 }  // namespace tidewright::dataset

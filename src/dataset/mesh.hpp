@@ -18,4 +18,7 @@ bool needs_mesh(const Request& request, Surveys surveys);
 Result<> describe_mesh(platform::Objects& objects, const Request& request, Surveys surveys,
                        field::Description& field);
 
+// Sets what each variable's fill values mean, once the grid is known.
+Result<> describe_land(const Request& request, const cf::Survey& wind, field::Description& field);
+
 }  // namespace tidewright::dataset

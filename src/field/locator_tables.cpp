@@ -8,7 +8,7 @@
 namespace tidewright::field {
 namespace {
 
-constexpr double bins_per_cell = 4, bins_max = 1 << 22;
+constexpr double bins_per_cell = 16, bins_max = 1 << 22;
 
 }  // namespace
 

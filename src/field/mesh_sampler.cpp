@@ -9,30 +9,45 @@ namespace {
 
 double lerp(double a, double b, double weight) { return a + weight * (b - a); }
 
-// A cell's sides at a place, in metres east and north, or as a flat grid has them.
-struct Sides {
-  Sides(const Location& place, double latitude, double radius) : x(place.along_x), y(place.along_y) {
-    if (radius == 0) return;
-    const double north = radius * maths::degree,
-                 east = place.is_tangent ? north : north * cosine_of(latitude);
-    x = {x[0] * east, x[1] * north};
-    y = {y[0] * east, y[1] * north};
-  }
-  Vec combined(double of_x, double of_y, double up) const {
-    return {of_x * x[0] + of_y * y[0], of_x * x[1] + of_y * y[1], up};
-  }
+// From fluxes, or from winds along the grid, to east and north. `x` and `y` are the cell's sides, and
+// `metres` what their units are east and north.
+template <Mesh::Winds winds>
+[[gnu::always_inline]] inline Pair turned(const Pair& own, Pair x, Pair y, const Pair& metres) {
+  x = {x[0] * metres[0], x[1] * metres[1]};
+  y = {y[0] * metres[0], y[1] * metres[1]};
+  const auto length = [](const Pair& side) { return std::sqrt(side[0] * side[0] + side[1] * side[1]); };
+  const double per_area = 1 / cross(x, y);
+  const Pair rates = winds == Mesh::Winds::through_faces ? Pair{own[0] * per_area, own[1] * per_area}
+                                                         : Pair{own[0] / length(x), own[1] / length(y)};
+  return {rates[0] * x[0] + rates[1] * y[0], rates[0] * x[1] + rates[1] * y[1]};
+}
 
-  Pair x, y;
-};
+[[gnu::always_inline]] inline Pair metres_at(double latitude, double radius) {
+  const double north = radius * maths::degree, east = north * cosine_of(latitude);
+  return {radius > 0 ? east : 1, radius > 0 ? north : 1};
+}
+
+using Sides = std::array<Lanes<double>, 4>;
+
+[[gnu::target_clones("avx2", "default")]] void turn_lanes(Mesh::Winds kind, int count, Vecs& __restrict winds,
+                                                          const Sides& __restrict sides,
+                                                          const Lanes<double>& __restrict latitudes,
+                                                          double radius) {
+  using enum Mesh::Winds;
+  for (int n = 0; n < count; ++n) {
+    const Pair own = {winds[0][n], winds[1][n]}, x = {sides[0][n], sides[1][n]},
+               y = {sides[2][n], sides[3][n]};
+    const Pair metres = metres_at(latitudes[n], radius);
+    const Pair wind = kind == through_faces ? turned<through_faces>(own, x, y, metres)
+                                            : turned<along_the_grid>(own, x, y, metres);
+    winds[0][n] = wind[0];
+    winds[1][n] = wind[1];
+  }
+}
 
 Vec in_grid_units(const Vec& wind, const Focus& focus) {
   return {wind[0] * focus.to_grid_units[0], wind[1] * focus.to_grid_units[1],
           wind[2] * focus.to_grid_units[2]};
-}
-
-Vec turned_from_grid(const Vec& wind, const Sides& sides) {
-  const auto length = [](const Pair& side) { return std::sqrt(side[0] * side[0] + side[1] * side[1]); };
-  return sides.combined(wind[0] / length(sides.x), wind[1] / length(sides.y), wind[2]);
 }
 
 // One value of the cell, at the sample's time. Between levels it is linear, and in a layer constant.
@@ -55,7 +70,7 @@ double value_at(const Corners& corners, std::int32_t offset, bool in_layer) {
 
 // Delandmeter and van Sebille (2019): each flux is linear between the cell's two faces, and nothing is
 // interpolated across the flow. So what enters a cell leaves it, and nothing crosses a closed face.
-Vec Sampler::wind_through_faces(const Corners& corners, const Location& place, double latitude) const {
+Vec Sampler::fluxes_at(const Corners& corners, const Location& place) const {
   const bool in_layer = focus_.components == 3;
   const auto own = locator_->face_widths(place.i, place.j);
   const double west = own[0] * value_at(corners, 0, in_layer),
@@ -64,11 +79,9 @@ Vec Sampler::wind_through_faces(const Corners& corners, const Location& place, d
       locator_->face_widths(place.i + 1, place.j)[0] * value_at(corners, corners.strides[0], in_layer);
   const double north =
       locator_->face_widths(place.i, place.j + 1)[1] * value_at(corners, corners.strides[1] + 1, in_layer);
-  const Sides sides(place, latitude, field_.radius);
-  const double per_area = 1 / (sides.x[0] * sides.y[1] - sides.x[1] * sides.y[0]);
-  return sides.combined(lerp(west, east, place.parts[0]) * per_area * focus_.to_grid_units[0],
-                        lerp(south, north, place.parts[1]) * per_area * focus_.to_grid_units[1],
-                        in_layer ? value_at(corners, 2, false) * focus_.to_grid_units[2] : 0);
+  return in_grid_units({lerp(west, east, place.parts[0]), lerp(south, north, place.parts[1]),
+                        in_layer ? value_at(corners, 2, false) : 0},
+                       focus_);
 }
 
 // East at one corner is not east at the next, so each is turned to the position's own before they are mixed.
@@ -91,14 +104,21 @@ Vec Sampler::blend_near_pole(Corners corners, const Location& place, const Vec& 
   return sum;
 }
 
+Vec Sampler::own_wind_at(const Corners& corners, const Location& place) const {
+  return field_.mesh->winds == Mesh::Winds::through_faces ? fluxes_at(corners, place)
+                                                          : in_grid_units(blend(the_wind, corners), focus_);
+}
+
 Vec Sampler::wind_at(const Corners& corners, const Location& place, const Vec& position) const {
-  const Mesh::Winds winds = field_.mesh->winds;
-  if (winds == Mesh::Winds::through_faces) return wind_through_faces(corners, place, position[1]);
-  if (winds == Mesh::Winds::east_and_north && place.is_tangent)
-    return blend_near_pole(corners, place, position);
-  const Vec wind = in_grid_units(blend(the_wind, corners), focus_);
-  return winds == Mesh::Winds::east_and_north ? wind
-                                              : turned_from_grid(wind, {place, position[1], field_.radius});
+  using enum Mesh::Winds;
+  if (field_.mesh->winds == east_and_north)
+    return place.is_tangent ? blend_near_pole(corners, place, position) : own_wind_at(corners, place);
+  const auto [u, v, w] = own_wind_at(corners, place);
+  const Pair metres = metres_at(place.is_tangent ? 0 : position[1], field_.radius);
+  const auto [east, north] = field_.mesh->winds == through_faces
+                                 ? turned<through_faces>({u, v}, place.along_x, place.along_y, metres)
+                                 : turned<along_the_grid>({u, v}, place.along_x, place.along_y, metres);
+  return {east, north, w};
 }
 
 Vec Sampler::sample_mesh(std::size_t variable, Vec position, double time) {
@@ -122,6 +142,17 @@ Vec Sampler::sample_mesh(std::size_t variable, Vec position, double time) {
 // One sample is a long chain of divisions, each waiting for the last. What follows takes a batch through each
 // link together. It has the bits of the above, and leaves undone what the kernels would.
 
+// As Ruler::locate(). Most often a lane is still between the same two levels.
+inline Place Sampler::level_of(int lane, double z) {
+  const Ruler& levels = bricks_.ruler(2);
+  if (levels.cells == 0) return {};
+  if (levels.even) return levels.locate(z);
+  z = between(z, levels.low, levels.high);
+  RecentCells& recent = focus_.recent[2];
+  if (!(z >= recent.low[lane] && z < recent.high[lane])) recent.find(levels, lane, z);
+  return {recent.cell[lane], static_cast<float>((z - recent.low[lane]) * recent.per_width[lane])};
+}
+
 void Sampler::locate_lanes(LaneMask lanes, const Vecs& at) {
   LaneMask moved = 0;
   for (; lanes != 0; lanes &= lanes - 1) {
@@ -138,13 +169,13 @@ void Sampler::locate_lanes(LaneMask lanes, const Vecs& at) {
 [[gnu::flatten]] LaneMask Sampler::wind_on_mesh(LaneMask lanes, const Vecs& at, const Lanes<double>& times,
                                                 Vecs& winds) {
   locate_lanes(lanes, at);
-  const Ruler &columns = bricks_.ruler(0), &levels = bricks_.ruler(2);
-  LaneMask undone = 0;
-  for (; lanes != 0; lanes &= lanes - 1) {
-    const int lane = std::countr_zero(lanes);
+  const Ruler& columns = bricks_.ruler(0);
+  const int count = std::bit_width(lanes);
+  alignas(64) Sides sides;
+  for (int lane = 0; lane < count; ++lane) {
     const Vec position = {at[0][lane], at[1][lane], at[2][lane]};
     const Location& place = located_[lane];
-    const Place level = levels.cells > 0 ? levels.locate(position[2]) : Place{};
+    const Place level = level_of(lane, position[2]);
     Index local = {place.i - box_.first[0], place.j - box_.first[1], level.cell - box_.first[2]};
     if (columns.periodic)
       local[0] += local[0] < 0 ? columns.cells : local[0] >= focus_.cells[0] ? -columns.cells : 0;
@@ -158,17 +189,26 @@ void Sampler::locate_lanes(LaneMask lanes, const Vecs& at) {
       offset += std::ptrdiff_t{local[a]} * focus_.strides[a];
     }
     Vec wind = {NAN, NAN, NAN};
-    if (is_at_hand)
-      wind = wind_at({focus_.earlier + offset,
-                      focus_.later + offset,
-                      focus_.strides,
-                      {static_cast<float>(place.parts[0]), static_cast<float>(place.parts[1]), level.part},
-                      later_weight},
-                     place, position);
+    if (is_at_hand && lanes >> lane & 1)
+      wind =
+          own_wind_at({focus_.earlier + offset,
+                       focus_.later + offset,
+                       focus_.strides,
+                       {static_cast<float>(place.parts[0]), static_cast<float>(place.parts[1]), level.part},
+                       later_weight},
+                      place);
     for (int a = 0; a < 3; ++a) winds[a][lane] = wind[a];
-    undone |= static_cast<LaneMask>(!std::isfinite(wind[0] + wind[1] + wind[2])) << lane;
+    for (int a = 0; a < 2; ++a) {
+      sides[a][lane] = place.along_x[a];
+      sides[2 + a][lane] = place.along_y[a];
+    }
   }
-  return undone;
+  if (field_.mesh->winds != Mesh::Winds::east_and_north)
+    turn_lanes(field_.mesh->winds, count, winds, sides, at[1], field_.radius);
+  LaneMask undone = 0;
+  for (int n = 0; n < count; ++n)
+    undone |= static_cast<LaneMask>(!std::isfinite(winds[0][n] + winds[1][n] + winds[2][n])) << n;
+  return undone & lanes;
 }
 
 LaneMask Sampler::advect_on_mesh(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
@@ -207,7 +247,7 @@ LaneMask Sampler::outside_on_mesh(int count, const Vecs& at) {
                             (levels.cells == 0 || (z >= levels.low && z <= levels.high));
     const Location& place = located_[n];
     const bool is_here =
-        is_settled && place.is_inside && bricks_.owning({place.i, place.j, levels.locate(z).cell}) == brick_;
+        is_settled && place.is_inside && bricks_.owning({place.i, place.j, level_of(n, z).cell}) == brick_;
     outside |= static_cast<LaneMask>(!is_here) << n;
   }
   return outside;

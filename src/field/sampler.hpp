@@ -127,12 +127,14 @@ class Sampler {
   Aim aim(std::size_t variable, const std::array<Place, 3>& places, double time);
   Vec sample_mesh(std::size_t variable, Vec position, double time);  // the wind is in grid units
   Vec wind_at(const Corners& corners, const Location& place, const Vec& position) const;
+  Place level_of(int lane, double z);
   void locate_lanes(LaneMask lanes, const Vecs& at);
   LaneMask wind_on_mesh(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Vecs& winds);
   LaneMask advect_on_mesh(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
                           double dt);
   Vec blend_near_pole(Corners corners, const Location& place, const Vec& position) const;
-  Vec wind_through_faces(const Corners& corners, const Location& place, double latitude) const;
+  Vec fluxes_at(const Corners& corners, const Location& place) const;
+  Vec own_wind_at(const Corners& corners, const Location& place) const;  // as the files have it, or as fluxes
   Vec sample(std::size_t variable, const Vec& position, double time);
   Vec sample_level(std::size_t variable, const Vec& position, Place level, double time);
   Vec sample_near_pole(std::size_t variable, Vec position, Place level, double time);

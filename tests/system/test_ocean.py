@@ -38,6 +38,16 @@ IN_PATCH = seeds_through(patch, (15, 65), (15, 55))
 OVER_SEAM = seeds_through(displaced, (-4, 4), (20, 80))
 OVER_POLE = np.stack(degrees(turned(vectors(np.arange(0, 360, 20.0), np.linspace(86, 90, 18)), -SPIN * DAYS * 43200)), -1)
 OVER_FOLD = np.concatenate([seeds_through(tripolar, (25, 95), (38, 42)), seeds_through(tripolar, (-3, 3), (15, 25))])
+BY_HAND = """#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct ByHand {
+  void step(tw::Particle<>& p, const tw::Field& field, double dt) const {
+    const tw::Vec wind = field.wind(p.position, p.time);
+    p.position = field.moved(p.position, {wind[0] * dt, wind[1] * dt, 0});
+  }
+};
+TIDEWRIGHT_PHYSICS(ByHand)
+"""
 CASES = ["peninsula-c", "arctic-stereographic", "nemo-date-line", "roms-nordic", "pop-global", "nemo-3d"]
 
 
@@ -155,7 +165,9 @@ def test_layers_and_the_sea_floor(tmp_path):
     sea, stretch, z = overturning()
     seeds = np.array([[1000 + 900 * n, 7000, -1 - 5 * n] for n in range(20)], float)
     field = saved(tmp_path, sea) | {"wind": ["u", "v", "w"], "scalars": ["layer"]}
-    ends = traced(write_job(tmp_path, field, seeds, physics=reading(tmp_path, "layer")))[DAYS :: DAYS + 1]
+    job = write_job(tmp_path, field, seeds, physics=reading(tmp_path, "layer"))
+    ends = traced(job)[DAYS :: DAYS + 1]
+    assert Reference(job, "--fast").digest == Reference(job).digest
     truth = np.stack([seeds[:, 0] * stretch, seeds[:, 1], (seeds[:, 2] + 100) / stretch - 100], -1)
     np.testing.assert_allclose(ends[:, 2:5], truth, rtol=1e-6)
     np.testing.assert_array_equal(ends[:, 5], np.searchsorted(-z, -truth[:, 2]) - 1)
@@ -255,6 +267,23 @@ def test_a_cluster_has_the_same_bits_over_the_seam_and_the_fold(tmp_path, start_
     job = write_job(tmp_path, field, seeds, physics={"source": "kicks.py"}, tuning={"brick": [13, 7], "leg_steps": 72})
     cluster = start_cluster(3, field_memory="256KiB")
     assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+
+
+def test_releases_sums_and_a_compiled_physics_on_a_mesh(tmp_path, start_cluster):
+    (tmp_path / "by_hand.cpp").write_text(BY_HAND)
+    sums = {"name": "stay", "x": [-180, 180, 36], "y": [-90, 90, 18], "every": f"{DAYS}d"}
+    release = {"name": "cap", "region": [[-180, 180], [70, 90]], "count": 300}
+    sections = {"particles": {}, "release": [release], "grid": [sums], "tuning": {"brick": [13, 7]}}
+    job = write_job(tmp_path, write_nemo(tmp_path, tripolar, 242, 41), [[0, 0]], physics={"source": "by_hand.cpp"}, **sections)
+    rows = traced(job)
+    starts, ends = (vectors(*rows[day :: DAYS + 1, 2:4].T) for day in (0, DAYS))
+    assert np.linalg.norm(ends - turned(starts, SPIN * DAYS * 86400), axis=-1).max() * RADIUS < 5e3 * C_GRID_KM
+
+    cluster = start_cluster(3)
+    assert cluster.status(job_id := cluster.trace(job))["digest"] == Reference(job).digest
+    cluster("export", job_id, "--grid", "stay", "-o", tmp_path / "stay.nc")
+    stay = xr.load_dataset(tmp_path / "stay.nc", decode_timedelta=False).stay
+    assert stay.sum() == stay[..., 14:, :].sum() == 300 * DAYS * 86400
 
 
 @pytest.mark.parametrize("case", CASES)
