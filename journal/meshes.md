@@ -34,4 +34,16 @@ We measure a face once, at its middle, so that both its cells see one flux. That
 **A wrong guess.** We first mixed eastward and northward currents at a cell's corners as they came, and all six cases passed. Solid rotation over the pole was
 306 km out, since east turns right round within a cell there. Beyond 85° each corner is now turned first, and the error is under 3 km.
 
-**The cost.** A curvilinear step takes about 800 ns, against 13 on a rectilinear grid (`bench/ocean`, on a busy machine). The aim of twice is far off.
+**The cost**, in nanoseconds of processor time for a step, from `bench/ocean` on a busy machine:
+
+| | Curvilinear A-grid | Curvilinear C-grid |
+|---|---|---|
+| One particle after another | 820 | |
+| A batch through each link of the search together | 250 | 180 |
+| And turning the winds in vectors, with a finer table | 220 | 150 |
+
+A rectilinear step takes 10 to 15, so the aim of twice that is missed by far: this is the price of the choice above. What is left is mostly
+fetching each lane's corners and faces. Keeping them while a lane stays in its cell would save that, but only in cells known to overlap no other.
+
+On the three-dimensional NEMO case, side by side with 4,000 particles, we take 200 and Parcels 3.1.4 takes 1,430 (medians of three).
+A mesh of 1442 by 1021 is read and indexed in 1.0 s, and a million seeds are read and located on it in 0.8 s more.

@@ -224,7 +224,7 @@ class MeshFinder {
   // A mesh of the right shape may still be another region's, or cut out a column further on.
   Result<> check_mesh_fits(const Sheet& corners) const {
     if (!u_.curved || u_.curved->longitudes.empty() || !corners.units.empty()) return {};
-    Result<Sheet> own = files_.read(u_.curved->longitudes, u_.curved->latitudes);
+    Result<Sheet> own = files_.without_mesh().read(u_.curved->longitudes, u_.curved->latitudes);
     TW_TRY(own);
     forget_placeholders(*own);
     const auto shift = static_cast<std::size_t>(field_.variables[0].offsets->shifts[1]);

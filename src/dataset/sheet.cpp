@@ -76,6 +76,12 @@ Result<> SheetFiles::open() {
   return {};
 }
 
+SheetFiles SheetFiles::without_mesh() const {
+  SheetFiles own = *this;
+  own.files_ = {files_.back()};
+  return own;
+}
+
 bool SheetFiles::has(const std::string& name) const {
   return std::ranges::any_of(files_, [&](const auto& file) { return file.second->find(name) != nullptr; });
 }

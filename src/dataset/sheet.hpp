@@ -25,6 +25,7 @@ class SheetFiles {
       : objects_(objects), request_(request), wind_(wind) {}
   Result<> open();
 
+  SheetFiles without_mesh() const;
   bool has(const std::string& name) const;
   Result<Sheet> read(const std::string& x, const std::string& y) const;
 

@@ -29,7 +29,8 @@ void Mesh::set_points(const std::vector<MeshPoint>& points, std::size_t columns,
   std::vector<Whole> known(points.size());
   for (std::size_t at = 0; at < points.size(); ++at) {
     const MeshPoint& point = points[at];
-    const bool is_missing = std::isnan(point.x + point.y);
+    const bool is_missing = std::isnan(point.x + point.y) ||
+                            (on_sphere && (std::abs(point.x) > 1e4 || std::abs(point.y) > 90.001));
     packed.flags.push_back(static_cast<std::byte>(
         (is_missing ? missing : 0) | (point.u_closed ? u_closed : 0) | (point.v_closed ? v_closed : 0)));
     for (int a = 0; a < 2 && !is_missing; ++a) {

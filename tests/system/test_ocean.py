@@ -41,7 +41,7 @@ OVER_FOLD = np.concatenate([seeds_through(tripolar, (25, 95), (38, 42)), seeds_t
 BY_HAND = """#include <tidewright/physics.hpp>
 namespace tw = tidewright;
 struct ByHand {
-  void step(tw::Particle<>& p, const tw::Field& field, double dt) const {
+  void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {
     const tw::Vec wind = field.wind(p.position, p.time);
     p.position = field.moved(p.position, {wind[0] * dt, wind[1] * dt, 0});
   }
@@ -238,6 +238,8 @@ def test_a_mesh_that_is_missing_or_another_is_refused(tmp_path):
     write_nemo(other, patch, 81, 70)
     refused(tmp_path, field | {"mesh": "other/mesh.nc"}, "80 by 70", "81 by 70")
     write_nemo(other, lambda i, j: patch(i + 2, j), 80, 70)
+    mesh = xr.load_dataset(other / "mesh.nc")
+    mesh.assign_coords(xr.load_dataset(other / "grid_u.nc").coords).to_netcdf(other / "mesh.nc")  # it has a nav_lon too
     refused(tmp_path, field | {"mesh": "other/mesh.nc"}, "not on the faces")
 
 
