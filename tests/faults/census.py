@@ -7,7 +7,8 @@ from collections import Counter
 from typing import NamedTuple
 
 MAGIC = b"TwChunk2"
-HEADER = struct.Struct("<36xI24xQ24xQII24x")
+HEADER = struct.Struct("<32xII24xQ24xQII12xI8x")
+HOLDS_SUMS = 0xFFFFFFFF  # in place of the size of a State
 
 XXH3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
 XXH3.argtypes, XXH3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
@@ -15,7 +16,7 @@ XXH3.argtypes, XXH3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint6
 
 class Chunk(NamedTuple):
     leg: int
-    first: int
+    first: int  # below 0 for a shard of sums, which has no trajectories
     trajectories: int
     finished: int
     content: str  # a hash of every byte
@@ -34,7 +35,9 @@ def chunks_in(file):
         return
     at = content.find(MAGIC)
     while 0 <= at <= len(content) - HEADER.size:
-        leg, finished, first, trajectories, size = HEADER.unpack_from(content, at)
+        shard, leg, finished, first, trajectories, size, state_bytes = HEADER.unpack_from(content, at)
+        if state_bytes == HOLDS_SUMS:
+            first, trajectories = -shard, 0
         if HEADER.size <= size <= len(content) - at:
             digest = hashlib.blake2b(content[at : at + size], digest_size=8).hexdigest()
             (checksum,), rest = struct.unpack_from("<Q", content, at + 8), content[at + 16 : at + HEADER.size]
@@ -58,7 +61,10 @@ def count_copies(disks):
 def shortfall(rows, trajectories, copies=2):
     """What is not on that many disks, in words; None if all is."""
     kept = [row for row in rows if row[4] >= copies]
+    sums = {row[1] for row in rows if row[1] < 0}
     for leg in range(max((row[0] for row in kept), default=0) + 1):
+        if sums - {row[1] for row in kept if row[0] == leg}:
+            return f"some sums of leg {leg} are on fewer than {copies} disks"
         covered = ended = 0
         for _, first, count, finished, _ in (row for row in kept if row[0] == leg):
             if first == covered:

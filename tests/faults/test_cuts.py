@@ -4,11 +4,13 @@ The logs must show that the cuts were made, and that particles were lost and rel
 """
 
 import itertools
+import re
 import time
 
 import jobs
 import machines
 import pytest
+from product import tidewright
 from rig import frozen, kill
 from trial import STALL_S
 
@@ -125,3 +127,27 @@ def test_shards_wait_for_room_while_their_homes_fail(separate):
             trial.trace_more(job)
         trial.finish(job)
         assert was_logged(trial, "must wait for room")
+
+
+def test_a_grid_counts_each_step_once_though_nodes_fail_as_cuts_are_made(local, tmp_path):
+    def digest(*command, **options):
+        done = tidewright(*command, "--grid", "stay", "-o", tmp_path / f"{command[0]}.nc", **options)
+        return re.search(r"^digest (\w+)$", done.stderr, re.MULTILINE)[1]
+
+    with local(6) as trial:
+        rig, job = trial.rig, trial.write(**UNEQUAL)
+        with open(job.file, "a") as file:
+            print('[[grid]]\nname = "stay"\nevery = 1.0\nx = [0, 1, 16]\ny = [0, 1, 16]', file=file)
+        trial.begin_waiting(trial.submit(job))
+        trial.trace_more(job)
+        for turn in range(4):
+            coordinator = next_cut(trial)
+            pids = rig.pids([coordinator if turn >= 2 else another(rig, coordinator, turn)])
+            with trial.fault("kill or pause a node after a cut"), frozen(pids):
+                if turn % 2 == 0:
+                    kill(pids)
+                trial.trace_more(job)
+            rig.up()
+        trial.finish(job)
+        assert digest("export", job.id, "--cluster", rig.file) == digest("reference", job.file, env={"UNPACED": "1"})
+        assert was_logged(trial, "so it is counted again")
