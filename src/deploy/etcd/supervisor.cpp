@@ -65,13 +65,14 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
     Warden warden(
         loop_, cluster_, {&member_, 1}, [this] { return survey(); }, log_);
     bool well = false;
+    pid_t pid = 0;  // kept from before, since a process that has gone may have none
     while (!loop_.stopped()) {
-      const pid_t pid = member_.process().pid();
       if (well && !member_.process().running()) {
         log_.warn("our etcd member, process {}, has stopped: see {}", pid, member_.process().log().string());
         well = false;
       }
       if (!well) well = report(warden.tend());
+      if (const pid_t now = member_.process().pid(); now != 0) pid = now;
       loop_.run_until([this] { return loop_.stopped(); }, 250ms);
     }
     if (const auto ended = Process::end({&member_.process(), 1}, SIGKILL); !ended) report(ended);
