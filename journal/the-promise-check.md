@@ -275,6 +275,33 @@ with too little memory for whole levels, under a pause and then a kill or a wipe
 
 Nobody else has read this review's own tests. Its new draws mean that an old seed of the varied soak, or of the odd jobs, now gives other jobs.
 
+## The seventh review
+
+An independent review read the new traversal, placement and ledger, none of which it wrote. The old tests still passed, but those for crews set a key
+that no longer meant anything, and nothing aimed at a cut. So it added `test_cuts.py`, `test_workers_and_stores.py` and the simulator's `--unequal` seeds.
+The tests strike within milliseconds of a cut, and fail unless the logs show that particles were lost and released again.
+
+| What ran | Result |
+|---|---|
+| 54,000 seeds, just after the rewrite | **1 failed**: five deaf nodes passed the lead among themselves |
+| About 20,000 seeds, at one commit of the tuning | **2% never ended**; none once lending had given way to stealing |
+| 50,000 seeds after that, and 15,000 unequal ones in all | None failed. In the first 10,000, 23,438 faults struck during a cut. |
+| 20,000 seeds with grids, and 3,000 unequal ones | None failed |
+| Two varied soaks of 10 minutes, seed 41, 7 nodes | 327 faults, 242 jobs, 26 million records, none false. **Both ended in a false alarm**: the census and the log, below. |
+| 1,800 runs with bits flipped in messages of particles and results | No node crashed |
+
+- **A deaf coordinator says that it reaches one node.** A node that missed the news of its own absence took that for the size of its own side, and lost its right to lead.
+  It now believes only a coordinator that has heard it. Four stories passed without the fix before one failed; the missing piece was the lost news.
+- **Two coordinators can give two cuts one version.** A node with the other cut would hold a member's particles back, if that cut lacked the member.
+  Reading found this, and no seed did. Nodes now say so, and get a new cut.
+- **Recounts can run away.** After four faults a job with a grid counted 172 legs again, most of them long after the last fault. The sums were right.
+- **The census was wrong twice.** A flipped bit made a chunk's leg 33 million, and it demanded every leg before that. It now checks the header's checksum.
+  It also took sums for trajectories, and now demands two copies of those too.
+- **A node logged that "process 0" had stopped** when its member of etcd was killed at a certain moment, so the rig took that kill for a crash. It now keeps the number.
+- Three tests had become weaker: wandering slowness passed with no node called slow, the chunk fuzzer had lost an equality, and one story no longer put all work on one node. Each has its check back.
+
+Left alone: a home that gives a shard up keeps those of its particles that are not yet released, and steps them for up to eight legs to no purpose.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
