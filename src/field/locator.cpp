@@ -20,8 +20,11 @@ constexpr std::int32_t moves_max = 8;
 
 // A cell, as the points a + b s + c t + d s t.
 struct Patch {
-  [[gnu::always_inline]] explicit Patch(const std::array<Pair, 4>& corners)
-      : a(corners[0]), b(corners[1] - a), c(corners[2] - a), d(corners[3] - corners[2] - b) {}
+  // Not a constructor, which clang 19 fails to link into a function that has clones.
+  [[gnu::always_inline]] static Patch of(const std::array<Pair, 4>& corners) {
+    const Pair b = corners[1] - corners[0];
+    return {corners[0], b, corners[2] - corners[0], corners[3] - corners[2] - b};
+  }
 
   [[gnu::always_inline]] Pair along_x(double t) const { return {b[0] + d[0] * t, b[1] + d[1] * t}; }
   [[gnu::always_inline]] Pair along_y(double s) const { return {c[0] + d[0] * s, c[1] + d[1] * s}; }
@@ -49,7 +52,7 @@ struct alignas(64) Patches {
 [[gnu::target_clones("avx2", "default")]] void solve(Patches& all, int count, double handedness) {
   for (int n = 0; n < count; ++n) {
     const auto corner = [&](int k) { return Pair{all.corners[2 * k][n], all.corners[2 * k + 1][n]}; };
-    const Patch patch({corner(0), corner(1), corner(2), corner(3)});
+    const Patch patch = Patch::of({corner(0), corner(1), corner(2), corner(3)});
     const auto [s, t, discriminant] = patch.origin(handedness);
     const Pair along_x = patch.along_x(t), along_y = patch.along_y(s);
     const bool is_inside = is_in_cell(s, t, discriminant);
@@ -113,7 +116,7 @@ Locator::Quad Locator::shape_of(std::int32_t i, std::int32_t j) const { return s
 [[gnu::always_inline]] inline Location Locator::place_in(const Pair& position, std::int32_t i,
                                                          std::int32_t j) const {
   const Quad quad = seen_from(position, i, j);
-  const Patch patch(quad);
+  const Patch patch = Patch::of(quad);
   const auto [s, t, discriminant] = patch.origin(handedness_);
   const bool is_inside = is_in_cell(s, t, discriminant);
   return {i,

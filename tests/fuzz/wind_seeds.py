@@ -10,6 +10,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "system"))
 
 import numcodecs
 import numpy as np
+import ocean_files as ocean
 from other_formats import as_dataset, exact_winds, grib_messages, joined, write_zarr
 from wind_files import write
 from zarr.codecs import BloscCodec, GzipCodec, TransposeCodec
@@ -26,6 +27,9 @@ def seeds(scratch):
         yield "classic", write(scratch, winds, format=format).read_bytes()
     as_dataset(winds, winds, numbers=[1, 0]).to_netcdf(scratch, format="NETCDF3_64BIT", encoding={"v": packed})
     yield "classic", scratch.read_bytes()
+    for sea in ocean.roms(ocean.patch, 5, 4), ocean.mitgcm(ocean.patch, 9, 4), ocean.a_grid(ocean.patch, 4, 4, True):
+        sea.to_netcdf(scratch, format="NETCDF3_CLASSIC")
+        yield "classic", scratch.read_bytes()
     for storage in {}, {"zlib": True, "fletcher32": True}, {"compression": "szip", "szip_coding": "nn"}:
         yield "netcdf4", write(scratch, winds, chunksizes=(1, 2, 3, 8), **storage).read_bytes()
     yield "grib", b"".join(grib_messages(winds, 1, number=3))
