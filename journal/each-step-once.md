@@ -17,4 +17,7 @@
 which takes every shard. But shards that lack memory take turns, and those waiting could not begin. Now nobody waits for sums while
 any shard waits for room; what the home cannot hold is counted again. 4,000 seeds then passed.
 
-**What is missed.** Legs are recounted one at a time, each after a third of a second of quiet. Grids have no prefixes.
+**What a fault test found.** Four faults gave 172 recounts. A member whose particles had all ended sealed its empty legs at once, and the home of its sums
+turned those openings away as too far ahead. It now takes them, and a home that is behind waits for quiet only once.
+
+**What is missed.** Legs are recounted one at a time, and a new home of sums must recount even empty ones. Grids have no prefixes.

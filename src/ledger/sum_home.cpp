@@ -8,6 +8,7 @@ namespace tidewright::ledger {
 namespace {
 
 constexpr std::uint32_t open_legs_max = 24;
+constexpr std::size_t openings_bytes_max = MiB;
 constexpr std::size_t cells_max =
     4 * job::cells_per_sum_part;  // of one leg; and as many in all, where it can
 
@@ -38,12 +39,11 @@ Result<SharedBytes> SumHome::Closed::seal(const job::Job& job, store::Tally& tal
   return chunk;
 }
 
-// Nodes learn late that the limit has fallen, so sums from beyond it are taken too. What is further
-// ahead is turned away, and will be counted again.
+// A leg with no particles is sealed at once, so openings may come from any way ahead. They are small.
 SumHome::Account* SumHome::open(std::uint32_t leg) {
-  if (leg < next_.leg || leg >= end_leg_ || leg - next_.leg >= 2 * (leg_limit() - next_.leg) ||
-      is_balanced(leg))
-    return nullptr;
+  const std::size_t ahead_max = std::max<std::size_t>(
+      2 * open_legs_max, openings_bytes_max / (sizeof(Account) + 128 + job_.shards_per_member() / 8));
+  if (leg < next_.leg || leg >= end_leg_ || leg - next_.leg >= ahead_max || is_balanced(leg)) return nullptr;
   Account& account = legs_[leg];
   account.opened.resize(job_.shards_per_member());
   return &account;
@@ -66,7 +66,9 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message) {
     ++account->openings;
     account->opening_marks += marks;
   }
-  if (message.tag != account->tag) return {};
+  // Nodes learn late that the limit has fallen, so sums from beyond it are taken too. What is further ahead
+  // will be counted again.
+  if (message.tag != account->tag || leg - next_.leg >= 2 * (leg_limit() - next_.leg)) return {};
   const std::optional<sums::Entries> entries =
       message.entries.empty() ? sums::Entries() : sums::decode(message.entries);
   if (!entries || (!entries->empty() && entries->back().cell >= sums::Cells(job_).end())) return {};

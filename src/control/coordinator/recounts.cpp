@@ -64,8 +64,14 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
   bool is_ripe = leg < outline_.legs() && state.shards_to_order == 0;
   for (std::uint32_t part = 0; is_ripe && part < outline_.plan.sum_parts; ++part)
     is_ripe = homes.contains(part) || is_finished(member, part, catalog);
-  for (std::uint32_t nth = 0; is_ripe && nth < outline_.shards_per_member(); ++nth)
-    is_ripe = catalog.cover(member * outline_.shards_per_member() + nth).first_missing > leg;
+  std::uint32_t stored_until = outline_.legs();
+  for (std::uint32_t nth = 0; is_ripe && nth < outline_.shards_per_member(); ++nth) {
+    stored_until =
+        std::min(stored_until, catalog.cover(member * outline_.shards_per_member() + nth).first_missing);
+    is_ripe = stored_until > leg;
+  }
+  // A home that is far behind need not wait again for each leg.
+  if (is_ripe && state.attempts == 0 && leg < state.deserted_until) return true;
   const bool is_quiet = std::exchange(state.news, news) == news && is_ripe;
   if (!is_quiet) state.quiet_since = census.now;
 
@@ -75,9 +81,13 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
     state.deserted_since = census.now;
   }
   const int backoff = 1 << std::min<std::uint32_t>(state.attempts, 5);
-  return census.now - state.quiet_since >= silence_max * backoff ||
-         (survey.number - state.deserted_from_survey >= deserted_surveys_min &&
-          census.now - state.deserted_since >= quiet_min * backoff + census.pace.slack);
+  const bool due = census.now - state.quiet_since >= silence_max * backoff ||
+                   (survey.number - state.deserted_from_survey >= deserted_surveys_min &&
+                    census.now - state.deserted_since >= quiet_min * backoff + census.pace.slack);
+  if (due)
+    state.deserted_until = std::min(
+        stored_until, oldest == survey.frontier.end() ? stored_until : outline_.leg_of(oldest->second));
+  return due;
 }
 
 void Recounts::reconcile(const Catalog& catalog, const Census& census, const Survey& survey,

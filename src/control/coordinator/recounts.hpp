@@ -35,6 +35,7 @@ class Recounts {
     std::uint32_t shards_to_order = 0;  // the member's last so many
     // The oldest leg that does not balance, and since when nothing has come for it, or no node has had it.
     std::uint32_t leg = 0, news = 0, deserted_from_survey = 0;
+    std::uint32_t deserted_until = 0;  // the particles had left every leg before this, at the last recount
     Duration quiet_since{}, deserted_since{};
   };
 
