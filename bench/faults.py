@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import ROOT, Job
 
-KINDS = ("kill", "pause", "kill-and-pause", "slow", "wandering", "short-pauses", "readers", "readers-apart", "small-job", "rivals")
+KINDS = ("kill", "pause", "kill-and-pause", "slow", "wandering", "short-pauses", "readers", "small-job", "rivals")
 READERS = 100
 
 
@@ -105,19 +105,16 @@ HARMS = {
 }
 
 
-def read(cluster, job, over, apart):
-    """One client, which reads a single trajectory once a second.
-
-    Linux may share the cores out by session. Clients that are not `apart` then have one node's share between them.
-    """
-    took, trajectories = [], None
+def read(cluster, job, over):
+    """One client, which reads a single trajectory once a second. Returns how often it did."""
+    reads, trajectories = 0, None
     while not over.wait(random.uniform(0.5, 1.5)):
         if job.id:
             trajectories = trajectories or cluster.status(job)["trajectories"]
-            first, began = random.randrange(trajectories), time.monotonic()
-            cluster.call("read", job.id, "--ids", f"{first}:{first + 1}", start_new_session=apart)
-            took.append(time.monotonic() - began)
-    return took
+            first = random.randrange(trajectories)
+            cluster.call("read", job.id, "--ids", f"{first}:{first + 1}")
+            reads += 1
+    return reads
 
 
 def trace_small_job(cluster):
@@ -145,8 +142,8 @@ def during(kind, share, cluster, job):
     if kind == "small-job":
         report["small_alone_s"] = trace_small_job(cluster)
     with ThreadPoolExecutor(READERS) as pool:
-        if kind in ("readers", "readers-apart"):
-            tasks = [pool.submit(read, cluster, job, over, kind == "readers-apart") for _ in range(READERS)]
+        if kind == "readers":
+            tasks = [pool.submit(read, cluster, job, over) for _ in range(READERS)]
         elif kind == "small-job":
             tasks = [pool.submit(overtake, cluster, job, over)]
         else:
@@ -158,5 +155,5 @@ def during(kind, share, cluster, job):
     results = [task.result() for task in tasks]
     if kind == "small-job":
         report |= results[0]
-    elif kind in ("readers", "readers-apart") and (took := sorted(seconds for each in results for seconds in each)):
-        report |= {"reads": len(took), "read_p99_ms": 1000 * took[len(took) * 99 // 100]}
+    elif kind == "readers":
+        report["reads"] = sum(results)

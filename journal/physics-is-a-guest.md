@@ -19,7 +19,7 @@ Alternately against 0.3.0, on a machine that others kept busy, so only processor
 | The main job's physics, in batches, on files: a million parcels for a day, 20 steps a visit, 2 nodes of 3 threads | 22.3-24.2 | 23.7-25.0 |
 | `jet-single` to time 2, 6 nodes | 22.8, 28.8 | 22.1, 25.4 |
 | `jet-batch`, likewise | 20.7, 21.7 | 22.7, 26.6 |
-| `jet-nudged`, which moves first | 44.4, 46.9 | 112, 114 |
+| The jet with a one-particle step that moves first, and has RK4 by hand | 44.4, 46.9 | 112, 114 |
 
 A profile of the first puts the hand-over at about 4%: 1.3% in the workers' system calls, 0.8% in checking, 0.5% in grouping, and the copies.
 Without the precompiled header a first submission takes 0.2-0.3 s longer, and running the preprocessor to name the cached library adds 0.07 s to each.
