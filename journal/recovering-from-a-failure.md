@@ -1,5 +1,7 @@
 # After a failure, short legs roll back and long ones are resent
 
+*Rolling back and resending when idle were removed in 0.4.0: see `one-rule-for-lost-work.md`.*
+
 **The problem.** Killing 100 of 1,000 nodes took the jet from 42 to 131 s, while the survivors stood idle.
 
 **The cause.** We killed 25 of 256 nodes, and added up the homes' resends by the second. They came in waves 2.4 s apart, for 13 s after the kill.

@@ -1,5 +1,7 @@
 # What a user's physics pays beyond the built-in
 
+*Turns, the guards inside the node and the target of three times were removed in 0.4.0: see [physics is a guest](physics-is-a-guest.md).*
+
 **The problem.** A batch step that only calls `tw::rk4` took 1.07 of the built-in on the jet. One-particle steps with scratch memory took five times.
 And we had timed only physics that we wrote to show off [the guessing and the turns](one-particle-steps.md).
 
@@ -44,7 +46,7 @@ The gold linker would save 0.03 s more. It was left out: the fences and the free
 
 ## Physics as scientists write it
 
-We wrote fifteen from the interface's sketch. `bench/kernel/everyday` keeps six. Three kinds were beyond three times the built-in, all by our fault.
+We wrote fifteen from the interface's sketch. `bench/kernel/everyday` kept six, until 0.4.0. Three kinds were beyond three times the built-in, all by our fault.
 
 On the vortices, on a quiet AMD EPYC; e86e8c7 and 37baaba ran alternately. Each is the median of three runs' medians.
 
