@@ -96,8 +96,11 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
       bricks_per_node * divide_up(cluster.nodes, job.teams()), job.teams() > 1 ? bricks_to_share : 0);
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
   const bool is_fetched = job.field.flow == field::Flow::files;
-  const std::uint64_t volume_max =
-      is_fetched && !is_thinly_spread(job) ? fetched_brick_cells_max : brick_cells_max;
+  const bool stays_small = is_fetched && !is_thinly_spread(job);
+  // Files are read by rows, so long bricks cost no more reading, and there are fewer to look after. A few
+  // nodes must each hold much of a member, and need the memory more.
+  const std::int32_t stretch = stays_small && divide_up(cluster.nodes, job.teams()) > few_nodes_max ? 4 : 1;
+  const std::uint64_t volume_max = stays_small ? stretch * fetched_brick_cells_max : brick_cells_max;
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];
     if (volume <= 4 * 4 * 4 || (whole_columns && cells[0] * cells[1] <= 4 * 4)) break;
@@ -107,7 +110,8 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
       if (fits && (bricks.count() >= bricks_wanted || volume <= brick_cells_min)) break;
     }
     // Of equal sides the last, so that rows along x stay long.
-    std::int32_t& longest = *std::max_element(cells.rbegin() + (whole_columns ? 1 : 0), cells.rend());
+    std::int32_t& across = whole_columns || cells[1] > cells[2] ? cells[1] : cells[2];
+    std::int32_t& longest = cells[0] > (volume > brick_cells_min ? stretch : 1) * across ? cells[0] : across;
     longest = (longest + 1) / 2;
   }
   return with_halo(job, cells);

@@ -2,7 +2,6 @@
 
 #include "base/processor_time.hpp"
 
-#include <ctime>
 #include <thread>
 
 namespace tidewright::node {
@@ -11,12 +10,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr platform::Duration stand_by_period = 25ms;
-
-platform::Duration processor_time() {
-  timespec time{};
-  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
-  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
-}
 
 }  // namespace
 
