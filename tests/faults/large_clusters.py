@@ -1,4 +1,4 @@
-"""Faults in clusters that use gateways (from 65 nodes), and cuts that leave some links.
+"""Faults in clusters that use gateways (from 129 nodes), and cuts that leave some links.
 
 They need about 16 cores, so `make test` leaves them out. Name this file to pytest. All namespaces share the kernel's
 one table of neighbours, so raise net.ipv4.neigh.default.gc_thresh3 to the square of the nodes.

@@ -25,8 +25,8 @@ Conditions draw_conditions(Dice dice) {
 std::vector<Scenario::Node> draw_nodes(Dice dice) {
   // Most faults show in small clusters, and those are quick.
   std::size_t count = dice.chance(0.04) ? dice.between(13, 30) : dice.between(2, dice.one_of({3, 6, 12}));
-  // But only above 64 nodes do particles go through gateways: in a third of these.
-  if (Dice own = Dice(dice).fork(); own.chance(0.015)) count = own.between(49, 72);
+  // But only above 128 nodes do particles go through gateways: in a third of these.
+  if (Dice own = Dice(dice).fork(); own.chance(0.015)) count = own.between(113, 136);
   const std::size_t per_host = dice.one_of<std::size_t>({1, 1, 2, 3, count});
   const bool threaded = dice.chance(0.4), cramped = dice.chance(0.4), stragglers = dice.chance(0.25);
   std::vector<Scenario::Node> nodes(count);
