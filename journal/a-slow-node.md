@@ -1,6 +1,6 @@
 # A node that turns slow hands on its particles
 
-*A slow node's handing on of its particles was removed in 0.4.0, where others steal them: see `blocks-follow-the-work.md`.*
+*A slow node's handing on of its particles was removed in 0.4.0, where others steal them: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The problem.** One node of 32 at a tenth of the speed should add at most 10% to the jet. It added 18%.
 

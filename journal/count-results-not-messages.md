@@ -1,6 +1,6 @@
 # Count results, not messages
 
-*Going home after each leg, and rolling back, were removed in 0.4.0: see `one-rule-for-lost-work.md`. The account of results remains.*
+*Going home after each leg, and rolling back, were removed in 0.4.0: see [one-rule-for-lost-work](one-rule-for-lost-work.md). The account of results remains.*
 
 **Problem.** Each particle must yield exactly one trajectory through crashes, pauses and partitions, and we must know when the job is over
 without a barrier.

@@ -1,6 +1,6 @@
 # A large team splits into crews, where the field is cheap to load again
 
-*Crews were removed in 0.4.0: see `blocks-follow-the-work.md`.*
+*Crews were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The problem.** On 1,000 real nodes the jet took 72 s, 5.8 times the ideal, with nodes idle for three quarters of it. On 16 it took 17 to 20 s.
 The work for each node was the same. What had grown was the number of peers: smaller bricks, 1,050 hops a particle, batches that waited 15 ms, and

@@ -1,6 +1,6 @@
 # A crowd stays in its homes' groups for a leg
 
-*Crowds were removed in 0.4.0: see `blocks-follow-the-work.md`.*
+*Crowds were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The problem.** The first run of the jet on 256 real nodes was 80% done after 60 s, when we stopped it. The ideal was 11.8 s.
 Nodes were idle for 77% of the time, and the busiest stepped 6 times as long as the least busy. The vortices took 17.7 s.

@@ -1,6 +1,6 @@
 # An ensemble that does not fit is taken in waves
 
-*Teams as sets of nodes were removed in 0.4.0: see `members-share-the-nodes.md`. Members that do not fit still wait their turn.*
+*Teams as sets of nodes were removed in 0.4.0: see [members-share-the-nodes](members-share-the-nodes.md). Members that do not fit still wait their turn.*
 
 **The problem.** All members were traced at once, each by its own team. If a team's field memory cannot hold its member's window, particles that hop
 keep asking for bricks that have just been evicted. [A survey of other workloads](hunting-for-cliffs.md) found 16 members on 16 nodes loading their field 4 to 6 times.

@@ -1,6 +1,6 @@
 # A steady excess moves the borders of blocks
 
-*Moving borders were removed in 0.4.0: see `blocks-follow-the-work.md`.*
+*Moving borders were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The problem.** We ran `marrowfield` on 64 nodes of 8 cloud machines, so that each member had 16 nodes and not 8. Half of the nodes stepped for
 about 6.5 s, and half for 2.5 s. The particles avoid the poles. With 8 nodes every block reaches from the equator to a pole, which had hidden it.

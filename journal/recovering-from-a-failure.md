@@ -1,6 +1,6 @@
 # After a failure, short legs roll back and long ones are resent
 
-*Rolling back and resending when idle were removed in 0.4.0: see `one-rule-for-lost-work.md`.*
+*Rolling back and resending when idle were removed in 0.4.0: see [one-rule-for-lost-work](one-rule-for-lost-work.md).*
 
 **The problem.** Killing 100 of 1,000 nodes took the jet from 42 to 131 s, while the survivors stood idle.
 

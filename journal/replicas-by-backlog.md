@@ -1,6 +1,6 @@
 # Hot bricks are replicated by backlog, with no plan
 
-*Lists of replicas, shedding and thrift were removed in 0.4.0: see `blocks-follow-the-work.md`. Backlogs still ride on every frame.*
+*Lists of replicas, shedding and thrift were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md). Backlogs still ride on every frame.*
 
 **Problem.** With one fixed block for each node (the tag `baseline`), the jet and the plume leave most nodes idle. With replicas priced out,
 the jet to time 8 took 24.5 s and used 300 of 785 core-seconds. The yardstick took 8.7 s.

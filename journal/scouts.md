@@ -1,6 +1,6 @@
 # Scouts gain nothing over reaction
 
-*The replicas that scouts were tried with were removed in 0.4.0: see `blocks-follow-the-work.md`.*
+*The replicas that scouts were tried with were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The question.** The design offers two ways to find hot bricks: react to backlogs, or trace a sample ahead of the crowd. In its tables,
 foresight raised the jet's balance from 72% to 89%. Our nodes were idle for a third of the jet on real machines, so there seemed to be room.

@@ -1,6 +1,6 @@
 # Teams share nodes, but their borders stay put
 
-*Teams were removed in 0.4.0: see `members-share-the-nodes.md`.*
+*Teams were removed in 0.4.0: see [members-share-the-nodes](members-share-the-nodes.md).*
 
 **The problem.** Each member of an ensemble had whole nodes of its own, and the job ends with its last member. We had only timed member counts
 that divide the nodes. With 20 members on 32 nodes, some have one node and some two, so the job takes 1.6 times as long as it need. With 40, eight nodes

@@ -1,6 +1,6 @@
 # The main job again: a tenth faster, and its floor fell too
 
-*Moving borders were removed in 0.4.0: see `blocks-follow-the-work.md`.*
+*Moving borders were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The problem.** `bench/run marrowfield` took 1.33 times the sum of its floors, against 1.25. A node stepped for 8.0 s where the floor
 was 4.9. Two layouts also broke the memory limit. [The first attempt](the-cost-of-a-record.md) had left a thousand small costs.

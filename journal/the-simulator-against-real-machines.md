@@ -1,6 +1,6 @@
 # Predicting 1,000 real nodes from the smaller runs
 
-*Crews, crowds and thrift, which these runs had, were removed in 0.4.0: see `blocks-follow-the-work.md`.*
+*Crews, crowds and thrift, which these runs had, were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The aim.** Fit the simulator's costs to real clusters of at most 256 nodes, and predict the time on 1,000 within 25%.
 The real nodes were eight to a machine, with one thread and 12,288 particles each.

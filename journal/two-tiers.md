@@ -1,6 +1,6 @@
 # What the two tiers buy
 
-*The third stop was removed in 0.4.0, and gateways now begin above 128 nodes: see `blocks-follow-the-work.md`.*
+*The third stop was removed in 0.4.0, and gateways now begin above 128 nodes: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **Problem.** Hops go to a few neighbours, but records, arrivals and releases pass between every node and every home. Direct, that is a million
 connections at 1,000 nodes.

@@ -1,6 +1,6 @@
 # Slowness that wanders must not leave a trail
 
-*The verdict after two late alarms, and the early return of a node slowed from outside, were removed in 0.4.0: see `blocks-follow-the-work.md`.*
+*The verdict after two late alarms, and the early return of a node slowed from outside, were removed in 0.4.0: see [blocks-follow-the-work](blocks-follow-the-work.md).*
 
 **The problem.** An independent review found that a job ran at half its speed when one node after another was slow. Nobody had looked for the cause.
 We added the fault to the simulator (`scale --turn-s`) and to `bench/run` (`--fault wandering`). One random node at a time is stopped for 90 ms of every 100.
