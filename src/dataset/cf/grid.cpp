@@ -85,7 +85,7 @@ bool same_points(const Coordinate& a, const Coordinate& b) {
   constexpr double float_slack = 2.5e-7;  // one file may have floats where another has doubles
   return std::ranges::equal(a.points, b.points, [&](double p, double q) {
     // GRIB 1 says -5 where GRIB 2 says 355.
-    return std::abs(in_degrees(a) ? std::remainder(p - q, turn) : p - q) <= float_slack * scale;
+    return p == q || std::abs(in_degrees(a) ? std::remainder(p - q, turn) : p - q) <= float_slack * scale;
   });
 }
 
