@@ -28,7 +28,7 @@ A cut moves up to nine tenths of the particles of the uneven job, since a shared
 | The same | four days, 102 machines, 10.4 s | 9 | 69 GB |
 | 300 and 150 times | the same, with longer bricks; 10.1 s | | 68 GB, where 150 and 75 gave 74 |
 
-We chose 300 times, and less in proportion as the last node lags by more than half the mean.
+We chose 300 times, and less, by the square, as the last node lags by more than the mean.
 
 Our wrong guess was that frequent cuts would pay in time what they cost in bytes. They bought nothing. A node's estimate of its work varies by a factor of two
 from beat to beat, with its neighbours on the host, while its progress stays within four windows of the others'. The cuts were chasing noise.

@@ -20,8 +20,8 @@ constexpr std::uint32_t reviews_waited_max = 3, unsettled_reviews_max = 20;
 // A cut may move every particle. So it is made only once this many times that cost has been spent on stepping
 // since the last, and if as much is left. Meanwhile nodes that run out steal particles.
 constexpr double stepping_per_move = 300;
-// Where the last node lags by more than this part of the mean, less will do, in proportion.
-constexpr double lag_usual = 0.5, stepping_per_move_min = 20;
+// The last node may seem to lag by the mean's work by chance. Beyond that, less will do.
+constexpr double stepping_per_move_min = 20;
 constexpr double lag_min = 0.15;  // of the mean
 constexpr double straying_per_move = 2;
 
@@ -178,7 +178,7 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
 
   const double mean_s = all_work / all_shares, lag_s = last_s - mean_s;
   if (lag_s > std::max(lag_min * mean_s, 2 * grid_.settling_s) &&
-      can_afford(std::clamp(stepping_per_move * lag_usual * mean_s / lag_s, stepping_per_move_min,
+      can_afford(std::clamp(stepping_per_move * std::pow(mean_s / lag_s, 2), stepping_per_move_min,
                             stepping_per_move)))
     return "some nodes have far more left than others";
   return straying_s > straying_per_move * moving_s && mean_s > 2 * grid_.settling_s &&
