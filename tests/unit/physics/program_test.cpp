@@ -1,4 +1,5 @@
-// What a node refuses, and that every processor interprets alike. tests/system/test_python_language.py has the rest.
+// What a node refuses, and that every processor interprets alike. tests/system/test_python_language.py has
+// the rest.
 #include "physics/program/program.hpp"
 
 #include <fmt/format.h>
@@ -39,7 +40,8 @@ TEST(Program, IsRefusedUnlessItIsSafe) {
   expect("no block", {R"("end", [], 0)"});
   expect("index is out of range", {R"("leave", [], 0)"});
   expect("only a block", {R"("loop", [], 0)", R"("leave", [], 0)", R"("end", [], 0)"});
-  expect("outside its block", {R"("block", [], 0)", R"("id", [], 0)", R"("end", [], 0)", R"("negate", [2], 0)"});
+  expect("outside its block",
+         {R"("block", [], 0)", R"("id", [], 0)", R"("end", [], 0)", R"("negate", [2], 0)"});
 }
 
 // Returns each lane's keyword.
@@ -56,9 +58,9 @@ TEST(Program, EachLaneLeavesALoopInItsOwnTimeOnEveryProcessor) {
   // x = 2; while (x = sqrt(x * x + 2)) < id: pass
   const Program program =
       with_step({R"("id", [], 0)", R"("to_float", [2], 0)", R"("variable", [1], 0)", R"("block", [], 0)",
-                 R"("loop", [], 0)", R"("multiply_add", [4, 4, 1], 0)", R"("sqrt", [5], 0)", R"("assign", [4, 6], 0)",
-                 R"("less", [4, 3], 0)", R"("leave_unless", [7], 1)", R"("end", [], 0)", R"("end", [], 0)",
-                 R"("set_keyword", [4], 0)"})
+                 R"("loop", [], 0)", R"("multiply_add", [4, 4, 1], 0)", R"("sqrt", [5], 0)",
+                 R"("assign", [4, 6], 0)", R"("less", [4, 3], 0)", R"("leave_unless", [7], 1)",
+                 R"("end", [], 0)", R"("end", [], 0)", R"("set_keyword", [4], 0)"})
           .value();
   using enum field::InstructionSet;
   for (const field::InstructionSet set : {plain, avx2, avx512}) {
@@ -75,7 +77,8 @@ TEST(Program, EachLaneLeavesALoopInItsOwnTimeOnEveryProcessor) {
 }
 
 TEST(Program, AnEndlessLoopEnds) {
-  const Program program = with_step({R"("loop", [], 0)", R"("int_multiply", [0, 0], 0)", R"("end", [], 0)"}).value();
+  const Program program =
+      with_step({R"("loop", [], 0)", R"("int_multiply", [0, 0], 0)", R"("end", [], 0)"}).value();
   EXPECT_THROW(stepped(program, field::InstructionSet::plain, 1), Complaint::Misuse);
 }
 
