@@ -201,8 +201,10 @@ std::optional<Work::Visit> Scheduler::take_spare(double wanted_ns, double work_n
   if (longest == queues_.end() || work_ns(longest) < work_ns_min) return std::nullopt;
   const QueueKey key = longest->first;
   const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
-  Pile taken =
-      queues_.take(longest, static_cast<std::size_t>(wanted_ns / visit_ns + 1) * kit_.particle_bytes);
+  // Rounded down, or idle nodes would pass a last particle among them for ever.
+  const auto wanted = static_cast<std::size_t>(wanted_ns / visit_ns);
+  if (wanted == 0) return std::nullopt;
+  Pile taken = queues_.take(longest, wanted * kit_.particle_bytes);
   const std::size_t particles = taken.bytes() / kit_.particle_bytes;
   backlog_ns_ -= static_cast<double>(particles) * visit_ns;
   return Work::Visit{key, std::move(taken)};

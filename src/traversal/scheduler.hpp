@@ -24,7 +24,7 @@ class Scheduler {
   void survey();
   // These follow a survey. The visits are as Work wants them, and take about `task_ns_min` or more.
   std::vector<Work::Visit> take_visits(double task_ns_min, double visit_ns_max);
-  // For another node: about that much work, from the longest of the oldest queues. Nothing, if that queue has
+  // For another node: up to that much work, from the longest of the oldest queues. Nothing, if that queue has
   // less than `work_ns_min`.
   std::optional<Work::Visit> take_spare(double work_ns, double work_ns_min);
   // After an error the particles go back to their queues.
