@@ -52,6 +52,7 @@ test-unit: built
 	$(CTEST) --test-dir build
 
 test-sim: built
+	build/bin/tidewright-sim --seed 8000882
 	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
 	build/bin/tidewright-sim --seeds $$(($(SEEDS) / 2)) -j $(JOBS) --demand-coverage --unequal
 	build/bin/tidewright-sim --from $(FIRST_SEED_WITH_GRIDS) --seeds $(shell expr $(SEEDS) / 5) -j $(JOBS)

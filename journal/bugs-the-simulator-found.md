@@ -96,3 +96,6 @@ Six times the fault was the simulator's. Each change is as narrow as we could ma
   and so was no defect any more. Its files now keep their sizes.
 
 An independent review found those last two changes as strict as what they replaced.
+
+**A deaf node held the others back (seed 8000882).** It had been called absent, but could still speak, and kept telling its neighbours of an old window.
+One of them, short of field memory, would not run ahead of that window, and the job hung. Absent nodes' windows are now ignored. An independent review found it.

@@ -336,7 +336,8 @@ std::optional<std::uint32_t> Exchange::oldest_window_nearby(std::uint32_t tag) c
   std::optional<std::uint32_t> oldest;
   for (const NodeId node : linked_) {
     const Link& link = *links_[node];
-    if (link.last_heard() < fresh) continue;
+    // A deaf node goes on telling of a window that it will never leave.
+    if (!view_->alive(node) || link.last_heard() < fresh) continue;
     for (const Load::Mark& mark : link.load().marks)
       if (mark.tag == tag) oldest = std::min(mark.window, oldest.value_or(mark.window));
   }
