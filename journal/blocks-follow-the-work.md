@@ -49,11 +49,13 @@ Four days on 102 machines:
 |---|---|---|---|---|
 | 23 × 12 × 12 | 13.1-16.2 | 78-97 | 10.4-12.6 | 69 |
 | 45 × 12 × 12, fewer cuts | 13.7 | 87 | 10.0 | 62 |
-| **Four times the cells of the first, longest in x**, fewer cuts | 12.4 | 89 | 10.1 | 68 |
+| **90 × 12 × 12**, fewer cuts | 12.4 | 89 | 10.1 | 68 |
+| 60 × 12 × 12, fewer cuts | 13.2-14.0 | 86-96 | 10.2-10.9 | 65-67 |
 | 45 × 23 × 24 | 12.2 | 86 | 11.8 | 82 |
 
 The even job is bound by the event loop, which is busy for three quarters of it or more, and each brick costs the loop something. The uneven job pays for wind that
 no particle needs. Files are read by rows, so length in x is the cheapest. Where a member has few nodes, [small bricks win](members-share-the-nodes.md).
+No size met both the even job's time and the uneven job's 70 GB with room to spare. We chose time.
 A share of 3% or 30% in place of the 5% made little difference.
 
 ## Smaller things
@@ -61,10 +63,11 @@ A share of 3% or 30% in place of the 5% made little difference.
 - The last leg's copies took up to 2 s, since one stream between two machines carries 30-200 MB/s. Large chunks now take turns among three partners.
 - The rule that called a stuttering node slow is gone. It caused most of the 146 false verdicts. Some remain: a busy event loop also makes alarms late.
   A threshold of 80 ms in place of 30 would end them, but then a throttled node goes unnoticed. The loop's own processor time should be taken off instead.
+- With forty members `submit` took 2 s, most of it comparing equal coordinates through the locale. It takes 0.4 s.
 
 ## What to try next
 
 1. Keep a shared brick's particles where they are, as far as the new shares allow. Cuts would then be nearly free.
 2. Take records into their legs off the event loop. `Leg::take_record` and `take_arrival` are the largest items in a node's profile, ahead of TLS.
 3. Choose bricks from a sample of the seeds, so that even and uneven jobs each get their best.
-4. With forty members, `submit` takes 2 s to look into 3,880 files, and a few stragglers take 2 s more, each waiting for wind window by window.
+4. With forty members, a few stragglers take the last 2 s, each waiting for wind window by window.

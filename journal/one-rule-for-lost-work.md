@@ -30,7 +30,7 @@ Particles may run only a few legs ahead of the slowest home. That bounds the hom
 ## What it gave
 
 - The whole fault suite passed at the first try (`c40baf2`). An independent review then ran over 100,000 simulator seeds; see [the promise check](the-promise-check.md).
-- With no fault, no step is repeated in the fleet job on 102 machines. 0.3.0 repeats about 5%.
+- With no fault, eight of nine fleet jobs on 102 machines repeated no step, and one 0.25%. 0.3.0 repeats 5-7% of the uneven job.
 - A chunk now holds only the particles that took part in its leg, so a continuous release no longer stores its unborn and its dead.
 
 ## Wrong guesses
@@ -40,6 +40,9 @@ Particles may run only a few legs ahead of the slowest home. That bounds the hom
 - We meant to compare the States of two copies. A State may have bytes that mean nothing, so only positions and records are compared.
 
 ## Left
+
+**The rule is late.** A power loss adds 4.3 s to the uneven job, where the aim is 3. The loss is known in under 2 s, but homes wait for the frontier, and the copies then run alone.
+The obvious mend is to release at once when a node is called absent, but a home does not know which of its particles that node had.
 
 A lost home takes its open legs with it, and the particles of its shards are then stepped again from the last stored leg.
 The exchange, the store and the control plane still each have their own way round a cut link.

@@ -21,7 +21,7 @@ and their reading. Whole nodes stay where they are within 6% of even, since a me
 | 40 | 7.2 (1.3) | 5.7 (1.5) |
 | `marrowfield-forty` | 14.9 (1.0) | 12.3 (1.3) |
 
-[Three later rounds](../docs/performance.md#ensembles-that-do-not-divide-the-nodes) against e86e8c7 bore out the gain on files, but not on the vortices: 6.0 s became 5.7 with 20 members, and 6.2 stayed 6.2 with 40.
+Three later rounds against e86e8c7 bore out the gain on files, but not on the vortices: 6.0 s became 5.7 with 20 members, and 6.2 stayed 6.2 with 40.
 
 Homes could no longer go to the team's least loaded node. Each team fills the node that it shares with the next, and the last is left with twice as many.
 
