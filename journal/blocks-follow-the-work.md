@@ -65,6 +65,12 @@ A share of 3% or 30% in place of the 5% made little difference.
   A threshold of 80 ms in place of 30 would end them, but then a throttled node goes unnoticed. The loop's own processor time should be taken off instead.
 - With forty members `submit` took 2 s, most of it comparing equal coordinates through the locale. It takes 0.4 s.
 
+## What it cost
+
+The jet and the vortices at 32 nodes are a quarter slower than in 0.3.0, with the same time spent stepping. There particles hop in nearly every window.
+Shorter runs on a loaded machine had shown only 5% on the jet, so we trusted them and tuned on the fleet job alone. We have no profile yet.
+The suspects are the slower pace of cuts, and that a hot brick is no longer spread by backlog.
+
 ## What to try next
 
 1. Keep a shared brick's particles where they are, as far as the new shares allow. Cuts would then be nearly free.
