@@ -302,6 +302,19 @@ The tests strike within milliseconds of a cut, and fail unless the logs show tha
 
 Left alone: a home that gives a shard up keeps those of its particles that are not yet released, and steps them for up to eight legs to no purpose.
 
+### The repeat
+
+Another independent review ran the check twice more: at `cf1b2b9`, and at `6508335`, after the last fixes.
+
+| What ran each time | At `cf1b2b9` | At `6508335` |
+|---|---|---|
+| 20,000 seeds, 3,400 unequal ones, and 5,000 with grids | **1 failed**: [a deaf node held the others back](bugs-the-simulator-found.md) | None failed |
+| The varied soak for 8 minutes, seed 41, 7 nodes | 137 faults, 11 million records; no promise broken | 141 faults, 12 million records; no promise broken |
+| 29 tests of cuts, workers, stores, members and many nodes; 51 stories | Passed | Passed |
+| A Python physics with starting values, and the islands' mesh, each with a grid, while a home and then the coordinator were killed | The reference's bits | The same |
+
+It found the changes to the census, and to the simulator's large clusters, as strict as before. No seed now draws 49 to 72 nodes, and the census does not notice a sum shard that no disk has.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
