@@ -24,7 +24,7 @@ std::uint64_t hash_of(std::uint64_t bytes, std::int64_t stamp, std::uint64_t see
 
 // Copies of a file may keep only the whole seconds of its time.
 std::byte mark_of(const platform::Object& object) {
-  const std::int64_t stamp = platform::is_url(object.path) ? object.stamp : object.stamp / 1'000'000'000;
+  const std::int64_t stamp = object.stamp / 1'000'000'000;
   return static_cast<std::byte>(hash_of(object.bytes, stamp, 0));
 }
 
@@ -45,6 +45,12 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   if (count > objects_max)
     return bad_input(
         fmt::format("{}: the run needs over {} chunks; write it with shards", grid.folder, objects_max));
+  // A rewritten file shows by its time. An ETag has no order, so only its exact pin would show that.
+  if (platform::is_url(grid.folder) && count * exact_bytes > needed.pin_bytes_max)
+    return bad_input(fmt::format(
+        "{}: the run needs {} objects, and a change could be noticed in only {}; write it with shards, or "
+        "split the job",
+        grid.folder, count, needed.pin_bytes_max / exact_bytes));
 
   std::optional<std::vector<platform::Object>> listed;
   if (count * listed_per_request >= all) {
@@ -101,7 +107,7 @@ Result<Found> Pin::find(platform::Objects& objects, const ObjectGrid& grid, cons
   TW_TRY(found);
   if (!*found) return unavailable(path + " cannot be read: it has gone since the job was submitted");
   // A copy that keeps times has the present one until it is whole, so that alone is no proof of a change.
-  if (!platform::is_url(path) && (*found)->stamp / 1'000'000'000 > newest_ / 1'000'000'000)
+  if ((*found)->stamp / 1'000'000'000 > newest_ / 1'000'000'000)
     return unavailable(
         path + " has been written since the job was submitted; restore it with its time, or submit again");
   if (number < marks_.size() && marks_[number] != mark_of(**found))

@@ -99,6 +99,14 @@ TEST_F(Zarr, ChangedMetadataFailsTheJob) {
   EXPECT_EQ(first_u_at(1).error().kind, Error::Kind::failure);
 }
 
+TEST_F(Zarr, AStoreAtAUrlIsRefusedIfAChangeCouldGoUnnoticed) {
+  const zarr::Storage storage{.order = {0, 1, 2}, .key_prefix = "c", .key_separator = '/'};
+  const zarr::ObjectGrid grid{"http://127.0.0.1:1/u", storage, {3, 1, 1}};
+  const auto pin = zarr::Pin::make(*objects_, grid, {.pin_bytes_max = 47}, 0);
+  ASSERT_FALSE(pin);
+  EXPECT_NE(pin.error().message.find("noticed in only 2"), std::string::npos);
+}
+
 TEST_F(Zarr, APinWithLittleRoomStillTellsLossAndRewriting) {
   const zarr::Storage storage{.order = {0, 1, 2}, .key_prefix = "c", .key_separator = '/'};
   const zarr::ObjectGrid grid{folder_ / "u", storage, {3, 1, 1}};
