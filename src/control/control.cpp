@@ -79,11 +79,15 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void tick() {
-    lateness_.add(platform_.clock.now() - tick_due_, tracer_.longest_nap());
+    const Duration worked_before = std::exchange(worked_, tracer_.time_worked());
+    const bool was_slow = lateness_.read().stalled > stalled_max;
+    const bool stalled =
+        lateness_.add(platform_.clock.now() - tick_due_, tracer_.longest_nap(), worked_ - worked_before);
     const Duration now = watch_.now();
     const Pace& pace = beat_.pace;
     watch_.set_stride(pace.beat());
-    set_tick(pace.beat() * static_cast<int>(20 + platform_.random() % 40) / 100);
+    // After a stall it soon looks again, so that a slow node is found as quickly in a large cluster.
+    set_tick((stalled ? 100ms : pace.beat()) * static_cast<int>(20 + platform_.random() % 40) / 100);
     if (!election_) return on_store_change();
     retire_if_deposed();
 
@@ -91,6 +95,8 @@ class Control::Parts final : public platform::Network::Receiver {
     if (!unheard) route_.straighten(now);
     if (unheard && now - rerouted_at_ > pace.detour()) {
       detour();
+    } else if (!was_slow && lateness_.read().stalled > stalled_max) {
+      report(true);
     } else if (now - reported_at_ > pace.beat() * 3 / 2) {
       report(false);
     }
@@ -300,6 +306,7 @@ class Control::Parts final : public platform::Network::Receiver {
   std::map<NodeId, std::uint64_t> refused_;
 
   platform::Instant tick_due_;
+  Duration worked_{};  // as of the last tick
   std::unique_ptr<platform::Alarm> tick_alarm_, report_alarm_;
 };
 

@@ -25,16 +25,18 @@ Duration Watch::now() {
   return seen_;
 }
 
-void LatenessMeter::add(Duration late, Duration nap) {
+bool LatenessMeter::add(Duration late, Duration nap, Duration worked) {
+  const Duration stall = stalls_[next_ % stalls_.size()] = std::max<Duration>(late - nap - worked, 0s);
   const std::size_t ring = next_++ % rings_.size();
   rings_[ring] = std::clamp<Duration>(late, 0s, 2s);
   beyond_naps_[ring] = std::clamp<Duration>(late - nap, 0s, 2s);
+  return stall > stalled_max;
 }
 
 Lateness LatenessMeter::read() const {
   const Duration sum = std::accumulate(beyond_naps_.begin(), beyond_naps_.end(), Duration{});
   return {(sum - std::ranges::max(beyond_naps_)) / static_cast<int>(rings_.size() - 1),
-          std::ranges::max(rings_)};
+          std::ranges::max(rings_), std::ranges::min(stalls_)};
 }
 
 }  // namespace tidewright::control

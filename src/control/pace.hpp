@@ -48,21 +48,28 @@ class Watch {
   Duration seen_ = 24h;  // so that 0 means "long ago"
 };
 
+constexpr Duration stalled_max = 30ms;  // in a healthy node
+
 // How late a node's last few alarms rang.
 struct Lateness {
-  Duration usual{};  // the mean without the worst or naps, so that neither makes the node seem slow
+  Duration usual{};  // the mean without the worst or naps
   Duration worst{};
+  // The least of the last three, beyond the node's own work. A busy node is late too, but only one that is
+  // kept from its processors is slow.
+  Duration stalled{};
 
-  void serialize(auto& archive) { archive(usual, worst); }
+  void serialize(auto& archive) { archive(usual, worst, stalled); }
 };
 
 class LatenessMeter {
  public:
-  void add(Duration late, Duration nap);
+  // `worked` is the processor time that the node has had since the alarm was set. Returns whether it stalled.
+  bool add(Duration late, Duration nap, Duration worked);
   Lateness read() const;
 
  private:
   std::array<Duration, 8> rings_{}, beyond_naps_{};
+  std::array<Duration, 3> stalls_{};
   std::size_t next_ = 0;
 };
 

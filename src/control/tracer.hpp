@@ -32,6 +32,8 @@ class Tracer {
   virtual job::TimeSpent time_spent() const = 0;
   // The node may sleep this long on purpose, and its alarms are then late by as much.
   virtual platform::Duration longest_nap() const = 0;
+  // The time that work has taken from the event loop so far, had nothing kept the node from its processors.
+  virtual platform::Duration time_worked() const = 0;
 };
 
 }  // namespace tidewright::control

@@ -27,7 +27,8 @@ struct Settings {
   std::vector<job::Crash> crashes;          // of its earlier runs
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
-  supply::AwaitLoop await_loop;  // the simulator has none
+  supply::AwaitLoop await_loop;                             // the simulator has none
+  std::function<platform::Duration()> loop_processor_time;  // so far; nor has it this
 };
 
 // Called on the event loop only. After any callback from the platform there may be a new task.

@@ -60,6 +60,7 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   settings.visit_time_max = std::chrono::milliseconds(10);
   Threads threads(loop, *clock);
   settings.await_loop = std::bind_front(&Threads::await_loop, &threads);
+  settings.loop_processor_time = std::bind_front(&Threads::loop_processor_time, &threads);
   Node node({*clock, **network, **disk, *registry, *background, *objects, random, log}, settings);
   const std::shared_ptr<void> lodging = lodger(**network);
   threads.run(node, settings.threads);

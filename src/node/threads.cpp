@@ -50,7 +50,7 @@ void Threads::step() {
 Threads::TaskPointer Threads::await_task(Lock& lock) {
   while (!loop_.stopped()) {
     if (!baton_taken_) {
-      baton_taken_ = true;
+      take_baton();
       // It keeps the baton while there is more to do, since the loop's data is now in this core's cache.
       for (serve(lock); (ready_.empty() || !finished_.empty()) && !loop_.stopped(); serve(lock))
         if (finished_.empty()) sleep(lock);
@@ -121,7 +121,17 @@ void Threads::sleep(Lock& lock) {
   turned_.notify_all();
 }
 
+platform::Duration Threads::loop_processor_time() const {
+  return with_baton_ + processor_time() - baton_taken_at_;
+}
+
+void Threads::take_baton() {
+  baton_taken_ = true;
+  baton_taken_at_ = processor_time();
+}
+
 void Threads::give_up_baton() {
+  with_baton_ = loop_processor_time();
   baton_taken_ = false;
   idle_.notify_one();
   turned_.notify_all();
@@ -137,7 +147,7 @@ void Threads::stand_by() {
       if (asleep_in_loop_) busy_ = false;
       if (turns != turns_ || baton_taken_) continue;
     }
-    baton_taken_ = true;
+    take_baton();
     const bool is_waited_for = waiting_ > 0;
     asleep_in_loop_ = is_waited_for;
     lock.unlock();

@@ -22,6 +22,8 @@ class Threads {
   // A supply::AwaitLoop. While a task waits, the thread that stands by runs the loop whenever nobody else
   // does.
   bool await_loop(std::function<void()> request, const std::atomic<bool>& done);
+  // Of all the threads, while they ran the loop. Called on the loop.
+  platform::Duration loop_processor_time() const;
 
  private:
   using TaskPointer = std::unique_ptr<traversal::Task>;
@@ -35,6 +37,7 @@ class Threads {
   void serve(Lock& lock);
   void make_ready(Lock& lock, std::size_t tasks);
   void sleep(Lock& lock);
+  void take_baton();
   void give_up_baton();
   void stand_by();
 
@@ -49,6 +52,7 @@ class Threads {
   std::vector<std::pair<TaskPointer, platform::Duration>> finished_;
   std::size_t out_ = 0;       // ready, running or finished. Each holds memory, so they are bounded together.
   bool baton_taken_ = false;  // it is the right to run the loop and to call the node
+  platform::Duration with_baton_{}, baton_taken_at_{};  // in processor time
   bool asleep_in_loop_ = false;
   std::uint64_t turns_ = 0;
   std::condition_variable idle_;  // a task is ready, or the baton is free

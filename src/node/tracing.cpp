@@ -190,6 +190,8 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   worked_at_ = platform_.clock.now();
   auto& work = dynamic_cast<traversal::Work&>(*task);
   const AtWork at_work(work.kit->id);
+  in_tasks_ += work.processor_time.value_or(0s);
+  for (const auto& visit : work.visits) in_tasks_ += Duration(visit.outcome.worker_ns);
   loading_ += work.bricks.time_loading();
   (work.sealing ? storing_ : stepping_) += took - work.bricks.time_loading();
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
@@ -214,6 +216,12 @@ std::vector<job::Activity> Tracing::activities() const {
     activities.back().counts.wire_bytes = platform_.network.bytes_sent() - run.bytes_before;
   }
   return activities;
+}
+
+// Any thread runs the loop between its tasks. Where nodes share cores, each can expect only its share.
+Duration Tracing::time_worked() const {
+  const Duration in_loop = settings_.loop_processor_time ? settings_.loop_processor_time() : 0s;
+  return (in_loop + in_tasks_ / settings_.threads) * std::max(std::lround(threads_per_core_), 1L);
 }
 
 job::TimeSpent Tracing::time_spent() const {

@@ -22,6 +22,7 @@ class Tracing final : public control::Tracer {
   std::vector<job::Activity> activities() const override;
   job::TimeSpent time_spent() const override;
   platform::Duration longest_nap() const override { return nap_; }
+  platform::Duration time_worked() const override;
 
   // As in Node.
   std::unique_ptr<traversal::Task> next_task();
@@ -71,6 +72,7 @@ class Tracing final : public control::Tracer {
   std::unique_ptr<platform::Alarm> look_again_;
   platform::Instant started_, worked_at_{};
   platform::Duration stepping_{}, loading_{}, storing_{}, in_loop_{};
+  platform::Duration in_tasks_{};  // in processor time, unlike those
 };
 
 }  // namespace tidewright::node

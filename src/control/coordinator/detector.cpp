@@ -9,7 +9,6 @@ namespace {
 using membership::Standing;
 
 constexpr Duration slack_max = 10s;
-constexpr Duration slow_lateness_min = 30ms;
 constexpr int slow_lateness_factor = 6;
 constexpr Duration stranded_max = 3s;
 constexpr Duration slow_hold = 2s;
@@ -47,7 +46,7 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
   }
   node.bypassed_at.reset();
   const auto plausible = [](Duration late) { return std::clamp<Duration>(late, 0s, 1h); };
-  node.lateness = {.usual = plausible(lateness.usual), .worst = plausible(lateness.worst)};
+  node.lateness = {plausible(lateness.usual), plausible(lateness.worst), plausible(lateness.stalled)};
   node.witnesses.clear();
   // A node that speaks but does not hear is no use either.
   node.heard_at = std::min(now, std::max(node.heard_at, std::min(round, now) + pace.silence()));
@@ -72,16 +71,19 @@ Duration Detector::late_for(NodeId id) const {
 }
 
 Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) {
-  std::vector<Duration> usual, worst;
+  std::vector<Duration> usual, worst, stalled;
   std::size_t quiet = 0, slow = 0;
   for (const Node& node : nodes_) {
     if (node.standing == Standing::absent) continue;
     usual.push_back(node.lateness.usual);
     worst.push_back(node.lateness.worst);
+    stalled.push_back(node.lateness.stalled);
     if (node.standing == Standing::slow) ++slow;
     if (now - node.heard_at > pace.silence() / 2) ++quiet;
   }
-  Climate climate{.alive = usual.size(), .slow = slow, .silence = pace.silence(), .usual = typical(usual)};
+  Climate climate{.alive = usual.size(), .slow = slow, .silence = pace.silence(), .usual = typical(stalled)};
+  std::ranges::sort(usual);
+  if (!usual.empty()) climate.usual = std::max(climate.usual, usual[(usual.size() - 1) / 2]);
   // A round trip passes four event loops, each of which may be that late.
   const Duration lag = std::max(typical(worst), nodes_.at(self).lateness.usual);
   slack_ = std::min(6 * lag, slack_max);
@@ -118,7 +120,7 @@ bool Detector::may_return(Node& node, const Climate& climate, Duration now, cons
 }
 
 bool Detector::is_late(const Node& node, const Climate& climate) {
-  return node.lateness.usual > std::max(slow_lateness_min, slow_lateness_factor * climate.usual);
+  return node.lateness.stalled > std::max(stalled_max, slow_lateness_factor * climate.usual);
 }
 
 void Detector::note_lateness(Node& node, bool stranded, Duration now, const Pace& pace) {
@@ -159,7 +161,7 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
     const Standing standing = slow ? Standing::slow : Standing::present;
     if (standing == node.standing) continue;
     const char* reason = was_absent ? "it has been heard again" : "it is punctual again";
-    if (slow) reason = stranded ? "it cannot store its chunks" : "its alarms ring far later than the others'";
+    if (slow) reason = stranded ? "it cannot store its chunks" : "it is kept from its processors";
     verdicts.push_back({id, standing, reason});
   }
 

@@ -61,7 +61,7 @@ class Detector {
   struct Climate {
     std::size_t alive = 0, slow = 0;
     Duration silence{};  // the limit
-    Duration usual{};    // lateness that most nodes stay below
+    Duration usual{};    // the lateness of the median node, or the stalls that most stay below
   };
 
   Climate survey(NodeId self, Duration now, const Pace& pace);

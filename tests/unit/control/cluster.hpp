@@ -40,6 +40,7 @@ class PretendTracer final : public Tracer {
   void on_news(std::function<void()>) override {}
   job::TimeSpent time_spent() const override { return {}; }
   Duration longest_nap() const override { return nap; }
+  Duration time_worked() const override { return worked; }
   std::vector<job::Activity> activities() const override {
     std::vector<job::Activity> all;
     for (const auto& [id, work] : jobs_) {
@@ -54,7 +55,7 @@ class PretendTracer final : public Tracer {
   std::shared_ptr<const membership::View> view;
   NodeId self = no_node;
   int views = 0;
-  Duration nap{};
+  Duration nap{}, worked{};
   std::vector<ledger::TraceOrder> orders;
   std::optional<Error> trouble;
 

@@ -183,20 +183,19 @@ TEST(Membership, AThrottledNodeIsSlowUntilItHasBeenPunctualForAWhile) {
   EXPECT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 3s));
 }
 
-TEST(Membership, SlownessThatWandersMovesNoHomeAndKeepsFewNodesOut) {
+TEST(Membership, SlownessThatWandersIsFoundAtOnceAndKeepsFewNodesOut) {
   Cluster cluster(9);
   cluster.submit(1, 18, 2000);
   cluster.world.run_for(1s);
   const auto homes_of = [&](NodeId node) { return cluster.nodes[node].tracer->activities().front().shards; };
-  int found = 0;
   for (int turn = 0; turn < 32; ++turn) {
     const NodeId node = cluster.other(turn % 8);
-    throttle(cluster, node, 1s);
-    found += cluster.view().members[node].standing == Standing::slow ? 1 : 0;
+    throttle(cluster, node, 400ms);
+    ASSERT_EQ(cluster.view().members[node].standing, Standing::slow) << turn;
+    throttle(cluster, node, 600ms);
     ASSERT_GE(cluster.present(), 7U) << turn;
     ASSERT_EQ(homes_of(node).size(), 2U) << turn;
   }
-  EXPECT_EQ(found, 32);
 }
 
 TEST(Membership, ANodeThatNapsOnPurposeIsNotSlow) {
@@ -205,6 +204,17 @@ TEST(Membership, ANodeThatNapsOnPurposeIsNotSlow) {
   cluster.nodes[node].tracer->nap = 90ms;
   throttle(cluster, node, 5s);
   EXPECT_TRUE(cluster.is_whole());
+}
+
+TEST(Membership, ANodeThatIsLateBecauseItWorksIsNotSlow) {
+  Cluster cluster(16);
+  const NodeId node = cluster.other(5);
+  const std::uint64_t version = cluster.view().version;
+  for (int turn = 0; turn < 50; ++turn) {
+    cluster.nodes[node].tracer->worked += 90ms;
+    throttle(cluster, node, 100ms);
+  }
+  EXPECT_EQ(cluster.view().version, version);
 }
 
 TEST(Membership, AFlappingNodeIsKeptOutForLongerEachTime) {
