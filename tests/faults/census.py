@@ -58,10 +58,12 @@ def count_copies(disks):
     return [[*key, copies] for key, copies in sorted(most.items())]
 
 
-def shortfall(rows, trajectories, copies=2):
-    """What is not on that many disks, in words; None if all is."""
+def shortfall(rows, trajectories, copies=2, sum_shards=0):
+    """What is not on that many disks, in words; None if all is. The job has at least `sum_shards` of those."""
     kept = [row for row in rows if row[4] >= copies]
-    sums = {row[1] for row in rows if row[1] < 0}
+    # They are numbered on from the shards of trajectories.
+    sums, shards = {row[1] for row in rows if row[1] < 0}, len({row[1] for row in rows if row[1] >= 0})
+    sums |= {-shard for shard in range(shards, max(shards + sum_shards, -min(sums, default=0)))}
     for leg in range(max((row[0] for row in kept), default=0) + 1):
         if sums - {row[1] for row in kept if row[0] == leg}:
             return f"some sums of leg {leg} are on fewer than {copies} disks"

@@ -9,6 +9,7 @@ import re
 import signal
 import sys
 import tempfile
+import tomllib
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -30,6 +31,10 @@ class Truth:
         self.header = done.stdout.partition("\n")[0]
         self.tracks = tracks(done.stdout)
         self.file = file
+        job = tomllib.loads(Path(file).read_text())
+        # Left to itself, the plan gives each member one for grids as small as ours.
+        parts = job.get("tuning", {}).get("sum_parts", 1) if "grid" in job else 0
+        self.sum_shards = parts * job["field"].get("members", len(job["field"].get("files", [None])))
 
     def exported(self, first, end):
         with tempfile.TemporaryDirectory() as folder:
@@ -110,7 +115,7 @@ def broken_by_job(events, faults, truth):
         if kind == "verify" and event["must_pass"] and code != 0:
             yield f"not stored twice: verify says {event['report']} {event['error']}"
         counted = kind == "census" and event["began"] > done_at and copies_due(event) > 0
-        if counted and (lack := census.shortfall(event["rows"], len(truth.tracks), copies_due(event))):
+        if counted and (lack := census.shortfall(event["rows"], len(truth.tracks), copies_due(event), truth.sum_shards)):
             yield f"not stored twice: done, but {lack}"
 
     for event in events:

@@ -16,7 +16,9 @@ class Sound:
     """A real history: submit, wait, status, read, export, verify and a count of copies."""
 
     def __init__(self, folder):
-        self.job = Job(write_job(folder, particles={"count": 200}), 200)
+        self.job = Job(write_job(folder, particles={"count": 200}, tuning={"sum_parts": 3}), 200)
+        with open(self.job.file, "a") as file:
+            print('[[grid]]\nname = "stay"\nevery = 1.0\nx = [0, 2, 16]\ny = [0, 1, 16]', file=file)
         self.truth = Truth(self.job.file)
         self.rig = LocalRig(folder, 2)
         try:
@@ -105,11 +107,20 @@ def test_a_chunk_with_a_flipped_header_is_not_a_copy(sound, tmp_path):
     assert census.chunks_on(tmp_path, sound.job.id) == {each for _, _, each in census.chunks_in(file)} - {chunk}
 
 
+@pytest.mark.parametrize("of_sums", [False, True])
 @pytest.mark.parametrize("which", [min, max])
-def test_one_chunk_with_one_copy(sound, which):
+def test_one_chunk_with_one_copy(sound, which, of_sums):
     disks = [census.chunks_on(data, sound.job.id) for data in sound.rig.all_data()]
-    disks[0].remove(which(disks[0]))
+    disks[0].remove(which(chunk for chunk in disks[0] if (chunk.first < 0) == of_sums))
     assert names(sound.judged_with("census", rows=census.count_copies(disks))) == ["not stored twice"]
+
+
+@pytest.mark.parametrize("absent", [[0], [1], [2], [0, 1, 2]], ids=str)
+def test_sum_shards_that_no_disk_has(sound, absent):
+    rows = sound.events[-1]["rows"]
+    sums = sorted({row[1] for row in rows if row[1] < 0})
+    rows = [row for row in rows if row[1] not in [sums[nth] for nth in absent]]
+    assert names(sound.judged_with("census", rows=rows)) == ["not stored twice"]
 
 
 @pytest.mark.parametrize(
