@@ -97,13 +97,14 @@ def absences(rig):
 
 
 @pytest.mark.parametrize("verdict", ["drop", "reject with tcp reset"])
-def test_the_view_settles_though_the_coordinator_and_a_few_are_cut_from_most(separate, verdict):
-    with separate(72) as trial:
+@pytest.mark.parametrize("nodes", [72, 132])
+def test_the_view_settles_though_the_coordinator_and_a_few_are_cut_from_most(separate, nodes, verdict):
+    with separate(nodes) as trial:
         rig, job = trial.rig, trial.start(leg_s=0.2)
         (coordinator,) = rig.in_role("coordinator")
         others = [node for node in rig.nodes if node != coordinator and node not in rig.etcd_nodes]
-        random.Random(72).shuffle(others)
-        few, many = [coordinator, *others[:3]], others[3:51]
+        random.Random(nodes).shuffle(others)
+        few, many = [coordinator, *others[:3]], others[3:][: nodes * 2 // 3]
         with trial.fault(f"cut {few} from {len(many)} others"):
             rig.block(apart(few, many), verdict)
         job.hurry()
