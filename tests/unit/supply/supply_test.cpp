@@ -7,6 +7,15 @@ namespace {
 using Chunk = std::vector<std::size_t>;
 class ReadOnce : public SupplyTest, public testing::WithParamInterface<std::tuple<Chunk, bool>> {};
 
+// A piece of three times is nearly a third of a node's room here, and hashing may give one node four of them.
+TEST_P(ReadOnce, OrNearlyWhenAMembersReadersHoldTenSnapshots) {
+  const WindFiles files(2, std::get<0>(GetParam()));
+  start(files, 8, 2.5, std::get<1>(GetParam()));
+  trace();
+  EXPECT_GE(times_read(), 1);
+  EXPECT_LE(times_read(), job_->field.files.slab_snapshots_max() > 1 ? 1.05 : 1);
+}
+
 TEST_P(ReadOnce, WhenAMembersReadersHoldSixteenSnapshots) {
   const WindFiles files(2, std::get<0>(GetParam()));
   start(files, 8, 4, std::get<1>(GetParam()));
