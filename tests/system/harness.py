@@ -167,17 +167,18 @@ def write_drifters(folder, workload="jet", **sections):
 class GatedJob:
     """A job that stores its first leg, and then needs minutes unless it is let through.
 
-    It lets a test act on a running job without a race.
+    It lets a test act on a running job without a race. With a thread for each particle it would need only a
+    second, unless the 500 steps of its last leg each take `last_leg_us`.
     """
 
-    def __init__(self, folder, name="gated"):
+    def __init__(self, folder, name="gated", last_leg_us=100):
         self._gate = folder / f"{name}.gate"
         self.file = write_job(
             folder,
             "jet",
             name=name,
             code=Path(__file__).with_name("gated.cpp").read_text(),
-            physics={"parameters": {"gate": str(self._gate)}},
+            physics={"parameters": {"gate": str(self._gate), "last_leg_us": last_leg_us}},
             time={"step": 0.0005, "record_every": 0.05},
             tuning={"leg_steps": 500, "shard_size": 100},
         )

@@ -5,6 +5,8 @@ import random
 import socket
 from pathlib import Path
 
+_claims = []
+
 
 def _is_free(port):
     with socket.socket() as probe:
@@ -15,13 +17,28 @@ def _is_free(port):
     return True
 
 
+def _claim(port):
+    """Keeps other tests off a port until this process ends, even while nothing listens on it."""
+    claim = socket.socket(socket.AF_UNIX)
+    try:
+        claim.bind(f"\0tidewright-test-port-{port}")
+    except OSError:
+        claim.close()
+        return False
+    _claims.append(claim)
+    return True
+
+
 def free_ports(count):
-    """Consecutive free ports, below those that `up` uses, with those that `init` derives from them free too."""
+    """Consecutive free ports, with those that `init` derives from them free too.
+
+    They lie below those that `up` uses, and those that the kernel gives to connections.
+    """
     choose = random.SystemRandom()
     for _ in range(100):
-        first = choose.randrange(6100, 7000)
+        first = choose.randrange(6100, 7000 - count)
         ports = range(first, first + count)
-        if all(_is_free(port + offset) for port in ports for offset in (0, 1000, 2000, 3000)):
+        if all(_is_free(port + offset) for port in ports for offset in (0, 1000, 2000, 3000)) and all(map(_claim, ports)):
             return ports
     raise AssertionError("no free ports")
 

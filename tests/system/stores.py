@@ -15,17 +15,14 @@ import time
 from pathlib import Path
 from urllib.parse import quote
 
+from ports import free_ports
+
 KEY_ID, SECRET = "AKIDTIDEWRIGHT", "a-secret-that-must-not-leak"
 # Whatever the machine has must not be used.
 NO_AWS = {name: "" for name in os.environ if name.startswith("AWS_")} | {
     "AWS_SHARED_CREDENTIALS_FILE": "/dev/null",
     "AWS_CONFIG_FILE": "/dev/null",
 }
-
-
-def free_ports(count):
-    with contextlib.ExitStack() as sockets:
-        return [sockets.enter_context(socket.create_server(("127.0.0.1", 0))).getsockname()[1] for _ in range(count)]
 
 
 @contextlib.contextmanager

@@ -15,12 +15,15 @@ from harness import tidewright, write_job
 
 GRAVITY, GAS = 9.80665, 287.05287
 SMOKE = """
+#include <unistd.h>
+#include <string>
 #include <tidewright/physics.hpp>
 namespace tw = tidewright;
 struct Smoke {
   struct State { double mass; };
   double scale;
-  explicit Smoke(const tw::Parameters& p) : scale(p.number("scale", 1)) {}
+  std::string gate;  // until that file exists, the job lasts by the clock
+  explicit Smoke(const tw::Parameters& p) : scale(p.number("scale", 1)), gate(p.has("gate") ? p.text("gate") : "") {}
   void seed(tw::Particle<State>& p, tw::Random& random) const {
     p.state.mass = scale * tw::exp(8 * random.normal());
     p.time += 0.01 * (p.id % 30);
@@ -28,6 +31,7 @@ struct Smoke {
   void step(tw::Particle<State>& p, const tw::Field& field, double dt, tw::Random& random) const {
     tw::rk4(p, field, dt);
     p.state.mass *= 0.99;
+    if (p.id % 100 == 0 && !gate.empty() && access(gate.c_str(), F_OK) != 0) usleep(500);
     if (random.uniform() < 0.002) p.stop();
   }
   void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {

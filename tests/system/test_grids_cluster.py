@@ -47,7 +47,7 @@ def test_a_weight_that_would_overflow_fails_the_job(cluster, tmp_path):
 
 
 def test_nodes_are_lost_and_then_their_disks(start_cluster, tmp_path):
-    job = smoke_job(tmp_path, [FINE])
+    job = smoke_job(tmp_path, [FINE], parameters={"gate": str(tmp_path / "gate")})
     cluster = start_cluster(5)
     job_id = cluster.submit(job, *LONG)
 
@@ -58,6 +58,7 @@ def test_nodes_are_lost_and_then_their_disks(start_cluster, tmp_path):
     os.kill(cluster.pid(1), signal.SIGKILL)
     os.kill(cluster.pid(3), signal.SIGSTOP)
     reach(0.4)
+    (tmp_path / "gate").touch()
     os.kill(cluster.pid(3), signal.SIGCONT)
     cluster.wait(job_id)
     expected = digest(tidewright, "reference", job, "--fast", "--threads=2", *LONG, out=tmp_path / "reference.nc")

@@ -15,7 +15,7 @@ MEMORY_GIB = os.sysconf("SC_PHYS_PAGES") * os.sysconf("SC_PAGE_SIZE") / 2**30
 @pytest.mark.skipif(len(os.sched_getaffinity(0)) < 24 or MEMORY_GIB < 60, reason="needs 24 cores and 60 GiB")
 def test_a_tenth_are_killed_and_a_hundredth_paused(start_cluster, tmp_path):
     cluster = start_cluster(NODES, field_memory="8MiB")
-    job = GatedJob(tmp_path)
+    job = GatedJob(tmp_path, last_leg_us=50_000)
     job_id = job.start(cluster)
 
     victims = random.Random(1).sample(cluster.pids(), NODES // 10 + NODES // 100)
