@@ -69,6 +69,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Bugs that the simulator found](bugs-the-simulator-found.md)
 - [A judge that shares nothing with the engine](the-differential-test.md)
 - [The promise check](the-promise-check.md)
+- [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
 
 **What users see**

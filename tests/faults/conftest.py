@@ -11,6 +11,11 @@ from trial import Trial
 RECORDS = ROOT / "build/faults"
 
 
+def pytest_collection_modifyitems(items):
+    """The soak takes twice as long as any other test, so it must not begin last."""
+    items.sort(key=lambda item: item.path.name != "test_soak.py")
+
+
 @pytest.fixture
 def record(request):
     """The folder where a test's history, job files and logs stay afterwards."""

@@ -57,6 +57,21 @@ def synthetic(
     return Job(file, trajectories)
 
 
+def with_a_late_member(folder, name, threads, *, members, **options):
+    """For the physics `unequal`. The last member waits its turn behind one more, which ends after a step.
+
+    No step is taken without a cut, so the first cut cannot have the last member.
+    """
+    job = synthetic(folder, name, threads, members=members, **options)
+    text = tomllib.loads(job.file.read_text())
+    text["field"]["members"] += 1
+    text["physics"]["parameters"]["brief_member"] = members - 1
+    text["tuning"]["teams"] = members
+    job.file.write_text(tomli_w.dumps(text))
+    job.trajectories += job.trajectories // members
+    return job
+
+
 def on_files(folder, name, threads, *, members=2, leg_s=0.5, crawl=True):
     """The same on a sphere, with members that are read from NetCDF files."""
     count, leg_steps, leg = 2400 // members, 20, timedelta(minutes=40)

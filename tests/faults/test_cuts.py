@@ -10,21 +10,34 @@ import time
 import jobs
 import machines
 import pytest
-from product import tidewright
+from product import tidewright, until
 from rig import frozen, kill
 from trial import STALL_S
 
 CUT, RELEASED_AGAIN = r"cut \d+, since ", "so they start again"
 UNEQUAL = {"physics": "unequal", "members": 6, "leg_s": 0.25}
+# Such a job lasts over a minute by the clock, which leaves room for four waits and their faults.
+WAIT_FOR_A_CUT_S = 8
 
 
-def next_cut(trial, cause=lambda: None):
-    """Returns the coordinator within milliseconds of its making a cut."""
-    before, deadline = trial.rig.count_in_logs(CUT), time.monotonic() + STALL_S
-    cause()
-    while not (new := trial.rig.count_in_logs(CUT) - before):
-        assert time.monotonic() < deadline, "no cut was made"
-        time.sleep(0.002)
+def next_cut(trial):
+    """Returns the coordinator within milliseconds of its making a cut.
+
+    Work that stays even needs no cut. But a new coordinator always makes one, so the old one is then paused.
+    """
+    rig = trial.rig
+    before = rig.count_in_logs(CUT)
+
+    def within(seconds):
+        deadline = time.monotonic() + seconds
+        while not (new := rig.count_in_logs(CUT) - before) and time.monotonic() < deadline:
+            time.sleep(0.002)
+        return new
+
+    if not (new := within(WAIT_FOR_A_CUT_S)):
+        with trial.fault("pause the coordinator until there is a cut"), frozen(rig.pids(rig.in_role("coordinator"))):
+            new = within(STALL_S)
+    assert new, "no cut was made"
     return next(iter(new))
 
 
@@ -36,21 +49,24 @@ def another(rig, node, turn):
 def start(trial, *settings, **options):
     job = trial.write(**options)
     job.settings = settings
-    trial.submit(job)
-    trial.begin_waiting(job)
-    trial.trace_more(job)
-    return job
+    return trial.start_members(job)
 
 
 def was_logged(trial, pattern):
     return trial.rig.count_in_logs(pattern).total()
 
 
+def await_logged(trial, pattern, times=1):
+    until(lambda: was_logged(trial, pattern) >= times, f"the logs say {pattern!r}", STALL_S)
+
+
 @pytest.mark.parametrize("victim", ["coordinator", "other"])
 @pytest.mark.parametrize("harm", ["kill", "pause"])
 def test_a_node_fails_as_a_cut_is_made(local, harm, victim):
     with local(6) as trial:
-        rig, job = trial.rig, start(trial, **UNEQUAL)
+        rig, job = trial.rig, start(trial, kind=jobs.with_a_late_member, **UNEQUAL)
+        # Before any fault, since a new coordinator's first cut would take the member in for another reason.
+        await_logged(trial, CUT + "a member has begun", times=2)
         # The pulse that bears the cut has yet to leave, is on its way, or has set the particles moving.
         for turn, delay_s in enumerate([0, 0.005, 0.02, 0.06]):
             coordinator = next_cut(trial)
@@ -60,10 +76,10 @@ def test_a_node_fails_as_a_cut_is_made(local, harm, victim):
                 if harm == "kill":
                     kill(pids)
                 trial.trace_more(job)
+                if turn == 3:  # a short pause may lose nothing
+                    await_logged(trial, RELEASED_AGAIN)
             rig.up()
         trial.finish(job)
-        assert was_logged(trial, CUT + "a member has begun") > 1
-        assert was_logged(trial, RELEASED_AGAIN)
 
 
 def test_links_fail_as_a_cut_is_made(separate):
@@ -76,7 +92,7 @@ def test_links_fail_as_a_cut_is_made(separate):
             with trial.fault(f"{verdict} to {side} after a cut"):
                 rig.block(machines.one_way(rig.nodes, side), verdict)
                 time.sleep(0.3 if turn % 2 == 0 else 3)
-                assert rig.packets_blocked() > 0
+                until(rig.packets_blocked, "a packet is blocked", STALL_S)
                 rig.heal()
             trial.trace_more(job)
         trial.finish(job)
@@ -138,8 +154,7 @@ def test_a_grid_counts_each_step_once_though_nodes_fail_as_cuts_are_made(local, 
         rig, job = trial.rig, trial.write(**UNEQUAL)
         with open(job.file, "a") as file:
             print('[[grid]]\nname = "stay"\nevery = 1.0\nx = [0, 1, 16]\ny = [0, 1, 16]', file=file)
-        trial.begin_waiting(trial.submit(job))
-        trial.trace_more(job)
+        trial.start_members(job)
         for turn in range(4):
             coordinator = next_cut(trial)
             pids = rig.pids([coordinator if turn >= 2 else another(rig, coordinator, turn)])

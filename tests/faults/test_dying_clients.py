@@ -2,6 +2,7 @@
 
 import contextlib
 import dataclasses
+import shutil
 import subprocess
 import time
 
@@ -102,14 +103,28 @@ def test_a_killed_export_never_looks_complete(local, format, tmp_path):
             assert partial.attrs["tidewright_complete"] == 0
         trial.finish(job)
 
+        def drafts():
+            return any(tmp_path.glob(f"{out.name}.*"))
+
         delay_s, interrupted = 0.005, 0
         while not out.exists():
             with trial.fault("kill an export", after_done=True), doomed(rig, "export", job.id, "-o", out):
                 time.sleep(delay_s := delay_s * 1.3)
-            interrupted += any(tmp_path.glob(f"{out.name}.*"))
+            interrupted += drafts()
             assert delay_s < 100, "no export ever finishes"
-        assert interrupted, "no export was killed while it wrote"
         check_export(out, truth)
+
+        def kill_as_it_writes():
+            shutil.rmtree(out) if out.is_dir() else out.unlink(missing_ok=True)
+            with trial.fault("kill an export", after_done=True), doomed(rig, "export", job.id, "-o", out) as export:
+                while not drafts() and export.poll() is None:
+                    pass
+            if out.exists():
+                check_export(out, truth)
+            return drafts()
+
+        # A quick export may do all its writing between two of those delays.
+        until(lambda: interrupted or kill_as_it_writes(), "an export is killed while it writes")
 
 
 @pytest.mark.parametrize("format", FORMATS)

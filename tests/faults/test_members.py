@@ -13,9 +13,7 @@ KINDS = {"walkers": {"physics": "walkers", "flow": "gyre"}, "files": {"kind": jo
 def start(trial, at_once, kind):
     job = trial.write(members=MEMBERS, leg_s=0.4, **KINDS[kind])
     job.settings = (f"tuning.teams={at_once}",)
-    trial.submit(job)
-    trial.begin_waiting(job)
-    return job
+    return trial.start_members(job)
 
 
 def wipe(rig, nodes):
@@ -31,7 +29,6 @@ def test_nodes_sleep_and_are_killed_one_by_one(local, at_once, kind):
     """Those that are killed stay dead, so the rest must take their homes and their reading."""
     with local(NODES, threads=3) as trial:
         rig, job = trial.rig, start(trial, AT_ONCE[at_once], kind)
-        trial.trace_more(job)
         ids = {entry["id"]: entry["node"] for entry in rig.status()["nodes"]}
         with trial.fault("pause the middle node"), frozen(rig.pids([ids[NODES // 2]])):
             trial.trace_more(job)
@@ -47,7 +44,6 @@ def test_nodes_sleep_and_are_killed_one_by_one(local, at_once, kind):
 def test_the_first_wave_is_lost_during_the_second(local, kind):
     with local(NODES, threads=3) as trial:
         rig, job = trial.rig, start(trial, AT_ONCE["waves"], kind)
-        trial.trace_more(job)
         assert not trial.clients.read(job, (job.trajectories - 8, job.trajectories))["runs"], "no member waits"
         before = trial.trace_until(job, 0.36)["share_done"]
         with trial.fault("wipe all nodes but one"):
@@ -70,7 +66,6 @@ def test_all_nodes_restart_between_waves_and_more_join(local):
 def test_a_done_job_is_traced_again_in_waves(local):
     with local(NODES) as trial:
         rig, job = trial.rig, start(trial, AT_ONCE["waves"], "walkers")
-        trial.trace_more(job)
         trial.finish(job)
         with trial.fault("wipe every node", after_done=True):
             wipe(rig, rig.nodes)

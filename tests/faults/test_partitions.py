@@ -219,6 +219,6 @@ def test_connections_are_reset_with_data_in_them(separate, kind):
 
         with repeating(reset):
             trial.advance(job, legs=10)
-        assert sum(resets) > 0
+            until(lambda: sum(resets) > 0, "a connection has been reset")
         trial.advance(job, legs=2)
         trial.finish(job)

@@ -63,6 +63,7 @@ def test_all_lose_power_at_the_moment_of_submit(separate):
             trial.rig.cut_power(trial.rig.nodes)
         trial.rig.start(trial.rig.nodes)
         trial.advance(job)
+        trial.read_a_prefix(job)
         trial.finish(job)
 
 
@@ -151,4 +152,5 @@ def test_status_tells_of_an_etcd_member_that_has_no_room_to_rejoin(separate):
         rig.disks[node].make_room()
         rig.await_etcd()
         until(lambda: not faults(), "status tells of no fault")
+        trial.await_state(job, "running")
         trial.finish(job)

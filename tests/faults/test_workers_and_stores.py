@@ -7,7 +7,7 @@ import time
 
 import jobs
 import pytest
-from product import unreliable
+from product import unreliable, until
 from rig import frozen, kill, repeating, send
 
 STORE_FAULTS = [500, 503, "reset", "short", "half", "late", "gzip"]
@@ -33,8 +33,8 @@ def test_workers_fail_again_and_again(local, number):
             trial.advance(job)
             with trial.fault("pause the coordinator"), frozen(rig.pids(rig.in_role("coordinator"))):
                 trial.advance(job)
+            until(lambda: len(hit) > 2, "three workers have been hit")
         trial.finish(job)
-        assert len(hit) > 2
 
 
 def test_the_server_of_the_winds_fails_and_so_do_their_readers(local):
@@ -47,6 +47,7 @@ def test_the_server_of_the_winds_fails_and_so_do_their_readers(local):
         server.fault = lambda: dealt.append(fault := next(faults)) or fault
         with trial.fault("every other request fails"):
             trial.advance(job)
+            trial.read_a_prefix(job)
             for role in ("home", "coordinator"):
                 kill(rig.pids(rig.in_role(role)))
                 rig.up()

@@ -48,6 +48,17 @@ class Trial:
         assert self.clients.read(job, (0, 8))["runs"], "nothing can be read of a job that has stored legs"
         return job
 
+    def start_members(self, job):
+        """The same for a written job whose members may wait, and then have nothing to read."""
+        self.begin_waiting(self.submit(job))
+        self.trace_more(job)
+        self.read_a_prefix(job)
+        return job
+
+    def read_a_prefix(self, job):
+        """The readers ask at random, and may all miss. The first member never waits."""
+        until(lambda: self.clients.read(job, (0, 8))["runs"], "the first member can be read", STALL_S)
+
     def trace(self, **options):
         """Returns a job that is done."""
         job = self.start(**options)

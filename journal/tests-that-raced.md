@@ -1,0 +1,47 @@
+# Fault tests that raced
+
+Two fault tests that had always passed here failed on another machine. No promise was broken in either history.
+Both failed on a check that the test had done what it set out to do, and both set-ups were races.
+
+## "A member has begun" was logged once, and not twice
+
+We first suspected a lost log line, or a cut folded into a new coordinator's. The logs of passing runs showed something else:
+the second such cut came 0.2 s after the first, **before any fault**. A home holds particles back until their release is near, so members that
+are released late appear a beat after the others. If the first cut is a beat late it has them all, which is right. Further such cuts came only
+if a fault happened to bring an ended member back. So the check had measured how fast the job started.
+
+| Option | Why not |
+|---|---|
+| Drop the check | Weaker |
+| Let one of the six members wait its turn | It may begin while the coordinator changes, and that cut has another reason |
+| Many waves of small members | A cut would move few particles, which is what the test is about |
+| **A seventh member that ends after a step, and that the last one waits behind** | Chosen. No step is taken without a cut, so the last member needs a second one. The six are as they were. |
+
+## Nothing was read while the job ran
+
+The job was hurried after two seconds. Readers pick trajectories at random, and two thirds belonged to members that were waiting.
+Five reads all miss about one time in eight. Most tests already made one read of their own; now all do.
+
+## Others of the kind
+
+We read the other tests for such checks, and took the margins from the histories of a run.
+
+| The test needed | Margin | Now |
+|---|---|---|
+| Four cuts that come of themselves | Waits of up to 10 s, and 68% of the job gone by the last. A better balancer would have failed it. | After 8 s the coordinator is paused until its successor cuts. Under load that happened once in each of three tests out of six. |
+| Particles lost to a pause that lasts for 3% of the job | 2 to 4 s of pause | The last pause lasts until they are |
+| A job with a grid still running at 40%, though it ran flat out | The engine's speed | It lasts by the clock |
+| A job still running on 1,000 nodes, with 1,000 particles | 0.6 s, if each had a thread | Its last leg takes 25 s |
+| An export killed as it wrote, by delays that grow by 30% | The share of its time that it spends writing | Failing that, it is killed when its draft appears |
+| A blocked packet within 0.3 s, three workers hit, a connection reset | Wide | The fault goes on until then |
+| Ports that stay free between the look and the use | Chance | They are claimed, and lie below the kernel's own |
+
+One cost: where the coordinator had to be paused, that pause alone can satisfy the check that particles were released again.
+
+## Checks that had become weaker
+
+- The count of copies now demands every sum shard that the job file implies, and not only those that some disk has.
+- The view must settle at 132 nodes too, since 72 no longer use gateways.
+- Reading once with room for 2.5 snapshots a node is demanded again, for pieces of one time. Pieces of three times are read 1.04 times with that room:
+  each is a whole variable, and hashing may give a node four. We tried a hash that deals one variable's pieces evenly. It cannot help where a variable is one piece, and
+  dealing across variables would make the reader depend on the job. So that case still needs 4, and the docs now say why.
