@@ -21,6 +21,7 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   positive("--step-weight", options.shrinkage.steps, "Steps that one simulated stands for");
   positive("--cell-weight", options.shrinkage.cells, "Cells that one simulated stands for, along each axis");
   command.add_option("--legs", options.shrinkage.legs, "Trace only this many, planned as part of the whole");
+  positive("--jobs", options.jobs, "Run it this many times in turn, each with other particles");
   command.add_option("--rest-us", options.rest_us, "An idle node looks for tasks no more often than this");
 
   command.add_option("--nodes", options.nodes)->check(CLI::Range(2, 16384));
@@ -30,6 +31,7 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   command.add_option("--machines", options.machines_file, "Their speeds, as in tests/sim/scale/machines.txt");
   positive("--field-memory-mib", options.field_memory_mib, "Of each node");
   positive("--particle-memory-mib", options.particle_memory_mib, "Of each node");
+  command.add_option("--cache-disk-gib", options.cache_disk_gib, "Of each node");
 
   command.add_option("--step-ns", options.step_ns, "For one step of one particle");
   command.add_option("--particle-ns", options.particle_ns, "For each visit of a particle to a brick");

@@ -39,6 +39,7 @@ class Cluster {
   std::vector<std::string> contacts() const;
 
   const traversal::Task::Effort& effort() const { return effort_; }  // of all tasks so far
+  void reset_effort() { effort_ = {}; }
   std::size_t last_to_step() const { return last_to_step_; }
 
   std::function<void(const traversal::Work&)> on_work = [](const auto&) {};  // before it runs

@@ -1,5 +1,9 @@
 #include "sim/scale/archive.hpp"
 
+#include <xxhash.h>
+
+#include <unordered_set>
+
 #include "base/arithmetic.hpp"
 #include "dataset/formula/flows.hpp"
 
@@ -21,12 +25,66 @@ std::int32_t points(const field::Description& field, int axis) { return field.ax
 
 }  // namespace
 
+// Each slab is an object, known by its stamp, and a read of no bytes takes the time of reading it all.
+// As in platform::DiskCache, a scan that does not fit keeps its beginning.
+class Archive::Mount final : public platform::Objects {
+ public:
+  Mount(Archive& archive, Machine& machine, double cache_bytes)
+      : archive_(archive), machine_(machine), room_(cache_bytes) {}
+
+  Result<std::optional<platform::Object>> stat(const std::string&) override { return std::nullopt; }
+  Result<std::vector<platform::Object>> list(const std::string&) override { return {}; }
+  Result<std::vector<std::string>> glob(const std::string&) override { return {}; }
+
+  Result<> read(const platform::Object& slab, std::uint64_t, std::span<std::byte>) override {
+    World& world = archive_.world_;
+    const auto bytes = static_cast<double>(slab.bytes);
+    Duration& wait = world.background_wait;
+    wait = std::max(wait, kept_.contains(slab.stamp) ? from_disk(bytes) : from_source(slab.stamp, bytes));
+    world.after(wait, [cores = machine_.cores] { cores->take(); });
+    wait += scaled(1ns, bytes * archive_.speed_.inflate_byte_ns * machine_.cores->slowness(world.now()));
+    world.after(wait, [cores = machine_.cores] { cores->give_back(1); });
+    return {};
+  }
+
+ private:
+  Duration use_disk(double bytes) {
+    return machine_.latest().disk.occupy(scaled(1s, bytes / archive_.speed_.disk_bytes_per_second));
+  }
+
+  Duration from_disk(double bytes) {
+    archive_.bytes_from_caches_ += bytes;
+    return use_disk(bytes);
+  }
+
+  Duration from_source(std::int64_t name, double bytes) {
+    if (bytes <= room_) {
+      room_ -= bytes;
+      kept_.insert(name);
+      use_disk(bytes);
+    }
+    archive_.bytes_read_ += bytes;
+    const Duration now = archive_.world_.now();
+    archive_.free_at_ = std::max(archive_.free_at_, now) + scaled(1s, bytes / archive_.speed_.bytes_per_second);
+    return archive_.free_at_ - now + seek_time;
+  }
+
+  Archive& archive_;
+  Machine& machine_;
+  double room_;
+  std::unordered_set<std::int64_t> kept_;
+};
+
 Archive::Archive(World& world, const Miniature& job, ArchiveSpeed speed)
     : world_(world), job_(job), speed_(speed), whole_(job.small.job.field, one_brick(job.small.job.field)) {
   TW_CHECK(std::exchange(open_archive, this) == nullptr);
 }
 
 Archive::~Archive() { open_archive = nullptr; }
+
+void Archive::mount(Machine& machine, double cache_bytes) {
+  machine.objects = std::make_shared<Mount>(*this, machine, cache_bytes);
+}
 
 field::Description Archive::describe() const {
   field::Description files = whole_.field();
@@ -61,22 +119,22 @@ field::SharedSlab Archive::slab(const field::Description& files, field::SlabKey 
   for (int axis = 0; axis < 3; ++axis)
     slab.origin += (slab.box.first[axis] - grid.first[axis]) * slab.strides[axis];
 
-  const double bytes =
-      1.0 * slab.box.points() * sizeof(float) * job_.full.field.snapshot_bytes() / files.snapshot_bytes();
-  slab.bytes = bytes / job_.field_byte_weight;  // as the field memory is shrunk
-  bytes_read_ += bytes;
+  slab.bytes = full_bytes(files, slab.box) / job_.field_byte_weight;  // as the field memory is shrunk
   return std::make_shared<field::Slab>(std::move(slab));
 }
 
-std::vector<field::SharedSlab> Archive::read(const field::Description& files,
+double Archive::full_bytes(const field::Description& files, const field::Box& box) const {
+  return 1.0 * box.points() * sizeof(float) * job_.full.field.snapshot_bytes() / files.snapshot_bytes();
+}
+
+std::vector<field::SharedSlab> Archive::read(const field::Description& files, platform::Objects& objects,
                                              std::span<const field::SlabKey> keys) {
-  const double before = bytes_read_;
   std::vector<field::SharedSlab> slabs;
-  for (const field::SlabKey key : keys) slabs.push_back(slab(files, key));
-  const double bytes = bytes_read_ - before;
-  free_at_ = std::max(free_at_, world_.now()) + scaled(1s, bytes / speed_.bytes_per_second);
-  world_.background_wait =
-      free_at_ - world_.now() + std::ssize(keys) * seek_time + scaled(1ns, bytes * speed_.inflate_byte_ns);
+  for (const field::SlabKey key : keys) {
+    const auto bytes = static_cast<std::uint64_t>(full_bytes(files, slabs.emplace_back(slab(files, key))->box));
+    const auto name = static_cast<std::int64_t>(XXH3_64bits(&key, sizeof key));
+    TW_CHECK(objects.read({"", bytes, name}, 0, {}).has_value());
+  }
   return slabs;
 }
 
@@ -89,7 +147,7 @@ SlabsRead read_slabs(const Dataset&, Objects&, Keys, Pages&) asm("__wrap_" READ_
 
 SlabsRead read_slabs(const Dataset& dataset, Objects& objects, Keys keys, Pages& pages) {
   if (open_archive == nullptr) return shipped_read_slabs(dataset, objects, keys, pages);
-  return open_archive->read(dataset.field(), keys);
+  return open_archive->read(dataset.field(), objects, keys);
 }
 
 }  // namespace tidewright::sim

@@ -10,7 +10,7 @@ namespace {
 
 using platform::seconds;
 
-constexpr std::array channel_names = {"control", "exchange", "store"};
+constexpr std::array channel_names = {"control", "exchange", "wind", "store"};
 
 Duration host_cpu() {
   timespec time{};
@@ -28,7 +28,7 @@ Meter::Meter(World& world, const Cluster& cluster, std::size_t coordinator)
       began_(world.now()),
       registry_before_(world.registry.load()) {
   for (std::size_t node = 0; node < cluster.size(); ++node) {
-    processes_.push_back(cluster.machine(node).running());
+    processes_.push_back(&cluster.machine(node).latest());
     before_.push_back(read(node));
   }
   time_callbacks(coordinator_, coordinator_time_);

@@ -75,7 +75,7 @@ class LargeRun {
       return job_.weigh(channel, frame);
     };
     if (options.file_mb_s > 0)
-      archive_.emplace(world_, job_, ArchiveSpeed{options.file_mb_s * 1e6, options.inflate_byte_ns});
+      archive_.emplace(world_, job_, ArchiveSpeed{options.file_mb_s * 1e6, options.inflate_byte_ns, options.disk_mb_s * 1e6 / options.nodes_per_machine});
     add_nodes(machines);
   }
   ~LargeRun() { world_.end(); }
@@ -83,8 +83,14 @@ class LargeRun {
   Result<> run() {
     describe();
     TW_TRY(form());
-    TW_TRY(trace());
-    return check_a_sample();
+    for (std::uint32_t reader = 0; reader < options_.readers; ++reader)
+      add_user([this](client::Client& client) { read_now_and_then(client); });
+    for (std::uint32_t number = 0; number < options_.jobs; ++number, ++job_.small.job.seeding.seed) {
+      TW_TRY(trace());
+      TW_TRY(check_a_sample());
+      std::fflush(stdout);
+    }
+    return {};
   }
 
  private:
@@ -107,8 +113,10 @@ class LargeRun {
                     .host = host,
                     .threads = options_.threads,
                     .field_memory_bytes = share(options_.field_memory_mib, job_.field_byte_weight),
-                    .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight())},
+                    .particle_memory_bytes = share(options_.particle_memory_mib, job_.particle_weight()),
+                    .cache_disk_bytes = static_cast<std::uint64_t>(options_.cache_disk_gib * GiB)},
                    cores);
+      if (archive_) archive_->mount(cluster_.machine(node), options_.cache_disk_gib * GiB);
       world_.after(world_.dice.between(0s, 500ms), [this, node] { cluster_.start(node); });
     }
   }
@@ -157,12 +165,11 @@ class LargeRun {
         });
       });
     });
-    for (std::uint32_t reader = 0; reader < options_.readers; ++reader) {
-      add_user([this](client::Client& client) { read_now_and_then(client); });
-    }
     deal_faults();
     if (options_.turn_s > 0) slow_another_node(owner);
-    views_ = 0;
+    views_ = reads_ = failed_reads_ = 0;
+    cluster_.reset_effort();
+    if (archive_) archive_->reset_counts();
     const Meter meter(world_, cluster_, coordinator());
     const Duration began = world_.now();
     const Duration period = options_.report_s > 0 ? scaled(1s, options_.report_s) : time_max;
@@ -234,8 +241,8 @@ class LargeRun {
         if (fault < options_.losses) {
           world_.after(at, [&machine] { machine.lose_power(); });
         } else {
-          world_.after(at, [process = machine.running()] { process->loop.pause(); });
-          world_.after(at + pause_length, [process = machine.running()] { process->loop.resume(); });
+          world_.after(at, [&machine] { machine.latest().loop.pause(); });
+          world_.after(at + pause_length, [&machine] { machine.latest().loop.resume(); });
         }
       }
     }
@@ -265,8 +272,8 @@ class LargeRun {
 
   void print_loads() const {
     if (archive_) {
-      fmt::print("  the files were read {:.2f} times, and once would take {:.2f} s\n",
-                 archive_->bytes_read() / job_.full.field_bytes(),
+      fmt::print("  the files were read {:.3f} times, and the disk caches {:.3f}; once from the files would take {:.2f} s\n",
+                 archive_->bytes_read() / job_.full.field_bytes(), archive_->bytes_from_caches() / job_.full.field_bytes(),
                  job_.full.field_bytes() / options_.file_mb_s / 1e6);
     } else {
       fmt::print("  {:.2f} times the field's bytes loaded, halos and all\n",
@@ -289,7 +296,7 @@ class LargeRun {
   }
 
   const ScaleOptions& options_;
-  const Miniature job_;
+  Miniature job_;
   World world_;
   Cluster cluster_;
   Onlooker onlooker_;

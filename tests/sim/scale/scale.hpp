@@ -1,4 +1,4 @@
-// One job on a large cluster, with costs in place of hardware. docs/simulator.md says what it can tell.
+// One job, or several in turn, on a large cluster, with costs in place of hardware. docs/simulator.md says what it can tell.
 #pragma once
 
 #include <string>
@@ -13,13 +13,14 @@ struct ScaleOptions {
   std::vector<std::string> settings;
   Shrinkage shrinkage{.particles = 32, .steps = 4, .cells = 4};
   double rest_us = 0;
+  std::uint32_t jobs = 1;
 
   std::uint32_t nodes = 16;
   std::uint16_t threads = 1;
   std::uint32_t nodes_per_machine = 1;
   std::uint32_t cores_per_machine = 0;  // 0: one for each thread
   std::string machines_file;            // their speeds; if there is none, all are the standard machine
-  double field_memory_mib = 64, particle_memory_mib = 256;
+  double field_memory_mib = 64, particle_memory_mib = 256, cache_disk_gib = 0;
 
   // On the standard machine, where the yardstick takes 50 ns a step.
   double step_ns = 33, particle_ns = 40, visit_us = 10, task_us = 5, field_byte_ns = 0.4;
@@ -29,7 +30,7 @@ struct ScaleOptions {
   double inflate_byte_ns = 5;
   double disk_mb_s = 500, sync_ms = 2;
 
-  std::uint32_t losses = 0, pauses = 0;  // of machines, for good and for 30 s
+  std::uint32_t losses = 0, pauses = 0;  // of machines in each job, for good and for 30 s
   double faults_from_s = 1, faults_until_s = 2;
   // If turn_s is not 0, one node after another is stopped for this share of each tenth of a second.
   double turn_s = 0, turn_stopped_share = 0.9, between_turns_s = 0;

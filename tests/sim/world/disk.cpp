@@ -10,6 +10,11 @@ Duration Disk::time_for(Duration latency, std::size_t bytes) {
   return scaled(dice_.between(latency / 2, latency * 3 / 2) + transfer, slowdown_);
 }
 
+Duration Disk::occupy(Duration time) {
+  free_at_ = std::max(free_at_, scheduler_.now()) + time;
+  return free_at_ - scheduler_.now();
+}
+
 void Disk::list(Done<std::vector<File>> done) {
   loop_.after(time_for(conditions_.latency, 0), [this, done = std::move(done)] {
     std::vector<File> files;
@@ -53,7 +58,7 @@ void Disk::begin_next() {
   const Change& change = changes_.front();
   const Duration latency = change.kind == Change::Kind::sync ? conditions_.sync_latency : conditions_.latency;
   scheduler_.after(
-      time_for(latency, change.bytes ? change.bytes->size() : 0), [this] { finish_first(); }, this);
+      occupy(time_for(latency, change.bytes ? change.bytes->size() : 0)), [this] { finish_first(); }, this);
 }
 
 void Disk::finish_first() {

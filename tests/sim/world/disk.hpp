@@ -24,6 +24,8 @@ class Disk : public platform::Disk {
   // The process died: an append under way is cut short, and later changes never happen.
   void stop();
   void slow_down(double factor) { slowdown_ = factor; }
+  // Takes the drive for this long, after whatever has it already. Returns how soon that is over.
+  Duration occupy(Duration time);
 
  private:
   struct Change {
@@ -48,6 +50,7 @@ class Disk : public platform::Disk {
   std::deque<Change> changes_;
   std::map<std::string, std::uint64_t> sizes_;  // as this process has made them
   double slowdown_ = 1;
+  Duration free_at_{};
 };
 
 }  // namespace tidewright::sim

@@ -41,6 +41,16 @@ void EventLoop::occupy_thread(Duration cpu, std::function<void(Duration)> done) 
   task_time_ += took;
   ++threads_busy_;
   cores_->take();
+  if (late > Duration{} && threads_ > 1) {
+    serving_ = true;
+    scheduler_.after(
+        late,
+        [this] {
+          serving_ = false;
+          if (!ready_.empty()) turn();
+        },
+        this);
+  }
   scheduler_.after(
       late + took,
       [this, took, done = std::move(done)]() mutable {

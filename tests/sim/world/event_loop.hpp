@@ -1,5 +1,5 @@
 // A process's share of the processor. As in the real shell, callbacks run only while one of its
-// threads is between tasks, and the time that they take is taken from that thread.
+// threads is between tasks, and the time that they take is taken from that thread. They never overlap.
 #pragma once
 
 #include <deque>
@@ -45,7 +45,7 @@ class EventLoop {
   Duration task_time() const { return task_time_; }
 
  private:
-  bool can_turn() const { return !stopped_ && !paused_ && !turning_ && has_free_thread(); }
+  bool can_turn() const { return !stopped_ && !paused_ && !turning_ && !serving_ && has_free_thread(); }
   void turn();
   Duration stretched(Duration cpu) const;
 
@@ -59,6 +59,7 @@ class EventLoop {
   Duration spent_{}, callback_time_{}, task_time_{};
   double slowdown_ = 1;
   bool turning_ = false, paused_ = false, stopped_ = false;
+  bool serving_ = false;  // the time of the last callbacks is not yet over
 };
 
 }  // namespace tidewright::sim

@@ -41,12 +41,13 @@ Process::Process(World& world, Machine& machine, unsigned threads, bool listens)
                world.dice.fork()),
       random(world.dice.bits()),
       log(machine.address, world.log_sinks_.begin(), world.log_sinks_.end()),
-      world_(world) {
+      world_(world),
+      machine_(machine) {
   log.set_level(log.sinks().empty() ? spdlog::level::off : spdlog::level::trace);
 }
 
 platform::Platform Process::platform() {
-  return {clock, network, disk, registry, *this, *world_.objects, random, log};
+  return {clock, network, disk, registry, *this, machine_.objects ? *machine_.objects : *world_.objects, random, log};
 }
 
 void Process::kill() {

@@ -49,6 +49,7 @@ class Process : private platform::Background {
   void run(std::function<void()> work, std::function<void()> done) override;
 
   World& world_;
+  Machine& machine_;
   std::vector<std::shared_ptr<void>> hosted_;
 };
 
@@ -61,6 +62,7 @@ class Machine {
   Process& start(unsigned threads = 1) { return launch(threads, true); }
   Process& start_client() { return launch(1, false); }
   Process* running() const;
+  Process& latest() const { return *processes_.back(); }  // dead or alive
   void kill();
   void lose_power();
 
@@ -68,6 +70,7 @@ class Machine {
   const std::size_t number;  // by which the fabric and the registry know it
   const std::shared_ptr<Cores> cores;
   Drive drive;
+  std::shared_ptr<platform::Objects> objects;  // if set, in place of the world's
 
  private:
   Process& launch(unsigned threads, bool listens);
