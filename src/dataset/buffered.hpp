@@ -16,8 +16,8 @@ class Buffered final : public platform::Objects {
   platform::Objects& store() const { return store_; }
 
   Result<std::optional<platform::Object>> stat(const std::string& path) override { return store_.stat(path); }
-  Result<std::vector<platform::Object>> list(const std::string& folder) override {
-    return store_.list(folder);
+  Result<std::vector<platform::Object>> list(const std::string& prefix) override {
+    return store_.list(prefix);
   }
   Result<std::vector<std::string>> glob(const std::string& pattern) override { return store_.glob(pattern); }
 

@@ -35,9 +35,11 @@ class Objects {
 
   // Nothing only if the store says for certain that there is no such object. A folder is not an object.
   virtual Result<std::optional<Object>> stat(const std::string& path) = 0;
-  // All objects in the folder and in those below it, sorted by path. Empty if there is no such folder.
-  // `bad_input` if the store cannot list, as a plain web server may not: then stat each name.
-  virtual Result<std::vector<Object>> list(const std::string& folder) = 0;
+  // All objects whose paths begin with `prefix`, sorted by path.
+  // `bad_input` if the store has no quicker way than to stat each name. Only S3 has.
+  virtual Result<std::vector<Object>> list(const std::string& prefix) {
+    return bad_input(prefix + " cannot be listed");
+  }
   // The paths of the objects and folders that match a shell pattern, with *, ?, [] and {}, sorted.
   // A URL with no wildcard is returned as it is, whether it exists or not.
   virtual Result<std::vector<std::string>> glob(const std::string& pattern) = 0;

@@ -16,8 +16,8 @@ class CountingObjects final : public platform::Objects {
   Result<std::optional<platform::Object>> stat(const std::string& path) override {
     return objects_.stat(path);
   }
-  Result<std::vector<platform::Object>> list(const std::string& folder) override {
-    return objects_.list(folder);
+  Result<std::vector<platform::Object>> list(const std::string& prefix) override {
+    return objects_.list(prefix);
   }
   Result<std::vector<std::string>> glob(const std::string& pattern) override {
     return objects_.glob(pattern);

@@ -3,19 +3,24 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
+#include <set>
+
+#include "base/arithmetic.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
 
 namespace tidewright::dataset::zarr {
 namespace {
 
-using Found = std::optional<platform::Object>;
+using Found = Pin::Found;
 
-constexpr std::uint64_t exact_bytes = 16;
-constexpr std::uint64_t objects_max = 1 << 24;
+constexpr std::uint64_t exact_bytes = 16, group_bytes = 11;  // as stored
+constexpr std::uint64_t objects_max = 1 << 25, few_objects = 4096, objects_at_once = 32'768;
+constexpr std::uint64_t group_size_max = 4095, absent_mask = group_size_max;
 // A listing gives about this many objects for the price of asking about one.
-constexpr std::uint64_t listed_per_request = 25;
-constexpr std::uint64_t few_objects = 4096, threads_max = 32;
+constexpr double listed_per_request = 25;
+constexpr std::uint64_t threads_max = 32;
+constexpr std::int64_t second_ns = 1'000'000'000;
 
 std::uint64_t hash_of(std::uint64_t bytes, std::int64_t stamp, std::uint64_t seed) {
   const std::uint64_t both[] = {bytes, static_cast<std::uint64_t>(stamp)};
@@ -23,12 +28,84 @@ std::uint64_t hash_of(std::uint64_t bytes, std::int64_t stamp, std::uint64_t see
 }
 
 // Copies of a file may keep only the whole seconds of its time.
-std::byte mark_of(const platform::Object& object) {
-  const std::int64_t stamp = object.stamp / 1'000'000'000;
-  return static_cast<std::byte>(hash_of(object.bytes, stamp, 0));
+std::uint64_t summary_of(std::span<const Found> group, bool is_url) {
+  std::uint64_t hash = 0, absent = 0;
+  for (const Found& found : group) {
+    hash = found ? hash_of(found->bytes, found->stamp / (is_url ? 1 : second_ns), hash)
+                 : hash_of(UINT64_MAX, 0, hash);
+    absent += found ? 0 : 1;
+  }
+  return (hash & ~absent_mask) | absent;
+}
+
+// Keys that differ only in their last few indices can be listed together. Of the ways to cover these paths
+// so, it takes one with many short listings, unless that costs much more. None, if asking about each is as
+// cheap.
+std::vector<std::string> prefixes_to_list(const ObjectGrid& grid, const std::vector<std::string>& paths) {
+  const Shape places = grid.storage.in_metadata_order(grid.places);
+  std::vector<std::string> best;
+  std::set<std::string_view> prefixes(paths.begin(), paths.end());
+  double best_cost = static_cast<double>(paths.size()), each_holds = 1;
+  for (std::size_t d = places.size(); d-- > 0;) {
+    for (const std::string_view longer : std::exchange(prefixes, {}))
+      prefixes.insert(prefixes.end(), longer.substr(0, longer.find_last_of("./", longer.size() - 2) + 1));
+    each_holds *= static_cast<double>(places[d]);
+    const double cost = static_cast<double>(prefixes.size()) * (1 + each_holds / listed_per_request);
+    if (cost > 0.75 * best_cost) continue;
+    best_cost = cost;
+    best.assign(prefixes.begin(), prefixes.end());
+  }
+  return best;
+}
+
+// `bad_input` if the store cannot list.
+Result<std::vector<Found>> find_by_listing(platform::Objects& objects,
+                                           const std::vector<std::string>& prefixes,
+                                           const std::vector<std::string>& paths) {
+  std::vector<Result<std::vector<platform::Object>>> listings(prefixes.size());
+  in_parallel(
+      prefixes.size(), threads_max, [&](std::size_t i) { listings[i] = objects.list(prefixes[i]); }, 1);
+  for (const auto& listing : listings) TW_TRY(listing);
+  std::vector<Found> all;
+  for (const std::string& path : paths) {
+    const auto& listed = *listings[std::ranges::upper_bound(prefixes, path) - prefixes.begin() - 1];
+    const auto found = std::ranges::lower_bound(listed, path, {}, &platform::Object::path);
+    all.push_back(found != listed.end() && found->path == path ? Found(*found) : std::nullopt);
+  }
+  return all;
 }
 
 }  // namespace
+
+std::string Pin::path_of(const ObjectGrid& grid, std::uint64_t number) const {
+  Shape place = place_of(number, count_);
+  for (std::size_t d = 0; d < place.size(); ++d) place[d] += first_[d];
+  return grid.path_of(place);
+}
+
+Result<Pin::Group> Pin::look_up(platform::Objects& objects, const ObjectGrid& grid, std::uint64_t first,
+                                std::uint64_t count) const {
+  std::vector<std::string> paths(count);
+  for (std::size_t i = 0; i < count; ++i) paths[i] = path_of(grid, first + i);
+  if (const std::vector<std::string> prefixes = prefixes_to_list(grid, paths); !prefixes.empty())
+    if (auto listed = find_by_listing(objects, prefixes, paths);
+        listed || listed.error().kind != Error::Kind::bad_input)
+      return listed;
+
+  // Each error may take seconds, so the first ends it.
+  std::vector<Result<Found>> found(count);
+  std::atomic<bool> failed = false;
+  const auto ask = [&](std::size_t i) {
+    if (!failed && !(found[i] = objects.stat(paths[i]))) failed = true;
+  };
+  in_parallel(count, threads_max, ask, platform::is_url(grid.folder) ? 2 : 256);
+  Group all;
+  for (Result<Found>& one : found) {
+    TW_TRY(one);
+    all.push_back(std::move(*one));
+  }
+  return all;
+}
 
 Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed needed,
                       std::uint64_t metadata_hash) {
@@ -36,8 +113,7 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   pin.metadata_hash_ = metadata_hash;
   pin.first_.resize(grid.places.size());
   pin.count_ = grid.places;
-  const std::uint64_t all = values_in(grid.places);
-  if (needed.dimension >= 0 && all > few_objects) {
+  if (needed.dimension >= 0 && values_in(grid.places) > few_objects) {
     pin.first_[needed.dimension] = needed.first;
     pin.count_[needed.dimension] = needed.last - needed.first + 1;
   }
@@ -45,49 +121,62 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
   if (count > objects_max)
     return bad_input(
         fmt::format("{}: the run needs over {} chunks; write it with shards", grid.folder, objects_max));
-  // A rewritten file shows by its time. An ETag has no order, so only its exact pin would show that.
-  if (platform::is_url(grid.folder) && count * exact_bytes > needed.pin_bytes_max)
-    return bad_input(fmt::format(
-        "{}: the run needs {} objects, and a change could be noticed in only {}; write it with shards, or "
-        "split the job",
-        grid.folder, count, needed.pin_bytes_max / exact_bytes));
+  if (count * exact_bytes > needed.pin_bytes_max)
+    pin.group_size_ = std::min(
+        divide_up(count, std::max<std::uint64_t>(needed.pin_bytes_max / group_bytes, 1)), group_size_max);
 
-  std::optional<std::vector<platform::Object>> listed;
-  if (count * listed_per_request >= all) {
-    Result<std::vector<platform::Object>> listing = objects.list(grid.folder);
-    if (listing) listed = std::move(*listing);
-    if (!listing && listing.error().kind != Error::Kind::bad_input) TW_TRY(listing);
-  }
-  const auto look_up = [&](std::uint64_t number) -> Result<Found> {
-    Shape place = place_of(number, pin.count_);
-    for (std::size_t d = 0; d < place.size(); ++d) place[d] += pin.first_[d];
-    const std::string path = grid.path_of(place);
-    if (!listed) return objects.stat(path);
-    const auto found = std::ranges::lower_bound(*listed, path, {}, &platform::Object::path);
-    return found != listed->end() && found->path == path ? Found(*found) : std::nullopt;
-  };
-  for (std::uint64_t first = 0; first < count; first += few_objects) {
-    std::vector<Result<Found>> found(std::min(few_objects, count - first));
-    in_parallel(found.size(), listed ? 1 : threads_max,
-                [&](std::size_t i) { found[i] = look_up(first + i); });
-    for (std::size_t i = 0; i < found.size(); ++i) {
-      TW_TRY(found[i]);
-      pin.note(first + i, *found[i], needed.pin_bytes_max);
+  const std::uint64_t each = std::max<std::uint64_t>(pin.group_size_, 1),
+                      batch = objects_at_once / each * each;
+  for (std::uint64_t first = 0; first < count; first += batch) {
+    const Result<Group> found = pin.look_up(objects, grid, first, std::min(batch, count - first));
+    TW_TRY(found);
+    for (std::size_t i = 0; i < found->size(); ++i) {
+      const Found& object = (*found)[i];
+      if (pin.group_size_ == 0)
+        pin.note_exactly(first + i, object);
+      else if (i % each == 0)
+        pin.groups_.push_back(summary_of(std::span(*found).subspan(i, std::min(each, found->size() - i)),
+                                         platform::is_url(grid.folder)));
+      if (object) pin.newest_ = std::max(pin.newest_, object->stamp);
+      pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_) : hash_of(0, 0, pin.hash_);
     }
   }
   return pin;
 }
 
-void Pin::note(std::uint64_t number, const Found& found, std::size_t bytes_max) {
-  const platform::Object object = found.value_or(platform::Object{});
+void Pin::note_exactly(std::uint64_t number, const Found& found) {
   if (!found && (absent_.empty() || absent_.back().second != number)) absent_.emplace_back(number, number);
   if (!found) ++absent_.back().second;
-  if (values_in(count_) * exact_bytes <= bytes_max)
-    exact_.emplace_back(object.bytes, object.stamp);
-  else if (values_in(count_) <= bytes_max)
-    marks_.push_back(mark_of(object));
-  newest_ = std::max(newest_, object.stamp);
-  hash_ = hash_of(object.bytes, object.stamp, hash_);
+  exact_.emplace_back(found ? found->bytes : 0, found ? found->stamp : 0);
+}
+
+Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& objects, const ObjectGrid& grid,
+                                                           std::uint64_t index) const {
+  const std::uint64_t first = index * group_size_, size = std::min(group_size_, values_in(count_) - first);
+  const bool is_url = platform::is_url(grid.folder);
+  Result<Group> group = look_up(objects, grid, first, size);
+  TW_TRY(group);
+  const std::uint64_t summary = summary_of(*group, is_url), pinned = groups_[index];
+  if (summary == pinned) return std::make_shared<const Group>(std::move(*group));
+
+  const auto one_from = [&](std::uint64_t number) {
+    return number + 1 == first + size ? path_of(grid, number)
+                                      : fmt::format("{}, or another chunk up to {},", path_of(grid, number),
+                                                    path_of(grid, first + size - 1));
+  };
+  if ((summary & absent_mask) > (pinned & absent_mask)) {
+    const std::uint64_t gone = first + (std::ranges::find(*group, false, &Found::has_value) - group->begin());
+    return unavailable(((pinned & absent_mask) == 0 ? path_of(grid, gone) : one_from(gone)) +
+                       " cannot be read: it has gone since the job was submitted");
+  }
+  // A copy that keeps times has the present one until it is whole, so that alone is no proof of a change.
+  for (const Found& found : *group)
+    if (found && !is_url && found->stamp / second_ns > newest_ / second_ns)
+      return unavailable(
+          found->path +
+          " has been written since the job was submitted; restore it with its time, or submit again");
+  return failure(one_from(first) +
+                 " has changed since the job was submitted; submit again once the store is final");
 }
 
 Result<Found> Pin::find(platform::Objects& objects, const ObjectGrid& grid, const Shape& place) const {
@@ -102,17 +191,17 @@ Result<Found> Pin::find(platform::Objects& objects, const ObjectGrid& grid, cons
   const auto range = std::ranges::upper_bound(absent_, number, {}, [](auto& pair) { return pair.second; });
   if (range != absent_.end() && range->first <= number) return std::nullopt;
   if (number < exact_.size()) return platform::Object{path, exact_[number].first, exact_[number].second};
+  if (group_size_ == 0 || group_size_ > group_size_max || number / group_size_ >= groups_.size())
+    return failure(path + " was pinned by an earlier version; submit the job again");
 
-  const Result<Found> found = objects.stat(path);
-  TW_TRY(found);
-  if (!*found) return unavailable(path + " cannot be read: it has gone since the job was submitted");
-  // A copy that keeps times has the present one until it is whole, so that alone is no proof of a change.
-  if ((*found)->stamp / 1'000'000'000 > newest_ / 1'000'000'000)
-    return unavailable(
-        path + " has been written since the job was submitted; restore it with its time, or submit again");
-  if (number < marks_.size() && marks_[number] != mark_of(**found))
-    return failure(path + " has changed since the job was submitted; submit again once the files are final");
-  return found;
+  const std::uint64_t index = number / group_size_;
+  const auto check = [&] { return check_group(objects, grid, index); };
+  const auto bytes_of = [&](const Group& group) {
+    return 256 + group.size() * (sizeof(Found) + path.size());
+  };
+  return checked_->get(index, check, bytes_of).map([&](const auto& group) {
+    return (*group)[number % group_size_];
+  });
 }
 
 }  // namespace tidewright::dataset::zarr

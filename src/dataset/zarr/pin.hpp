@@ -1,8 +1,11 @@
 // Zarr takes a chunk that is not there for fill values, so a lost chunk would pass for missing data or calm.
-// `submit` therefore notes which of an array's objects exist, and as much about each as the job has room for.
+// `submit` therefore notes the size and stamp of each of an array's objects, and which are absent. If the job
+// has no room for that, it keeps a hash for each group of neighbours. A node then looks the whole group up
+// again before it reads any of it.
 #pragma once
 
 #include "dataset/container.hpp"
+#include "dataset/recent.hpp"
 #include "dataset/zarr/metadata.hpp"
 
 namespace tidewright::dataset::zarr {
@@ -18,14 +21,18 @@ struct ObjectGrid {
 
 class Pin {
  public:
+  using Found = std::optional<platform::Object>;
+
   // `needed` counts objects along its dimension. A large array is pinned only there.
   static Result<Pin> make(platform::Objects& objects, const ObjectGrid& grid, Needed needed,
                           std::uint64_t metadata_hash);
 
   std::uint64_t metadata_hash() const { return metadata_hash_; }
-  // Nothing if it was never written. `unavailable` if it has gone, and `failure` if it has changed.
-  Result<std::optional<platform::Object>> find(platform::Objects& objects, const ObjectGrid& grid,
-                                               const Shape& place) const;
+  // Nothing if it was never written. `unavailable` if it or another of its group has gone, and `failure` if
+  // one has changed. Safe on any thread.
+  Result<Found> find(platform::Objects& objects, const ObjectGrid& grid, const Shape& place) const;
+  // The most that it will come to hold, beyond what is stored.
+  std::size_t cache_bytes() const { return groups_.empty() ? 0 : checked_bytes_max; }
 
   void fields(auto& visit) {
     visit(1, metadata_hash_);
@@ -33,22 +40,37 @@ class Pin {
     visit(3, count_);
     visit(4, absent_);
     visit(5, exact_);
-    visit(6, marks_);
+    visit.retired(6);
     visit(7, newest_);
     visit(8, hash_);
+    visit(9, group_size_);
+    visit(10, groups_);
   }
 
  private:
-  void note(std::uint64_t number, const std::optional<platform::Object>& object, std::size_t bytes_max);
+  using Group = std::vector<Found>;
+  static constexpr std::size_t checked_bytes_max = 1 * MiB;
+
+  // The objects with numbers from `first` on.
+  Result<Group> look_up(platform::Objects& objects, const ObjectGrid& grid, std::uint64_t first,
+                        std::uint64_t count) const;
+  std::string path_of(const ObjectGrid& grid, std::uint64_t number) const;
+  void note_exactly(std::uint64_t number, const Found& found);
+  Result<std::shared_ptr<const Group>> check_group(platform::Objects& objects, const ObjectGrid& grid,
+                                                   std::uint64_t index) const;
 
   std::uint64_t metadata_hash_ = 0;
   Shape first_, count_;  // the box of objects that is pinned, within which they are numbered
+  // Either these two, or the groups.
   std::vector<std::pair<std::uint64_t, std::uint64_t>> absent_;  // ranges of numbers, without their ends
-  // Each object's size and stamp, if there is room. Or else a byte of their hash, if there is room for that.
-  std::vector<std::pair<std::uint64_t, std::int64_t>> exact_;
-  Bytes marks_;
-  std::int64_t newest_ = 0;  // of the stamps. A file that is written later is newer
-  std::uint64_t hash_ = 0;   // of all sizes and stamps, so that a changed store is another dataset
+  std::vector<std::pair<std::uint64_t, std::int64_t>> exact_;    // sizes and stamps
+  std::uint64_t group_size_ = 0;
+  std::vector<std::uint64_t> groups_;  // a hash of its objects, and in the lowest bits how many are absent
+  std::int64_t newest_ = 0;            // of the stamps. A file that is written later is newer
+  std::uint64_t hash_ = 0;             // of all sizes and stamps, so that a changed store is another dataset
+
+  std::shared_ptr<Recent<std::uint64_t, Group>> checked_ =
+      std::make_shared<Recent<std::uint64_t, Group>>(checked_bytes_max);
 };
 
 }  // namespace tidewright::dataset::zarr

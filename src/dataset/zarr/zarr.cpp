@@ -182,8 +182,8 @@ class Store final : public Container {
           fmt::format("{}/{} has changed since the job was submitted (its metadata differs); submit again "
                       "once it is final",
                       path_, name));
+    pin_bytes_ += bytes.size() + pin->cache_bytes();
     stored.pin = std::move(*pin);
-    pin_bytes_ += bytes.size();
     return {};
   }
 

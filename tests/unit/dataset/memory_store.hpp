@@ -21,12 +21,6 @@ class MemoryStore final : public platform::Objects {
     if (found == contents_.end()) return std::nullopt;
     return platform::Object{path, found->second.size()};
   }
-  Result<std::vector<platform::Object>> list(const std::string& folder) override {
-    std::vector<platform::Object> objects;
-    for (const auto& [path, bytes] : contents_)
-      if (path.starts_with(folder + "/")) objects.push_back({path, bytes.size()});
-    return objects;
-  }
   Result<std::vector<std::string>> glob(const std::string& pattern) override { return std::vector{pattern}; }
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     const Bytes& bytes = contents_.at(object.path);

@@ -3,8 +3,10 @@
 
 #include <fstream>
 
+#include "base/schema.hpp"
 #include "dataset/dataset.hpp"
 #include "dataset/describe.hpp"
+#include "dataset/pieces/pieces.hpp"
 #include "dataset/zarr/pin.hpp"
 #include "platform/real/objects/objects.hpp"
 
@@ -99,28 +101,93 @@ TEST_F(Zarr, ChangedMetadataFailsTheJob) {
   EXPECT_EQ(first_u_at(1).error().kind, Error::Kind::failure);
 }
 
-TEST_F(Zarr, AStoreAtAUrlIsRefusedIfAChangeCouldGoUnnoticed) {
-  const zarr::Storage storage{.order = {0, 1, 2}, .key_prefix = "c", .key_separator = '/'};
-  const zarr::ObjectGrid grid{"http://127.0.0.1:1/u", storage, {3, 1, 1}};
-  const auto pin = zarr::Pin::make(*objects_, grid, {.pin_bytes_max = 47}, 0);
-  ASSERT_FALSE(pin);
-  EXPECT_NE(pin.error().message.find("noticed in only 2"), std::string::npos);
+TEST_F(Zarr, ADanglingLinkIsNotAnAbsentChunk) {
+  fs::create_directory_symlink(folder_ / "unmounted", folder_ / "u/c/2");
+  EXPECT_FALSE(
+      describe(*objects_, {.patterns = {folder_}, .wind = {"u", "v"}, .format = field::Format::zarr}));
 }
 
 TEST_F(Zarr, APinWithLittleRoomStillTellsLossAndRewriting) {
   const zarr::Storage storage{.order = {0, 1, 2}, .key_prefix = "c", .key_separator = '/'};
   const zarr::ObjectGrid grid{folder_ / "u", storage, {3, 1, 1}};
-  for (const std::size_t bytes : {0, 3}) {
+  for (const std::size_t bytes : {0, 33}) {
     put_floats("u/c/1/0/0", {1, 2, 3, 4});
-    const zarr::Pin pin = zarr::Pin::make(*objects_, grid, {.pin_bytes_max = bytes}, 0).value();
-    EXPECT_TRUE(pin.find(*objects_, grid, {1, 0, 0}).value());
-    EXPECT_FALSE(pin.find(*objects_, grid, {2, 0, 0}).value());
-    rewrite_chunk(5s);
-    EXPECT_FALSE(pin.find(*objects_, grid, {1, 0, 0}));
+    const Bytes pin = schema::encode(zarr::Pin::make(*objects_, grid, {.pin_bytes_max = bytes}, 0).value());
+    const auto find = [&](std::uint64_t time) {
+      return schema::decode<zarr::Pin>(pin)->find(*objects_, grid, {time, 0, 0});
+    };
+    EXPECT_TRUE(find(1).value());
+    EXPECT_FALSE(find(2).value());
+    rewrite_chunk(-5s);
+    EXPECT_EQ(find(1).error().kind, Error::Kind::failure);
+    rewrite_chunk(15s);
+    EXPECT_EQ(find(1).error().kind, Error::Kind::unavailable);
     fs::remove(folder_ / "u/c/1/0/0");
-    EXPECT_FALSE(pin.find(*objects_, grid, {1, 0, 0}));
+    EXPECT_EQ(find(1).error().kind, Error::Kind::unavailable);
   }
 }
+
+// Stamps alone, as a server with or without listings gives them.
+struct Bucket : platform::Objects {
+  Result<std::optional<platform::Object>> stat(const std::string& path) override {
+    ++requests;
+    if (!stamps.contains(path)) return std::nullopt;
+    return platform::Object{path, 1, stamps.at(path)};
+  }
+  Result<std::vector<platform::Object>> list(const std::string& prefix) override {
+    if (!lists) return Objects::list(prefix);
+    std::vector<platform::Object> all;
+    for (auto at = stamps.lower_bound(prefix); at != stamps.end() && at->first.starts_with(prefix); ++at)
+      all.push_back({at->first, 1, at->second});
+    requests += 1 + all.size() / 1000;
+    return all;
+  }
+  Result<std::vector<std::string>> glob(const std::string&) override { return {}; }
+  Result<> read(const platform::Object&, std::uint64_t, std::span<std::byte>) override { return {}; }
+
+  bool lists = false;
+  std::map<std::string, std::int64_t> stamps;
+  std::atomic<std::size_t> requests = 0;
+};
+
+class LargeStoreAtAUrl : public testing::TestWithParam<std::tuple<bool, int>> {};
+
+TEST_P(LargeStoreAtAUrl, EveryChangeAndLossIsNoticed) {
+  Bucket bucket;
+  bucket.lists = std::get<bool>(GetParam());
+  const zarr::Storage storages[] = {{.order = {0, 1, 2}},
+                                    {.order = {2, 1, 0}},
+                                    {.order = {0, 1, 2}, .key_prefix = "c", .key_separator = '/'}};
+  const zarr::ObjectGrid grid{"s3://b/a.zarr/u", storages[std::get<int>(GetParam())], {12, 21, 30}};
+  const std::uint64_t count = values_in(grid.places);
+  const auto place = [&](std::uint64_t number) { return place_of(number, grid.places); };
+  for (std::uint64_t number = 0; number < count; ++number)
+    if (number % 7 != 0) bucket.stamps[grid.path_of(place(number))] = static_cast<std::int64_t>(number);
+  const Bytes stored = schema::encode(zarr::Pin::make(bucket, grid, {.pin_bytes_max = 1000}, 0).value());
+  EXPECT_LT(stored.size(), 1100);
+
+  bucket.requests = 0;
+  const zarr::Pin pin = schema::decode<zarr::Pin>(stored).value();
+  for (std::uint64_t number = 0; number < count; ++number) {
+    const zarr::Pin::Found found = pin.find(bucket, grid, place(number)).value();
+    ASSERT_EQ(found ? found->stamp : 0, number % 7 != 0 ? number : 0);
+  }
+  EXPECT_LE(bucket.requests, bucket.lists && grid.storage.order[0] == 0 ? count / 10 : count);
+
+  for (std::uint64_t number = 1; number < count; number += 700) {
+    const std::string path = grid.path_of(place(number));
+    const auto error = [&] {
+      return schema::decode<zarr::Pin>(stored)->find(bucket, grid, place(number)).error();
+    };
+    --bucket.stamps.at(path);
+    EXPECT_EQ(error().kind, Error::Kind::failure);
+    bucket.stamps.erase(path);
+    EXPECT_EQ(error().kind, Error::Kind::unavailable);
+    bucket.stamps[path] = static_cast<std::int64_t>(number);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Zarr, LargeStoreAtAUrl, testing::Combine(testing::Bool(), testing::Range(0, 3)));
 
 }  // namespace
 }  // namespace tidewright::dataset

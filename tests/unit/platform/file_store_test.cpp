@@ -32,8 +32,6 @@ TEST_F(FileStore, FindsAndReads) {
   EXPECT_EQ(read(pin(a), 7, 4).error().kind, Error::Kind::failure);
   EXPECT_EQ(objects->stat(a + "x").value(), std::nullopt);
   EXPECT_EQ(objects->stat(folder.path).value(), std::nullopt);
-  EXPECT_EQ(objects->list(folder.path / "w").value(), std::vector({pin(a), pin(b)}));
-  EXPECT_TRUE(objects->list(folder.path / "none").value().empty());
   EXPECT_EQ(objects->glob(folder.path / "w/{*.nc,*/?.nc}").value(), std::vector({a, b}));
 }
 

@@ -32,7 +32,7 @@ class DiskCache final : public Objects {
   DiskCache(std::unique_ptr<Objects> source, std::filesystem::path folder, Limits limits);
 
   Result<std::optional<Object>> stat(const std::string& path) override { return source_->stat(path); }
-  Result<std::vector<Object>> list(const std::string& folder) override { return source_->list(folder); }
+  Result<std::vector<Object>> list(const std::string& prefix) override { return source_->list(prefix); }
   Result<std::vector<std::string>> glob(const std::string& pattern) override {
     return source_->glob(pattern);
   }

@@ -18,7 +18,6 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t second_ns = 1'000'000'000;
 constexpr std::size_t differing_max = 4096;
-constexpr int depth_max = 32;  // links may make a loop
 
 // Tools that copy a file with its time, such as tar, may keep only the whole seconds.
 bool same_time(std::int64_t a_ns, std::int64_t b_ns) {
@@ -30,6 +29,13 @@ Object object_of(const std::string& path, const struct stat& status) {
           status.st_mtim.tv_sec * second_ns + status.st_mtim.tv_nsec};
 }
 
+// Of a path that does not exist.
+bool leads_through_dangling_link(fs::path path) {
+  struct stat status {};
+  while (path.has_relative_path() && ::lstat(path.c_str(), &status) != 0) path = path.parent_path();
+  return S_ISLNK(status.st_mode) && ::stat(path.c_str(), &status) != 0;
+}
+
 auto unreadable(const std::string& path, int error = errno) {
   return unavailable(fmt::format("{} cannot be read: {}", path, std::generic_category().message(error)));
 }
@@ -38,26 +44,13 @@ auto unreadable(const std::string& path, int error = errno) {
 
 Result<std::optional<Object>> FileStore::stat(const std::string& path) {
   struct stat status {};
-  if (::stat(path.c_str(), &status) != 0 && errno != ENOENT && errno != ENOTDIR) return unreadable(path);
+  if (::stat(path.c_str(), &status) != 0) {
+    if (errno != ENOENT && errno != ENOTDIR) return unreadable(path);
+    // A dangling link is an object that is away, and must not pass for one that never was.
+    return leads_through_dangling_link(path) ? Result<std::optional<Object>>(unreadable(path, ENOENT)) : std::nullopt;
+  }
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return object_of(path, status);
-}
-
-Result<std::vector<Object>> FileStore::list(const std::string& folder) {
-  std::vector<Object> objects;
-  std::error_code error;
-  fs::recursive_directory_iterator entry(folder, fs::directory_options::follow_directory_symlink, error);
-  if (error == std::errc::no_such_file_or_directory || error == std::errc::not_a_directory) return objects;
-  for (; !error && entry != fs::recursive_directory_iterator(); entry.increment(error)) {
-    if (entry.depth() == depth_max) return unreadable(folder, ELOOP);
-    // A dangling link is an object that is away, and must not pass for one that never was.
-    struct stat status {};
-    if (::stat(entry->path().c_str(), &status) != 0) return unreadable(entry->path());
-    if (S_ISREG(status.st_mode)) objects.push_back(object_of(entry->path(), status));
-  }
-  if (error) return unreadable(folder, error.value());
-  std::ranges::sort(objects, {}, &Object::path);
-  return objects;
 }
 
 Result<std::vector<std::string>> FileStore::glob(const std::string& pattern) {

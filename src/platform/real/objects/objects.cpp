@@ -11,8 +11,8 @@ class AllStores final : public Objects {
   explicit AllStores(RestorePatience patience) : files_(patience) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override { return store_of(path).stat(path); }
-  Result<std::vector<Object>> list(const std::string& folder) override {
-    return store_of(folder).list(folder);
+  Result<std::vector<Object>> list(const std::string& prefix) override {
+    return store_of(prefix).list(prefix);
   }
   Result<std::vector<std::string>> glob(const std::string& pattern) override {
     return store_of(pattern).glob(pattern);

@@ -90,10 +90,9 @@ Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool 
   }
 }
 
-Result<std::vector<Object>> WebStore::list(const std::string& folder) {
-  if (!is_s3(folder))
-    return bad_input(folder + " cannot be listed: a web server need not show all that it has");
-  Result<Listing> listing = list_bucket(folder.ends_with('/') ? folder : folder + "/", true);
+Result<std::vector<Object>> WebStore::list(const std::string& prefix) {
+  if (!is_s3(prefix)) return Objects::list(prefix);  // a web server need not show all that it has
+  Result<Listing> listing = list_bucket(prefix, true);
   TW_TRY(listing);
   for (Object& object : listing->objects) {
     if (object.stamp != 0) continue;

@@ -11,7 +11,7 @@ namespace tidewright::platform {
 class WebStore final : public Objects {
  public:
   Result<std::optional<Object>> stat(const std::string& path) override;
-  Result<std::vector<Object>> list(const std::string& folder) override;
+  Result<std::vector<Object>> list(const std::string& prefix) override;
   Result<std::vector<std::string>> glob(const std::string& pattern) override;
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
 
