@@ -64,7 +64,8 @@ class Archive::Mount final : public platform::Objects {
     }
     archive_.bytes_read_ += bytes;
     const Duration now = archive_.world_.now();
-    archive_.free_at_ = std::max(archive_.free_at_, now) + scaled(1s, bytes / archive_.speed_.bytes_per_second);
+    archive_.free_at_ =
+        std::max(archive_.free_at_, now) + scaled(1s, bytes / archive_.speed_.bytes_per_second);
     return archive_.free_at_ - now + seek_time;
   }
 
@@ -130,7 +131,8 @@ std::vector<field::SharedSlab> Archive::read(const field::Description& files, pl
                                              std::span<const field::SlabKey> keys) {
   std::vector<field::SharedSlab> slabs;
   for (const field::SlabKey key : keys) {
-    const auto bytes = static_cast<std::uint64_t>(full_bytes(files, slabs.emplace_back(slab(files, key))->box));
+    const auto bytes =
+        static_cast<std::uint64_t>(full_bytes(files, slabs.emplace_back(slab(files, key))->box));
     const auto name = static_cast<std::int64_t>(XXH3_64bits(&key, sizeof key));
     TW_CHECK(objects.read({"", bytes, name}, 0, {}).has_value());
   }

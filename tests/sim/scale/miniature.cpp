@@ -8,12 +8,15 @@
 #include "exchange/frame.hpp"
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
+#include "placement/router.hpp"
 #include "store/chunk.hpp"
 #include "supply/messages.hpp"
 #include "traversal/messages.hpp"
 
 namespace tidewright::sim {
 namespace {
+
+double load_weight = 1;
 
 Result<job::Submission> planned(const std::string& job_file, const std::vector<std::string>& settings,
                                 const job::ClusterShape& cluster, bool in_files) {
@@ -112,6 +115,20 @@ Result<Miniature> shrink(const std::string& job_file, std::vector<std::string> s
   TW_TRY(small);
   const double field_byte_weight = brick_floats(full) / brick_floats(small->job);
   return Miniature{full, std::move(*small), field_byte_weight};
+}
+
+void Miniature::weigh_loads() const { load_weight = field_byte_weight; }
+
+using exchange::Exchange, placement::Router;
+
+void shipped_make_router(Router*, const job::Job&, const Exchange&, std::mt19937_64&,
+                         double) asm("__real_" MAKE_ROUTER);
+void make_router(Router*, const job::Job&, const Exchange&, std::mt19937_64&,
+                 double) asm("__wrap_" MAKE_ROUTER);
+
+void make_router(Router* router, const job::Job& job, const Exchange& exchange, std::mt19937_64& random,
+                 double load_us) {
+  shipped_make_router(router, job, exchange, random, load_us * load_weight);
 }
 
 }  // namespace tidewright::sim

@@ -23,6 +23,8 @@ struct Miniature {
   double particle_weight() const;
   double step_weight() const;  // with the particles'
   std::size_t weigh(platform::Channel channel, ByteView frame) const;
+  // From now on, nodes weigh a hop against loading one of the full job's bricks. Otherwise none would hop.
+  void weigh_loads() const;
 };
 
 // The job must have a synthetic field and a built-in physics. With `in_files` it is planned as if it read

@@ -71,11 +71,14 @@ class LargeRun {
         cluster_(world_, costs_of(options, job_)),
         onlooker_(world_) {
     if (options.show_logs) world_.show_logs();
+    job_.weigh_loads();
     world_.fabric.weigh = [this](platform::Channel channel, ByteView frame) {
       return job_.weigh(channel, frame);
     };
     if (options.file_mb_s > 0)
-      archive_.emplace(world_, job_, ArchiveSpeed{options.file_mb_s * 1e6, options.inflate_byte_ns, options.disk_mb_s * 1e6 / options.nodes_per_machine});
+      archive_.emplace(world_, job_,
+                       ArchiveSpeed{options.file_mb_s * 1e6, options.inflate_byte_ns,
+                                    options.disk_mb_s * 1e6 / options.nodes_per_machine});
     add_nodes(machines);
   }
   ~LargeRun() { world_.end(); }
@@ -272,9 +275,12 @@ class LargeRun {
 
   void print_loads() const {
     if (archive_) {
-      fmt::print("  the files were read {:.3f} times, and the disk caches {:.3f}; once from the files would take {:.2f} s\n",
-                 archive_->bytes_read() / job_.full.field_bytes(), archive_->bytes_from_caches() / job_.full.field_bytes(),
-                 job_.full.field_bytes() / options_.file_mb_s / 1e6);
+      fmt::print(
+          "  the files were read {:.3f} times, and the disk caches {:.3f}; once from the files would take "
+          "{:.2f} s\n",
+          archive_->bytes_read() / job_.full.field_bytes(),
+          archive_->bytes_from_caches() / job_.full.field_bytes(),
+          job_.full.field_bytes() / options_.file_mb_s / 1e6);
     } else {
       fmt::print("  {:.2f} times the field's bytes loaded, halos and all\n",
                  cluster_.effort().field_bytes_generated * job_.field_byte_weight / job_.full.field_bytes());

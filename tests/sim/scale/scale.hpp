@@ -1,4 +1,5 @@
-// One job, or several in turn, on a large cluster, with costs in place of hardware. docs/simulator.md says what it can tell.
+// One job, or several in turn, on a large cluster, with costs in place of hardware. docs/simulator.md says
+// what it can tell.
 #pragma once
 
 #include <string>

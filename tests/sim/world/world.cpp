@@ -47,7 +47,8 @@ Process::Process(World& world, Machine& machine, unsigned threads, bool listens)
 }
 
 platform::Platform Process::platform() {
-  return {clock, network, disk, registry, *this, machine_.objects ? *machine_.objects : *world_.objects, random, log};
+  return {clock,  network, disk, registry, *this, machine_.objects ? *machine_.objects : *world_.objects,
+          random, log};
 }
 
 void Process::kill() {
