@@ -35,6 +35,10 @@ ecCodes sees each once. The target as GRIB has 12 million messages, whose steps 
 A remote GRIB file costs a request for each message, since only a message says where the next begins. So up to 16 parts of a file are scanned at once, each from
 what looks like a message, and a part counts only if the one before leads to it. That took 128 files from 9.7 to 5.5 s, and matters more for long ones.
 
+**GRIB that is split by level is joined inside the format,** as `cat` would, so CF's rules and the supply still see one file for a snapshot. A level in each `Stretch` would serve NetCDF
+too, but a single model level is no column, and every check of levels would have had two forms. Which files belong together shows only in their headers.
+So `submit` looks for that only once the files have been refused alone, as split ones always are: they are scanned twice, and others once.
+
 **Slabs are as small as a request is worth.** They were 2 MiB of whole levels, and the planner cut them into bands when memory was short. But a plume needs few
 rows of few levels, whatever the memory. Now a plain file always goes in bands of 64 KiB by four levels. From a URL a request costs as much as 4 MB of data,
 so there a slab is one range of 2 MiB. These sizes are reasoned, not tuned. The first 12 hours of the uneven fleet job, with 500,000 parcels on 4 nodes,

@@ -7,13 +7,18 @@ end particles as `missing_data`, or with a fill value of 0 would becalm them, in
 |---|---|
 | Refuse any absent chunk | zarr-python leaves out chunks of fill values by default, so sound stores with land or calm would be refused. |
 | Pin only the metadata | It sees neither a lost chunk nor a rewritten one. |
-| Refuse what is newer than `submit` | An ETag has no order, and a restored file may be older. |
-| One hash for each group of chunks | A node reads about one chunk of a group, and would have to ask about all. |
+| Refuse what is newer than `submit` | An ETag has no order. A restored file may be older, and S3 dates an upload in parts by its start. |
+| A byte of a hash for each object | It misses one change in 256, and 50 million do not fit. |
 | Each object's size and stamp | 800 MB at the target, and a job may have 6 MiB. |
 
-**We keep what fits in 2 MiB.** Which objects are absent is always kept, as ranges. With up to 130,000 objects, each also has its exact pin, and a read is one request.
-With up to 2 million, each has one byte of a hash, which misses one change in 256. Those tiers are for files alone, which also show a change by their time.
-At first URLs had them too, and a rewritten object could go unnoticed. Such a store is now refused.
+**We keep what fits in 2 MiB.** With up to 130,000 objects, each has its exact pin, and a read is one request. Beyond that, neighbours share a hash of 52 bits
+and a count of how many are absent. The count tells a loss, which pauses the job, from a change, which fails it.
+
+**A wrong guess: that groups cost too much,** since a node reads about one chunk of a group and must ask about all. So at first we kept a byte for each object, and then
+refused large stores at URLs. But the target's groups have 260 objects, and keys that differ only in their last indices are one listing of S3: a request or two and about
+100 kB, before a chunk of 2 MB. A plain web server cannot list, but its groups are small wherever `submit`, which asks about every object, is bearable.
+The same listings let `submit` ask for many prefixes at once, where it read one long listing into memory.
+
 A hash of all sizes and stamps goes into the dataset's identity in every case, so that no cache serves an earlier store.
 
 Public stores span decades, so a large array is pinned only for the run's times. A read outside them is an error: we could not tell a lost chunk there from an empty one.

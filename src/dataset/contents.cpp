@@ -35,24 +35,27 @@ Needed records_needed(const cf::Survey& survey, const Request& request) {
   return needed;
 }
 
-}  // namespace
-
-Result<std::vector<std::string>> expand(platform::Objects& objects, const Request& request,
-                                        const std::string& pattern) {
-  std::string whole;
-  if (!pattern.starts_with('/') && !platform::is_url(pattern))
-    for (const char c :
-         (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
-      if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';
-      whole += c;
-    }
-  return objects.glob(whole + pattern);
+Result<field::File> find_all(platform::Objects& objects, field::Format format, const Paths& paths) {
+  if (paths.size() == 1) return find_file(objects, format, paths.front());
+  field::File all{{paths.front()}};
+  for (const std::string& path : paths) {
+    const Result<field::File> one = find_file(objects, format, path);
+    TW_TRY(one);
+    all.joined.push_back(one->object);
+    all.object.bytes += one->object.bytes;
+  }
+  const Bytes pins = wire::encode(all.joined);
+  all.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));
+  return all;
 }
 
-Result<Contents> look_into(platform::Objects& objects, const std::string& path,
+}  // namespace
+
+Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
                            const std::vector<std::string>& names, const Request& request, std::size_t files) {
   Buffered buffered(objects);
-  Result<field::File> file = find_file(buffered, request.format, path);
+  const std::string& path = paths.front();
+  Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);
   const OpenContainer container = open_container(buffered, request.format, *file, {names, true});
   TW_TRY(container);

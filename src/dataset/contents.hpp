@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dataset/cf/survey.hpp"
+#include "dataset/paths.hpp"
 
 namespace tidewright::dataset {
 
@@ -17,12 +18,8 @@ struct Contents {
   std::vector<std::string> others;                 // that might have been meant
 };
 
-// The paths that match one of the request's patterns.
-Result<std::vector<std::string>> expand(platform::Objects& objects, const Request& request,
-                                        const std::string& pattern);
-
 // Safe on any thread. `files` is how many the job has, since they share its room for pins.
-Result<Contents> look_into(platform::Objects& objects, const std::string& path,
+Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
                            const std::vector<std::string>& names, const Request& request, std::size_t files);
 
 }  // namespace tidewright::dataset

@@ -43,12 +43,10 @@ class Describer {
     field_.wind_components = static_cast<std::uint32_t>(request.wind.size());
   }
 
-  Result<field::Description> run() {
+  Result<field::Description> run(const Matches& matches) {
     std::vector<std::size_t> ends;  // of each pattern's paths
-    for (const std::string& pattern : request_.patterns) {
-      TW_TRY(add_paths(pattern, ends.size()));
-      if (const auto more = request_.more_patterns.find(ends.size()); more != request_.more_patterns.end())
-        for (const std::string& another : more->second) TW_TRY(add_paths(another, ends.size()));
+    for (const std::vector<Paths>& files : matches) {
+      paths_.insert(paths_.end(), files.begin(), files.end());
       ends.push_back(paths_.size());
     }
     const Result<std::string> ground =
@@ -74,13 +72,11 @@ class Describer {
                   : field::calendar_named(request_.calendar).value_or(Calendar::standard);
   }
   std::string date_of(double time) const { return to_string(date_at(time, calendar())); }
-  const std::string& path_of(std::uint32_t file) const { return paths_[file]; }
+  const std::string& path_of(std::uint32_t file) const { return paths_[file].front(); }
   const std::string& first_path_at(std::size_t snapshot) const {
     return path_of(field_.files.stretch(0, dated_, snapshot).file);
   }
-  std::string shown(const std::string& pattern) const {
-    return platform::is_url(pattern) ? pattern : (request_.folder / pattern).string();
-  }
+  std::string shown(const std::string& pattern) const { return dataset::shown(request_, pattern); }
 
   std::optional<std::uint32_t> add_name(const std::string& name) {
     if (name.empty()) return std::nullopt;
@@ -90,26 +86,16 @@ class Describer {
     return scalar;
   }
 
-  Result<> add_paths(const std::string& pattern, std::size_t member) {
-    Result<std::vector<std::string>> paths = expand(objects_, request_, pattern);
-    TW_TRY(paths);
-    if (paths->empty())
-      return bad_input(fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
-                                   shown(pattern), member));
-    std::ranges::move(*paths, std::back_inserter(paths_));
-    return {};
-  }
-
   Result<Contents> next_file() {
     const std::size_t file = field_.files.files.size();
     if (file % files_at_once == 0) {
       looked_into_.assign(std::min(files_at_once, paths_.size() - file), {});
       in_parallel(
-          looked_into_.size(), platform::is_url(paths_[file]) ? remote_threads : local_threads,
+          looked_into_.size(), platform::is_url(path_of(file)) ? remote_threads : local_threads,
           [&](std::size_t i) {
             looked_into_[i] = look_into(objects_, paths_[file + i], names_, request_, paths_.size());
           },
-          platform::is_url(paths_[file]) ? 1 : 4);
+          platform::is_url(path_of(file)) ? 1 : 4);
     }
     return std::move(looked_into_[file % files_at_once]);
   }
@@ -376,7 +362,7 @@ class Describer {
   platform::Objects& objects_;
   const Request& request_;
   std::vector<std::string> names_;             // the wind, then the scalars
-  std::vector<std::string> paths_;             // of all patterns
+  std::vector<Paths> paths_;                   // of all patterns
   std::vector<Result<Contents>> looked_into_;  // the latest of them
   std::vector<std::optional<Survey>> firsts_;  // each variable, as its first file has it
   std::optional<Survey> first_;                // the first of them with times, which sets the calendar
@@ -388,7 +374,13 @@ class Describer {
 
 Result<field::Description> describe(platform::Objects& objects, const Request& request) {
   TW_CHECK(!request.patterns.empty() && (request.wind.size() == 2 || request.wind.size() == 3));
-  Result<field::Description> field = Describer(objects, request).run();
+  const Result<Matches> matches = match_patterns(objects, request);
+  if (!matches) return bad_input(matches.error().message);
+  Result<field::Description> field = Describer(objects, request).run(*matches);
+  // Files that are split by level never pass alone. Looking for those first would have all others read twice.
+  if (!field && field.error().kind == Error::Kind::bad_input && request.format == field::Format::grib)
+    if (const auto joined = join_levels(objects, request, *matches))
+      field = Describer(objects, request).run(*joined);
   if (!field) return bad_input(field.error().message);
   return field;
 }

@@ -7,8 +7,8 @@
 
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
-#include "dataset/contents.hpp"
 #include "dataset/formats.hpp"
+#include "dataset/paths.hpp"
 #include "field/description.hpp"
 #include "field/maths.hpp"
 

@@ -39,7 +39,7 @@ Result<> describe_ground(const cf::Survey& ground, const cf::Survey& wind, field
 }  // namespace
 
 Result<std::string> name_surface_pressure(platform::Objects& objects, const Request& request,
-                                          std::span<const std::string> paths) {
+                                          std::span<const Paths> paths) {
   if (!request.surface_pressure.empty()) return request.surface_pressure;
   std::optional<cf::Survey> wind;
   std::vector<std::string> seen;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "dataset/cf/survey.hpp"
+#include "dataset/paths.hpp"
 #include "field/description.hpp"
 
 namespace tidewright::dataset {
@@ -11,7 +12,7 @@ namespace tidewright::dataset {
 // The variable that the request names; or on hybrid levels, the one that the files offer; or else empty.
 // `paths` are one member's, and it looks into as few as it can.
 Result<std::string> name_surface_pressure(platform::Objects& objects, const Request& request,
-                                          std::span<const std::string> paths);
+                                          std::span<const Paths> paths);
 
 // The field has its axes and variables, and knows which are the surface pressure and the temperature.
 // `surveys` are of each variable's first file.

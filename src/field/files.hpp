@@ -18,12 +18,16 @@ enum class Format : std::uint8_t { netcdf, zarr, grib };
 struct File {
   platform::Object object;            // a store's stamp is a hash of its pins
   std::map<std::string, Bytes> pins;  // by variable: how a store tells that its chunks have not changed
+  // GRIB files that are read as one, since each has only some levels. `object` then has the first's path, and
+  // a hash of all for its stamp.
+  std::vector<platform::Object> joined;
 
   void fields(auto& visit) {
     visit(1, object.path);
     visit(2, object.bytes);
     visit(3, object.stamp);
     visit(4, pins);
+    visit(5, joined);
   }
 };
 

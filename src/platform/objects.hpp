@@ -22,7 +22,11 @@ struct Object {
   std::int64_t stamp = 0;  // a file's modification time in nanoseconds, or a hash of an ETag
 
   bool operator==(const Object&) const = default;
-  void serialize(auto& archive) { archive(path, bytes, stamp); }
+  void fields(auto& visit) {
+    visit(1, path);
+    visit(2, bytes);
+    visit(3, stamp);
+  }
 };
 
 inline bool is_url(std::string_view path) {

@@ -1,13 +1,16 @@
 """The same values give the same digest in every format, however they are cut, packed and compressed."""
 
+import collections
 import itertools
 import random
 import shutil
 import subprocess
 import sys
+import tomllib
 import warnings
 from dataclasses import replace
 
+import eccodes
 import h5py
 import hdf5plugin
 import numcodecs
@@ -16,7 +19,7 @@ import pytest
 import stores
 import xarray
 import zarr
-from harness import Reference, shared_path
+from harness import Reference, shared_path, tidewright
 from other_formats import as_dataset, exact_winds, grib_messages, joined, write_zarr
 from wind_files import check, globe_winds, write, write_job
 from zarr.codecs import BloscCodec, BytesCodec, Crc32cCodec, GzipCodec, TransposeCodec, ZstdCodec
@@ -181,6 +184,56 @@ def test_grib_with_bitmaps_and_several_fields_in_a_message(tmp_path, holed_truth
         fields = [joined(*messages[first : first + 3]) for first in range(15 * time, 15 * time + 15, 3)]
         (tmp_path / f"f{time}").write_bytes(b"".join(fields))
     assert digest(tmp_path, "grib", "f?") == holed_truth
+
+
+SPLITS = {
+    "a file for each level": lambda time, level, variable: level,
+    "a file for each field": lambda time, level, variable: (time, level, variable),
+    "two sets of levels for each step": lambda time, level, variable: (time, level % 2),
+    "each level in its own way": lambda time, level, variable: (level, time // (level + 1), variable * (level == 3)),
+}
+
+
+def split(folder, messages, split_by):
+    files = collections.defaultdict(bytes)
+    for place, message in zip(np.ndindex(4, 5, 3), messages, strict=True):
+        files[str(np.ravel(split_by(*place))).strip("[]").replace(" ", "_")] += message
+    folder.mkdir(exist_ok=True)
+    for name, contents in files.items():
+        (folder / f"{name}.grib").write_bytes(contents)
+
+
+@pytest.mark.parametrize("way", SPLITS)
+def test_grib_whose_levels_lie_in_several_files(tmp_path, truth, cluster, way):
+    split(tmp_path, grib_messages(WINDS), SPLITS[way])
+    job = write_job(tmp_path, WINDS, source="grib", files=["*.grib"])
+    assert Reference(job).digest == truth
+    assert cluster.wait(cluster.submit(job))["digest"] == truth
+
+
+def test_grib_split_by_level_is_held_to_the_same_rules(tmp_path, members_truth):
+    for number, winds in enumerate(MEMBERS):
+        split(tmp_path / f"m{number}", grib_messages(winds, number=number), SPLITS["a file for each field"])
+    assert digest(tmp_path, "grib", "m?/*") == members_truth
+
+    job = write_job(tmp_path, WINDS, source="grib", files=["m0/*"])
+    shutil.copy(tmp_path / "m0/2_0_1.grib", tmp_path / "m0/copy.grib")
+    assert "copy.grib" in tidewright("describe", job, expect=2).stderr
+    (tmp_path / "m0/copy.grib").unlink()
+    (tmp_path / "m0/2_3_1.grib").unlink()
+    assert "levels disagree" in tidewright("describe", job, expect=2).stderr
+
+
+def test_real_model_levels_in_a_file_each(tmp_path):
+    job = shared_path("data/atmosphere/era5_grib_flexpart/job.toml")
+    patterns = tomllib.loads(job.read_text())["field"]["files"]
+    for path in job.parent.glob(patterns[0]):
+        with path.open("rb") as whole:
+            while handle := eccodes.codes_grib_new_from_file(whole):
+                with (tmp_path / f"{path.name}_{eccodes.codes_get(handle, 'level')}.grib").open("ab") as part:
+                    eccodes.codes_write(handle, part)
+                eccodes.codes_release(handle)
+    assert Reference(job, f'--set=field.files=["{tmp_path}/*.grib"]').digest == Reference(job).digest
 
 
 def test_grib_of_both_editions_across_the_meridian(tmp_path):

@@ -12,13 +12,14 @@
 #include "dataset/grib/eccodes_tasks.hpp"
 #include "dataset/grib/scan.hpp"
 #include "dataset/helper.hpp"
+#include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
 #include "field/calendar.hpp"
 
 namespace tidewright::dataset::grib {
 namespace {
 
-constexpr std::size_t headers_at_once = 256;
+constexpr std::size_t headers_at_once = 256, files_at_once = 16;
 
 // A helper with ecCodes's tables takes some 30 MiB and never waits, so more of them than cores is a waste.
 class Turn {
@@ -50,6 +51,7 @@ class Turn {
 
 struct Entry {
   double member, time, level;
+  std::uint32_t file = 0;
   std::vector<Range> ranges;
 };
 
@@ -84,21 +86,53 @@ std::optional<std::map<std::string, Attribute>> level_attributes(const std::stri
   return many ? std::optional(level("", "1", "")) : std::nullopt;
 }
 
+bool is_among(const std::vector<std::string>& variables, const Label& label) {
+  return std::ranges::any_of(
+      variables, [&](const std::string& name) { return name.substr(0, name.find('@')) == label.name; });
+}
+
+// Gives `take` each field of the file, with what ecCodes says of it.
+Result<> label_all(platform::Objects& objects, const platform::Object& file,
+                   const std::function<Result<>(Field, const Label&)>& take) {
+  std::vector<Field> batch;
+  const auto label_batch = [&]() -> Result<> {
+    if (batch.empty()) return {};
+    std::vector<Bytes> headers;
+    for (const Field& field : batch) headers.push_back(field.header);
+    const Turn turn;
+    const auto labels = helper::ask<std::vector<Label>>(label_fields, headers, file.path);
+    TW_TRY(labels);
+    if (labels->size() != batch.size()) return damaged(file.path, "its messages cannot be made out");
+    for (std::size_t f = 0; f < batch.size(); ++f) TW_TRY(take(std::move(batch[f]), (*labels)[f]));
+    batch.clear();
+    return {};
+  };
+  TW_TRY(scan(objects, file, [&](Field field) {
+    batch.push_back(std::move(field));
+    return batch.size() < headers_at_once ? Result<>() : label_batch();
+  }));
+  return label_batch();
+}
+
 class Messages final : public Container {
  public:
-  explicit Messages(platform::Object object) : object_(std::move(object)) {}
+  explicit Messages(std::vector<platform::Object> files) : files_(std::move(files)) {}
 
   Result<> make_index(platform::Objects& objects, const Purpose& purpose) {
     std::map<std::string, std::map<std::string, Group>> groups;  // by name, then by kind of level
     Grids grids;
-    std::vector<Field> batch;
-    const auto take = [&](Field field) {
-      batch.push_back(std::move(field));
-      return batch.size() < headers_at_once ? Result<>()
-                                            : sort_in(std::exchange(batch, {}), purpose, groups, grids);
+    std::mutex mutex;
+    std::vector<Result<>> outcomes(files_.size());
+    const auto index_file = [&](std::size_t file) {
+      outcomes[file] = label_all(objects, files_[file], [&](Field field, const Label& label) -> Result<> {
+        if (!purpose.with_others && !is_among(purpose.variables, label)) return {};
+        const std::lock_guard lock(mutex);
+        return sort_in(file, std::move(field), label,
+                       groups[label.name].try_emplace(label.level_kind, Group{label}).first->second, grids);
+      });
     };
-    TW_TRY(scan(objects, object_, take));
-    TW_TRY(sort_in(std::move(batch), purpose, groups, grids));
+    in_parallel(files_.size(), files_at_once, index_file, platform::is_url(files_[0].path) ? 1 : 8);
+    for (const Result<>& outcome : outcomes) TW_TRY(outcome);
     for (const auto& [name, kinds] : groups) add_parameter(name, kinds, grids, purpose);
     return {};
   }
@@ -107,54 +141,44 @@ class Messages final : public Container {
     const Data& data = data_[index_of(array)];
     const Shape places = places_of(array);
     const auto locate = [&](const Shape& place) {
-      return Piece{.object = object_, .decoded = [&, number = number_of(place, places)]() -> Result<Bytes> {
-                     if (data.fields.empty()) return data.values;
-                     const Result<Bytes> message = read_message(means.objects, object_, data.fields[number]);
+      if (data.fields.empty()) return Piece{.object = files_[0], .decoded = [&] { return data.values; }};
+      const Entry& field = data.fields[number_of(place, places)];
+      const platform::Object& file = files_[field.file];
+      return Piece{.object = file, .decoded = [&]() -> Result<Bytes> {
+                     const Result<Bytes> message = read_message(means.objects, file, field.ranges);
                      TW_TRY(message);
                      const Turn turn;
-                     return helper::run(decode_field, *message, object_.path);
+                     return helper::run(decode_field, *message, file.path);
                    }};
     };
-    return read_pieces(means, array, std::endian::native, locate, selections, platform::is_url(object_.path));
+    return read_pieces(means, array, std::endian::native, locate, selections,
+                       platform::is_url(files_[0].path));
   }
 
   std::size_t memory_bytes() const override {
     std::size_t bytes = Container::memory_bytes();
-    for (const Data& data : data_) bytes += data.values.size() + 64 * data.fields.size();
+    for (const Data& data : data_) bytes += data.values.size() + 96 * data.fields.size();
+    for (const platform::Object& file : files_) bytes += sizeof file + file.path.size();
     return bytes;
   }
 
  private:
   struct Data {
-    Bytes values;                            // of a coordinate
-    std::vector<std::vector<Range>> fields;  // of a parameter, in the array's order
+    Bytes values;               // of a coordinate
+    std::vector<Entry> fields;  // of a parameter, in the array's order
   };
 
-  Result<> sort_in(std::vector<Field> fields, const Purpose& purpose, auto& groups, Grids& grids) const {
-    if (fields.empty()) return {};
-    std::vector<Bytes> headers;
-    for (Field& field : fields) headers.push_back(std::move(field.header));
-    const Turn turn;
-    const auto labels = helper::ask<std::vector<Label>>(label_fields, headers, object_.path);
-    TW_TRY(labels);
-    if (labels->size() != fields.size()) return damaged(object_.path, "its messages cannot be made out");
-    for (std::size_t f = 0; f < fields.size(); ++f) {
-      const Label& label = (*labels)[f];
-      const auto names_it = [&](const std::string& name) {
-        return name.substr(0, name.find('@')) == label.name;
-      };
-      if (!purpose.with_others && std::ranges::none_of(purpose.variables, names_it)) continue;
-      Group& group = groups[label.name].try_emplace(label.level_kind, Group{label}).first->second;
-      group.entries.push_back({label.member.value_or(0), fields[f].reference_time + label.step, label.level,
-                               std::move(fields[f].ranges)});
-      const auto [grid, is_new] = grids.try_emplace({fields[f].grid_hash, label.coefficients_hash});
-      group.grids.insert(grid->first);
-      if (!is_new) continue;
-      Result<Grid> made = helper::ask<Grid>(read_grid, headers[f], object_.path);
-      if (!made && made.error().kind == Error::Kind::unavailable) TW_TRY(made);
-      // It may be the grid of a parameter that nobody wants.
-      grid->second = made ? std::move(*made) : Grid{.refusal = made.error().message};
-    }
+  Result<> sort_in(std::uint32_t file, Field field, const Label& label, Group& group, Grids& grids) const {
+    group.entries.push_back({label.member.value_or(0), field.reference_time + label.step, label.level, file,
+                             std::move(field.ranges)});
+    if (label.member) group.label.member = label.member;
+    const auto [grid, is_new] = grids.try_emplace({field.grid_hash, label.coefficients_hash});
+    group.grids.insert(grid->first);
+    if (!is_new) return {};
+    Result<Grid> made = helper::ask<Grid>(read_grid, field.header, files_[file].path);
+    if (!made && made.error().kind == Error::Kind::unavailable) TW_TRY(made);
+    // It may be the grid of a parameter that nobody wants.
+    grid->second = made ? std::move(*made) : Grid{.refusal = made.error().message};
     return {};
   }
 
@@ -214,7 +238,14 @@ class Messages final : public Container {
     // Pressures descend, as in other tools.
     const double sense = label.level_kind == "isobaricInhPa" ? -1 : 1;
     std::ranges::sort(group.entries, {},
-                      [&](auto& e) { return std::tuple(e.member, e.time, sense * e.level); });
+                      [&](auto& e) { return std::tuple(e.member, e.time, sense * e.level, e.file); });
+    // Each file of a set may repeat what has no levels, such as the surface pressure.
+    if (!spans_levels(group)) {
+      const auto repeats = std::ranges::unique(group.entries, [](const Entry& a, const Entry& b) {
+        return a.member == b.member && a.time == b.time && a.file != b.file;
+      });
+      group.entries.erase(repeats.begin(), repeats.end());
+    }
     const auto distinct = [&](double Entry::*part, double sign) {
       std::set<double> all;
       for (const Entry& entry : group.entries) all.insert(entry.*part);
@@ -244,41 +275,58 @@ class Messages final : public Container {
       add_dimension(array, is_x ? "longitude" : "latitude", is_x ? grid.longitudes : grid.latitudes,
                     texts({{"axis", is_x ? "X" : "Y"}, {"units", is_x ? "degrees_east" : "degrees_north"}}),
                     true);
-    Data data;
-    for (Entry& entry : group.entries) data.fields.push_back(std::move(entry.ranges));
-    add(std::move(array), std::move(data));
+    add(std::move(array), {.fields = std::move(group.entries)});
   }
 
   // The sorted entries must be each member at each time and level, once.
-  static std::string find_flaw(const std::vector<Entry>& entries, const std::vector<double>& members,
-                               const std::vector<double>& times, const std::vector<double>& levels) {
+  std::string find_flaw(const std::vector<Entry>& entries, const std::vector<double>& members,
+                        const std::vector<double>& times, const std::vector<double>& levels) const {
     const auto key = [](const Entry& entry) { return std::tuple(entry.member, entry.time, entry.level); };
     const auto describe = [](const Entry& entry) {
       return fmt::format("level {} of member {} at {}", entry.level, entry.member,
                          to_string(date_at(entry.time, field::Calendar::proleptic_gregorian)));
     };
     if (const auto twin = std::ranges::adjacent_find(entries, {}, key); twin != entries.end())
-      return fmt::format("it has {} twice; keep one forecast, as `grib_copy -w` can", describe(*twin));
+      return fmt::format("it has {} twice{}; keep one forecast, as `grib_copy -w` can", describe(*twin),
+                         files_.size() == 1 ? ""
+                                            : fmt::format(", in {} and {}", files_[twin->file].path,
+                                                          files_[twin[1].file].path));
     const Shape places{members.size(), times.size(), levels.size()};
     for (std::uint64_t number = 0; number < values_in(places); ++number) {
       const Shape at = place_of(number, places);
       const Entry wanted{members[at[0]], times[at[1]], levels[at[2]]};
       if (number == entries.size() || key(entries[number]) != key(wanted))
-        return fmt::format("it lacks {}; if the file is truncated, fetch it again", describe(wanted));
+        return fmt::format("it lacks {}{}", describe(wanted),
+                           files_.size() == 1
+                               ? "; if the file is truncated, fetch it again"
+                               : ", and so do the files with its other levels; add the missing file");
     }
     return {};
   }
 
-  platform::Object object_;
+  const std::vector<platform::Object> files_;
   std::vector<Data> data_;
 };
 
 }  // namespace
 
-OpenContainer open(platform::Objects& objects, const platform::Object& object, const Purpose& purpose) {
-  const auto messages = std::make_shared<Messages>(object);
+OpenContainer open(platform::Objects& objects, std::vector<platform::Object> files, const Purpose& purpose) {
+  const auto messages = std::make_shared<Messages>(std::move(files));
   TW_TRY(messages->make_index(objects, purpose));
   return messages;
+}
+
+Result<std::vector<Place>> places_in(platform::Objects& objects, const platform::Object& file,
+                                     const std::vector<std::string>& variables) {
+  std::vector<Place> places;
+  TW_TRY(label_all(objects, file, [&](const Field& field, const Label& label) {
+    const Place place{label.name + "@" + label.level_kind, label.member.value_or(0),
+                      field.reference_time + label.step, label.level};
+    if (is_among(variables, label) && std::isfinite(place.member + place.time + place.level))
+      places.push_back(place);
+    return Result<>();
+  }));
+  return places;
 }
 
 }  // namespace tidewright::dataset::grib

@@ -7,6 +7,17 @@
 
 namespace tidewright::dataset::grib {
 
-OpenContainer open(platform::Objects& objects, const platform::Object& object, const Purpose& purpose);
+// Several files are read as if they were one.
+OpenContainer open(platform::Objects& objects, std::vector<platform::Object> files, const Purpose& purpose);
+
+// Where a field belongs.
+struct Place {
+  std::string parameter;  // with its kind of level
+  double member = 0, time = 0, level = 0;
+};
+
+// Of the fields of those variables.
+Result<std::vector<Place>> places_in(platform::Objects& objects, const platform::Object& file,
+                                     const std::vector<std::string>& variables);
 
 }  // namespace tidewright::dataset::grib

@@ -47,7 +47,8 @@ Result<std::optional<Object>> FileStore::stat(const std::string& path) {
   if (::stat(path.c_str(), &status) != 0) {
     if (errno != ENOENT && errno != ENOTDIR) return unreadable(path);
     // A dangling link is an object that is away, and must not pass for one that never was.
-    return leads_through_dangling_link(path) ? Result<std::optional<Object>>(unreadable(path, ENOENT)) : std::nullopt;
+    return leads_through_dangling_link(path) ? Result<std::optional<Object>>(unreadable(path, ENOENT))
+                                             : std::nullopt;
   }
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return object_of(path, status);

@@ -1,0 +1,100 @@
+#include "dataset/paths.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/pending/disjoint_sets.hpp>
+
+#include "dataset/formats.hpp"
+#include "dataset/grib/grib.hpp"
+#include "dataset/parallel.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+constexpr std::size_t files_at_once = 512, threads_max = 32;
+
+Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<std::string>& variables,
+                                const std::vector<Paths>& files) {
+  struct First {
+    std::size_t file;
+    double level;
+  };
+  std::map<std::tuple<std::string, double, double>, First> firsts;
+  boost::disjoint_sets_with_storage<> sets(files.size());
+  for (std::size_t begin = 0; begin < files.size(); begin += files_at_once) {
+    std::vector<Result<std::vector<grib::Place>>> places(std::min(files_at_once, files.size() - begin));
+    const auto look = [&](std::size_t i) {
+      places[i] =
+          find_file(objects, field::Format::grib, files[begin + i].front()).and_then([&](const auto& file) {
+            return grib::places_in(objects, file.object, variables);
+          });
+    };
+    in_parallel(places.size(), threads_max, look);
+    for (std::size_t i = 0; i < places.size(); ++i) {
+      TW_TRY(places[i]);
+      for (const auto& [parameter, member, time, level] : *places[i]) {
+        const First first = firsts.try_emplace({parameter, member, time}, begin + i, level).first->second;
+        if (first.level != level) sets.union_set(first.file, begin + i);
+      }
+    }
+  }
+  std::vector<Paths> joined;
+  std::map<std::size_t, std::size_t> place_of_set;
+  for (std::size_t file = 0; file < files.size(); ++file) {
+    const auto [place, is_new] = place_of_set.try_emplace(sets.find_set(file), joined.size());
+    (is_new ? joined.emplace_back() : joined[place->second]).push_back(files[file].front());
+  }
+  return joined;
+}
+
+}  // namespace
+
+Result<std::vector<std::string>> expand(platform::Objects& objects, const Request& request,
+                                        const std::string& pattern) {
+  std::string whole;
+  if (!pattern.starts_with('/') && !platform::is_url(pattern))
+    for (const char c :
+         (std::filesystem::absolute(request.folder.empty() ? "." : request.folder) / "").string()) {
+      if (std::string_view("*?[]{}\\").find(c) != std::string_view::npos) whole += '\\';
+      whole += c;
+    }
+  return objects.glob(whole + pattern);
+}
+
+std::string shown(const Request& request, const std::string& pattern) {
+  return platform::is_url(pattern) ? pattern : (request.folder / pattern).string();
+}
+
+Result<Matches> match_patterns(platform::Objects& objects, const Request& request) {
+  Matches matches(request.patterns.size());
+  for (std::size_t member = 0; member < matches.size(); ++member) {
+    std::vector<std::string> patterns{request.patterns[member]};
+    if (const auto more = request.more_patterns.find(member); more != request.more_patterns.end())
+      patterns.insert(patterns.end(), more->second.begin(), more->second.end());
+    for (const std::string& pattern : patterns) {
+      Result<std::vector<std::string>> paths = expand(objects, request, pattern);
+      TW_TRY(paths);
+      if (paths->empty())
+        return bad_input(
+            fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
+                        shown(request, pattern), member));
+      for (std::string& path : *paths) matches[member].push_back({std::move(path)});
+    }
+  }
+  return matches;
+}
+
+std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone) {
+  std::vector<std::string> variables = request.wind;
+  variables.insert(variables.end(), request.scalars.begin(), request.scalars.end());
+  variables.push_back(request.temperature);
+  Matches matches;
+  for (const std::vector<Paths>& files : alone) {
+    Result<std::vector<Paths>> joined = files.size() == 1 ? files : join(objects, variables, files);
+    if (!joined) return std::nullopt;
+    matches.push_back(std::move(*joined));
+  }
+  return matches == alone ? std::nullopt : std::optional(std::move(matches));
+}
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,28 @@
+// From the patterns of a request to the paths of its files.
+#pragma once
+
+#include "dataset/cf/request.hpp"
+#include "platform/objects.hpp"
+
+namespace tidewright::dataset {
+
+// Of one file or store, or of several GRIB files that are read as one.
+using Paths = std::vector<std::string>;
+// For each entry of [field] files.
+using Matches = std::vector<std::vector<Paths>>;
+
+// The paths that match one pattern.
+Result<std::vector<std::string>> expand(platform::Objects& objects, const Request& request,
+                                        const std::string& pattern);
+
+// Each file stands alone. `bad_input` if a pattern matches nothing.
+Result<Matches> match_patterns(platform::Objects& objects, const Request& request);
+
+// Puts GRIB files together that hold other levels of the same parameter, member and time. It reads the
+// headers of all. Nothing if there are no such files, or some cannot be read.
+std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone);
+
+// As in a message.
+std::string shown(const Request& request, const std::string& pattern);
+
+}  // namespace tidewright::dataset
