@@ -92,8 +92,10 @@ class Bucket:
 
     def put(self, folder, prefix):
         """Uploads all that the folder holds."""
-        for path in sorted(path for path in folder.rglob("*") if path.is_file()):
-            done = self._curl("-T", path, f"{self.endpoint}/wind/{quote(f'{prefix}/{path.relative_to(folder)}')}")
+        paths = [path for path in folder.rglob("*") if path.is_file()]
+        for first in range(0, len(paths), 500):
+            pairs = [("-T", path, f"{self.endpoint}/wind/{quote(f'{prefix}/{path.relative_to(folder)}')}") for path in paths[first : first + 500]]
+            done = self._curl("--parallel", "--fail-early", *(word for pair in pairs for word in pair))
             assert done.returncode == 0, done.stderr
 
     def delete(self, key):
