@@ -8,8 +8,10 @@ from pathlib import Path
 
 import fleet
 import marrowfield
+import varied
 
 HERE = Path(__file__).resolve().parent
+ON_FLEET_WINDS = fleet.CASES | varied.CASES
 
 # The yardstick's flow and options, and the number of blocks for each rank at which the peer is fastest.
 PUBLIC = {
@@ -58,12 +60,12 @@ class Public(Workload):
 
 
 def names():
-    return [*sorted(path.stem for path in HERE.glob("workloads/*.toml")), *fleet.CASES, *marrowfield.LAYOUTS]
+    return [*sorted(path.stem for path in HERE.glob("workloads/*.toml")), *ON_FLEET_WINDS, *marrowfield.LAYOUTS]
 
 
 def find(name):
-    if name in fleet.CASES:
-        return fleet.Fleet(name)
+    if name in ON_FLEET_WINDS:
+        return fleet.Fleet(name, ON_FLEET_WINDS[name])
     if name in marrowfield.LAYOUTS:
         return marrowfield.Marrowfield(name)
     if name in PUBLIC:

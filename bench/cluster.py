@@ -26,6 +26,15 @@ def cpu_s(pid):
     return sum(map(int, ticks)) / os.sysconf("SC_CLK_TCK")
 
 
+def children_of(pid):
+    return [child for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
+
+
+def memory_kib(pid, kind):
+    status = dict(line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines())
+    return int(status[kind].split()[0])
+
+
 @dataclass
 class Job:
     file: Path
@@ -37,10 +46,11 @@ class Job:
 
 
 class Cluster:
-    def __init__(self, folder, nodes, threads, field_memory):
+    def __init__(self, folder, nodes, threads, field_memory, particle_memory=None):
         self.folder, self.nodes = folder, nodes
         self.options = ["--nodes", nodes, "--threads", threads, "--field-memory", field_memory]
-        self.up_s, self.most_sockets = None, 0
+        self.options += ["--particle-memory", particle_memory] if particle_memory else []
+        self.up_s, self.most_sockets, self.children_kib = None, 0, [0] * nodes
 
     def __enter__(self):
         began = time.monotonic()
@@ -85,8 +95,7 @@ class Cluster:
         for node in range(self.nodes):
             with contextlib.suppress(OSError):  # killed by a fault
                 pid = self.pid(node)
-                children = [child for file in Path(f"/proc/{pid}/task").glob("*/children") for child in file.read_text().split()]
-                read += sum(int(Path(f"/proc/{each}/io").read_text().split()[1]) for each in (pid, *children))
+                read += sum(int(Path(f"/proc/{each}/io").read_text().split()[1]) for each in (pid, *children_of(pid)))
         return {"wire_gb": int(line.split()[1]) / 1e9, "read_gb": read / 1e9}
 
     def gather_logs(self, file):
@@ -132,20 +141,22 @@ class Cluster:
         """When a chunk was last written, by the calendar. Ask before spare copies begin, 3 s after the job."""
         return max(file.stat().st_mtime for file in self.folder.glob("nodes/*/data/*.chunks"))
 
-    def count_sockets(self):
+    def sample(self):
         for node in range(self.nodes):
-            with contextlib.suppress(OSError):  # killed by a fault
+            with contextlib.suppress(OSError, KeyError):  # killed by a fault
                 sockets = sum(file.is_socket() for file in Path(f"/proc/{self.pid(node)}/fd").iterdir())
                 self.most_sockets = max(self.most_sockets, sockets)
+                children_kib = sum(memory_kib(child, "RssAnon") for child in children_of(self.pid(node)))
+                self.children_kib[node] = max(self.children_kib[node], children_kib)
 
     @contextlib.contextmanager
-    def watching_sockets(self):
-        """Counts them every five seconds, and at the end. The system keeps no peak for us."""
+    def watching(self):
+        """Samples sockets, and the memory of workers and helpers. The system keeps no peak of those for us."""
         over = threading.Event()
 
         def watch():
-            while not over.wait(5):
-                self.count_sockets()
+            while not over.wait(min(self.nodes / 8, 5)):
+                self.sample()
 
         watcher = threading.Thread(target=watch)
         watcher.start()
@@ -154,17 +165,13 @@ class Cluster:
         finally:
             over.set()
             watcher.join()
-        self.count_sockets()
+        self.sample()
 
     def usage(self):
-        """What the operating system has counted for the nodes that are alive."""
+        """What the operating system has counted for the nodes that are alive. Memory includes their children's."""
         peak_kib = used_s = 0
         for node in range(self.nodes):
-            process = Path(f"/proc/{self.pid(node)}")
-            try:
-                status = dict(line.split(":", 1) for line in (process / "status").read_text().splitlines())
-                peak_kib = max(peak_kib, int(status["VmHWM"].split()[0]))
-                used_s += cpu_s(process.name)
-            except (OSError, KeyError):
-                continue
+            with contextlib.suppress(OSError, KeyError):
+                peak_kib = max(peak_kib, memory_kib(self.pid(node), "VmHWM") + self.children_kib[node])
+                used_s += cpu_s(self.pid(node))
         return {"peak_mib": peak_kib / 1024, "sockets": self.most_sockets, "cpu_s": used_s}

@@ -9,7 +9,7 @@ from pathlib import Path
 
 HERE = Path(__file__).resolve().parent
 WINDS = Path(os.environ.get("TIDEWRIGHT_BENCH_WINDS", Path(tempfile.gettempdir()) / "tidewright-fleet"))
-FINE, COARSE = (720, 361, 48), (360, 181, 24)
+FINE, COARSE, COARSEST = (720, 361, 48), (360, 181, 24), (180, 91, 12)
 
 
 @dataclass
@@ -21,6 +21,7 @@ class Case:
     nodes: int = 32
     field_memory: str = "64MiB"
     settings: list = field(default_factory=list)
+    sources: Path = HERE  # of the job file and its physics
 
 
 def variant(uneven, count=50_000_000, **how):
@@ -35,7 +36,8 @@ CASES = {
     "small-uneven": variant(True, 4_000_000, grid=COARSE, field_memory="256MiB"),
     "small-forty": variant(True, 100_000, grid=COARSE, members=40, field_memory="256MiB"),
     "one-of-forty": variant(True, 1_250_000, nodes=3, field_memory="4GiB"),
-    "thirty-days": variant(True, 4_000_000, grid=COARSE, hours=720, field_memory="256MiB"),
+    "thirty-days": variant(True, 1_000_000, grid=COARSEST, hours=720, nodes=8, field_memory="256MiB"),
+    "thirty-days-even": variant(False, 1_000_000, grid=COARSEST, hours=720, nodes=8, field_memory="256MiB"),
 }
 
 
@@ -55,19 +57,19 @@ def write_winds(grid, hours):
 class Fleet:
     """Members are links to one folder only because disks are small. Each is read as different data."""
 
-    def __init__(self, name):
-        case = CASES[name]
+    def __init__(self, name, case):
         winds, folder = write_winds(case.grid, case.hours), WINDS / name
         folder.mkdir(exist_ok=True)
         for member in range(1, case.members + 1):
             if not (folder / f"m{member}").is_symlink():
                 (folder / f"m{member}").symlink_to(winds)
-        for file in (case.job, "co2.cpp", "unequal.cpp"):
-            shutil.copyfile(HERE / file, folder / file)
+        for file in (case.sources / case.job, *case.sources.glob("*.?pp")):
+            shutil.copyfile(file, folder / file.name)
         self.job_file = folder / case.job
         self.shape = {"nodes": case.nodes, "field_memory": case.field_memory}
         files = [f"m{member}/*.nc" for member in range(1, case.members + 1)]
-        self.settings = [*case.settings, f"field.files={files}", f"time.end=2020-01-{1 + case.hours // 24:02}T00:00:00Z"]
+        end = f"2020-01-{1 + case.hours // 24:02}T{case.hours % 24:02}:00:00Z"
+        self.settings = [f"field.files={files}", f"time.end={end}", *case.settings]
 
     def before_run(self, _cluster):
         os.sync()

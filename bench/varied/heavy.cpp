@@ -1,0 +1,4 @@
+#include "tracer.hpp"
+
+using Heavy = Tracer<511>;  // 4 KiB
+TIDEWRIGHT_PHYSICS(Heavy)
