@@ -36,7 +36,7 @@ void add_resource_options(CLI::App& command, auto& settings, const char* threads
   add_memory_option(command, "--field-memory", settings.field_memory_bytes,
                     "A node's cache of the field (default 256MiB)");
   add_memory_option(command, "--particle-memory", settings.particle_memory_bytes,
-                    "A node's room for the trajectories that it is home to (default 256MiB a thread)");
+                    "A node's room for particles and their results (default 256MiB a thread)");
   command
       .add_option("--cache-disk", settings.cache_disk_bytes,
                   "A node's room on its own disk for wind that it has read, for later jobs (default 0)")

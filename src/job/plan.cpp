@@ -37,6 +37,13 @@ constexpr std::uint64_t chunk_bytes_wanted = 4 * MiB;
 std::uint64_t resident_bytes(const Job& job) { return job.particle_bytes() + sizeof(Step); }
 std::uint64_t checkpoint_bytes(const Job& job) { return sizeof(field::Vec) + job.physics.state_bytes; }
 
+// Particles are never spread evenly, so a node has room for twice as many as it is home to.
+std::uint64_t waiting_bytes(const Job& job) { return 2 * job.particle_bytes(); }
+// Of the memory for one trajectory. A quarter is left too, since homes are not spread evenly either.
+std::uint64_t homes_share_of(const Job& job, std::uint64_t bytes) {
+  return bytes - std::min(bytes, std::max(bytes / 4, waiting_bytes(job)));
+}
+
 std::uint64_t leg_bytes(const Job& job, std::uint64_t leg_steps) {
   const std::uint64_t every = job.timeline.record_every;
   const std::uint64_t rows = leg_steps / every + (leg_steps % every == 0   ? 1
@@ -155,7 +162,7 @@ Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
 
   // Shards that do not fit in memory wait, and load the field again. Shorter legs hold fewer records.
   const std::uint64_t room =
-      std::max(homes_share_of(cluster.particle_memory_bytes) / per_node, home_bytes_min);
+      std::max(homes_share_of(job, cluster.particle_memory_bytes / per_node), home_bytes_min);
   const auto fits = [&](std::uint64_t records) {
     const std::uint64_t bytes = leg_bytes(job, records * every);
     return stored_bytes(job, records * every) <= chunk_bytes_wanted / 16 &&
@@ -218,8 +225,13 @@ Result<> check_bricks(const Job& job) {
 
 std::uint64_t leg_bytes(const Job& job) { return leg_bytes(job, job.plan.leg_steps); }
 
+std::uint64_t trajectory_bytes_min(const Job& job) {
+  return resident_bytes(job) + open_legs_min * leg_bytes(job) + waiting_bytes(job);
+}
+
 std::uint64_t open_legs_within(const Job& job, std::uint64_t bytes) {
-  return (bytes - std::min(bytes, resident_bytes(job))) / leg_bytes(job);
+  const std::uint64_t share = homes_share_of(job, bytes);
+  return (share - std::min(share, resident_bytes(job))) / leg_bytes(job);
 }
 
 Result<> complete_plan(Job& job, const ClusterShape& cluster) {

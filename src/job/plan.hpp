@@ -25,14 +25,11 @@ constexpr std::uint32_t few_nodes_max = 8;
 
 // Particles go on into the next leg while the slowest finish theirs, so a home has room for two at least.
 constexpr std::uint32_t open_legs_min = 2;
-// Of a node's particle memory, this much is its homes', and the rest is for particles that wait to be
-// stepped.
-constexpr std::uint64_t homes_share_of(std::uint64_t particle_memory_bytes) {
-  return particle_memory_bytes / 4 * 3;
-}
 // The most that one trajectory's results of one leg take at its home.
 std::uint64_t leg_bytes(const Job& job);
-// How many legs a home can keep open with this much memory for each trajectory.
+// The particle memory that a trajectory needs: at its home, and for the particle wherever that waits.
+std::uint64_t trajectory_bytes_min(const Job& job);
+// How many legs a home can keep open with this much particle memory for each trajectory.
 std::uint64_t open_legs_within(const Job& job, std::uint64_t bytes);
 
 // Fills in whatever job.plan leaves at 0. The physics' columns and state must be known.

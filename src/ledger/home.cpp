@@ -1,5 +1,7 @@
 #include "ledger/home.hpp"
 
+#include "job/plan.hpp"
+
 namespace tidewright::ledger {
 namespace {
 
@@ -24,6 +26,7 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       end_leg_(end_leg),
       self_(self),
       range_(job.trajectories_of(first.shard)),
+      leg_bytes_(job::leg_bytes(job)),
       tally_(checkpoint.tally),
       released_(released),
       seeds_(std::move(seeds)),
@@ -66,8 +69,17 @@ std::optional<std::uint32_t> Home::oldest_leg() const {
   return legs_.empty() ? std::nullopt : std::optional(legs_.front().leg.number());
 }
 
+std::size_t Home::held_bytes() const {
+  const std::size_t before =
+      !legs_.empty() && legs_.front().leg.before().alive() > 0 ? checkpoint_bytes(job_) : 0;
+  const auto used = std::ranges::count_if(legs_, [](const OpenLeg& open) { return open.leg.has_results(); });
+  return seeds_.size() + range_.size() * (sizeof(Step) + before + used * leg_bytes_);
+}
+
 Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
-  if (legs_.empty() || leg >= end_leg_ || leg - legs_.front().leg.number() >= ahead_max) return nullptr;
+  if (legs_.empty() || leg >= end_leg_ ||
+      leg - legs_.front().leg.number() >= std::max<std::size_t>(ahead_max, legs_.size()))
+    return nullptr;
   while (next_.leg <= leg) open_next(legs_.back().leg.arrivals(), now);
   OpenLeg& open = legs_[leg - legs_.front().leg.number()];
   open.last_news = now;

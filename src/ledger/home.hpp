@@ -32,7 +32,9 @@ class Home {
 
   // The oldest leg that is not closed, unless all are.
   std::optional<std::uint32_t> oldest_leg() const;
-  // The account that takes a leg's results. Null if the leg is closed, or `ahead_max` beyond the oldest.
+  std::size_t held_bytes() const;  // at most
+  // The account that takes a leg's results. Null if the leg is closed, or is not yet open and is `ahead_max`
+  // beyond the oldest.
   Leg* open(std::uint32_t leg, std::uint32_t ahead_max, platform::Instant now);
   // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
   void note_returned(std::uint32_t leg, std::size_t i);
@@ -73,6 +75,7 @@ class Home {
   std::uint32_t end_leg_;
   NodeId self_;
   job::TrajectoryRange range_;
+  std::size_t leg_bytes_;              // for each trajectory
   std::optional<store::Tally> tally_;  // away with a leg that is being sealed
   Bytes& released_;
   Bytes seeds_;  // until the last leg with a release is closed

@@ -11,6 +11,7 @@ constexpr std::size_t unstored_bytes_wanted = 4 * MiB;
 // A node's legs all end at about the same time. Beyond this, complete ones wait unsealed.
 constexpr std::size_t unstored_bytes_max = 16 * MiB;
 constexpr std::uint32_t open_legs_max = 24;
+constexpr std::size_t held_bytes_unfelt = 4 * MiB;
 
 }  // namespace
 
@@ -79,7 +80,12 @@ void Ledger::admit(std::size_t memory_bytes) {
   open_legs_ = std::clamp<std::size_t>(
       job::open_legs_within(job_, memory_bytes / std::max<std::size_t>(trajectories_, 1)), job::open_legs_min,
       open_legs_max);
+  memory_bytes_ = memory_bytes;
+  held_bytes_ = 0;
+  for (const auto& [number, shard] : shards_) held_bytes_ += shard.home ? shard.home->held_bytes() : 0;
 }
+
+std::size_t Ledger::reserved_bytes() const { return trajectories_ * job::trajectory_bytes_min(job_); }
 
 // A checkpoint holds only the particles that are alive. So a shard is seeded even when it is taken over.
 std::optional<Ledger::Seeding> Ledger::next_seeding() {
@@ -108,13 +114,15 @@ void Ledger::take_seeded(Seeding seeding) {
   closable_.insert(order.shard);
 }
 
-// Nodes learn late that the limit has fallen, so results from a little beyond it are taken too.
+// Nodes learn late that the limit has fallen, so results from a little beyond it are taken too, while there
+// is room.
 inline const Ledger::Addressee& Ledger::addressee(std::uint32_t shard, std::uint32_t leg) {
   std::optional<Addressee>& known = addressees_[shard % addressees_.size()];
   if (known && known->shard == shard) return *known;
   const auto found = shards_.find(shard);
   Home* home = found == shards_.end() ? nullptr : found->second.home.get();
-  known = {shard, home, home == nullptr ? nullptr : home->open(leg, 2 * open_legs_, now_)};
+  const bool has_room = held_bytes_ < std::max(memory_bytes_ / 4 * 3, held_bytes_unfelt);
+  known = {shard, home, home == nullptr ? nullptr : home->open(leg, (has_room ? 2 : 1) * open_legs_, now_)};
   if (known->leg != nullptr) closable_.insert(shard);
   return *known;
 }

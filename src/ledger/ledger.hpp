@@ -41,8 +41,13 @@ class Ledger {
   // That leg has been lost, so the shard goes back to it.
   void trace(TraceOrder order);
   void abandon(std::uint32_t shard);
-  // Begins waiting shards within `memory_bytes`, or one if there is none. Call it before `next_seeding`.
+  // Begins waiting shards within this much particle memory, or one if there is none. Call it before
+  // `next_seeding`.
   void admit(std::size_t memory_bytes);
+  // The least that the admitted shards need, with their particles.
+  std::size_t reserved_bytes() const;
+  // What the homes held at the last `admit`.
+  std::size_t held_bytes() const { return held_bytes_; }
   // A shard whose particles the physics must seed. Give it back, with them or to be tried again.
   std::optional<Seeding> next_seeding();
   void take_seeded(Seeding seeding);
@@ -99,6 +104,7 @@ class Ledger {
   std::size_t trajectories_ = 0;      // of the admitted shards
   std::uint32_t open_legs_;           // that each of them has room for
   std::size_t unstored_bytes_ = 0, sealing_bytes_ = 0;
+  std::size_t held_bytes_ = 0, memory_bytes_ = 0;
   bool warned_of_room_ = false;
   Bytes released_;
   std::optional<Error> failure_;

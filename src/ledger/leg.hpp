@@ -66,6 +66,9 @@ class Leg {
   // It is known to take part, and some result of it has not come.
   bool is_owed(std::size_t i) const;
   bool has_heard_of(std::size_t i) const;
+  bool has_results() const {
+    return records_ > 0 || arrivals_->count() > 0;
+  }  // until then it takes no memory
   bool is_owed_anything() const {
     return arrivals_->count() < released_ + before_->alive() || records_ < records_due_;
   }

@@ -19,7 +19,7 @@ struct Settings {
   std::string host;
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 256 * MiB;
-  std::uint64_t particle_memory_bytes = 256 * MiB;  // for the shards that it is home to
+  std::uint64_t particle_memory_bytes = 256 * MiB;  // for homes, and particles that wait
   std::uint64_t cache_disk_bytes = 0;               // for wind, as it was read
   std::uint64_t spared_disk_bytes = 0;              // results never take them
   std::uint32_t cores = 0;                  // of the machine, which other nodes may share; 0 if unknown

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "job/plan.hpp"
-
 #include "base/at_work.hpp"
 
 namespace tidewright::node {
@@ -12,10 +10,14 @@ namespace {
 
 using namespace std::chrono_literals;
 using platform::Duration;
+using traversal::Traversal;
 
 constexpr Duration printed_news_time = 2s;  // long enough for several reports
 constexpr double turn_us_max = 1000;
 constexpr double visit_ns_usual = 2000;  // a guess, since all nodes must keep the same pace
+constexpr Duration look_again_max = 250ms;
+// Beyond the particle memory: for each job that finds it taken, and for particles that were on their way.
+constexpr std::size_t small_job_bytes = 4 * MiB, waiting_bytes_spare = 8 * MiB;
 
 // Each further thread has bins and chunks in the making, and a node's peak should not grow by them.
 std::size_t memory_for_field(const Settings& settings) {
@@ -70,6 +72,7 @@ void Tracing::start(JobId id, job::SharedJob job) {
     run.failure = program.error();
   }
   runs_.emplace(id, std::move(run));
+  worked_at_ = platform_.clock.now();
   set_pace();
 }
 
@@ -124,16 +127,39 @@ void Tracing::take(exchange::Topic topic, NodeId from, ByteView letter) {
     job->take_results(letter);
   } else if (topic == exchange::Topic::stealing) {
     job->take_steal(from, letter);
-  } else if (waiting_bytes() < settings_.particle_memory_bytes + 4 * MiB) {
-    // Senders were told long ago that there is no room. The homes will make up for what is dropped.
+  } else {
     job->take_particles(letter);
+    shed();
   }
 }
 
-std::size_t Tracing::waiting_bytes() const {
-  std::size_t bytes = 0;
-  for (const auto& [id, run] : runs_) bytes += run.traversal ? run.traversal->waiting_bytes() : 0;
-  return bytes;
+std::size_t Tracing::sum(std::size_t (Traversal::*bytes)() const) const {
+  std::size_t all = 0;
+  for (const auto& [id, run] : runs_) all += run.traversal ? std::invoke(bytes, *run.traversal) : 0;
+  return all;
+}
+
+// An equal share, but an earlier job keeps the shards that it has begun.
+std::size_t Tracing::memory_for(const Traversal& job) const {
+  const std::size_t all = settings_.particle_memory_bytes;
+  const std::size_t left = all - std::min(all, sum(&Traversal::reserved_bytes) - job.reserved_bytes());
+  return std::min(all / runs_.size(), std::max(left, small_job_bytes));
+}
+
+// Particles wait in whatever the homes leave.
+std::size_t Tracing::waiting_room() const {
+  const std::size_t all = settings_.particle_memory_bytes;
+  return all - std::min(sum(&Traversal::home_bytes), all / 8 * 7);
+}
+
+// Senders were told long ago that there is no room. The homes will make up for what is dropped.
+void Tracing::shed() {
+  const std::size_t waiting = sum(&Traversal::waiting_bytes), most = waiting_room() + waiting_bytes_spare;
+  if (waiting <= most) return;
+  const auto bytes_of = [](const auto& entry) {
+    return entry.second.traversal ? entry.second.traversal->waiting_bytes() : 0;
+  };
+  std::ranges::max_element(runs_, {}, bytes_of)->second.traversal->shed(waiting - most);
 }
 
 void Tracing::announce_load() {
@@ -147,7 +173,7 @@ void Tracing::announce_load() {
     for (const auto& [member, window] : scheduler.surveyed_oldest())
       if (mark != load.marks.end()) *mark++ = {scheduler.tag_of(member), window};
   }
-  load.backlog_us = waiting_bytes() > settings_.particle_memory_bytes / 3
+  load.backlog_us = sum(&Traversal::waiting_bytes) > waiting_room() / 3 * 2
                         ? exchange::Load::full
                         : static_cast<std::uint32_t>(std::min(backlog_ns / 1000 / settings_.threads, 1e9));
   exchange_.set_load(load);
@@ -164,13 +190,14 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   bool holding_back = false;
   for (Run* run : order) {
     const AtWork at_work(run->id);
-    run->traversal->prepare(job::homes_share_of(settings_.particle_memory_bytes) / order.size());
+    run->traversal->prepare(memory_for(*run->traversal));
     holding_back |= run->traversal->is_holding_back();
     if (!(work = run->traversal->next_work())) continue;
     // A job that had nothing to do earns no right to keep the others waiting later.
     for (Run* other : order) other->served = std::max(other->served, run->served - 20ms);
     break;
   }
+  shed();
   announce_load();
   if (work) {
     ++tasks_out_;
@@ -181,12 +208,19 @@ std::unique_ptr<traversal::Task> Tracing::next_task() {
   if (tasks_out_ == 0) exchange_.hurry(platform_.clock.now() - worked_at_ > exchange_.batch_delay());
   // Once more after its last task, to send the results of that.
   holding_back |= platform_.clock.now() - worked_at_ <= exchange_.batch_delay();
-  if (holding_back && !look_again_->is_set()) look_again_->set(2 * exchange_.batch_delay());
+  if (holding_back && !look_again_->is_set()) look_again_->set(look_again_after());
   return nullptr;
+}
+
+// What has been held back for long, as in a paused job, is unlikely to be freed in a moment.
+Duration Tracing::look_again_after() const {
+  const Duration idle = platform_.clock.now() - worked_at_;
+  return std::max(2 * exchange_.batch_delay(), std::min(idle / 16, look_again_max));
 }
 
 void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   --tasks_out_;
+  if (look_again_after() > 2 * exchange_.batch_delay()) look_again_->cancel();
   worked_at_ = platform_.clock.now();
   auto& work = dynamic_cast<traversal::Work&>(*task);
   const AtWork at_work(work.kit->id);

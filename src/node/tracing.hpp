@@ -50,9 +50,13 @@ class Tracing final : public control::Tracer {
 
   traversal::Traversal* find(JobId id);
   void take(exchange::Topic topic, NodeId from, ByteView letter);
-  std::size_t waiting_bytes() const;
+  std::size_t sum(std::size_t (traversal::Traversal::*bytes)() const) const;
+  std::size_t memory_for(const traversal::Traversal& job) const;
+  std::size_t waiting_room() const;
+  void shed();
   void announce_load();
   void set_pace();
+  platform::Duration look_again_after() const;
 
   platform::Platform platform_;
   Settings settings_;

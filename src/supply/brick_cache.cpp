@@ -61,12 +61,14 @@ std::shared_ptr<Slot> BrickCache::claim(JobId job, field::BrickKey brick) {
   const std::lock_guard lock(mutex_);
   const auto open = jobs_.find(job);
   if (open == jobs_.end()) return nullptr;
-  const Opened& opened = open->second;
+  Opened& opened = open->second;
   const Key key{job, brick.member, opened.order_of(brick.snapshot), brick.brick};
   if (auto slot = use(key)) return slot;
 
   if (const auto progress = opened.members.find(brick.member); progress != opened.members.end()) {
-    const auto stale = first_unused(job, brick.member, progress->second.furthest - opened.kept_behind);
+    const std::int64_t first_kept = progress->second.furthest - opened.kept_behind;
+    opened.reads_behind |= key.order < first_kept && progress->second.oldest != latest;
+    const auto stale = opened.reads_behind ? entries_.end() : first_unused(job, brick.member, first_kept);
     if (stale != entries_.end()) erase(stale);
   }
   make_room(opened.brick_bytes);
@@ -102,10 +104,12 @@ BrickCache::Entries::iterator BrickCache::first_unused(JobId job, std::uint32_t 
 }
 
 BrickCache::Entries::iterator BrickCache::victim() {
-  for (const auto& [job, opened] : jobs_)
+  for (const auto& [job, opened] : jobs_) {
+    if (opened.reads_behind) continue;
     for (const auto& [member, progress] : opened.members)
       if (const auto entry = first_unused(job, member, progress.oldest); entry != entries_.end())
         return entry;
+  }
   for (std::size_t left = uses_.size(); left > 0; --left) {
     if (const auto entry = entries_.find(uses_.front()); !in_use(entry->second.slot)) return entry;
     uses_.splice(uses_.end(), uses_, uses_.begin());

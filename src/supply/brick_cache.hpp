@@ -64,6 +64,7 @@ class BrickCache {
     bool backward = false;
     std::map<std::uint32_t, Progress> members;
     std::int64_t kept_behind = 1;  // snapshots: as far as tracing has been seen to go back
+    bool reads_behind = false;     // its physics looks at earlier times, so only disuse tells what can go
 
     std::int64_t order_of(std::uint32_t snapshot) const {
       return backward ? -std::int64_t{snapshot} : snapshot;

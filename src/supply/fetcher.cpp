@@ -14,6 +14,7 @@ constexpr platform::Duration tick = 250ms;
 constexpr int ticks_to_probe = 2;
 constexpr int silent_ticks_max = 8;
 constexpr int ticks_to_trouble = 8;  // a brick that has met an error pauses its job once it is this late
+constexpr std::size_t paused_retries = 8;  // in a tick
 constexpr std::uint8_t repeats_max = 3;
 constexpr std::uint8_t attempt_here = 2;
 constexpr std::size_t cutting_bytes_wanted = 2 * MiB;  // about a millisecond
@@ -244,8 +245,10 @@ void Fetcher::begin_cutting() {
 }
 
 void Fetcher::count_part(Fetch& fetch) {
-  Job* job = --fetch.parts_missing == 0 ? job_of(fetch) : nullptr;
+  Job* job = --fetch.parts_missing == 0 || fetch.error ? job_of(fetch) : nullptr;
   if (job == nullptr) return;
+  job->has_got_part |= fetch.error.has_value();
+  if (fetch.parts_missing > 0) return;
   fetch.pin->slot->fetched = true;
   for (const auto& waiter : fetch.waiters) waiter->wake({});
   job->fetches.erase(fetch.key);
@@ -303,7 +306,19 @@ std::vector<Ticket> Fetcher::requests_where(const std::function<bool(const Reque
 
 void Fetcher::on_tick() {
   probe_readers();
-  for (Need& need : std::exchange(resting_, {})) queue(std::move(need));
+  // While nothing comes for a paused job, a few needs take turns to find out whether its source is back.
+  for (auto& [id, job] : jobs_)
+    job.retries_left =
+        job.trouble && !std::exchange(job.has_got_part, false) ? paused_retries : resting_.size();
+  for (Need& need : std::exchange(resting_, {})) {
+    Job& job = *job_of(*need.fetch);
+    if (job.retries_left == 0) {
+      resting_.push_back(std::move(need));
+      continue;
+    }
+    --job.retries_left;
+    queue(std::move(need));
+  }
   for (auto& [id, job] : jobs_) {
     for (const auto& [key, fetch] : job.fetches) ++fetch->ticks;
     review(job);

@@ -57,6 +57,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member
     std::map<std::uint32_t, std::set<platform::Peer>> watchers;  // likewise
     std::optional<Error> trouble;
+    bool has_got_part = false;  // since the last tick, of a brick that had met an error
+    std::size_t retries_left = 0;
     Owners owners;
   };
   // The needs of one turn of the event loop that agree in these go in one request.

@@ -9,6 +9,8 @@
 namespace tidewright::supply {
 namespace {
 
+constexpr std::size_t bricks_noted_max = 256;
+
 class CountingObjects final : public platform::Objects {
  public:
   explicit CountingObjects(Shelf& shelf) : shelf_(shelf), objects_(shelf.objects) {}
@@ -76,6 +78,8 @@ Result<field::BrickValues> Provider::get(field::BrickKey key) {
   Shelf& shelf = *shelf_;
   std::shared_ptr<Slot> slot = shelf.cache->claim(shelf.id, key);
   if (!slot) return job_stopped();
+  if (shelf.dataset && bricks_read_.size() < bricks_noted_max && std::ranges::count(bricks_read_, key) == 0)
+    bricks_read_.push_back(key);
 
   if (shelf.dataset && !slot->fetched) {
     // Without a loop to wait for, we read for ourselves, and must not write where a fetch does.

@@ -55,11 +55,14 @@ class Provider final : public field::BrickProvider {
 
   platform::Duration time_loading() const { return time_loading_; }  // generating, or waiting
   std::uint64_t bytes_generated() const { return bytes_generated_; }
+  // The first few hundred bricks of a dataset that it was asked for.
+  std::span<const field::BrickKey> bricks_read() const { return bricks_read_; }
 
  private:
   std::shared_ptr<Shelf> shelf_;
   platform::Duration time_loading_{};
   std::uint64_t bytes_generated_ = 0;
+  std::vector<field::BrickKey> bricks_read_;
 };
 
 // One job's wind on this node. Destroy it to stop the job, and before the Supply.

@@ -283,6 +283,11 @@ void Dispatcher::drop(const std::function<bool(std::uint32_t)>& is_wanted) {
     pool->take_if([&](QueueKey key) { return is_wanted(key.member); }, [](QueueKey, const Pile&) {});
 }
 
+void Dispatcher::shed(std::size_t bytes) {
+  bytes = divide_up(bytes, kit_.particle_bytes) * kit_.particle_bytes;
+  for (Queues* pool : {&early_, &displaced_, &scheduler_.queues()}) bytes -= pool->shed(bytes);
+}
+
 job::Frontier Dispatcher::frontier() const {
   job::Frontier oldest = scheduler_.oldest_windows();
   for (const Queues* pool : {&unborn_, &released_, &displaced_, &early_})

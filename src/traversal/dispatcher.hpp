@@ -29,6 +29,8 @@ class Dispatcher {
   void steal();
   // Forgets the particles of every member that is wanted, wherever they wait.
   void drop(const std::function<bool(std::uint32_t member)>& is_wanted);
+  // Forgets at least this many bytes of the particles that have run furthest ahead, if it has them.
+  void shed(std::size_t bytes);
 
   placement::Router& router() { return router_; }
   std::uint32_t cut_version() const { return router_.cut_version(); }
@@ -38,6 +40,7 @@ class Dispatcher {
   std::size_t waiting_bytes() const {
     return displaced_.bytes() + early_.bytes() + scheduler_.queues().bytes();
   }
+  std::size_t undealt_bytes() const { return unborn_.bytes() + released_.bytes(); }
   std::uint64_t hops() const { return hops_; }
   // These include the scheduler's particles.
   job::Frontier frontier() const;

@@ -59,6 +59,18 @@ class Queues {
     }
   }
 
+  // Forgets up to `bytes` of the latest particles, but none that stay home. Returns how much that was.
+  std::size_t shed(std::size_t bytes) {
+    std::size_t gone = 0;
+    for (auto after = queues_.end(); gone < bytes && after != queues_.begin();) {
+      if (const auto queue = std::prev(after); queue->first.stays_home)
+        after = queue;
+      else
+        gone += take(queue, bytes - gone).bytes();
+    }
+    return gone;
+  }
+
   Map::iterator find(QueueKey key) { return queues_.find(key); }
   std::size_t size() const { return queues_.size(); }
   bool empty() const { return queues_.empty(); }

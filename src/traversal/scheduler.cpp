@@ -8,6 +8,8 @@ namespace {
 // A node that finds itself waiting for wind reads further ahead.
 constexpr std::uint32_t windows_ahead_min = 2, windows_ahead_max = 6;
 constexpr std::size_t visits_max = 64;
+// A task copies its particles several times, which is quick while they stay in the processor's cache.
+constexpr std::size_t task_bytes_max = MiB;
 constexpr std::size_t queues_surveyed_per_task = 48, tasks_per_survey_max = 8;
 constexpr std::size_t held_queues_max = 256;
 
@@ -98,17 +100,40 @@ bool Scheduler::hold(QueueKey key, Queue& queue) {
   return ready;
 }
 
+// False if there is no room.
+bool Scheduler::fetch_early(field::BrickKey brick, std::uint32_t windows_ahead) {
+  if (live_.contains(live_brick(brick))) return true;
+  if (!has_room() || 4 * fetching_.size() >= supply_.bricks_max()) return false;
+  std::optional<supply::Lease> lease = supply_.hold(brick, windows_ahead);
+  if (!lease) return false;
+  live_.insert(live_brick(brick));
+  fetching_.push_back(std::move(*lease));
+  return true;
+}
+
 // Particles are in this brick now, so some will probably be in it in the next windows.
 void Scheduler::read_ahead(QueueKey key) {
   for (std::uint32_t ahead = 1; ahead <= windows_ahead_ && key.window + ahead < kit_.windows.count();
        ++ahead) {
     const field::BrickKey brick = bricks_of({key.window + ahead, key.member, key.brick})[1];
-    if (live_.contains(live_brick(brick))) continue;
-    if (!has_room() || 4 * fetching_.size() >= supply_.bricks_max()) return;
-    std::optional<supply::Lease> lease = supply_.hold(brick, key.window - frontier_.at(key.member) + ahead);
-    if (!lease) return;
-    live_.insert(live_brick(brick));
-    fetching_.push_back(std::move(*lease));
+    if (!fetch_early(brick, key.window - frontier_.at(key.member) + ahead)) return;
+  }
+}
+
+// Steps that read other bricks will probably read them again, a snapshot later. A thread waits for each that
+// is not here. Times beyond the window are left out, since their readers might hold such a request back.
+void Scheduler::read_ahead_for_strays(const Work& work) {
+  const QueueKey first = work.visits.front().queue;
+  const std::int64_t direction = kit_.job->timeline.dt < 0 ? -1 : 1;
+  const std::int64_t last = kit_.windows.snapshots(work.visits.back().queue.window)[1];
+  const std::int64_t last_of_run = kit_.windows.snapshots(kit_.windows.count() - 1)[1];
+  for (const field::BrickKey read : work.bricks.bricks_read()) {
+    if ((read.snapshot - last) * direction > 0) continue;
+    for (std::uint32_t ahead = 1; ahead <= windows_ahead_min; ++ahead) {
+      const std::int64_t snapshot = read.snapshot + direction * ahead;
+      if ((snapshot - last_of_run) * direction > 0) break;
+      if (!fetch_early({first.member, static_cast<std::uint32_t>(snapshot), read.brick}, ahead)) return;
+    }
   }
 }
 
@@ -165,7 +190,9 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
 
   std::vector<Work::Visit> visits;
   double task_ns = 0;
-  while (!candidates_.empty() && visits.size() < visits_max && task_ns < task_ns_min) {
+  std::size_t task_bytes = 0;
+  while (!candidates_.empty() && visits.size() < visits_max && task_ns < task_ns_min &&
+         task_bytes < task_bytes_max) {
     const QueueKey key = candidates_.back();
     const auto queue = queues_.find(key);
     // Since the survey it may have been stolen, or moved by a cut.
@@ -175,14 +202,16 @@ std::vector<Work::Visit> Scheduler::take_visits(double task_ns_min, double visit
     }
     if (!visits.empty() && kind_of(key) != kind_of(visits.front().queue)) break;
     const double visit_ns = costs_.of(key.member, key.brick).visit_ns;
-    const std::size_t bytes_max =
-        static_cast<std::size_t>(std::max(visit_ns_max / visit_ns, 16.0)) * kit_.particle_bytes;
+    const std::size_t particles_max =
+        std::min(static_cast<std::size_t>(visit_ns_max / visit_ns), task_bytes_max / kit_.particle_bytes);
+    const std::size_t bytes_max = std::max<std::size_t>(particles_max, 16) * kit_.particle_bytes;
     unfinished_ = queue->second.particles.bytes() <= bytes_max ? std::nullopt : std::optional(key);
     if (!unfinished_) candidates_.pop_back();
     Leases leases = queue->second.leases;
     Pile taken = queues_.take(queue, bytes_max);
     const std::size_t particles = taken.bytes() / kit_.particle_bytes;
     task_ns += static_cast<double>(particles) * visit_ns;
+    task_bytes += taken.bytes();
     if (kit_.from_files()) read_ahead(key);
     being_stepped_.emplace(key, particles);
     visits.push_back({key, std::move(taken), std::move(leases), !strayed_from_[key.brick]});
@@ -219,6 +248,8 @@ void Scheduler::finish(Work& work, platform::Duration took) {
   if (steps > 0 && !work.visits.front().queue.stays_home) costs_.note_processor_time(processor_s);
   const double step_ns =
       static_cast<double>((took - work.bricks.time_loading()).count()) / std::max(steps, 1.0);
+  if (work.bricks.bricks_read().size() > 2 * work.visits.size() && !work.visits.empty())
+    read_ahead_for_strays(work);
   for (Work::Visit& visit : work.visits) {
     const std::size_t particles = visit.particles.bytes() / kit_.particle_bytes;
     const auto [first, end] = being_stepped_.equal_range(visit.queue);

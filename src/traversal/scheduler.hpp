@@ -61,7 +61,9 @@ class Scheduler {
   bool is_within_limit(QueueKey key) const;
   bool admit(QueueKey key);
   bool hold(QueueKey key, Queue& queue);
+  bool fetch_early(field::BrickKey brick, std::uint32_t windows_ahead);
   void read_ahead(QueueKey key);
+  void read_ahead_for_strays(const Work& work);
   double work_ns(Queues::Map::iterator queue) const;
 
   const Kit& kit_;

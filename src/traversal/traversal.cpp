@@ -103,9 +103,9 @@ bool Traversal::may_release() const {
   });
 }
 
-void Traversal::prepare(std::size_t home_memory_bytes) {
+void Traversal::prepare(std::size_t particle_memory_bytes) {
   if (failure_) return;
-  ledger_.admit(home_memory_bytes);
+  ledger_.admit(particle_memory_bytes);
   if (Bytes& released = ledger_.released(); !released.empty() && may_release()) {
     dispatcher_.take_released(released);
     released.clear();
@@ -183,8 +183,8 @@ void Traversal::finish(Work& work, platform::Duration took) {
     steps += visit.outcome.steps;
     for (Bytes& buffer : std::move(visit.particles).buffers()) bench.departures.recycle(std::move(buffer));
   }
-  steps_ += steps;
-  audit_steps_ += work.audit_steps;
+  // The coordinator takes a count that falls for a node's restart.
+  steps_ += steps - std::min(steps, work.audit_steps);
   for (const Counted& counted : work.counted)
     sum_outbox_.add(from.member, kit_->leg_of_window(from.window), counted);
   dispatcher_.take_departures(bench.departures, from, work.cut);
@@ -207,7 +207,7 @@ job::Activity Traversal::activity() const {
                          .waits_for_homes = scheduler_.waits_for_homes(),
                          .shards = ledger_.shards(),
                          .lacks_room = ledger_.lacks_room()};
-  activity.counts.steps = steps_ - std::min(steps_, audit_steps_);
+  activity.counts.steps = steps_;
   activity.counts.hops = dispatcher_.hops();
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;
   activity.counts.source_bytes_read = supplied.source_bytes_read;

@@ -30,7 +30,12 @@ class Traversal {
   void trace(ledger::TraceOrder order);
   void abandon(std::uint32_t shard);
   const Scheduler& scheduler() const { return scheduler_; }
+
+  // Its use of the particle memory.
+  std::size_t reserved_bytes() const { return ledger_.reserved_bytes(); }
+  std::size_t home_bytes() const { return ledger_.held_bytes() + dispatcher_.undealt_bytes(); }
   std::size_t waiting_bytes() const { return dispatcher_.waiting_bytes(); }
+  void shed(std::size_t bytes) { dispatcher_.shed(bytes); }
 
   // Messages of this job. Malformed ones are dropped.
   void take_particles(ByteView message) { dispatcher_.take_message(message); }
@@ -38,7 +43,7 @@ class Traversal {
   void take_results(ByteView message);
 
   // Sends out what has no node yet, and finds what can be stepped. Then ask for the work.
-  void prepare(std::size_t home_memory_bytes);
+  void prepare(std::size_t particle_memory_bytes);
   std::unique_ptr<Work> next_work();
   // There may be something to do in a moment, even if nothing happens.
   bool is_holding_back() const { return scheduler_.is_holding_back() || !dispatcher_.is_empty(); }
@@ -69,7 +74,7 @@ class Traversal {
   SumOutbox sum_outbox_{kit_->job->plan.sum_parts, std::bind_front(&Traversal::send_sums, this)};
   Recounter recounter_{around_.keeper, sum_outbox_, kit_->job, self_};
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
-  std::uint64_t steps_ = 0, audit_steps_ = 0;
+  std::uint64_t steps_ = 0;
   std::uint32_t survey_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveys_homeless_;  // by member, in a row
   bool homes_changed_ = false;

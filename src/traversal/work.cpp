@@ -30,6 +30,7 @@ Task::Effort Work::run() {
   for (const Visit& visit : visits) {
     planned.push_back({visit.queue.window, visit.queue.brick,
                        visit.particles.joined(bench->joined[planned.size()]), visit.may_linger});
+    audit_steps -= steps_of_audits(planned.back().particles);
     effort.particles += visit.particles.bytes() / kit->particle_bytes;
   }
   const Result<> advanced = kit->job->grids.empty() ? advance(planned) : advance_and_count(planned);
@@ -93,6 +94,17 @@ ledger::Marks Work::marks_of(ByteView particles) const {
   return marks;
 }
 
+// The sum of their clocks. What a task adds to it is what they took.
+std::uint64_t Work::steps_of_audits(ByteView particles) const {
+  if (!visits.front().queue.stays_home) return 0;
+  std::uint64_t steps = 0;
+  for (; !particles.empty(); particles = particles.subspan(kit->particle_bytes)) {
+    const auto header = load<ParticleHeader>(particles.data());
+    steps += (header.flags & ParticleHeader::audit) != 0 ? header.step : 0;
+  }
+  return steps;
+}
+
 void Work::add(std::span<const sums::Entry> entries) {
   counted.back().entries.insert(counted.back().entries.end(), entries.begin(), entries.end());
 }
@@ -123,18 +135,19 @@ void Work::record(std::span<const physics::RecordKey> keys, ByteView values) {
 
 void Work::depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) {
   if (!counted.empty()) counted.back().marks += marks_of(particles);
+  audit_steps += steps_of_audits(particles);
   bench->departures.add_all(Departure{window, brick}.key(), particles, kit->particle_bytes);
 }
 
 void Work::arrive(ByteView particles) {
   if (is_recounting()) return;
+  audit_steps += steps_of_audits(particles);
   const std::size_t size = kit->particle_bytes, checkpoint_bytes = ledger::checkpoint_bytes(*kit->job);
   const std::uint32_t leg = kit->leg_of_window(visits.front().queue.window);
   const std::uint32_t next_window = kit->windows.containing(kit->job->leg_end(leg));
   for (; !particles.empty(); particles = particles.subspan(size)) {
     const auto header = load<ParticleHeader>(particles.data());
     const bool audited = (header.flags & ParticleHeader::audit) != 0;
-    if (audited) audit_steps += header.step;
     if (header.ending != job::Ending::not_yet) {
       std::byte* rest = add_result({header.home, ResultKind::ending}, header.trajectory,
                                    sizeof(Step) + sizeof(job::Ending));

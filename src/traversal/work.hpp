@@ -74,13 +74,14 @@ class Work final : public Task, private physics::Outlet {
 
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
   std::optional<Error> error;
-  std::uint64_t audit_steps = 0;
-  std::vector<Counted> counted;  // if the job has grids
+  std::uint64_t audit_steps = 0;  // among those of the visits
+  std::vector<Counted> counted;   // if the job has grids
 
  private:
   Result<> advance(std::span<const physics::Visit> planned);
   Result<> advance_and_count(std::span<const physics::Visit> planned);
   ledger::Marks marks_of(ByteView particles) const;
+  std::uint64_t steps_of_audits(ByteView particles) const;
   bool is_recounting() const { return !counted.empty() && counted.back().tag != 0; }
   void add(std::span<const sums::Entry> entries) override;
   void record(std::span<const physics::RecordKey> keys, ByteView values) override;

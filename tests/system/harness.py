@@ -109,8 +109,9 @@ class Cluster:
     def __call__(self, *arguments, **options):
         return tidewright(*arguments, "--cluster", self.file, **options)
 
-    def up(self, nodes=None, threads=None, field_memory=None, env=None, cache_disk=None):
+    def up(self, nodes=None, threads=None, field_memory=None, env=None, cache_disk=None, particle_memory=None):
         given = {"--nodes": nodes, "--threads": threads, "--field-memory": field_memory, "--cache-disk": cache_disk}
+        given["--particle-memory"] = particle_memory
         options = [part for option in given.items() if option[1] is not None for part in option]
         tidewright("up", "--dir", self.folder, *options, env=env)
         return self

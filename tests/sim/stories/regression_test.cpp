@@ -64,6 +64,26 @@ TEST(Regression, TheOnlyRelayIsAbsentInAnOldView) {
   }));
 }
 
+TEST(Regression, APausedJobLetsItsNodesSleep) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  for (auto& node : scenario.nodes) node.settings.particle_memory_bytes = 4 * KiB;
+  scenario.errands.front().read_meanwhile = false;
+  std::uint64_t events = 0;
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    const auto set_disks = [stage](std::uint64_t bytes) {
+      for (std::size_t node = 0; node < 3; ++node) stage.cluster.machine(node).drive.capacity_bytes = bytes;
+    };
+    stage.world.after(1500ms, [=] { set_disks(0); });
+    stage.world.after(20s, [&, stage] { events = stage.world.scheduler.events_run(); });
+    stage.world.after(30s, [&, stage, set_disks] {
+      events = stage.world.scheduler.events_run() - events;
+      set_disks(GiB);
+    });
+  }));
+  EXPECT_GT(events, 0U);
+  EXPECT_LT(events, 6000U);  // beats make 2,600, and looking for work every 2 ms would make 15,000 more
+}
+
 TEST(Regression, AHomeWithAFullDiskCanReachOnlyOneOther) {
   EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), [](const Stage& stage) {
     stage.cluster.machine(1).drive.capacity_bytes = 0;

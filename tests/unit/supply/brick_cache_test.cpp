@@ -41,6 +41,16 @@ TEST_F(FourBricks, RoomFarBehindTheFrontierIsUsedAgainUntilTracingIsSeenToGoBack
   EXPECT_TRUE(holds(0) && holds(1) && holds(2) && holds(3));
 }
 
+TEST_F(FourBricks, AnEarlyBrickThatAPhysicsKeepsReadingStays) {
+  open(false);
+  for (std::uint32_t snapshot = 5; snapshot < 12; ++snapshot) {
+    cache.set_oldest(1, 0, snapshot);
+    claim(0);
+    claim(snapshot);
+    EXPECT_TRUE(holds(0));
+  }
+}
+
 TEST_F(FourBricks, BricksInUseKeepTheirRoomEvenIfTheCacheMustOverflow) {
   open(false);
   std::vector<std::shared_ptr<Slot>> held;

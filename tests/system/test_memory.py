@@ -1,0 +1,37 @@
+"""A node stays within its two flags, and the overhead that docs/cluster.md states."""
+
+import re
+from pathlib import Path
+
+from harness import Reference, write_job
+
+FIELD_MIB, PARTICLE_MIB, OVERHEAD_MIB = 16, 64, 128
+
+HEAVY = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Heavy {
+  struct State { double mass[1024]; };
+  void step(tw::Batch<State>& batch, const tw::Field& field, double dt) const {
+    tw::rk4(batch, field, dt);
+    for (int i = 0; i < batch.size; ++i) batch.state[i].mass[batch.id[i] % 1024] += batch.position[0][i];
+  }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out("mass", p.state.mass[p.id % 1024]);
+  }
+};
+TIDEWRIGHT_PHYSICS(Heavy)
+"""
+
+
+def peak_mib(pid):
+    return int(re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) / 1024
+
+
+def test_jobs_whose_particles_far_outweigh_the_memory_stay_within_it(start_cluster, tmp_path):
+    """Each job's States alone are 130 MB, and each is held several times while it is traced."""
+    job = write_job(tmp_path, "jet", code=HEAVY, time={"end": 0.5}, particles={"count": 16_000})
+    cluster = start_cluster(2, field_memory=f"{FIELD_MIB}MiB", particle_memory=f"{PARTICLE_MIB}MiB")
+    job_ids = [cluster.submit(job) for _ in range(2)]
+    assert {cluster.wait(job_id)["digest"] for job_id in job_ids} == {Reference(job, "--fast").digest}
+    assert max(map(peak_mib, cluster.pids())) <= FIELD_MIB + PARTICLE_MIB + OVERHEAD_MIB
