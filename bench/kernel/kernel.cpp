@@ -23,6 +23,7 @@ double ns_since(Clock::time_point then) {
 struct Queues final : physics::Outlet {
   void record(std::span<const physics::RecordKey>, ByteView) override {}
   void arrive(ByteView) override {}
+  void add(std::span<const sums::Entry>) override {}
   void depart(std::uint32_t window, field::BrickIndex brick, ByteView particles) override {
     append(waiting[window % 2][brick], particles);
   }

@@ -17,32 +17,26 @@ class GridAdder {
   Result<> add(const Bunch& bunch, LaneMask lanes) {
     return grids_.empty() || lanes == 0 ? Result<>() : add_to_all(bunch, lanes);
   }
-  void take(sums::Entries& into);
+  void take(sums::Entries& into) { sums_.take(into); }
 
  private:
-  // A recorded variable.
-  struct Source {
-    std::size_t offset;
-    job::Column::Type type;
-  };
   struct Plan {
     const job::Grid& grid;
     sums::Binner binner;
-    std::optional<Source> weight, vertical, class_number;
+    const Lanes<double>*weights, *verticals, *classes;  // among the picks, or null
   };
 
+  const Lanes<double>* pick_named(std::string_view name);
   Result<> add_to_all(const Bunch& bunch, LaneMask lanes);
-  Result<> add_to(Plan& plan, const Bunch& bunch, LaneMask lanes, ByteView records);
-  void unpack(Source source, LaneMask lanes, ByteView records, Lanes<double>& values) const;
+  Result<> add_to(Plan& plan, const Bunch& bunch, LaneMask lanes);
 
   const job::Job& job_;
   Runner& runner_;
-  const std::size_t record_bytes_;
-  sums::Table table_;
+  sums::Accumulator sums_{2 * job_.grids.size()};
+  std::vector<detail::Pick> picks_;
   std::vector<Plan> grids_;
-  bool needs_records_ = false, needs_heights_ = false, needs_densities_ = false;
-  alignas(64) Lanes<double> heights_{}, densities_{}, weights_{}, air_weights_{}, verticals_{}, numbers_{};
-  Lanes<std::uint32_t> classes_{};
+  bool needs_position_ = false, needs_heights_ = false, needs_densities_ = false;
+  alignas(64) Lanes<double> heights_{}, densities_{}, air_weights_{};
 };
 
 }  // namespace tidewright::physics

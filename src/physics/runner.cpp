@@ -196,6 +196,43 @@ Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
   return tl::unexpected(blame(bunch, std::countr_zero(lanes), Function::record, differs));
 }
 
+Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick> picks, bool with_position) {
+  field_.for_records(bunch, lanes);
+  const auto pick_all = [&] {
+    if (!with_position) return entry_.pick(physics_, bunch, lanes, progress_, field_, picks);
+    using enum detail::Picker::Position;
+    detail::Picker out(picks, job_.field.radius > 0 ? on_sphere : flat);
+    for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
+      progress_.move_to(std::countr_zero(rest));
+      out.move_to(progress_.lane);
+      entry_.record(physics_, bunch, progress_.lane, field_, out);
+    }
+  };
+  const auto once = [&]() -> Result<> {
+    for (detail::Pick& pick : picks) pick.found = 0;
+    announce(Function::record, bunch, std::countr_zero(lanes));
+    if (const auto trouble = call(pick_all)) return tl::unexpected(error_of(*trouble, bunch));
+    for (const detail::Pick& pick : picks) {
+      if (pick.found == lanes) continue;
+      return tl::unexpected(
+          blame(bunch, std::countr_zero(lanes & ~pick.found), Function::record,
+                fmt::format("left out the column '{}'; every record must have the same columns", pick.name)));
+    }
+    return {};
+  };
+  TW_TRY(once());
+  if (trusted_ || !pick_checks_.is_due(16)) return {};
+  const std::vector first(picks.begin(), picks.end());
+  TW_TRY(once());
+  for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
+    const int lane = std::countr_zero(rest);
+    for (std::size_t i = 0; i < first.size(); ++i)
+      if (!same_bits(first[i].values[lane], picks[i].values[lane]))
+        return tl::unexpected(blame(bunch, lane, Function::record, differs));
+  }
+  return {};
+}
+
 // A step that has met a fill value is undone, so what it goes on to do with the NaN is not its fault.
 std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch) {
   const double dt = job_.timeline.dt;

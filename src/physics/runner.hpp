@@ -50,6 +50,8 @@ class Runner {
   Result<LaneMask> step(Bunch& bunch);
   // Returns a record for each of these lanes, from the first up. The view lasts until the next call.
   Result<ByteView> record(const Bunch& bunch, LaneMask lanes);
+  // Calls record() for the picked variables alone. Fails if a lane's record lacks one.
+  Result<> pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick> picks, bool with_position);
   void clear_padding(Bunch& bunch, int lane) const { entry_.clear_padding(bunch.state(lane)); }
   std::size_t state_size() const { return entry_.state_size; }
 
@@ -110,7 +112,7 @@ class Runner {
   Bunch before_;  // the outcomes as the step began
   Bunch alone_;   // one particle, for a call that is repeated
   Bytes first_records_;
-  Schedule seed_checks_, step_checks_, record_checks_;
+  Schedule seed_checks_, step_checks_, record_checks_, pick_checks_;
   unsigned steps_checked_ = 0;
 };
 

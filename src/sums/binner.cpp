@@ -6,56 +6,13 @@ namespace tidewright::sums {
 namespace {
 
 constexpr double infinity = std::numeric_limits<double>::infinity();
-constexpr Step no_bin = Step{1} << 31;  // further from every step than any bin is long
+constexpr std::int32_t layers_tried_max = 64;
 
-// The lanes that are no longer within their limits. The others count one step more.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask count_or_leave(
-    LaneMask lanes, const double* __restrict x, const double* __restrict y, const double* __restrict z,
-    const field::Vecs& __restrict low, const field::Vecs& __restrict high, const Step* __restrict step,
-    const Step* __restrict bin_begin, Step every, std::int64_t* __restrict ones) {
-  LaneMask left = 0;
-  for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
-    const std::uint64_t stays = (x[i] >= low[0][i]) & (x[i] < high[0][i]) & (y[i] >= low[1][i]) &
-                                (y[i] < high[1][i]) & (z[i] >= low[2][i]) & (z[i] < high[2][i]) &
-                                (std::uint64_t{step[i] - 1 - bin_begin[i]} < every);
-    ones[i] += static_cast<std::int64_t>(stays & (lanes >> i));
-    left |= (stays ^ 1) << i;
-  }
-  return left & lanes;
-}
-
-// Adds the terms that are of their sum's size, which most are. Returns the other lanes.
-[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask add_alike(
-    LaneMask lanes, const double* __restrict terms, const std::int64_t* __restrict top,
-    std::int64_t* __restrict first, std::int64_t* __restrict second, std::int64_t* __restrict third) {
-  std::uint64_t left = 0;
-  for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
-    const Sum term = Sum::of_nonzero(terms[i]);  // a zero has digits of zero, and changes nothing here
-    const std::uint64_t alike = term.top == top[i];
-    const auto taken = -static_cast<std::int64_t>(alike & (std::uint64_t{lanes} >> i));
-    first[i] += term.digits[0] & taken;
-    second[i] += term.digits[1] & taken;
-    third[i] += term.digits[2] & taken;
-    left |= (alike ^ 1) << i;
-  }
-  return left & lanes;
-}
+// Adding this leaves no bits for a fraction, and a whole number of under 2^51 in the lowest ones.
+constexpr double shifter = 0x1.8p52;
+[[gnu::always_inline]] inline double nearest(double x) { return (x + shifter) - shifter; }
 
 }  // namespace
-
-void Binner::LaneSums::set(int lane, const Sum& sum) {
-  top[lane] = sum.top;
-  for (int place = 0; place < Sum::places; ++place) digits[place][lane] = sum.digits[place];
-}
-
-void Binner::LaneSums::add(LaneMask lanes, const Lanes<double>& terms) {
-  for (LaneMask rest =
-           add_alike(lanes, terms.data(), top.data(), digits[0].data(), digits[1].data(), digits[2].data());
-       rest != 0; rest &= rest - 1) {
-    const int lane = std::countr_zero(rest);
-    set(lane, at(lane) += Sum::of(terms[lane]));
-  }
-}
 
 Binner::Line::Line(const std::vector<double>& edges, bool is_longitude) : cuts{-infinity} {
   // The edges are moved by whole turns, and not the particle, which rounding could carry over one.
@@ -68,15 +25,11 @@ Binner::Line::Line(const std::vector<double>& edges, bool is_longitude) : cuts{-
       cells.push_back(static_cast<std::int32_t>(closes_circle ? edges.size() - 1 : i) - 1);
     }
   }
-  if (cuts.size() > 2) per_width = (cuts.size() - 2.0) / (cuts.back() - cuts[1]);
   cuts.push_back(infinity);
   cells.push_back(edges.empty() ? 0 : -1);
 }
 
 std::int32_t Binner::Line::stretch_of(double x) const {
-  const auto guess =
-      static_cast<std::int32_t>(std::min(std::max(0.0, (x - cuts[1]) * per_width + 1), cells.size() - 1.0));
-  if (x >= cuts[guess] && x < cuts[guess + 1]) return guess;
   std::int32_t first = 0;
   for (auto count = static_cast<std::int32_t>(cells.size()); count > 1;) {  // without branches
     const std::int32_t half = count / 2;
@@ -86,68 +39,111 @@ std::int32_t Binner::Line::stretch_of(double x) const {
   return first;
 }
 
-Binner::Binner(const job::Job& job, std::uint32_t grid, Table& table)
+Binner::EvenAxis::EvenAxis(const std::vector<double>& edges, bool is_longitude)
+    : from(edges.front()),
+      per_width((edges.size() - 1.0) / (edges.back() - from)),
+      cells(edges.size() - 1.0),
+      turn(is_longitude ? 360 * per_width : 0),
+      per_turn(is_longitude ? 1 / turn : 0),
+      size_max(is_longitude ? 360 : infinity),
+      doubt(0x1p-44 * (std::abs(from) + std::abs(edges.back()) + (is_longitude ? 1080 : 0)) * per_width) {}
+
+Binner::Binner(const job::Job& job, std::uint32_t grid)
     : grid_(job.grids[grid]),
       index_(grid),
       cells_(job),
       lines_{Line(grid_.edges[0], job.field.radius > 0), Line(grid_.edges[1], false),
              Line(grid_.edges[2], false)},
-      table_(table) {}
+      axes_{EvenAxis(grid_.edges[0], job.field.radius > 0), EvenAxis(grid_.edges[1], false)},
+      sheet_size_(cells_.range_of({grid, 0, 1}).first - cells_.range_of({grid, 0, 0}).first) {}
 
 void Binner::begin(std::uint32_t member) {
-  member_ = member;
-  bin_begin_.fill(no_bin);
-  cell_.fill(outside);
+  member_first_ = cells_.range_of({index_, member, 0}).first;
+  first_layer_ = end_layer_ = 0;
 }
 
-void Binner::add(LaneMask lanes, const Terms& terms) {
-  LaneMask moved = 0;
-  for (LaneMask rest = terms.classes ? lanes : 0; rest != 0; rest &= rest - 1) {
+// Cells are counted from the member's first, in doubles, which hold such numbers exactly.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] Binner::Found Binner::find_cells(
+    const Terms& terms, Lanes<Cell>& cells) const {
+  const double* const cuts = lines_[2].cuts.data();
+  const double lowest = cuts[first_layer_], highest = cuts[end_layer_];
+  const double layers = grid_.cells(2), first = grid_.edges[2].empty() ? 0 : first_layer_ - 1;
+  const double *const xs = terms.x.data(), *const ys = terms.y.data(), *const zs = terms.z.data();
+  alignas(64) Lanes<double> layer;
+#pragma GCC unroll 32
+  for (int i = 0; i < field::lanes_max; ++i) layer[i] = first;
+  for (std::int32_t next = first_layer_ + 1; next < end_layer_; ++next) {
+#pragma GCC unroll 8
+    for (int i = 0; i < field::lanes_max; ++i) layer[i] += zs[i] >= cuts[next] ? 1 : 0;
+  }
+
+  alignas(64) static constexpr Lanes<double> no_classes{};
+  const double* const classes = (terms.classes ? *terms.classes : no_classes).data();
+  const Step* const steps = terms.step.data();
+  const double per_bin = 1.0 / grid_.every, sheet_size = sheet_size_;
+  const auto [across, up] = axes_;
+  std::uint64_t marks = 0;  // outside in the lower half, and doubtful in the upper
+#pragma GCC ivdep
+  for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
+    double x = (xs[i] - across.from) * across.per_width;
+    x -= across.turn * nearest(x * across.per_turn - 0.5);
+    const double y = (ys[i] - up.from) * up.per_width;
+    const double column = nearest(x - 0.5), row = nearest(y - 0.5);
+    const double bin = nearest((static_cast<std::int32_t>(steps[i]) - 0.5) * per_bin - 0.5);
+    const std::uint64_t is_sure =
+        (std::abs(x - 0.5 - column) < 0.5 - across.doubt) & (std::abs(x - across.turn) > across.doubt) &
+        (std::abs(xs[i]) < across.size_max) & (std::abs(y - 0.5 - row) < 0.5 - up.doubt) & (zs[i] >= lowest) &
+        (zs[i] < highest);
+    const std::uint64_t is_inside = (column >= 0) & (column < across.cells) & (row >= 0) & (row < up.cells) &
+                                    (layer[i] >= 0) & (layer[i] < layers);
+    const double cell =
+        bin * sheet_size + ((classes[i] * layers + layer[i]) * up.cells + row) * across.cells + column;
+    cells[i] = std::bit_cast<Cell>(cell + shifter) - std::bit_cast<Cell>(shifter);
+    marks |= ((is_inside ^ 1) | (is_sure ^ 1) << 32) << i;
+  }
+  return {marks & field::first_lanes(32), marks >> 32};
+}
+
+void Binner::try_layer_of(double z) {
+  if (z >= lines_[2].cuts[first_layer_] && z < lines_[2].cuts[end_layer_]) return;
+  const std::int32_t stretch = lines_[2].stretch_of(z);
+  const std::int32_t first = std::min(first_layer_, stretch), end = std::max(end_layer_, stretch + 1);
+  const bool widens = first_layer_ < end_layer_ && end - first <= layers_tried_max;
+  first_layer_ = widens ? first : stretch;
+  end_layer_ = widens ? end : stretch + 1;
+}
+
+std::optional<Cell> Binner::look_up(int lane, const Terms& terms) const {
+  const std::int32_t x = lines_[0].cells[lines_[0].stretch_of(terms.x[lane])];
+  const std::int32_t y = lines_[1].cells[lines_[1].stretch_of(terms.y[lane])];
+  const std::int32_t z = lines_[2].cells[lines_[2].stretch_of(terms.z[lane])];
+  if ((x | y | z) < 0) return std::nullopt;
+  const auto number = static_cast<std::uint64_t>(terms.classes ? (*terms.classes)[lane] : 0);
+  const std::uint64_t row = (number * grid_.cells(2) + z) * grid_.cells(1) + y;
+  return (terms.step[lane] - 1) / grid_.every * sheet_size_ + row * grid_.cells(0) + x;
+}
+
+void Binner::add(LaneMask lanes, const Terms& terms, Accumulator& sums) {
+  if (lanes == 0) return;
+  alignas(64) Lanes<Cell> cells;
+  Found found = find_cells(terms, cells);
+  if ((found.doubtful & lanes) != 0) {
+    const std::pair tried(first_layer_, end_layer_);
+    for (LaneMask rest = found.doubtful & lanes; rest != 0; rest &= rest - 1)
+      try_layer_of(terms.z[std::countr_zero(rest)]);
+    if (tried != std::pair(first_layer_, end_layer_)) found = find_cells(terms, cells);
+  }
+  const auto [outside, doubtful] = found;
+  LaneMask inside = lanes & ~outside & ~doubtful;
+  for (LaneMask rest = lanes & doubtful; rest != 0; rest &= rest - 1) {
     const int lane = std::countr_zero(rest);
-    moved |= LaneMask{(*terms.classes)[lane] != class_[lane]} << lane;
+    const std::optional<Cell> cell = look_up(lane, terms);
+    cells[lane] = cell.value_or(0);
+    inside |= LaneMask{cell.has_value()} << lane;
   }
-  moved |= count_or_leave(lanes & ~moved, terms.x.data(), terms.y.data(), terms.z.data(), low_, high_,
-                          terms.step.data(), bin_begin_.data(), grid_.every, ones_.data());
-  for (; moved != 0; moved &= moved - 1) move(std::countr_zero(moved), terms);
-  if (terms.weights) sums_.add(lanes, *terms.weights);
-  if (terms.air_weights) air_sums_.add(lanes, *terms.air_weights);
-}
-
-void Binner::move(int lane, const Terms& terms) {
-  flush(lane);
-  ones_[lane] = 1;
-  const field::Vec at = {terms.x[lane], terms.y[lane], terms.z[lane]};
-  for (int a = 0; a < 3; ++a) {
-    if (at[a] >= low_[a][lane] && at[a] < high_[a][lane]) continue;
-    const Line& line = lines_[a];
-    const std::int32_t stretch = line.stretch_of(at[a]);
-    low_[a][lane] = line.cuts[stretch];
-    high_[a][lane] = line.cuts[stretch + 1];
-    place_[a][lane] = line.cells[stretch];
-  }
-  if (const Step begun = terms.step[lane] - 1; begun - bin_begin_[lane] >= grid_.every) {
-    const std::uint32_t bin = begun / grid_.every;
-    bin_begin_[lane] = bin * grid_.every;
-    sheet_[lane] = cells_.range_of({index_, member_, bin}).first;
-  }
-  class_[lane] = terms.classes ? (*terms.classes)[lane] : 0;
-  const std::int32_t x = place_[0][lane], y = place_[1][lane], z = place_[2][lane];
-  const std::uint64_t row = (class_[lane] * grid_.cells(2) + z) * grid_.cells(1) + y;
-  cell_[lane] = (x | y | z) < 0 ? outside : sheet_[lane] + row * grid_.cells(0) + x;
-}
-
-void Binner::flush(int lane) {
-  if (cell_[lane] != outside && ones_[lane] > 0) {
-    table_.add(cell_[lane], grid_.weight.empty() ? Sum::of_ones(ones_[lane]) : sums_.at(lane));
-    if (grid_.air_sum != job::Grid::AirSum::none) table_.add(cell_[lane] + grid_.cells(), air_sums_.at(lane));
-  }
-  ones_[lane] = 0;
-  if (!grid_.weight.empty()) sums_.set(lane, {});
-  if (grid_.air_sum != job::Grid::AirSum::none) air_sums_.set(lane, {});
-}
-
-void Binner::flush() {
-  for (int lane = 0; lane < field::lanes_max; ++lane) flush(lane);
+  sums.add(2 * index_, inside, cells, member_first_, terms.weights);
+  if (terms.air_weights)
+    sums.add(2 * index_ + 1, inside, cells, member_first_ + grid_.cells(), terms.air_weights);
 }
 
 }  // namespace tidewright::sums

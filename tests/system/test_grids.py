@@ -101,6 +101,27 @@ def test_every_step_counts_once(tmp_path, scale):
     assert (one.smoke == weighed.smoke.isel({"member": 1, "class": 2})).all()
 
 
+def test_a_coordinate_may_be_the_weight(tmp_path):
+    job = smoke_job(tmp_path, [PLAIN | {"weight": "x", "vertical": "y"}])
+    steps, grid = steps_of(job), grid_of(job, "residence", "--fast")
+    expected = binned(grid, 0.01 * steps.x, member=steps.trajectory // 1000, time=steps.middle, z=steps.y, y=steps.y, x=steps.x)
+    np.testing.assert_allclose(grid.residence, expected, rtol=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("record", "words"),
+    [
+        ('if (p.time < 0.5 || p.time > 0.6) out("mass", p.state.mass, "kg");', "left out the column 'mass'"),
+        ('static int calls; out("mass", p.time < 0.5 || p.time > 0.9 ? 1.0 : ++calls, "kg");', "not deterministic"),
+    ],
+)
+def test_what_only_a_grid_sees_of_a_record_is_checked(tmp_path, record, words):
+    job = smoke_job(tmp_path, [WEIGHED])
+    source = job.parent / tomllib.loads(job.read_text())["physics"]["source"]
+    source.write_text(SMOKE.replace('out("mass", p.state.mass, "kg");', record).replace("p.stop()", "{}"))
+    assert words in tidewright("reference", job, "--set=time.record_every=1", "--grid=smoke", "-o", tmp_path / "a.nc", expect=1).stderr
+
+
 @pytest.mark.parametrize(
     ("grid", "scale", "code", "words"),
     [

@@ -133,16 +133,32 @@ def test_seeds_outside_are_dropped_only_if_asked(field):
     assert (kept.seed.values.tolist(), kept.mass[:, 0].values.tolist()) == ([1, 3], [2, 4])
 
 
-def test_a_grid_sums_what_the_physics_carries(field):
+@pytest.mark.parametrize("where", ["here", "on a cluster"])
+def test_a_grid_sums_what_the_physics_carries(field, cluster, where):
     @tw.physics(mass=(1.0, "kg"), kind=0)
     def still(p, field, dt):
         p.kind = p.id % 2
 
     grid = {"x": [0, 3000, 2], "y": [0, 1000, 1], "weight": "mass", "class": "kind", "classes": 2}
     seeds = {"x": np.repeat([1000, 2000], 500), "y": 500, "mass": np.tile([1, 3], 500)}
-    result = tw.trace(still, field, seeds, grid=grid | {"quantity": "concentration"}, threads=3, **RUN).concentration
+    how = {"threads": 3} if where == "here" else {"cluster": cluster.file}
+    result = tw.trace(still, field, seeds, grid=grid | {"quantity": "concentration"}, **how, **RUN).concentration
     np.testing.assert_allclose(result.squeeze(), np.array([[250, 250], [750, 750]]) / 1.5e6)
     assert result.units == "kg m-2"
+
+
+def test_a_record_that_fails_for_a_grid_names_its_particle(field):
+    @tw.physics(mass=1.0)
+    def still(p, field, dt):
+        p.mass += 1
+
+    @still.record
+    def _(p, field):
+        assert p.id != 21 or p.mass != 5
+        return {"mass": p.mass}
+
+    with pytest.raises(tw.TidewrightError, match="particle 21"):
+        tw.trace(still, field, count=100, grid={"x": [0, 3000, 2], "y": [0, 1000, 1], "weight": "mass"}, **RUN)
 
 
 def test_only_a_particle_that_samples_a_fill_value_ends_on_it(field):

@@ -3,6 +3,55 @@
 
 namespace tidewright::detail {
 
+// A variable that a grid takes from record(), after every step.
+struct Pick {
+  alignas(64) Lanes<double> values;
+  std::string_view name;
+  LaneMask found;
+};
+
+// Keeps only those. Where it is inlined, the rest of a record is hardly more than the test of a name.
+class Picker final : public Recorder {
+ public:
+  enum class Position { unwanted, flat, on_sphere };
+
+  explicit Picker(std::span<Pick> picks, Position position = Position::unwanted)
+      : picks_(picks), position_(position) {}
+  void move_to(int lane) { lane_ = lane; }
+
+ private:
+  [[gnu::always_inline]] void put(std::string_view name, double value, std::string_view) override {
+    for (Pick& pick : picks_) {
+      if (pick.name.size() != name.size() ||
+          __builtin_memcmp(pick.name.data(), name.data(), name.size()) != 0)
+        continue;
+      pick.values[lane_] = value;
+      pick.found |= LaneMask{1} << lane_;
+    }
+  }
+  void put(std::string_view name, float value, std::string_view) override { put(name, double{value}, {}); }
+  void put(std::string_view name, std::int64_t value, std::string_view) override {
+    put(name, static_cast<double>(value), {});
+  }
+  void put(std::string_view name, std::int32_t value, std::string_view) override {
+    put(name, static_cast<double>(value), {});
+  }
+  void put_position(const Vec& position, bool as_floats) override {
+    if (position_ == Position::unwanted) return;
+    const auto stored = [&](int axis) {
+      return as_floats ? static_cast<float>(position[axis]) : position[axis];
+    };
+    const bool on_sphere = position_ == Position::on_sphere;
+    put(on_sphere ? "lon" : "x", on_sphere && as_floats && stored(0) == 180 ? -180 : stored(0), {});
+    put(on_sphere ? "lat" : "y", stored(1), {});
+    put("z", stored(2), {});
+  }
+
+  const std::span<Pick> picks_;
+  const Position position_;
+  int lane_ = 0;
+};
+
 struct Entry {
   using Step = void (*)(const void* physics, Bunch&, Cursor&, const Field&, double dt);
 
@@ -16,6 +65,8 @@ struct Entry {
   void (*seed)(const void* physics, Bunch&, int lane, const Field&, const Parameters& start);
   Step step, step_with_avx2;
   void (*record)(const void* physics, const Bunch&, int lane, const Field&, Recorder&);
+  // Calls record() for these lanes, with a Picker that does not want the position.
+  void (*pick)(const void* physics, const Bunch&, LaneMask, Cursor&, const Field&, std::span<Pick>);
   void (*clear_padding)(void* state);
   const void* shared = nullptr;  // for create(), in an entry that is made at run time
 };
@@ -154,6 +205,17 @@ struct Adapter {
     }
   }
 
+  [[gnu::flatten]] static void pick(const void* physics, const Bunch& bunch, LaneMask lanes, Cursor& cursor,
+                                    const Field& field, std::span<Pick> picks) {
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const int i = __builtin_ctz(lanes);
+      cursor.move_to(i);
+      Picker out(picks);
+      out.move_to(i);
+      record(physics, bunch, i, field, out);
+    }
+  }
+
   static void clear_padding([[maybe_unused]] void* state) {
 #if __has_builtin(__builtin_clear_padding)  // the compiler has it; a linter may not
     __builtin_clear_padding(static_cast<State*>(state));
@@ -194,6 +256,7 @@ constexpr Entry entry_of() {
           A::step,
           A::step_with_avx2,
           A::record,
+          A::pick,
           A::clear_padding};
 }
 

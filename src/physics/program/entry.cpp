@@ -15,8 +15,8 @@ struct Loaded {
   detail::Entry entry;
 };
 
-bool samples_in_seed(const Program& program) {
-  return std::ranges::any_of(program.code(Routine::seed), [&](const Instruction& each) {
+bool samples_in(const Program& program, Routine routine) {
+  return std::ranges::any_of(program.code(routine), [&](const Instruction& each) {
     const Function* function =
         each.operation == Operation::call ? program.calls[each.literal].function : nullptr;
     return function && (function->samples || function->names_a_variable);
@@ -35,7 +35,7 @@ class Instance {
     return {.state_size = static_cast<std::uint32_t>(state_words * sizeof(Word)),
             .state_is_plain = true,
             .takes_batches = true,
-            .seeds_with_field = loaded.job.physics.converses || samples_in_seed(loaded.program),
+            .seeds_with_field = loaded.job.physics.converses || samples_in(loaded.program, Routine::seed),
             .seeds_with_start = true,
             .size = sizeof(Instance),
             .alignment = alignof(Instance),
@@ -48,6 +48,9 @@ class Instance {
             .step_with_avx2 = step,
             .record = [](const void* self, const detail::Bunch& bunch, int lane, const Field& field,
                          Recorder& out) { at(self).record(bunch, lane, field, out); },
+            .pick = [](const void* self, const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor,
+                       const Field& field,
+                       std::span<detail::Pick> picks) { at(self).pick(bunch, lanes, cursor, field, picks); },
             .clear_padding = [](void*) {},
             .shared = &loaded};
   }
@@ -57,6 +60,7 @@ class Instance {
       : program_(loaded.program),
         seeding_(loaded.job.seeding),
         performer_(program_, loaded.job.timeline.dt, loaded.set),
+        picks_batches_(!loaded.job.physics.converses && !samples_in(program_, Routine::record)),
         starting_(program_.keywords.size()) {
     for (const std::string& column : loaded.job.seeding.columns)
       keywords_by_column_.push_back(std::ranges::find(program_.keywords, column) - program_.keywords.begin());
@@ -96,6 +100,28 @@ class Instance {
         1);
   }
 
+  void pick(const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor, const Field& field,
+            std::span<detail::Pick> picks) {
+    detail::Picker out(picks);
+    if (picks_batches_ && lanes == field::first_lanes(bunch.size)) {
+      try {
+        return run({.routine = Routine::record,
+                    .bunch = const_cast<detail::Bunch*>(&bunch),
+                    .field = &field,
+                    .recorder = &out,
+                    .picker = &out},
+                   bunch.size);
+      } catch (const Complaint::Misuse&) {  // a batch does not say for which particle, so each goes alone
+      }
+    }
+    for (; lanes != 0; lanes &= lanes - 1) {
+      const int lane = std::countr_zero(lanes);
+      cursor.move_to(lane);
+      out.move_to(lane);
+      record(bunch, lane, field, out);
+    }
+  }
+
   void run(Context context, int lanes) {
     context.program = &program_;
     try {
@@ -110,6 +136,7 @@ class Instance {
   const Program& program_;
   const job::Seeding& seeding_;
   Performer performer_;
+  const bool picks_batches_;
   std::vector<std::size_t> keywords_by_column_;
   std::vector<std::optional<double>> starting_;
 };

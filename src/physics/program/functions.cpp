@@ -315,7 +315,10 @@ constexpr Function functions[] = {
     each("starting_bool", only(Routine::seed),
          [](Lane l, Word otherwise) { return starting_whole(l, otherwise, 0, 1, "a bool"); }, Literal::keyword),
     each("column", only(Routine::record),
-         [](Lane l, Word x) { record_column(*l.context.recorder, l.context.program->columns[l.call.literal], x); },
+         [](Lane l, Word x) {
+           if (l.context.picker) l.context.picker->move_to(l.lane);
+           record_column(*l.context.recorder, l.context.program->columns[l.call.literal], x);
+         },
          Literal::column),
     each("fail", for_particles, [](Lane l) -> void { fail(l.text()); }),
     each("stop", for_changing, [](Lane l) { l.context.bunch->stopped[l.place()] = true; }),

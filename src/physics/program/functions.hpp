@@ -46,7 +46,8 @@ struct Call {
 
 struct Program;
 
-// The particles of one call. A step has a whole batch; the other routines have one particle, in lane 0.
+// The particles of one call. A step has a whole batch, and so may a record that is for grids. Otherwise
+// there is one particle, in lane 0.
 struct Context {
   const Program* program = nullptr;
   Routine routine = Routine::setup;
@@ -54,6 +55,7 @@ struct Context {
   int first = 0;  // the bunch's lane that is the registers' lane 0
   const Field* field = nullptr;
   Recorder* recorder = nullptr;
+  detail::Picker* picker = nullptr;  // the recorder, if it takes a whole batch
   Random* seed_random = nullptr;
   std::span<const std::optional<double>> starting;  // what the seed file gives, by keyword
   std::size_t where = 0;  // the text that quotes the latest instruction that could fail

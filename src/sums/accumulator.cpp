@@ -1,0 +1,99 @@
+#include "sums/accumulator.hpp"
+
+namespace tidewright::sums {
+namespace {
+
+constexpr int slot_bits = 12, top_bits = 7;
+constexpr std::size_t slot_count = 1 << slot_bits, used_max = slot_count / 4;
+static_assert(2 * Sum::place_of_one <= 1 << top_bits);
+
+}  // namespace
+
+Accumulator::Accumulator(std::size_t streams)
+    : streams_(streams),
+      slots_(streams == 0 ? 0 : slot_count),
+      used_(streams == 0 ? 0 : used_max + field::lanes_max + 1) {}
+
+// Returns the lanes that have changed key. `before` has what they held.
+[[gnu::target_clones("arch=x86-64-v4", "avx2", "default")]] LaneMask Accumulator::add_in_lanes(
+    LaneMask lanes, const Cell* __restrict cells, Cell offset, const double* __restrict weights,
+    LaneSums& __restrict sums, LaneSums& __restrict before) {
+  LaneMask changed = 0;
+  const auto add_one = [&](std::uint64_t i, const Sum& term) __attribute__((always_inline)) {
+    const std::uint64_t key = (cells[i] + offset + 1) << top_bits | term.top, old = sums.keys[i];
+    const std::uint64_t adds = lanes >> i & 1, changes = adds & (key != old);
+    before.keys[i] = old;
+    sums.keys[i] = old ^ ((old ^ key) & -changes);
+#pragma GCC unroll 3
+    for (int place = 0; place < Sum::places; ++place) {
+      const std::int64_t digit = before.digits[place][i] = sums.digits[place][i];
+      sums.digits[place][i] = (digit & (changes - 1)) + (term.digits[place] & -adds);
+    }
+    changed |= (changes & (old != 0)) << i;
+  };
+  if (!weights) {
+#pragma GCC ivdep
+    for (std::uint64_t i = 0; i < field::lanes_max; ++i) add_one(i, Sum::of_ones(1));
+    return changed;
+  }
+#pragma GCC ivdep
+  for (std::uint64_t i = 0; i < field::lanes_max; ++i) {
+    Sum term = Sum::of_nonzero(weights[i]);  // a zero has digits of zero
+    term.top &= -std::int64_t{weights[i] != 0};
+    add_one(i, term);
+  }
+  return changed;
+}
+
+void Accumulator::add(std::size_t stream, LaneMask lanes, const Lanes<Cell>& cells, Cell offset,
+                      const Lanes<double>* weights) {
+  is_empty_ = false;
+  LaneSums before;
+  const double* terms = weights ? weights->data() : nullptr;
+  add_to_table(add_in_lanes(lanes, cells.data(), offset, terms, streams_[stream], before), before);
+}
+
+void Accumulator::add_to_table(LaneMask lanes, const LaneSums& sums) {
+  if (used_count_ > used_max) empty_table(overflow_);
+  Slot* const slots = slots_.data();
+  std::uint16_t* used = &used_[used_count_];
+  for (; lanes != 0; lanes &= lanes - 1) {
+    const int lane = std::countr_zero(lanes);
+    const std::uint64_t key = sums.keys[lane];
+    // Whether a slot is free or has this key cannot be foreseen, so no branch depends on which.
+    std::size_t at = std::rotr(key, top_bits) * 0x9e3779b97f4a7c15 >> (64 - slot_bits);
+    while (std::min(slots[at].key, slots[at].key ^ key) != 0) [[unlikely]] at = (at + 1) % slot_count;
+    *used = static_cast<std::uint16_t>(at);
+    used += std::exchange(slots[at].key, key) == 0;
+#pragma GCC unroll 3
+    for (int place = 0; place < Sum::places; ++place) slots[at].digits[place] += sums.digits[place][lane];
+  }
+  used_count_ = used - used_.data();
+}
+
+void Accumulator::empty_table(Entries& into) {
+  for (const std::uint16_t at : std::span(used_).first(std::exchange(used_count_, 0))) {
+    const auto [key, digits] = std::exchange(slots_[at], {});
+    into.push_back({(key >> top_bits) - 1, {static_cast<std::int64_t>(key % (1 << top_bits)), digits}});
+  }
+}
+
+void Accumulator::take(Entries& into) {
+  if (std::exchange(is_empty_, true)) return;
+  for (LaneSums& sums : streams_) {
+    LaneMask lanes = 0;
+    for (int lane = 0; lane < field::lanes_max; ++lane) lanes |= LaneMask{sums.keys[lane] != 0} << lane;
+    add_to_table(lanes, sums);
+    sums.keys = {};
+  }
+  into.insert(into.end(), overflow_.begin(), overflow_.end());
+  overflow_.clear();
+  empty_table(into);
+}
+
+void Accumulator::clear() {
+  Entries unwanted;
+  take(unwanted);
+}
+
+}  // namespace tidewright::sums
