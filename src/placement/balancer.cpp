@@ -20,7 +20,9 @@ constexpr std::uint32_t reviews_waited_max = 3, unsettled_reviews_max = 20;
 // A cut may move every particle. So it is made only once this many times that cost has been spent on stepping
 // since the last, and if as much is left. Meanwhile nodes that run out steal particles.
 constexpr double stepping_per_move = 300;
-// The last node may seem to lag by the mean's work by chance. Beyond that, less will do.
+// The last node may seem to lag by this part of the mean by chance. Beyond that, less will do.
+constexpr double lag_by_chance = 0.4;
+constexpr double lag_learning = 0.15;  // at each review
 constexpr double stepping_per_move_min = 20;
 constexpr double lag_min = 0.15;  // of the mean
 constexpr double straying_per_move = 2;
@@ -142,21 +144,35 @@ bool Balancer::owes_first_cut(const membership::View& view) const {
   return lacks_a_member(view) && is_settled(view) && everyone_has_cut(view);
 }
 
+double Balancer::mean_left_s(std::span<const Share> shares, const Demand& wanted) {
+  double work = 0, threads = 0;
+  for (const auto [id, size] : shares) threads += size;
+  for (const auto& [id, seconds] : wanted.by_node) work += seconds;
+  return work / threads;
+}
+
+// One report may be off by a factor of two, so a node's lag is taken over several.
+void Balancer::learn_lags(const membership::View& view, double mean_s, const Demand& wanted) {
+  const double learning = std::max(lag_learning, 2.0 / (reviews_since_cut_ + 1));
+  for (auto& [id, node] : nodes_) {
+    const auto work = wanted.by_node.find(id);
+    const double threads = node.speed * std::max<int>(view.members[id].threads, 1);
+    const double lag = work == wanted.by_node.end() || mean_s == 0 ? 0 : work->second / threads / mean_s - 1;
+    node.lag += learning * (lag - node.lag);
+  }
+}
+
 const char* Balancer::reason_to_cut(const membership::View& view, std::span<const Share> shares,
                                     const Demand& wanted) const {
   if (lacks_a_member(view))
     return is_settled(view) || reviews_uncut_ > reviews_waited_max ? "a member has begun" : nullptr;
 
-  double all_work = 0, all_shares = 0, last_s = 0, moving_s = 0, stepping_s = 0, straying_s = 0;
-  for (const auto [id, size] : shares) all_shares += size;
+  const double mean_s = mean_left_s(shares, wanted);
+  double all_work = 0, last_s = 0, moving_s = 0, stepping_s = 0, straying_s = 0;
   for (const auto& [id, seconds] : wanted.by_node) {
     const job::Workload& workload = nodes_.at(id).workload;
-    const auto share = std::ranges::lower_bound(shares, id, {}, &Share::node);
-    const double size = share != shares.end() && share->node == id
-                            ? share->size
-                            : nodes_.at(id).speed * std::max<int>(view.members[id].threads, 1);
     all_work += seconds;
-    last_s = std::max(last_s, seconds / size);
+    last_s = std::max(last_s, mean_s * (1 + nodes_.at(id).lag));
     moving_s += sane(workload.moving_s);
     if (workload.cut < cut_.version) continue;
     stepping_s += sane(workload.stepping_s);
@@ -176,10 +192,10 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
   const bool ripe = is_settled(view) && everyone_has_cut(view);
   if (reviews_since_cut_ < (ripe ? reviews_between_cuts : unsettled_reviews_max)) return nullptr;
 
-  const double mean_s = all_work / all_shares, lag_s = last_s - mean_s;
+  const double lag_s = last_s - mean_s;
   if (lag_s > std::max(lag_min * mean_s, 2 * grid_.settling_s) &&
-      can_afford(std::clamp(stepping_per_move * std::pow(mean_s / lag_s, 2), stepping_per_move_min,
-                            stepping_per_move)))
+      can_afford(std::clamp(stepping_per_move * std::pow(lag_by_chance * mean_s / lag_s, 2),
+                            stepping_per_move_min, stepping_per_move)))
     return "some nodes have far more left than others";
   return straying_s > straying_per_move * moving_s && mean_s > 2 * grid_.settling_s &&
                  can_afford(stepping_per_move)
@@ -196,6 +212,7 @@ const char* Balancer::review(const membership::View& view) {
   Demand wanted = demand(view);
   const std::vector<Share> nodes = shares(view);
   if (wanted.members.empty() || nodes.empty()) return nullptr;
+  learn_lags(view, mean_left_s(nodes, wanted), wanted);
   const char* reason =
       version_seen_ > cut_.version ? "the coordinator has changed" : reason_to_cut(view, nodes, wanted);
   if (reason == nullptr) return nullptr;

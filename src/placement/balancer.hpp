@@ -30,6 +30,7 @@ class Balancer {
     job::Workload workload;
     double speed = 1;  // of one thread, against the mean
     std::uint32_t timings = 0;
+    double lag = 0;  // how much longer than the mean it will need, as a part of the mean
   };
   // In seconds of a mean thread.
   struct Demand {
@@ -47,6 +48,8 @@ class Balancer {
   bool lacks_a_member(const membership::View& view) const;
   bool is_settled(const membership::View& view) const;
   Demand demand(const membership::View& view) const;
+  static double mean_left_s(std::span<const Share> shares, const Demand& wanted);
+  void learn_lags(const membership::View& view, double mean_s, const Demand& wanted);
   const char* reason_to_cut(const membership::View& view, std::span<const Share> shares,
                             const Demand& wanted) const;
 
