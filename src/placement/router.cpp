@@ -21,6 +21,7 @@ constexpr double stolen_share = 0.33;  // of the difference
 constexpr double theft_loads_min = 4;  // the stolen work, over what the thief must load
 constexpr std::size_t victims_compared = 4;
 
+constexpr std::size_t stand_ins = 16;  // share the block of a lost node until the next cut
 constexpr std::size_t dealt_min = 32;  // particles; fewer are not worth a message of their own
 constexpr std::size_t streams_max = 1 << 16;
 
@@ -73,6 +74,18 @@ double Router::round_us() const {
   return std::max(exchange_.mean_backlog_us(), platform::seconds(exchange_.batch_delay()) * 1e6 / 2);
 }
 
+// Its neighbours in the tree, who have some of its wind. If every home kept its own part, all would load it.
+NodeId Router::stand_in_for(NodeId lost, std::uint32_t member) {
+  const std::span<const NodeId> nodes = nodes_of(member);
+  const std::size_t count = std::min<std::size_t>(stand_ins, nodes.size());
+  const std::size_t place = std::ranges::find(nodes, lost) - nodes.begin();
+  const std::size_t first = std::min(place - std::min(place, count / 2), nodes.size() - count);
+  const std::size_t drawn = random_() % count;
+  for (std::size_t turn = 0; turn < count; ++turn)
+    if (const NodeId node = nodes[first + (drawn + turn) % count]; view_->alive(node)) return node;
+  return self_;
+}
+
 std::span<const Router::Part> Router::deal(const Batch& batch) {
   parts_.clear();
   const std::size_t lots = std::max<std::size_t>(batch.particles / dealt_min, 1);
@@ -84,8 +97,9 @@ std::span<const Router::Part> Router::deal(const Batch& batch) {
     const std::size_t until = std::min(static_cast<std::size_t>(end), lots) * batch.particles / lots;
     if (until <= dealt) continue;
     const std::size_t particles = until - std::exchange(dealt, until);
-    if (node == self_ || std::isinf(backlog_of(node).now_us)) continue;
-    parts_.push_back({node, particles});
+    const NodeId taker = view_->alive(node) ? node : stand_in_for(node, batch.member);
+    if (taker == self_ || std::isinf(backlog_of(taker).now_us)) continue;
+    parts_.push_back({taker, particles});
     kept -= particles;
   }
   if (kept > 0) parts_.push_back({self_, kept});

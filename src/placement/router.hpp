@@ -71,6 +71,7 @@ class Router {
 
   Stream& count(const Batch& batch);
   std::span<const Share> owners_of(const Batch& batch);
+  NodeId stand_in_for(NodeId lost, std::uint32_t member);
   NodeId draw(std::span<const Share> owners);
   exchange::Exchange::Backlog backlog_of(NodeId node) const;
   double round_us() const;
