@@ -8,6 +8,7 @@
 #include "base/ids.hpp"
 #include "base/result.hpp"
 #include "job/cut.hpp"
+#include "job/occupancy.hpp"
 #include "job/summing.hpp"
 
 namespace tidewright::job {
@@ -40,8 +41,6 @@ struct TimeSpent {
   void serialize(auto& archive) { archive(stepping, loading, messaging, storing, idle); }
 };
 
-// By member: the first step of the oldest window in which there are particles, or results on their way.
-using Frontier = std::map<std::uint32_t, Step>;
 // By member: the first leg whose results some home has no room for yet.
 using LegLimits = std::map<std::uint32_t, std::uint32_t>;
 
@@ -54,7 +53,7 @@ struct Activity {
   JobId job = 0;
   Counts counts;
   Workload workload;
-  Frontier frontier;
+  Occupancy occupancy;
   LegLimits leg_limits;
   bool waits_for_homes = false;  // it has particles beyond the limits
   // Shards that this node is home to. One stays here until its last chunk is stored twice.
@@ -67,22 +66,22 @@ struct Activity {
   std::string printed;  // by the physics, all told; empty unless that has just changed
 
   void serialize(auto& archive) {
-    archive(job, counts, workload, frontier, leg_limits, waits_for_homes, shards, sums, sum_limits,
+    archive(job, counts, workload, occupancy, leg_limits, waits_for_homes, shards, sums, sum_limits,
             lacks_room, trouble, printed);
   }
 };
 
-// The frontier and the limits are the least of those that all living nodes last reported.
+// The occupancy and the limits join those that all living nodes last reported.
 struct Pulse {
   // It changes whenever every living node has reported afresh.
   std::uint32_t survey = 0;
   bool settled = false;  // the particles that the last cut moved have arrived
-  Frontier frontier;     // it may miss a particle between two nodes, so it is a hint, never a proof
+  Occupancy occupancy;   // it may miss a particle between two nodes, so it is a hint, never a proof
   LegLimits leg_limits;
   std::optional<Cut> cut;                    // while some node lacks it
   std::map<std::uint32_t, Summing> summing;  // by member
 
-  void serialize(auto& archive) { archive(survey, settled, frontier, leg_limits, cut, summing); }
+  void serialize(auto& archive) { archive(survey, settled, occupancy, leg_limits, cut, summing); }
 };
 
 }  // namespace tidewright::job

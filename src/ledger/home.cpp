@@ -1,5 +1,6 @@
 #include "ledger/home.hpp"
 
+#include "base/arithmetic.hpp"
 #include "job/plan.hpp"
 
 namespace tidewright::ledger {
@@ -14,7 +15,9 @@ using platform::Instant;
 constexpr std::uint32_t attempts_before_staying = 3;
 // Nodes do not answer a survey at the same instant, so a particle that hops can slip through one.
 constexpr std::uint32_t deserted_surveys_min = 2;
-// For when the frontier is held back for good, as by a node that is heard but cannot step.
+// A leg's particles are all looked at whenever one of its stretches is deserted.
+constexpr Step stretches_max = 8;
+// For when a stretch stays occupied for good, as by a node that is heard but cannot step.
 constexpr Duration silence_max = 120s;
 
 }  // namespace
@@ -25,6 +28,8 @@ Home::Home(const job::Job& job, store::ChunkKey first, std::uint32_t end_leg, No
       next_(first),
       end_leg_(end_leg),
       self_(self),
+      stretch_steps_(job.timeline.record_every *
+                     divide_up(divide_up(job.plan.leg_steps, job.timeline.record_every), stretches_max)),
       range_(job.trajectories_of(first.shard)),
       leg_bytes_(job::leg_bytes(job)),
       tally_(checkpoint.tally),
@@ -61,7 +66,7 @@ void Home::open_next(std::shared_ptr<const Arrivals> before, Instant now) {
   const auto released = released_in_.find(next_.leg);
   legs_.push_back(
       {Leg(job_, next_, releases_, released == released_in_.end() ? 0 : released->second, std::move(before)),
-       now});
+       now, std::vector(stretch_of(next_.leg, job_.leg_end(next_.leg)) + 1, Stretch{now})});
   ++next_.leg;
 }
 
@@ -83,8 +88,27 @@ Leg* Home::open(std::uint32_t leg, std::uint32_t ahead_max, Instant now) {
   while (next_.leg <= leg) open_next(legs_.back().leg.arrivals(), now);
   OpenLeg& open = legs_[leg - legs_.front().leg.number()];
   open.last_news = now;
-  open.deserted_surveys = 0;
   return &open.leg;
+}
+
+// The end of a leg counts as its last stretch.
+std::size_t Home::stretch_of(std::uint32_t leg, Step step) const {
+  const Step first = job_.leg_begin(leg), last = std::max(job_.leg_end(leg), first + 1) - 1;
+  return std::clamp(step, first, last) / stretch_steps_ - first / stretch_steps_;
+}
+
+void Home::note_sign(Step step, Instant now) {
+  for (const Step near : {std::max<Step>(step, 1) - 1, step}) {
+    const std::uint32_t leg = job_.leg_of(near);
+    if (const std::size_t place = leg - legs_.front().leg.number(); place < legs_.size())
+      legs_[place].stretches[stretch_of(leg, near)] = {now};
+  }
+}
+
+// The record of an ending takes the row of the next multiple, so the particle may seem to have got there.
+void Home::note_odd_sign(Step step, Instant now) {
+  const std::uint64_t every = job_.timeline.record_every;
+  note_sign(std::min<std::uint64_t>((step / every + 1) * every, job_.timeline.steps), now);
 }
 
 void Home::release(const Leg& leg, std::size_t i, std::uint8_t flags) {
@@ -106,14 +130,13 @@ void Home::mark_released(std::uint8_t flags) {
   sent[offsetof(ParticleHeader, flags)] |= std::byte{flags};
 }
 
-void Home::note_returned(std::uint32_t leg, std::size_t i) {
+void Home::note_returned(std::uint32_t leg, std::size_t i, Instant now) {
   if (leg + 1 >= end_leg_) return;
   const std::size_t place = leg - legs_.front().leg.number();
-  if (place + 1 == legs_.size()) open_next(legs_.back().leg.arrivals(), legs_.back().last_news);
+  if (place + 1 == legs_.size()) open_next(legs_.back().leg.arrivals(), now);
   OpenLeg& next = legs_[place + 1];
   if (next.leg.has_heard_of(i)) return;
-  next.last_news = legs_[place].last_news;
-  next.deserted_surveys = 0;
+  next.last_news = now;
   release(next.leg, i, 0);
 }
 
@@ -129,34 +152,67 @@ Home::Closed Home::close(Instant now) {
   return closed;
 }
 
-// A queued particle looks just like a lost one. What tells them apart is that no node has work left for the
-// lost one's leg.
-std::size_t Home::chase(std::optional<Step> frontier, Duration quiet, Instant now) {
+// Returns whether a stretch has just become deserted.
+bool Home::review_stretches(OpenLeg& open, const job::Occupancy& occupancy, Duration quiet,
+                            Instant now) const {
+  const std::uint32_t number = open.leg.number(), member = job_.member_of_shard(next_.shard);
+  const Step begin = job_.leg_begin(number), last = std::max(job_.leg_end(number), begin + 1) - 1;
+  bool any = false;
+  Step first = begin;
+  for (Stretch& stretch : open.stretches) {
+    const auto until = static_cast<Step>(
+        std::min<std::uint64_t>((first / stretch_steps_ + std::uint64_t{1}) * stretch_steps_ - 1, last));
+    stretch.deserted_surveys = occupancy.overlaps(member, {first, until}) ? 0 : stretch.deserted_surveys + 1;
+    const bool is = stretch.deserted_surveys >= deserted_surveys_min && now - stretch.last_sign >= quiet;
+    any |= !std::exchange(stretch.is_deserted, is) && is;
+    first = until + 1;
+  }
+  return any;
+}
+
+std::size_t Home::release_lost(OpenLeg& open, bool all, Instant now) {
+  std::vector<std::size_t> lost;
+  bool lost_again = false;
+  for (std::size_t i = 0; i < range_.size(); ++i) {
+    const std::optional<Step> reached = open.leg.owed_from(i);
+    if (!reached) continue;
+    // A copy may be anywhere on its way to that step.
+    const bool copied = !open.copied.empty() && open.copied[i];
+    const auto there = std::span(open.stretches).first(stretch_of(open.leg.number(), *reached) + 1);
+    if (!all && !std::ranges::all_of(copied ? there : there.last(1), &Stretch::is_deserted)) continue;
+    lost.push_back(i);
+    lost_again |= copied;
+  }
+  if (lost.empty()) return 0;
+
+  if (lost_again || open.attempts == 0) ++open.attempts;
+  keeps_losing_ |= open.attempts > attempts_before_staying;
+  open.last_news = now;
+  std::ranges::fill(open.stretches, Stretch{now});
+  open.copied.resize(range_.size());
+  for (const std::size_t i : lost) {
+    open.copied[i] = true;
+    release(open.leg, i, ParticleHeader::returns | (keeps_losing_ ? ParticleHeader::stays_home : 0));
+  }
+  return lost.size();
+}
+
+// A queued particle looks just like a lost one. What tells them apart is that no node has work left at the
+// steps that the lost one had reached.
+std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Instant now) {
   // A particle may be lost before any result has opened its leg.
   if (!legs_.empty() && next_.leg < end_leg_ && legs_.back().leg.arrivals()->alive() > 0)
     open_next(legs_.back().leg.arrivals(), now);
   std::size_t count = 0;
   for (OpenLeg& open : legs_) {
-    const std::uint32_t number = open.leg.number();
-    const bool deserted = !frontier || (*frontier >= job_.leg_end(number) && number + 1 < job_.legs());
-    open.deserted_surveys = deserted ? open.deserted_surveys + 1 : 0;
+    const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
+    const bool changed = review_stretches(open, occupancy, quiet * backoff, now);
     if (!open.leg.is_owed_anything()) continue;
 
-    const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
-    const Duration silent = now - open.last_news;
-    const bool lost = open.deserted_surveys >= deserted_surveys_min && silent >= quiet * backoff;
-    const bool forsaken = &open == &legs_.front() && std::min(silent, now - last_closed_) >=
+    const bool forsaken = &open == &legs_.front() && now - std::max(open.last_news, last_closed_) >=
                                                          std::max(silence_max, 10 * leg_took_) * backoff;
-    if (!lost && !forsaken) continue;
-
-    keeps_losing_ |= ++open.attempts > attempts_before_staying;
-    open.last_news = now;
-    open.deserted_surveys = 0;
-    for (std::size_t i = 0; i < range_.size(); ++i) {
-      if (!open.leg.is_owed(i)) continue;
-      release(open.leg, i, ParticleHeader::returns | (keeps_losing_ ? ParticleHeader::stays_home : 0));
-      ++count;
-    }
+    if (changed || forsaken || std::ranges::all_of(open.stretches, &Stretch::is_deserted))
+      count += release_lost(open, forsaken, now);
   }
   return count;
 }

@@ -1,13 +1,14 @@
 // The home of one shard. It releases its particles once, takes in their results as they carry on from leg to
 // leg, and closes each leg that is complete.
 //
-// There is one way to redo lost work. If a leg is owed results when no node has a particle left in it, the
-// home releases those particles again, from their last checkpoints. Such a copy returns after that leg, and
-// goes on only if the first has not been heard of.
+// There is one way to redo lost work. A particle's records tell which stretch of a leg it has reached. If no
+// node has a particle in that stretch, the home releases it again, from its last checkpoint. Such a copy
+// returns after that leg, and goes on only if the first has not been heard of.
 #pragma once
 
 #include <deque>
 
+#include "job/occupancy.hpp"
 #include "ledger/leg.hpp"
 #include "platform/clock.hpp"
 
@@ -36,8 +37,11 @@ class Home {
   // The account that takes a leg's results. Null if the leg is closed, or is not yet open and is `ahead_max`
   // beyond the oldest.
   Leg* open(std::uint32_t leg, std::uint32_t ahead_max, platform::Instant now);
+  // Some particle has just told of this step, so it is there whatever the last survey found.
+  void note_sign(Step step, platform::Instant now);
+  void note_odd_sign(Step step, platform::Instant now);  // between multiples of record_every
   // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
-  void note_returned(std::uint32_t leg, std::size_t i);
+  void note_returned(std::uint32_t leg, std::size_t i, platform::Instant now);
 
   // A leg is closed, then sealed, then stored. The next can be closed once it is sealed.
   bool can_close() const {
@@ -48,22 +52,33 @@ class Home {
   void note_stored() { --unstored_; }
   bool finished() const { return legs_.empty() && unstored_ == 0; }
 
-  // Called once for each survey of the cluster. `frontier` is the oldest step at which any node has a
-  // particle of this member, or results on their way. `quiet` is how long a result may wait at a gateway.
+  // Called once for each survey of the cluster. `quiet` is how long a result may wait at a gateway.
   // Returns the number of particles released again.
-  std::size_t chase(std::optional<Step> frontier, platform::Duration quiet, platform::Instant now);
+  std::size_t chase(const job::Occupancy& occupancy, platform::Duration quiet, platform::Instant now);
 
   // Releases a second copy of one particle, to be stepped here, so that physics which depends on
   // the process it runs in is caught.
   void audit();
 
  private:
+  // The steps of a leg between two records, or more of them if records are many.
+  struct Stretch {
+    platform::Instant last_sign;
+    std::uint32_t deserted_surveys = 0;  // in a row, and since that sign
+    bool is_deserted = false;            // for long enough
+  };
   struct OpenLeg {
     Leg leg;
     platform::Instant last_news;
-    std::uint32_t deserted_surveys = 0;  // in a row, and since the last news
+    std::vector<Stretch> stretches;
+    std::vector<bool> copied;  // by particle; empty until one is released again
     std::uint32_t attempts = 0;
   };
+
+  std::size_t stretch_of(std::uint32_t leg, Step step) const;
+  bool review_stretches(OpenLeg& open, const job::Occupancy& occupancy, platform::Duration quiet,
+                        platform::Instant now) const;
+  std::size_t release_lost(OpenLeg& open, bool all, platform::Instant now);
 
   void open_next(std::shared_ptr<const Arrivals> before, platform::Instant now);
   void release(const Leg& leg, std::size_t i, std::uint8_t flags);
@@ -74,6 +89,7 @@ class Home {
   store::ChunkKey next_;  // the first leg that is not yet open
   std::uint32_t end_leg_;
   NodeId self_;
+  Step stretch_steps_;
   job::TrajectoryRange range_;
   std::size_t leg_bytes_;              // for each trajectory
   std::optional<store::Tally> tally_;  // away with a leg that is being sealed

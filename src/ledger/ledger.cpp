@@ -116,14 +116,19 @@ void Ledger::take_seeded(Seeding seeding) {
 
 // Nodes learn late that the limit has fallen, so results from a little beyond it are taken too, while there
 // is room.
-inline const Ledger::Addressee& Ledger::addressee(std::uint32_t shard, std::uint32_t leg) {
+inline const Ledger::Addressee& Ledger::addressee(std::uint32_t shard, const BundleHead& head) {
   std::optional<Addressee>& known = addressees_[shard % addressees_.size()];
   if (known && known->shard == shard) return *known;
   const auto found = shards_.find(shard);
   Home* home = found == shards_.end() ? nullptr : found->second.home.get();
   const bool has_room = held_bytes_ < std::max(memory_bytes_ / 4 * 3, held_bytes_unfelt);
-  known = {shard, home, home == nullptr ? nullptr : home->open(leg, (has_room ? 2 : 1) * open_legs_, now_)};
-  if (known->leg != nullptr) closable_.insert(shard);
+  known = {shard, home,
+           home == nullptr ? nullptr : home->open(head.leg, (has_room ? 2 : 1) * open_legs_, now_)};
+  if (known->leg == nullptr) return *known;
+  closable_.insert(shard);
+  if (head.kind == ResultKind::record) home->note_sign(head.step, now_);
+  if (head.kind == ResultKind::checkpoint || head.kind == ResultKind::returned)
+    home->note_sign(job_.leg_end(head.leg), now_);
   return *known;
 }
 
@@ -134,7 +139,7 @@ void Ledger::take_each(const BundleHead& head, ByteView items, auto&& take_one) 
   for (; items.size() >= size; items = items.subspan(size)) {
     const auto id = load<ParticleId>(items.data());
     if (id >= job_.seeding.count) continue;
-    const Addressee& to = addressee(first_shard + id / shard_size, head.leg);
+    const Addressee& to = addressee(first_shard + id / shard_size, head);
     if (to.leg == nullptr) continue;
     if (take_one(to, id % shard_size, items.first(size).subspan(sizeof id)) != Leg::Verdict::differs)
       continue;
@@ -157,7 +162,8 @@ void Ledger::take(const BundleHead& head, ByteView items) {
       });
     }
     case ResultKind::odd_record:
-      return take_each(head, items, [](const Addressee& to, std::size_t i, ByteView rest) {
+      return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView rest) {
+        to.home->note_odd_sign(load<Step>(rest.data()), now_);
         return to.leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
       });
     case ResultKind::ending:
@@ -170,7 +176,7 @@ void Ledger::take(const BundleHead& head, ByteView items) {
       return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView checkpoint) {
         const Leg::Verdict verdict = to.leg->take_arrival(i, leg_end, job::Ending::not_yet, checkpoint);
         if (verdict == Leg::Verdict::fresh && head.kind == ResultKind::returned)
-          to.home->note_returned(head.leg, i);
+          to.home->note_returned(head.leg, i, now_);
         return verdict;
       });
   }
@@ -211,17 +217,13 @@ void Ledger::take_sealed(Sealing sealing) {
                });
 }
 
-void Ledger::chase(const job::Frontier& frontier, platform::Duration quiet) {
+void Ledger::chase(const job::Occupancy& occupancy, platform::Duration quiet) {
   // What was released before has not even left yet, and this bounds it.
   if (failure_ || !released_.empty()) return;
   const platform::Instant now = platform_.clock.now();
   std::size_t count = 0;
-  for (auto& [number, shard] : shards_) {
-    if (!shard.home) continue;
-    const auto oldest = frontier.find(job_.member_of_shard(number));
-    count += shard.home->chase(oldest == frontier.end() ? std::nullopt : std::optional(oldest->second), quiet,
-                               now);
-  }
+  for (auto& [number, shard] : shards_)
+    if (shard.home) count += shard.home->chase(occupancy, quiet, now);
   if (count > 0)
     platform_.log.info("job {:016x}: {} particles are late and no node has them, so they start again", id_,
                        count);

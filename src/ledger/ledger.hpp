@@ -59,7 +59,7 @@ class Ledger {
   // Items that are malformed, or of shards that are not at home, are ignored.
   void take(const BundleHead& head, ByteView items);
   // As Home::chase, for every home.
-  void chase(const job::Frontier& frontier, platform::Duration quiet);
+  void chase(const job::Occupancy& occupancy, platform::Duration quiet);
 
   // Particles that are to be stepped, for the caller to take away.
   Bytes& released() { return released_; }
@@ -90,7 +90,7 @@ class Ledger {
     Leg* leg = nullptr;
   };
 
-  const Addressee& addressee(std::uint32_t shard, std::uint32_t leg);
+  const Addressee& addressee(std::uint32_t shard, const BundleHead& head);
   void take_each(const BundleHead& head, ByteView items, auto&& take_one);
 
   platform::Platform platform_;

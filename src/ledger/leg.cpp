@@ -82,12 +82,22 @@ Leg::Verdict Leg::take_arrival(std::size_t i, Step step, Ending ending, ByteView
   return Verdict::fresh;
 }
 
-bool Leg::is_owed(std::size_t i) const {
-  if (!takes_part(i)) return false;
-  if (!arrivals_->has(i)) return true;
-  bool owed = false;
-  for_each_record_due(i, [&](Step, std::size_t row) { owed |= !is_filled(i, row); });
-  return owed;
+std::optional<Step> Leg::owed_from(std::size_t i) const {
+  if (!takes_part(i)) return std::nullopt;
+  Step reached = first_step(i);
+  if (arrivals_->has(i)) {
+    bool owed = false;
+    for_each_record_due(i, [&](Step step, std::size_t row) {
+      if (!(owed |= !is_filled(i, row))) reached = step;
+    });
+    return owed ? std::optional(reached) : std::nullopt;
+  }
+  const Step first_row = begin_ / every_;
+  if (is_released_here(i) && !is_filled(i, reached / every_ - first_row)) return reached;
+  for (Step multiple = reached / every_ + 1; multiple <= end_ / every_ && is_filled(i, multiple - first_row);
+       ++multiple)
+    reached = multiple * every_;
+  return reached;
 }
 
 bool Leg::has_heard_of(std::size_t i) const {

@@ -64,7 +64,9 @@ class Leg {
 
   bool is_released_here(std::size_t i) const { return job_->leg_of((*releases_)[i]) == key_.leg; }
   // It is known to take part, and some result of it has not come.
-  bool is_owed(std::size_t i) const;
+  bool is_owed(std::size_t i) const { return owed_from(i).has_value(); }
+  // If so: the step from which the first of those results is reached.
+  std::optional<Step> owed_from(std::size_t i) const;
   bool has_heard_of(std::size_t i) const;
   bool has_results() const {
     return records_ > 0 || arrivals_->count() > 0;

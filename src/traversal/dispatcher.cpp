@@ -11,13 +11,9 @@ constexpr std::size_t message_body_bytes = 64 * KiB;  // or one particle, if tha
 constexpr double batch_ns_max = 2e6;                  // of work, so that a crowd is routed a part at a time
 constexpr std::size_t placed_bytes_max = 2 * MiB;     // in one turn of the event loop
 constexpr std::uint32_t born_windows_ahead = 4;
-constexpr std::size_t sent_remembered_max = 4096;
 constexpr std::chrono::seconds answer_awaited{1};
 // In all the nodes' reports together, and the bounds for one.
 constexpr std::size_t reported_bricks = 16384, reported_bricks_min = 16, reported_bricks_max = 256;
-
-// What a byte costs the nodes at both ends, in processor time. A network that is slow costs more.
-constexpr double generated_byte_ns = 0.3, sent_byte_ns = 4;
 
 void in_pieces(ByteView items, std::size_t item_bytes, std::size_t items_max, auto&& visit) {
   const std::size_t piece_bytes =
@@ -38,9 +34,7 @@ Dispatcher::Dispatcher(const Kit& kit, platform::Platform platform, exchange::Ex
       scheduler_(scheduler),
       costs_(costs),
       threads_(threads),
-      router_(*kit.job, exchange, platform.random,
-              static_cast<double>(kit.brick_bytes()) * (kit.from_files() ? sent_byte_ns : generated_byte_ns) /
-                  1000),
+      router_(*kit.job, exchange, platform.random, kit.load_ns() / 1000),
       busy_at_(clock_.now()) {}
 
 void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
@@ -50,11 +44,11 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
 }
 
 void Dispatcher::hear(const job::Pulse& pulse) {
-  cluster_frontier_ = pulse.frontier;
+  cluster_frontier_ = pulse.occupancy.frontier();
   may_steal_ = pulse.settled;
-  for (const platform::Instant delivered = exchange_.delivered_until();
-       !sent_.empty() && sent_.front().at < delivered;)
-    sent_.pop_front();
+  std::erase_if(sent_, [delivered = exchange_.delivered_until()](const auto& entry) {
+    return entry.second < delivered;
+  });
 
   Queues& queues = scheduler_.queues();
   if (pulse.cut && pulse.cut->version > router_.cut_version()) {
@@ -123,14 +117,6 @@ placement::Router::Batch Dispatcher::batch_of(QueueKey key, std::size_t bytes) c
           static_cast<double>(particles) * costs_.of(key.member, key.brick).visit_ns / 1000};
 }
 
-void Dispatcher::note_sent(std::uint32_t member, std::uint32_t window) {
-  const platform::Instant now = clock_.now();
-  // An entry is of no use once a later one is of as old a window.
-  while (!sent_.empty() && sent_.back().member == member && sent_.back().window >= window) sent_.pop_back();
-  if (sent_.size() == sent_remembered_max) sent_.pop_front();
-  sent_.push_back({now, member, window});
-}
-
 void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
   const Costs::Cost cost = costs_.measured(key.member, key.brick);
   const ParticlesHead head{kit_.id,       key.window,  key.member, key.brick, router_.cut_version(),
@@ -142,10 +128,8 @@ void Dispatcher::send(NodeId to, QueueKey key, ByteView particles) {
   note_sent(key.member, key.window);
 }
 
-void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, std::uint32_t window,
-                              ByteView items) {
+void Dispatcher::send_results(NodeId home, const ledger::BundleHead& head, ByteView items) {
   exchange_.send(home, exchange::Topic::results, bytes_of(ResultsHead{kit_.id, head}), items);
-  note_sent(head.member, window);
 }
 
 void Dispatcher::take_departures(Bins& bins, QueueKey from, std::uint32_t cut) {
@@ -164,7 +148,7 @@ void Dispatcher::take_departures(Bins& bins, QueueKey from, std::uint32_t cut) {
                 const NodeId node = displaced || from.stays_home
                                         ? self_
                                         : router_.choose(batch, {scheduler_.backlog_ns() / 1000 / threads_,
-                                                                 scheduler_.has_room()});
+                                                                 scheduler_.may_load_more()});
                 if (node != self_) {
                   hops_ += batch.particles;
                   costs_.note_hops(key.member, static_cast<double>(batch.particles));
@@ -288,13 +272,19 @@ void Dispatcher::shed(std::size_t bytes) {
   for (Queues* pool : {&early_, &displaced_, &scheduler_.queues()}) bytes -= pool->shed(bytes);
 }
 
-job::Frontier Dispatcher::frontier() const {
-  job::Frontier oldest = scheduler_.oldest_windows();
-  for (const Queues* pool : {&unborn_, &released_, &displaced_, &early_})
-    for (const auto& [key, queue] : *pool) job::lower(oldest, key.member, key.window);
-  for (const Sent& sent : sent_) job::lower(oldest, sent.member, sent.window);
-  for (auto& [member, window] : oldest) window = kit_.windows.begin(window);
-  return oldest;
+job::Occupancy Dispatcher::occupancy() const {
+  job::Occupancy occupancy;
+  std::optional<std::pair<std::uint32_t, std::uint32_t>> added;
+  const auto add = [&](std::uint32_t member, std::uint32_t window) {
+    if (std::exchange(added, {{member, window}}) == std::pair(member, window)) return;
+    const Step first = kit_.windows.begin(window);
+    occupancy.add(member, {first, std::max(kit_.windows.end(window), first + 1) - 1});
+  };
+  for (const Queues* pool : {&unborn_, &released_, &displaced_, &early_, &std::as_const(scheduler_).queues()})
+    for (const auto& [key, queue] : *pool) add(key.member, key.window);
+  for (const auto& [key, particles] : scheduler_.being_stepped()) add(key.member, key.window);
+  for (const auto& [key, sent_at] : sent_) add(key.first, key.second);
+  return occupancy;
 }
 
 job::Workload Dispatcher::workload() const {

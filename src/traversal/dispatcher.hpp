@@ -21,7 +21,9 @@ class Dispatcher {
   void take_steal(NodeId from, ByteView message);
   // Those that a task has stepped, from the visit of `from`, under that version of the cut.
   void take_departures(Bins& bins, QueueKey from, std::uint32_t cut);
-  void send_results(NodeId home, const ledger::BundleHead& head, std::uint32_t window, ByteView items);
+  void send_results(NodeId home, const ledger::BundleHead& head, ByteView items);
+  // The window counts as occupied until all that has been sent so far is delivered.
+  void note_sent(std::uint32_t member, std::uint32_t window) { sent_[{member, window}] = clock_.now(); }
 
   // Sends particles that have no node to their blocks, as far as the exchange has room.
   void place();
@@ -43,18 +45,12 @@ class Dispatcher {
   std::size_t undealt_bytes() const { return unborn_.bytes() + released_.bytes(); }
   std::uint64_t hops() const { return hops_; }
   // These include the scheduler's particles.
-  job::Frontier frontier() const;
+  job::Occupancy occupancy() const;
   job::Workload workload() const;
 
  private:
-  struct Sent {
-    platform::Instant at;
-    std::uint32_t member, window;
-  };
-
   placement::Router::Batch batch_of(QueueKey key, std::size_t bytes) const;
   void send(NodeId to, QueueKey key, ByteView particles);
-  void note_sent(std::uint32_t member, std::uint32_t window);
   void bring_forth();
   void place_from(Queues& pool, bool are_hops);
 
@@ -73,7 +69,7 @@ class Dispatcher {
   Queues displaced_;  // by a new cut
   Queues early_;      // sent here under a cut that this node has yet to hear of
   job::Frontier cluster_frontier_;
-  std::deque<Sent> sent_;
+  std::map<std::pair<std::uint32_t, std::uint32_t>, platform::Instant> sent_;  // by member and window
   platform::Instant next_theft_{}, busy_at_{}, displaced_at_{};
   std::uint64_t hops_ = 0;
   double stepped_s_at_cut_ = 0;

@@ -6,6 +6,9 @@
 
 namespace tidewright::traversal {
 
+// What a byte costs the nodes at both ends, in processor time. A network that is slow costs more.
+constexpr double generated_byte_ns = 0.3, sent_byte_ns = 4;
+
 struct Kit {
   Kit(JobId job_id, job::SharedJob definition, std::shared_ptr<const physics::Program> physics)
       : id(job_id), job(std::move(definition)), program(std::move(physics)) {}
@@ -19,6 +22,9 @@ struct Kit {
 
   bool from_files() const { return job->field.flow == field::Flow::files; }
   std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
+  double load_ns() const {  // of a brick
+    return static_cast<double>(brick_bytes()) * (from_files() ? sent_byte_ns : generated_byte_ns);
+  }
   std::uint32_t leg_of_window(std::uint32_t window) const { return job->leg_of(windows.begin(window)); }
 };
 

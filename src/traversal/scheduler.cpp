@@ -80,11 +80,12 @@ bool Scheduler::waits_for_homes() const {
   return std::ranges::any_of(queues_, [this](const auto& entry) { return !is_within_limit(entry.first); });
 }
 
-bool Scheduler::admit(QueueKey key) {
+bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
   const auto bricks = bricks_of(key);
   const auto is_live = [&](field::BrickKey brick) { return live_.contains(live_brick(brick)); };
-  if (key.window > frontier_.at(key.member) && !has_room() && !std::ranges::all_of(bricks, is_live))
+  if (!even_without_room && key.window > frontier_.at(key.member) && !has_room() &&
+      !std::ranges::all_of(bricks, is_live))
     return false;
   for (const field::BrickKey brick : bricks) live_.insert(live_brick(brick));
   return true;
@@ -156,10 +157,12 @@ void Scheduler::survey() {
   holding_back_ = false;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
-    queue.admitted = queue.admitted || admit(key);
+    const double ns = work_ns(entry);
+    // To make a brick twice costs an idle node nothing, whereas to fetch it twice would cost the source.
+    const bool is_free = backlog_ns_ == 0 && !kit_.from_files() && ns >= kit_.load_ns();
+    queue.admitted = queue.admitted || admit(key, is_free);
     holding_back_ |= !queue.admitted;
     if (!queue.admitted) continue;
-    const double ns = work_ns(entry);
     backlog_ns_ += ns;
     left_ns_ += ns * (kit_.windows.count() - key.window);
     if (holds_left == 0) {

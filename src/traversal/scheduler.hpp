@@ -1,5 +1,6 @@
 // The particles that this node is to step, and which of them it steps next: the oldest whose bricks are here.
-// It gets those bricks early, and runs ahead of its neighbours only as far as the field memory allows.
+// It gets those bricks early. Where they come from files, it runs ahead of its neighbours only as far as the
+// field memory allows.
 #pragma once
 
 #include <set>
@@ -34,7 +35,8 @@ class Scheduler {
   double backlog_ns() const { return backlog_ns_; }
   double left_ns() const { return left_ns_; }  // to take those particles to the end of the run
   void add_backlog(double ns) { backlog_ns_ += ns; }
-  bool has_room() const;  // for a brick that it could do without
+  // A brick that it could do without. One that is made here can be made again if it must give way.
+  bool may_load_more() const { return !kit_.from_files() || has_room(); }
   // Some queue waits for something that may end with no event on this node.
   bool is_holding_back() const { return holding_back_; }
   bool waits_for_homes() const;
@@ -58,8 +60,9 @@ class Scheduler {
   LiveBrick live_brick(field::BrickKey key) const;
   std::array<field::BrickKey, 2> bricks_of(QueueKey key) const;
   void advance_frontier();
+  bool has_room() const;
   bool is_within_limit(QueueKey key) const;
-  bool admit(QueueKey key);
+  bool admit(QueueKey key, bool even_without_room);
   bool hold(QueueKey key, Queue& queue);
   bool fetch_early(field::BrickKey brick, std::uint32_t windows_ahead);
   void read_ahead(QueueKey key);

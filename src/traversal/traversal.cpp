@@ -58,8 +58,8 @@ void Traversal::send_sums(NodeId home, std::uint32_t member, std::uint32_t leg,
                           const ledger::SumMessage& message) {
   if (home == self_) return sum_homes_.take(member, leg, message);
   if (home >= view_->members.size()) return;
-  dispatcher_.send_results(home, {member, leg, 0, ledger::ResultKind::sums},
-                           kit_->windows.containing(kit_->job->leg_begin(leg)), wire::encode(message));
+  dispatcher_.send_results(home, {member, leg, 0, ledger::ResultKind::sums}, wire::encode(message));
+  dispatcher_.note_sent(member, kit_->windows.containing(kit_->job->leg_begin(leg)));
 }
 
 // Spare copies can outlive their member's last home.
@@ -83,7 +83,7 @@ void Traversal::hear(const job::Pulse& pulse) {
   if (std::exchange(survey_, pulse.survey) == pulse.survey) return;
   costs_.age();
   drop_orphans(pulse.leg_limits);
-  ledger_.chase(pulse.frontier, around_.exchange.relay_time());
+  ledger_.chase(pulse.occupancy, around_.exchange.relay_time());
 }
 
 void Traversal::take_results(ByteView message) {
@@ -181,6 +181,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
   std::uint64_t steps = 0;
   for (Work::Visit& visit : work.visits) {
     steps += visit.outcome.steps;
+    if (bench.results.begin() != bench.results.end()) dispatcher_.note_sent(from.member, visit.queue.window);
     for (Bytes& buffer : std::move(visit.particles).buffers()) bench.departures.recycle(std::move(buffer));
   }
   // The coordinator takes a count that falls for a node's restart.
@@ -194,7 +195,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
     if (home == self_)
       ledger_.take(head, bin.contents());
     else
-      dispatcher_.send_results(home, head, from.window, bin.contents());
+      dispatcher_.send_results(home, head, bin.contents());
   }
 }
 
@@ -202,7 +203,7 @@ job::Activity Traversal::activity() const {
   const supply::JobSupply::Counts supplied = supply_->counts();
   job::Activity activity{.job = kit_->id,
                          .workload = dispatcher_.workload(),
-                         .frontier = dispatcher_.frontier(),
+                         .occupancy = dispatcher_.occupancy(),
                          .leg_limits = ledger_.leg_limits(),
                          .waits_for_homes = scheduler_.waits_for_homes(),
                          .shards = ledger_.shards(),
@@ -216,7 +217,8 @@ job::Activity Traversal::activity() const {
   std::map<std::uint32_t, std::uint32_t> pending;
   sum_outbox_.lower(pending);
   recounter_.lower(pending);
-  for (const auto& [member, leg] : pending) job::lower(activity.frontier, member, kit_->job->leg_begin(leg));
+  for (const auto& [member, leg] : pending)
+    activity.occupancy.add(member, {kit_->job->leg_begin(leg), kit_->job->leg_begin(leg)});
   sum_homes_.report(activity);
   return activity;
 }

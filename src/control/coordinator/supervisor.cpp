@@ -60,7 +60,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
-  nodes_[node] = {activity->counts,          activity->frontier,   activity->leg_limits, activity->sum_limits,
+  nodes_[node] = {activity->counts,          activity->occupancy,  activity->leg_limits, activity->sum_limits,
                   activity->waits_for_homes, activity->lacks_room, std::move(trouble)};
   balancer_.report(node, activity->workload);
   homes_.report(node, activity->shards, census);
@@ -183,7 +183,7 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
               job_id_text(recorded_.id), placed, outline_.shards());
   }
   if (outline_.plan.sum_parts > 0)
-    recounts_.reconcile(catalog_, census, {survey_, frontier(census.view)}, seeds, orders);
+    recounts_.reconcile(catalog_, census, {survey_, occupancy(census.view).frontier()}, seeds, orders);
 }
 
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
@@ -291,13 +291,11 @@ bool Supervisor::is_surveyed(const Census& census) const {
   return true;
 }
 
-job::Frontier Supervisor::frontier(const membership::View& view) const {
-  job::Frontier oldest;
-  for (const auto& [id, node] : nodes_) {
-    if (!view.alive(id)) continue;
-    for (const auto& [member, step] : node.frontier) job::lower(oldest, member, step);
-  }
-  return oldest;
+job::Occupancy Supervisor::occupancy(const membership::View& view) const {
+  job::Occupancy all;
+  for (const auto& [id, node] : nodes_)
+    if (view.alive(id)) all.add(node.occupancy);
+  return all;
 }
 
 job::LegLimits Supervisor::leg_limits(const membership::View& view) const {
@@ -333,7 +331,7 @@ job::Pulse Supervisor::pulse(const Census& census) {
   }
 
   job::Pulse pulse{.survey = survey_, .settled = balancer_.has_settled()};
-  pulse.frontier = frontier(census.view);
+  pulse.occupancy = occupancy(census.view);
   pulse.summing = recounts_.summing(catalog_, census.view);
   pulse.leg_limits = limits_sent_ = leg_limits(census.view);
   if (!balancer_.everyone_has_cut(census.view)) pulse.cut = balancer_.cut();

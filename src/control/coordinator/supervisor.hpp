@@ -56,7 +56,7 @@ class Supervisor {
  private:
   struct Node {
     job::Counts counts;
-    job::Frontier frontier;
+    job::Occupancy occupancy;
     job::LegLimits leg_limits, sum_limits;
     bool waits_for_homes = false, lacks_room = false;
     std::optional<Error> trouble;
@@ -68,7 +68,7 @@ class Supervisor {
                       OrdersByNode& orders);
   bool retrace_stuck_shards(const Census& census, const Leave& leave);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
-  job::Frontier frontier(const membership::View& view) const;
+  job::Occupancy occupancy(const membership::View& view) const;
   job::LegLimits leg_limits(const membership::View& view) const;
   bool owes_limits(const membership::View& view) const;
   bool is_surveyed(const Census& census) const;

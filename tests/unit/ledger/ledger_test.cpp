@@ -88,9 +88,14 @@ struct OneShard : testing::Test {
   }
   store::Tally tally(std::uint32_t leg) { return store::check_chunk(*disks.chunks.at(leg)).value().tally; }
   std::vector<ParticleHeader> survey(std::optional<Step> frontier, int times = 1) {
+    return frontier ? survey_of({{*frontier, 30}}, times) : survey_of({}, times);
+  }
+  std::vector<ParticleHeader> survey_of(std::initializer_list<job::Occupancy::Range> occupied, int times) {
+    job::Occupancy occupancy;
+    for (const job::Occupancy::Range range : occupied) occupancy.add(0, range);
     for (int i = 0; i < times; ++i) {
       world.run_for(1s);
-      ledger->chase(frontier ? job::Frontier{{0, *frontier}} : job::Frontier{}, 200ms);
+      ledger->chase(occupancy, 200ms);
     }
     return take_released();
   }
@@ -208,14 +213,36 @@ TEST_F(OneShard, ANewHomeReleasesTheLivingFromTheCheckpointAndTheUnbornFromTheir
   EXPECT_EQ(std::tuple(out[1].trajectory, out[1].step, out[1].position[0]), std::tuple(0U, 10U, 1.5));
 }
 
-TEST_F(OneShard, ALateParticleStartsAgainOnlyOnceTwoSurveysFindNoneInItsLeg) {
+TEST_F(OneShard, ALateParticleStartsAgainOnlyOnceTwoSurveysFindNoneWhereItWas) {
   begin();
   trace_first_leg(0);
-  EXPECT_TRUE(survey(5, 10).empty());
-  EXPECT_TRUE(survey(10).empty());
-  const std::vector<ParticleHeader> again = survey(10);
+  record(1, 0, {0, 4});
+  EXPECT_TRUE(survey(7, 10).empty());
+  EXPECT_TRUE(survey(8).empty());
+  const std::vector<ParticleHeader> again = survey(8);
   ASSERT_EQ(again.size(), 1U);
   EXPECT_EQ(std::tuple(again[0].trajectory, again[0].flags), std::tuple(1U, ParticleHeader::returns));
+}
+
+TEST_F(OneShard, ALostParticleIsFoundInTheGapBetweenOthersThatAreAheadAndBehind) {
+  begin();
+  record(0, 0, {0, 4, 8});
+  record(1, 0, {0, 4});
+  EXPECT_TRUE(survey_of({{0, 1}, {7, 9}}, 10).empty());
+  const std::vector<ParticleHeader> again = survey_of({{0, 1}, {8, 9}}, 2);
+  ASSERT_EQ(again.size(), 1U);
+  EXPECT_EQ(again[0].trajectory, 1U);
+  EXPECT_TRUE(survey_of({{0, 1}, {8, 9}}, 10).empty());  // its copy may be among those behind
+  EXPECT_EQ(survey_of({{8, 9}}, 2).size(), 1U);
+}
+
+TEST_F(OneShard, AParticleThatHasJustSentARecordIsNotLost) {
+  begin();
+  for (const ParticleId id : {0, 1}) record(id, 0, {0});
+  survey_of({{0, 3}}, 10);
+  for (const ParticleId id : {0, 1}) record(id, 0, {4});
+  EXPECT_TRUE(survey_of({{0, 3}}, 1).empty());
+  EXPECT_TRUE(survey_of({{4, 7}}, 10).empty());
 }
 
 TEST_F(OneShard, ParticlesLostInDifferentLegsStartAgainTogether) {
