@@ -60,5 +60,10 @@ def test_the_server_of_the_winds_fails_and_so_do_their_readers(local):
             trial.await_status(job, paused, "the job is paused for its winds")
         server.fault = flaky
         trial.advance(job)
+        for _ in STORE_FAULTS:  # nodes may need few requests, but each restart brings one at least
+            if not set(dealt) >= set(STORE_FAULTS):
+                kill(rig.pids(rig.nodes))
+                rig.up()
+                trial.advance(job, legs=1)
         trial.finish(job)
         assert set(dealt) >= set(STORE_FAULTS)
