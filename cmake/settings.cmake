@@ -16,9 +16,11 @@ endif()
 # Contraction would let the compiler, and not the source, decide how a result is rounded.
 add_compile_options(-ffp-contract=off -Wall -Wextra -Wshadow -Werror -Wno-missing-field-initializers)
 add_compile_definitions(TIDEWRIGHT_VERSION="${PROJECT_VERSION}")
+set(TIDEWRIGHT_OPTIMISE_FULLY -O3)  # for the kernels
 if(TIDEWRIGHT_SANITIZE)
   # Instrumented code draws false warnings, and takes far longer to optimise fully.
   add_compile_options(-w -O1 -fsanitize=${TIDEWRIGHT_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  set(TIDEWRIGHT_OPTIMISE_FULLY -O1)
   add_link_options(-fsanitize=${TIDEWRIGHT_SANITIZE})
   if(TIDEWRIGHT_SANITIZE STREQUAL thread)
     # The choice among a function's clones is made before this sanitizer has started, and would crash.

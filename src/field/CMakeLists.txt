@@ -11,9 +11,9 @@ set_source_files_properties(sampler.cpp PROPERTIES COMPILE_OPTIONS -fno-tree-slp
 set_source_files_properties(slab.cpp PROPERTIES COMPILE_OPTIONS $<$<CXX_COMPILER_ID:GNU>:-fvect-cost-model=dynamic>)
 
 # kernels.cpp chooses among these at run time. GCC 12 takes its own intrinsics for uninitialised.
-set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-tree-slp-vectorize;-mavx2;-mfma;-mbmi;-mbmi2")
+set_source_files_properties(kernels/avx2.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-tree-slp-vectorize;-mavx2;-mfma;-mbmi;-mbmi2")
 set_source_files_properties(kernels/avx512.cpp PROPERTIES COMPILE_OPTIONS
-  "-O3;-fno-tree-slp-vectorize;-mavx512f;-mavx512dq;-mavx512vl;-mfma;-mbmi;-mbmi2;-Wno-uninitialized;-Wno-maybe-uninitialized")
+  "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-tree-slp-vectorize;-mavx512f;-mavx512dq;-mavx512vl;-mfma;-mbmi;-mbmi2;-Wno-uninitialized;-Wno-maybe-uninitialized")
 
 # So that loops with square roots and choices are vectorised. Neither option changes a result.
 set_source_files_properties(locator.cpp mesh_sampler.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-math-errno;-fno-trapping-math")

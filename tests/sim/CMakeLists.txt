@@ -21,4 +21,8 @@ add_executable(sim_stories stories/garbling_test.cpp stories/planted_test.cpp st
 target_compile_definitions(sim_stories PRIVATE STORED_TWICE="${stored_twice}" ADD_RECORD="${add_record}")
 target_link_options(sim_stories PRIVATE LINKER:--wrap=${stored_twice} LINKER:--wrap=${add_record})
 target_link_libraries(sim_stories PRIVATE tw_simtrial GTest::gtest_main)
-add_test(NAME sim_stories COMMAND sim_stories)
+# In parts, since all of them take minutes under the sanitizers.
+foreach(part RANGE 7)
+  add_test(NAME sim_stories_${part} COMMAND sim_stories)
+  set_tests_properties(sim_stories_${part} PROPERTIES ENVIRONMENT "GTEST_TOTAL_SHARDS=8;GTEST_SHARD_INDEX=${part}")
+endforeach()
