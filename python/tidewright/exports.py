@@ -10,7 +10,7 @@ import xarray as xr
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from .command import StrPath
+from .command import BadInput, StrPath
 
 Array = npt.NDArray[Any]
 
@@ -41,6 +41,18 @@ def decoded(raw: xr.Dataset) -> xr.Dataset:
         encoding = {key: attributes.pop(key) for key in ("units", "calendar")}
         dataset["time"] = xr.Variable(time.dims, indexing.LazilyIndexedArray(_Dates(time)), attributes, encoding)
     return dataset.reset_coords()  # xarray takes the position for a coordinate only if more was recorded
+
+
+def write_last_records(dataset: xr.Dataset, path: Path) -> None:
+    """As an export with one record for each trajectory."""
+    if "time" not in dataset or dataset["time"].dims != ("trajectory", "obs"):
+        raise BadInput("continue_from: give a Dataset of trajectories, as tw.trace returns one")
+    dataset = dataset.reset_coords()
+    last = dataset.isel(obs=(dataset["time"].notnull().sum("obs") - 1).compute()).drop_encoding()
+    for name in [name for name, each in dataset.data_vars.items() if each.dims == dataset["time"].dims]:
+        last[name] = last[name].expand_dims("obs", axis=1)
+    seconds = {"units": "seconds since 1970-01-01", "dtype": "f8"} if last["time"].dtype.kind in "MO" else {}
+    last.to_netcdf(path, encoding={"time": seconds})
 
 
 class _Dates(BackendArray):

@@ -154,6 +154,8 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
 
     for section, key in _PATH_KEYS:
         if isinstance(keys := table.get(section), dict) and key in keys:
+            if key == "from" and re.fullmatch("[0-9a-f]{16}", str(keys[key])) and not (folder / keys[key]).exists():
+                continue  # a job's id
             # `files` and `mesh` are patterns, in which the folder's own name must match only itself.
             base = escaped(str(folder)) if section == "field" else str(folder)
             keys[key] = anchored(keys[key], base)

@@ -14,7 +14,7 @@ import xarray as xr
 
 from .cluster import Cluster, Job, progress_bar
 from .command import BadInput, StrPath, TidewrightError, run, started
-from .exports import open_dataset
+from .exports import open_dataset, write_last_records
 from .fields import field_section, holds_datasets
 from .job_file import changed, in_own_words, write_job
 from .language.physics import Physics, load
@@ -52,7 +52,7 @@ def trace(
     runtime: Any = None,
     record_every: Any = None,
     releases: Sequence[Mapping[str, Any]] = (),
-    continue_from: StrPath | None = None,
+    continue_from: StrPath | Job | xr.Dataset | None = None,
     grid: Mapping[str, Any] | None = None,
     parameters: Mapping[str, Any] | None = None,
     changes: Mapping[str, Any] | None = None,
@@ -82,7 +82,7 @@ def trace(
         raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
     sections, values = _sorted(more, keywords if seeds is not None or ALIASES.keys() & more.keys() else {})
     columns = columns_of(seeds, values, keywords) if seeds is not None or values else None
-    placed_by_the_job = releases or continue_from or {"count", "region"} & sections["particles"].keys()
+    placed_by_the_job = releases or continue_from is not None or {"count", "region"} & sections["particles"].keys()
     if bool(columns) == bool(placed_by_the_job):
         raise BadInput("give either seeds, or lon= and lat=, or else count= and perhaps region=")
     if start is None and columns and "time" in columns:  # the run begins with the first release
@@ -99,11 +99,12 @@ def trace(
         read = (
             _variables_read(python, parameters or {}) if plain and python else variables_in(program) if program else []
         )
+        earlier, flags = _earlier(continue_from, cluster, path.with_name("earlier.nc"))
         job: dict[str, Any] = {
             "name": python.__name__ if python else Path(physics).stem,
             "field": field_section(field, sections["field"], read, path.parent),
             "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
-            "particles": sections["particles"] | {"from": continue_from, "dropped": columns and "dropped.txt"},
+            "particles": sections["particles"] | {"from": earlier, "dropped": columns and "dropped.txt"},
             "release": list(releases) or None,
             "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
             "physics": {} if python else _named_physics(physics, parameters),
@@ -116,12 +117,24 @@ def trace(
                 dataset = _on_a_cluster(cluster, path, out, progress, _grid_flags(grid))
             else:
                 talk = Conversation(python, parameters or {}) if plain and python else None
-                dataset = _here(path, out, threads, progress, talk, _grid_flags(grid))
+                dataset = _here(path, out, threads, progress, talk, _grid_flags(grid), flags)
         if columns and not grid and sections["particles"].get("outside") == "drop":
             dropped = np.array(path.with_name("dropped.txt").read_text().split(), np.int64)
             kept = np.delete(np.arange(len(columns["x"])), dropped)
             dataset = dataset.assign_coords(seed=("trajectory", np.resize(kept, dataset.sizes["trajectory"])))
     return dataset
+
+
+def _earlier(given: StrPath | Job | xr.Dataset | None, cluster: Cluster | None, file: Path) -> tuple[Any, list[str]]:
+    """What particles.from is to say, and the flags with which `reference` finds it."""
+    if isinstance(given, xr.Dataset):
+        write_last_records(given, file)
+        return file, []
+    if not isinstance(given, Job):
+        return given, []
+    if cluster and cluster.file != given.cluster.file:
+        return given.export(file), []
+    return given.id, [f"--cluster={given.cluster.file}"]
 
 
 def _grid_flags(grid: Mapping[str, Any] | None) -> list[str]:
@@ -201,12 +214,18 @@ def _dataset_name(file: re.Match[str]) -> str:
 
 
 def _here(
-    job: Path, out: StrPath | None, threads: int | None, progress: bool, talk: Conversation | None, grid: list[str]
+    job: Path,
+    out: StrPath | None,
+    threads: int | None,
+    progress: bool,
+    talk: Conversation | None,
+    grid: list[str],
+    flags: list[str],
 ) -> xr.Dataset:
     export = job.with_name("trajectories.nc") if out is None else out
     how = ["--converse"] if talk else ["--fast", "--progress", f"--threads={threads or 0}"]
     with progress_bar(disable=not progress or bool(talk)) as bar:
-        with started("reference", job, "-o", export, *how, *grid) as process:
+        with started("reference", job, "-o", export, *how, *grid, *flags) as process:
             assert process.stdin and process.stdout
             if talk:
                 talk.serve(process.stdout, process.stdin)

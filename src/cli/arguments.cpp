@@ -4,12 +4,20 @@
 
 #include <charconv>
 
+#include "client/results.hpp"
+
 namespace tidewright::cli {
 
 void add_cluster_option(CLI::App& command, std::string& cluster_file) {
   command.add_option("--cluster", cluster_file, "The cluster file")
       ->envname("TIDEWRIGHT_CLUSTER")
       ->type_name("FILE");
+}
+
+void add_earlier_cluster_option(CLI::App& command, std::string& cluster_file) {
+  add_cluster_option(command, cluster_file);
+  command.get_option("--cluster")
+      ->description("The cluster of the job that particles.from names, if it does");
 }
 
 Result<std::unique_ptr<client::Client>> open_client(const std::string& cluster_file) {
@@ -19,6 +27,27 @@ Result<std::unique_ptr<client::Client>> open_client(const std::string& cluster_f
         "(`tidewright up --dir D` writes D/cluster.toml)");
   }
   return client::Client::open(cluster_file);
+}
+
+job::JobReader reader_of(const std::string& cluster_file) {
+  return [cluster_file](const std::string& text) -> Result<job::DoneJob> {
+    const Result<JobId> id = job_id_in(text);
+    TW_TRY(id);
+    auto opened = open_client(cluster_file);
+    TW_TRY(opened);
+    const std::shared_ptr<client::Client> client = std::move(*opened);
+    const auto results = client::Results::open(*client, *id);
+    TW_TRY(results);
+    if (!results->complete()) {
+      return bad_input(fmt::format("job {} is {}, not done; `tidewright wait` for it first", text,
+                                   control::name_of(results->status().state)));
+    }
+    const auto tracks = [client, source = results->source()](job::TrajectoryRange range,
+                                                             const job::TrackSink& sink) {
+      return source(range, sink);
+    };
+    return job::DoneJob{std::make_shared<const job::Job>(results->job()), tracks};
+  };
 }
 
 Result<JobId> job_id_in(const std::string& text) {

@@ -4,13 +4,18 @@
 #include <CLI/CLI.hpp>
 
 #include "client/client.hpp"
+#include "job/track.hpp"
 
 namespace tidewright::cli {
 
 // --cluster FILE, or else TIDEWRIGHT_CLUSTER.
 void add_cluster_option(CLI::App& command, std::string& cluster_file);
+// The same, for a command that needs a cluster only if particles.from names a job.
+void add_earlier_cluster_option(CLI::App& command, std::string& cluster_file);
 // Bad input if neither was given.
 Result<std::unique_ptr<client::Client>> open_client(const std::string& cluster_file);
+// It connects only if it is asked for a job.
+job::JobReader reader_of(const std::string& cluster_file);
 Result<JobId> job_id_in(const std::string& text);
 // "A:B" is trajectories A to B-1, and an empty text is all of them.
 Result<job::TrajectoryRange> range_in(const std::string& text, const job::Job& job);

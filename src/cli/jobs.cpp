@@ -16,7 +16,8 @@ struct Options {
 };
 
 Result<> submit(const Options& options) {
-  auto submission = physics::read_and_prepare(options.job_file, options.settings);
+  auto submission =
+      physics::read_and_prepare(options.job_file, options.settings, reader_of(options.cluster_file));
   TW_TRY(submission);
   const auto client = open_client(options.cluster_file);
   TW_TRY(client);

@@ -19,7 +19,7 @@ namespace tidewright::cli {
 namespace {
 
 struct Options {
-  std::string job_file, ids, out;
+  std::string job_file, earlier_cluster_file, ids, out;
   std::vector<std::string> settings;
   bool fast = false, progress = false, converses = false;
   unsigned threads = 1;
@@ -73,8 +73,9 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& sour
 }
 
 Result<> reference(const Options& options) {
-  Result<job::Submission> submission = physics::read_and_prepare(
-      options.job_file, options.settings, physics::Confinement::none, options.converses);
+  Result<job::Submission> submission =
+      physics::read_and_prepare(options.job_file, options.settings, reader_of(options.earlier_cluster_file),
+                                physics::Confinement::none, options.converses);
   TW_TRY(submission);
   const job::Job job = submission->job;
   const Result<job::TrajectoryRange> range = range_in(options.ids, job);
@@ -105,6 +106,7 @@ void add_reference(CLI::App& app, Action& action) {
   CLI::App& command =
       *app.add_subcommand("reference", "Trace a job on this machine alone, to the cluster's bits");
   add_job_options(command, options->job_file, options->settings);
+  add_earlier_cluster_option(command, options->earlier_cluster_file);
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   CLI::Option* out =
       command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");

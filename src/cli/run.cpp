@@ -23,7 +23,7 @@ namespace {
 namespace fs = std::filesystem;
 
 struct Options {
-  std::string job_file, out;
+  std::string job_file, earlier_cluster_file, out;
   std::vector<std::string> settings;
   deploy::LocalOptions cluster;
   exports::GridRequest grid;
@@ -105,7 +105,8 @@ Result<> trace_and_export(const fs::path& folder, job::Submission submission, co
 
 Result<> run(Options options) {
   TW_TRY(exports::check_destination(options.out));
-  auto submission = physics::read_and_prepare(options.job_file, options.settings);
+  auto submission =
+      physics::read_and_prepare(options.job_file, options.settings, reader_of(options.earlier_cluster_file));
   TW_TRY(submission);
   options.grid.out = options.out;
   if (!options.grid.grid.empty()) TW_TRY(exports::check(submission->job, options.grid));
@@ -134,6 +135,7 @@ void add_run(CLI::App& app, Action& action) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("run", "Trace a job on a local cluster of its own, and export it");
   add_job_options(command, options->job_file, options->settings);
+  add_earlier_cluster_option(command, options->earlier_cluster_file);
   command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr")->required();
   add_grid_options(command, options->grid);
   command.add_option("--nodes", options->cluster.nodes, "How many: at least 2");

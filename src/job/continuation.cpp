@@ -18,13 +18,34 @@ namespace {
 using dataset::Array;
 
 constexpr std::uint64_t values_at_once = 1 << 21;
+constexpr std::uint64_t seed_rows_max = 1 << 26;  // of a cluster; it spares reading a job that cannot go on
+
+// Each trajectory's last record. The vectors are all of one length.
+struct LastRecords {
+  struct Variable {
+    std::string name, units;
+    std::vector<double> values;
+  };
+  std::vector<double> members, times, endings;
+  std::vector<Variable> variables;
+};
+
+// What `from` names, for messages.
+struct Origin {
+  const Section& particles;
+  std::string name;
+
+  [[noreturn]] void refuse(const std::string& why) const {
+    particles.refuse("from", fmt::format("{}: {}", name, why));
+  }
+};
 
 class Export {
  public:
-  Export(const Section& particles, std::string path) : particles_(particles), path_(std::move(path)) {
+  explicit Export(const Origin& origin) : origin_(origin) {
     const field::Format format =
-        std::filesystem::is_directory(path_) ? field::Format::zarr : field::Format::netcdf;
-    const field::File file = checked(dataset::find_file(*objects_, format, path_));
+        std::filesystem::is_directory(origin.name) ? field::Format::zarr : field::Format::netcdf;
+    const field::File file = checked(dataset::find_file(*objects_, format, origin.name));
     container_ = checked(dataset::open_container(buffered_, format, file, {{"time"}, true}));
     std::vector<std::string> names;
     for (const Array& array : container_->arrays()) names.push_back(array.name);
@@ -41,17 +62,20 @@ class Export {
     });
   }
 
-  std::uint64_t rows() const { return rows_; }
+  LastRecords last_records() {
+    LastRecords found{last("ensemble_member"), last("time"), last("status")};
+    for (const Array& each : container_->arrays()) {
+      if (each.dimensions == array("time").dimensions && each.name != "time")
+        found.variables.push_back({each.name, each.text("units"), last(each.name)});
+    }
+    return found;
+  }
+
+ private:
   const Array& array(const std::string& name) const {
     const Array* found = container_->find(name);
     if (!found || found->type == dataset::Type::other || !found->refusal.empty()) refuse_kind();
     return *found;
-  }
-  std::vector<std::string> recorded() const {
-    std::vector<std::string> names;
-    for (const Array& each : container_->arrays())
-      if (each.dimensions == array("time").dimensions && each.name != "time") names.push_back(each.name);
-    return names;
   }
   // For each trajectory.
   std::vector<double> last(const std::string& name) {
@@ -64,18 +88,15 @@ class Export {
     });
     return found;
   }
-  [[noreturn]] void refuse(const std::string& why) const {
-    particles_.refuse("from", fmt::format("{}: {}", path_, why));
-  }
 
- private:
   [[noreturn]] void refuse_kind() const {
-    refuse("it is not an export of trajectories with their positions; write one with `tidewright export`");
+    origin_.refuse(
+        "it is not an export of trajectories with their positions; write one with `tidewright export`");
   }
 
   template <class T>
   T checked(Result<T> result) const {
-    if (!result) particles_.refuse("from", result.error().message);
+    if (!result) origin_.particles.refuse("from", result.error().message);
     if constexpr (!std::is_void_v<T>) return std::move(*result);
   }
 
@@ -101,8 +122,7 @@ class Export {
     }
   }
 
-  const Section& particles_;
-  const std::string path_;
+  const Origin& origin_;
   const std::unique_ptr<platform::Objects> objects_ = platform::make_objects();
   dataset::Buffered buffered_{*objects_};
   dataset::Pages pages_;
@@ -111,63 +131,109 @@ class Export {
   std::vector<std::size_t> lasts_;
 };
 
+double value_at(const std::byte* place, Column::Type type) {
+  switch (type) {
+    case Column::Type::f32: return load<float>(place);
+    case Column::Type::i64: return static_cast<double>(load<std::int64_t>(place));
+    case Column::Type::i32: return load<std::int32_t>(place);
+    default: return load<double>(place);
+  }
+}
+
+LastRecords last_records_of(const Origin& origin, const JobReader& read_job) {
+  if (!read_job) origin.refuse("there is no such file, and no cluster to ask for such a job");
+  const auto check = [](const auto& result) {
+    if (!result) throw Mistake{"particles.from: " + result.error().message, result.error().kind};
+  };
+  const Result<DoneJob> done = read_job(origin.name);
+  check(done);
+  const Job& job = *done->job;
+  if (job.trajectories() > seed_rows_max)
+    origin.refuse(
+        fmt::format("it has over {} trajectories, which is the most that can go on", seed_rows_max));
+  LastRecords found;
+  for (const Column& column : job.physics.columns) found.variables.push_back({column.name, column.units});
+  check(done->tracks({0, job.trajectories()}, [&](std::span<const Track> tracks) -> Result<> {
+    for (const Track& track : tracks) {
+      if (track.steps.empty()) return failure(fmt::format("trajectory {} has no record", track.trajectory));
+      const std::uint64_t member = track.trajectory / job.seeding.count;
+      found.members.push_back(static_cast<double>(member));
+      found.times.push_back(job.timeline.time_at(track.steps.back()));
+      found.endings.push_back(static_cast<double>(track.ending));
+      const std::byte* place = ByteView(track.values).last(job.record_bytes()).data();
+      for (std::size_t i = 0; i < job.physics.columns.size(); place += job.physics.columns[i++].bytes())
+        found.variables[i].values.push_back(value_at(place, job.physics.columns[i].type));
+    }
+    return {};
+  }));
+  return found;
+}
+
+bool is_job_id(const std::string& text) {
+  return text.size() == 16 && text.find_first_not_of("0123456789abcdef") == std::string::npos;
+}
+
 // Returns how many particles each member has.
-std::uint64_t check_members(Export& earlier, const Job& job) {
-  const std::vector<double> members = earlier.last("ensemble_member");
-  const std::uint64_t count = earlier.rows() / job.field.members;
+std::uint64_t check_members(const Origin& earlier, const std::vector<double>& members, const Job& job) {
+  const std::uint64_t count = members.size() / job.field.members;
   for (std::uint64_t row = 0; row < members.size(); ++row) {
     if (count > 0 &&
         members[row] == static_cast<double>(std::min<std::uint64_t>(row / count, job.field.members)))
       continue;
     earlier.refuse(
-        fmt::format("it does not hold the same particles for each of this job's {} members; export all of a "
-                    "job with as many",
+        fmt::format("it does not hold the same particles for each of this job's {} members; go on from the "
+                    "whole of a job with as many",
                     job.field.members));
   }
-  if (count * job.field.members != earlier.rows())
+  if (count * job.field.members != members.size())
     earlier.refuse("it has more members than this job; give the winds of them all");
   return count;
 }
 
-// They are no starting values.
-void read_positions(Export& earlier, Job& job, std::vector<Seed>& seeds) {
+// Takes them from the variables, since they are no starting values.
+void read_positions(const Origin& earlier, LastRecords& last, const Job& job, std::vector<Seed>& seeds) {
   const bool sphere = job.field.radius > 0;
   const std::array names = {sphere ? "lon" : "x", sphere ? "lat" : "y", "z"};
   for (int a = 0; a < 3; ++a) {
-    const std::string theirs = earlier.array(names[a]).text("units"), &ours = job.field.axes[a].units;
+    const auto found = std::ranges::find(last.variables, names[a], &LastRecords::Variable::name);
+    if (found == last.variables.end())
+      earlier.refuse(fmt::format("it has no {}; its physics must record the position", names[a]));
+    const std::string theirs = found->units.empty() ? "1" : found->units, &ours = job.field.axes[a].units;
     const std::optional<double> factor = dataset::cf::conversion(theirs, ours.empty() ? "1" : ours);
     if (!factor)
       earlier.refuse(fmt::format("its {} is in {}, but the field's in {}; use winds of the same kind",
                                  names[a], theirs, ours));
-    const std::vector<double> values = earlier.last(names[a]);
-    for (std::size_t row = 0; row < seeds.size(); ++row) seeds[row].position[a] = values[row] * *factor;
+    for (std::size_t row = 0; row < seeds.size(); ++row)
+      seeds[row].position[a] = found->values[row] * *factor;
+    last.variables.erase(found);
   }
-  std::erase_if(job.seeding.columns,
-                [&](const std::string& name) { return std::ranges::count(names, name) > 0; });
 }
 
 }  // namespace
 
 void read_continuation(const Section& particles, const std::filesystem::path& folder,
-                       Submission& submission) {
+                       const JobReader& read_job, Submission& submission) {
   Job& job = submission.job;
   Seeding& seeding = job.seeding;
-  Export earlier(particles, folder / particles.text("from", "\"january.nc\""));
-  seeding.count = seeding.continued = check_members(earlier, job);
+  const std::string from = particles.text("from", "\"january.nc\"");
+  std::error_code ignored;
+  const bool is_job = is_job_id(from) && !std::filesystem::exists(folder / from, ignored);
+  const Origin earlier{particles, is_job ? from : (folder / from).string()};
+  LastRecords last = is_job ? last_records_of(earlier, read_job) : Export(earlier).last_records();
+  seeding.count = seeding.continued = check_members(earlier, last.members, job);
   seeding.listed = true;
   // Steps are counted from 0 again, so with the same seed each particle would repeat its random walk.
   seeding.seed += (std::bit_cast<std::uint64_t>(job.timeline.start) | 1) * 0x9e3779b97f4a7c15 +
                   (std::bit_cast<std::uint64_t>(job.timeline.start) >> 32);
 
   std::vector<Seed>& seeds = submission.seeds;
-  seeds.resize(earlier.rows());
-  seeding.columns = earlier.recorded();
-  read_positions(earlier, job, seeds);
-  for (const std::string& column : seeding.columns) {
-    const std::vector<double> values = earlier.last(column);
-    for (std::size_t row = 0; row < seeds.size(); ++row) seeds[row].values.push_back(values[row]);
+  seeds.resize(last.members.size());
+  read_positions(earlier, last, job, seeds);
+  for (const LastRecords::Variable& variable : last.variables) {
+    seeding.columns.push_back(variable.name);
+    for (std::size_t row = 0; row < seeds.size(); ++row) seeds[row].values.push_back(variable.values[row]);
   }
-  const std::vector<double> times = earlier.last("time"), endings = earlier.last("status");
+  const std::vector<double>&times = last.times, &endings = last.endings;
   for (std::size_t row = 0; row < seeds.size(); ++row) {
     Seed& seed = seeds[row];
     if (endings[row] == 0 || !std::isfinite(seed.position[0] + seed.position[1] + seed.position[2]))

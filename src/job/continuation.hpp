@@ -3,12 +3,14 @@
 
 #include <filesystem>
 
-#include "job/job.hpp"
 #include "job/section.hpp"
+#include "job/track.hpp"
 
 namespace tidewright::job {
 
-// Makes a seed of each trajectory's last record in an export. The job has its field, timeline and physics.
-void read_continuation(const Section& particles, const std::filesystem::path& folder, Submission& submission);
+// Makes a seed of each trajectory's last record in an export, or in a job on a cluster. The job has its
+// field, timeline and physics.
+void read_continuation(const Section& particles, const std::filesystem::path& folder,
+                       const JobReader& read_job, Submission& submission);
 
 }  // namespace tidewright::job

@@ -254,7 +254,8 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   return plan;
 }
 
-Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics) {
+Submission submission_in(const toml::table& table, const fs::path& file, const OnPhysics& on_physics,
+                         const JobReader& read_job) {
   const Section root(table);
   root.allow_only({"name", "field", "time", "particles", "release", "physics", "grid", "tuning"});
   const Section time = root.section("time"), particles = root.section("particles");
@@ -276,7 +277,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   read_any_field(root.section("field"), time, folder, job);
   job.timeline = timeline_in(time, job.field);
   check_atmosphere(physics, job);
-  read_particles(root, folder, submission);
+  read_particles(root, folder, read_job, submission);
   read_grids(root, job);
   job.plan = plan_in(tuning, job.field);
   return submission;
@@ -294,16 +295,17 @@ Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, co
     return bad_input(fmt::format("{}, line {}: {}; correct the TOML there", file.string(),
                                  error.source().begin.line, error.description()));
   } catch (const Mistake& mistake) {
-    return bad_input(fmt::format("{}: {}", file.string(), mistake.message));
+    return tl::unexpected(Error{mistake.kind, fmt::format("{}: {}", file.string(), mistake.message)});
   }
 }
 
 }  // namespace
 
 Result<Submission> parse_job(std::string_view text, const fs::path& file,
-                             const std::vector<std::string>& settings, const OnPhysics& on_physics) {
+                             const std::vector<std::string>& settings, const OnPhysics& on_physics,
+                             const JobReader& read_job) {
   return parsed(text, file, settings, [&](const toml::table& table) {
-    Submission submission = submission_in(table, file, on_physics);
+    Submission submission = submission_in(table, file, on_physics, read_job);
     submission.job.text =
         settings.empty() ? std::string(text) : (std::ostringstream() << table << '\n').str();
     return submission;
@@ -322,9 +324,9 @@ Result<field::Description> read_field(const fs::path& file, const std::vector<st
 }
 
 Result<Submission> read_job_file(const fs::path& file, const std::vector<std::string>& settings,
-                                 const OnPhysics& on_physics) {
+                                 const OnPhysics& on_physics, const JobReader& read_job) {
   return read_text(file).and_then(
-      [&](const std::string& text) { return parse_job(text, file, settings, on_physics); });
+      [&](const std::string& text) { return parse_job(text, file, settings, on_physics, read_job); });
 }
 
 }  // namespace tidewright::job

@@ -7,11 +7,14 @@
 
 #include "base/toml.hpp"
 
+#include "base/result.hpp"
+
 namespace tidewright::job {
 
-// Thrown while a job file is read. parse_job() returns it as bad input.
+// Thrown while a job file is read. parse_job() returns it as an error.
 struct Mistake {
   std::string message;
+  Error::Kind kind = Error::Kind::bad_input;
 };
 
 class Section {

@@ -205,13 +205,14 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
 }
 
 // An earlier job's particles, and then the releases'.
-void read_sources(const Section& root, const std::filesystem::path& folder, Submission& submission) {
+void read_sources(const Section& root, const std::filesystem::path& folder, const JobReader& read_job,
+                  Submission& submission) {
   const Section particles = root.section("particles");
   Seeding& seeding = submission.job.seeding;
   for (const char* key : {"file", "region", "height", "uniform", "release", "values"})
     if (particles.has(key))
       particles.refuse(key, "particles.from or a [[release]] places them; remove one or the other");
-  if (particles.has("from")) read_continuation(particles, folder, submission);
+  if (particles.has("from")) read_continuation(particles, folder, read_job, submission);
   if (!root.sections("release").empty()) {
     read_releases(root, particles, submission.job);
   } else if (particles.has("count") &&
@@ -230,14 +231,15 @@ void read_sources(const Section& root, const std::filesystem::path& folder, Subm
 
 }  // namespace
 
-void read_particles(const Section& root, const std::filesystem::path& folder, Submission& submission) {
+void read_particles(const Section& root, const std::filesystem::path& folder, const JobReader& read_job,
+                    Submission& submission) {
   const Section particles = root.section("particles");
   Job& job = submission.job;
   Seeding& seeding = job.seeding;
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
   if (particles.has("from") || !root.sections("release").empty())
-    return read_sources(root, folder, submission);
+    return read_sources(root, folder, read_job, submission);
   if (particles.has("release")) seeding.release = period_in(particles, "release", job);
   for (int a = 0; a < 3; ++a) seeding.region[a] = extent_of(job.field, a);
   read_region(particles, job.field, seeding.region);

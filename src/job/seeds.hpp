@@ -3,12 +3,13 @@
 
 #include <filesystem>
 
-#include "job/job.hpp"
 #include "job/section.hpp"
+#include "job/track.hpp"
 
 namespace tidewright::job {
 
 // Reads [particles] and its seed file, given the submission's field and timeline.
-void read_particles(const Section& root, const std::filesystem::path& folder, Submission& submission);
+void read_particles(const Section& root, const std::filesystem::path& folder, const JobReader& read_job,
+                    Submission& submission);
 
 }  // namespace tidewright::job

@@ -24,4 +24,11 @@ using TrackSink = std::function<Result<>(std::span<const Track>)>;
 // Feeds a sink with a range of trajectories, from a cluster or from the single-machine run.
 using TrackSource = std::function<Result<>(TrajectoryRange, const TrackSink&)>;
 
+struct DoneJob {
+  SharedJob job;
+  TrackSource tracks;
+};
+// Finds a job that is done, by its id as users write it.
+using JobReader = std::function<Result<DoneJob>(const std::string& id)>;
+
 }  // namespace tidewright::job

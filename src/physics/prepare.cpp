@@ -147,16 +147,19 @@ Result<> prepare(job::Submission& submission, Confinement confinement) {
 }
 
 Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
-                                         const std::vector<std::string>& settings, Confinement confinement,
+                                         const std::vector<std::string>& settings,
+                                         const job::JobReader& read_job, Confinement confinement,
                                          bool converses) {
   std::unique_ptr<Compilation> compilation;
-  Result<job::Submission> submission =
-      job::read_job_file(job_file, settings, [&](job::Physics& physics) -> Result<> {
+  Result<job::Submission> submission = job::read_job_file(
+      job_file, settings,
+      [&](job::Physics& physics) -> Result<> {
         physics.converses = converses;
         if (program::is_python(physics)) return program::compile_python(physics);
         compilation = begin_compiling(physics);
         return {};
-      });
+      },
+      read_job);
   TW_TRY(submission);
   TW_TRY(finish_preparing(*submission, compilation.get(), confinement));
   return submission;

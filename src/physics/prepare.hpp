@@ -3,6 +3,7 @@
 
 #include <filesystem>
 
+#include "job/track.hpp"
 #include "physics/stepper.hpp"
 
 namespace tidewright::physics {
@@ -15,6 +16,7 @@ Result<> prepare(job::Submission& submission, Confinement confinement = Confinem
 // job::read_job_file() and then prepare(), but the physics is compiled while the wind files are surveyed.
 Result<job::Submission> read_and_prepare(const std::filesystem::path& job_file,
                                          const std::vector<std::string>& settings,
+                                         const job::JobReader& read_job,
                                          Confinement confinement = Confinement::strict,
                                          bool converses = false);
 

@@ -139,6 +139,31 @@ def test_a_job_goes_on_from_another(folder, cluster, out):
     assert cluster.status(cluster.trace(job))["digest"] == Reference(job).digest
 
 
+def test_a_job_goes_on_from_one_on_the_cluster(folder, cluster):
+    model.write_cf(folder / "b.nc", values={"u": 2 * model.VALUES["u"]})
+    sources = [{"name": "all", "region": [[1, 19], [41, 54]], "height": [0, 5000], "mass": 90.0, "count": 300}]
+    common = {"field": {"files": ["a.nc", "b.nc"]}, "physics": {"name": "atmosphere", "parameters": {"half_life_days": 0.1}}}
+    middle = "2020-01-01T03:00:00Z"
+    first = cluster.trace(write_job(folder, particles=NO_FILE, release=sources, time={"end": middle}, **common))
+    cluster("export", first, "-o", folder / "first.nc")
+    expected = Reference(write_job(folder, particles=NO_FILE | {"from": "first.nc"}, time={"start": middle}, **common)).digest
+
+    job = write_job(folder, particles=NO_FILE | {"from": first}, time={"start": middle}, **common)
+    assert expected in cluster("reference", job).stderr
+    assert "--cluster" in tidewright("reference", job, expect=2).stderr
+    second = cluster.submit(job)
+    cluster("delete", first)
+    cluster.wait(second)
+    assert cluster.status(second)["digest"] == expected
+    refusal = cluster("submit", job, expect=2).stderr
+    assert "particles.from" in refusal and first in refusal
+
+    endless = cluster.submit(write_job(folder, particles=NO_FILE | {"count": 100_000}, time={"step": "1ms"}, **common))
+    cluster("cancel", endless)
+    job = write_job(folder, particles=NO_FILE | {"from": endless}, **common)
+    assert "cancelled, not done" in cluster("submit", job, expect=2).stderr
+
+
 def test_a_random_walk_that_goes_on_does_not_repeat_itself(folder):
     model.write_cf(folder / "a.nc", values={name: 0 * model.VALUES[name] for name in "uvw"})
     physics, middle = {"name": "atmosphere"}, "2020-01-01T03:00:00Z"

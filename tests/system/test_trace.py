@@ -110,17 +110,19 @@ def test_a_physics_in_a_file_gets_its_starting_values_too(field, tmp_path):
         np.testing.assert_array_equal(tw.trace(physics, field, seeds, threads=2, **RUN).mass[:, 0], seeds.mass)
 
 
-def test_going_on_from_an_earlier_job_keeps_keywords_and_gives_new_particles_their_defaults(field, tmp_path):
+@pytest.mark.parametrize("form", ["export", "dataset", "job", "job, on its cluster"])
+def test_going_on_from_an_earlier_job_keeps_keywords_and_gives_new_particles_their_defaults(field, tmp_path, cluster, form):
     @tw.physics(hours=0, mass=1.0, source=0)
     def count(p, field, dt):
         p.hours += 1
 
     day = RUN | {"runtime": "1d"}
-    tw.trace(count, field, **PLACE, mass=[5, 6], **day, out=tmp_path / "first.nc").close()
+    how = {"cluster": cluster.file} if "job" in form else {"out": tmp_path / "first.nc"} if form == "export" else {}
+    with tw.trace(count, field, **PLACE, mass=[5, 6], **day, record_every="6h", **how) as first:
+        earlier = tw.Cluster(cluster.file).job(first.tidewright_job) if "job" in form else how.get("out", first)
+    day |= how if form == "job, on its cluster" else {}
     more = [{"name": "late", "place": [3000, 500], "mass": 7, "count": 1}]
-    last = tw.trace(count, field, start="2020-01-02", continue_from=tmp_path / "first.nc", releases=more, **day).isel(
-        obs=-1
-    )
+    last = tw.trace(count, field, start="2020-01-02", continue_from=earlier, releases=more, **day).isel(obs=-1)
     assert (last.hours.values.tolist(), last.mass.values.tolist()) == ([48, 48, 24], [5, 6, 7])
 
 
