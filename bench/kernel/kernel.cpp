@@ -5,6 +5,7 @@
 #include <CLI/CLI.hpp>
 #include <map>
 
+#include "base/processor_time.hpp"
 #include "job/job_file.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
@@ -14,10 +15,8 @@
 namespace tidewright {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
-double ns_since(Clock::time_point then) {
-  return std::chrono::duration<double, std::nano>(Clock::now() - then).count();
+double ns_since(std::chrono::nanoseconds then) {
+  return static_cast<double>((processor_time() - then).count());
 }
 
 struct Queues final : physics::Outlet {
@@ -56,7 +55,7 @@ void touch(const float* values, std::size_t floats) {
 
 double ns_to_make_a_point(const field::Bricks& bricks) {
   physics::LocalBricks few(bricks, 0);
-  const Clock::time_point began = Clock::now();
+  const auto began = processor_time();
   double points = 0;
   for (field::BrickIndex brick = 0; brick < bricks.count() && few.get({0, 0, brick}); ++brick) {
     points += static_cast<double>(bricks.box(brick).points());
@@ -102,7 +101,7 @@ Result<> measure(job::Submission submission, field::InstructionSet set, bool war
           TW_TRY(values);
           if (warm) touch(values->get(), bricks.box(brick).points() * job->field.wind_components);
         }
-        const Clock::time_point began = Clock::now();
+        const auto began = processor_time();
         const physics::Visit visit{window, brick, particles};
         const auto taken = stepper->advance({0, {&visit, 1}}, provider, queues).map([](const auto& visited) {
           return visited[0].steps;

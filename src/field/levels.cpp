@@ -3,6 +3,8 @@
 #include <cmath>
 #include <limits>
 
+#include "base/arithmetic.hpp"
+
 namespace tidewright::field {
 
 double confined(double z, Walls walls, Boundary boundary) {
@@ -25,6 +27,8 @@ Levels::Levels(const Bricks& bricks)
   top_b = fixed_ ? 0 : vertical.b[0];
   ap.assign(vertical.ap.begin(), vertical.ap.end());
   b.assign(vertical.b.begin(), vertical.b.end());
+  ap.resize(divide_up(ap.size(), padded_to) * padded_to, std::numeric_limits<float>::infinity());
+  b.resize(ap.size());
 
   constexpr float margin = 0.01;  // so that rounding cannot make two levels meet either
   for (std::int32_t k = 0; !fixed_ && k < cells; ++k) {

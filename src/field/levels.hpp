@@ -58,7 +58,8 @@ struct Levels {
     return first;
   }
 
-  std::vector<float> ap, b;
+  static constexpr std::size_t padded_to = 16;
+  std::vector<float> ap, b;  // padded to a multiple of that, with levels at infinity
   std::int32_t cells;
   double top_ap, top_b;
   float ground_min = 0, ground_max;

@@ -14,8 +14,8 @@ enum class Z { single, fixed, hybrid };
 
 // Where `width` lanes are in the brick. Any offset is safe to read.
 struct Places {
-  Words offset{};
-  Words astray{};  // not 0 for a lane that is not where its offset says
+  Words offset;
+  Words astray;  // not 0 for a lane that is not where its offset says
 };
 
 // The cell, and the part of it, of `width` lanes along an axis that is not evenly spaced.
@@ -85,107 +85,116 @@ void keep_within(const std::array<double, 2>& latitudes, const Vecs& at, int lan
     places.astray |= where(polar);
 }
 
-// The surface pressure, in z's units, of `width` lanes that have been located along x and y alone.
-// What changes is put into the registers: a store to one lane would stall the next load of them all.
-Floats ground_at(Focus& focus, int lane, unsigned live, Words offset, Floats x, Floats y,
-                 Floats later_weight) {
+// `width` lanes that have been located along x and y.
+struct Footing {
+  Places places{};
+  Floats later_weight, x, y;
+};
+using Footings = std::array<Footing, lanes_max / width>;
+
+// Locates `count` lanes along x and y, and loads the ground's corners for those that have changed column.
+// Which those are cannot be foreseen, so one loop takes the whole batch's.
+void find_columns(Focus& focus, int count, const Vecs& at, const std::array<double, 2>& latitudes,
+                  auto weight_of, Footings& footings) {
   Columns& columns = focus.columns;
-  Floats corners[8];
-#pragma GCC unroll 8
-  for (int c = 0; c < 8; ++c) corners[c] = read<Floats>(&columns.grounds[c][lane]);
-  const Words before = read<Words>(&columns.offsets[lane]);
-  if (unsigned moved = differing(offset, before) & live; moved != 0) {
-    write(&columns.offsets[lane], live == all_lanes ? offset : offset | where(~live));
-    const std::size_t start = focus.slots[focus.ground_variable].start, dy = focus.scalar_strides[1];
-    for (; moved != 0; moved &= moved - 1) {
-      const std::uint32_t first = columns.offsets[lane + __builtin_ctz(moved)];
-      const std::size_t at = start + (focus.components == 3 ? first / 3 : first / 2);
-#pragma GCC unroll 8
-      for (int c = 0; c < 4; ++c) {
-        const std::size_t corner = at + c % 2 + c / 2 * dy;
-        corners[c] = with(moved & -moved, focus.earlier[corner], corners[c]);
-        corners[c + 4] = with(moved & -moved, focus.later[corner], corners[c + 4]);
-      }
-    }
-#pragma GCC unroll 8
-    for (int c = 0; c < 8; ++c) write(&columns.grounds[c][lane], corners[c]);
+  LaneMask moved = 0;
+  for (int lane = 0; lane < count; lane += width) {
+    const unsigned live = first_lanes(count) >> lane & all_lanes;
+    Places places{};
+    const Floats weight = weight_of(lane, places);
+    if (focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
+    const Floats x = locate<false, 0>(focus, at, lane, live, places);
+    const Floats y = locate<false, 1>(focus, at, lane, live, places);
+    footings[lane / width] = {places, weight, x, y};
+    moved |= LaneMask{differing(places.offset, read<Words>(&columns.offsets[lane])) & live} << lane;
+    write(&columns.offsets[lane], live == all_lanes ? places.offset : places.offset | where(~live));
   }
-  const auto now = [&](int c) -> Floats { return lerp(corners[c], corners[c + 4], later_weight); };
-  return lerp(lerp(now(0), now(2), y), lerp(now(1), now(3), y), x) * focus.ground_to_z;
+  const std::size_t start = focus.slots[focus.ground_variable].start, dy = focus.scalar_strides[1];
+  const float *earlier = focus.earlier + start, *later = focus.later + start;
+  for (const bool has_three = focus.components == 3; moved != 0; moved &= moved - 1) {
+    const int lane = __builtin_ctzll(moved);
+    const std::size_t first = has_three ? columns.offsets[lane] / 3 : columns.offsets[lane] / 2;
+#pragma GCC unroll 4
+    for (int c = 0; c < 4; ++c) {
+      columns.grounds[c][lane] = earlier[first + c % 2 + c / 2 * dy];
+      columns.grounds[c + 4][lane] = later[first + c % 2 + c / 2 * dy];
+    }
+  }
+}
+
+// The surface pressure, in z's units.
+Floats ground_at(const Focus& focus, int lane, const Footing& at) {
+  const auto now = [&](int c) -> Floats {
+    const auto& grounds = focus.columns.grounds;
+    return lerp(read<Floats>(&grounds[c][lane]), read<Floats>(&grounds[c + 4][lane]), at.later_weight);
+  };
+  return lerp(lerp(now(0), now(2), at.y), lerp(now(1), now(3), at.y), at.x) * focus.ground_to_z;
 }
 
 Ints can_stand_on(const Levels& levels, Floats ground) {
   return (ground > levels.ground_min) & (ground < levels.ground_max);
 }
 
-// Levels::locate for `width` lanes on hybrid levels. Adds to their places, and returns their parts.
-Floats locate_in_columns(Focus& focus, const Vecs& at, int lane, unsigned live, Floats ground,
-                         Places& places) {
-  const Levels& levels = *focus.hybrid;
-  Columns& columns = focus.columns;
-  const auto level = [&](std::int32_t k) {
-    return fused(levels.b[k] - Floats{}, ground, levels.ap[k] - Floats{});
-  };
-  const Floats lowest = level(levels.cells);
-  const Floats z =
-      clamped(narrowed(read<Doubles>(&at[2][lane]), read<Doubles>(&at[2][lane + doubles])), level(0), lowest);
-  const Ints sound = can_stand_on(levels, ground);
-  places.astray |= Words(~sound);
-
-  Floats ap[2], b[2];
-  for (int side = 0; side < 2; ++side) {
-    ap[side] = read<Floats>(&columns.ap[side][lane]);
-    b[side] = read<Floats>(&columns.b[side][lane]);
+// Levels::search, by counting. A lane that moves has most often taken a new particle, so a guess is no help,
+// and each probe of a binary search would wait for the last.
+std::int32_t cell_among(const Levels& levels, float z, float ground) {
+  static_assert(Levels::padded_to % width == 0);
+  int above = 0;
+  for (std::int32_t k = 0; k <= levels.cells; k += width) {
+    const Floats level = fused(read<Floats>(&levels.b[k]), ground - Floats{}, read<Floats>(&levels.ap[k]));
+    above += __builtin_popcount(differing(Words(level <= z), Words{}));
   }
-  Floats cell = read<Floats>(&columns.cell[lane]);  // whole numbers
-  Floats low = fused(b[0], ground, ap[0]), high = fused(b[1], ground, ap[1]);
-  // A NaN never moves, and its part will be one too.
-  const Ints moves = sound & ((z < low) | ((high <= z) & (high < lowest)));
-  if (unsigned moved = differing(Words(moves), Words{}) & live; moved != 0) {
-    float zs[width], grounds[width];
-    write(zs, z);
-    write(grounds, ground);
-    for (; moved != 0; moved &= moved - 1) {
-      const int i = __builtin_ctz(moved);
-      const std::int32_t found =
-          levels.search(zs[i], grounds[i], static_cast<std::int32_t>(columns.cell[lane + i]));
-      cell = with(moved & -moved, static_cast<float>(found), cell);
-      for (int side = 0; side < 2; ++side) {
-        ap[side] = with(moved & -moved, levels.ap[found + side], ap[side]);
-        b[side] = with(moved & -moved, levels.b[found + side], b[side]);
-      }
-    }
-    write(&columns.cell[lane], cell);
-    for (int side = 0; side < 2; ++side) {
-      write(&columns.ap[side][lane], ap[side]);
-      write(&columns.b[side][lane], b[side]);
-    }
-    low = fused(b[0], ground, ap[0]);
-    high = fused(b[1], ground, ap[1]);
-  }
-  places.offset += Words(__builtin_convertvector(cell, Ints)) * read<Words>(focus.spans[2].stride.data());
-  return (z - low) / (high - low);
+  return (above < levels.cells ? above : levels.cells) - 1;
 }
 
-// Locates `width` lanes along every axis. Writes their parts along y and z, and returns those along x.
-template <bool is_simple, Z kind>
-Floats locate_all(Focus& focus, const Vecs& at, int lane, unsigned live, Floats later_weight,
-                  const std::array<double, 2>& latitudes, std::array<Lanes<float>, 3>& parts,
-                  Places& places) {
-  if (!is_simple && focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
-  const Floats x = locate<is_simple, 0>(focus, at, lane, live, places);
-  const Floats y = locate<is_simple, 1>(focus, at, lane, live, places);
-  write(&parts[1][lane], y);
-  if constexpr (kind == Z::hybrid) {
-    const Floats grounds = ground_at(focus, lane, live, places.offset, x, y, later_weight);
-    write(&parts[2][lane], locate_in_columns(focus, at, lane, live, grounds, places));
-  } else if constexpr (kind == Z::fixed) {
-    write(&parts[2][lane], locate<is_simple, 2>(focus, at, lane, live, places));
-  } else {
-    const auto numbers = [&](int i) { return at_most(read<Doubles>(&at[2][i]), read<Doubles>(&at[2][i])); };
-    places.astray |= where(~(numbers(lane) | numbers(lane + doubles) << doubles));
+// locate_all() on hybrid levels. Along z, it repeats Levels::locate.
+void locate_in_columns(Focus& focus, int count, const Vecs& at, const std::array<double, 2>& latitudes,
+                       std::array<Lanes<float>, 3>& parts, auto weight_of, auto done) {
+  const Levels& levels = *focus.hybrid;
+  Columns& columns = focus.columns;
+  Footings footings;
+  find_columns(focus, count, at, latitudes, weight_of, footings);
+
+  alignas(64) Lanes<float> zs, grounds;
+  const auto side_of_cell = [&](int side, int lane, Floats ground) {
+    return fused(read<Floats>(&columns.b[side][lane]), ground, read<Floats>(&columns.ap[side][lane]));
+  };
+  LaneMask moved = 0;
+  for (int lane = 0; lane < count; lane += width) {
+    Footing& footing = footings[lane / width];
+    const Floats ground = ground_at(focus, lane, footing);
+    const auto level = [&](std::int32_t k) {
+      return fused(levels.b[k] - Floats{}, ground, levels.ap[k] - Floats{});
+    };
+    const Floats lowest = level(levels.cells);
+    const Floats z = clamped(narrowed(read<Doubles>(&at[2][lane]), read<Doubles>(&at[2][lane + doubles])),
+                             level(0), lowest);
+    const Ints sound = can_stand_on(levels, ground);
+    footing.places.astray |= Words(~sound);
+    write(&zs[lane], z);
+    write(&grounds[lane], ground);
+    // A NaN never moves, and its part will be one too.
+    const Floats low = side_of_cell(0, lane, ground), high = side_of_cell(1, lane, ground);
+    moved |= LaneMask{differing(Words(sound & ((z < low) | ((high <= z) & (high < lowest)))), Words{})}
+             << lane;
   }
-  return x;
+  for (moved &= first_lanes(count); moved != 0; moved &= moved - 1) {
+    const int lane = __builtin_ctzll(moved);
+    const std::int32_t cell = columns.cell[lane] = cell_among(levels, zs[lane], grounds[lane]);
+#pragma GCC unroll 2
+    for (int side = 0; side < 2; ++side) {
+      columns.ap[side][lane] = levels.ap[cell + side];
+      columns.b[side][lane] = levels.b[cell + side];
+    }
+  }
+  for (int lane = 0; lane < count; lane += width) {
+    auto [places, weight, x, y] = footings[lane / width];
+    const Floats ground = read<Floats>(&grounds[lane]), low = side_of_cell(0, lane, ground);
+    write(&parts[1][lane], y);
+    write(&parts[2][lane], (read<Floats>(&zs[lane]) - low) / (side_of_cell(1, lane, ground) - low));
+    places.offset += read<Words>(&columns.cell[lane]) * read<Words>(focus.spans[2].stride.data());
+    done(lane, first_lanes(count) >> lane & all_lanes, places, weight, x);
+  }
 }
 
 // The weights of the later snapshot, for `width` lanes.
@@ -198,21 +207,43 @@ Floats weigh(const Focus& focus, const Lanes<double>& times, double ahead, int l
   return weight;
 }
 
+// Locates `count` lanes along every axis, and writes their parts along y and z. For each `width` of them it
+// calls weight_of(lane, places), and then done(lane, live, places, weight, parts along x).
+template <bool is_simple, Z kind>
+void locate_all(Focus& focus, int count, const Vecs& at, const std::array<double, 2>& latitudes,
+                std::array<Lanes<float>, 3>& parts, auto weight_of, auto done) {
+  if constexpr (kind == Z::hybrid)
+    return locate_in_columns(focus, count, at, latitudes, parts, weight_of, done);
+  const LaneMask all_live = first_lanes(count);
+  for (int lane = 0; lane < count; lane += width) {
+    const unsigned live = all_live >> lane & all_lanes;
+    Places places{};
+    const Floats weight = weight_of(lane, places);
+    if (!is_simple && focus.degrees_per_metre > 0) keep_within(latitudes, at, lane, places);
+    const Floats x = locate<is_simple, 0>(focus, at, lane, live, places);
+    const Floats y = locate<is_simple, 1>(focus, at, lane, live, places);
+    write(&parts[1][lane], y);
+    if constexpr (kind == Z::fixed) {
+      write(&parts[2][lane], locate<is_simple, 2>(focus, at, lane, live, places));
+    } else {
+      const auto numbers = [&](int i) { return at_most(read<Doubles>(&at[2][i]), read<Doubles>(&at[2][i])); };
+      places.astray |= where(~(numbers(lane) | numbers(lane + doubles) << doubles));
+    }
+    done(lane, live, places, weight, x);
+  }
+}
+
 // Aims the stencils at `at`, and at `times` + `ahead`; or at their last times, if `times` is null.
 // On a sphere, lanes beyond `latitudes` are left undone. Returns the lanes whose cells must be loaded.
 template <bool is_simple, Z kind>
 LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times, double ahead,
              const std::array<double, 2>& latitudes) {
   Stencils& stencils = focus.stencils;
-  const LaneMask all_live = first_lanes(count);
   LaneMask moved = 0;
-  for (int lane = 0; lane < count; lane += width) {
-    const unsigned live = all_live >> lane & all_lanes;
-    Places places;
-    const Floats weight =
-        times ? weigh(focus, *times, ahead, lane, places) : read<Floats>(&stencils.later_weights[lane]);
-    const Floats x =
-        locate_all<is_simple, kind>(focus, at, lane, live, weight, latitudes, stencils.parts, places);
+  const auto weight_of = [&](int lane, Places& places) {
+    return times ? weigh(focus, *times, ahead, lane, places) : read<Floats>(&stencils.later_weights[lane]);
+  };
+  const auto done = [&](int lane, unsigned live, const Places& places, Floats weight, Floats x) {
     Words change = places.offset ^ read<Words>(&stencils.offsets[lane]);
     write(&stencils.offsets[lane], places.offset);
     if (times) {
@@ -221,8 +252,9 @@ LaneMask aim(Focus& focus, int count, const Vecs& at, const Lanes<double>* times
     }
     write(&stencils.parts[0][lane], Words(x) | Words(places.astray != 0));
     moved |= LaneMask{differing(change, Words{})} << lane;
-  }
-  return moved & all_live;
+  };
+  locate_all<is_simple, kind>(focus, count, at, latitudes, stencils.parts, weight_of, done);
+  return moved & first_lanes(count);
 }
 
 }  // namespace

@@ -29,9 +29,6 @@ Words where(unsigned lanes) {
 }
 Floats fused(Floats a, Floats b, Floats c) { return _mm256_fmadd_ps(a, b, c); }
 Floats clamped(Floats x, Floats low, Floats high) { return _mm256_min_ps(high, _mm256_max_ps(low, x)); }
-Floats with(unsigned lanes, float value, Floats otherwise) {
-  return _mm256_blendv_ps(otherwise, _mm256_set1_ps(value), Floats(where(lanes)));
-}
 Words least(Words a, Words b) { return Words(_mm256_min_epu32(__m256i(a), __m256i(b))); }
 
 // A cell's rows along x at its lower z and its upper.

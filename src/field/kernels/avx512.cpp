@@ -24,9 +24,6 @@ Doubles chosen(unsigned lanes, Doubles a, Doubles otherwise) {
 Doubles fused(Doubles a, Doubles b, Doubles c) { return _mm512_fmadd_pd(a, b, c); }
 Floats fused(Floats a, Floats b, Floats c) { return _mm512_fmadd_ps(a, b, c); }
 Floats clamped(Floats x, Floats low, Floats high) { return _mm512_min_ps(high, _mm512_max_ps(low, x)); }
-Floats with(unsigned lanes, float value, Floats otherwise) {
-  return _mm512_mask_broadcastss_ps(otherwise, lanes, _mm_set_ss(value));
-}
 Words least(Words a, Words b) { return Words(_mm512_min_epu32(__m512i(a), __m512i(b))); }
 Words where(unsigned lanes) { return Words(_mm512_movm_epi32(lanes)); }
 

@@ -33,7 +33,7 @@ struct alignas(64) Columns {
   Lanes<std::uint32_t> offsets{};         // of the column's first corner, within a level of the brick
   std::array<Lanes<float>, 8> grounds{};  // the surface pressure there: x fastest, then y, then time
   std::array<Lanes<float>, 2> ap{}, b{};  // of the cell's two levels
-  Lanes<float> cell{};
+  Lanes<std::int32_t> cell{};
 
   void begin(const Levels& levels);  // with every lane in the first cell
 };

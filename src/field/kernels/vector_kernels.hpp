@@ -145,16 +145,13 @@ template <bool is_simple, int components, Z kind>
   alignas(64) std::array<Lanes<float>, 3> parts;
   alignas(64) Lanes<float> weights;
   alignas(64) Lanes<std::uint32_t> offsets;
-  for (int lane = 0; lane < count; lane += width) {
-    const unsigned live = first_lanes(count) >> lane & all_lanes;
-    Places places;
-    const Floats weight = weigh(focus, times, 0, lane, places);
-    const Floats x =
-        locate_all<is_simple, kind>(focus, at, lane, live, weight, focus.grid_latitudes, parts, places);
+  const auto weight_of = [&](int lane, Places& places) { return weigh(focus, times, 0, lane, places); };
+  const auto done = [&](int lane, unsigned, const Places& places, Floats weight, Floats x) {
     write(&weights[lane], weight);
     write(&parts[0][lane], Words(x) | Words(places.astray != 0));
     write(&offsets[lane], places.offset);
-  }
+  };
+  locate_all<is_simple, kind>(focus, count, at, focus.grid_latitudes, parts, weight_of, done);
   for (int lane = 0; lane < count; ++lane) {
     values[lane] = scalar_at(focus, variable, offsets[lane] / components, parts[0][lane], parts[1][lane],
                              kind != Z::single ? parts[2][lane] : 0, weights[lane]);
@@ -212,14 +209,12 @@ void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const
   const bool has_cells = focus.strides[0] != 0 && focus.strides[1] != 0;
   for (int lane = 0; !has_cells && lane < count; ++lane) grounds[lane] = __builtin_nan("");
   LaneMask inside = 0;
+  Footings footings;
+  const auto weight_of = [&](int lane, Places& places) { return weigh(focus, times, 0, lane, places); };
+  if (has_cells) find_columns(focus, count, at, focus.grid_latitudes, weight_of, footings);
   for (int lane = 0; has_cells && lane < count; lane += width) {
-    const unsigned live = first_lanes(count) >> lane & all_lanes;
-    Places places;
-    if (focus.degrees_per_metre > 0) keep_within(focus.grid_latitudes, at, lane, places);
-    const Floats weight = weigh(focus, times, 0, lane, places);
-    const Floats x = locate<false, 0>(focus, at, lane, live, places);
-    const Floats y = locate<false, 1>(focus, at, lane, live, places);
-    const Floats values = ground_at(focus, lane, live, places.offset, x, y, weight);
+    const Places& places = footings[lane / width].places;
+    const Floats values = ground_at(focus, lane, footings[lane / width]);
     const Words known = Words(values) | Words((places.astray != 0) | ~can_stand_on(levels, values));
 #pragma GCC unroll 2
     for (int h = 0; h < 2; ++h) {
