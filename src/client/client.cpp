@@ -1,7 +1,6 @@
 #include "client/client.hpp"
 
 #include <algorithm>
-#include <random>
 #include <ranges>
 #include <set>
 
@@ -157,47 +156,15 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   const auto addresses = node_addresses();
   TW_TRY(addresses);
   control::Locations all = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard);
-  if (all.nodes.size() < addresses->size()) add_unreached(all, id, first_shard, end_shard);
   std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
   for (const auto& [node, member] : all.nodes)
     all.several_hosts |= member.host != all.nodes.begin()->second.host;
   return all;
 }
 
-// The coordinator, and the nodes that did not answer, may be cut off from this client alone.
-void Client::add_unreached(control::Locations& reached, JobId id, std::uint32_t first_shard,
-                           std::uint32_t end_shard) {
-  constexpr std::size_t asked_max = 8;
-  std::vector<std::string> addresses;
-  for (const auto& [node, member] : reached.nodes) addresses.push_back(member.address);
-  std::ranges::shuffle(addresses, std::mt19937_64(connection_->random()));
-  addresses.resize(std::min(addresses.size(), asked_max));
-  for (auto& answer : enquirer_->ask_each(addresses, ask::Locate{id, first_shard, end_shard}, true)) {
-    auto* catalog = std::get_if<control::Locations>(&answer);
-    if (catalog == nullptr) continue;
-    std::erase_if(catalog->copies, [&](const auto& copy) { return reached.nodes.contains(copy.node); });
-    reached.copies.insert(reached.copies.end(), catalog->copies.begin(), catalog->copies.end());
-    reached.nodes.merge(catalog->nodes);
-  }
-}
-
 Result<std::vector<std::string>> Client::node_addresses() {
   return cluster_as_told().map(
       [](const control::ClusterStatus& cluster) { return addresses_in(cluster.view); });
-}
-
-// Neighbours tend to share a cut, hence the shuffle.
-std::vector<std::string> Client::go_betweens() {
-  const auto cluster = cluster_as_told();
-  if (!cluster) return {};
-  std::vector<std::string> addresses;
-  for (const membership::Member& member : cluster->view.members) {
-    if (member.standing != membership::Standing::absent) addresses.push_back(member.address);
-  }
-  std::ranges::shuffle(addresses, std::mt19937_64(connection_->random()));
-  const auto within_reach = std::ranges::find(addresses, enquirer_->last_heard());
-  if (within_reach != addresses.end()) std::iter_swap(addresses.begin(), within_reach);
-  return addresses;
 }
 
 Result<Client::Snapshot> Client::snapshot(JobId id) {

@@ -29,9 +29,6 @@ class Client {
   // Of shards [first_shard, end_shard). To read a finished job, ask for its status first, and then
   // treat a leg with no copy as an error or as a reason to ask again.
   Result<control::Locations> locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
-  // The living nodes, to reach holders through: one that has just answered, and then the rest, shuffled.
-  // Empty if the cluster does not answer.
-  std::vector<std::string> go_betweens();
 
   // What a reader must know of a job. It takes more care than `status` not to miss that the job is done.
   struct Snapshot {
@@ -57,8 +54,6 @@ class Client {
   Result<control::ClusterStatus> cluster_as_told();
   void recount(std::span<control::JobStatus> jobs, std::vector<std::string> addresses);
   Result<std::vector<std::string>> node_addresses();
-  void add_unreached(control::Locations& reached, JobId id, std::uint32_t first_shard,
-                     std::uint32_t end_shard);
   std::optional<control::JobStatus> recorded_status(JobId id);
   void canvass(Snapshot& snapshot);
 

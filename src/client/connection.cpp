@@ -7,6 +7,11 @@
 namespace tidewright::client {
 namespace {
 
+std::uint64_t draw() {
+  std::random_device device;
+  return std::uint64_t{device()} << 32 | device();
+}
+
 class NoRegistry final : public platform::Registry {
  public:
   explicit NoRegistry(platform::EventLoop& loop) : loop_(loop) {}
@@ -30,10 +35,11 @@ class RealConnection final : public Connection {
   RealConnection(std::filesystem::path file, platform::ClusterFile contents)
       : Connection(std::move(file), std::move(contents)),
         clock_(platform::make_clock(loop_)),
-        network_(platform::make_client_network(loop_, cluster())) {}
+        network_(platform::make_client_network(loop_, cluster())),
+        overlay_(*clock_, *network_, "", draw()) {}
 
   platform::Clock& clock() override { return *clock_; }
-  platform::Network& network() override { return *network_; }
+  platform::Overlay& network() override { return overlay_; }
 
   // Most calls are answered by the nodes alone, and so never pay for a handshake with etcd.
   platform::Registry& registry() override {
@@ -42,10 +48,7 @@ class RealConnection final : public Connection {
     return *registry_;
   }
 
-  std::uint64_t random() override {
-    std::random_device chance;
-    return std::uint64_t{chance()} << 32 | chance();
-  }
+  std::uint64_t random() override { return draw(); }
 
   bool run_until(const std::function<bool()>& done, platform::Duration limit) override {
     bool late = false;
@@ -59,6 +62,7 @@ class RealConnection final : public Connection {
   platform::EventLoop loop_;
   std::unique_ptr<platform::Clock> clock_;
   std::unique_ptr<platform::Network> network_;
+  platform::Overlay overlay_;
   std::unique_ptr<platform::Registry> registry_;
 };
 

@@ -6,6 +6,7 @@
 #include <functional>
 #include <memory>
 
+#include "platform/overlay.hpp"
 #include "platform/real/services.hpp"
 
 namespace tidewright::client {
@@ -18,7 +19,7 @@ class Connection {
 
   virtual platform::Clock& clock() = 0;
   // Client listens on Channel::control; Channel::store is the reader's.
-  virtual platform::Network& network() = 0;
+  virtual platform::Overlay& network() = 0;
   virtual platform::Registry& registry() = 0;
   virtual std::uint64_t random() = 0;
   const std::filesystem::path& path() const { return path_; }

@@ -14,9 +14,8 @@ using platform::Instant;
 namespace ask = control::ask;
 
 constexpr Duration ask_around_after = 400ms;
-constexpr Duration repeat_after = 1500ms;   // to a coordinator that has said nothing
-constexpr Duration retry_after = 60ms;      // to one that has said "not now", or refused
-constexpr Duration go_round_after = 700ms;  // of the coordinator's silence, and between tries
+constexpr Duration repeat_after = 1500ms;  // to a coordinator that has said nothing
+constexpr Duration retry_after = 60ms;     // to one that has said "not now", or refused
 constexpr Duration fall_back_after = 2500ms;
 constexpr Duration unreachable_after = 5s;
 constexpr Duration give_up_after = 12s;
@@ -37,8 +36,7 @@ class Enquirer::Enquiry {
         anyone_may_answer_(is_one_of<ask::Status, ask::Cluster, ask::Definition>(question_)),
         began_(now()),
         coordinator_due_(began_),
-        others_due_(owner.coordinator_.empty() ? began_ : began_ + ask_around_after),
-        go_round_due_(began_ + (lately_orphaned() ? ask_around_after : go_round_after)) {}
+        others_due_(owner.coordinator_.empty() ? began_ : began_ + ask_around_after) {}
 
   Result<Outcome> run(const GoOn& go_on) {
     // Having had to fall back a moment ago, it does not wait as long again.
@@ -53,7 +51,7 @@ class Enquirer::Enquiry {
       if (auto reply = read_replies()) return outcome({std::move(reply->answer)});
 
       const Duration waited = now() - began_;
-      if (waited > patience && !is_trying_a_way_round() && (fallback_ || is_one_of<ask::Locate>(question_))) {
+      if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
         owner_.fell_back_at_ = now();
         if (fallback_) return outcome({std::move(fallback_->answer), fallback_from_coordinator_, false});
         break;
@@ -68,12 +66,6 @@ class Enquirer::Enquiry {
 
   bool lately_orphaned() const { return began_ - owner_.fell_back_at_ < 5s; }
 
-  // The first try gets its chance, however late a node within reach was found.
-  bool is_trying_a_way_round() const {
-    if (heard_coordinator_) return false;
-    return first_went_round_at_ ? now() - *first_went_round_at_ < ask_around_after : !within_reach_.empty();
-  }
-
   static Result<Outcome> outcome(Outcome got) {
     if (const auto* error = std::get_if<Error>(&got.answer)) return tl::unexpected(*error);
     return got;
@@ -82,16 +74,7 @@ class Enquirer::Enquiry {
   void send_what_is_due() {
     if (now() >= coordinator_due_) {
       coordinator_due_ = now() + repeat_after;
-      if (!owner_.coordinator_.empty()) {
-        // A go-between that has served is tried once. The direct way may have been mended, and is shorter.
-        const std::string go_between = std::exchange(owner_.go_between_, {});
-        send_to_coordinator(go_between.empty() ? owner_.coordinator_ : go_between);
-      }
-    }
-    if (now() >= go_round_due_ && !within_reach_.empty()) {
-      go_round_due_ = now() + go_round_after;
-      if (!first_went_round_at_) first_went_round_at_ = now();
-      send_to_coordinator(std::exchange(within_reach_, {}));
+      if (!owner_.coordinator_.empty()) send_to_coordinator();
     }
     if (now() < others_due_) return;
     others_due_ = now() + ask_around_after;
@@ -105,8 +88,8 @@ class Enquirer::Enquiry {
       owner_.look_up_coordinator();
   }
 
-  void send_to_coordinator(const std::string& way) {
-    owner_.send(way, question_, true, way != owner_.coordinator_);
+  void send_to_coordinator() {
+    owner_.send(owner_.coordinator_, question_, true);
     if (auto* deletion = std::get_if<ask::Delete>(&question_)) deletion->repeated = true;
   }
 
@@ -132,17 +115,9 @@ class Enquirer::Enquiry {
     for (auto& [sent, reply] : std::exchange(owner_.replies_, {})) {
       heard_ = true;
       hear_of(reply.coordinator, control::epoch_of(reply.version));
-      const bool from_coordinator = reply.passed_back || reply.coordinator == sent.address;
-      if (!from_coordinator && !reply.coordinator.empty()) within_reach_ = sent.address;
+      const bool from_coordinator = reply.coordinator == sent.address;
       if (!sent.in_earnest) continue;
-      if (from_coordinator) {
-        // One on the small side of a partition leads only to a coordinator that has been replaced.
-        owner_.go_between_ =
-            reply.passed_back && reply.coordinator == owner_.coordinator_ ? sent.address : "";
-        coordinator_due_ = now() + retry_after;
-        go_round_due_ = now() + go_round_after;
-        heard_coordinator_ = true;
-      }
+      if (from_coordinator) coordinator_due_ = now() + retry_after;
       const auto* error = std::get_if<Error>(&reply.answer);
       if (error != nullptr && error->kind == Error::Kind::unavailable) {
         if (!error->message.empty()) excuse_ = error->message;
@@ -169,12 +144,10 @@ class Enquirer::Enquiry {
   control::Question question_;
   const bool anyone_may_answer_;
   const Instant began_;
-  Instant coordinator_due_, others_due_, go_round_due_;
-  std::string within_reach_;  // a node that has replied since the last try to go round
-  std::optional<Instant> first_went_round_at_;
+  Instant coordinator_due_, others_due_;
   std::size_t rounds_ = 0, redirections_ = 0;
 
-  bool heard_ = false, heard_coordinator_ = false;
+  bool heard_ = false;
   std::string excuse_;
   std::optional<control::Reply> fallback_;
   bool fallback_from_coordinator_ = false;
@@ -189,6 +162,7 @@ Enquirer::Enquirer(Connection& connection)
     if (!member.node.empty() && std::ranges::count(contacts_, member.node) == 0)
       contacts_.push_back(member.node);
   }
+  connection.network().reachability().set_nodes(contacts_);
   connection.network().listen(platform::Channel::control, *this);
 }
 
@@ -198,12 +172,13 @@ Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& 
   auto outcome = Enquiry(*this, std::move(question)).run(go_on);
   if (const auto* cluster = outcome ? std::get_if<control::ClusterStatus>(&outcome->answer) : nullptr) {
     learn_contacts(cluster->view);
+    connection_.network().reachability().set_nodes(contacts_);
   }
   return outcome;
 }
 
 std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& addresses,
-                                                const control::Question& question, bool pass_on) {
+                                                const control::Question& question) {
   constexpr std::size_t at_once = 128;
   std::vector<control::Answer> answers;
   for (std::size_t first = 0; first < addresses.size(); first += at_once) {
@@ -211,12 +186,20 @@ std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& 
     sent_.clear();
     replies_.clear();
     broken_.clear();
-    for (std::size_t i = first; i < first + count; ++i) send(addresses[i], question, true, pass_on);
+    for (std::size_t i = first; i < first + count; ++i) send(addresses[i], question, true);
     const auto settled = [&] {
       return std::ranges::all_of(sent_, [&](const auto& sent) {
         return std::ranges::count(broken_, connection_.network().peer(sent.second.address)) > 0;
       });
     };
+    connection_.run_until(settled, 1s);
+    // Those behind a cut link have been found another way by now.
+    const std::vector<platform::Peer> broken = std::exchange(broken_, {});
+    for (const auto& [number, sent] : std::exchange(sent_, {})) {
+      const platform::Peer peer = connection_.network().peer(sent.address);
+      if (std::ranges::count(broken, peer) > 0 && connection_.network().reaches(peer))
+        send(sent.address, question, true);
+    }
     connection_.run_until(settled, 1s);
     for (auto& [sent, reply] : replies_) answers.push_back(std::move(reply.answer));
   }
@@ -234,12 +217,11 @@ void Enquirer::learn_contacts(const membership::View& view) {
   }
 }
 
-void Enquirer::send(const std::string& address, control::Question question, bool in_earnest, bool pass_on) {
+void Enquirer::send(const std::string& address, control::Question question, bool in_earnest) {
   sent_[++numbers_] = {address, in_earnest};
   platform::Network& network = connection_.network();
   const platform::Peer peer = network.peer(address);
-  if (!network.send(peer, platform::Channel::control,
-                    control::frame_of({numbers_, std::move(question), pass_on}))) {
+  if (!network.send(peer, platform::Channel::control, control::frame_of({numbers_, std::move(question)}))) {
     broken_.push_back(peer);
   }
 }
@@ -260,7 +242,7 @@ void Enquirer::on_frame(platform::Peer, ByteView frame) {
   if (!reply) return;
   auto sent = sent_.extract(reply->number);
   if (!sent) return;
-  last_heard_ = sent.mapped().address;
+  has_heard_ = true;
   replies_.emplace_back(std::move(sent.mapped()), std::move(*reply));
 }
 

@@ -1,6 +1,5 @@
 // Gets an answer out of a cluster. It finds the coordinator through the cluster file's contacts or
 // through etcd, whichever works, and keeps asking around for as long as the coordinator does not answer.
-// The link to the coordinator may be cut, so nodes that do answer are asked to pass the question on.
 #pragma once
 
 #include "client/connection.hpp"
@@ -24,10 +23,8 @@ class Enquirer final : private platform::Network::Receiver {
   Result<Outcome> ask(control::Question question, const GoOn& go_on = {});
   // Asks each node, and returns the answers of those that reply within a moment.
   std::vector<control::Answer> ask_each(const std::vector<std::string>& addresses,
-                                        const control::Question& question, bool pass_on = false);
-  // Whether any node has ever replied, and the address of the last to.
-  bool has_heard() const { return !last_heard_.empty(); }
-  const std::string& last_heard() const { return last_heard_; }
+                                        const control::Question& question);
+  bool has_heard() const { return has_heard_; }  // from any node, ever
   // Whether etcd answered when it was last asked who coordinates, which precedes any unconfirmed outcome.
   bool registry_answered() const { return registry_answered_; }
 
@@ -40,7 +37,7 @@ class Enquirer final : private platform::Network::Receiver {
 
   void on_frame(platform::Peer from, ByteView frame) override;
   void on_broken(platform::Peer peer) override;
-  void send(const std::string& address, control::Question question, bool in_earnest, bool pass_on = false);
+  void send(const std::string& address, control::Question question, bool in_earnest);
   void look_up_coordinator();
   void learn_contacts(const membership::View& view);
 
@@ -49,8 +46,7 @@ class Enquirer final : private platform::Network::Receiver {
   std::size_t next_contact_ = 0;
   std::string coordinator_;
   control::Epoch epoch_ = 0;  // the latest that it has heard of
-  std::string last_heard_;
-  std::string go_between_;  // that brought the coordinator's last reply; empty if that came direct
+  bool has_heard_ = false;
   platform::Instant fell_back_at_;
 
   std::uint64_t numbers_ = 0;

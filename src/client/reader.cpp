@@ -25,7 +25,6 @@ constexpr std::uint32_t several_copies_ticks = 60;  // the same, when more likel
 constexpr std::uint32_t arriving_patience = 16;     // times longer, for a holder whose bytes are arriving
 constexpr std::uint32_t answer_ticks_max = 400;
 constexpr std::uint32_t relocate_ticks = 5;
-constexpr std::uint32_t way_ticks = 20;  // of silence, before a holder is asked through another node
 constexpr std::uint32_t no_progress_ticks_max = 1200;
 
 bool covers(const auto& legs, std::uint32_t leg) { return legs.first_leg <= leg && leg < legs.end_leg; }
@@ -79,18 +78,13 @@ void Reader::locate(Shards shards, const control::Locations& locations) {
   std::erase_if(copies_, [&](const Copy& copy) { return !locations.nodes.contains(copy.node); });
   std::ranges::stable_sort(copies_, {}, &Copy::shard);
   for (const auto& [node, member] : locations.nodes)
-    holders_.try_emplace(node, Holder{.address = member.address, .way = way_to(node, member.address)});
+    holders_.try_emplace(node, Holder{.address = member.address, .peer = network_.peer(member.address)});
 
   for (Batch& batch : batches_) {
     for (Leg& leg : batch.legs) leg.denied_by.clear();
     advance(batch);
   }
   open_batches();
-}
-
-bool Reader::wants_go_betweens() const {
-  const bool waiting = extent_ == Extent::whole ? lost_ : !batches_.empty();
-  return waiting && !knows_go_betweens() && ticks_since_progress_ >= patiently(way_ticks);
 }
 
 bool Reader::ready() const {
@@ -225,14 +219,14 @@ void Reader::advance(Batch& batch) {
       continue;
     }
     const Holder& holder = holders_.at(copy->node);
-    Call call{batch.number, copy->node, leg, leg, ticks_, holder.way.by};
+    Call call{batch.number, copy->node, leg, leg, ticks_};
     while (call.end_leg < std::min<std::size_t>(copy->end_leg, batch.legs.size()) && !settled[call.end_leg]) {
       settled[call.end_leg++] = true;
     }
     calls_[next_id_] = call;
     const store::ReadSlices request{
         next_id_++, id_, batch.shard, call.first_leg, call.end_leg, batch.first_slice, batch.end_slice};
-    if (!send(holder.way, request)) on_broken(call.way);
+    if (!store::send(network_, holder.peer, request)) on_broken(holder.peer);
   }
 }
 
@@ -251,7 +245,7 @@ const Reader::Copy* Reader::choose(const Batch& batch, std::uint32_t leg) const 
     const bool asked = std::ranges::any_of(calls_, [&](const auto& entry) {
       const Call& call = entry.second;
       return call.batch == batch.number && call.node == copy.node && covers(call, leg) &&
-             call.ticks < patiently(repeat_ticks) && entry.first >= holders_.at(call.node).way_since;
+             call.ticks < patiently(repeat_ticks);
     });
     if (!asked && (best == nullptr || merit(copy) > merit(*best))) best = &copy;
   }
@@ -282,8 +276,6 @@ void Reader::on_message(platform::Peer, store::Message message) {
   Holder& holder = holders_.at(call.mapped().node);
   holder.silent_ticks = 0;
   holder.resting = busy != nullptr;
-  if (holder.way.by != call.mapped().way) holder.way_since = next_id_;
-  note_answer(holder.way, call.mapped().way);
   const std::uint32_t took = std::min(ticks_ - call.mapped().made_in_tick, answer_ticks_max);
   if (slices != nullptr) answer_ticks_ = std::max(took, answer_ticks_ * 7 / 8);
 
@@ -321,7 +313,7 @@ bool Reader::intact(const Batch& batch, const store::Slices::Leg& slices) const 
 void Reader::on_broken(platform::Peer peer) {
   for (auto& [id, call] : calls_) {
     Holder& holder = holders_.at(call.node);
-    if (call.way != peer) continue;
+    if (holder.peer != peer) continue;
     holder.silent_ticks = std::max(holder.silent_ticks, patiently(suspect_ticks));
     call.ticks = std::max(call.ticks, patiently(repeat_ticks) - reconnect_ticks);
   }
@@ -333,19 +325,13 @@ void Reader::tick() {
   ++ticks_since_progress_;
   std::set<NodeId> awaited;
   for (const auto& [id, call] : calls_) awaited.insert(call.node);
-  std::set<platform::Peer> heard;  // holders may share a way, and the network tells only once
   for (const NodeId node : awaited) {
     Holder& holder = holders_.at(node);
-    if (network_.heard_from(holder.way.by)) heard.insert(holder.way.by);
-    holder.silent_ticks = heard.contains(holder.way.by) ? 0 : holder.silent_ticks + 1;
+    holder.silent_ticks = network_.heard_from(holder.peer) ? 0 : holder.silent_ticks + 1;
   }
   // While a holder's bytes arrive, asking again would only lengthen the queue. But a trickle is given up.
   for (auto& [id, call] : calls_) {
-    Holder& holder = holders_.at(call.node);
-    if (holder.silent_ticks > 0 || ticks_ % arriving_patience == 0) ++call.ticks;
-    const bool in_vain =
-        call.ticks >= patiently(way_ticks) && holder.silent_ticks >= patiently(suspect_ticks);
-    if (in_vain && id >= holder.way_since && try_another(holder.way)) holder.way_since = next_id_;
+    if (holders_.at(call.node).silent_ticks > 0 || ticks_ % arriving_patience == 0) ++call.ticks;
   }
   for (auto& [node, holder] : holders_) holder.resting = false;
   for (Batch& batch : batches_) advance(batch);

@@ -35,10 +35,6 @@ class Reader : private StoreChannel {
   std::optional<Shards> wanted() const;
   void locate(Shards shards, const control::Locations& locations);
 
-  // Whether it is stuck, and would like to ask silent holders through other nodes. Once only.
-  bool wants_go_betweens() const;
-  using StoreChannel::use_go_betweens;
-
   bool finished() const { return batches_.empty() && next_ == range_.end; }
   bool ready() const;
   // When ready: the next trajectories, valid until the next call. After an error it is of no more use.
@@ -66,13 +62,11 @@ class Reader : private StoreChannel {
     NodeId node = no_node;
     std::uint32_t first_leg = 0, end_leg = 0;
     std::uint32_t made_in_tick = 0;
-    platform::Peer way = 0;   // where it was sent
     std::uint32_t ticks = 0;  // that count against it
   };
   struct Holder {
     std::string address;
-    Way way;
-    std::uint64_t way_since = 0;  // the id of the first call to go that way
+    platform::Peer peer = 0;
     std::uint32_t silent_ticks = 0;
     bool resting = false;  // it said that it was busy, and is left until the next tick
   };

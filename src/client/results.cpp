@@ -76,13 +76,11 @@ Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
 Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take) const {
   Connection& connection = client_->connection();
   while (!reader.finished()) {
-    run_until(connection, [&] { return reader.ready() || reader.wanted() || reader.wants_go_betweens(); });
+    run_until(connection, [&] { return reader.ready() || reader.wanted(); });
     if (reader.ready()) {
       TW_TRY(take());
       // Sends the requests that `take` made, so that the holders work while the sink does.
       connection.run_until([] { return false; }, 0s);
-    } else if (reader.wants_go_betweens()) {
-      reader.use_go_betweens(client_->go_betweens());
     } else {
       const Reader::Shards shards = *reader.wanted();
       const Result<control::Locations> locations = client_->locate(status_.id, shards.first, shards.end);
@@ -103,8 +101,6 @@ Result<Verification> Results::verify() const {
   }
   Connection& connection = client_->connection();
   Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, std::move(holders));
-  run_until(connection, [&] { return verifier.finished() || verifier.wants_go_betweens(); });
-  if (!verifier.finished()) verifier.use_go_betweens(client_->go_betweens());
   run_until(connection, [&] { return verifier.finished(); });
   return verifier.result();
 }

@@ -9,7 +9,6 @@ constexpr std::size_t calls_max = 32;
 // A holder that is still at work on a request says Busy to its repetition, which shows that it lives.
 constexpr auto tick_interval = 500ms;
 constexpr std::uint32_t silent_ticks_max = 10;
-constexpr std::uint32_t way_ticks = 2;  // of silence, before a holder is asked through another node
 constexpr std::uint32_t busy_ticks_max = 600;
 
 }  // namespace
@@ -38,24 +37,15 @@ Verification Verifier::result() const {
   return result;
 }
 
-bool Verifier::wants_go_betweens() const {
-  return !knows_go_betweens() &&
-         std::ranges::any_of(calls_, [](const auto& call) { return call.second.silent_ticks >= way_ticks; });
-}
-
-void Verifier::on_message(platform::Peer from, store::Message message) {
-  if (const auto* busy = std::get_if<store::Busy>(&message); busy != nullptr && calls_.contains(busy->id)) {
+void Verifier::on_message(platform::Peer, store::Message message) {
+  if (const auto* busy = std::get_if<store::Busy>(&message); busy != nullptr && calls_.contains(busy->id))
     calls_[busy->id].silent_ticks = 0;
-    note_answer(calls_[busy->id].way, from);
-  }
   const auto* report = std::get_if<store::Verified>(&message);
   if (report == nullptr) return;
   const auto call = calls_.extract(report->id);
   if (!call) return;
-  note_answer(call.mapped().way, from);
   count(*report);
-  if (report->next && *report->next > call.mapped().from)
-    begin({call.mapped().address, call.mapped().way, *report->next});
+  if (report->next && *report->next > call.mapped().from) begin({call.mapped().address, *report->next});
   ask_more();
 }
 
@@ -76,12 +66,14 @@ void Verifier::begin(Call call) {
   ask(id, calls_[id] = std::move(call));
 }
 
-void Verifier::ask(std::uint64_t id, const Call& call) { send(call.way, store::Verify{id, call.from}); }
+void Verifier::ask(std::uint64_t id, const Call& call) {
+  store::send(network_, network_.peer(call.address), store::Verify{id, call.from});
+}
 
 void Verifier::ask_more() {
   while (!unasked_.empty() && calls_.size() < calls_max) {
     const auto holder = unasked_.extract(unasked_.begin());
-    begin({holder.mapped(), way_to(holder.key(), holder.mapped()), {id_}});
+    begin({holder.mapped(), {id_}});
   }
 }
 
@@ -92,7 +84,6 @@ void Verifier::tick() {
       counts_.silent.push_back(call.address);
       entry = calls_.erase(entry);
     } else {
-      if (call.silent_ticks > way_ticks && call.silent_ticks % way_ticks == 1) try_another(call.way);
       ask((entry++)->first, call);
     }
   }

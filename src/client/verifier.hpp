@@ -23,10 +23,6 @@ class Verifier : private StoreChannel {
   Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
            std::map<NodeId, std::string> holders);
 
-  // As for a Reader.
-  bool wants_go_betweens() const;
-  using StoreChannel::use_go_betweens;
-
   bool finished() const { return unasked_.empty() && calls_.empty(); }
   Verification result() const;
 
@@ -39,7 +35,6 @@ class Verifier : private StoreChannel {
   };
   struct Call {
     std::string address;
-    Way way;
     store::ChunkKey from;
     std::uint32_t ticks = 0, silent_ticks = 0;
   };

@@ -5,7 +5,6 @@
 #include "control/relay.hpp"
 #include "control/route.hpp"
 #include "control/worker.hpp"
-#include "platform/askers.hpp"
 
 namespace tidewright::control {
 
@@ -20,21 +19,21 @@ class Control::Parts final : public platform::Network::Receiver {
         etcd_fault_(std::move(etcd_fault)),
         crashes_(std::move(crashes)),
         watch_(platform.clock),
-        links_(platform, [this](const std::string& address) { on_refused(address); }),
+        links_(platform.network),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
-        askers_(platform.clock),
         worker_(platform.log, bulletin_, store, tracer),
         tick_alarm_(platform.clock.alarm([this] { tick(); })),
         report_alarm_(platform.clock.alarm([this] { report(true); })) {
     self_.incarnation = platform.random() | 1;
     platform.network.listen(platform::Channel::control, *this);
+    reachability().on_news([this] { on_unreached(); });
     store.on_change([this] { on_store_change(); });
     tracer.on_news([this] { report_soon(); });
     set_tick(0s);
   }
 
   void on_frame(platform::Peer from, ByteView frame) override {
-    links_.on_frame(from);
+    links_.on_frame();
     std::optional<Message> message = decode(frame);
     if (!message || !election_) return;
     retire_if_deposed();
@@ -46,8 +45,6 @@ class Control::Parts final : public platform::Network::Receiver {
       if (coordinator_) coordinator_->on_bundle(std::move(*bundle));
     } else if (auto* request = std::get_if<Request>(&*message)) {
       on_request(from, std::move(*request));
-    } else if (auto* reply = std::get_if<Reply>(&*message)) {
-      pass_back(std::move(*reply));
     }
   }
 
@@ -58,10 +55,11 @@ class Control::Parts final : public platform::Network::Receiver {
     links_.reply(from, Reply{request->number, true, 0, "", may_only_read()});
   }
 
-  void on_broken(platform::Peer peer) override { links_.on_broken(peer); }
+  void on_broken(platform::Peer) override {}
 
  private:
   const membership::View& view() const { return *bulletin_.view(); }
+  platform::Reachability& reachability() const { return platform_.network.reachability(); }
 
   void on_store_change() {
     if (worker_.on_store_change()) report_soon();
@@ -86,6 +84,7 @@ class Control::Parts final : public platform::Network::Receiver {
     const Duration now = watch_.now();
     const Pace& pace = beat_.pace;
     watch_.set_stride(pace.beat());
+    reachability().set_patience(pace.detour());
     // After a stall it soon looks again, so that a slow node is found as quickly in a large cluster.
     set_tick((stalled ? 100ms : pace.beat()) * static_cast<int>(20 + platform_.random() % 40) / 100);
     if (!election_) return on_store_change();
@@ -93,32 +92,44 @@ class Control::Parts final : public platform::Network::Receiver {
 
     const bool unheard = now - acknowledged_at_ > pace.detour();
     if (!unheard) route_.straighten(now);
-    if (unheard && now - rerouted_at_ > pace.detour()) {
-      detour();
+    if ((unheard && now - rerouted_at_ > pace.detour()) || relay_refuses()) {
+      fail_over();
     } else if (!was_slow && lateness_.read().stalled > stalled_max) {
       report(true);
     } else if (now - reported_at_ > pace.beat() * 3 / 2) {
       report(false);
     }
-    election_->tick(!coordinator_ && (unheard || beat_.yielding || lead_refused_), pace);
+    election_->tick(!coordinator_ && (unheard || beat_.yielding || refuses(lead_address_)), pace);
   }
 
-  void detour() {
+  void fail_over() {
     if (!introduced_) return;
     rerouted_at_ = watch_.now();
-    route_.detour(view(), id_, platform_.random, rerouted_at_);
+    route_.fail_over(view(), id_, platform_.random, rerouted_at_);
     report(true);
   }
 
-  void on_refused(const std::string& address) {
-    if (address == lead_address_) lead_refused_ = true;
-    const auto member = std::ranges::find(view().members, address, &membership::Member::address);
-    if (member == view().members.end() || member->standing == membership::Standing::absent) return;
-    const auto node = static_cast<NodeId>(member - view().members.begin());
-    refused_[node] = member->incarnation;
-    if (node == route_.relay()) {
-      detour();
-    } else {
+  std::map<NodeId, Accusation> accusations() const {
+    std::map<NodeId, Accusation> accused;
+    for (const auto& [address, refuses] : reachability().unreached()) {
+      const auto member = std::ranges::find(view().members, address, &membership::Member::address);
+      const auto node = static_cast<NodeId>(member - view().members.begin());
+      if (view().alive(node)) accused[node] = {member->incarnation, refuses};
+    }
+    return accused;
+  }
+
+  bool refuses(const std::string& address) const {
+    return std::ranges::any_of(reachability().unreached(),
+                               [&](const auto& peer) { return peer.refuses && peer.address == address; });
+  }
+
+  bool relay_refuses() const { return introduced_ && refuses(view().members[route_.relay()].address); }
+
+  void on_unreached() {
+    if (relay_refuses()) {
+      fail_over();
+    } else if (!accusations().empty()) {
       report_soon();
     }
   }
@@ -135,7 +146,6 @@ class Control::Parts final : public platform::Network::Receiver {
     coordinator_.reset();
     lead_address_ = address;
     lead_epoch_ = epoch;
-    lead_refused_ = false;
   }
 
   void retire_if_deposed() {
@@ -163,8 +173,6 @@ class Control::Parts final : public platform::Network::Receiver {
     if (pulse.beat.epoch > beat_.epoch || (recognised_ && own->serial > acknowledged_serial_)) {
       acknowledged_at_ = watch_.now();
       acknowledged_serial_ = recognised_ ? own->serial : 0;
-      route_.on_acknowledged(acknowledged_serial_);
-      lead_refused_ = false;
     }
     beat_ = pulse.beat;
     // A coordinator that has not heard this node says nothing of its side.
@@ -181,9 +189,10 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void read(const News& news) {
-    const std::uint64_t before = view().version;
+    const std::shared_ptr<const membership::View> before = bulletin_.view();
     bulletin_.apply(news);
-    if (view().version == before && introduced_) return;
+    if (view().version == before->version && introduced_) return;
+    update_reachability(*before);
     if (!introduced_) {
       const auto own = std::ranges::find(view().members, self_.address, &membership::Member::address);
       if (own == view().members.end()) return;
@@ -198,6 +207,17 @@ class Control::Parts final : public platform::Network::Receiver {
     election_->set_view(view(), id_);
     store_.set_view(bulletin_.view(), id_);
     tracer_.set_view(bulletin_.view(), id_);
+  }
+
+  void update_reachability(const membership::View& before) {
+    platform::Path addresses;
+    for (NodeId node = 0; node < view().members.size(); ++node) {
+      const membership::Member& member = view().members[node];
+      if (view().members.size() != reachability().nodes().size()) addresses.push_back(member.address);
+      if (view().has_lost(node, before) || (view().alive(node) && !before.alive(node)))
+        reachability().forget(member.address);
+    }
+    if (!addresses.empty()) reachability().set_nodes(std::move(addresses));
   }
 
   void report_soon() {
@@ -219,7 +239,7 @@ class Control::Parts final : public platform::Network::Receiver {
                   .round = beat_.round,
                   .version = bulletin_.version(),
                   .lateness = lateness_.read(),
-                  .refused = std::exchange(refused_, {})};
+                  .accused = accusations()};
     report.crashes = crashes_;
     if (!recognised_) report.self = self_;
     worker_.describe_store(report);
@@ -231,7 +251,6 @@ class Control::Parts final : public platform::Network::Receiver {
     report.control_messages = links_.messages();
     if (etcd_fault_) report.etcd_fault = etcd_fault_();
     report.activities = tracer_.activities();
-    route_.on_report(report.serial);
     if (route_.relay() == id_) {
       relay_.gather(std::move(report), beat_.pace);
     } else {
@@ -246,10 +265,6 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_request(platform::Peer from, Request request) {
-    if (std::exchange(request.pass_on, false) && hears_another_lead()) {
-      request.number = askers_.add({from, request.number});
-      return links_.send(lead_address_, std::move(request));
-    }
     const auto* locate = std::get_if<ask::Locate>(&request.question);
     if (coordinator_ && !(locate != nullptr && locate->own)) {
       // A definition never changes, and this node's copy serves even if etcd does not.
@@ -259,18 +274,6 @@ class Control::Parts final : public platform::Network::Receiver {
     }
     links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
                              worker_.answer(request.question, id_)});
-  }
-
-  bool hears_another_lead() {
-    return !coordinator_ && !lead_address_.empty() && watch_.now() - acknowledged_at_ < beat_.pace.silence();
-  }
-
-  void pass_back(Reply reply) {
-    const auto asker = askers_.take(reply.number);
-    if (!asker) return;
-    reply.number = asker->number;
-    reply.passed_back = true;
-    links_.reply(asker->peer, std::move(reply));
   }
 
   platform::Platform platform_;
@@ -285,7 +288,6 @@ class Control::Parts final : public platform::Network::Receiver {
   Links links_;
   Route route_;
   Relay relay_;
-  platform::Askers askers_;
   Bulletin bulletin_;
   Worker worker_;
   std::optional<Election> election_;  // once the disk's id is known
@@ -297,13 +299,11 @@ class Control::Parts final : public platform::Network::Receiver {
 
   std::string lead_address_;
   Epoch lead_epoch_ = 0;
-  bool lead_refused_ = false;
   Beat beat_;  // the last one heard
   platform::Peer pulse_sender_ = 0;
 
   std::uint64_t serial_ = 0, acknowledged_serial_ = 0;
   Duration reported_at_{}, hurried_at_{}, acknowledged_at_{}, rerouted_at_{};
-  std::map<NodeId, std::uint64_t> refused_;
 
   platform::Instant tick_due_;
   Duration worked_{};  // as of the last tick

@@ -1,5 +1,4 @@
-// Sends control's messages, and notices when a node that it talks to has been killed: a connection
-// breaks, and dialling again breaks too. Nothing is concluded from silence here.
+// Sends control's messages, and counts them.
 #pragma once
 
 #include "control/messages.hpp"
@@ -9,28 +8,19 @@ namespace tidewright::control {
 
 class Links {
  public:
-  Links(platform::Platform platform, std::function<void(const std::string& address)> on_refused);
+  explicit Links(platform::Network& network) : network_(network) {}
 
-  void send(const std::string& address, const Message& message);
-  void reply(platform::Peer to, const Message& message);
+  void send(const std::string& address, const Message& message) { reply(network_.peer(address), message); }
+  void reply(platform::Peer to, const Message& message) {
+    ++messages_;
+    network_.send(to, platform::Channel::control, encode(message));
+  }
 
-  void on_frame(platform::Peer from);
-  void on_broken(platform::Peer peer);
+  void on_frame() { ++messages_; }
   std::uint64_t messages() const { return messages_; }  // sent and received
 
  private:
-  struct Link {
-    std::string address;
-    platform::Instant sent_at;
-    std::optional<platform::Instant> broke_at;  // with nothing heard since
-    bool redial = false;
-  };
-  void redial();
-
-  platform::Platform platform_;
-  std::function<void(const std::string&)> on_refused_;
-  std::map<platform::Peer, Link> links_;  // at most one for each node
-  std::unique_ptr<platform::Alarm> redial_alarm_;
+  platform::Network& network_;
   std::uint64_t messages_ = 0;
 };
 

@@ -10,6 +10,13 @@
 
 namespace tidewright::control {
 
+struct Accusation {
+  std::uint64_t incarnation = 0;
+  bool refuses = false;  // connections; or else it is silent
+
+  void serialize(auto& archive) { archive(incarnation, refuses); }
+};
+
 // From a node to its relay.
 struct Report {
   NodeId node = no_node;
@@ -24,7 +31,7 @@ struct Report {
   std::uint64_t version = 0;  // of its bulletin
 
   Lateness lateness;
-  std::map<NodeId, std::uint64_t> refused;  // nodes that refused its connections, and their incarnations
+  std::map<NodeId, Accusation> accused;  // living nodes that it cannot reach by any way
   job::TimeSpent time_spent;
   std::uint64_t control_messages = 0;
   store::DiskHealth disk;
@@ -35,7 +42,7 @@ struct Report {
   std::vector<job::Crash> crashes;  // of its earlier incarnations
 
   void serialize(auto& archive) {
-    archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, refused, time_spent,
+    archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, accused, time_spent,
             control_messages, disk, etcd_fault, activities, store_troubles, inventory, crashes);
   }
 };
@@ -99,12 +106,7 @@ struct Pulse {
   void serialize(auto& archive) { archive(beat, relayed, news, definitions, directives); }
 };
 
-// Makes the network dial, to learn whether the peer refuses. It is not answered.
-struct Probe {
-  void serialize(auto&) {}
-};
-
-using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Probe>;
+using Message = std::variant<Request, Reply, Report, Bundle, Pulse>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(ByteView frame);

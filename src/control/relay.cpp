@@ -32,10 +32,7 @@ void Relay::gather(Report report, const Pace& pace) {
       report.urgent ? std::max(now, flushed_at_ + pace.gap()) : now + pace.beat() / 2;
 
   Report& held = gathered_[report.node];
-  if (held.incarnation != report.incarnation || held.serial < report.serial) {
-    report.refused.merge(held.refused);
-    held = std::move(report);
-  }
+  if (held.incarnation != report.incarnation || held.serial < report.serial) held = std::move(report);
 
   if (last_awaited) {
     flush();

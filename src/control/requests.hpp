@@ -106,9 +106,8 @@ using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, Clust
 struct Request {
   std::uint64_t number = 0;  // repeated in the reply
   Question question;
-  bool pass_on = false;  // to the coordinator, if this node hears one, and its reply back
 
-  void serialize(auto& archive) { archive(number, question, pass_on); }
+  void serialize(auto& archive) { archive(number, question); }
 };
 
 struct Reply {
@@ -117,9 +116,8 @@ struct Reply {
   std::uint64_t version = 0;  // of two unconfirmed answers, the one with the higher version is newer
   std::string coordinator;    // its address, as far as this node knows; or empty
   Answer answer;
-  bool passed_back = false;  // it is the coordinator's, by way of the node that was asked
 
-  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer, passed_back); }
+  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer); }
 };
 
 constexpr const char* no_quorum =

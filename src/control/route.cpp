@@ -1,7 +1,5 @@
 #include "control/route.hpp"
 
-#include <utility>
-
 #include "membership/groups.hpp"
 
 namespace tidewright::control {
@@ -25,39 +23,20 @@ std::array<NodeId, 2> relays_of_group(const membership::View& view, std::size_t 
   return {gatherer, apart != no_node ? apart : first([&](NodeId node) { return node != gatherer; })};
 }
 
-void Route::on_report(std::uint64_t serial) { first_serial_ = first_serial_.value_or(serial); }
-
-void Route::on_acknowledged(std::uint64_t serial) {
-  if (!first_serial_ || serial < *first_serial_) return;
-  proven_ = relay_;
-  if (relay_ == usual_) returns_ = 0;
-}
-
-void Route::take(NodeId relay) {
-  if (std::exchange(relay_, relay) != relay) first_serial_.reset();
-}
-
 void Route::set_view(const membership::View& view, NodeId self) {
   NodeId usual = relays_of_group(view, membership::Groups(view.members.size()).group_of(self))[0];
   if (usual == no_node || self == view.coordinator) usual = self;
   if (usual == usual_ && view.coordinator == coordinator_ && view.alive(relay_)) return;
-  usual_ = usual;
-  take(usual);
+  relay_ = usual_ = usual;
   coordinator_ = view.coordinator;
-  searches_ = 0;
+  failures_ = 0;
 }
 
-void Route::detour(const membership::View& view, NodeId self, std::mt19937_64& random, Duration now) {
+void Route::fail_over(const membership::View& view, NodeId self, std::mt19937_64& random, Duration now) {
   if (self == view.coordinator) return;
-  detoured_at_ = now;
-  // There is time for only one wrong try before the node is absent, and behind a cut most tries are wrong.
-  const NodeId proven = std::exchange(proven_, no_node);
-  take(proven != relay_ && view.alive(proven) ? proven : search(view, self, random));
-}
-
-NodeId Route::search(const membership::View& view, NodeId self, std::mt19937_64& random) {
+  failed_at_ = now;
   const membership::Groups groups(view.members.size());
-  NodeId next = searches_++ == 0 ? relays_of_group(view, groups.group_of(self))[1] : no_node;
+  NodeId next = failures_++ == 0 ? relays_of_group(view, groups.group_of(self))[1] : no_node;
   // Going direct always works if anything does, but the coordinator cannot take a crowd.
   if (next == no_node && random() % std::max<std::size_t>(3, groups.nodes() / 16) != 0) {
     const std::size_t group = random() % groups.count();
@@ -66,14 +45,13 @@ NodeId Route::search(const membership::View& view, NodeId self, std::mt19937_64&
     if (next == no_node) next = groups.node(group, random() % groups.size());
     if (next == view.coordinator) next = self;
   }
-  return next == no_node || next == relay_ ? self : next;
+  relay_ = next == no_node || next == relay_ ? self : next;
 }
 
 void Route::straighten(Duration now) {
-  if (relay_ == usual_ || now - detoured_at_ < 15s * (1 << std::min(returns_, 4U))) return;
-  ++returns_;
-  take(usual_);
-  searches_ = 0;
+  if (now - failed_at_ < 15s) return;
+  relay_ = usual_;
+  failures_ = 0;
 }
 
 }  // namespace tidewright::control

@@ -17,11 +17,6 @@ using platform::Instant;
 constexpr std::size_t crowded_bytes = 4 * MiB, crowded_bytes_per_thread = 8 * MiB;
 constexpr std::size_t dropped_when_crowded = 4;
 
-// The gateway and the addressee, and two for going round. The last goes direct, whether or not that link
-// answers.
-constexpr int stops_max = 4;
-// A link that has been silent for this long no longer holds the frontier back.
-constexpr Duration lost_after = 1s;
 constexpr Duration patrol_period = 100ms;
 
 // In batch delays.
@@ -80,39 +75,18 @@ Link& Exchange::link_to(NodeId node) {
   return *links_[node];
 }
 
-// Patience follows how long other links take, since many nodes may share a core.
 bool Exchange::stalled(const Link& link) const {
-  const Duration to_connect = link.ever_answered() ? 0ms : 5ms * std::ssize(links_);
-  return link.broken() ||
-         link.unanswered_for(now_) > 400ms + (leisure + 8) * batch_delay_ + 2 * answer_time_ + to_connect;
-}
-
-bool Exchange::may_pass(NodeId node, NodeId to) const {
-  return node != self_ && (node == to ? view_->alive(node) : view_->present(node));
+  return link.broken() || !platform_.network.reaches(link.peer());
 }
 
 bool Exchange::answers(NodeId node) const { return !links_[node] || !stalled(*links_[node]); }
 
-NodeId Exchange::next_stop(NodeId to, std::uint8_t stops_made) const {
-  const int stops_left = stops_max - stops_made;
-  if (stops_left <= 1) return to;
-  const auto ways = routes_.next_stops(to);
-  const auto* found = std::ranges::find_if(ways, [&](NodeId node) { return may_pass(node, to); });
-  const NodeId usual = found == ways.end() ? to : *found;
-  // A letter that is down to its last relay has been going in circles.
-  if (answers(usual) && (usual == to || stops_left > 2)) return usual;
-
-  const auto detours = routes_.detours(to);
-  std::array<std::span<const NodeId>, 3> lists{ways, detours, linked_};
-  if (stops_left == 2) std::swap(lists[0], lists[1]);
-  NodeId doubtful = no_node;
-  for (const std::span<const NodeId> list : lists)
-    for (const NodeId node : list) {
-      if (!may_pass(node, to) || !answers(node)) continue;
-      if (node == to || !links_[node] || !links_[node]->load().unreached.may_include(to)) return node;
-      if (doubtful == no_node) doubtful = node;
-    }
-  return doubtful == no_node ? usual : doubtful;
+// Where neither gateway will do, the message goes direct.
+NodeId Exchange::next_stop(NodeId to) const {
+  if (routes_.is_direct(to)) return to;
+  for (const NodeId gateway : routes_.gateways(to))
+    if (gateway != self_ && view_->present(gateway) && answers(gateway)) return gateway;
+  return to;
 }
 
 Lane Exchange::lane_of(NodeId next, NodeId to) { return next == to ? Lane::last_stop : Lane::relayed; }
@@ -126,7 +100,7 @@ std::size_t Exchange::lanes_with_room() const {
 
 bool Exchange::has_credit(NodeId to) const {
   if (!view_ || !view_->alive(to) || crowded()) return false;
-  const NodeId next = next_stop(to, 0);
+  const NodeId next = next_stop(to);
   const Link* link = links_[next].get();
   return link == nullptr || (!stalled(*link) && link->has_credit(lane_of(next, to)));
 }
@@ -141,10 +115,8 @@ void Exchange::send(NodeId to, Topic topic, ByteView head, ByteView body) {
 }
 
 void Exchange::route(Envelope envelope, ByteView head, ByteView body) {
-  if (!view_->alive(envelope.to) || envelope.stops >= stops_max ||
-      waiting_bytes_ >= dropped_when_crowded * crowded_bytes_)
-    return;
-  const NodeId next = next_stop(envelope.to, envelope.stops);
+  if (!view_->alive(envelope.to) || waiting_bytes_ >= dropped_when_crowded * crowded_bytes_) return;
+  const NodeId next = envelope.from == self_ ? next_stop(envelope.to) : envelope.to;
   Link& link = link_to(next);
   const Duration delay = delay_of(envelope.topic, next);
   link.add(lane_of(next, envelope.to), envelope, head, body, now_, now_ + delay);
@@ -197,9 +169,8 @@ void Exchange::on_frame(platform::Peer from, ByteView frame) {
   answer_time_ += (std::max(answer_time_, waited) - answer_time_) / 8;
   link.hear(header, lanes_with_room(), now_);
 
-  for_each_letter(frame, [&](Envelope envelope, ByteView letter) {
+  for_each_letter(frame, [&](const Envelope& envelope, ByteView letter) {
     if (envelope.to != self_) {
-      ++envelope.stops;
       route(envelope, {}, letter);
     } else if (Reader* reader = readers_[static_cast<std::size_t>(envelope.topic)]) {
       reader->on_letter(envelope.from, letter);
@@ -259,9 +230,6 @@ void Exchange::patrol() {
     ++nodes;
   }
   mean_backlog_us_ = backlogs_us / nodes;
-  load_.unreached = {};
-  for (const NodeId node : linked_)
-    if (view_->alive(node) && !answers(node)) load_.unreached.add(node);
   for (const NodeId node : std::vector(linked_)) {
     Link& link = *links_[node];
     if (!view_->alive(node)) continue;
@@ -278,7 +246,7 @@ void Exchange::set_load(const Load& load) {
   const double kept = 1 / (1 + elapsed / (usual_memory * platform::seconds(batch_delay_)));
   if (load_.backlog_us != Load::full)
     usual_backlog_us_ = kept * usual_backlog_us_ + (1 - kept) * load_.backlog_us;
-  load_.unreached = std::exchange(load_, load).unreached;
+  load_ = load;
   load_.usual_backlog_us = static_cast<std::uint32_t>(usual_backlog_us_);
   if (now_ < next_news_) return;
   next_news_ = now_ + batch_delay_;
@@ -317,12 +285,11 @@ std::optional<Exchange::Backlog> Exchange::backlog(NodeId of) const {
 }
 
 Instant Exchange::delivered_until() const {
-  const Instant now = platform_.clock.now();
-  Instant oldest = now;
+  Instant oldest = platform_.clock.now();
   for (const NodeId node : linked_) {
     const Link& link = *links_[node];
-    const bool lost = link.unanswered_for(now) > lost_after + 2 * leisure * batch_delay_ + 2 * answer_time_;
-    if (view_->alive(node) && !link.broken() && !lost) oldest = std::min(oldest, link.oldest_undelivered());
+    const bool lost = link.broken() || platform_.network.reachability().has_given_up(link.peer());
+    if (view_->alive(node) && !lost) oldest = std::min(oldest, link.oldest_undelivered());
   }
   return oldest;
 }

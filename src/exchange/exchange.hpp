@@ -1,7 +1,7 @@
 // Letters from any node to any other, gathered into batches and routed in two tiers; and what that traffic
 // tells of other nodes. A letter arrives at most once, in no particular order, and is lost only when
-// something fails. Batches leave on size, on age, or when the node has nothing else to do. A link that stops
-// answering is routed around.
+// something fails. Batches leave on size, on age, or when the node has nothing else to do. A gateway that
+// stops answering is passed over.
 #pragma once
 
 #include <map>
@@ -69,8 +69,7 @@ class Exchange final : private platform::Network::Receiver {
   platform::Duration delay_of(Topic topic, NodeId next) const;
   Link& link_to(NodeId node);
   bool stalled(const Link& link) const;
-  bool may_pass(NodeId node, NodeId to) const;  // by the view
-  NodeId next_stop(NodeId to, std::uint8_t stops_made) const;
+  NodeId next_stop(NodeId to) const;
   static Lane lane_of(NodeId next, NodeId to);
   std::size_t lanes_with_room() const;
   void route(Envelope envelope, ByteView head, ByteView body);

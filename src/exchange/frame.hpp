@@ -20,14 +20,6 @@ constexpr std::size_t letter_bytes_max = MiB;
 enum class Lane : std::uint8_t { last_stop, relayed };
 constexpr std::size_t lane_count = 2;
 
-// Nodes that the sender cannot reach. Beyond 64 nodes it also names some that it can.
-struct Unreached {
-  std::array<std::uint32_t, 2> bits{};
-
-  void add(NodeId node) { bits[node / 32 % 2] |= 1U << node % 32; }
-  bool may_include(NodeId node) const { return (bits[node / 32 % 2] >> node % 32 & 1) != 0; }
-};
-
 // How busy a node is. It rides on every frame, so that no other traffic is needed to balance.
 struct Load {
   static constexpr std::uint32_t full = 0xffffffff;
@@ -41,7 +33,6 @@ struct Load {
   std::uint32_t backlog_us = 0;        // of work that could be stepped now, for each thread
   std::uint32_t usual_backlog_us = 0;  // the same, averaged over the last few rounds
   std::array<Mark, 3> marks{};
-  Unreached unreached;  // filled in by the exchange
 };
 
 // Totals for one direction of a link. They wrap round, and only their differences mean anything.
@@ -68,8 +59,7 @@ struct Envelope {
   NodeId from = no_node;
   NodeId to = no_node;
   Topic topic = Topic::particles;
-  std::uint8_t stops = 0;  // made so far
-  std::uint16_t unused = 0;
+  std::array<std::uint8_t, 3> unused{};
 };
 static_assert(std::has_unique_object_representations_v<Envelope>);
 

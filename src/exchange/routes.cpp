@@ -23,24 +23,11 @@ Routes::Routes(std::size_t nodes, NodeId self) : groups_(nodes), self_(self), wa
   }
 }
 
-std::array<NodeId, 6> Routes::next_stops(NodeId to) const {
-  const std::size_t group = groups_.group_of(self_), rank = groups_.rank_of(self_);
-  const std::size_t far_group = groups_.group_of(to), far_rank = groups_.rank_of(to);
+std::array<NodeId, 2> Routes::gateways(NodeId to) const {
+  const std::size_t group = groups_.group_of(self_), far_rank = groups_.rank_of(to);
   // A short last group lacks some ranks, and then the message crosses first.
-  const NodeId gateway = far_rank < groups_.size_of(group) ? groups_.node(group, far_rank) : self_;
-  return {is_direct(to) ? to : self_,
-          gateway,
-          groups_.node(far_group, rank),
-          groups_.node(group, rank + 1),
-          groups_.node((group + 1) % groups_.count(), rank),
-          groups_.node(group, rank + 2)};
-}
-
-std::array<NodeId, 4> Routes::detours(NodeId to) const {
-  const std::size_t group = groups_.group_of(self_), rank = groups_.rank_of(self_), half = groups_.size() / 2;
-  return {is_direct(to) ? to : self_, groups_.node(groups_.group_of(to), groups_.rank_of(to) + half),
-          groups_.node(group, rank + half),
-          groups_.node((group + groups_.count() / 2) % groups_.count(), rank)};
+  return {far_rank < groups_.size_of(group) ? groups_.node(group, far_rank) : self_,
+          groups_.node(groups_.group_of(to), groups_.rank_of(self_))};
 }
 
 void Routes::review() {

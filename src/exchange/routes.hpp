@@ -23,11 +23,9 @@ class Routes {
   bool is_heavy(NodeId to) const { return ways_[to].heavy; }  // it takes a large share of the particles
   bool uses_gateways() const { return ways_.size() > all_direct_nodes_max; }
 
-  // Where to hand a message for `to`, best first. Some may be this node itself, and are to be skipped.
-  std::array<NodeId, 6> next_stops(NodeId to) const;
-  // Nodes to go round by when those fail. They are far from this one and from each other, since what cuts
-  // one link mostly cuts those of the same machine or rack.
-  std::array<NodeId, 4> detours(NodeId to) const;
+  // The usual gateway to a node that is not sent to directly, and the one in that node's own group.
+  // Either may be this node itself, and is then to be skipped.
+  std::array<NodeId, 2> gateways(NodeId to) const;
 
   // Streams that fill frames by themselves go direct, and so do this node's largest streams of particles.
   // `review` picks them, from the traffic since it was last called. Call it about ten times a second.

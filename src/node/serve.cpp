@@ -58,11 +58,12 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
 
   settings.cores = std::thread::hardware_concurrency();
   settings.visit_time_max = std::chrono::milliseconds(10);
+  platform::Overlay overlay(*clock, **network, settings.address, 0);
   Threads threads(loop, *clock);
   settings.await_loop = std::bind_front(&Threads::await_loop, &threads);
   settings.loop_processor_time = std::bind_front(&Threads::loop_processor_time, &threads);
-  Node node({*clock, **network, **disk, *registry, *background, *objects, random, log}, settings);
-  const std::shared_ptr<void> lodging = lodger(**network);
+  Node node({*clock, overlay, **disk, *registry, *background, *objects, random, log}, settings);
+  const std::shared_ptr<void> lodging = lodger(overlay);
   threads.run(node, settings.threads);
   return {};
 }

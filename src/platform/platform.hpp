@@ -8,8 +8,8 @@
 
 #include "platform/clock.hpp"
 #include "platform/disk.hpp"
-#include "platform/network.hpp"
 #include "platform/objects.hpp"
+#include "platform/overlay.hpp"
 #include "platform/registry.hpp"
 
 namespace tidewright::platform {
@@ -26,7 +26,7 @@ class Background {
 // Once a node is destroyed its platform makes no further callback.
 struct Platform {
   Clock& clock;
-  Network& network;
+  Overlay& network;
   Disk& disk;
   Registry& registry;
   Background& background;

@@ -8,7 +8,6 @@ namespace {
 using Kind = Verdict::Kind;
 
 constexpr std::uint32_t first_question_ticks = 2;
-constexpr std::uint32_t silent_ticks_max = 5;
 constexpr std::size_t slow_link_bytes_each_tick = MiB;
 constexpr std::uint32_t slow_disk_ticks = 15;
 constexpr std::uint32_t shunned_question_ticks = 5;
@@ -52,21 +51,21 @@ void Courier::deliver(Ticket ticket, SharedBytes chunk) {
 
 bool Courier::usable(NodeId node) {
   const auto shunning = shunned_.find(node);
-  if (shunning == shunned_.end()) return true;
+  if (shunning == shunned_.end()) return platform_.network.reaches(peer_of(node));
   shunning->second.unasked_ticks = 0;
   return false;
 }
 
 std::string Courier::complaints() const {
   constexpr std::size_t named_max = 3;
-  std::string text;
-  std::size_t named = 0;
-  for (const auto& [node, shunning] : shunned_) {
-    if (named == named_max) return fmt::format("{}; and {} more", text, shunned_.size() - named);
-    text += fmt::format("{}node {} at {}: {}", named++ > 0 ? "; " : "", node, view_->members[node].address,
-                        shunning.why);
-  }
-  return text;
+  std::vector<std::string> complaints;
+  for (const auto& [node, shunning] : shunned_)
+    complaints.push_back(fmt::format("node {} at {}: {}", node, view_->members[node].address, shunning.why));
+  for (const auto& unreached : platform_.network.reachability().unreached())
+    complaints.push_back(fmt::format("{}: it does not answer", unreached.address));
+  const std::size_t named = std::min(complaints.size(), named_max);
+  const std::string text = fmt::format("{}", fmt::join(std::span(complaints).first(named), "; "));
+  return named < complaints.size() ? fmt::format("{}; and {} more", text, complaints.size() - named) : text;
 }
 
 void Courier::on_answer(const Answer& answer) {
@@ -75,7 +74,6 @@ void Courier::on_answer(const Answer& answer) {
   // Copies are counted by the view's disks, so another disk's word is worth nothing.
   if (answer.disk != view_->members[ticket.to].disk)
     return shun(ticket.to, "its disk is not the one in the view");
-  for (const Destination& destination : bound_for(ticket.to)) deliveries_.at(destination).silent_ticks = 0;
 
   const Kind kind = answer.verdict.kind;
   if (ticket.key == no_chunk) {
@@ -101,27 +99,29 @@ void Courier::on_answer(const Answer& answer) {
 }
 
 void Courier::on_broken(platform::Peer peer) {
-  std::set<NodeId> nodes;
-  for (const auto& [destination, delivery] : deliveries_) nodes.insert(destination.first);
-  for (const NodeId node : nodes) {
-    if (peer_of(node) == peer) shun(node, "the connection broke");
-  }
+  if (!view_ || platform_.network.reaches(peer)) return;
+  std::vector<Destination> unreached;
+  for (const auto& [destination, delivery] : deliveries_)
+    if (peer_of(destination.first) == peer) unreached.push_back(destination);
+  for (const Destination& destination : unreached) give_up(destination, "it does not answer");
 }
 
 void Courier::tick() {
-  std::map<NodeId, std::string> failed;
+  std::vector<Destination> unreached;
+  std::set<NodeId> slow;
   for (auto& [destination, delivery] : deliveries_) {
     const std::size_t travel_ticks = delivery.ticket.bytes / slow_link_bytes_each_tick;
     ++delivery.ticks;
-    if (++delivery.silent_ticks > silent_ticks_max + travel_ticks) {
-      failed[destination.first] = "it does not answer";
+    if (!platform_.network.reaches(peer_of(destination.first))) {
+      unreached.push_back(destination);
     } else if (delivery.ticks > slow_disk_ticks + travel_ticks + 4 * usual_ticks_) {
-      failed[destination.first] = "its disk is too slow";
+      slow.insert(destination.first);
     } else if (delivery.ticks >= first_question_ticks) {
       ask(delivery.ticket);
     }
   }
-  for (const auto& [node, why] : failed) shun(node, why);
+  for (const Destination& destination : unreached) give_up(destination, "it does not answer");
+  for (const NodeId node : slow) shun(node, "its disk is too slow");
 
   std::erase_if(shunned_,
                 [](const auto& entry) { return entry.second.unasked_ticks > shunned_unasked_ticks_max; });
@@ -134,7 +134,7 @@ void Courier::tick() {
 }
 
 void Courier::ask(const Ticket& ticket) {
-  if (ticket.to != self_) return transmit(ticket.to, Ask{ticket});
+  if (ticket.to != self_) return void(send(platform_.network, peer_of(ticket.to), Ask{ticket}));
   later_([this, ticket] { answer_self(ticket, shelf_.ask(ticket)); });
 }
 
@@ -156,13 +156,7 @@ void Courier::put(Delivery& delivery) {
   }
   // Behind a long queue goes only a question, and the chunk follows its answer.
   if (platform_.network.queued_bytes(peer_of(ticket.to)) > queued_bytes_max) return ask(ticket);
-  transmit(ticket.to, Put{ticket, delivery.chunk});
-}
-
-void Courier::transmit(NodeId to, const Message& message) {
-  const platform::Peer peer = peer_of(to);
-  if (send(platform_.network, peer, message) || platform_.network.queued_bytes(peer) > 0) return;
-  if (!shunned_.contains(to)) later_([this, to] { shun(to, "it cannot be reached"); });
+  send(platform_.network, peer_of(ticket.to), Put{ticket, delivery.chunk});
 }
 
 void Courier::answer_self(const Ticket& ticket, Verdict verdict) {

@@ -1,8 +1,9 @@
-// Takes chunks to nodes, this one included, and tells a slow node from one that has failed.
+// Takes chunks to nodes, this one included, and keeps track of whose disks take none.
 //
-// While a chunk is unanswered its node is asked about it at every tick. A node that is silent, refuses,
-// or takes far longer than usual is shunned until it says that it would take a chunk again. Patience is
-// counted in ticks, not seconds, so it stretches when this node is itself starved of processor time.
+// While a chunk is unanswered its node is asked about it at every tick. A node whose disk refuses it, or
+// takes far longer than usual, is shunned until it says that it would take a chunk again. Patience is counted
+// in ticks, so it stretches when this node is starved. Whether a node answers at all is for the network to
+// say.
 #pragma once
 
 #include "membership/view.hpp"
@@ -24,9 +25,10 @@ class Courier {
   // Without `chunk`, the node is asked first, and the chunk is read from the shelf if it is wanted.
   void deliver(Ticket ticket, SharedBytes chunk);
 
-  // False for a shunned node. Asking keeps up the questions that may end its shunning.
+  // False for a node that is shunned or cannot be reached. Asking keeps up the questions that may end its
+  // shunning.
   bool usable(NodeId node);
-  // Which nodes are shunned and why, in words.
+  // Which those are and why, in words.
   std::string complaints() const;
 
   void on_answer(const Answer& answer);
@@ -37,7 +39,7 @@ class Courier {
   struct Delivery {
     Ticket ticket;
     SharedBytes chunk;
-    std::uint32_t ticks = 0, silent_ticks = 0;
+    std::uint32_t ticks = 0;
   };
   struct Shunning {
     std::string why;
@@ -48,7 +50,6 @@ class Courier {
   void tick();
   void ask(const Ticket& ticket);
   void put(Delivery& delivery);
-  void transmit(NodeId to, const Message& message);
   void answer_self(const Ticket& ticket, Verdict verdict);
   void shun(NodeId node, const std::string& why);
   void give_up(Destination destination, const std::string& why);

@@ -110,16 +110,6 @@ struct Verify {
   void serialize(auto& archive) { archive(id, from); }
 };
 
-// "Ask that holder for me." Its answer comes back as if this node had given it.
-struct Through {
-  using Request = std::variant<ReadSlices, Verify>;
-
-  NodeId holder = no_node;
-  Request request;
-
-  void serialize(auto& archive) { archive(holder, request); }
-};
-
 struct Verified {
   struct Copy {
     std::uint32_t shard = 0, leg = 0;
@@ -143,8 +133,7 @@ struct Busy {
   void serialize(auto& archive) { archive(id); }
 };
 
-using Message =
-    std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy, Through>;
+using Message = std::variant<Put, Ask, Answer, Fetch, Fetched, ReadSlices, Slices, Verify, Verified, Busy>;
 
 bool send(platform::Network& network, platform::Peer to, const Message& message);
 std::optional<Message> decode_message(ByteView frame);

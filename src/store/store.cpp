@@ -1,7 +1,6 @@
 #include "store/store.hpp"
 
 #include "store/checkpoint_finder.hpp"
-#include "store/go_between.hpp"
 #include "store/repairer.hpp"
 #include "store/replicator.hpp"
 #include "store/scrubber.hpp"
@@ -20,8 +19,7 @@ struct Store::Parts final : platform::Network::Receiver {
         replicator(given.clock, courier, [this] { changed(); }),
         repairer(given.clock, shelf.inventory(), courier),
         finder(given, shelf),
-        server(given.network, shelf),
-        go_between(given.clock, given.network) {
+        server(given.network, shelf) {
     given.network.listen(platform::Channel::store, *this);
   }
 
@@ -32,8 +30,8 @@ struct Store::Parts final : platform::Network::Receiver {
   }
   void on_readers_frame(platform::Peer from, ByteView frame) override {
     const std::optional<Message> message = decode_message(frame);
-    if (message && (std::holds_alternative<ReadSlices>(*message) ||
-                    std::holds_alternative<Verify>(*message) || std::holds_alternative<Through>(*message))) {
+    if (message &&
+        (std::holds_alternative<ReadSlices>(*message) || std::holds_alternative<Verify>(*message))) {
       on_frame(from, frame);
     }
   }
@@ -52,12 +50,7 @@ struct Store::Parts final : platform::Network::Receiver {
   void handle(platform::Peer, const Fetched& fetched) { finder.on_fetched(fetched); }
   void handle(platform::Peer from, const ReadSlices& request) { server.serve(from, request); }
   void handle(platform::Peer from, const Verify& request) { server.serve(from, request); }
-  void handle(platform::Peer from, const Through& request) {
-    if (view) go_between.pass_on(from, request, *view);
-  }
-  void handle(platform::Peer, const Slices& slices) { go_between.pass_back(slices); }
-  void handle(platform::Peer, const Busy& busy) { go_between.pass_back(busy); }
-  void handle(platform::Peer, const Verified& report) { go_between.pass_back(report); }
+  void handle(platform::Peer, const auto& /*for_a_client*/) {}
 
   void answer(platform::Peer to, const Ticket& ticket, Verdict verdict) {
     send(platform.network, to, Answer{ticket, shelf.log().disk().value_or(0), std::move(verdict)});
@@ -99,7 +92,6 @@ struct Store::Parts final : platform::Network::Receiver {
   Repairer repairer;
   CheckpointFinder finder;
   Server server;
-  GoBetween go_between;
 };
 
 Store::Store(platform::Platform platform) : parts_(std::make_unique<Parts>(platform)) {}

@@ -12,7 +12,6 @@ using platform::Peer;
 // Time is counted in ticks, so that our own pause is not held against a reader.
 constexpr platform::Duration tick = 250ms;
 constexpr int ticks_to_probe = 2;
-constexpr int silent_ticks_max = 8;
 constexpr int ticks_to_trouble = 8;  // a brick that has met an error pauses its job once it is this late
 constexpr std::size_t paused_retries = 8;  // in a tick
 constexpr std::uint8_t repeats_max = 3;
@@ -177,7 +176,6 @@ void Fetcher::on_frame(Peer from, ByteView frame) {
   if (const Watch* watch = std::get_if<Watch>(&message)) return on_watch(from, *watch);
   if (const Progress* progress = std::get_if<Progress>(&message)) return server_.on_progress(from, *progress);
 
-  silent_ticks_.erase(from);
   if (const Delivery* delivery = std::get_if<Delivery>(&message)) {
     paste(*delivery, frame.last(reader.left()));
   } else if (const Unknown* unknown = std::get_if<Unknown>(&message)) {
@@ -334,9 +332,9 @@ void Fetcher::probe_readers() {
     if (++request.ticks >= ticks_to_probe) probe.requests.push_back(first);
   }
   for (auto& [peer, probe] : probes) {
-    const bool is_silent = ++silent_ticks_[peer] > silent_ticks_max;
     if (probe.requests.empty()) continue;
-    if (!platform_.network.send(peer, Channel::wind, wire::encode(Message{probe})) || is_silent)
+    if (!platform_.network.send(peer, Channel::wind, wire::encode(Message{probe})) ||
+        !platform_.network.reaches(peer))
       for (const Ticket request : probe.requests) move_on(request);
   }
 }

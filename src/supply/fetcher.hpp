@@ -111,7 +111,6 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick
   Requests requests_;
   Ticket next_ticket_;
-  std::map<platform::Peer, int> silent_ticks_;  // since a reader that owes us something was last heard
   std::deque<Cut> cuts_;
   std::unique_ptr<platform::Alarm> alarm_, ticker_;
   bool awake_ = false;

@@ -69,7 +69,7 @@ void Coordinator::on_bundle(Bundle bundle) {
   bool accusations = false;
   for (const Report& report : bundle.reports) {
     on_report(report, bundle.relay);
-    accusations |= !report.refused.empty() || (report.urgent && report.lateness.stalled > stalled_max);
+    accusations |= !report.accused.empty() || (report.urgent && report.lateness.stalled > stalled_max);
   }
   if (accusations && nodes_->judge()) pulse_soon();
   if (!informed_ && nodes_->all_ready() && !std::exchange(told_ready_, true)) pulse_soon();

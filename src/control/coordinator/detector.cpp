@@ -47,7 +47,8 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
   node.bypassed_at.reset();
   const auto plausible = [](Duration late) { return std::clamp<Duration>(late, 0s, 1h); };
   node.lateness = {plausible(lateness.usual), plausible(lateness.worst), plausible(lateness.stalled)};
-  node.witnesses.clear();
+  node.refused.clear();
+  node.unreached.clear();
   // A node that speaks but does not hear is no use either.
   node.heard_at = std::min(now, std::max(node.heard_at, std::min(round, now) + pace.silence()));
   if (node.heard_at == now && !node.back_since) node.back_since = now;
@@ -58,10 +59,11 @@ void Detector::stranded(NodeId id, bool is_stranded, Duration now) {
   since = is_stranded ? std::optional(since.value_or(now)) : std::nullopt;
 }
 
-bool Detector::refused(NodeId id, NodeId witness, Duration now) {
-  auto& witnesses = nodes_.at(id).witnesses;
-  const bool first = witnesses.empty();
-  witnesses[witness] = now;
+bool Detector::accused(NodeId id, NodeId witness, bool refuses, Duration now) {
+  Node& node = nodes_.at(id);
+  const bool first = refuses && node.refused.empty();
+  node.unreached[witness] = now;
+  if (refuses) node.refused[witness] = now;
   return first;
 }
 
@@ -87,18 +89,25 @@ Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) 
   // A round trip passes four event loops, each of which may be that late.
   const Duration lag = std::max(typical(worst), nodes_.at(self).lateness.usual);
   slack_ = std::min(6 * lag, slack_max);
+  climate.witnessed_silence = std::max<Duration>(800ms, pace.detour() + pace.beat());
   // When many fall quiet at once, overload is likelier than death.
-  if (quiet >= 3 && quiet * 4 > climate.alive) climate.silence *= 2;
+  if (quiet >= 3 && quiet * 4 > climate.alive) climate.witnessed_silence = climate.silence *= 2;
   return climate;
 }
 
-const char* Detector::reason_for_absence(NodeId id, const Climate& climate, Duration now) const {
+const char* Detector::reason_for_absence(NodeId id, NodeId self, const Climate& climate, Duration now) const {
   const Node& node = nodes_[id];
-  // One witness may only be behind a cut link.
-  const auto witnesses = std::ranges::count_if(node.witnesses, [&](auto& w) { return now - w.second < 2s; });
-  if (witnesses >= (climate.alive > 2 ? 2 : 1)) return "it refuses connections";
+  // One witness may only be behind a cut link. So may two, unless one is on the way of the node's reports.
+  const auto enough = [&](const auto& witnesses) {
+    return std::ranges::count_if(witnesses, [&](auto& witness) { return now - witness.second < 2s; }) >=
+           (climate.alive > 2 ? 2 : 1);
+  };
+  if (enough(node.refused) && (node.refused.contains(self) || node.refused.contains(node.relay)))
+    return "it refuses connections";
 
-  Duration limit = climate.silence + std::min<Duration>(4 * node.lateness.usual, 1s);
+  // A node that is merely late answers those who work with it, so their word makes the allowances needless.
+  Duration limit = enough(node.unreached) ? climate.witnessed_silence
+                                          : climate.silence + std::min<Duration>(4 * node.lateness.usual, 1s);
   if (node.relay != id && node.relay < nodes_.size()) {
     const Node& relay = nodes_[node.relay];
     const bool relay_failed =
@@ -111,7 +120,7 @@ const char* Detector::reason_for_absence(NodeId id, const Climate& climate, Dura
 }
 
 bool Detector::may_return(Node& node, const Climate& climate, Duration now, const Pace& pace) const {
-  if (now - node.heard_at > pace.silence() || node.witnesses.size() >= 2) node.back_since.reset();
+  if (now - node.heard_at > pace.silence() || node.refused.size() >= 2) node.back_since.reset();
   if (!node.back_since) return false;
   const bool needed = climate.alive < 2 || climate.alive * 2 <= nodes_.size();
   const Duration probation =
@@ -148,7 +157,8 @@ std::vector<Detector::Verdict> Detector::judge(NodeId self, Duration now, const 
     Node& node = nodes_[id];
     const bool was_absent = node.standing == Standing::absent;
     if (was_absent && !may_return(node, climate, now, pace)) continue;
-    if (const char* reason = was_absent || id == self ? nullptr : reason_for_absence(id, climate, now)) {
+    if (const char* reason =
+            was_absent || id == self ? nullptr : reason_for_absence(id, self, climate, now)) {
       verdicts.push_back({id, Standing::absent, reason});
       continue;
     }

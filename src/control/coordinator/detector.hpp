@@ -26,8 +26,8 @@ class Detector {
   void heard(NodeId node, NodeId relay, Duration round, Lateness lateness, Duration now, const Pace& pace);
   // Whether it finds no two disks for its chunks, though the cluster has them. It is then a poor home.
   void stranded(NodeId node, bool is_stranded, Duration now);
-  // Returns whether that is the first such word since the node was last heard.
-  bool refused(NodeId node, NodeId witness, Duration now);
+  // The witness cannot reach it. Returns whether that is the first word of a refusal since it was last heard.
+  bool accused(NodeId node, NodeId witness, bool refuses, Duration now);
 
   // The changes since the last call. The coordinator, `self`, is never absent.
   std::vector<Verdict> judge(NodeId self, Duration now, const Pace& pace);
@@ -52,7 +52,7 @@ class Detector {
     std::optional<Duration> back_since;   // while absent: heard without a break since then
     Lateness lateness;
     std::optional<Duration> stranded_since;
-    std::map<NodeId, Duration> witnesses;
+    std::map<NodeId, Duration> refused, unreached;  // by whom, and when they last said so
     Duration late_since{}, late_at{}, slow_at{};
     std::uint32_t relapses = 0;  // into slowness, in a row
     bool was_stranded = false;
@@ -60,12 +60,12 @@ class Detector {
   };
   struct Climate {
     std::size_t alive = 0, slow = 0;
-    Duration silence{};  // the limit
-    Duration usual{};    // the lateness of the median node, or the stalls that most stay below
+    Duration silence{}, witnessed_silence{};  // the limits
+    Duration usual{};  // the lateness of the median node, or the stalls that most stay below
   };
 
   Climate survey(NodeId self, Duration now, const Pace& pace);
-  const char* reason_for_absence(NodeId id, const Climate& climate, Duration now) const;
+  const char* reason_for_absence(NodeId id, NodeId self, const Climate& climate, Duration now) const;
   bool may_return(Node& node, const Climate& climate, Duration now, const Pace& pace) const;
   static bool is_late(const Node& node, const Climate& climate);
   static void note_lateness(Node& node, bool stranded, Duration now, const Pace& pace);

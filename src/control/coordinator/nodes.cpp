@@ -13,7 +13,6 @@ using membership::Standing;
 
 constexpr Duration first_report_within = 2s;  // on top of the usual limit: it has connections to make
 constexpr Duration checking_max = 1min;       // a disk that takes longer does not hold up repairs
-constexpr Duration asks_again_within = 30s;   // a node that has asked to join and hears nothing
 constexpr std::size_t load_samples_max = 400;
 
 double total(const job::TimeSpent& time) { return time.busy() + time.idle; }
@@ -67,10 +66,7 @@ void Nodes::extend(const std::vector<std::string>& addresses) {
 }
 
 void Nodes::join(NodeId node, membership::Member member) {
-  if (view().members[node].incarnation == member.incarnation) {
-    lines_[node].asked_again_at = watch_.now();
-    return;
-  }
+  if (view().members[node].incarnation == member.incarnation) return;
   platform_.log.debug("node {} ({}) joins, with disk {:016x}", node, member.address, member.disk);
   member.standing = Standing::present;
   post(node, std::move(member));
@@ -101,10 +97,12 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   if (report.round >= line.version_sent_in) line.version_sent = report.version;
   detector_.heard(node, relay, report.round, report.lateness, now, pace_);
   detector_.stranded(node, !report.store_troubles.empty() && trouble().empty(), now);
-  for (const auto& [other, incarnation] : report.refused) {
-    if (!view().alive(other) || view().members[other].incarnation != incarnation) continue;
+  for (const auto& [other, accusation] : report.accused) {
+    if (!view().alive(other) || view().members[other].incarnation != accusation.incarnation) continue;
+    const bool is_first = detector_.accused(other, node, accusation.refuses, now);
     // A second witness is needed, and if the node is dead that costs no socket.
-    if (detector_.refused(other, node, now)) links_.send(view().members[other].address, Probe{});
+    if (is_first && accusation.refuses && other != self_)
+      platform_.network.check(platform_.network.peer(view().members[other].address));
   }
 
   facts_[node].cannot_store = !report.store_troubles.empty();
@@ -148,11 +146,6 @@ NodeId Nodes::relay_for(NodeId node, NodeId gatherer, Duration now) const {
   const Line& line = lines_[node];
   const bool fresh = now - line.reported_at < pace_.silence();
   if (fresh && (view().alive(line.relay) || line.relay == node)) return line.relay;
-  // A node that has never had a pulse has no view, and cannot look for another way by itself.
-  if (!view().alive(node) && now - line.asked_again_at < asks_again_within) {
-    const auto other = static_cast<NodeId>(platform_.random() % lines_.size());
-    return view().alive(other) ? other : node;
-  }
   return gatherer == no_node ? node : gatherer;
 }
 

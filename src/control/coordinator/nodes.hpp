@@ -66,7 +66,6 @@ class Nodes {
   struct Line {
     NodeId relay = no_node;  // by which its last report came
     Duration joined_at{}, reported_at{};
-    Duration asked_again_at{};  // to join, though it had been let in
     std::uint64_t serial = 0, inventory = 0;
     std::uint64_t version_sent = 0;
     Duration version_sent_in{};                     // a round

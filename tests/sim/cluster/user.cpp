@@ -13,7 +13,7 @@ class Connection final : public client::Connection {
         fiber_(fiber) {}
 
   platform::Clock& clock() override { return process_.clock; }
-  platform::Network& network() override { return process_.network; }
+  platform::Overlay& network() override { return process_.overlay(); }
   platform::Registry& registry() override { return process_.registry; }
   std::uint64_t random() override { return process_.random(); }
 

@@ -42,13 +42,19 @@ Process::Process(World& world, Machine& machine, unsigned threads, bool listens)
       random(world.dice.bits()),
       log(machine.address, world.log_sinks_.begin(), world.log_sinks_.end()),
       world_(world),
-      machine_(machine) {
+      machine_(machine),
+      listens_(listens) {
   log.set_level(log.sinks().empty() ? spdlog::level::off : spdlog::level::trace);
 }
 
 platform::Platform Process::platform() {
-  return {clock,  network, disk, registry, *this, machine_.objects ? *machine_.objects : *world_.objects,
+  return {clock,  overlay(), disk, registry, *this, machine_.objects ? *machine_.objects : *world_.objects,
           random, log};
+}
+
+platform::Overlay& Process::overlay() {
+  if (!overlay_) overlay_.emplace(clock, network, listens_ ? machine_.address : "", random());
+  return *overlay_;
 }
 
 void Process::kill() {

@@ -27,6 +27,8 @@ class Process : private platform::Background {
   Process(World& world, Machine& machine, unsigned threads, bool listens);
 
   platform::Platform platform();
+  // From the first call on, it has all the channels of `network`.
+  platform::Overlay& overlay();
   // Makes an object that is destroyed when the process dies, in the reverse order of making.
   template <class T, class... Arguments>
   T& host(Arguments&&... arguments) {
@@ -50,6 +52,8 @@ class Process : private platform::Background {
 
   World& world_;
   Machine& machine_;
+  const bool listens_;
+  std::optional<platform::Overlay> overlay_;
   std::vector<std::shared_ptr<void>> hosted_;
 };
 

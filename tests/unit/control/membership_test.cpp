@@ -72,6 +72,38 @@ TEST(Membership, APausedGathererIsAbsentButItsGroupIsNot) {
   expect_no_view_change(cluster, 5s);
 }
 
+// The busy loops stretch the limit of silence by over half a second, but not that for a node with witnesses.
+TEST(Membership, ASilentNodeIsAbsentSoonerIfThoseWhoWorkWithItCannotReachIt) {
+  for (const std::size_t witnesses : {1, 2}) {
+    Cluster cluster(32);
+    cluster.submit(1, 1, 2000);
+    const NodeId victim = cluster.other(15);
+    const auto work_for = [&](int turns) {
+      for (int turn = 0; turn < turns; ++turn) {
+        for (std::size_t nth = 1; nth < witnesses; ++nth) {
+          platform::Overlay& network = cluster.nodes[cluster.other(26 + nth)].process().overlay();
+          network.check(network.peer(cluster.nodes[victim].machine->address));
+        }
+        for (NodeId node = 0; node < 32; ++node) {
+          if (node == victim || turn % 2 == 1) continue;
+          cluster.nodes[node].tracer->worked += 100ms;
+          cluster.nodes[node].process().loop.pause();
+        }
+        cluster.world.run_for(100ms);
+        for (NodeId node = 0; node < 32; ++node)
+          if (node != victim) cluster.nodes[node].process().loop.resume();
+      }
+    };
+    work_for(20);
+    ASSERT_TRUE(cluster.is_whole());
+    cluster.nodes[victim].process().loop.pause();
+    work_for(12);
+    EXPECT_EQ(cluster.view().alive(victim), witnesses == 1);  // the first is its gatherer
+    work_for(10);
+    EXPECT_EQ(cluster.present(), 31U);
+  }
+}
+
 TEST(Membership, AMachineThatPausesWithAGathererTakesNoOtherNodeWithIt) {
   for (std::uint64_t seed = 1; seed <= 4; ++seed) {
     Cluster cluster(256, seed, 8);

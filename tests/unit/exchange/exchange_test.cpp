@@ -25,10 +25,13 @@ struct Cluster {
     for (NodeId node = 0; node < nodes; ++node)
       view->members.push_back(
           {.address = "n:" + std::to_string(node), .standing = membership::Standing::present});
+    platform::Path addresses;
+    for (const membership::Member& member : view->members) addresses.push_back(member.address);
     for (NodeId node = 0; node < nodes; ++node) {
       processes.push_back(&world.add_machine(view->members[node].address).start());
       stations.push_back(&processes.back()->host<Station>(*processes.back()));
       stations.back()->exchange.set_view(view, node);
+      processes.back()->overlay().reachability().set_nodes(addresses);
     }
   }
   void send(NodeId from, NodeId to, std::size_t bytes) {
@@ -82,8 +85,8 @@ TEST(Routes, EveryLetterArrivesWithinTwoStops) {
         int stops = 0;
         for (NodeId at = from; at != to; ++stops) {
           ASSERT_LT(stops, 2) << from << " to " << to << " of " << nodes;
-          const auto ways = routes[at].next_stops(to);
-          at = *std::ranges::find_if(ways, [&](NodeId next) { return next != at; });
+          const auto [usual, other] = routes[at].gateways(to);
+          at = routes[at].is_direct(to) ? to : usual != at ? usual : other;
         }
       }
   }

@@ -30,10 +30,10 @@ class SupplyTest : public testing::Test {
              unsigned threads = 1) {
     job_ = files.job(backward);
     bricks_.emplace(job_->field, job_->plan.bricks);
-    world_.fabric.tap = [this](std::size_t from, std::size_t to, platform::Channel, Bytes& frame) {
+    world_.fabric.tap = [this](std::size_t from, std::size_t to, platform::Channel channel, Bytes& frame) {
       Message message;
-      wire::Reader reader(frame);
-      reader(message);
+      wire::Reader reader(platform::Overlay::contents_of(frame));
+      if (channel == platform::Channel::wind) reader(message);
       if (is_lost_(from, to, reader.left())) return false;
       bytes_delivered_ += reader.left();
       return true;
