@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <spdlog/sinks/basic_file_sink.h>
 
-#include <cmath>
 #include <csignal>
 #include <map>
 #include <thread>
@@ -25,16 +24,6 @@ using platform::ClusterFile;
 constexpr std::size_t etcd_members = 3, contacts_max = 5;
 constexpr auto patience = 180s;
 constexpr unsigned starts_max = 3;  // of one node in one `up`
-
-// Linux may share the cores out by session, and each node has its own. The user's shell and all its clients
-// would then get one share in 33 beside 32 nodes. So the nodes together weigh only as much as a dozen.
-int session_nice_for(std::size_t nodes) {
-  constexpr std::size_t shares = 12;
-  constexpr std::size_t nodes_max = 64;  // an ordinary user may change only ten sessions a second
-  constexpr double weight_ratio_per_nice = 1.25;
-  if (nodes <= shares || nodes > nodes_max) return 0;
-  return static_cast<int>(std::log(double(nodes) / shares) / std::log(weight_ratio_per_nice));
-}
 
 Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const LocalSettings& settings) {
   if (fs::exists(cluster_file_in(folder))) return ClusterFile::load(cluster_file_in(folder));
@@ -90,10 +79,6 @@ class LocalNodes {
     const auto deadline = std::chrono::steady_clock::now() + patience;
     while (true) {
       for (Node& node : nodes_) TW_TRY(keep_running(node));
-      for (Node& node : nodes_) {
-        if (!std::exchange(node.nice_set, true))
-          node.process.set_session_nice(session_nice_for(nodes_.size()));
-      }
       ask(**client);
       const auto late =
           std::ranges::find_if(nodes_, [](Node& node) { return !node.ready && !node.process.paused(); });
@@ -112,7 +97,7 @@ class LocalNodes {
     std::string address;
     unsigned starts = 0;
     std::uint64_t incarnation = 0, dead_incarnation = 0;
-    bool ready = false, nice_set = false;
+    bool ready = false;
   };
 
   void ask(client::Client& client) {
@@ -138,7 +123,7 @@ class LocalNodes {
                                  node.process.log().string(), node.process.last_words()));
     }
     node.dead_incarnation = node.incarnation;
-    node.ready = node.nice_set = false;
+    node.ready = false;
     Process::Command command{
         .arguments = {own_program(), "node", "--cluster", cluster_file_, "--data", node.process.data(),
                       "--listen", node.address, "--log", node.process.log(), "--threads",

@@ -105,19 +105,6 @@ bool Process::paused() const {
   return pid_ != 0 && field_in(proc_file(pid_, "status"), "State").starts_with('T');
 }
 
-void Process::set_session_nice(int nice) const {
-  const std::string path = fmt::format("/proc/{}/autogroup", pid_), text = std::to_string(nice);
-  const auto deadline = std::chrono::steady_clock::now() + 2s;
-  for (; pid_ != 0 && std::chrono::steady_clock::now() < deadline; std::this_thread::sleep_for(5ms)) {
-    const pid_t session = ::getsid(pid_);
-    if (session < 0) return;
-    if (session != pid_) continue;  // it has only just been forked, and is still in our session
-    if (proc_file(pid_, "autogroup").ends_with(" nice " + text + "\n")) return;
-    const platform::Descriptor file(::open(path.c_str(), O_WRONLY | O_CLOEXEC));
-    if (!file || ::write(file.get(), text.data(), text.size()) >= 0 || errno != EAGAIN) return;
-  }
-}
-
 Result<> Process::end(std::span<Process> processes, int signal) {
   const auto gone = [](Process& process) { return !process.exists(); };
   for (const auto& [sent, patience] : {std::pair(signal, 5s), std::pair(SIGKILL, 60s)}) {

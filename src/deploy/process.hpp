@@ -29,9 +29,6 @@ class Process {
   bool running();  // false as soon as it has been sent SIGKILL
   bool paused() const;
   pid_t pid() const { return pid_; }  // 0 once it is known to have gone
-  // Sets the weight of its session against other sessions, where Linux shares the cores out that way and
-  // lets us. It may wait for a moment.
-  void set_session_nice(int nice) const;
   // Sends `signal`, then SIGKILL to any that linger, and returns when all have gone.
   static Result<> end(std::span<Process> processes, int signal);
 

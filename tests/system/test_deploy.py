@@ -42,19 +42,6 @@ def test_up_restarts_only_what_has_stopped_and_remembers_its_settings(start_clus
     assert str(3 * 2**20).encode() in b" ".join(command_line(after["nodes/2"]))
 
 
-@pytest.mark.skipif(not Path("/proc/self/autogroup").exists(), reason="this kernel does not weigh sessions")
-def test_many_nodes_leave_room_for_the_session_that_started_them(start_cluster):
-    def nices(pids):
-        return {int(Path(f"/proc/{pid}/autogroup").read_text().split()[-1]) for pid in pids}
-
-    own = Path("/proc/self/autogroup").read_text()  # empty if no ancestor has started a session
-    cluster = start_cluster(3)
-    assert nices(cluster.pids()) == {0}
-    assert nices(cluster.up(nodes=16).pids()) == {1}
-    assert nices(cluster.etcd_pids()) == {0}
-    assert Path("/proc/self/autogroup").read_text() == own
-
-
 def test_down_ends_paused_processes_and_spares_one_that_was_given_an_old_pid(start_cluster):
     cluster = start_cluster(3)
     pids = all_pids(cluster)
