@@ -288,7 +288,7 @@ Instant Exchange::delivered_until() const {
   Instant oldest = platform_.clock.now();
   for (const NodeId node : linked_) {
     const Link& link = *links_[node];
-    const bool lost = link.broken() || platform_.network.reachability().has_given_up(link.peer());
+    const bool lost = platform_.network.reachability().has_given_up(link.peer());
     if (view_->alive(node) && !lost) oldest = std::min(oldest, link.oldest_undelivered());
   }
   return oldest;

@@ -133,6 +133,19 @@ TEST(Exchange, ALetterCountsAsDeliveredOnlyOnceItIsEchoedOrItsLinkIsGivenUp) {
   EXPECT_GT(exchange.delivered_until(), second);
 }
 
+TEST(Exchange, ALetterThatWaitsOnABrokenLinkToANodeThatAnswersIsNotDelivered) {
+  Cluster cluster(2);
+  cluster.world.fabric.tap = [](auto, auto, platform::Channel channel, auto&) {
+    return channel != platform::Channel::exchange;
+  };
+  const platform::Instant sent = cluster.processes[0]->clock.now();
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(1s);
+  cluster.processes[0]->network.reset_connections();
+  cluster.world.run_for(5s);
+  EXPECT_LE(cluster.stations[0]->exchange.delivered_until(), sent);
+}
+
 TEST(Exchange, ASlowAddresseeHoldsBackASenderInAnotherGroupAndLosesNothing) {
   Cluster cluster(400);
   cluster.world.conditions.network.byte_cpu_ns = 1;
