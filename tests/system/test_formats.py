@@ -106,6 +106,7 @@ def test_netcdf_with_a_checksum_under_its_compression(tmp_path, truth):
         (2, {}),
         (2, {"consolidated": False, "compressors": None}),
         (2, {"compressors": numcodecs.Zlib(), "filters": [numcodecs.Shuffle(4)]}),
+        (2, {"filters": [numcodecs.Quantize(5, "f4")]}),
         (2, {"compressors": numcodecs.GZip(), "dtype": ">f8"}),
         (2, {"compressors": numcodecs.Zstd(), "chunk_key_encoding": {"name": "v2", "separator": "/"}}),
         (2, {"compressors": numcodecs.LZ4(), "dtype": "i2", "scale_factor": 2**-9, "_FillValue": -32768}),

@@ -53,7 +53,10 @@ Result<Attribute> numbers_in(const Array& array, const std::string& name) {
 }  // namespace
 
 Result<Packing> Packing::of(const Array& array, double factor) {
-  if (array.type == Type::other) return bad_input("it does not hold numbers; name another variable");
+  if (array.type == Type::other)
+    return bad_input(
+        "it does not hold numbers that we read, which are integers and floats of 32 or 64 bits; convert it, "
+        "or name another variable");
   Packing packing;
   TW_TRY(packing.read_sign(array));
   TW_TRY(packing.read_scale(array));

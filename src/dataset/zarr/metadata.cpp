@@ -75,7 +75,10 @@ void add_codec(std::string name, const Json& configuration, Type type, Codecs& c
       {"lz4", Codec::lz4},       {"shuffle", Codec::shuffle},
       {"crc32c", Codec::crc32c}, {"fletcher32", Codec::fletcher32}};
   if (name.starts_with("numcodecs.")) name.erase(0, name.find('.') + 1);
-  if (name == "bitround") return;  // it only changes the values that are written
+  // These only change the values that are written.
+  if (name == "bitround" ||
+      (name == "quantize" && configuration.value("astype", Json()) == configuration.value("dtype", Json())))
+    return;
   if (!known.contains(name) || codecs.size() == 8 || configuration.value("location", "end") != "end" ||
       (name == "shuffle" && configuration.value("elementsize", std::size_t{4}) != size_of(type)))
     throw Unknown{fmt::format("the codec \"{}\"", name)};

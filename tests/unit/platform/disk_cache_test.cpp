@@ -59,6 +59,11 @@ struct DiskCacheTest : testing::Test {
   const Object a{"a", GiB, 1}, b{"b", GiB, 1};
 };
 
+TEST_F(DiskCacheTest, KeepsNothingThatIsPinnedByItsSizeAlone) {
+  restart(10);
+  for (int job = 0; job < 2; ++job) EXPECT_EQ(scan({"http://host/a", GiB, 0}, 0, 3), 3U);
+}
+
 TEST_F(DiskCacheTest, FetchesOnlyWhatItLacksAlsoAfterARestart) {
   restart(1000);
   EXPECT_EQ(read(a, 1000, 200'000), 200'000U);

@@ -135,6 +135,8 @@ void DiskCache::shrink() {
 
 Result<std::size_t> DiskCache::read_through_cache(const Object& object, std::uint64_t offset,
                                                   std::span<std::byte> to, std::int64_t pass) {
+  // A server that gives neither an ETag nor a time could change the object unseen.
+  if (is_url(object.path) && object.stamp == 0) return Objects::read_through_cache(object, offset, to, pass);
   std::call_once(scanned_, &DiskCache::scan, this);
   std::size_t fetched = 0;
   for (Place place{name_of(object), offset}; !to.empty();) {

@@ -180,7 +180,7 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
              is_success(*response) && claim.object_bytes && response->broken.empty())
       return Object{path, *claim.object_bytes, claim.stamp};
     // Some servers answer GET only.
-    if (by_head && (status == 200 || status == 403 || status == 405 || status == 501))
+    if (by_head && (status == 200 || status == 400 || status == 403 || status == 405 || status == 501))
       by_head = false;
     else if (!tries.rest())
       return tries.error();
