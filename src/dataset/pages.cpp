@@ -1,5 +1,6 @@
 #include "dataset/pages.hpp"
 
+#include <malloc.h>
 #include <sys/mman.h>
 
 #include "base/bytes.hpp"
@@ -7,6 +8,11 @@
 namespace tidewright::dataset {
 
 void Pages::Unmap::operator()(float* values) const { ::munmap(values, bytes); }
+
+// Otherwise the heap would keep one job's small slabs, beside the next job's large ones.
+Pages::Heap::~Heap() {
+  if (bytes_taken > 16 * MiB) ::malloc_trim(0);
+}
 
 // If none has the right size, it frees as much as the new mapping will take.
 Pages::Mapping Pages::take_spare(std::size_t bytes, std::size_t bytes_max) {
@@ -21,7 +27,10 @@ Pages::Mapping Pages::take_spare(std::size_t bytes, std::size_t bytes_max) {
 
 std::shared_ptr<float> Pages::allocate(std::size_t floats, std::size_t excess_floats_max) {
   std::size_t bytes = floats * sizeof(float);
-  if (bytes < 128 * KiB) return {new float[floats], std::default_delete<float[]>()};
+  if (bytes < 128 * KiB) {
+    heap_->bytes_taken += bytes;
+    return {new float[floats], [heap = heap_](const float* values) { delete[] values; }};
+  }
   Mapping mapping = take_spare(bytes, bytes + excess_floats_max * sizeof(float));
   bytes = mapping.get_deleter().bytes;
   if (!mapping) {

@@ -3,6 +3,7 @@
 // again, since the kernel takes longer to clear new ones than to copy a slab into them.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -25,10 +26,16 @@ class Pages {
     std::mutex mutex;
     std::multimap<std::size_t, Mapping> by_bytes;
   };
+  // Lasts as long as any small block.
+  struct Heap {
+    ~Heap();
+    std::atomic<std::size_t> bytes_taken = 0;
+  };
 
   Mapping take_spare(std::size_t bytes, std::size_t bytes_max);
 
   std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
+  std::shared_ptr<Heap> heap_ = std::make_shared<Heap>();
 };
 
 }  // namespace tidewright::dataset

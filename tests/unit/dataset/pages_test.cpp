@@ -1,0 +1,35 @@
+#include "dataset/pages.hpp"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+#include <vector>
+
+#include "base/bytes.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+std::size_t resident_bytes() {
+  std::size_t all = 0, resident = 0;
+  std::ifstream("/proc/self/statm") >> all >> resident;
+  return resident * 4 * KiB;
+}
+
+TEST(Pages, SmallBlocksGoBackToTheSystemWithTheLastOfThem) {
+#ifdef __SANITIZE_ADDRESS__
+  GTEST_SKIP() << "the sanitizer has a heap of its own";
+#endif
+  constexpr std::size_t floats = 16 * KiB;
+  std::vector<std::shared_ptr<float>> slabs;
+  std::vector<std::string> in_between;
+  const std::size_t before = resident_bytes();
+  for (Pages pages; slabs.size() < 1024; in_between.emplace_back(2 * KiB, 'x'))
+    std::fill_n(slabs.emplace_back(pages.allocate(floats)).get(), floats, 1.0F);
+  EXPECT_GT(resident_bytes(), before + 48 * MiB);
+  slabs.clear();
+  EXPECT_LT(resident_bytes(), before + 24 * MiB);
+}
+
+}  // namespace
+}  // namespace tidewright::dataset
