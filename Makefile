@@ -16,6 +16,7 @@ FUZZ_SECONDS ?= 20
 CASES ?= 0:1000
 
 FIRST_SEED_WITH_GRIDS = 1000000000000
+FIRST_SEED_ON_MESHES = 2000000000000
 THOUSAND = tests/system/test_thousand_nodes.py
 SOURCES = $(shell find src include tests examples -name '*.[ch]pp')
 CTEST = ctest -j $(JOBS) --timeout 600 --output-on-failure
@@ -56,6 +57,7 @@ test-sim: built
 	build/bin/tidewright-sim --seeds $(SEEDS) -j $(JOBS) --demand-coverage
 	build/bin/tidewright-sim --seeds $$(($(SEEDS) / 2)) -j $(JOBS) --demand-coverage --unequal
 	build/bin/tidewright-sim --from $(FIRST_SEED_WITH_GRIDS) --seeds $(shell expr $(SEEDS) / 5) -j $(JOBS)
+	build/bin/tidewright-sim --from $(FIRST_SEED_ON_MESHES) --seeds $(shell expr $(SEEDS) / 10) -j $(JOBS)
 
 test-system: built venv
 	build/venv/bin/python -m pytest -n $(PYTEST_JOBS) tests --ignore tests/faults --ignore $(THOUSAND)
@@ -73,6 +75,7 @@ test-sanitize: packages-test
 	$(CTEST) --test-dir build-sanitize -E 'sim_scale|BadPhysics|Guest.IsConfined'
 	build-sanitize/bin/tidewright-sim --seeds $(SANITIZED_SEEDS) -j $(JOBS)
 	build-sanitize/bin/tidewright-sim --from $(FIRST_SEED_WITH_GRIDS) --seeds $(shell expr $(SANITIZED_SEEDS) / 2) -j $(JOBS)
+	build-sanitize/bin/tidewright-sim --from $(FIRST_SEED_ON_MESHES) --seeds $(shell expr $(SANITIZED_SEEDS) / 4) -j $(JOBS)
 
 test-fuzz: packages-test venv
 	$(call build,fuzz)

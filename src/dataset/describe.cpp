@@ -10,7 +10,7 @@
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/contents.hpp"
-#include "dataset/mesh.hpp"
+#include "dataset/mesh/describe.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/speed.hpp"
 #include "dataset/vertical.hpp"

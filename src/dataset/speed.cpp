@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "dataset/dataset.hpp"
-#include "field/locator.hpp"
+#include "field/grids/locator.hpp"
 #include "field/maths.hpp"
 
 namespace tidewright::dataset {

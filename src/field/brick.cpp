@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include "field/locator.hpp"
-
 namespace tidewright::field {
 
 Bricks::Bricks(const Description& field, BrickShape shape)
     : field_(&field),
+      grid_(Grid::of(field)),
       shape_(shape),
-      rulers_{Ruler(field.axes[0], field.radius > 0 && !field.mesh), Ruler(field.axes[1], false),
+      rulers_{Ruler(field.axes[0], field.radius > 0 && grid_->has_axes()), Ruler(field.axes[1], false),
               Ruler(field.axes[2], false)} {
   if (field.vertical.is_hybrid()) shape.cells[2] = rulers_[2].cells;
   for (int a = 0; a < 3; ++a) {
@@ -21,12 +20,6 @@ Bricks::Bricks(const Description& field, BrickShape shape)
     for (Index place{}; place[a] < counts_[a]; ++place[a])
       shares_[a].insert(shares_[a].end(), shape_.cells[a], at(place));
   }
-}
-
-BrickIndex Bricks::containing_on_mesh(const Vec& position) const {
-  if (count() == 1) return 0;
-  const Location place = Locator::of(*field_).locate(position[0], position[1]);
-  return owning({place.i, place.j, rulers_[2].locate(position[2]).cell});
 }
 
 Index Bricks::place_of(BrickIndex brick) const {

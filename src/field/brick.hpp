@@ -6,6 +6,7 @@
 
 #include "base/result.hpp"
 #include "field/description.hpp"
+#include "field/grids/grid.hpp"
 #include "field/ruler.hpp"
 
 namespace tidewright::field {
@@ -54,6 +55,7 @@ class Bricks {
   Bricks(const Description& field, BrickShape shape);
 
   const Description& field() const { return *field_; }
+  const Grid& grid() const { return *grid_; }
   const BrickShape& shape() const { return shape_; }
   const Index& counts() const { return counts_; }
   const Ruler& ruler(int axis) const { return rulers_[axis]; }
@@ -62,10 +64,8 @@ class Bricks {
   BrickIndex at(Index place) const;
   // The brick whose cells hold the position, or the nearest one. Any position will do, even NaN.
   BrickIndex containing(const Vec& position) const {
-    if (field_->mesh) [[unlikely]]
-      return containing_on_mesh(position);
-    return owning({rulers_[0].locate(position[0]).cell, rulers_[1].locate(position[1]).cell,
-                   rulers_[2].locate(position[2]).cell});
+    const auto [i, j] = grid_->cell_at(rulers_.data(), position[0], position[1]);
+    return owning({i, j, rulers_[2].locate(position[2]).cell});
   }
   BrickIndex owning(const Index& cell) const {
     return shares_[0][cell[0]] + shares_[1][cell[1]] + shares_[2][cell[2]];
@@ -77,9 +77,8 @@ class Bricks {
   std::size_t floats_max() const;
 
  private:
-  BrickIndex containing_on_mesh(const Vec& position) const;
-
   const Description* field_;
+  std::shared_ptr<const Grid> grid_;
   BrickShape shape_;
   std::array<Ruler, 3> rulers_;
   Index counts_{};

@@ -5,7 +5,6 @@
 #include <limits>
 
 #include "field/levels.hpp"
-#include "field/locator.hpp"
 #include "field/sphere.hpp"
 
 namespace tidewright::field {
@@ -26,15 +25,15 @@ double coordinate_at(const Ruler& ruler, double place) {
 }  // namespace
 
 Edges::Edges(const Bricks& bricks)
-    : bricks_(bricks), on_sphere_(bricks.field().radius > 0), on_mesh_(bricks.field().mesh.has_value()) {
+    : bricks_(bricks), on_sphere_(bricks.field().radius > 0), has_axes_(bricks.grid().has_axes()) {
   const Description& field = bricks.field();
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks.ruler(a);
-    const bool open = ruler.periodic || (a < 2 && on_mesh_) || (a == 0 && circles_the_globe(field)) ||
+    const bool open = ruler.periodic || (a < 2 && !has_axes_) || (a == 0 && circles_the_globe(field)) ||
                       (a == 2 && ruler.cells == 0 && field.wind_components == 2) ||
                       (a == 2 && field.vertical.surface_pressure);
     wrap_low_[a] = ruler.low;
-    period_[a] = on_mesh_ ? 0 : field.axes[a].period;
+    period_[a] = has_axes_ ? field.axes[a].period : 0;
     wall_low_[a] = open ? -far : ruler.low;
     wall_high_[a] = open ? far : ruler.high;
   }
@@ -42,7 +41,7 @@ Edges::Edges(const Bricks& bricks)
     wrap_low_[0] = -180;
     period_[0] = 360;
   }
-  if (on_sphere_ && !on_mesh_) {
+  if (on_sphere_ && has_axes_) {
     wall_low_[1] = latitudes_covered(field)[0];
     wall_high_[1] = latitudes_covered(field)[1];
   }
@@ -66,7 +65,7 @@ bool Edges::settle_at_edge(Vec& position) const {
   position[2] = confined(position[2], {wall_low_[2], wall_high_[2]}, bricks_.field().vertical.top_and_bottom);
   Vec on_grid = position;
   if (on_sphere_) on_grid[0] = bricks_.ruler(0).centred(position[0]);
-  bool inside = !on_mesh_ || Locator::of(bricks_.field()).locate(position[0], position[1]).is_inside;
+  bool inside = bricks_.grid().has_cell_at(position[0], position[1]);
   for (int a = 0; a < 3; ++a) inside = inside && on_grid[a] >= wall_low_[a] && on_grid[a] <= wall_high_[a];
   return inside;
 }
@@ -83,7 +82,7 @@ Edges::Interior Edges::interior(BrickIndex brick) const {
 }
 
 Edges::Vicinity Edges::vicinity(BrickIndex brick, const Vec& cells) const {
-  if (on_mesh_) return {nowhere, nowhere.low, nowhere.high};
+  if (!has_axes_) return {nowhere, nowhere.low, nowhere.high, false};
   const Index first = end_of(brick, 0), last = end_of(brick, 1);
   Vicinity near{interior_of(first, last)};
   for (int a = 0; a < 3; ++a) {
@@ -113,7 +112,7 @@ bool Edges::includes(const Vicinity& vicinity, const Vec& settled) const {
 }
 
 Edges::Interior Edges::interior_of(const Index& first_point, const Index& last_point) const {
-  if (on_mesh_) return nowhere;
+  if (!has_axes_) return nowhere;
   Interior box;
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks_.ruler(a);

@@ -28,8 +28,9 @@ class Edges {
 
   // A brick, and so many `cells` beyond each face.
   struct Vicinity {
-    Interior interior;  // as much of it as settle() has nothing to do in
-    Vec low, high;      // all of it, which may run over the end of a periodic axis
+    Interior interior;     // as much of it as settle() has nothing to do in
+    Vec low, high;         // all of it, which may run over the end of a periodic axis
+    bool is_known = true;  // if not, both are empty
   };
   Vicinity vicinity(BrickIndex brick, const Vec& cells) const;
   bool includes(const Vicinity& vicinity, const Vec& settled) const;
@@ -41,7 +42,7 @@ class Edges {
 
   const Bricks& bricks_;
   bool on_sphere_;
-  const bool on_mesh_;         // then no box of positions is known to be inside, and each is looked up
+  const bool has_axes_;        // if not, no box of positions is known to be inside, and each is looked up
   Vec wrap_low_{}, period_{};  // a period of 0 does not wrap
   Vec wall_low_{}, wall_high_{};
   Interior settled_;  // of the whole grid

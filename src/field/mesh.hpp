@@ -1,13 +1,12 @@
 // A horizontal grid that is given point by point: a curvilinear one, a map, or the corners of a C-grid.
-// The job carries it, so where a position lies can be found without any of the field's values.
+// The job says only how its points are found. A node reads them before it traces.
 #pragma once
 
 #include <array>
 #include <memory>
-#include <mutex>
 #include <vector>
 
-#include "base/bytes.hpp"
+#include "field/files.hpp"
 
 namespace tidewright::field {
 
@@ -19,6 +18,43 @@ struct MeshPoint {
   bool u_closed = false, v_closed = false;
 };
 
+// One number for each point.
+struct MeshArray {
+  File file;
+  Format format = Format::netcdf;
+  std::string name;
+  bool is_transposed = false;  // y varies fastest
+
+  void fields(auto& visit) {
+    visit(1, file);
+    visit(2, format);
+    visit(3, name);
+    visit(4, is_transposed);
+  }
+};
+
+// Where the points come from, and what is done to them, in this order.
+struct MeshSource {
+  std::vector<MeshArray> arrays;            // x and y; or if there are none,
+  std::array<std::vector<double>, 2> axes;  // every pair of these
+  std::vector<double> pole;                 // a rotated one's longitude and latitude, and the true one's x
+  // If the axes are a map's: the unit vectors at a square of points that spans them evenly, x fastest.
+  std::vector<std::array<double, 3>> map;
+  bool are_centres = false;       // the corners lie between them
+  std::optional<MeshArray> mask;  // of the centres: 0 on land
+  std::int32_t first_column = 0;  // that is kept
+
+  void fields(auto& visit) {
+    visit(1, arrays);
+    visit(2, axes);
+    visit(3, pole);
+    visit(4, map);
+    visit(5, are_centres);
+    visit(6, mask);
+    visit(7, first_column);
+  }
+};
+
 struct Mesh {
   enum class Winds : std::uint8_t {
     east_and_north,  // at the points
@@ -26,38 +62,20 @@ struct Mesh {
     through_faces,   // a C-grid. Point (i, j) holds the west and south faces of cell (i, j), and its scalars
   };
 
-  // Each coordinate is a whole number of `quantum`, less what three neighbours predict, as a varint.
-  struct Packed {
-    double quantum = 0;
-    std::string coordinates;
-    Bytes flags;
-
-    void fields(auto& visit) {
-      visit(1, quantum);
-      visit(2, coordinates);
-      visit(3, flags);
-    }
-  };
-
-  // Made when it is first needed, and shared by all copies of the mesh.
-  struct Cache {
-    std::once_flag once;
-    std::shared_ptr<const Locator> locator;
-  };
-
   Winds winds = Winds::east_and_north;
   std::string origin;  // how it was found, in words
-  Packed packed;
-  std::shared_ptr<Cache> cache = std::make_shared<Cache>();
-
-  // The points are in rows of `columns`. They move by up to 4 mm on the Earth, or 2^-40 of a flat grid.
-  void set_points(const std::vector<MeshPoint>& points, std::size_t columns, bool on_sphere);
-  std::vector<MeshPoint> points(std::size_t columns) const;
+  MeshSource source;
+  std::uint64_t hash = 0;  // of the points that `submit` found, so that no node traces on others
+  // Null until the points are read. All copies of the mesh share it.
+  std::shared_ptr<std::shared_ptr<const Locator>> locator =
+      std::make_shared<std::shared_ptr<const Locator>>();
 
   void fields(auto& visit) {
     visit(1, winds);
     visit(2, origin);
-    visit.compressed(3, packed);
+    visit.retired(3);
+    visit(4, source);
+    visit(5, hash);
   }
 };
 

@@ -7,12 +7,13 @@
 #include <optional>
 #include <utility>
 
+#include "field/stages.hpp"
+
 namespace tidewright::field {
 namespace {
 
 constexpr double nan = std::numeric_limits<double>::quiet_NaN();
 
-bool has_nan(const Vec& v) { return std::isnan(v[0] + v[1] + v[2]); }
 bool is_finite(const Vec& v) { return std::isfinite(v[0] + v[1] + v[2]); }
 
 Index strides_of(const Box& box, std::int32_t floats_per_point) {
@@ -55,43 +56,17 @@ double mean_of_wet(const Corners& corners) {
   return weights > 0 ? sum / weights : nan;
 }
 
-// Adds a stage's slope to the sum. Returns where the next stage samples, or after the last, where the step
-// ends.
-Vec take_stage(const Scheme& scheme, int stage, double dt, const Vec& from, const Vec& slope, Vec& sum) {
-  const bool last = stage + 1 == scheme.stages;
-  const double reach = last ? dt / scheme.divisor : dt * scheme.when[stage + 1];
-  Vec probe;
-  for (int a = 0; a < 3; ++a) {
-    const double share = scheme.weight[stage] * slope[a];
-    sum[a] = stage == 0 ? share : sum[a] + share;
-    probe[a] = from[a] + reach * (last ? sum[a] : slope[a]);
-  }
-  return probe;
-}
-
-// Nothing, as soon as slope_at gives nothing. A slope with a NaN is returned at once.
-std::optional<Vec> take_stages(const Scheme& scheme, const Vec& from, double time, double dt, auto slope_at) {
-  Vec probe = from, sum{};
-  for (int stage = 0; stage < scheme.stages; ++stage) {
-    const std::optional<Vec> slope = slope_at(probe, time + dt * scheme.when[stage]);
-    if (!slope || has_nan(*slope)) return slope;
-    probe = take_stage(scheme, stage, dt, from, *slope, sum);
-  }
-  return probe;
-}
-
 }  // namespace
 
 Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
     : bricks_(bricks),
       field_(bricks.field()),
-      kernels_(kernels_for(field_.mesh ? InstructionSet::plain : set)),  // the others need axes
+      grid_(bricks.grid()),
+      set_(set),
+      kernels_(grid_.kernels(set)),
       levels_(bricks),
-      locator_(field_.mesh ? &Locator::of(field_) : nullptr),
-      batches_on_mesh_(locator_ && set != InstructionSet::plain),
       fetch_(std::move(fetch)),
       slots_(field_.variables.size()) {
-  for (Lanes<double>& coordinates : located_at_) coordinates.fill(nan);
   focus_.slots = slots_.data();
   focus_.hybrid = field_.vertical.is_hybrid() ? &levels_ : nullptr;
   if (focus_.hybrid) focus_.columns.begin(levels_);
@@ -110,7 +85,7 @@ Sampler::Sampler(const Bricks& bricks, InstructionSet set, Fetch fetch)
   focus_.is_simple = false;
   focus_.degrees_per_metre = 1 / (field_.radius * maths::degree);
   focus_.plain_latitudes = {-polar_latitude, polar_latitude};
-  if (locator_) return;
+  if (!grid_.has_axes()) return;
   latitudes_covered_ = latitudes_covered(field_);
   const Ruler& rows = bricks.ruler(1);
   focus_.grid_latitudes = {latitudes_covered_[0] == -90 ? std::max(rows.low, -90.0) : -90,
@@ -137,6 +112,7 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
   for (std::size_t v = 0; v < slots_.size(); ++v)
     slots_[v] = {bricks_.start_of(v, box_), field_.variables[v].on_surface};
   if (field_.vertical.surface_pressure) focus_.columns.offsets.fill(Columns::nowhere);
+  const Index place = bricks_.place_of(brick);
   for (int a = 0; a < 3; ++a) {
     const Ruler& ruler = bricks_.ruler(a);
     focus_.cells[a] = box_.size[a] - 1;
@@ -147,7 +123,10 @@ void Sampler::focus_on(std::uint32_t member, BrickIndex brick, std::array<std::u
     span.last.fill(focus_.cells[a] - 1);
     span.stride.fill(focus_.strides[a]);
     span.period.fill(ruler.cells);
+    focus_.own_first[a] = place[a] * bricks_.shape().cells[a];
+    focus_.own_end[a] = focus_.own_first[a] + bricks_.shape().cells[a];
   }
+  grid_.prepare(focus_, set_);
 }
 
 void Sampler::expect(std::size_t particles) {
@@ -277,29 +256,19 @@ Vec Sampler::sample_level(std::size_t variable, const Vec& position, Place level
   return sample_grid(variable, position, level, time);
 }
 
-Vec Sampler::sample(std::size_t variable, const Vec& position, double time) {
-  if (locator_) return sample_mesh(variable, position, time);
+Vec Sampler::sample_on_axes(std::size_t variable, const Vec& position, double time) {
   if (field_.variables[variable].on_surface) return sample_level(variable, position, {}, time);
   const std::optional<Place> level = levels_.locate(position[2], focus_.hybrid ? ground(position, time) : 0);
   return level ? sample_level(variable, position, *level, time) : Vec{nan, nan, nan};
 }
 
 Vec Sampler::wind(const Vec& position, double time) {
-  if (locator_) return sample_mesh(the_wind, position, time);
   Vec wind;
-  if (try_wind(position, time, wind)) return wind;
-  wind = sample(the_wind, position, time);
-  for (int a = 0; a < 3; ++a) wind[a] *= focus_.to_grid_units[a];
-  return wind;
+  return try_wind(position, time, wind) ? wind : grid_.wind(*this, position, time);
 }
 
 double Sampler::scalar(std::size_t variable, const Vec& position, double time) {
-  if (variable < field_.wind_components) {
-    // On a mesh it has been turned east and north, and converted.
-    const double factor = locator_ ? focus_.to_grid_units[variable] : 1;
-    return sample(the_wind, position, time)[variable] / (variable < 2 ? std::abs(factor) : factor);
-  }
-  return sample(variable, position, time)[0];
+  return grid_.scalar(*this, variable, position, time);
 }
 
 float Sampler::raw(std::size_t variable, const Index& point, std::uint32_t snapshot) {
@@ -312,6 +281,7 @@ float Sampler::raw(std::size_t variable, const Index& point, std::uint32_t snaps
 }
 
 Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double dt) {
+  if (const std::optional<Vec> own = grid_.advect(*this, scheme, from, time, dt)) return *own;
   bool northern = false;
   const std::optional<Vec> plain = take_stages(scheme, from, time, dt, [&](const Vec& at, double when) {
     northern = at[1] > 0;

@@ -6,7 +6,6 @@
 
 #include "field/brick.hpp"
 #include "field/kernels/kernels.hpp"
-#include "field/locator.hpp"
 #include "field/sphere.hpp"
 
 namespace tidewright::field {
@@ -51,6 +50,7 @@ class Sampler {
     const double time_;
     std::optional<Corners> top_;  // of the first cell, if the whole column is at hand
   };
+  const Grid& grid() const { return grid_; }
   const Levels& levels() const { return levels_; }
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
   Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
@@ -90,22 +90,30 @@ class Sampler {
   }
   // These return the lanes left undone.
   LaneMask try_wind(int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
-    if (batches_on_mesh_) return wind_on_mesh(first_lanes(count), at, times, winds);
     return kernels_.wind(focus_, count, at, times, winds);
   }
   LaneMask try_advect(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
                       double dt) {
-    if (batches_on_mesh_) return advect_on_mesh(scheme, count, positions, times, dt);
     const LaneMask undone = kernels_.advect(focus_, scheme, count, positions, times, dt);
-    return undone != 0 && field_.radius > 0 ? advect_near_poles(scheme, undone, positions, times, dt)
-                                            : undone;
+    return undone != 0 && field_.radius > 0 && !grid_.has_own_steps()
+               ? advect_near_poles(scheme, undone, positions, times, dt)
+               : undone;
   }
-  // For a mesh: the lanes that may be beyond the focused brick's own cells, or in need of Edges::settle().
-  LaneMask outside_on_mesh(int count, const Vecs& at);
+  // The lanes that may be beyond a box of Edges', or in need of Edges::settle().
+  LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
+    return kernels_.outside(focus_, count, at, low, high);
+  }
+
+  // What each kind of Grid builds on. Values are in their own units.
+  static constexpr std::size_t the_wind = 0;  // as a variable: all its components at once
+  const Focus& focus() const { return focus_; }
+  Corners corners_at(std::size_t variable, const std::array<Place, 3>& places, double time) {
+    return aim(variable, places, time).corners;  // for use at once, with no other read between
+  }
+  Vec blend(std::size_t variable, const Corners& corners) const;
+  Vec sample_on_axes(std::size_t variable, const Vec& position, double time);
 
  private:
-  static constexpr std::size_t the_wind = 0;  // as a variable: all its components at once
-
   struct Held {
     BrickKey key;
     BrickValues values;
@@ -125,21 +133,9 @@ class Sampler {
 
   Aim aim(std::size_t variable, const Vec& position, Place level, double time);
   Aim aim(std::size_t variable, const std::array<Place, 3>& places, double time);
-  Vec sample_mesh(std::size_t variable, Vec position, double time);  // the wind is in grid units
-  Vec wind_at(const Corners& corners, const Location& place, const Vec& position) const;
-  Place level_of(int lane, double z);
-  void locate_lanes(LaneMask lanes, const Vecs& at);
-  LaneMask wind_on_mesh(LaneMask lanes, const Vecs& at, const Lanes<double>& times, Vecs& winds);
-  LaneMask advect_on_mesh(const Scheme& scheme, int count, Vecs& positions, const Lanes<double>& times,
-                          double dt);
-  Vec blend_near_pole(Corners corners, const Location& place, const Vec& position) const;
-  Vec fluxes_at(const Corners& corners, const Location& place) const;
-  Vec own_wind_at(const Corners& corners, const Location& place) const;  // as the files have it, or as fluxes
-  Vec sample(std::size_t variable, const Vec& position, double time);
   Vec sample_level(std::size_t variable, const Vec& position, Place level, double time);
   Vec sample_near_pole(std::size_t variable, Vec position, Place level, double time);
   Vec sample_grid(std::size_t variable, const Vec& position, Place level, double time);
-  Vec blend(std::size_t variable, const Corners& corners) const;
   Vec blend_above_ground(std::size_t variable, const Index& cell, std::array<std::uint32_t, 2> snapshots,
                          Corners corners);
   LaneMask advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs& positions,
@@ -153,10 +149,10 @@ class Sampler {
 
   const Bricks& bricks_;
   const Description& field_;
+  const Grid& grid_;
+  const InstructionSet set_;
   const Kernels& kernels_;
   const Levels levels_;
-  const Locator* locator_;  // if the field has a mesh
-  const bool batches_on_mesh_;
   Fetch fetch_;
   std::array<double, 2> latitudes_covered_{};
 
@@ -170,9 +166,6 @@ class Sampler {
   std::array<Held, 4> others_;  // the least recently used makes room
   std::uint64_t uses_ = 0;
   const float* last_expected_ = nullptr;  // only compared
-  // Where each lane was last located on the mesh. A step begins where the last was found to end.
-  Lanes<Location> located_;
-  std::array<Lanes<double>, 2> located_at_;
 };
 
 }  // namespace tidewright::field

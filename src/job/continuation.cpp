@@ -251,7 +251,7 @@ void read_continuation(const Section& particles, const std::filesystem::path& fo
                                    extent_text(job.field, a)));
     }
     const auto [x, y, z] = seed.position;
-    if (const std::string why = why_off_mesh(job.field, {x, x}, {y, y}); !why.empty())
+    if (const std::string why = why_off_grid(job.field, {x, x}, {y, y}); !why.empty())
       earlier.refuse(fmt::format("trajectory {}: {}; use winds that cover it", row, why));
   }
 }

@@ -105,13 +105,6 @@ void read_synthetic(const Section& field, const Section& time, field::Flow flow,
   for (double k = first; k <= last; ++k) job.field.times.push_back(k * interval);
 }
 
-// Whether the key is there. It can have only that value.
-bool says(const Section& field, const char* key, const std::string& value) {
-  if (field.has(key) && field.text(key, "\"" + value + "\"") != value)
-    field.refuse(key, fmt::format("must be \"{}\", or left out", value));
-  return field.has(key);
-}
-
 // An entry is a pattern, or a list of them.
 void read_patterns(const Section& field, dataset::Request& request) {
   const toml::node& files = field.value("files", R"(["winds/*.nc"])");
@@ -140,7 +133,6 @@ void read_files(const Section& field, const Section& time, field::Format format,
                            .start = date_in(time, "start"),
                            .end = date_in(time, "end"),
                            .format = format,
-                           .ignore_projection = says(field, "projection", "ignore"),
                            .runtime = time.keys().empty() ? 0 : runtime_in(time, true)};
   read_patterns(field, request);
   read_levels(field, request);

@@ -29,7 +29,14 @@ void read_ocean_keys(const Section& field, dataset::Request& request) {
     if (request.coordinates.size() != 2 || request.coordinates[0] == request.coordinates[1])
       field.refuse("coordinates", R"(must name two arrays, such as ["lon", "lat"])");
   }
-  if (request.ignore_projection && (field.has("mesh") || field.has("coordinates")))
+  if (field.has("projection")) {
+    const std::string text = field.text("projection", "\"ignore\"");
+    request.ignore_projection = text == "ignore";
+    if (!request.ignore_projection) request.projection = text;
+    if (!request.ignore_projection && text.find("proj=") == text.npos && text.find('[') == text.npos)
+      field.refuse("projection", R"(must be "ignore", WKT, or a PROJ string such as "+proj=utm +zone=32")");
+  }
+  if (field.has("projection") && (field.has("mesh") || field.has("coordinates")))
     field.refuse("projection",
                  "field.mesh or field.coordinates says where the points are; remove one or the other");
   if (!field.has("steady")) return;

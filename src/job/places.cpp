@@ -4,8 +4,7 @@
 
 #include <cmath>
 
-#include "field/locator.hpp"
-#include "field/sphere.hpp"
+#include "field/grids/grid.hpp"
 #include "job/times.hpp"
 
 namespace tidewright::job {
@@ -23,9 +22,8 @@ std::optional<Span> pair_of(const toml::node& node, auto number_of) {
 
 Span extent_of(const field::Description& field, int a) {
   const field::Axis& axis = field.axes[a];
-  if (a < 2 && field.mesh) return field::Locator::of(field).extent(a);
-  if (a == 1 && field.radius > 0) return field::latitudes_covered(field);
-  if (const field::Vertical& vertical = field.vertical; a == 2 && vertical.surface_pressure) {
+  if (a < 2) return field::Grid::of(field)->extent(a);
+  if (const field::Vertical& vertical = field.vertical; vertical.surface_pressure) {
     constexpr double deepest_ground_pa = 115'000;
     return {vertical.is_hybrid() ? vertical.ap[0] : axis.points.front(),
             std::max(1.1 * axis.points.back(), deepest_ground_pa / vertical.pascals_per_unit)};
@@ -34,34 +32,29 @@ Span extent_of(const field::Description& field, int a) {
 }
 
 bool covers(const field::Description& field, int a, Span span) {
-  if (a < 2 && field.mesh) return true;
+  if (a < 2) return field::Grid::of(field)->spans(a, span);
   const auto [low, high] = extent_of(field, a);
   if (field.axes[a].points.size() == 1) return true;                    // a single level stands for any z
   const double slack = 1e-7 * std::max(std::abs(low), std::abs(high));  // files keep coordinates as floats
-  if (a == 0 && field.radius > 0) {
-    if (field::circles_the_globe(field)) return span[0] >= -360 && span[1] <= 720;
-    const double turns = std::floor((span[0] - (low - slack)) / 360);
-    span = {span[0] - 360 * turns, span[1] - 360 * turns};
-  }
   return span[0] >= low - slack && span[1] <= high + slack;
 }
 
-std::string why_off_mesh(const field::Description& field, Span x, Span y) {
+std::string why_off_grid(const field::Description& field, Span x, Span y) {
   constexpr int probes = 100;  // along a side
   const int columns = x[0] < x[1] ? probes : 0, rows = y[0] < y[1] ? probes : 0;
-  for (int j = 0; field.mesh && j <= rows; ++j)
+  const auto grid = field::Grid::of(field);
+  for (int j = 0; !grid->has_axes() && j <= rows; ++j)
     for (int i = 0; i <= columns; ++i) {
       const double east = std::lerp(x[0], x[1], 1.0 * i / probes),
                    north = std::lerp(y[0], y[1], 1.0 * j / probes);
-      if ((field.radius > 0 && std::abs(north) > 90) ||
-          !field::Locator::of(field).locate(east, north).is_inside)
+      if ((field.radius > 0 && std::abs(north) > 90) || !grid->has_cell_at(east, north))
         return fmt::format("({:.9g}, {:.9g}) is outside the grid, in none of its cells", east, north);
     }
   return {};
 }
 
-void check_on_mesh(const Section& section, const field::Description& field, const Region& region) {
-  if (const std::string why = why_off_mesh(field, region[0], region[1]); !why.empty())
+void check_on_grid(const Section& section, const field::Description& field, const Region& region) {
+  if (const std::string why = why_off_grid(field, region[0], region[1]); !why.empty())
     section.refuse(section.has("place") ? "place" : "region", why + "; give one that is within it");
 }
 

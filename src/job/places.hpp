@@ -12,9 +12,10 @@ inline constexpr std::array axis_names = {"x", "y", "z"};
 // Where there is a ground, z reaches as deep as that could lie.
 Span extent_of(const field::Description& field, int axis);
 bool covers(const field::Description& field, int axis, Span span);
-// On a mesh, covers() leaves x and y to these two. The text is empty if the box lies in its cells.
-std::string why_off_mesh(const field::Description& field, Span x, Span y);
-void check_on_mesh(const Section& section, const field::Description& field, const Region& region);
+// A box that each axis covers may still reach beyond the cells of a curved grid. The text is empty if it does
+// not.
+std::string why_off_grid(const field::Description& field, Span x, Span y);
+void check_on_grid(const Section& section, const field::Description& field, const Region& region);
 std::string extent_text(const field::Description& field, int axis);
 std::string run_text(const Job& job);
 

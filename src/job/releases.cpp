@@ -35,7 +35,7 @@ Release release_in(const Section& section, const Job& job) {
   for (int a = 0; a < 3; ++a) release.region[a] = extent_of(job.field, a);
   if (section.has("place")) read_place(section, job.field, release.region);
   read_region(section, job.field, release.region);
-  check_on_mesh(section, job.field, release.region);
+  check_on_grid(section, job.field, release.region);
   read_height(section, job.field, release.height);
   read_uniform(section, job.field, release.uniform);
 

@@ -50,7 +50,7 @@ std::string why_outside(const Seed& seed, const field::Description& field) {
     if (const double x = seed.position[a]; !covers(field, a, {x, x}))
       return fmt::format("{} is outside {}", x, extent_text(field, a));
   }
-  return why_off_mesh(field, {seed.position[0], seed.position[0]}, {seed.position[1], seed.position[1]});
+  return why_off_grid(field, {seed.position[0], seed.position[0]}, {seed.position[1], seed.position[1]});
 }
 
 Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
@@ -249,7 +249,7 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   if (!seeding.listed || particles.has("count")) {
     seeding.count = particles.whole("count", 1, trajectories_max / job.field.members);
   }
-  if (!seeding.listed) return check_on_mesh(particles, job.field, seeding.region);
+  if (!seeding.listed) return check_on_grid(particles, job.field, seeding.region);
 
   for (const char* key : {"region", "height", "uniform"})
     if (particles.has(key)) particles.refuse(key, "particles.file places them too; remove one or the other");

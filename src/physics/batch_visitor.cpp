@@ -65,7 +65,6 @@ class BatchVisitor final : public Visitor {
   BatchVisitor(const Stage& stage, Runner& runner)
       : stage_(stage),
         job_(*stage.job),
-        kernels_(field::kernels_for(stage.set)),
         runner_(runner),
         bunch_(runner.state_size(), batch_size_max),
         particle_bytes_(job_.particle_bytes()),
@@ -111,6 +110,7 @@ class BatchVisitor final : public Visitor {
 
   Result<std::uint64_t> step_until_empty(Stint stint) {
     interior_ = stage_.edges.interior(visit_.brick);
+    vicinity_.is_known = false;
     if (visit_.may_linger) vicinity_ = stage_.edges.vicinity(visit_.brick, leeway_);
     const auto [low, high] = visit_.may_linger ? vicinity_.interior : interior_;
     waiting_.begin(visit_.particles, interior_);
@@ -129,8 +129,7 @@ class BatchVisitor final : public Visitor {
       const LaneMask timed = tick(bunch_, until_, job_.timeline.start, job_.timeline.dt);
       if (job_.field.vertical.surface_pressure)
         TW_TRY(runner_.meet_ground(bunch_, ~*missing).map([&](auto grounded) { grounded_ = grounded; }));
-      const LaneMask outside = job_.field.mesh ? runner_.outside_on_mesh(bunch_)
-                                               : kernels_.outside(bunch_.size, bunch_.position, low, high);
+      const LaneMask outside = runner_.outside(bunch_, low, high);
       const LaneMask due = *missing | outside | timed | grounded_.left | grounded_.missing;
       TW_TRY(due != 0 ? attend(due, *missing, outside) : grids_.add(bunch_, field::first_lanes(bunch_.size)));
       if (stint.is_over()) put_off_the_rest();
@@ -207,7 +206,8 @@ class BatchVisitor final : public Visitor {
     Lanes<field::BrickIndex> bricks;
     for (const int lane : EachLane(due)) {
       const bool goes_on = !goes_home(lane), in_window = bunch_.step[lane] < window_end_;
-      const bool may_have_left = in_window ? outside >> lane & 1 && !lingers(lane) : !is_in_interior(lane);
+      const bool may_have_left =
+          in_window || !vicinity_.is_known ? outside >> lane & 1 && !lingers(lane) : !is_in_interior(lane);
       bricks[lane] =
           goes_on && may_have_left ? stage_.bricks.containing(lane_of(bunch_.position, lane)) : visit_.brick;
       if (goes_on && bricks[lane] == visit_.brick && in_window) continue;
@@ -227,7 +227,7 @@ class BatchVisitor final : public Visitor {
   }
 
   bool lingers(int lane) const {
-    return visit_.may_linger && stage_.edges.includes(vicinity_, lane_of(bunch_.position, lane));
+    return vicinity_.is_known && stage_.edges.includes(vicinity_, lane_of(bunch_.position, lane));
   }
 
   bool is_in_interior(int lane) const {
@@ -360,7 +360,6 @@ class BatchVisitor final : public Visitor {
 
   const Stage& stage_;
   const job::Job& job_;
-  const field::Kernels& kernels_;
   Runner& runner_;
   Bunch bunch_;
   alignas(64) Lanes<Step> until_{};  // the next step at which a lane needs attention, wherever it is

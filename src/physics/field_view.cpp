@@ -258,7 +258,7 @@ std::int32_t FieldView::ascending(int axis, std::int64_t index) const {
 
 double FieldView::at(std::string_view variable, std::int64_t i, std::int64_t j, std::int64_t k,
                      std::int64_t snapshot) const {
-  if (field_.mesh)
+  if (!sampler_.grid().has_axes())
     complaint_.misuse(
         "read a raw value, which a curvilinear, projected or staggered grid does not offer; read a scalar");
   const std::size_t named = variable_named(variable);
@@ -274,7 +274,7 @@ std::array<int, 3> FieldView::shape() const {
 
 double FieldView::coordinate(int axis, std::int64_t index) const {
   axis = checked("axis", axis, 3);
-  if (field_.mesh && axis < 2)
+  if (!sampler_.grid().has_axes() && axis < 2)
     complaint_.misuse(
         "asked for a coordinate along x or y, which a curvilinear, projected or staggered grid does not "
         "offer");

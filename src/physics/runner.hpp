@@ -40,8 +40,8 @@ class Runner {
   void expect(std::size_t particles) { sampler_->expect(particles); }
   bool has_strayed() const { return has_strayed_; }  // since then, into another brick
   Result<field::Sampler::Grounded> meet_ground(Bunch& bunch, LaneMask lanes);
-  LaneMask outside_on_mesh(const Bunch& bunch) {
-    return sampler_->outside_on_mesh(bunch.size, bunch.position);
+  LaneMask outside(const Bunch& bunch, const Vec& low, const Vec& high) {
+    return sampler_->outside(bunch.size, bunch.position, low, high);
   }
   // For the engine's own reads of the field.
   Result<> read(const std::function<void(field::Sampler&)>& code);

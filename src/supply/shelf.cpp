@@ -72,6 +72,12 @@ Result<std::vector<field::SharedSlab>> Shelf::read(std::span<const field::SlabKe
   return read;
 }
 
+Result<dataset::GridTables> Shelf::read_grid_tables() {
+  const AtWork at_work(id);
+  CountingObjects counting(*this);
+  return dataset::read_grid_tables(counting, field());
+}
+
 bool Lease::ready() const { return !pin_->shelf->dataset || pin_->slot->fetched; }
 
 Result<field::BrickValues> Provider::get(field::BrickKey key) {

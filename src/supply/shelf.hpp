@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dataset/dataset.hpp"
+#include "dataset/mesh/tables.hpp"
 #include "supply/brick_cache.hpp"
 #include "supply/supply.hpp"
 
@@ -28,6 +29,7 @@ class Shelf {
   std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
   // Blocks, and counts what it reads.
   Result<std::vector<field::SharedSlab>> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages);
+  Result<dataset::GridTables> read_grid_tables();  // likewise
 
   const JobId id;
   const job::SharedJob job;
@@ -41,6 +43,7 @@ class Shelf {
   AwaitLoop await_loop;
   std::int64_t pass = 0;  // as in platform::Objects
 
+  std::optional<dataset::GridTables> grid_tables;  // held here, since every task holds the shelf
   // On the event loop only: fetches a brick, and then wakes the waiter. Empty once the job has stopped.
   std::function<void(field::BrickKey, std::shared_ptr<Slot>, std::shared_ptr<Waiter>)> fetch;
 

@@ -1,6 +1,7 @@
 #include "supply/supply.hpp"
 
 #include "supply/fetcher.hpp"
+#include "supply/grid_reader.hpp"
 
 namespace tidewright::supply {
 namespace {
@@ -69,6 +70,7 @@ struct Supply::Parts {
   Fetcher fetcher;
   std::map<JobId, std::shared_ptr<Shelf>> shelves;
   std::map<dataset::Identity, std::weak_ptr<const dataset::Dataset>> datasets;
+  dataset::KnownGrids grids;
   std::size_t brick_bytes = 0;  // for all jobs
   std::int64_t last_pass = 0;
   std::vector<std::pair<std::weak_ptr<Slot>, std::size_t>> fresh;
@@ -89,6 +91,7 @@ class Supply::Parts::Handle final : public JobSupply {
     if (shelf_->field().flow == field::Flow::files) shelf_->dataset = parts_.dataset_of(shelf_->job);
     parts_.cache->open(id, shelf_->brick_bytes(), shelf_->backward());
     parts_.divide_memory();
+    grid_.emplace(parts_.platform, parts_.grids, shelf_);
     if (!shelf_->dataset) return;
     parts_.fetcher.open(shelf_);
     shelf_->fetch = [this](field::BrickKey key, const std::shared_ptr<Slot>& slot,
@@ -107,6 +110,8 @@ class Supply::Parts::Handle final : public JobSupply {
     parts_.shelves.erase(shelf_->id);
     parts_.divide_memory();
   }
+
+  bool has_grid() const override { return grid_->is_done(); }
 
   std::optional<Lease> hold(field::BrickKey key, unsigned windows_ahead) override {
     const bool has_room = bricks_held() < bricks_max();
@@ -134,6 +139,7 @@ class Supply::Parts::Handle final : public JobSupply {
 
   Provider provider() const override { return Provider(shelf_); }
   std::optional<Error> trouble() const override {
+    if (grid_->trouble()) return grid_->trouble();
     return shelf_->dataset ? parts_.fetcher.trouble(shelf_->id) : std::nullopt;
   }
   Counts counts() const override { return {shelf_->bytes_loaded, shelf_->source_bytes_read}; }
@@ -154,6 +160,7 @@ class Supply::Parts::Handle final : public JobSupply {
   Parts& parts_;
   const std::shared_ptr<Shelf> shelf_;
   const std::size_t brick_bytes_ = shelf_->brick_bytes();
+  std::optional<GridReader> grid_;
 };
 
 Supply::Supply(platform::Platform platform, Settings settings)

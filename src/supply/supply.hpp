@@ -76,6 +76,8 @@ class JobSupply {
 
   virtual ~JobSupply() = default;
 
+  // Until this is true, nothing may ask the job's grid where a position lies. The event loop then has a turn.
+  virtual bool has_grid() const = 0;
   // Pins the brick, and starts to fetch it if it is not here. Nothing, if that would hold more than
   // bricks_max() different bricks. The event loop has a turn when a brick becomes ready.
   // `windows_ahead` is its priority: 0 if particles wait for it now, and more the later it is needed.

@@ -104,7 +104,7 @@ bool Traversal::may_release() const {
 }
 
 void Traversal::prepare(std::size_t particle_memory_bytes) {
-  if (failure_) return;
+  if (failure_ || !supply_->has_grid()) return;
   ledger_.admit(particle_memory_bytes);
   if (Bytes& released = ledger_.released(); !released.empty() && may_release()) {
     dispatcher_.take_released(released);
@@ -128,7 +128,7 @@ bool Traversal::has_news() {
 }
 
 std::unique_ptr<Work> Traversal::next_work() {
-  if (failure_ || ledger_.failure()) return nullptr;
+  if (failure_ || ledger_.failure() || !supply_->has_grid()) return nullptr;
   // Threads take turns at the event loop, so the more there are, the longer each should stay away.
   const double turn_ns = 500e3 * std::min<int>(around_.threads, 4);
   // Messages wait during a visit, but a small part of a round is no loss. Long rounds can spare a larger

@@ -7,7 +7,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import tomli_w
-from product import write_job, write_winds
+from product import tripolar, write_job, write_nemo, write_winds
 
 PHYSICS = Path(__file__).parent / "physics"
 LEGS = 120
@@ -91,6 +91,19 @@ def on_files(folder, name, threads, *, members=2, leg_s=0.5, crawl=True):
     }
     file.write_text(tomli_w.dumps(job))
     return Job(file, members * count, start.timestamp(), leg.total_seconds())
+
+
+def on_a_mesh(folder, name, threads):
+    """The same on a tripolar C-grid, whose particles cross the seam, the fold and the pole."""
+    job = on_files(folder, name, threads)
+    (folder / name).mkdir()
+    write_nemo(folder / name, tripolar, 242, 41, 1.5)
+    text = tomllib.loads(job.file.read_text())
+    text["field"] = {"source": "netcdf", "files": [f"{name}/grid_*.nc"] * 2, "wind": ["u", "v"], "mesh": f"{name}/mesh.nc"}
+    text["particles"]["region"] = [[-180, 180], [50, 90]]
+    text["tuning"]["brick"] = [20, 8]
+    job.file.write_text(tomli_w.dumps(text))
+    return job
 
 
 def thinned(folder, name, nodes, *, legs=LEGS, leg_s=0.25, crawl=True):

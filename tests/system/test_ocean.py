@@ -1,5 +1,6 @@
 """Curvilinear grids, C-grids, land and steady fields, held to closed forms and to other tracers' answers."""
 
+import os
 import shutil
 import subprocess
 import sys
@@ -183,6 +184,93 @@ def test_a_mask_closes_faces_and_scalars_are_by_cell(tmp_path):
     ends = traced(write_job(tmp_path, field, seeds, physics=reading(tmp_path, "number")))[DAYS :: DAYS + 1]
     assert set(ends[:, 5] // 1000) == {29}  # the last wet row, along which they slid
     assert set(ends[:, 5] % 1000 - np.arange(10, 50)) <= {3, 4}
+
+
+def test_no_particle_is_stranded_on_a_coast_that_bends(tmp_path):
+    """They are pressed against it for ten days, until they are as near as a double can be."""
+    sea = roms(patch, 80, 70)
+    sea["mask_rho"] = (sea.number < 29_900).astype(float)
+    sea["u"], sea["v"] = (current(sea[name].dims, np.full(sea[name].shape, speed)) for name, speed in (("u", 1.0), ("v", 9.0)))
+    seeds = np.stack(degrees(patch(np.linspace(10, 50, 200), 28.5)), -1)
+    rows = traced(write_job(tmp_path, saved(tmp_path, sea) | {"scalars": ["number"]}, seeds, physics=reading(tmp_path, "number")))
+    assert set(rows[DAYS :: DAYS + 1, 5] // 1000) == {29}
+    assert (rows[DAYS :: DAYS + 1, 2] != rows[DAYS - 1 :: DAYS + 1, 2]).all()
+
+
+def test_where_cells_overlap_the_past_does_not_matter(tmp_path):
+    """The grid winds round on itself, and its two layers of cells have different currents."""
+
+    def spiral(i, j):
+        return vectors((10 + j) * np.cos(i / 10) * (1 + i / 400), -(10 + j) * np.sin(i / 10) * (1 + i / 400))
+
+    sea = a_grid(spiral, 100, 14, False)
+    sea.u.values *= 1 + np.arange(100) / 50
+    job = write_job(tmp_path, saved(tmp_path, sea), np.stack(degrees(at(spiral, 98, 12, 0.5, 0.5).reshape(-1, 3)), -1))
+    assert Reference(job, "--fast").digest == Reference(job).digest
+
+
+EVERY_READ = """import tidewright as tw
+@tw.physics(east=0.0, north=0.0, heat=0.0, depth=0.0, u=0.0)
+def reads(p, field, dt):
+    tw.midpoint(p, field, dt)
+    p.east, p.north, up = field.wind(p)
+    p.heat, p.depth, p.u = field.scalar("heat", p), field.scalar("h", p), field.scalar("u", p)
+    p.move(2e4 * p.normal(), 2e4 * p.normal(), p.normal())
+"""
+
+
+@pytest.mark.parametrize("components", [2, 3])
+@pytest.mark.parametrize("kind", ["a", "c"])
+def test_batches_have_the_bits_of_the_definition(tmp_path, start_cluster, kind, components):
+    """Random currents that change, on uneven levels, over a seam and a pole, read in every way from Python."""
+    random, tops = np.random.default_rng(2), np.array([0, 2, 5, 10, 20.0])
+    flat = a_grid(displaced, 240, 100, True) if kind == "a" else mitgcm(displaced, 240, 100)
+    centres, is_layered = (flat.u.dims[0], flat.v.dims[1]), kind == "c" and components == 3
+    noise = lambda dims, level="z": (("time", level, *dims), random.normal(size=(3, 5 - (is_layered and level == "z"), 100, 240)))
+    sea = flat.assign({name: (*noise(flat[name].dims), flat[name].attrs) for name in "uv"})
+    dims, values = noise(centres, "zw" if is_layered else "z")
+    sea = sea.assign(w=current(dims, values * 1e-4, positive="up"), heat=noise(centres), h=(centres, random.normal(size=(100, 240))))
+    levels = [axis("z", tops[1:] - 1 if is_layered else tops, positive="down"), axis("zw", tops, positive="down")]
+    sea = sea.assign_coords({a[0]: a for a in [*levels, axis("time", [0, 3.3, DAYS], "days since 1970-01-01")]})
+    (tmp_path / "reads.py").write_text(EVERY_READ)
+    seeds = np.concatenate([OVER_SEAM, OVER_POLE, seeds_through(displaced, (0, 240), (10, 90), 100)])
+    field = saved(tmp_path, sea) | {"wind": ["u", "v", "w"][:components], "scalars": ["heat", "h"]}
+    seeds = np.c_[seeds, np.linspace(0, 20, len(seeds))]
+    job = write_job(tmp_path, field, seeds, physics={"source": "reads.py"}, tuning={"brick": [30, 20, 2]})
+    definition = Reference(job)
+    assert definition.csv.count("\n") > DAYS * len(seeds)
+    assert Reference(job, "--fast").digest == definition.digest
+    cluster = start_cluster(2)
+    assert cluster.wait(cluster.submit(job))["digest"] == definition.digest
+
+
+def test_a_mesh_too_large_to_ride_in_a_job(tmp_path, start_cluster):
+    """Its 1.8 million points have noise in them, so they would not compress."""
+    field = write_nemo(tmp_path, fine := lambda i, j: tripolar(i / 6, j / 12 - 63), 1442, 1237)
+    mesh = xr.load_dataset(tmp_path / "mesh.nc")
+    mesh.gphif.values[:-1] += np.random.default_rng(1).uniform(0, 1e-3, (1236, 1442)) * (mesh.gphif.values[:-1] < 60)
+    mesh.to_netcdf(tmp_path / "mesh.nc")
+    (tmp_path / "by_hand.cpp").write_text(BY_HAND)
+    job = write_job(tmp_path, field, seeds_through(fine, (0, 1440), (900, 1236)), physics={"source": "by_hand.cpp"})
+    cluster = start_cluster(2)
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+
+
+def test_a_mesh_that_changes_fails_the_job(tmp_path, start_cluster):
+    """Even if its size and time are as before. The node that has not yet read it sees that."""
+    field, mesh = write_nemo(tmp_path, patch, 80, 70), tmp_path / "mesh.nc"
+    gate = tmp_path / "gate"
+    waits = f'if (p.time > 86400) while (access("{gate}", F_OK) != 0) usleep(1000);\n    const tw::Vec wind'
+    (tmp_path / "waits.cpp").write_text("#include <unistd.h>\n" + BY_HAND.replace("const tw::Vec wind", waits))
+    cluster = start_cluster(2)
+    job_id = cluster.submit(write_job(tmp_path, field, IN_PATCH, physics={"source": "waits.cpp", "step_seconds_max": 1000}))
+    cluster.down()
+    before, first = mesh.stat(), xr.load_dataset(mesh).gphif.values[40, 40]
+    mesh.write_bytes(mesh.read_bytes().replace(first.tobytes(), (first + 1e-3).tobytes()))
+    os.utime(mesh, ns=(before.st_atime_ns, before.st_mtime_ns))
+    gate.touch()
+    cluster.up()
+    assert "has changed since the job was submitted" in cluster("wait", job_id, expect=1).stderr
 
 
 def shore():

@@ -5,6 +5,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cmath>
 
+#include "dataset/cf/mapping.hpp"
 #include "dataset/cf/units.hpp"
 
 namespace tidewright::dataset::cf {
@@ -78,11 +79,44 @@ std::vector<double> find_pole(const Variable& variable) {
   for (const Array& other : variable.container().arrays()) {
     const auto east = other.numbers("grid_north_pole_longitude"),
                north = other.numbers("grid_north_pole_latitude");
-    const bool is_turned = std::ranges::any_of(other.numbers("north_pole_grid_longitude"), std::identity{});
-    if ((own.empty() || other.name == own) && east.size() == 1 && north.size() == 1 && !is_turned)
-      return {east[0], north[0]};
+    const auto turn = other.numbers("north_pole_grid_longitude");
+    if ((own.empty() || other.name == own) && east.size() == 1 && north.size() == 1)
+      return {east[0], north[0], turn.empty() ? 0 : turn[0]};
   }
   return {};
+}
+
+// The error says what the file's mapping lacks.
+Result<std::string> find_projection(const Variable& variable, const std::string& units) {
+  if (!variable.request().projection.empty()) return variable.request().projection;
+  const std::string own = variable.array().text("grid_mapping");
+  const std::vector<Array>& all = variable.container().arrays();
+  const auto is_it = [&](const Array& other) {
+    return own.empty() ? other.has("grid_mapping_name") : other.name == own.substr(0, own.find(':'));
+  };
+  if (std::ranges::count_if(all, is_it) != 1) return bad_input("is not given");
+  return projection_of(*std::ranges::find_if(all, is_it), conversion(units, "m").value_or(1));
+}
+
+std::optional<Curved::Sgrid> find_sgrid(const Variable& variable) {
+  const std::optional<Topology>& topology = variable.topology();
+  if (!topology) return std::nullopt;
+  Curved::Sgrid sgrid{topology->node_coordinates, topology->face_coordinates};
+  for (const Role role : {x, y}) {
+    const auto along = topology->dimensions.find(variable.dimension(role)->name);
+    if (along == topology->dimensions.end()) return std::nullopt;
+    sgrid.padding[role] = along->second.padding;
+  }
+  return sgrid;
+}
+
+// Axes in degrees or metres say where each variable lies, unless the nodes are given point by point.
+bool needs_sgrid(const Variable& variable, const Curved& curved, const std::string& units) {
+  if (!curved.sgrid) return false;
+  const std::vector<std::string>& names = curved.sgrid->node_coordinates;
+  const Array* nodes = names.empty() ? nullptr : variable.container().find(names[0]);
+  return (!curved.is_map && !has_any_of(units, {"deg"})) ||
+         (nodes && nodes->dimensions.size() > 1 && !variable.request().ignore_projection);
 }
 
 bool is_curved_in_degrees(const Variable& variable, const std::string& units, const std::string& mapping) {
@@ -102,7 +136,12 @@ bool is_curved_in_degrees(const Variable& variable, const std::string& units, co
 
 bool Curved::has_the_points_of(const Curved& other) const {
   constexpr double float_slack = 4e-5;  // one file may have floats where another has doubles
-  return pole == other.pole && std::ranges::equal(samples, other.samples, [](double a, double b) {
+  const auto is_centred = [](const Curved& curved) {
+    return std::array{curved.sgrid->padding[0].has_value(), curved.sgrid->padding[1].has_value()};
+  };
+  if (sgrid && other.sgrid && is_centred(*this) != is_centred(other)) return false;
+  return pole == other.pole && (!samples.empty() || projection == other.projection) &&
+         std::ranges::equal(samples, other.samples, [](double a, double b) {
            return std::abs(std::remainder(a - b, 360)) <= float_slack || (std::isnan(a) && std::isnan(b));
          });
 }
@@ -113,28 +152,34 @@ Result<std::optional<Curved>> find_curved(const Variable& variable) {
   const std::string units = along_x ? variable.units_of(*along_x) : "";
   Curved curved{.mapping = find_mapping(variable),
                 .pole = find_pole(variable),
-                .is_map = conversion(units, "m").has_value()};
-  const bool is_told = !request.mesh.empty() || !request.coordinates.empty();
+                .is_map = conversion(units, "m").has_value(),
+                .sgrid = find_sgrid(variable)};
+  const bool is_told = !request.mesh.empty() || !request.coordinates.empty() || !request.projection.empty() ||
+                       needs_sgrid(variable, curved, units);
   const bool seems_so =
       curved.is_map ? !request.ignore_projection && (!curved.mapping.empty() || find_longitudes(variable))
                     : is_curved_in_degrees(variable, units, curved.mapping);
   const bool is_of_roms =
       !curved.is_map && is_any_of(variable.dimension(x)->name, {"xi_rho", "xi_u", "xi_v"});
-  if (!is_told && !seems_so && !is_of_roms) return std::nullopt;
+  const Array* corners = variable.container().find("XG");
+  const bool is_of_mitgcm =
+      !curved.is_map && !has_any_of(units, {"deg"}) && corners && corners->dimensions.size() == 2;
+  if (!is_told && !seems_so && !is_of_roms && !is_of_mitgcm) return std::nullopt;
 
+  const Result<std::string> projection = find_projection(variable, units);
+  curved.projection = projection.value_or("");
   const Array *longitudes = find_sheet(variable, x), *latitudes = find_sheet(variable, y);
   if (longitudes && latitudes && longitudes != latitudes) {
     curved.longitudes = longitudes->name;
     curved.latitudes = latitudes->name;
     for (const Array* sheet : {longitudes, latitudes}) TW_TRY(variable.add_samples(*sheet, curved.samples));
-  } else if (curved.is_map && !is_told) {
+  } else if (curved.is_map && !is_told && !projection) {
     // On a map, east is not along x, and a metre of x is not a metre of the Earth.
-    return variable.refuse(
-        fmt::format("it is on a map projection{}, but has no longitude and latitude for each point; add "
-                    "them, name their file in "
-                    "[field] mesh, or set [field] projection = \"ignore\" to take it as flat, with the winds "
-                    "along its axes",
-                    curved.mapping.empty() ? "" : " (" + curved.mapping + ")"));
+    return variable.refuse(fmt::format(
+        "it is on a map projection{} that {}, and has no longitude and latitude for each point; give a "
+        "PROJ string in [field] projection, or set projection = \"ignore\" to take it as flat, with "
+        "the winds along its axes",
+        curved.mapping.empty() ? "" : " (" + curved.mapping + ")", projection.error().message));
   }
   return curved;
 }

@@ -10,8 +10,16 @@ struct Curved {
   std::string longitudes, latitudes;  // arrays of the same file that span the grid; both empty if it has none
   std::vector<double> samples;        // of those, by which grids are told apart without reading them whole
   std::string mapping;                // CF's name for the projection, if any
-  std::vector<double> pole;           // the longitude and latitude of a rotated one, if the file gives them
+  std::vector<double> pole;           // as in field::MeshSource, if the file gives a rotated one
+  std::string projection;             // a map's, for PROJ, if the file or the job says enough
   bool is_map = false;                // its own axes are in metres
+  // If the file follows SGRID: its coordinates, and the variable's padding along x and y, or none at the
+  // nodes.
+  struct Sgrid {
+    std::vector<std::string> node_coordinates, face_coordinates;
+    std::array<std::optional<std::int32_t>, 2> padding;
+  };
+  std::optional<Sgrid> sgrid;
 
   bool has_the_points_of(const Curved& other) const;
 };

@@ -16,7 +16,7 @@ struct HalfLevels {
 
 // Where the wind's components are in a cell: all at its corners, or on its faces as one of these models has
 // them.
-enum class Staggering { none, nemo, roms, mitgcm };
+enum class Staggering { none, nemo, roms, mitgcm, sgrid };
 
 struct Request {
   std::filesystem::path folder;       // patterns that are not URLs are relative to this
@@ -41,6 +41,7 @@ struct Request {
   std::optional<bool> land_is_still;  // these three overrule what is usual, or what the files say
   std::optional<Staggering> staggering;
   std::optional<bool> along_grid;
+  std::string projection;                // a PROJ string or WKT, which overrules the files
   std::string mesh;                      // a file that has the grid
   std::vector<std::string> coordinates;  // none, or the two arrays that give its points or corners
 };

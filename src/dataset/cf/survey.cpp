@@ -156,6 +156,8 @@ Result<std::string> read_direction(const Variable& variable) {
   const std::string meaning = variable.array().text("standard_name");
   const std::string positive = variable.array().text("positive");
   std::string toward = has_any_of(positive, {"up"}) ? "up" : has_any_of(positive, {"down"}) ? "down" : "";
+  if (meaning.starts_with("grid_eastward_")) return "x";
+  if (meaning.starts_with("grid_northward_")) return "y";
   for (const std::string word : {"up", "down", "east", "west", "north", "south"}) {
     if (!has_any_of("_" + meaning, {("_" + word + "ward_").c_str()})) continue;
     const bool is_vertical = word == "up" || word == "down";

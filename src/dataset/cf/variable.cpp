@@ -113,7 +113,10 @@ Role Variable::role_of(const Array& coordinate) const {
 Role Variable::role_of(const Dimension& dimension) const {
   const Array* coordinate = coordinate_of(dimension);
   const Role role = coordinate ? role_of(*coordinate) : unknown;
-  return role != unknown ? role : role_by_name(dimension.name);
+  if (role != unknown) return role;
+  if (topology_ && topology_->dimensions.contains(dimension.name))
+    return static_cast<Role>(topology_->dimensions.at(dimension.name).axis);
+  return role_by_name(dimension.name);
 }
 
 Result<> Variable::find_roles() {

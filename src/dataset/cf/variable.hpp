@@ -2,6 +2,7 @@
 #pragma once
 
 #include "dataset/cf/request.hpp"
+#include "dataset/cf/sgrid.hpp"
 #include "dataset/container.hpp"
 
 namespace tidewright::dataset::cf {
@@ -37,6 +38,8 @@ class Variable {
   // What its `coordinates` attribute names, and the coordinates of its dimensions.
   const std::vector<const Array*>& attached() const { return attached_; }
 
+  const std::optional<Topology>& topology() const { return topology_; }
+
   std::string units_of(const Array& array) const;
   Role role_of(const Array& coordinate) const;
   bool is_forecast_period(const Array& coordinate) const;
@@ -58,6 +61,7 @@ class Variable {
   const Array& array_;
   const std::string& path_;
   const Request& request_;
+  const std::optional<Topology> topology_ = find_topology(container_, array_);
   std::vector<const Array*> attached_;
   std::array<std::int8_t, 5> dimensions_{-1, -1, -1, -1, -1};
   std::array<const Array*, 5> coordinates_{};

@@ -42,10 +42,15 @@ const Kernels plain_kernels = {
           grounds.fill(std::numeric_limits<double>::quiet_NaN());
           return first_lanes(count);
         },
-    .outside = [](int count, const Vecs&, const Vec&, const Vec&) { return first_lanes(count); },
+    .outside = [](Focus&, int count, const Vecs&, const Vec&, const Vec&) { return first_lanes(count); },
 };
 
 }  // namespace
+
+Vec in_grid_units(const Vec& wind, const Focus& focus) {
+  return {wind[0] * focus.to_grid_units[0], wind[1] * focus.to_grid_units[1],
+          wind[2] * focus.to_grid_units[2]};
+}
 
 void RecentCells::find(const Ruler& ruler, int lane, double x) {
   const std::int32_t found = ruler.search(x);

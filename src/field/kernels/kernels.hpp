@@ -73,6 +73,8 @@ struct Warming {
 // A time weight this far beyond 0 or 1 is rounding, and stays with the window's own snapshots.
 constexpr float time_weight_slack = 1e-6f;
 
+struct MeshCells;
+
 // One brick's wind, at the two snapshots of a window.
 struct Focus {
   const Ruler* rulers = nullptr;
@@ -89,6 +91,7 @@ struct Focus {
   const float *earlier = nullptr, *later = nullptr;
   double earlier_time = 0, per_duration = 0;
   Index first{}, cells{};             // of the box
+  Index own_first{}, own_end{};       // its cells that are not halo
   Index strides{};                    // in floats; 0 along an axis with a single point
   Index scalar_strides{};             // the same, for a variable that is not the wind
   const ScalarSlot* slots = nullptr;  // by variable
@@ -98,8 +101,11 @@ struct Focus {
   std::array<RecentCells, 3> recent;
   Stencils stencils;
   Columns columns;
-  std::int32_t last_level = 0;  // a guess for a single particle's cell on hybrid levels
+  std::int32_t last_level = 0;      // a guess for a single particle's cell on hybrid levels
+  std::shared_ptr<MeshCells> mesh;  // if the grid has one
 };
+
+Vec in_grid_units(const Vec& wind, const Focus& focus);
 
 // The corners of one cell at two snapshots, and a place among them.
 struct Corners {
@@ -130,8 +136,9 @@ struct Kernels {
   // are not between the top and the ground.
   LaneMask (*ground)(Focus& focus, const Levels& levels, int count, const Vecs& at,
                      const Lanes<double>& times, Lanes<double>& grounds);
-  // The lanes that are not from low to high on every axis.
-  LaneMask (*outside)(int count, const Vecs& at, const Vec& low, const Vec& high);
+  // The lanes that are not from low to high on every axis. With no axes, those that may not be settled in the
+  // brick's own cells.
+  LaneMask (*outside)(Focus& focus, int count, const Vecs& at, const Vec& low, const Vec& high);
 };
 
 enum class InstructionSet { plain, avx2, avx512 };

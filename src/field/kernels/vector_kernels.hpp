@@ -228,7 +228,7 @@ void scalar(Focus& focus, std::size_t variable, int count, const Vecs& at, const
   return first_lanes(count) & ~inside;
 }
 
-LaneMask outside(int count, const Vecs& at, const Vec& low, const Vec& high) {
+LaneMask outside(Focus&, int count, const Vecs& at, const Vec& low, const Vec& high) {
   LaneMask inside = 0;
   for (int lane = 0; lane < count; lane += doubles) {
     unsigned within = all_lanes;

@@ -29,6 +29,10 @@ Start start_for(const job::Job& job, const Manner& manner) {
   return start;
 }
 
+tl::unexpected<Loss> cannot_share() {
+  return verdict(unavailable("no memory can be shared with the physics' worker").value());
+}
+
 // A physics' words reach logs, terminals and JSON.
 std::string printable(std::string_view text) {
   std::string clean(text.substr(0, 8 * KiB));
@@ -62,8 +66,7 @@ Served<Location> Worker::lend(field::BrickProvider& bricks, field::BrickKey key,
   }
   const std::size_t stride = 64 * divide_up(brick_bytes_, 64);
   if (!copies_) copies_ = SharedMemory::create((loans_max_ + 2 * visits_max) * stride);
-  if (copies_->file() < 0)
-    return verdict(unavailable("no memory can be shared with the physics' worker").value());
+  if (copies_->file() < 0) return cannot_share();
   std::byte* const copy = copies_->data() + place * stride;
   std::memcpy(copy, bytes.data(), bytes.size());
   return process_->share(*copies_, copy);
@@ -142,8 +145,13 @@ Served<std::unique_ptr<Worker>> Pool::take_worker() {
   }
   Served<std::unique_ptr<Process>> process = Process::spawn(setting_);
   TW_TRY(process);
+  Start start = start_;
+  if (const auto tables = stage_.bricks.grid().tables()) {
+    if (tables->file() < 0) return cannot_share();
+    start.grid_tables = (*process)->share(*tables, tables->data()).region;
+  }
   auto worker = std::make_unique<Worker>(stage_, std::move(*process));
-  TW_TRY(worker->carry_out(start_));
+  TW_TRY(worker->carry_out(start));
   return worker;
 }
 

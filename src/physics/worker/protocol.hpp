@@ -44,8 +44,9 @@ inline std::uint32_t loans_max(std::size_t brick_bytes) {
 struct Start {
   job::Job job;
   Manner manner;
-  std::int32_t owner = 0;  // its process
-  void serialize(auto& archive) { archive(job, manner, owner); }
+  std::int32_t owner = 0;                    // its process
+  std::optional<std::uint64_t> grid_tables;  // the region that holds them, which is never unmapped
+  void serialize(auto& archive) { archive(job, manner, owner, grid_tables); }
 };
 struct Seed {
   job::TrajectoryRange range;

@@ -57,6 +57,8 @@ class Owner {
     return reinterpret_cast<const float*>(&regions_.at(location.region)[location.offset]);
   }
 
+  ByteView keep(std::uint64_t region) { return regions_.extract(region).mapped(); }
+
  private:
   Desk& desk_;
   std::map<std::uint64_t, std::span<std::byte>> regions_;
@@ -262,6 +264,7 @@ void serve() {
   Owner owner(*desk);
   Start start = std::get<Start>(owner.listen());
   if (getppid() != start.owner) _exit(1);  // it died too early for the signal
+  if (start.grid_tables) field::Grid::of(start.job.field)->use_tables(owner.keep(*start.grid_tables));
 
   const Result<const detail::Entry*> entry = load_physics(start.manner, desk->progress);
   if (!entry) fail(owner, entry.error());

@@ -6,6 +6,7 @@
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
 #include "physics/reference.hpp"
+#include "sim/trial/sea_files.hpp"
 #include "unit/supply/wind_files.hpp"
 
 namespace tidewright::sim {
@@ -111,10 +112,10 @@ const supply::WindFiles& wind_files() {
 
 class JobText {
  public:
-  JobText(Dice& dice, const std::string& name) : dice_(dice) {
+  JobText(Dice& dice, const std::string& name, bool on_a_mesh) : dice_(dice) {
     set("name", fmt::format("'{}'", name));
     steps_ = dice.between(1, dice.one_of({8, 60, 60, 200}));
-    dice.chance(0.06) ? draw_files() : draw_flow();
+    on_a_mesh ? draw_sea() : dice.chance(0.06) ? draw_files() : draw_flow();
     if (dice.chance(0.3)) set("field.top_and_bottom", "'leave'");
     const std::uint64_t count = dice.between(1, dice.one_of({3, 40, 120, 300}) / members_ + 1);
     set("particles.count", count);
@@ -169,6 +170,25 @@ class JobText {
     set("time.step", 0.25);
     set("time.record_every", 0.25 * dice_.between(1, 5));
     set("tuning.brick", sizes(3, 5, 14));
+  }
+
+  void draw_sea() {
+    const bool backward = dice_.chance(0.15);
+    const std::string files = fmt::format("'{}/sea.nc'", sea_folder().string());
+    members_ = dice_.between(1, 2);
+    set("field.source", "'netcdf'");
+    set("field.files", fmt::format("[{}]", fmt::join(std::vector(members_, files), ", ")));
+    set("field.wind", "['u', 'v']");
+    set("field.mesh", fmt::format("'{}/mesh.nc'", sea_folder().string()));
+    set("field.coordinates", "['glamf', 'gphif']");
+    set("field.staggering", dice_.one_of({"'nemo'", "'mitgcm'", "'none'"}));
+    set("field.wind_along", "'grid'");
+    set("time.start", backward ? "1970-01-02T00:00:00Z" : "1970-01-01T00:00:00Z");
+    set("time.runtime", (backward ? -400.0 : 400.0) * steps_);
+    set("time.step", 400);
+    set("time.record_every", 400 * dice_.between(1, dice_.one_of({1, 7, 70})));
+    set("particles.region", "[[-180, 180], [-44, 48]]");
+    set("tuning.brick", sizes(2, 3, 12));
   }
 
   Dice& dice_;
@@ -243,8 +263,8 @@ void doom(Dice& dice, SampleJob& sample) {
 
 }  // namespace
 
-SampleJob draw_job(Dice dice, const std::string& name, bool with_grids) {
-  const std::string text = JobText(dice, name).text();
+SampleJob draw_job(Dice dice, const std::string& name, bool with_grids, bool on_a_mesh) {
+  const std::string text = JobText(dice, name, on_a_mesh).text();
   job::Submission submission = must(job::parse_job(with_grids ? with_grids_drawn(dice.fork(), text) : text));
   job::Job& job = submission.job;
   if (dice.chance(0.15)) list_seeds(dice, submission);
@@ -301,6 +321,7 @@ void prepare_job_inputs(bool unequal) {
   light_wanderer();
   heavy_wanderer();
   wind_files();
+  sea_folder();
 }
 
 }  // namespace tidewright::sim

@@ -18,7 +18,7 @@ struct SampleJob {
   bool doomed = false;
 };
 
-SampleJob draw_job(Dice dice, const std::string& name, bool with_grids);
+SampleJob draw_job(Dice dice, const std::string& name, bool with_grids, bool on_a_mesh);
 // An ensemble of many legs, whose members differ in when they are released and in how long they live.
 SampleJob draw_unequal_job(Dice dice, bool with_grids);
 // From the text of a job file with a built-in physics.

@@ -43,16 +43,17 @@ std::vector<Scenario::Node> draw_nodes(Dice dice) {
   return nodes;
 }
 
-std::vector<Scenario::Errand> draw_errands(Dice dice, bool with_grids) {
+std::vector<Scenario::Errand> draw_errands(Dice dice, bool with_grids, bool on_meshes) {
   using Aim = Scenario::Errand::Aim;
   // Ten are more than a cluster traces at once.
   std::vector<Scenario::Errand> errands(dice.chance(0.005) ? 10 : dice.one_of({1, 1, 1, 1, 2, 3}));
   for (std::size_t index = 0; index < errands.size(); ++index) {
-    errands[index] = {.job = draw_job(dice.fork(), fmt::format("job{}", index), with_grids),
-                      .submitted_at = dice.between(0s, dice.one_of({1s, 3s})),
-                      .aim = index > 0 ? dice.one_of({Aim::finish, Aim::cancel, Aim::erase}) : Aim::finish,
-                      .regret_after = dice.any_scale(10ms, 4s),
-                      .read_meanwhile = dice.chance(0.7)};
+    errands[index] = {
+        .job = draw_job(dice.fork(), fmt::format("job{}", index), with_grids, on_meshes && index % 3 != 2),
+        .submitted_at = dice.between(0s, dice.one_of({1s, 3s})),
+        .aim = index > 0 ? dice.one_of({Aim::finish, Aim::cancel, Aim::erase}) : Aim::finish,
+        .regret_after = dice.any_scale(10ms, 4s),
+        .read_meanwhile = dice.chance(0.7)};
   }
   return errands;
 }
@@ -79,10 +80,10 @@ std::string Scenario::describe() const {
   return text;
 }
 
-Scenario draw_scenario(Dice dice, bool unequal, bool with_grids) {
+Scenario draw_scenario(Dice dice, bool unequal, bool with_grids, bool on_meshes) {
   Scenario scenario{.conditions = draw_conditions(dice.fork()),
                     .nodes = draw_nodes(dice.fork()),
-                    .errands = draw_errands(dice.fork(), with_grids)};
+                    .errands = draw_errands(dice.fork(), with_grids, on_meshes)};
   if (unequal) {
     scenario.errands.resize(std::min<std::size_t>(scenario.errands.size(), 2));
     scenario.errands[0].job = draw_unequal_job(dice.fork(), with_grids);

@@ -30,6 +30,6 @@ struct Scenario {
   std::string describe() const;
 };
 
-Scenario draw_scenario(Dice dice, bool unequal, bool with_grids);
+Scenario draw_scenario(Dice dice, bool unequal, bool with_grids, bool on_meshes);
 
 }  // namespace tidewright::sim

@@ -23,7 +23,8 @@ class Trial {
         dice_(seed),
         scenario_(options.scenario
                       ? *options.scenario
-                      : draw_scenario(dice_.fork(), options.unequal, seed >= first_seed_with_grids)),
+                      : draw_scenario(dice_.fork(), options.unequal, seed >= first_seed_with_grids,
+                                      seed >= first_seed_on_meshes)),
         world_(dice_.bits(), scenario_.conditions),
         cluster_(make_cluster()),
         onlooker_(world_),

@@ -1,14 +1,13 @@
-#include "dataset/sheet.hpp"
+#include "dataset/mesh/sheet.hpp"
 
 #include <fmt/format.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <cmath>
 
 #include "dataset/cf/packing.hpp"
-#include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
-#include "dataset/paths.hpp"
 #include "field/description.hpp"
 #include "field/maths.hpp"
 
@@ -18,19 +17,8 @@ namespace {
 namespace maths = field::maths;
 using field::MeshPoint, field::Vec;
 
-// Every process that traces holds about 70 bytes for each.
-constexpr std::uint64_t points_max = 16'000'000;
-constexpr double same_point = 0.02;  // of a cell
-
-Vec in_space(const MeshPoint& point) {
-  const double x = point.x * maths::degree, y = point.y * maths::degree;
-  return {maths::cos(y) * maths::cos(x), maths::cos(y) * maths::sin(x), maths::sin(y)};
-}
-
-MeshPoint on_sphere(const Vec& v) {
-  return {maths::atan2(v[1], v[0]) / maths::degree,
-          maths::atan2(v[2], maths::hypot(v[0], v[1])) / maths::degree};
-}
+constexpr std::uint64_t points_max = 32'000'000;  // a node holds about 30 bytes for each
+constexpr double same_point = 0.02;               // of a cell
 
 // Whether most of the ratios that are numbers are below the limit.
 bool mostly_below(double limit, std::size_t count, auto ratio_at) {
@@ -45,54 +33,52 @@ bool mostly_below(double limit, std::size_t count, auto ratio_at) {
 
 }  // namespace
 
+Vec in_space(const MeshPoint& point) {
+  const double x = point.x * maths::degree, y = point.y * maths::degree;
+  return {maths::cos(y) * maths::cos(x), maths::cos(y) * maths::sin(x), maths::sin(y)};
+}
+
+MeshPoint on_sphere(const Vec& vector) {
+  const auto [x, y, z] = vector;
+  return {maths::atan2(y, x) / maths::degree, maths::atan2(z, maths::hypot(x, y)) / maths::degree};
+}
+
 double Sheet::distance(const MeshPoint& a, const MeshPoint& b) const {
   if (!units.empty()) return maths::hypot(a.x - b.x, a.y - b.y);
   const Vec p = in_space(a), q = in_space(b);
   return maths::hypot(maths::hypot(p[0] - q[0], p[1] - q[1]), p[2] - q[2]);
 }
 
-Result<> SheetFiles::open() {
-  std::vector<std::string> paths;
-  if (!request_.mesh.empty()) {
-    Result<std::vector<std::string>> found = expand(objects_, request_, request_.mesh);
-    TW_TRY(found);
-    if (found->size() != 1)
-      return bad_input(
-          fmt::format("{} files match \"{}\"; name one in [field] mesh", found->size(), request_.mesh));
-    paths = std::move(*found);
+void Sheet::keep(std::size_t first_column, std::size_t new_columns, std::size_t new_rows) {
+  for (std::size_t j = 0; j < new_rows; ++j)
+    std::memmove(&points[j * new_columns], &at(first_column, j), new_columns * sizeof(MeshPoint));
+  columns = new_columns;
+  rows = new_rows;
+  points.resize(columns * rows);
+}
+
+std::uint64_t hash_of(const Sheet& sheet, const field::Description& field) {
+  std::uint64_t hash = 0;
+  std::vector<double> row = {field.radius, field.axes[0].period};
+  for (std::size_t j = 0; j < sheet.rows; ++j, row.clear()) {
+    for (std::size_t i = 0; i < sheet.columns; ++i) {
+      const auto [x, y, u_closed, v_closed] = sheet.at(i, j);
+      const bool is_missing = std::isnan(x + y);
+      row.insert(row.end(),
+                 {is_missing ? 1e300 : x, is_missing ? 0 : y, (u_closed ? 1.0 : 0) + (v_closed ? 2 : 0)});
+    }
+    hash = XXH3_64bits_withSeed(row.data(), row.size() * sizeof(double), hash);
   }
-  paths.push_back(wind_.path);
-  for (const std::string& path : paths) {
-    Buffered buffered(objects_);
-    // A store's mesh is often the model's own NetCDF file.
-    const field::Format format =
-        path != wind_.path && path.ends_with(".nc") ? field::Format::netcdf : request_.format;
-    const Result<field::File> file = find_file(buffered, format, path);
-    TW_TRY(file);
-    const OpenContainer container = open_container(buffered, format, *file, {{wind_.name}, true});
-    TW_TRY(container);
-    files_.emplace_back(path, *container);
-  }
-  return {};
+  return hash;
 }
 
-SheetFiles SheetFiles::without_mesh() const {
-  SheetFiles own = *this;
-  own.files_ = {files_.back()};
-  return own;
-}
-
-bool SheetFiles::has(const std::string& name) const {
-  return std::ranges::any_of(files_, [&](const auto& file) { return file.second->find(name) != nullptr; });
-}
-
-Result<Sheet> SheetFiles::read_one(const std::string& name) const {
-  const auto file = std::ranges::find_if(files_, [&](const auto& each) { return each.second->find(name); });
-  if (file == files_.end())
-    return wind_.refuse(
-        fmt::format("its grid needs \"{}\"; name the file that has it in [field] mesh", name));
-  Array array = *file->second->find(name);
-  const auto refuse = [&](const std::string& why) { return cf::refusal(file->first, name, why); };
+Result<> add_array(Sheet& sheet, platform::Objects& objects, const Container& container,
+                   field::MeshArray where) {
+  const auto refuse = [&](const std::string& why) {
+    return cf::refusal(where.file.object.path, where.name, why);
+  };
+  if (container.find(where.name) == nullptr) return refuse("it is no longer there; submit the job again");
+  Array array = *container.find(where.name);
   if (!array.refusal.empty()) return refuse(array.refusal);
   const std::size_t rank = array.dimensions.size(), count = values_in(array.shape());
   if (rank < 2 || array.type == Type::other || count == 0 ||
@@ -105,53 +91,38 @@ Result<Sheet> SheetFiles::read_one(const std::string& name) const {
   for (const char* limit : {"valid_range", "valid_min", "valid_max"}) array.attributes.erase(limit);
   const Result<cf::Packing> packing = cf::Packing::of(array);
   if (!packing) return refuse(packing.error().message);
+  const std::size_t fast = array.dimensions[rank - 1].length,
+                    columns = where.is_transposed ? count / fast : fast;
+  const bool is_x = sheet.source.arrays.empty();
+  if (!is_x && (columns != sheet.columns || count != sheet.points.size()))
+    return refuse(fmt::format("its shape is not that of \"{}\"; correct [field] coordinates",
+                              sheet.source.arrays[0].name));
 
   Bytes stored(count * size_of(array.type));
   const Selection whole{Shape(rank, 0), array.shape(), stored.data()};
   Pages pages;
-  TW_TRY(file->second->read({objects_, pages}, *file->second->find(name), {&whole, 1}));
-  const Dimension &slow = array.dimensions[rank - 2], &fast = array.dimensions[rank - 1];
-  const bool is_transposed = slow.name == wind_.dimension_names[0] || fast.name == wind_.dimension_names[1];
-  Sheet sheet{(is_transposed ? slow : fast).length, (is_transposed ? fast : slow).length,
-              std::vector<MeshPoint>(count)};
+  TW_TRY(container.read({objects, pages}, *container.find(where.name), {&whole, 1}));
+  if (is_x) sheet = {columns, count / columns, std::vector<MeshPoint>(count)};
   for (std::size_t n = 0; n < count; ++n) {
     const double value = packing->unpack(with_type(array.type, [&](auto zero) {
       return static_cast<double>(load<decltype(zero)>(&stored[n * sizeof zero]));
     }));
-    (is_transposed ? sheet.at(n / fast.length, n % fast.length) : sheet.points[n]).x =
-        std::abs(value) < 1e12 ? value : NAN;
+    MeshPoint& point = where.is_transposed ? sheet.at(n / fast, n % fast) : sheet.points[n];
+    (is_x ? point.x : point.y) = std::abs(value) < 1e12 ? value : NAN;
   }
-  const auto given = request_.units.find(name);
-  sheet.units = given != request_.units.end() ? given->second : array.text("units");
-  sheet.origin = file->first;
-  return sheet;
+  sheet.source.arrays.push_back(std::move(where));
+  return {};
 }
 
-Result<Sheet> SheetFiles::read(const std::string& x, const std::string& y) const {
-  Result<Sheet> sheet = read_one(x);
-  TW_TRY(sheet);
-  const Result<Sheet> other = x == y ? sheet : read_one(y);
-  TW_TRY(other);
-  const auto refuse = [&](const std::string& why) { return cf::refusal(other->origin, y, why); };
-  if (other->columns != sheet->columns || other->rows != sheet->rows)
-    return refuse(fmt::format("its shape is not that of \"{}\"; correct [field] coordinates", x));
-  for (std::size_t n = 0; n < other->points.size(); ++n) sheet->points[n].y = other->points[n].x;
-  if (x == y) return sheet;
-
-  sheet->origin = fmt::format("\"{}\" and \"{}\" in {}", x, y, sheet->origin);
-  if (cf::conversion(sheet->units, "m") && cf::conversion(other->units, sheet->units) == 1) return sheet;
-  const auto in_degrees = [](const std::string& name, const std::string& units) {
-    return cf::has_any_of(units, {"deg"}) ||
-           (units.empty() && cf::has_any_of(name, {"lon", "lat", "glam", "gphi"}));
-  };
-  if (!in_degrees(x, sheet->units) || !in_degrees(y, other->units))
-    return refuse(
-        fmt::format("it and \"{}\" are not both in degrees, or both in metres; give their units under "
-                    "[field.units]",
-                    x));
-  sheet->units.clear();
-  if (std::ranges::any_of(sheet->points, [](const MeshPoint& p) { return std::abs(p.y) > 90.001; }))
-    return refuse("it goes beyond a pole; if the grid is flat, give its units under [field.units]");
+Result<Sheet> read_sheet(platform::Objects& objects, std::span<const field::MeshArray> arrays,
+                         const std::string& wind) {
+  Sheet sheet;
+  for (const field::MeshArray& where : arrays) {
+    Buffered buffered(objects);
+    const OpenContainer container = open_container(buffered, where.format, where.file, {{wind}, true});
+    TW_TRY(container);
+    TW_TRY(add_array(sheet, objects, **container, where));
+  }
   return sheet;
 }
 
@@ -160,18 +131,21 @@ Sheet sheet_of_axes(const cf::Coordinate& x, const cf::Coordinate& y) {
               y.points.size(),
               {},
               cf::has_any_of(x.units, {"deg"}) ? "" : x.units,
-              fmt::format("\"{}\" and \"{}\"", x.name, y.name)};
+              fmt::format("\"{}\" and \"{}\"", x.name, y.name),
+              {.axes = {x.points, y.points}}};
   if (sheet.columns * sheet.rows > points_max) return {};
   for (const double north : y.points)
     for (const double east : x.points) sheet.points.push_back({east, north});
   return sheet;
 }
 
-void unrotate(Sheet& sheet, double pole_longitude, double pole_latitude) {
+void unrotate(Sheet& sheet, const std::vector<double>& pole) {
+  const double pole_longitude = pole[0], pole_latitude = pole[1];
+  sheet.source.pole = pole;
   const double sine = maths::sin(pole_latitude * maths::degree),
                cosine = maths::cos(pole_latitude * maths::degree);
   for (MeshPoint& point : sheet.points) {
-    const Vec v = in_space(point);
+    const Vec v = in_space({point.x - pole[2], point.y});
     point = on_sphere({sine * v[0] - cosine * v[2], v[1], cosine * v[0] + sine * v[2]});
     point.x = std::remainder(point.x + pole_longitude + 180, 360);
   }
@@ -179,7 +153,9 @@ void unrotate(Sheet& sheet, double pole_longitude, double pole_latitude) {
 }
 
 Sheet corners_between(const Sheet& centres) {
-  Sheet corners{centres.columns - 1, centres.rows - 1, {}, centres.units, "midway between " + centres.origin};
+  Sheet corners{centres.columns - 1, centres.rows - 1, {}, centres.units, "midway between " + centres.origin,
+                centres.source};
+  corners.source.are_centres = true;
   for (std::size_t j = 0; j < corners.rows; ++j)
     for (std::size_t i = 0; i < corners.columns; ++i) {
       Vec mean{};
@@ -191,6 +167,18 @@ Sheet corners_between(const Sheet& centres) {
       corners.points.push_back(centres.units.empty() ? on_sphere(mean) : MeshPoint{mean[0], mean[1]});
     }
   return corners;
+}
+
+void close_faces(Sheet& corners, const Sheet& mask) {
+  const auto is_dry = [&](std::size_t i, std::size_t j) {
+    return i < mask.columns && j < mask.rows && !(mask.at(i, j).x > 0.5);
+  };
+  for (std::size_t j = 0; j < corners.rows; ++j)
+    for (std::size_t i = 0; i < corners.columns; ++i) {
+      corners.at(i, j).u_closed = is_dry(i, j + 1) || is_dry(i + 1, j + 1);
+      corners.at(i, j).v_closed = is_dry(i + 1, j) || is_dry(i + 1, j + 1);
+    }
+  corners.source.mask = mask.source.arrays[0];
 }
 
 void forget_placeholders(Sheet& sheet) {
@@ -208,9 +196,9 @@ void forget_placeholders(Sheet& sheet) {
   for (MeshPoint* point : placeholders) point->x = point->y = NAN;
 }
 
-Seam trim_seam(Sheet& sheet) {
+bool trim_seam(Sheet& sheet) {
   constexpr std::size_t columns_min = 8, repeats_max = 4;
-  if (sheet.columns < columns_min) return {};
+  if (sheet.columns < columns_min) return false;
   // From the first column to another, in cells.
   const auto is_within = [&](double cells, std::size_t column) {
     return mostly_below(cells, sheet.rows, [&](std::size_t j) {
@@ -223,14 +211,11 @@ Seam trim_seam(Sheet& sheet) {
     const std::size_t columns = sheet.columns - repeats, first = repeats / 2;
     if (!is_within(same_point, columns)) continue;
     // NEMO computes the inner columns, and the outer ones are copies that some files leave empty.
-    std::vector<MeshPoint> kept;
-    for (std::size_t j = 0; j < sheet.rows; ++j)
-      kept.insert(kept.end(), &sheet.at(first, j), &sheet.at(first, j) + columns);
-    sheet.points = std::move(kept);
-    sheet.columns = columns;
-    return {true, static_cast<std::int32_t>(first)};
+    sheet.keep(first, columns, sheet.rows);
+    sheet.source.first_column = static_cast<std::int32_t>(first);
+    return true;
   }
-  return {is_within(1.5, sheet.columns - 1)};
+  return is_within(1.5, sheet.columns - 1);
 }
 
 bool trim_fold(Sheet& sheet) {
@@ -251,8 +236,7 @@ bool trim_fold(Sheet& sheet) {
   };
   for (std::size_t rows_back = 0; rows_back <= rows_back_max; ++rows_back) {
     if (!is_within(same_point, rows_back)) continue;
-    sheet.rows -= rows_back / 2;
-    sheet.points.resize(sheet.rows * sheet.columns);
+    sheet.keep(0, sheet.columns, sheet.rows - rows_back / 2);
     return true;
   }
   // A last row that rings a pole is near itself too, but only where its cells are much narrower than tall.

@@ -1,4 +1,4 @@
-#include "dataset/mesh.hpp"
+#include "dataset/mesh/describe.hpp"
 
 #include <fmt/format.h>
 
@@ -7,32 +7,14 @@
 
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/units.hpp"
-#include "dataset/sheet.hpp"
-#include "field/locator.hpp"
+#include "dataset/mesh/points.hpp"
+#include "field/grids/locator.hpp"
 
 namespace tidewright::dataset {
 namespace {
 
 using cf::Coordinate, cf::Survey;
 using Winds = field::Mesh::Winds;
-
-// How far the cells' centres are numbered ahead of the faces: centre k + shift lies between faces k and k
-// + 1. Nothing unless each pair of faces has one. Both ascend.
-std::optional<std::int32_t> shift_between(const std::vector<double>& faces,
-                                          const std::vector<double>& centres) {
-  const auto shift = static_cast<std::size_t>(std::ranges::upper_bound(centres, faces[0]) - centres.begin());
-  if (faces.size() < 2 || shift + faces.size() - 1 > centres.size()) return std::nullopt;
-  for (std::size_t k = 0; k + 1 < faces.size(); ++k)
-    if (!(faces[k] < centres[k + shift] && centres[k + shift] < faces[k + 1])) return std::nullopt;
-  return static_cast<std::int32_t>(shift);
-}
-
-// u has the faces along x and v those along y, and each has the centres that the other lacks.
-std::optional<std::array<std::int32_t, 2>> shifts_of_axes(const Survey& u, const Survey& v) {
-  const auto along_x = shift_between(u.axes[0].points, v.axes[0].points);
-  const auto along_y = shift_between(v.axes[1].points, u.axes[1].points);
-  return along_x && along_y ? std::optional(std::array{*along_x, *along_y}) : std::nullopt;
-}
 
 std::int32_t length(const Survey& survey, int axis) {
   return static_cast<std::int32_t>(survey.axes[axis].points.size());
@@ -60,25 +42,28 @@ class MeshFinder {
     const Result<Staggering> staggering = find_staggering();
     TW_TRY(staggering);
     staggering_ = *staggering;
-    Result<Sheet> sheet = staggering_ == Staggering::none ? read_points() : read_corners();
+    Result<Sheet> sheet =
+        staggering_ == Staggering::none ? points_.read_points() : points_.read_corners(staggering_);
     TW_TRY(sheet);
     const Result<Winds> winds = find_winds();
     TW_TRY(winds);
     if (sheet->columns < 2 || sheet->rows < 2)
       return u_.refuse("its grid has too few points, or too many for a mesh; supply another region");
     TW_TRY(staggering_ == Staggering::none ? place_on_points(*sheet) : place_on_faces(*sheet));
-    if (staggering_ == Staggering::roms && files_.has("mask_rho")) TW_TRY(close_faces(*sheet));
+    if (staggering_ == Staggering::roms && files_.has("mask_rho")) TW_TRY(apply_mask(*sheet));
     TW_TRY(make_grid(*sheet, *winds));
     return check_cells(*sheet);
   }
 
  private:
-  bool is_on_axes() const { return !u_.curved && request_.coordinates.empty(); }
-
   Result<Staggering> find_staggering() const {
     if (request_.staggering) return *request_.staggering;
-    if (u_.dimension_names[0] == "xi_u" && v_.dimension_names[1] == "eta_v") return Staggering::roms;
-    if (is_on_axes() || (files_.has("XG") && u_.dimension_names != v_.dimension_names))
+    const auto padding = points_.sgrid_shifts();
+    if (u_.dimension_names[0] == "xi_u" && v_.dimension_names[1] == "eta_v" &&
+        padding.value_or(std::array{1, 1}) == std::array{1, 1})
+      return Staggering::roms;
+    if (padding && !points_.is_on_axes()) return Staggering::sgrid;
+    if (points_.is_on_axes() || (files_.has("XG") && u_.dimension_names != v_.dimension_names))
       return Staggering::mitgcm;
     const bool are_located = v_.curved && !u_.curved->samples.empty();
     const bool are_together =
@@ -89,7 +74,9 @@ class MeshFinder {
     if (says_nemo) return Staggering::nemo;
     // Some NEMO files label every variable with the centres' positions.
     const bool may_be_nemo = files_.has("glamf") || u_.curved->longitudes.starts_with("nav_lon");
-    const bool is_plain = (are_located || !u_.curved->mapping.empty()) && (!may_be_nemo || is_geographic(u_));
+    const bool is_plain =
+        (are_located || !u_.curved->mapping.empty() || points_.has_mapping() || u_.curved->sgrid) &&
+        (!may_be_nemo || is_geographic(u_));
     if (are_together && is_plain) return Staggering::none;
     return u_.refuse(fmt::format(
         R"(it is on a curvilinear grid, and the files do not say whether it and "{}" are at the same points; set )"
@@ -101,7 +88,8 @@ class MeshFinder {
     const bool say_east = is_geographic(u_) && is_geographic(v_),
                say_grid = u_.toward == "x" && v_.toward == "y";
     if (staggering_ != Staggering::none) {
-      if (is_on_axes() || request_.along_grid.value_or(!is_geographic(u_) && !is_geographic(v_)))
+      if ((points_.is_on_axes() && !u_.curved) ||
+          request_.along_grid.value_or(!is_geographic(u_) && !is_geographic(v_)))
         return Winds::through_faces;
       return u_.refuse(
           R"(it is eastward, but on the faces of a curvilinear C-grid, which is not supported; supply the )"
@@ -113,46 +101,6 @@ class MeshFinder {
         R"(it is on a curvilinear grid or a map, and has no standard_name that says which way it points; set [field] )"
         R"(wind_along to "grid" or "east and north"{})",
         u_.curved->is_map ? R"(, or projection = "ignore" to take the map as flat)" : ""));
-  }
-
-  Result<Sheet> read_points() const {
-    if (!request_.coordinates.empty()) return files_.read(request_.coordinates[0], request_.coordinates[1]);
-    const cf::Curved& curved = *u_.curved;
-    if (!curved.longitudes.empty()) return files_.read(curved.longitudes, curved.latitudes);
-    if (curved.pole.size() == 2 && cf::has_any_of(u_.axes[0].units, {"deg"})) {
-      Sheet sheet = sheet_of_axes(u_.axes[0], u_.axes[1]);
-      unrotate(sheet, curved.pole[0], curved.pole[1]);
-      return sheet;
-    }
-    return u_.refuse(
-        fmt::format("it is on a curvilinear grid{}, but has no longitudes and latitudes; name them in "
-                    "[field] coordinates, and their file in [field] mesh",
-                    curved.mapping.empty() ? "" : " (" + curved.mapping + ")"));
-  }
-
-  Result<Sheet> read_corners() const {
-    if (!request_.coordinates.empty()) return files_.read(request_.coordinates[0], request_.coordinates[1]);
-    if (staggering_ == Staggering::roms) return read_roms_corners();
-    if (is_on_axes()) {
-      // MOM labels its tripolar grid with longitudes and latitudes that are true only in the south.
-      if (u_.axes[0].name == "xq" && cf::has_any_of(u_.axes[0].units, {"deg"}))
-        return u_.refuse(R"("xq" may be nominal; name the true corners in [field] coordinates, such as )"
-                         R"(["geolon_c", "geolat_c"], and their file in [field] mesh)");
-      return sheet_of_axes(u_.axes[0], v_.axes[1]);
-    }
-    return staggering_ == Staggering::nemo ? files_.read("glamf", "gphif") : files_.read("XG", "YG");
-  }
-
-  // Files often lack the psi points, or have zeros for them.
-  Result<Sheet> read_roms_corners() const {
-    const bool is_flat = !files_.has("lon_psi") && !files_.has("lon_rho") && files_.has("x_rho");
-    const std::string x = is_flat ? "x" : "lon", y = is_flat ? "y" : "lat";
-    if (files_.has(x + "_psi")) {
-      Result<Sheet> corners = files_.read(x + "_psi", y + "_psi");
-      if (!corners || corners->distance(corners->points[0], corners->points[corners->points.size() / 2]) > 0)
-        return corners;
-    }
-    return files_.read(x + "_rho", y + "_rho").map(corners_between);
   }
 
   tl::unexpected<Error> refuse_shape(const Survey& survey, const Sheet& sheet) const {
@@ -174,7 +122,8 @@ class MeshFinder {
   Result<> place_on_faces(const Sheet& corners) {
     std::array<std::int32_t, 2> shifts{};
     if (staggering_ != Staggering::mitgcm) shifts = {1, 1};
-    if (is_on_axes() && staggering_ != Staggering::roms) {
+    if (staggering_ == Staggering::sgrid) shifts = *points_.sgrid_shifts();
+    if (points_.is_on_axes() && staggering_ != Staggering::roms) {
       const auto found = shifts_of_axes(u_, v_);
       if (!found || cf::conversion(u_.axes[0].units, v_.axes[1].units).value_or(corners.units.empty()) != 1)
         return u_.refuse(
@@ -196,10 +145,9 @@ class MeshFinder {
         const bool has_faces = std::cmp_equal(n, a);
         const auto cells = static_cast<std::int32_t>(a == 0 ? corners.columns : corners.rows) - 1;
         const std::int32_t spare = offsets.lengths[a] - (has_faces ? cells + 1 : offsets.shifts[a] + cells);
-        if (spare < 0 ||
-            spare >
-                (staggering_ == Staggering::roms || (!has_faces && (is_on_axes() || shifts[a] == 0)) ? 1 : 0))
-          return refuse_shape(survey, corners);
+        const bool may_have_spare = staggering_ == Staggering::roms || staggering_ == Staggering::sgrid ||
+                                    (!has_faces && (points_.is_on_axes() || shifts[a] == 0));
+        if (spare < 0 || spare > (may_have_spare ? 1 : 0)) return refuse_shape(survey, corners);
       }
       if (n > 1) TW_TRY(check_centred(survey));
       if (!is_w && !field_.variables[n].on_surface && !cf::same_points(u_.axes[2], survey.axes[2]))
@@ -215,8 +163,9 @@ class MeshFinder {
       return other.curved && wind.curved && !wind.curved->samples.empty() &&
              other.curved->has_the_points_of(*wind.curved);
     };
-    if (cf::same_points(v_.axes[0], other.axes[0]) && cf::same_points(u_.axes[1], other.axes[1]) &&
-        shares_points_with(u_) == shares_points_with(v_))
+    const auto* sgrid = other.curved && other.curved->sgrid ? &*other.curved->sgrid : nullptr;
+    if ((!sgrid || (sgrid->padding[0] && sgrid->padding[1])) && cf::same_points(v_.axes[0], other.axes[0]) &&
+        cf::same_points(u_.axes[1], other.axes[1]) && shares_points_with(u_) == shares_points_with(v_))
       return {};
     return other.refuse("it is not at the centres of the C-grid's cells; interpolate it to them");
   }
@@ -269,27 +218,20 @@ class MeshFinder {
   }
 
   // Packed ROMS files have no fill value on land, and what is there unpacks to a current.
-  Result<> close_faces(Sheet& corners) const {
-    const Result<Sheet> mask = files_.read("mask_rho", "mask_rho");
+  Result<> apply_mask(Sheet& corners) const {
+    const Result<Sheet> mask = files_.read_mask("mask_rho");
     TW_TRY(mask);
     if (std::cmp_not_equal(mask->columns, length(v_, 0)) || std::cmp_not_equal(mask->rows, length(u_, 1)))
       return refuse_shape(u_, *mask);
-    const auto is_dry = [&](std::size_t i, std::size_t j) {
-      return i < mask->columns && j < mask->rows && !(mask->at(i, j).x > 0.5);
-    };
-    for (std::size_t j = 0; j < corners.rows; ++j)
-      for (std::size_t i = 0; i < corners.columns; ++i) {
-        corners.at(i, j).u_closed = is_dry(i, j + 1) || is_dry(i + 1, j + 1);
-        corners.at(i, j).v_closed = is_dry(i + 1, j) || is_dry(i + 1, j + 1);
-      }
+    close_faces(corners, *mask);
     return {};
   }
 
   Result<> make_grid(Sheet& sheet, Winds winds) {
     forget_placeholders(sheet);
     const bool on_sphere = sheet.units.empty();
-    const Seam seam = trim_seam(sheet);
-    if (seam.is_periodic && !trim_fold(sheet))
+    const bool is_periodic = trim_seam(sheet);
+    if (is_periodic && !trim_fold(sheet))
       return u_.refuse(
           "its grid is tripolar, and its last row stops short of the fold, which is not supported; supply "
           "the model's own C-grid, or add the row across the fold");
@@ -302,17 +244,18 @@ class MeshFinder {
     field_.radius = on_sphere ? request_.radius : 0;
     field_.axes[0].units = on_sphere ? "degrees_east" : sheet.units;
     field_.axes[1].units = on_sphere ? "degrees_north" : sheet.units;
-    field_.axes[0].period = seam.is_periodic ? static_cast<double>(sheet.columns) : 0;
+    field_.axes[0].period = is_periodic ? static_cast<double>(sheet.columns) : 0;
     for (std::size_t n = 0; n < surveys_.size(); ++n) {
       field::Offsets& offsets = *field_.variables[n].offsets;
-      offsets.first_column = seam.first_column;
-      if (seam.is_periodic && std::cmp_less(offsets.lengths[0] - seam.first_column, sheet.columns))
+      offsets.first_column = sheet.source.first_column;
+      if (is_periodic && std::cmp_less(offsets.lengths[0] - sheet.source.first_column, sheet.columns))
         return refuse_shape(*surveys_[n], sheet);
     }
     constexpr std::array layouts = {"", "NEMO's layout, corners ", "ROMS's layout, corners ",
-                                    "MITgcm's layout, corners "};
-    field_.mesh = {winds, layouts[static_cast<int>(staggering_)] + sheet.origin};
-    field_.mesh->set_points(sheet.points, sheet.columns, on_sphere);
+                                    "MITgcm's layout, corners ", "SGRID's layout, corners "};
+    field_.mesh = {winds, layouts[static_cast<int>(staggering_)] + sheet.origin, sheet.source,
+                   hash_of(sheet, field_)};
+    *field_.mesh->locator = std::make_shared<field::Locator>(field_, sheet.points);
     return {};
   }
 
@@ -323,7 +266,7 @@ class MeshFinder {
           fmt::format("{} do not make a grid; correct [field] mesh or coordinates", sheet.origin));
     if (field_.mesh->winds == Winds::east_and_north) return {};
     // A wind along a map's axis runs the way that axis rises, however the file is sorted.
-    bool is_right_handed = locator.is_right_handed();
+    bool is_right_handed = locator.handedness() > 0;
     for (int a = 0; a < 2 && staggering_ == Staggering::none; ++a) {
       if (u_.axes[a].points.front() < u_.axes[a].points.back()) continue;
       field_.variables[a].to_grid_units *= -1;
@@ -339,6 +282,7 @@ class MeshFinder {
   const Survey &u_, &v_;
   field::Description& field_;
   SheetFiles files_;
+  const PointFinder points_{request_, u_, v_, files_};
   Staggering staggering_ = Staggering::none;
 };
 

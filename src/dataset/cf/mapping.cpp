@@ -1,0 +1,89 @@
+#include "dataset/cf/mapping.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tidewright::dataset::cf {
+namespace {
+
+// PROJ's parameter, and the attribute that gives it.
+using Parameter = std::pair<const char*, const char*>;
+
+struct Projection {
+  std::string_view name, proj;
+  std::vector<Parameter> needed;
+  std::vector<Parameter> one_of;  // the first that is there
+};
+
+const std::vector<Projection>& projections() {
+  constexpr Parameter longitude{"lon_0", "longitude_of_projection_origin"},
+      latitude{"lat_0", "latitude_of_projection_origin"}, meridian{"lon_0", "longitude_of_central_meridian"},
+      scale{"k_0", "scale_factor_at_projection_origin"}, true_at{"lat_ts", "standard_parallel"},
+      parallels{"lat_1", "standard_parallel"};
+  static const std::vector<Projection> all = {
+      {"albers_conical_equal_area", "aea", {meridian, latitude, parallels}},
+      {"azimuthal_equidistant", "aeqd", {longitude, latitude}},
+      {"lambert_azimuthal_equal_area", "laea", {longitude, latitude}},
+      {"lambert_conformal_conic", "lcc", {meridian, latitude, parallels}},
+      {"lambert_cylindrical_equal_area", "cea", {meridian}, {true_at, scale}},
+      {"mercator", "merc", {longitude}, {true_at, scale}},
+      {"orthographic", "ortho", {longitude, latitude}},
+      {"polar_stereographic", "stere", {longitude, latitude}, {true_at, scale}},
+      {"sinusoidal", "sinu", {longitude}},
+      {"stereographic", "stere", {longitude, latitude, scale}},
+      {"transverse_mercator", "tmerc", {meridian, latitude, {"k_0", "scale_factor_at_central_meridian"}}},
+  };
+  return all;
+}
+
+// Empty if the mapping lacks it.
+std::string words_for(const Array& mapping, Parameter parameter) {
+  const auto [key, attribute] = parameter;
+  std::vector<double> numbers = mapping.numbers(attribute);
+  // The central meridian goes by three names, which files mix up.
+  for (const char* other : {"straight_vertical_longitude_from_pole", "longitude_of_central_meridian",
+                            "longitude_of_projection_origin"})
+    if (numbers.empty() && key == std::string_view("lon_0")) numbers = mapping.numbers(other);
+  if (numbers.empty()) return {};
+  return key == std::string_view("lat_1")
+             ? fmt::format(" +lat_1={} +lat_2={}", numbers.front(), numbers.back())
+             : fmt::format(" +{}={}", key, numbers[0]);
+}
+
+// Positions differ by up to 20 km between a sphere and an ellipsoid, so there is no default.
+std::string shape_of_earth(const Array& mapping) {
+  const std::string major = words_for(mapping, {"a", "semi_major_axis"});
+  if (major.empty()) return words_for(mapping, {"R", "earth_radius"});
+  if (std::ranges::any_of(mapping.numbers("inverse_flattening"), std::identity{}))
+    return major + words_for(mapping, {"rf", "inverse_flattening"});
+  return major + words_for(mapping, {"b", "semi_minor_axis"});
+}
+
+}  // namespace
+
+Result<std::string> projection_of(const Array& mapping, double metres) {
+  for (const char* attribute :
+       {"crs_wkt", "spatial_ref", "proj4", "proj4_string", "proj4_params", "proj4text"})
+    if (std::string text = mapping.text(attribute); !text.empty()) return text;
+  const auto known = std::ranges::find(projections(), mapping.text("grid_mapping_name"), &Projection::name);
+  if (known == projections().end()) return bad_input("is not one that is known");
+  const auto lacks = [](const char* attribute) { return bad_input(fmt::format("lacks {}", attribute)); };
+
+  std::string text = fmt::format("+proj={}", known->proj);
+  for (const Parameter& parameter : known->needed) {
+    if (words_for(mapping, parameter).empty()) return lacks(parameter.second);
+    text += words_for(mapping, parameter);
+  }
+  const auto chosen = std::ranges::find_if(
+      known->one_of, [&](const Parameter& parameter) { return !words_for(mapping, parameter).empty(); });
+  if (chosen != known->one_of.end()) text += words_for(mapping, *chosen);
+  if (chosen == known->one_of.end() && !known->one_of.empty()) return lacks(known->one_of[0].second);
+  for (const auto& [key, attribute] : {Parameter{"x_0", "false_easting"}, {"y_0", "false_northing"}})
+    if (const auto offset = mapping.numbers(attribute); !offset.empty())
+      text += fmt::format(" +{}={}", key, offset[0] * metres);
+  if (shape_of_earth(mapping).empty()) return lacks("earth_radius or semi_major_axis");
+  return text + shape_of_earth(mapping) + words_for(mapping, {"pm", "longitude_of_prime_meridian"});
+}
+
+}  // namespace tidewright::dataset::cf

@@ -1,0 +1,42 @@
+// The arrays of the request's mesh file, and else those of the wind's own.
+#pragma once
+
+#include "dataset/mesh/sheet.hpp"
+
+namespace tidewright::dataset {
+
+class SheetFiles {
+ public:
+  SheetFiles(platform::Objects& objects, const Request& request, const cf::Survey& wind)
+      : objects_(objects), request_(request), wind_(wind) {}
+  Result<> open();
+
+  SheetFiles without_mesh() const;
+  bool has(const std::string& name) const;
+  // Two arrays with a number for each point, or two axes.
+  Result<Sheet> read(const std::string& x, const std::string& y) const;
+  Result<Sheet> read_mask(const std::string& name) const;  // into x
+
+ private:
+  struct Opened {
+    field::File file;
+    field::Format format;
+    std::shared_ptr<const Container> container;
+  };
+  struct Found {
+    const Opened* in;
+    const Array* array;
+    std::string units;
+  };
+
+  Result<Found> find(const std::string& name) const;
+  Result<> read_into(Sheet& sheet, const Found& found) const;
+  Result<Sheet> read_axes(const Found& x, const Found& y) const;
+
+  platform::Objects& objects_;
+  const Request& request_;
+  const cf::Survey& wind_;
+  std::vector<Opened> files_;
+};
+
+}  // namespace tidewright::dataset

@@ -1,0 +1,188 @@
+// A curvilinear grid with all variables at its points. Counted in cells it is a rectilinear one, whose
+// interpolation and kernels it uses.
+#include "field/grids/curvilinear.hpp"
+#include "field/sampler.hpp"
+#include "field/stages.hpp"
+
+namespace tidewright::field {
+namespace {
+
+// From along the grid to east and north. `x` and `y` are the cell's sides.
+[[gnu::always_inline]] inline Pair turned(const Pair& wind, Pair x, Pair y, const Pair& metres) {
+  x = {x[0] * metres[0], x[1] * metres[1]};
+  y = {y[0] * metres[0], y[1] * metres[1]};
+  const double along_x = wind[0] / std::sqrt(x[0] * x[0] + x[1] * x[1]),
+               along_y = wind[1] / std::sqrt(y[0] * y[0] + y[1] * y[1]);
+  return {along_x * x[0] + along_y * y[0], along_x * x[1] + along_y * y[1]};
+}
+
+struct alignas(64) InCells {
+  Vecs positions;
+  std::array<Lanes<double>, 2> parts;
+};
+
+[[gnu::target_clones("avx512f", "avx2", "default")]] void count_cells(const MeshCells& __restrict cells,
+                                                                      int count, const Vecs& __restrict at,
+                                                                      InCells& __restrict counted) {
+  for (int n = 0; n < in_whole_vectors(count); ++n) {
+    const Pair parts = cells.parts(n, at);
+    for (int a = 0; a < 2; ++a) {
+      counted.parts[a][n] = parts[a];
+      counted.positions[a][n] = cells.origins[a][n] + parts[a];
+    }
+    counted.positions[2][n] = at[2][n];
+  }
+}
+
+[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask turn(const MeshCells& __restrict cells,
+                                                                   int count,
+                                                                   const InCells& __restrict counted,
+                                                                   const Lanes<double>& __restrict latitudes,
+                                                                   Vecs& __restrict winds) {
+  LaneMask undone = 0;
+  for (int n = 0; n < in_whole_vectors(count); ++n) {
+    const Quad quad = cells.quad(n);
+    const auto [east, north] =
+        turned({winds[0][n], winds[1][n]}, quad.along_x(counted.parts[1][n]),
+               quad.along_y(counted.parts[0][n]), metres_at(latitudes[n], cells.radius));
+    winds[0][n] = east;
+    winds[1][n] = north;
+    undone |= bit_if(!are_finite(east, north, 0), n);
+  }
+  return undone;
+}
+
+LaneMask wind_of_lanes(Focus& focus, int count, const Vecs& at, const Lanes<double>& times, Vecs& winds) {
+  MeshCells& cells = *focus.mesh;
+  LaneMask undone = cells.find(focus, count, at);
+  InCells counted;
+  count_cells(cells, count, at, counted);
+  undone |= cells.along_axes->wind(focus, count, counted.positions, times, winds);
+  if (cells.field->mesh->winds == Mesh::Winds::along_the_grid)
+    undone |= turn(cells, count, counted, at[1], winds);
+  return undone & first_lanes(count);
+}
+
+void scalar_of_lanes(Focus& focus, std::size_t variable, int count, const Vecs& at,
+                     const Lanes<double>& times, Lanes<double>& values) {
+  if (std::cmp_less(variable, focus.components)) return values.fill(NAN);
+  MeshCells& cells = *focus.mesh;
+  LaneMask lost = cells.find(focus, count, at);
+  InCells counted;
+  count_cells(cells, count, at, counted);
+  cells.along_axes->scalar(focus, variable, count, counted.positions, times, values);
+  for (; lost != 0; lost &= lost - 1) values[std::countr_zero(lost)] = NAN;
+}
+
+struct alignas(64) Paths {
+  Vecs probes, slopes, sums;
+  Lanes<double> times;
+};
+
+// Returns the lanes that sampled too near a pole, or have gone astray.
+[[gnu::target_clones("avx512f", "avx2", "default")]] LaneMask take_stage(Stride stride, int count,
+                                                                         const Vecs& __restrict from,
+                                                                         double degrees_per_metre,
+                                                                         Paths& __restrict paths) {
+  const double latitude_max = degrees_per_metre > 0 ? polar_latitude : INFINITY;
+  LaneMask undone = 0;
+  for (int n = 0; n < in_whole_vectors(count); ++n) {
+    const double latitude = paths.probes[1][n];
+    Vec slope = {paths.slopes[0][n], paths.slopes[1][n], paths.slopes[2][n]};
+    double east = slope[0], north = slope[1];
+    to_degrees(east, north, latitude, degrees_per_metre);
+    slope = {degrees_per_metre > 0 ? east : slope[0], degrees_per_metre > 0 ? north : slope[1], slope[2]};
+    for (int a = 0; a < 3; ++a) paths.probes[a][n] = stride.take(from[a][n], slope[a], paths.sums[a][n]);
+    undone |= bit_if((std::abs(latitude) > latitude_max) |
+                         !are_finite(paths.probes[0][n], paths.probes[1][n], paths.probes[2][n]),
+                     n);
+  }
+  return undone;
+}
+
+LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& positions,
+                      const Lanes<double>& times, double dt) {
+  Paths paths;
+  paths.probes = positions;
+  for (Lanes<double>& sums : paths.sums) sums.fill(Stride::empty_sum);
+  LaneMask undone = 0;
+  for (int stage = 0; stage < scheme.stages; ++stage) {
+    for (int n = 0; n < lanes_max; ++n) paths.times[n] = times[n] + dt * scheme.when[stage];
+    undone |= wind_of_lanes(focus, count, paths.probes, paths.times, paths.slopes);
+    undone |= take_stage({scheme, stage, dt}, count, positions, focus.degrees_per_metre, paths);
+    undone &= first_lanes(count);
+    for (LaneMask rest = undone; rest != 0; rest &= rest - 1) paths.probes[0][std::countr_zero(rest)] = NAN;
+  }
+  keep_done(first_lanes(count) & ~undone, paths.probes, positions);
+  return undone;
+}
+
+class AGrid final : public Curvilinear {
+ public:
+  explicit AGrid(const Description& field) : Curvilinear(field) {}
+
+  Summary summary() const override {
+    return summary_as(is_along_grid() ? "curvilinear A-grid, winds along the grid"
+                                      : "curvilinear A-grid, winds east and north");
+  }
+
+  const Kernels& kernels(InstructionSet set) const override {
+    static const Kernels own = mesh_kernels(wind_of_lanes, advect_lanes, scalar_of_lanes);
+    return set == InstructionSet::plain ? kernels_for(set) : own;
+  }
+
+ private:
+  bool is_along_grid() const { return field_.mesh->winds == Mesh::Winds::along_the_grid; }
+
+  Vec sample(Sampler& sampler, std::size_t variable, const Pair& in_cells, double z, double time) const {
+    const Ruler* rulers = sampler.focus().rulers;
+    const Place level = field_.variables[variable].on_surface ? Place{} : rulers[2].locate(z);
+    return sampler.blend(
+        variable, sampler.corners_at(
+                      variable, {rulers[0].locate(in_cells[0]), rulers[1].locate(in_cells[1]), level}, time));
+  }
+
+  double scalar_at(Sampler& sampler, std::size_t variable, const Location& place, double z,
+                   double time) const override {
+    return sample(sampler, variable, {place.i + place.parts[0], place.j + place.parts[1]}, z, time)[0];
+  }
+
+  Vec wind_at(Sampler& sampler, const Location& place, const Vec& position, double time) const override {
+    const auto own_wind = [&](double s, double t) {
+      return in_grid_units(sample(sampler, Sampler::the_wind, {place.i + s, place.j + t}, position[2], time),
+                           sampler.focus());
+    };
+    if (place.is_tangent && !is_along_grid()) return blend_near_pole(place, position, own_wind);
+    const auto [u, v, w] = own_wind(place.parts[0], place.parts[1]);
+    if (!is_along_grid()) return {u, v, w};
+    const auto [east, north] = turned({u, v}, place.along_x, place.along_y,
+                                      metres_at(place.is_tangent ? 0 : position[1], field_.radius));
+    return {east, north, w};
+  }
+
+  // East at one corner is not east at the next, so each is turned to the position's own before they are
+  // mixed.
+  Vec blend_near_pole(const Location& place, const Vec& position, auto own_wind) const {
+    Vec sum{};
+    for (int corner = 0; corner < 4; ++corner) {
+      const int i = corner % 2, j = corner / 2;
+      const double weight =
+          (i ? place.parts[0] : 1 - place.parts[0]) * (j ? place.parts[1] : 1 - place.parts[1]);
+      if (weight == 0) continue;
+      const Vec own = own_wind(i, j);
+      const double angle = (locator().point(place.i + i, place.j + j)[0] - position[0]) *
+                           std::copysign(maths::degree, position[1]);
+      const double cosine = maths::cos(angle), sine = maths::sin(angle);
+      sum[0] += weight * (cosine * own[0] - sine * own[1]);
+      sum[1] += weight * (sine * own[0] + cosine * own[1]);
+      sum[2] += weight * own[2];
+    }
+    return sum;
+  }
+};
+
+}  // namespace
+
+std::unique_ptr<const Grid> make_a_grid(const Description& field) { return std::make_unique<AGrid>(field); }
+
+}  // namespace tidewright::field

@@ -1,0 +1,33 @@
+#include "supply/grid_reader.hpp"
+
+namespace tidewright::supply {
+namespace {
+
+constexpr std::chrono::milliseconds retry_time{250};
+constexpr int quiet_failures_max = 3;  // so that a store's hiccup does not pause the job
+
+}  // namespace
+
+GridReader::GridReader(platform::Platform platform, dataset::KnownGrids& known, std::shared_ptr<Shelf> shelf)
+    : platform_(platform), known_(known), shelf_(std::move(shelf)) {
+  begin();
+}
+
+void GridReader::begin() {
+  shelf_->grid_tables = known_.lend_to(shelf_->field());
+  if (is_done()) return trouble_.reset();
+  const auto tables = std::make_shared<Result<dataset::GridTables>>();
+  platform_.background.run([shelf = shelf_, tables] { *tables = shelf->read_grid_tables(); },
+                           [this, tables, still = std::weak_ptr(alive_)] {
+                             if (still.expired()) return;
+                             if (*tables) {
+                               known_.add(shelf_->field(), **tables);
+                               return begin();
+                             }
+                             const bool may_pass = tables->error().kind == Error::Kind::unavailable;
+                             if (!may_pass || ++failures_ > quiet_failures_max) trouble_ = tables->error();
+                             if (may_pass) retry_->set(retry_time * std::min(failures_, 8));
+                           });
+}
+
+}  // namespace tidewright::supply

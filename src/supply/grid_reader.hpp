@@ -1,0 +1,29 @@
+// Reads the tables of a job's grid, if it has any that this node lacks. It tries again while their file is
+// away.
+#pragma once
+
+#include "dataset/mesh/tables.hpp"
+#include "supply/shelf.hpp"
+
+namespace tidewright::supply {
+
+class GridReader {
+ public:
+  GridReader(platform::Platform platform, dataset::KnownGrids& known, std::shared_ptr<Shelf> shelf);
+
+  bool is_done() const { return shelf_->grid_tables.has_value(); }
+  const std::optional<Error>& trouble() const { return trouble_; }
+
+ private:
+  void begin();
+
+  platform::Platform platform_;
+  dataset::KnownGrids& known_;
+  const std::shared_ptr<Shelf> shelf_;
+  const std::unique_ptr<platform::Alarm> retry_ = platform_.clock.alarm([this] { begin(); });
+  const std::shared_ptr<char> alive_ = std::make_shared<char>();
+  int failures_ = 0;
+  std::optional<Error> trouble_;
+};
+
+}  // namespace tidewright::supply
