@@ -49,7 +49,7 @@ def drift(p, field, dt):
 
 rows = np.linspace(8.3, 52.3, 70)
 start = {name: np.interp(rows, j[:, 2], values[:, 2]) for name, values in (("lon", lon), ("lat", lat))}
-paths = tw.trace(drift, sea, start, runtime="20d", step="10min", record_every="1h", progress=False)
+paths = tw.trace(drift, sea, start, runtime="20d", step="2min", record_every="1h", progress=False)
 assert (paths.lon.max("obs") > 8).all(), "a drifter did not get past the islands"
 
 figure = Figure(figsize=(9, 5), dpi=100, layout="constrained")
