@@ -45,6 +45,7 @@ struct Seeding {
   // If there are any of these, they place all the particles: first an earlier job's, and then each release's.
   std::uint64_t continued = 0;
   std::vector<Release> releases;
+  bool fills_region = false;  // as far as a probe of the physics shows; for the plan, and not stored
 
   void fields(auto& visit) {
     visit(1, count);

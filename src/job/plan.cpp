@@ -73,7 +73,9 @@ std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
 // Particles that are in every large brick of a wide region, but few in any small one, need all its wind
 // anyway. Small bricks would only add their halos, and cost more to look after than to step in.
 bool is_thinly_spread(const Job& job) {
-  constexpr double particles_worth_a_brick = 100;
+  // A seed file or a physics may put them all in a few places, and large bricks would then fetch unused wind.
+  const double particles_worth_a_brick = job.seeding.fills_region ? 2500 : 100;
+  const std::uint64_t large_bricks_min = job.seeding.fills_region ? bricks_per_node : bricks_to_share;
   if (!job.seeding.releases.empty()) return false;
   double small_bricks = 1;
   for (int axis = 0; axis < 3; ++axis) {
@@ -86,7 +88,7 @@ bool is_thinly_spread(const Job& job) {
   }
   const double large_bricks = small_bricks * fetched_brick_cells_max / brick_cells_max;
   const auto count = static_cast<double>(job.seeding.count);
-  return large_bricks >= bricks_to_share && count >= 4 * large_bricks &&
+  return large_bricks >= static_cast<double>(large_bricks_min) && count >= 4 * large_bricks &&
          count < particles_worth_a_brick * small_bricks;
 }
 
