@@ -26,6 +26,7 @@ CASES = {
     "vast-field": case(2_000_000, grid=fleet.FINE, hours=6, field_memory="8MiB"),
     "members-costs": case(40_000, members=8, parameters={"turns_by_member": 10}),
     "members-in-turn": case(1_000_000, members=8, parameters={"member_delay": 6 * 3600, "lifetime": 6 * 3600}),
+    "members-late": case(250_000, members=6, parameters={"member_delay": 8 * 3600}),
     "members-many": case(20_000, "particles.region=[[100, 120], [30, 40], [400, 900]]", members=50),
     "members-unfit": case(100_000, members=8, field_memory="32MiB", parameters={"turns_by_member": 2}),
 }

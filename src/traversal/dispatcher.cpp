@@ -53,6 +53,7 @@ void Dispatcher::hear(const job::Pulse& pulse) {
   Queues& queues = scheduler_.queues();
   if (pulse.cut && pulse.cut->version > router_.cut_version()) {
     router_.set_cut(*pulse.cut);
+    if (kit_.job->field.members > 1) scheduler_.set_starting_line(cluster_frontier_);
     stepped_s_at_cut_ = costs_.stepped_s();
     queues.take_if([&](QueueKey key) { return !key.stays_home && router_.has_blocks(key.member); },
                    [&](QueueKey key, Pile particles) { displaced_.adopt(key, std::move(particles)); });

@@ -143,6 +143,22 @@ double Scheduler::work_ns(Queues::Map::iterator queue) const {
   return static_cast<double>(particles) * costs_.of(queue->first.member, queue->first.brick).visit_ns;
 }
 
+// A cut means all members to end together, wherever each was. A node that simply took the oldest window would
+// starve a member that was released later, and that member's other nodes would wait for it.
+float Scheduler::progress_at(std::uint32_t member, std::uint32_t window) const {
+  const auto line = starting_line_.find(member);
+  const auto first = static_cast<float>(line == starting_line_.end() ? 0 : kit_.windows.containing(line->second));
+  return (static_cast<float>(window) - first) / (static_cast<float>(kit_.windows.count()) - first);
+}
+
+// The one that has made least progress, if others' queues come before its own.
+std::optional<std::uint32_t> Scheduler::passed_over_member() const {
+  if (queues_.empty()) return std::nullopt;
+  const auto [member, window] = *std::ranges::min_element(
+      surveyed_oldest_, {}, [this](const auto& oldest) { return progress_at(oldest.first, oldest.second); });
+  return window > queues_.begin()->first.window ? std::optional(member) : std::nullopt;
+}
+
 void Scheduler::survey() {
   if (tasks_until_survey_ > 0 && !candidates_.empty()) return;
   tasks_until_survey_ = std::min(queues_.size() / queues_surveyed_per_task, tasks_per_survey_max);
@@ -150,9 +166,12 @@ void Scheduler::survey() {
   std::erase_if(fetching_, [](const supply::Lease& lease) { return lease.ready(); });
   // Later queues give their leases up, so that the oldest can always have some.
   std::size_t holds_left = std::clamp<std::size_t>(supply_.bricks_max() / 4, 1, held_queues_max);
+  const std::optional<std::uint32_t> passed_over = passed_over_member();
+  std::size_t its_holds_left = passed_over ? holds_left / 2 : 0;
+  holds_left -= its_holds_left;
   std::optional<std::uint32_t> awaited;
 
-  std::vector<std::tuple<std::uint32_t, std::uint32_t, bool, std::ptrdiff_t, QueueKey>> ranked;
+  std::vector<std::tuple<float, std::uint32_t, std::uint32_t, bool, std::ptrdiff_t, QueueKey>> ranked;
   backlog_ns_ = left_ns_ = 0;
   holding_back_ = false;
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
@@ -165,13 +184,14 @@ void Scheduler::survey() {
     if (!queue.admitted) continue;
     backlog_ns_ += ns;
     left_ns_ += ns * (kit_.windows.count() - key.window);
-    if (holds_left == 0) {
+    std::size_t& holds = key.member == passed_over && its_holds_left > 0 ? its_holds_left : holds_left;
+    if (holds == 0) {
       queue.leases = {};
       continue;
     }
-    --holds_left;
+    --holds;
     if (hold(key, queue))
-      ranked.emplace_back(key.window, key.member, key != unfinished_,
+      ranked.emplace_back(progress_at(key.member, key.window), key.window, key.member, key != unfinished_,
                           -static_cast<std::ptrdiff_t>(queue.particles.bytes()), key);
     else if (!awaited)
       awaited = key.window;

@@ -20,6 +20,8 @@ class Scheduler {
   const Queues& queues() const { return queues_; }
   // A member is stepped only within its limit.
   void set_leg_limits(job::LegLimits limits) { leg_limits_ = std::move(limits); }
+  // Where the members were at the last cut.
+  void set_starting_line(job::Frontier frontier) { starting_line_ = std::move(frontier); }
 
   // Finds what can be stepped, and asks for bricks. Where queues are many, one survey serves several tasks.
   void survey();
@@ -67,6 +69,8 @@ class Scheduler {
   bool fetch_early(field::BrickKey brick, std::uint32_t windows_ahead);
   void read_ahead(QueueKey key);
   void read_ahead_for_strays(const Work& work);
+  float progress_at(std::uint32_t member, std::uint32_t window) const;
+  std::optional<std::uint32_t> passed_over_member() const;
   double work_ns(Queues::Map::iterator queue) const;
 
   const Kit& kit_;
@@ -76,6 +80,7 @@ class Scheduler {
   Queues queues_;
   std::multimap<QueueKey, std::size_t> being_stepped_;
   job::LegLimits leg_limits_;
+  job::Frontier starting_line_;
   // By member: the oldest window here or on a node that was heard from just now.
   std::map<std::uint32_t, std::uint32_t> frontier_;
   std::set<LiveBrick> live_;             // asked for, and not behind the frontier
