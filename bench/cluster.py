@@ -141,6 +141,10 @@ class Cluster:
         """When a chunk was last written, by the calendar. Ask before spare copies begin, 3 s after the job."""
         return max(file.stat().st_mtime for file in self.folder.glob("nodes/*/data/*.chunks"))
 
+    def disk_gb(self):
+        """Of all copies. Ask before spare copies begin."""
+        return sum(file.stat().st_size for file in self.folder.glob("nodes/*/data/*.chunks")) / 1e9
+
     def sample(self):
         for node in range(self.nodes):
             with contextlib.suppress(OSError, KeyError):  # killed by a fault
