@@ -6,6 +6,7 @@
 
 #include "base/stored.hpp"
 #include "base/wire.hpp"
+#include "physics/seed_sample.hpp"
 #include "client/enquirer.hpp"
 #include "client/roll_call.hpp"
 #include "control/keys.hpp"
@@ -75,6 +76,7 @@ Client::~Client() = default;
 Result<JobId> Client::submit(job::Submission submission) {
   const auto shape = answer_in<job::ClusterShape>(enquirer_->ask(ask::Shape{}));
   TW_TRY(shape);
+  submission.job.seeding.filled_cells = physics::find_filled_cells(submission);
   TW_TRY(job::complete_plan(submission.job, *shape));
   if (control::encode_definition(submission.job).size() > control::definition_bytes_max) {
     return tl::unexpected(control::definition_too_large());

@@ -70,26 +70,41 @@ std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
       job.field.members);
 }
 
+bool fills_a_box(const Job& job) { return job.seeding.filled_cells.value_or(field::Index{})[0] > 0; }
+
+// Along one axis, where the particles begin.
+double seeded_cells(const Job& job, int axis) {
+  const field::Axis& grid = job.field.axes[axis];
+  if (grid.cells() == 0) return 0;
+  if (fills_a_box(job)) return std::min((*job.seeding.filled_cells)[axis], grid.cells());
+  const auto [from, to] = job.seeding.region[axis];
+  const double share = job.seeding.listed ? 1 : std::abs(to - from) / (grid.points.back() - grid.points.front());
+  return std::min(share, 1.0) * grid.cells();
+}
+
 // Particles that are in every large brick of a wide region, but few in any small one, need all its wind
 // anyway. Small bricks would only add their halos, and cost more to look after than to step in.
 bool is_thinly_spread(const Job& job) {
-  // A seed file or a physics may put them all in a few places, and large bricks would then fetch unused wind.
-  const double particles_worth_a_brick = job.seeding.fills_region ? 2500 : 100;
-  const std::uint64_t large_bricks_min = job.seeding.fills_region ? bricks_per_node : bricks_to_share;
-  if (!job.seeding.releases.empty()) return false;
+  // In doubt it takes fewer, since for a few clumps large bricks would fetch much wind that nobody needs.
+  const bool is_sure = fills_a_box(job);
+  const double particles_worth_a_brick = is_sure ? 2500 : 100;
+  const double large_bricks_min = is_sure ? bricks_per_node : bricks_to_share;
+  if (!is_sure && !job.seeding.releases.empty()) return false;
   double small_bricks = 1;
-  for (int axis = 0; axis < 3; ++axis) {
-    const field::Axis& grid = job.field.axes[axis];
-    if (grid.cells() == 0) continue;
-    const auto [from, to] = job.seeding.region[axis];
-    const double share =
-        job.seeding.listed ? 1 : std::abs(to - from) / (grid.points.back() - grid.points.front());
-    small_bricks *= std::max(std::min(share, 1.0) * grid.cells() / std::cbrt(fetched_brick_cells_max), 1.0);
-  }
+  for (int axis = 0; axis < 3; ++axis)
+    small_bricks *= std::max(seeded_cells(job, axis) / std::cbrt(fetched_brick_cells_max), 1.0);
   const double large_bricks = small_bricks * fetched_brick_cells_max / brick_cells_max;
   const auto count = static_cast<double>(job.seeding.count);
-  return large_bricks >= static_cast<double>(large_bricks_min) && count >= 4 * large_bricks &&
+  return large_bricks >= large_bricks_min && count >= 4 * large_bricks &&
          count < particles_worth_a_brick * small_bricks;
+}
+
+// Files are read by rows, so long bricks cost no more reading, and there are fewer to look after. But plumes
+// fill fewer of them; and a few nodes must each hold much of a member, and need the memory more.
+std::int32_t stretch_of_small_bricks(const Job& job, const ClusterShape& cluster) {
+  if (divide_up(cluster.nodes, job.teams()) <= few_nodes_max) return 1;
+  if (!job.seeding.filled_cells) return 4;
+  return 2 * (*job.seeding.filled_cells)[0] >= job.field.axes[0].cells() ? 4 : 2;
 }
 
 // Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
@@ -106,9 +121,7 @@ field::BrickShape choose_bricks(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t bricks_in_memory = 24 + 4 * divide_up(cluster.threads, cluster.nodes);
   const bool is_fetched = job.field.flow == field::Flow::files;
   const bool stays_small = is_fetched && !is_thinly_spread(job);
-  // Files are read by rows, so long bricks cost no more reading, and there are fewer to look after. A few
-  // nodes must each hold much of a member, and need the memory more.
-  const std::int32_t stretch = stays_small && divide_up(cluster.nodes, job.teams()) > few_nodes_max ? 4 : 1;
+  const std::int32_t stretch = stays_small ? stretch_of_small_bricks(job, cluster) : 1;
   const std::uint64_t volume_max = stays_small ? stretch * fetched_brick_cells_max : brick_cells_max;
   while (!given) {
     const std::uint64_t volume = std::uint64_t{1} * cells[0] * cells[1] * cells[2];

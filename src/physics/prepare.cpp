@@ -121,7 +121,6 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   }
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
-  submission.job.seeding.fills_region = !submission.job.seeding.listed && !findings->moves_seed;
   TW_TRY(job::complete_grids(submission.job));
   if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
   for (const auto& [name, value] : physics.parameters) {

@@ -26,15 +26,12 @@ Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row)
 Result<Findings> Probe::record(Trajectory trajectory, const std::optional<job::Seed>& row) {
   runner_.forgive_indices();
   TW_TRY(seed(trajectory, row));
-  Vec placed = Placer(job_).place(trajectory % job_.seeding.count, row ? &*row : nullptr).position;
-  field::Edges(bricks_).wrap(placed);
-  const bool moves_seed = placed[0] != one_.position[0][0] || placed[1] != one_.position[1][0];
   TW_TRY(runner_.record(one_, 1));
   const std::set<std::string>& asked = runner_.parameters_asked();
   return Findings{static_cast<std::uint32_t>(8 * divide_up(runner_.state_size(), 8)),
                   runner_.columns(),
                   {asked.begin(), asked.end()},
-                  runner_.seeds_with_start(), moves_seed};
+                  runner_.seeds_with_start()};
 }
 
 // The State is left out, since some of its bytes may mean nothing. What matters of it shows in the record.

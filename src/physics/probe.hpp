@@ -12,11 +12,8 @@ struct Findings {
   std::vector<job::Column> columns;
   std::vector<std::string> parameters_asked;
   bool seeds_with_start = false;
-  bool moves_seed = false;  // sideways, from where the job put it
 
-  void serialize(auto& archive) {
-    archive(state_bytes, columns, parameters_asked, seeds_with_start, moves_seed);
-  }
+  void serialize(auto& archive) { archive(state_bytes, columns, parameters_asked, seeds_with_start); }
 };
 
 // One step of particle 0 as the client took it. Each worker takes it too. That catches a physics which

@@ -184,6 +184,8 @@ void Dispatcher::bring_forth() {
       const auto nearby = exchange_.oldest_window_nearby(scheduler_.tag_of(key.member));
       const auto everywhere = cluster_frontier_.find(key.member);
       horizon->second = own != here.end() ? own->second : nearby ? *nearby : idle ? key.window : 0;
+      // A node that went by its own particles alone would run on into the future, and flood the others.
+      horizon->second = std::min(horizon->second, nearby.value_or(horizon->second));
       if (everywhere != cluster_frontier_.end())
         horizon->second = std::max(horizon->second, kit_.windows.containing(everywhere->second));
     }
