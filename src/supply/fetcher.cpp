@@ -75,6 +75,8 @@ void Fetcher::set_oldest(JobId id, std::uint32_t member, std::optional<std::uint
   if (known && known.mapped() == snapshot) return;
   const Progress progress{id, member, snapshot};
   server_.on_progress(SlabServer::here, progress);
+  // Readers would otherwise keep room for the member, and hold back the next one's requests.
+  if (!snapshot) job.watchers[member].merge(std::exchange(job.asked[member], {}));
   if (const auto watchers = job.watchers.extract(member))
     for (const Peer watcher : watchers.mapped())
       platform_.network.send(watcher, Channel::wind, wire::encode(Message{progress}));
@@ -159,6 +161,7 @@ void Fetcher::send(const Batch& batch, std::vector<Need> needs) {
     ask.wants.push_back({need.part.slab.variable, need.part.slab.slab, need.part.box});
   requests_.emplace(first, Request{batch.job, batch.reader, std::move(needs)});
   if (batch.reader == here) return server_.on_ask(SlabServer::here, std::move(ask));
+  jobs_.at(batch.job).asked[batch.member].insert(peer_of(batch.reader));
   if (!platform_.network.send(peer_of(batch.reader), Channel::wind, wire::encode(Message{std::move(ask)})))
     move_on(first);
 }

@@ -56,6 +56,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::map<field::BrickKey, std::shared_ptr<Fetch>> fetches;
     std::map<std::uint32_t, std::uint32_t> oldest;               // by member
     std::map<std::uint32_t, std::set<platform::Peer>> watchers;  // likewise
+    std::map<std::uint32_t, std::set<platform::Peer>> asked;     // likewise
     std::optional<Error> trouble;
     bool has_got_part = false;  // since the last tick, of a brick that had met an error
     std::size_t retries_left = 0;
