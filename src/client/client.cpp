@@ -6,10 +6,10 @@
 
 #include "base/stored.hpp"
 #include "base/wire.hpp"
-#include "physics/seed_sample.hpp"
 #include "client/enquirer.hpp"
 #include "client/roll_call.hpp"
 #include "control/keys.hpp"
+#include "physics/seed_sample.hpp"
 
 namespace tidewright::client {
 namespace {

@@ -45,7 +45,8 @@ struct Seeding {
   // If there are any of these, they place all the particles: first an earlier job's, and then each release's.
   std::uint64_t continued = 0;
   std::vector<Release> releases;
-  // The sides of the box that the particles fill, or zeros if they lie in clumps. For the plan, and not stored.
+  // The sides of the box that the particles fill, or zeros if they lie in clumps. For the plan, and not
+  // stored.
   std::optional<field::Index> filled_cells;
 
   void fields(auto& visit) {

@@ -78,7 +78,8 @@ double seeded_cells(const Job& job, int axis) {
   if (grid.cells() == 0) return 0;
   if (fills_a_box(job)) return std::min((*job.seeding.filled_cells)[axis], grid.cells());
   const auto [from, to] = job.seeding.region[axis];
-  const double share = job.seeding.listed ? 1 : std::abs(to - from) / (grid.points.back() - grid.points.front());
+  const double share =
+      job.seeding.listed ? 1 : std::abs(to - from) / (grid.points.back() - grid.points.front());
   return std::min(share, 1.0) * grid.cells();
 }
 

@@ -30,7 +30,8 @@ Result<Bytes> seed_sample(const job::Submission& submission) {
   for (std::uint64_t i = 0; i < sample_size; ++i) {
     // Scattered, since seeds often follow a pattern in their ids.
     const Trajectory id = (i * 0x9e3779b97f4a7c15 >> 32) * job->seeding.count >> 32;
-    const auto row = job->seeding.listed ? std::span(submission.seeds).subspan(id, 1) : std::span<const job::Seed>();
+    const auto row =
+        job->seeding.listed ? std::span(submission.seeds).subspan(id, 1) : std::span<const job::Seed>();
     TW_TRY(stepper->seed({id, id + 1}, row, bricks, particles));
     if (std::chrono::steady_clock::now() > deadline) return failure("seeding is slow");
   }
@@ -54,7 +55,8 @@ std::optional<field::Index> find_filled_cells(const job::Submission& submission)
   field::Index extent{};
   std::size_t part_count = 1;
   for (int axis = 0; axis < 3; ++axis) {
-    const auto [low, high] = std::ranges::minmax(cells, {}, [&](const field::Index& cell) { return cell[axis]; });
+    const auto [low, high] =
+        std::ranges::minmax(cells, {}, [&](const field::Index& cell) { return cell[axis]; });
     const std::int32_t side = probe_bricks.cells[axis];
     extent[axis] = high[axis] - low[axis] + side;
     const std::int32_t count = std::clamp(extent[axis] / side, 1, parts[axis]);

@@ -147,7 +147,8 @@ double Scheduler::work_ns(Queues::Map::iterator queue) const {
 // starve a member that was released later, and that member's other nodes would wait for it.
 float Scheduler::progress_at(std::uint32_t member, std::uint32_t window) const {
   const auto line = starting_line_.find(member);
-  const auto first = static_cast<float>(line == starting_line_.end() ? 0 : kit_.windows.containing(line->second));
+  const auto first =
+      static_cast<float>(line == starting_line_.end() ? 0 : kit_.windows.containing(line->second));
   return (static_cast<float>(window) - first) / (static_cast<float>(kit_.windows.count()) - first);
 }
 
