@@ -17,6 +17,10 @@ constexpr std::size_t paused_retries = 8;  // in a tick
 constexpr std::uint8_t repeats_max = 3;
 constexpr std::uint8_t attempt_here = 2;
 constexpr std::size_t cutting_bytes_wanted = 2 * MiB;  // about a millisecond
+// A brick may have a part at each of a hundred readers, and a frame costs as much as 20 kB in it. So what is
+// wanted for later windows gathers for a while, which is longer the more requests went last time.
+constexpr std::uint8_t urgency_of_later_windows = 2;
+constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms;
 
 constexpr NodeId here = no_node;
 
@@ -32,7 +36,8 @@ Fetcher::Fetcher(platform::Platform platform, const Settings& settings)
       copier_(platform.background, settings.threads),
       next_ticket_(platform.random() / 2),
       alarm_(platform.clock.alarm([this] { work(); })),
-      ticker_(platform.clock.alarm([this] { on_tick(); })) {
+      ticker_(platform.clock.alarm([this] { on_tick(); })),
+      gatherer_(platform.clock.alarm([this] { send_gathered(); })) {
   platform_.network.listen(Channel::wind, *this);
 }
 
@@ -49,8 +54,9 @@ void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self
   };
   for (const Ticket request : requests_where(is_lost))
     for (Need& need : withdraw(request)) queue(std::move(need));
-  for (auto& [batch, needs] : std::exchange(unsent_, {}))
-    for (Need& need : needs) queue(std::move(need));
+  for (Batches& batches : std::array{std::exchange(unsent_, {}), std::exchange(gathered_, {})})
+    for (auto& [batch, needs] : batches)
+      for (Need& need : needs) queue(std::move(need));
 }
 
 void Fetcher::open(const std::shared_ptr<Shelf>& shelf) {
@@ -63,7 +69,8 @@ void Fetcher::close(JobId job) {
     for (const auto& waiter : fetch->waiters) waiter->wake(job_stopped());
   jobs_.erase(job);
   server_.close(job);
-  std::erase_if(unsent_, [&](const auto& entry) { return entry.first.job == job; });
+  for (Batches* batches : {&unsent_, &gathered_})
+    std::erase_if(*batches, [&](const auto& entry) { return entry.first.job == job; });
   std::erase_if(requests_, [&](const auto& entry) { return entry.second.job == job; });
   std::erase_if(resting_, [&](const Need& need) { return job_of(*need.fetch) == nullptr; });
 }
@@ -106,6 +113,7 @@ void Fetcher::await(JobId id, field::BrickKey key, std::shared_ptr<Waiter> waite
   if (job.trouble && job.trouble->kind != Error::Kind::unavailable)
     return waiter->wake(tl::unexpected(*job.trouble));
   job.fetches.at(key)->waiters.push_back(std::move(waiter));
+  if (!gathered_.empty()) gatherer_->set({});
 }
 
 std::optional<Error> Fetcher::trouble(JobId job) const { return jobs_.at(job).trouble; }
@@ -129,8 +137,12 @@ void Fetcher::queue(Need need) {
   const Fetch& fetch = *need.fetch;
   const Job& job = *job_of(fetch);
   const Batch batch{fetch.urgency, job.shelf->id, fetch.key.member, fetch.key.snapshot, reader_of(job, need)};
-  unsent_[batch].push_back(std::move(need));
-  wake();
+  const bool can_wait = batch.urgency >= urgency_of_later_windows && batch.reader != here;
+  (can_wait ? gathered_ : unsent_)[batch].push_back(std::move(need));
+  if (!can_wait)
+    wake();
+  else if (!gatherer_->is_set())
+    gatherer_->set({});
 }
 
 void Fetcher::wake() {
@@ -139,13 +151,23 @@ void Fetcher::wake() {
 
 void Fetcher::work() {
   awake_ = false;
-  for (auto& [batch, needs] : std::exchange(unsent_, {}))
+  send_all(std::exchange(unsent_, {}));
+  if (!cuts_.empty() && copier_.has_room()) begin_cutting();
+}
+
+void Fetcher::send_gathered() {
+  if (!gathered_.empty())
+    gatherer_->set(std::min(std::ssize(gathered_) * gathering_per_request, gathering_max));
+  send_all(std::exchange(gathered_, {}));
+}
+
+void Fetcher::send_all(Batches batches) {
+  for (auto& [batch, needs] : batches)
     for (std::span rest(needs); !rest.empty();) {
       const auto some = rest.first(std::min(rest.size(), wants_per_ask_max));
       rest = rest.subspan(some.size());
       send(batch, {std::move_iterator(some.begin()), std::move_iterator(some.end())});
     }
-  if (!cuts_.empty() && copier_.has_room()) begin_cutting();
 }
 
 void Fetcher::send(const Batch& batch, std::vector<Need> needs) {

@@ -62,7 +62,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     std::size_t retries_left = 0;
     Owners owners;
   };
-  // The needs of one turn of the event loop that agree in these go in one request.
+  // Needs that agree in these go in one request.
   struct Batch {
     std::uint8_t urgency;
     JobId job;
@@ -75,6 +75,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     field::Part part;
     field::SharedSlab slab;
   };
+  using Batches = std::map<Batch, std::vector<Need>>;
   using Requests = std::map<Ticket, Request>;
 
   void on_frame(platform::Peer from, ByteView frame) override;
@@ -89,6 +90,8 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   void queue(Need need);
   void wake();
   void work();
+  void send_gathered();
+  void send_all(Batches batches);
   void send(const Batch& batch, std::vector<Need> needs);
   void begin_cutting();
   std::optional<Need> take(Ticket ticket, std::optional<std::size_t> bytes);
@@ -108,12 +111,12 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
   NodeId self_ = no_node;
   std::map<JobId, Job> jobs_;
-  std::map<Batch, std::vector<Need>> unsent_;
+  Batches unsent_, gathered_;  // until the end of this turn, and for longer
   std::vector<Need> resting_;  // every attempt has failed, and they begin again at the next tick
   Requests requests_;
   Ticket next_ticket_;
   std::deque<Cut> cuts_;
-  std::unique_ptr<platform::Alarm> alarm_, ticker_;
+  std::unique_ptr<platform::Alarm> alarm_, ticker_, gatherer_;
   bool awake_ = false;
 };
 
