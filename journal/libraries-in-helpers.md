@@ -17,8 +17,18 @@ pages. HDF5 reads through a driver that asks the parent for each range, so URLs 
 (2 s for 16,000, by the review), so we call `H5Dread_chunk` and let the driver note the address without reading. A filter that only the library knows runs
 on a copy of the chunk in a file in memory, under one more filter that checks the size.
 
-**Two formats' framing is ours.** netCDF-C reads only files and does not say where classic data lies, and ecCodes finds messages only by reading all of them.
-So we walk the classic header and GRIB's section lengths. Both are fuzzed. The fuzzers do not see inside a helper: they show that its crashes stay there.
+**Two formats' framing is ours,** though we would rather have no parser of our own. We walk the classic header (180 lines) and the lengths of GRIB's sections (270).
+Both are fuzzed, and tested on files that the libraries wrote. The fuzzers do not see inside a helper: they show that its crashes stay there.
+
+| To index 50 global fields at a quarter of a degree, 104 MB | GRIB 1 | GRIB 2 |
+|---|---|---|
+| ecCodes 2.28, `codes_count_in_file` | All is read | All |
+| ecCodes, `grib_new_from_file` with `headers_only` | 0.4 MB | **All** |
+| Our walk: about 1 kB a message, by arithmetic | 0.05 MB | 0.05 MB |
+
+Those were counted through `fopencookie`. With the library alone, `submit` would read all 120 TB of the target, and so would each of a file's readers, against an aim of 1.3 times in all.
+netCDF-C 4.9 has no call that says where a classic variable lies. It can only read values itself, from a path, a whole file in memory or its own HTTP client.
+That is 0.3.0's way: one read at a time, past our stores, pins and disk cache, and with zeros for what a truncated file lacks. PnetCDF has the call, but needs MPI and a path.
 
 **Wrong guesses.**
 - We let any helper take any task. Eight threads then decoded GRIB at 0.35 GB/s, as slowly as one: each helper in turn spent half a second loading ecCodes's

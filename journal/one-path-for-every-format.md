@@ -21,16 +21,9 @@ GRIB is held back by its index, which this benchmark makes for one file at a tim
 **A whole node gains much less than its decoder.** Two nodes of four threads, a member each, 2.5 GB of floats each, alternately: 0.3.0 took 6.1 and 6.0 s, and this
 1.6 and 2.1 s, with the same digest. When they share one member, inflating is under a fifth of their processor time. The rest is encrypting, copying and fresh pages.
 
-| `submit` checks | Seconds | On 4 cores |
-|---|---|---|
-| 30,000 small NetCDF-4 files | 5.5 | 11.5 |
-| 30,000 classic files | 0.8 | 1.2 |
-| 30,000 GRIB files of 24 messages | 3.5 | 8.1 |
-| 256 NetCDF-4 files, from nginx with 50 ms of delay | 1.3 | |
-| 256 GRIB files of 24 messages, likewise | 6.6 | |
-
-The 30,000 are 750 files under 40 links, so they are all in the page cache. The GRIB files flatter us, since their headers differ only in the date, and
-ecCodes sees each once. The target as GRIB has 12 million messages, whose steps and members differ: at about a millisecond each, that is a quarter of an hour on 16 cores.
+[reading.md](../docs/reading.md#measured) has the times of `submit`. Our first GRIB files flattered us, since their headers differed only in the date, and ecCodes saw each once.
+A forecast's differ in their step and member, and take 14 times as long. We could mask those two as we do the date, but that is more parsing of our own, for a cost that is paid once.
+The target as GRIB has 29 million messages, which would take over an hour at that rate.
 
 A remote GRIB file costs a request for each message, since only a message says where the next begins. So up to 16 parts of a file are scanned at once, each from
 what looks like a message, and a part counts only if the one before leads to it. That took 128 files from 9.7 to 5.5 s, and matters more for long ones.

@@ -51,3 +51,7 @@ It did show what one node can do. With 4 threads it took in 1.15 to 1.2 GB/s fro
 Taking a huge page for bricks cost the event loop about a millisecond, and 15% of all processor time in one profile. It is now done on another thread,
 while the parts are on their way. Slabs that nobody will come to are still kept until the cache is full, at about a quarter of the cost of reading
 deflated files, because a job that is submitted a second later wants them.
+
+We tried huge pages for slabs too. On a virtual machine that hands its free pages back to its host, clearing them took 58% of all processor time, and a first job 9 s for 2.
+
+Slabs of under 128 KiB come from the heap, which kept them after their job. The next job, with larger slabs, then took a node with 256 MiB to 411. The heap is now trimmed, and it peaks at 298.
