@@ -3,6 +3,7 @@
 #include <malloc.h>
 #include <sys/mman.h>
 
+#include "base/arithmetic.hpp"
 #include "base/bytes.hpp"
 
 namespace tidewright::dataset {
@@ -25,6 +26,24 @@ Pages::Mapping Pages::take_spare(std::size_t bytes, std::size_t bytes_max) {
   return {nullptr, Unmap{bytes}};
 }
 
+// A call to mmap waits for every thread that is filling pages, so we make few.
+float* Pages::take_fresh(std::size_t bytes) {
+  constexpr std::size_t page_bytes = 4 * KiB, reserve_bytes = 64 * MiB;
+  bytes = divide_up(bytes, page_bytes) * page_bytes;
+  const std::lock_guard lock(spares_->mutex);
+  Mapping& reserve = spares_->reserve;
+  if (!reserve || reserve.get_deleter().bytes < bytes) {
+    const std::size_t size = std::max(bytes, reserve_bytes);
+    void* pages = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (pages == MAP_FAILED) throw std::bad_alloc();
+    reserve = {static_cast<float*>(pages), Unmap{size}};
+  }
+  const std::size_t left = reserve.get_deleter().bytes - bytes;
+  float* const taken = reserve.release();
+  if (left > 0) reserve = {taken + bytes / sizeof(float), Unmap{left}};
+  return taken;
+}
+
 std::shared_ptr<float> Pages::allocate(std::size_t floats, std::size_t excess_floats_max) {
   std::size_t bytes = floats * sizeof(float);
   if (bytes < 128 * KiB) {
@@ -34,10 +53,8 @@ std::shared_ptr<float> Pages::allocate(std::size_t floats, std::size_t excess_fl
   Mapping mapping = take_spare(bytes, bytes + excess_floats_max * sizeof(float));
   bytes = mapping.get_deleter().bytes;
   if (!mapping) {
-    void* pages =
-        ::mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
-    if (pages == MAP_FAILED) throw std::bad_alloc();
-    mapping.reset(static_cast<float*>(pages));
+    mapping.reset(take_fresh(bytes));
+    ::madvise(mapping.get(), bytes, MADV_POPULATE_WRITE);
   }
   return {mapping.release(), [bytes, kept = std::weak_ptr(spares_)](float* values) {
             Mapping returned(values, Unmap{bytes});

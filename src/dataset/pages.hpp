@@ -25,6 +25,7 @@ class Pages {
   struct Spares {
     std::mutex mutex;
     std::multimap<std::size_t, Mapping> by_bytes;
+    Mapping reserve{nullptr, Unmap{0}};  // not yet touched
   };
   // Lasts as long as any small block.
   struct Heap {
@@ -33,6 +34,7 @@ class Pages {
   };
 
   Mapping take_spare(std::size_t bytes, std::size_t bytes_max);
+  float* take_fresh(std::size_t bytes);
 
   std::shared_ptr<Spares> spares_ = std::make_shared<Spares>();
   std::shared_ptr<Heap> heap_ = std::make_shared<Heap>();
