@@ -12,6 +12,14 @@ add_test(NAME sim_scale_files
                  --set field.cells=[360,180,84] --set particles.count=2000000 --set tuning.leg_steps=40 --legs 2
                  --nodes 140 --threads 2 --machines ${CMAKE_CURRENT_SOURCE_DIR}/scale/machines.txt --file-mb-s 500
                  --particle-weight 500 --step-weight 10 --cell-weight 8 --losses 1 --faults-from-s 0.5 --faults-until-s 1)
+# Cuts differ between jobs, and readers must not.
+add_test(NAME sim_scale_repeat
+         COMMAND tidewright-sim scale ${CMAKE_CURRENT_SOURCE_DIR}/scale/target.toml --set field.members=2
+                 --set field.cells=[360,180,84] --set particles.count=2000000 --set tuning.leg_steps=40 --legs 2
+                 --nodes 20 --threads 2 --file-mb-s 500 --particle-weight 500 --step-weight 10 --cell-weight 8
+                 --jobs 2 --cache-disk-gib 1)
+set_tests_properties(sim_scale_repeat PROPERTIES FAIL_REGULAR_EXPRESSION "tidewright-sim: "
+                     PASS_REGULAR_EXPRESSION "read 0\\.0[01][0-9] times.*match the single-machine run")
 
 # planted_test.cpp plants defects by wrapping these shipped functions, so change their names here with them.
 set(stored_twice _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
