@@ -45,3 +45,16 @@ One cost: where the coordinator had to be paused, that pause alone can satisfy t
 - Reading once with room for 2.5 snapshots a node is demanded again, for pieces of one time. Pieces of three times are read 1.04 times with that room:
   each is a whole variable, and hashing may give a node four. We tried a hash that deals one variable's pieces evenly. It cannot help where a variable is one piece, and
   dealing across variables would make the reader depend on the job. So that case still needs 4, and the docs now say why.
+
+## A fresh machine, and the time
+
+In a bare Debian 12 root, the lint, the sanitizers, the fuzzers, and the unit and system tests found one package missing: `xz-utils`.
+
+| With no compiler cache, 8 jobs, on a busy machine | Processor seconds | Longest piece |
+|---|---|---|
+| The release build | 1,590 | |
+| `lint` | 1,140 | |
+| `test-sanitize` | 3,510, and then 3,220 | One kernel compiled for 279 s at `-O3`, and now for 159 s at `-O1`. The stories ran for 118 s as one test, and are now eight. |
+| `test-fuzz` | 1,650 | |
+
+The parts before those took 671 s on 32 cores, and installing packages takes 130 s. So we estimate 19 minutes for `make test` on a fresh machine; we have not timed the whole.
