@@ -27,6 +27,8 @@ The target as GRIB has 29 million messages, which would take over an hour at tha
 
 A remote GRIB file costs a request for each message, since only a message says where the next begins. So up to 16 parts of a file are scanned at once, each from
 what looks like a message, and a part counts only if the one before leads to it. That took 128 files from 9.7 to 5.5 s, and matters more for long ones.
+But each node that opens the file pays for the search: four nodes read hourly files 1.46 times, or 1.50 with CCSDS. So parts now begin where a message would if all had one size,
+and are longer if sizes differ: 1.03 and 1.16.
 
 **GRIB that is split by level is joined inside the format,** as `cat` would, so CF's rules and the supply still see one file for a snapshot. A level in each `Stretch` would serve NetCDF
 too, but a single model level is no column, and every check of levels would have had two forms. Which files belong together shows only in their headers.

@@ -200,8 +200,9 @@ struct Guess {
 Guess guess_part(platform::Objects& objects, const platform::Object& object, std::uint64_t from,
                  std::uint64_t until, std::uint64_t block_bytes) {
   Guess guess;
-  for (Bytes window; from < until; from += 256 * KiB) {
-    window.resize(std::min(256 * KiB + 7, object.bytes - from));
+  Bytes window;
+  for (std::uint64_t step = 1; from < until; from += std::exchange(step, 128 * KiB)) {
+    window.resize(std::min(step + 7, object.bytes - from));
     if (!objects.read(object, from, window)) return {};
     for (std::size_t at = 0; at < window.size(); ++at) {
       if (window[at] != std::byte{'G'} || !is_head(ByteView(window).subspan(at))) continue;
@@ -220,20 +221,26 @@ Guess guess_part(platform::Objects& objects, const platform::Object& object, std
 // Each message says where the next begins, so a server's delay is paid for each. Therefore the parts of a
 // remote file are scanned at once. What is found in a part counts only if the part before it leads there.
 Result<> scan(platform::Objects& objects, const platform::Object& object, const Take& take) {
-  constexpr std::uint64_t parts_max = 16, part_messages_min = 4, small_message_bytes = 32 * KiB;
+  constexpr std::uint64_t parts_max = 16, small_message_bytes = 32 * KiB;
   Scanner opening(objects, object, 4 * KiB);
   if (!platform::is_url(object.path)) return opening.run(0, object.bytes, take).map([](auto) {});
   const Result<std::uint64_t> first = opening.run(0, 0, take);
   TW_TRY(first);
   Result<std::uint64_t> next = opening.run(*first, *first + 1, take);
   TW_TRY(next);
+  const std::uint64_t second = *next, message_bytes = second - *first;
+  TW_TRY(next = opening.run(second, second + 1, take));
+  if (*next >= object.bytes) return {};
 
-  const std::uint64_t message_bytes = *next - *first, begin = *next, rest = object.bytes - begin;
+  // If all messages have one size, each part begins with one. Otherwise about half of one is read to find the
+  // next, by every node that opens the file, and so parts must be longer.
+  const std::uint64_t part_messages_min = *next - second == message_bytes ? 4 : 16;
+  const std::uint64_t begin = *next, rest = object.bytes - begin;
   const std::uint64_t block_bytes = message_bytes < small_message_bytes ? 256 * KiB : 4 * KiB;
   const std::uint64_t parts = std::clamp<std::uint64_t>(
       rest / part_messages_min / std::max(message_bytes, block_bytes), 1, parts_max);
   const auto start_of = [&](std::uint64_t part) {
-    return part == parts ? object.bytes : begin + rest / parts * part;
+    return part == parts ? object.bytes : begin + rest / message_bytes * part / parts * message_bytes;
   };
   std::vector<Guess> guesses(parts);
   in_parallel(
