@@ -21,7 +21,7 @@ from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
 
-_PATH_KEYS = (("field", "files"), ("field", "mesh"), ("particles", "file"), ("particles", "from"), ("physics", "source"))
+_PATH_KEYS = ("field.files", "field.mesh", "field.half_levels", "particles.file", "particles.from", "physics.source")
 
 
 @contextlib.contextmanager
@@ -152,10 +152,10 @@ def _anchor_paths(table: dict[str, Any], folder: Path) -> None:
             return [anchored(inner, base) for inner in value]
         return os.path.join(base, value) if isinstance(value, str) and "://" not in value else value
 
-    for section, key in _PATH_KEYS:
+    for section, key in (each.split(".") for each in _PATH_KEYS):
         if isinstance(keys := table.get(section), dict) and key in keys:
             if key == "from" and re.fullmatch("[0-9a-f]{16}", str(keys[key])) and not (folder / keys[key]).exists():
                 continue  # a job's id
             # `files` and `mesh` are patterns, in which the folder's own name must match only itself.
-            base = escaped(str(folder)) if section == "field" else str(folder)
+            base = escaped(str(folder)) if key in ("files", "mesh") else str(folder)
             keys[key] = anchored(keys[key], base)

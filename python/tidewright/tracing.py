@@ -78,6 +78,8 @@ def trace(
     keywords = python.keywords() if python else other_numbers(seeds)
     if plain and (cluster or not python):
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
+    if grid is not None and not isinstance(grid, Mapping):
+        raise BadInput("grid: give one dict, since the result is that grid; for several, use Cluster.submit and Job.grid")
     if (end is None) == (runtime is None):
         raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
     sections, values = _sorted(more, keywords if seeds is not None or ALIASES.keys() & more.keys() else {})
@@ -203,7 +205,9 @@ def _in_own_words(job: Path) -> Iterator[None]:
         yield
     except TidewrightError as error:
         message = re.sub(rf"{re.escape(str(job.parent))}/field-(\d+)\.nc", _dataset_name, str(error))
-        message = in_own_words(message, job, _ARGUMENTS)
+        message = in_own_words(message.replace(f"{job.with_name('earlier.nc')}: ", ""), job, _ARGUMENTS)
+        for key, flag in _GRID_OPTIONS.items():
+            message = re.sub(rf"{flag}\b", f"the grid's {key}", message)
         if "is also in" in message:
             message += ". A list of files is one member; for an ensemble, give a list of lists"
         raise type(error)(message).with_traceback(error.__traceback__) from None

@@ -6,6 +6,7 @@ import model_levels as model
 import numpy as np
 import pandas as pd
 import pytest
+import tidewright as tw
 from harness import Reference, shared_path, tidewright
 from model_levels import AP, B, HALF_AP, HALF_B, NOMINAL_HPA, VALUES, records, write, write_job
 
@@ -86,6 +87,7 @@ def test_level_numbers_need_a_table(tmp_path):
     lnsp = np.log(VALUES["ps"].astype("f8"))[:, None]
     write(tmp_path / "b.nc", [1], ["lnsp"], values={"lnsp": lnsp}, long_name="model_level_number")
     assert_true(job)
+    assert tw.reference(job, {"particles.seed": 1}).z.notnull().all(), "Python's copy of the job finds the table"
 
 
 @pytest.mark.parametrize(

@@ -185,6 +185,8 @@ def test_only_a_particle_that_samples_a_fill_value_ends_on_it(field):
         ({"runtime": "9d"}, "^field: .* the run's end is 2020-01-10"),
         ({"start": "2019-01-01"}, "but (start|the run's end) is 2019"),
         ({"end": "2020-01-02"}, "either `runtime` or `end`"),
+        ({"grid": [{}, {}]}, "^grid: give one dict"),
+        ({"grid": {"x": [0, 1, 1], "y": [0, 1, 1], "quantity": "footprint"}}, "^the grid's quantity footprint needs"),
         ({"mas": 2}, "did you mean `mass`"),
         ({"every": "1h"}, "did you mean `record_every`"),
         ({"mass": [1, 2, 3]}, "shapes differ"),
