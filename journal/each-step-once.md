@@ -20,4 +20,15 @@ any shard waits for room; what the home cannot hold is counted again. 4,000 seed
 **What a fault test found.** Four faults gave 172 recounts. A member whose particles had all ended sealed its empty legs at once, and the home of its sums
 turned those openings away as too far ahead. It now takes them, and a home that is behind waits for quiet only once.
 
-**What is missed.** Legs are recounted one at a time, and a new home of sums must recount even empty ones. Grids have no prefixes.
+**Why a fault was slow.** We guessed that it was the waiting between recounts. Killing one of six nodes in the fleet job's small form showed two causes.
+With short legs it was the waiting: nine or ten legs, at half a second each. With long legs it was the work, and most of that was owed to a few particles
+that had run ahead: 15 lost in a leg spoil it as surely as 30,000. So particles may now be spread over only three legs, or half a second's worth,
+and several legs are recounted at once where memory allows. These are two or three runs each, on a busy machine.
+
+| A kill adds | No grid | Before | Now |
+|---|---|---|---|
+| 36 legs | about 1 s | 3.1 to 3.6 s, in 9 or 10 recounts | 2.2 to 2.6 s, in 2 or 3 |
+| 6 legs, in a job of 5 s | 1 s | 3 to 6 s: 2 to 4 legs | 4 s: 2 or 3 legs |
+
+**What is missed.** A long leg is still traced again whole, for the sake of one node's part. Only the third option above would mend that.
+A new home of sums must recount even empty legs. Grids have no prefixes.

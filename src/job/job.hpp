@@ -136,6 +136,8 @@ struct Plan {
   std::uint32_t teams = 0;  // the most members that are traced at once
   BrickGrid grid;
   std::uint32_t sum_parts = 0;  // the sum shards of each member; none unless the job has grids
+  // With grids: how many legs a member's particles may be spread over, and how many are recounted at once.
+  std::uint32_t sum_legs = 0, recount_legs = 0;
 
   void fields(auto& visit) {
     visit(1, bricks);
@@ -144,6 +146,8 @@ struct Plan {
     visit(4, teams);
     visit(5, grid);
     visit(6, sum_parts);
+    visit(7, sum_legs);
+    visit(8, recount_legs);
   }
 };
 

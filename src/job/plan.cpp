@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "base/arithmetic.hpp"
+#include "job/summing.hpp"
 #include "job/windows.hpp"
 
 namespace tidewright::job {
@@ -220,6 +221,20 @@ std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
   return std::min(divide_up(cells, cells_per_sum_part), std::clamp(room, parts_min, parts_max));
 }
 
+// A fault spoils the sums of every leg that even one particle has reached. So few legs are open, unless they
+// are too short to outlast the news that one has closed.
+std::uint32_t choose_sum_legs(const Job& job, const ClusterShape& cluster) {
+  const double leg_s =
+      step_s * static_cast<double>(job.trajectories_at_once()) * job.plan.leg_steps / cluster.threads;
+  return open_legs_min + static_cast<std::uint32_t>(std::min(std::ceil(leg_s_min / leg_s), 100.0));
+}
+
+// Each leg of a recount has its own copy of every particle.
+std::uint32_t choose_recount_legs(const Job& job, const ClusterShape& cluster) {
+  const std::uint64_t per_node = divide_up(job.trajectories_at_once(), cluster.nodes) * job.particle_bytes();
+  return std::clamp<std::uint64_t>(cluster.particle_memory_bytes / 8 / per_node, 1, Recount::legs_max);
+}
+
 // Every node keeps a few bytes for each brick, and the kernels count within one in 32 bits.
 Result<> check_bricks(const Job& job) {
   constexpr std::uint64_t bricks_max = 1 << 25, brick_bytes_max = 256 * MiB;
@@ -259,6 +274,8 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   if (plan.shard_size == 0) plan.shard_size = choose_shard_size(job, cluster);
   plan.shard_size = std::min<std::uint64_t>(plan.shard_size, job.seeding.count);
   if (plan.sum_parts == 0 || job.grids.empty()) plan.sum_parts = choose_sum_parts(job, cluster);
+  plan.sum_legs = choose_sum_legs(job, cluster);
+  plan.recount_legs = choose_recount_legs(job, cluster);
 
   if (job.particle_bytes() > 256 * KiB || job.record_bytes() > 256 * KiB)
     return bad_input("physics.source: the State or a record is over 256 KiB; make it smaller");

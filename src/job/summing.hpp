@@ -8,25 +8,28 @@
 
 namespace tidewright::job {
 
-// One more attempt to count every step of a member's leg. The first attempt needs none.
+// One more attempt to count every step of some of a member's legs. The first attempt needs none.
 struct Recount {
-  std::uint32_t leg = 0;
-  std::uint32_t serial = 0;  // it rises with each of a member's; 0 for none
+  static constexpr std::uint32_t legs_max = 16;
+
+  std::uint32_t leg = 0, legs = 0;  // the first, and how many
+  std::uint32_t serial = 0;         // it rises with each of a member's; 0 for none
 
   // Its particles carry this. They are few, so an old one may pass for the new, and spoil it.
   std::uint8_t tag() const { return serial == 0 ? 0 : 1 + serial % 3; }
   bool operator==(const Recount&) const = default;
-  void serialize(auto& archive) { archive(leg, serial); }
+  void serialize(auto& archive) { archive(leg, legs, serial); }
 };
 
 // What the home of a sum shard reports.
 struct SumProgress {
   std::uint32_t shard = 0;
   std::uint32_t leg = 0;   // the oldest that does not balance; the number of legs if there is none
-  std::uint32_t news = 0;  // messages taken for that leg
+  std::uint32_t legs = 0;  // how many in a row do not, from that one; Recount::legs_max at most
+  std::uint32_t news = 0;  // messages taken for the oldest
   Recount recount;         // the last that it has heard of
 
-  void serialize(auto& archive) { archive(shard, leg, news, recount); }
+  void serialize(auto& archive) { archive(shard, leg, legs, news, recount); }
 };
 
 // What all nodes hear of one member.

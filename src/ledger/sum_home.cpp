@@ -68,7 +68,7 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message) {
   }
   // Nodes learn late that the limit has fallen, so sums from beyond it are taken too. What is further ahead
   // will be counted again.
-  if (message.tag != account->tag || leg - next_.leg >= 2 * (leg_limit() - next_.leg)) return {};
+  if (message.tag != account->tag || leg - next_.leg >= 2 * legs_with_room()) return {};
   const std::optional<sums::Entries> entries =
       message.entries.empty() ? sums::Entries() : sums::decode(message.entries);
   if (!entries || (!entries->empty() && entries->back().cell >= sums::Cells(job_).end())) return {};
@@ -81,11 +81,13 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message) {
 
 void SumHome::hear(job::Recount recount) {
   if (recount.serial == 0 || std::exchange(recount_, recount) == recount) return;
-  Account* account = open(recount.leg);
-  if (!account) return;
-  account->tag = recount.tag();
-  account->table = {};
-  account->marks = 0;
+  for (std::uint32_t nth = 0; nth < std::min(recount.legs, job::Recount::legs_max); ++nth) {
+    Account* account = open(recount.leg + nth);
+    if (!account) continue;
+    account->tag = recount.tag();
+    account->table = {};
+    account->marks = 0;
+  }
 }
 
 SumHome::Closed SumHome::close() {
@@ -97,13 +99,18 @@ SumHome::Closed SumHome::close() {
 job::SumProgress SumHome::progress() const {
   std::uint32_t leg = next_.leg;
   while (is_balanced(leg)) ++leg;
-  return {next_.shard, leg < end_leg_ ? leg : job_.legs(), legs_.contains(leg) ? legs_.at(leg).news : 0,
+  std::uint32_t legs = 0;
+  while (legs < job::Recount::legs_max && leg + legs < end_leg_ && !is_balanced(leg + legs)) ++legs;
+  return {next_.shard, leg < end_leg_ ? leg : job_.legs(), legs, legs_.contains(leg) ? legs_.at(leg).news : 0,
           recount_};
 }
 
+std::uint32_t SumHome::legs_with_room() const {
+  return std::clamp<std::size_t>(cells_max / (cells_most_ + 1), job::open_legs_min + 1, open_legs_max);
+}
+
 std::uint32_t SumHome::leg_limit() const {
-  return next_.leg +
-         std::clamp<std::size_t>(cells_max / (cells_most_ + 1), job::open_legs_min + 1, open_legs_max);
+  return next_.leg + std::clamp(job_.plan.sum_legs, job::open_legs_min + 1, legs_with_room());
 }
 
 }  // namespace tidewright::ledger

@@ -36,7 +36,7 @@ class SumHome {
   bool has_closed_all() const { return next_.leg == end_leg_; }
 
   job::SumProgress progress() const;
-  // The first leg that it has no room for.
+  // The first leg that particles are not to enter yet.
   std::uint32_t leg_limit() const;
 
  private:
@@ -51,6 +51,7 @@ class SumHome {
 
   Account* open(std::uint32_t leg);
   bool is_balanced(std::uint32_t leg) const;
+  std::uint32_t legs_with_room() const;
 
   const job::Job& job_;
   store::ChunkKey next_;  // the first leg that is not closed

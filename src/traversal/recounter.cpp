@@ -9,7 +9,8 @@ void Recounter::take(ledger::TraceOrder order) {
   if (order.seeds.size() != (job_->seeding.listed ? job_->trajectories_of(order.shard).size() : 0)) return;
   std::erase_if(waiting_, [&](const ledger::TraceOrder& other) {
     return job_->member_of_shard(other.shard) == job_->member_of_shard(order.shard) &&
-           (other.recount != order.recount || other.shard == order.shard);
+           (other.recount != order.recount ||
+            (other.shard == order.shard && other.first_leg == order.first_leg));
   });
   waiting_.push_back(std::move(order));
 }
@@ -51,7 +52,7 @@ void Recounter::release(const Shard& shard, ByteView seeds) {
   const auto release_one = [&](ByteView particle) {
     auto header = load<ParticleHeader>(particle.data());
     header.home = self_;
-    header.flags |= job::Recount{order.first_leg, order.recount}.tag() * ParticleHeader::recount_unit |
+    header.flags |= job::Recount{.serial = order.recount}.tag() * ParticleHeader::recount_unit |
                     (order.stays_home ? ParticleHeader::stays_home : 0);
     opening.marks += ledger::mark_of(header.trajectory, header.step);
     append(released_, bytes_of(header));

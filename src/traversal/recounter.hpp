@@ -20,7 +20,7 @@ class Recounter {
 
   // It replaces the orders of the member's earlier recounts.
   void take(ledger::TraceOrder order);
-  // Shards are taken one at a time. One that cannot be had is left out, and the coordinator tries again.
+  // Orders are taken one at a time. One that cannot be had is left out, and the coordinator tries again.
   std::optional<Errand> next_seeding();
   // Particles that are to be stepped, for the caller to take away.
   Bytes& released() { return released_; }

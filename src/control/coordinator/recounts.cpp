@@ -59,9 +59,11 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
   for (const auto& [part, home] : homes) leg = std::min(leg, home.progress.leg);
   for (const auto& [part, home] : homes)
     news += home.progress.leg == leg ? home.progress.news + home.node + 1 : 0;
-  if (std::exchange(state.leg, leg) != leg) state.attempts = state.shards_to_order = state.news = 0;
+  const bool is_being_recounted = leg - state.recount.leg < state.recount.legs;
+  if (std::exchange(state.leg, leg) != leg) state.attempts = state.news = 0;
+  if (!is_being_recounted) state.orders_left = 0;
 
-  bool is_ripe = leg < outline_.legs() && state.shards_to_order == 0;
+  bool is_ripe = leg < outline_.legs() && state.orders_left == 0;
   for (std::uint32_t part = 0; is_ripe && part < outline_.plan.sum_parts; ++part)
     is_ripe = homes.contains(part) || is_finished(member, part, catalog);
   std::uint32_t stored_until = outline_.legs();
@@ -71,7 +73,7 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
     is_ripe = stored_until > leg;
   }
   // A home that is far behind need not wait again for each leg.
-  if (is_ripe && state.attempts == 0 && leg < state.deserted_until) return true;
+  if (is_ripe && !is_being_recounted && leg < state.deserted_until) return true;
   const bool is_quiet = std::exchange(state.news, news) == news && is_ripe;
   if (!is_quiet) state.quiet_since = census.now;
 
@@ -96,17 +98,23 @@ void Recounts::reconcile(const Catalog& catalog, const Census& census, const Sur
     const bool due = is_due(member, homes, catalog, census, survey);
     Member& state = members_[member];
     if (due) {
-      for (const auto& [part, home] : homes)
-        state.recount.serial = std::max(state.recount.serial, home.progress.recount.serial);
-      state.recount = {state.leg, state.recount.serial + 1};
+      std::uint32_t serial = state.recount.serial, legs = 1;
+      for (const auto& [part, home] : homes) {
+        serial = std::max(serial, home.progress.recount.serial);
+        if (home.progress.leg == state.leg && state.attempts == 0) legs = std::max(legs, home.progress.legs);
+      }
+      const std::uint32_t deserted = std::max(state.deserted_until, state.leg) - state.leg;
+      state.recount = {state.leg, std::max(std::min({legs, deserted, outline_.plan.recount_legs}), 1U),
+                       serial + 1};
       ++state.attempts;
-      state.shards_to_order = outline_.shards_per_member();
-      log_.info("job {}: the sums of member {} do not balance in leg {}, so it is counted again",
-                job_id_text(id_), member, state.leg);
+      state.orders_left = state.recount.legs * outline_.shards_per_member();
+      log_.info(
+          "job {}: the sums of member {} do not balance in leg {}, so it is counted again, with {} after it",
+          job_id_text(id_), member, state.leg, state.recount.legs - 1);
     }
     // Until they have heard of it, the homes would turn its sums away.
     const auto has_heard = [&](const auto& entry) { return entry.second.progress.recount == state.recount; };
-    if (state.shards_to_order > 0 && std::ranges::all_of(homes, has_heard))
+    if (state.orders_left > 0 && std::ranges::all_of(homes, has_heard))
       order(member, catalog, census, seeds, orders);
   }
 }
@@ -114,14 +122,15 @@ void Recounts::reconcile(const Catalog& catalog, const Census& census, const Sur
 void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census& census,
                      const SeedSource& seeds, OrdersByNode& orders) {
   Member& state = members_[member];
-  const auto [leg, serial] = state.recount;
+  const std::uint32_t serial = state.recount.serial, shards = outline_.shards_per_member();
   std::vector<NodeId> present, alive;
   for (NodeId node = 0; node < census.view.members.size(); ++node) {
     if (census.view.present(node)) present.push_back(node);
     if (census.view.alive(node)) alive.push_back(node);
   }
-  for (; state.shards_to_order > 0; --state.shards_to_order) {
-    const std::uint32_t shard = (member + 1) * outline_.shards_per_member() - state.shards_to_order;
+  for (; state.orders_left > 0; --state.orders_left) {
+    const std::uint32_t nth = state.recount.legs * shards - state.orders_left;
+    const std::uint32_t shard = member * shards + nth % shards, leg = state.recount.leg + nth / shards;
     ledger::TraceOrder order{.job = id_,
                              .shard = shard,
                              .first_leg = leg,

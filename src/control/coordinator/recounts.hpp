@@ -31,8 +31,8 @@ class Recounts {
   using HomesByPart = std::map<std::uint32_t, Home>;
   struct Member {
     job::Recount recount;
-    std::uint32_t attempts = 0;         // at that leg
-    std::uint32_t shards_to_order = 0;  // the member's last so many
+    std::uint32_t attempts = 0;     // at that leg
+    std::uint32_t orders_left = 0;  // there is one for each leg and shard
     // The oldest leg that does not balance, and since when nothing has come for it, or no node has had it.
     std::uint32_t leg = 0, news = 0, deserted_from_survey = 0;
     std::uint32_t deserted_until = 0;  // the particles had left every leg before this, at the last recount
