@@ -47,10 +47,11 @@ struct Faces {
                                 v * mesh.face_widths(i, j + 1)[1],
                                 w,
                                 w};
-    Faces faces{};
-    for (int f = 0; f < 6 && (f < 4 || has_layers); ++f) {
+    Faces faces;
+#pragma GCC unroll 6
+    for (int f = 0; f < 6; ++f) {
       const auto flux = [&](const float* values) {
-        return factors[f] * value_at(values + offsets[f], has_layers ? 0 : dz, part);
+        return f < 4 || has_layers ? factors[f] * value_at(values + offsets[f], has_layers ? 0 : dz, part) : 0;
       };
       faces.earlier[f] = flux(corners.earlier);
       faces.change[f] = flux(corners.later) - faces.earlier[f];
@@ -118,6 +119,11 @@ std::optional<std::array<std::int32_t, 2>> cell_holding(double column, double ro
   for (int f = 0; f < 6; ++f) {
     cells.values[f][lane] = faces.earlier[f];
     cells.values[6 + f][lane] = faces.change[f];
+  }
+  const auto [dx, dy, dz] = focus.strides;
+  for (const std::ptrdiff_t next : {-dy, 2 * dy, 2 * dy + 1, -dx, 2 * dx, dy - dx + 1, dy + dx + 1, dz - dy, dz + dy}) {
+    __builtin_prefetch(focus.earlier + std::max<std::ptrdiff_t>(offset + next, 0));
+    __builtin_prefetch(focus.later + std::max<std::ptrdiff_t>(offset + next, 0));
   }
   if (focus.components == 3 || focus.strides[2] == 0) return;
   cells.low[lane] = z;  // they hold at this z alone

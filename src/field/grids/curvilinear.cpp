@@ -77,6 +77,7 @@ Layer Layer::at(const Ruler& levels, double z) {
     is_at_hand &= local >= 0 && local < std::max(focus.cells[axis], 1);
     is_own &= cell[axis] >= focus.own_first[axis] && cell[axis] < focus.own_end[axis];
   }
+  locator->warm_round(column, j);
   set(entered, true);
   set(sure, column == i && locator->is_sure(column, j));
   set(at_hand, is_at_hand);

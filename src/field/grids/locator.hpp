@@ -54,6 +54,16 @@ class Locator {
   bool is_sure(std::int32_t i, std::int32_t j) const { return flags_[index_of(i, j)] == usable; }
   Quad corners(std::int32_t i, std::int32_t j, double x) const;  // within half a turn of the longitude x
 
+  // Brings the cells round this one into the processor's cache. Forced inline, or GCC takes it for nothing.
+  [[gnu::always_inline]] void warm_round(std::int32_t i, std::int32_t j) const {
+    for (std::int32_t row = std::max(j - 1, 0); row <= std::min(j + 2, head_.cells[1]); ++row)
+      for (const std::size_t at : {index_of(std::max(i - 1, 0), row), index_of(std::min(i + 2, head_.cells[0]), row)}) {
+        __builtin_prefetch(&points_[at]);
+        __builtin_prefetch(&widths_[at]);
+        __builtin_prefetch(&flags_[at]);
+      }
+  }
+
   // Of the west and south faces of a cell, in metres or as the flat grid has it; 0 if a mask closes the face.
   // `i` and `j` may be one beyond the last cell.
   std::array<float, 2> face_widths(std::int32_t i, std::int32_t j) const { return widths_[index_of(i, j)]; }
