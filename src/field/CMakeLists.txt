@@ -17,4 +17,4 @@ set_source_files_properties(kernels/avx512.cpp PROPERTIES COMPILE_OPTIONS
 
 # So that loops with square roots and choices are vectorised. Neither option changes a result.
 set_source_files_properties(grids/a_grid.cpp grids/c_grid.cpp grids/curvilinear.cpp grids/locator.cpp
-                            grids/locator_tables.cpp PROPERTIES COMPILE_OPTIONS "-O3;-fno-math-errno;-fno-trapping-math")
+                            grids/locator_tables.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")

@@ -51,7 +51,8 @@ struct Faces {
 #pragma GCC unroll 6
     for (int f = 0; f < 6; ++f) {
       const auto flux = [&](const float* values) {
-        return f < 4 || has_layers ? factors[f] * value_at(values + offsets[f], has_layers ? 0 : dz, part) : 0;
+        return f < 4 || has_layers ? factors[f] * value_at(values + offsets[f], has_layers ? 0 : dz, part)
+                                   : 0;
       };
       faces.earlier[f] = flux(corners.earlier);
       faces.change[f] = flux(corners.later) - faces.earlier[f];
@@ -68,24 +69,31 @@ struct Faces {
   }
 };
 
-// In cells a second, and z's units a second. `x` and `y` are the cell's sides there.
-[[gnu::always_inline]] inline Vec rates_of(const Vec& fluxes, const Pair& x, const Pair& y,
-                                           const Pair& metres) {
-  const double per_area = 1 / (cross(x, y) * (metres[0] * metres[1]));
+// What a whole cell would amount to at the scale of one place in it, in the mesh's units. It is linear.
+struct Area {
+  double at_corner, along_x, along_y;
+
+  static Area of(const Quad& quad) {
+    const Pair x = quad.along_x(0), y = quad.along_y(0);
+    return {cross(x, y), cross(x, quad.twist()), cross(quad.twist(), y)};
+  }
+};
+
+// In cells a second, and z's units a second.
+[[gnu::always_inline]] inline Vec slope_in(const Quad& quad, const Area& area, const Vec& fluxes,
+                                           const Vec& parts, double radius) {
+  const Pair metres = metres_at(quad.at(parts[0], parts[1])[1], radius);
+  const double per_area =
+      1 / ((area.at_corner + area.along_x * parts[0] + area.along_y * parts[1]) * (metres[0] * metres[1]));
   return {fluxes[0] * per_area, fluxes[1] * per_area, fluxes[2]};
 }
 
+// `x` and `y` are the cell's sides there.
 [[gnu::always_inline]] inline Vec wind_of(const Vec& fluxes, const Pair& x, const Pair& y,
                                           const Pair& metres) {
-  const Vec rates = rates_of(fluxes, x, y, metres);
-  return {(rates[0] * x[0] + rates[1] * y[0]) * metres[0], (rates[0] * x[1] + rates[1] * y[1]) * metres[1],
-          rates[2]};
-}
-
-[[gnu::always_inline]] inline Vec slope_in(const Quad& quad, const Faces& faces, const Vec& parts,
-                                           double later_weight, double radius) {
-  return rates_of(faces.at(parts, later_weight), quad.along_x(parts[1]), quad.along_y(parts[0]),
-                  metres_at(quad.at(parts[0], parts[1])[1], radius));
+  const double per_area = 1 / (cross(x, y) * (metres[0] * metres[1]));
+  return {(fluxes[0] * x[0] + fluxes[1] * y[0]) * per_area * metres[0],
+          (fluxes[0] * x[1] + fluxes[1] * y[1]) * per_area * metres[1], fluxes[2]};
 }
 
 // Where a step ends that began at `from`, which is `start` in index space. One that has not moved keeps its
@@ -120,8 +128,13 @@ std::optional<std::array<std::int32_t, 2>> cell_holding(double column, double ro
     cells.values[f][lane] = faces.earlier[f];
     cells.values[6 + f][lane] = faces.change[f];
   }
+  const Area area = Area::of(cells.quad(lane));
+  cells.values[12][lane] = area.at_corner;
+  cells.values[13][lane] = area.along_x;
+  cells.values[14][lane] = area.along_y;
   const auto [dx, dy, dz] = focus.strides;
-  for (const std::ptrdiff_t next : {-dy, 2 * dy, 2 * dy + 1, -dx, 2 * dx, dy - dx + 1, dy + dx + 1, dz - dy, dz + dy}) {
+  for (const std::ptrdiff_t next :
+       {-dy, 2 * dy, 2 * dy + 1, -dx, 2 * dx, dy - dx + 1, dy + dx + 1, dz - dy, dz + dy}) {
     __builtin_prefetch(focus.earlier + std::max<std::ptrdiff_t>(offset + next, 0));
     __builtin_prefetch(focus.later + std::max<std::ptrdiff_t>(offset + next, 0));
   }
@@ -188,10 +201,12 @@ struct alignas(64) Paths {
   Vecs starts, probes, sums;
 };
 
-[[gnu::always_inline]] inline bool is_in_cell(const MeshCells& cells, const Paths& paths, int n) {
+[[gnu::always_inline]] inline bool is_in_cell(const MeshCells& cells, const Paths& paths, int n,
+                                              bool has_layers) {
   const double s = paths.probes[0][n] - cells.origins[0][n], t = paths.probes[1][n] - cells.origins[1][n],
                z = paths.probes[2][n];
-  return (s >= 0) & (s < 1) & (t >= 0) & (t < 1) & (z >= cells.low[n]) & (z < cells.high[n]);
+  return (s >= 0) & (s < 1) & (t >= 0) & (t < 1) &
+         ((!has_layers) | ((z >= cells.low[n]) & (z < cells.high[n])));
 }
 
 // This and the next return the lanes whose probes are not in their cells.
@@ -207,7 +222,7 @@ struct alignas(64) Paths {
       paths.starts[a][n] = paths.probes[a][n] = start[a];
       paths.sums[a][n] = Stride::empty_sum;
     }
-    moved |= bit_if(!is_in_cell(cells, paths, n), n);
+    moved |= bit_if(!is_in_cell(cells, paths, n, false), n);
   }
   return moved;
 }
@@ -216,16 +231,20 @@ struct alignas(64) Paths {
     const MeshCells& __restrict cells, const Focus& __restrict focus, Stride stride, int count,
     const Lanes<double>& __restrict times, double ahead, Paths& __restrict paths) {
   LaneMask moved = 0;
-  for (int n = 0; n < in_whole_vectors(count); ++n) {
+  const auto take = [&](int n, bool has_layers) __attribute__((always_inline)) {
     const Vec parts = {paths.probes[0][n] - cells.origins[0][n], paths.probes[1][n] - cells.origins[1][n],
                        cells.layer(n).part(paths.probes[2][n])};
-    const Vec slope =
-        slope_in(cells.quad(n), faces_of(cells, n), parts,
-                 later_weight_at(times[n] + ahead, focus.earlier_time, focus.per_duration), cells.radius);
-    for (int a = 0; a < 3; ++a)
+    const double weight = later_weight_at(times[n] + ahead, focus.earlier_time, focus.per_duration);
+    const Vec slope = slope_in(cells.quad(n), {cells.values[12][n], cells.values[13][n], cells.values[14][n]},
+                               faces_of(cells, n).at(parts, weight), parts, cells.radius);
+    for (int a = 0; a < (has_layers ? 3 : 2); ++a)
       paths.probes[a][n] = stride.take(paths.starts[a][n], slope[a], paths.sums[a][n]);
-    moved |= bit_if(!is_in_cell(cells, paths, n), n);
-  }
+    moved |= bit_if(!is_in_cell(cells, paths, n, has_layers), n);
+  };
+  if (focus.components == 3)
+    for (int n = 0; n < in_whole_vectors(count); ++n) take(n, true);
+  else
+    for (int n = 0; n < in_whole_vectors(count); ++n) take(n, false);
   return moved;
 }
 
@@ -301,14 +320,16 @@ class CGrid final : public Curvilinear {
       if (!cell) return std::nullopt;
       const auto [i, j] = *cell;
       const auto [faces, part, weight] = read(sampler, mesh.wrapped(i), j, at[2], when);
-      return slope_in(mesh.corners(mesh.wrapped(i), j, from[0]), faces, {at[0] - i, at[1] - j, part}, weight,
-                      field_.radius);
+      const Quad quad = mesh.corners(mesh.wrapped(i), j, from[0]);
+      const Vec parts = {at[0] - i, at[1] - j, part};
+      return slope_in(quad, Area::of(quad), faces.at(parts, weight), parts, field_.radius);
     };
     const Vec start = {place.i + place.parts[0], place.j + place.parts[1], from[2]};
-    const std::optional<Vec> end = take_stages(scheme, start, time, dt, slope_at);
+    std::optional<Vec> end = take_stages(scheme, start, time, dt, slope_at);
     const auto cell = end ? plain_cell(*end) : std::nullopt;
     if (!cell) return std::nullopt;
     const auto [i, j] = *cell;
+    if (field_.wind_components == 2) (*end)[2] = from[2];  // even the sign of a zero
     return end_of(from, start, *end, mesh.corners(mesh.wrapped(i), j, from[0]), {1.0 * i, 1.0 * j});
   }
 

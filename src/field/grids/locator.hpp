@@ -57,7 +57,8 @@ class Locator {
   // Brings the cells round this one into the processor's cache. Forced inline, or GCC takes it for nothing.
   [[gnu::always_inline]] void warm_round(std::int32_t i, std::int32_t j) const {
     for (std::int32_t row = std::max(j - 1, 0); row <= std::min(j + 2, head_.cells[1]); ++row)
-      for (const std::size_t at : {index_of(std::max(i - 1, 0), row), index_of(std::min(i + 2, head_.cells[0]), row)}) {
+      for (const std::size_t at :
+           {index_of(std::max(i - 1, 0), row), index_of(std::min(i + 2, head_.cells[0]), row)}) {
         __builtin_prefetch(&points_[at]);
         __builtin_prefetch(&widths_[at]);
         __builtin_prefetch(&flags_[at]);

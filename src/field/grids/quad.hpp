@@ -66,9 +66,9 @@ struct Quad {
     return {root(west, east, falling - rising, area), root(south, north, rising + falling, area)};
   }
 
+  [[gnu::always_inline]] Pair twist() const { return (d - c) - (b - a); }
   [[gnu::always_inline]] Pair twisted(const Pair& side, double part) const {
-    const Pair twist = (d - c) - (b - a);
-    return {side[0] + twist[0] * part, side[1] + twist[1] * part};
+    return {side[0] + twist()[0] * part, side[1] + twist()[1] * part};
   }
   // Of (1 - p)^2 near + p (1 - p) middle = p^2 far, in the form that does not cancel.
   [[gnu::always_inline]] static double root(double near, double far, double middle, double area) {
