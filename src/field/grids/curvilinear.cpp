@@ -92,8 +92,6 @@ LaneMask MeshCells::find(const Focus& focus, int count, const Vecs& at) {
        rest &= rest - 1) {
     const int lane = std::countr_zero(rest);
     const double x = at[0][lane], y = at[1][lane], z = at[2][lane];
-    // A lane's last particle is most often near its next one, so the walk may begin there even in a new
-    // brick.
     auto [i, j, layer] = cells[lane];
     if (!are_finite(x, y, z) || !locator->move_to(x, y, i, j) || !enter(focus, lane, i, j, x, z))
       lost |= LaneMask{1} << lane;

@@ -9,11 +9,14 @@ namespace {
 
 constexpr double part_slack = 1e-9;  // so that the mesh's far edges, and a fold, belong to it
 constexpr std::int32_t moves_max = 8;
+constexpr std::int32_t any_stride = 128,
+                       short_stride = 4;  // in cells. From further off, the bins are quicker
 
-// Towards the side that the position is beyond, by as many cells as its part says.
-std::int32_t cells_to(double near, double far, double part) {
-  const std::int32_t cells = static_cast<std::int32_t>(between(part, -64, 64) + 64) - 64;
-  return near < 0 ? std::min(cells, -1) : far <= 0 ? std::max(cells, 1) : 0;
+// Towards the side that the position is beyond, by about as many cells as it is.
+std::int32_t cells_to(double near, double far) {
+  if (!(near < 0 || far <= 0)) return 0;
+  const std::int32_t cells = static_cast<std::int32_t>(between(near / (near + far), -64, 64) + 64) - 64;
+  return near < 0 ? std::min(cells, -1) : std::max(cells, 1);
 }
 
 }  // namespace
@@ -49,15 +52,15 @@ Quad Locator::seen_from(const Pair& position, std::int32_t i, std::int32_t j) co
 }
 
 // Through usable cells, towards the position. Says whether it got there.
-[[gnu::flatten]] bool Locator::walk(const Pair& position, std::int32_t& i, std::int32_t& j) const {
+[[gnu::flatten]] bool Locator::walk(const Pair& position, std::int32_t& i, std::int32_t& j,
+                                    std::int32_t stride_max) const {
   for (int move = 0; move < moves_max; ++move) {
-    const Quad quad = seen_from(position, i, j);
-    const Quad::Clearances room = quad.clearances(head_.handedness);
+    const Quad::Clearances room = seen_from(position, i, j).clearances(head_.handedness);
     if (room.are_inside()) return is_usable(i, j);
-    const auto [s, t] = quad.parts(head_.handedness);
-    const std::int32_t next_i =
-                           std::clamp(wrapped(i + cells_to(room.west, room.east, s)), 0, head_.cells[0] - 1),
-                       next_j = std::clamp(j + cells_to(room.south, room.north, t), 0, head_.cells[1] - 1);
+    const std::int32_t east = cells_to(room.west, room.east), north = cells_to(room.south, room.north);
+    if (std::abs(east) + std::abs(north) > stride_max) break;
+    const std::int32_t next_i = std::clamp(wrapped(i + east), 0, head_.cells[0] - 1),
+                       next_j = std::clamp(j + north, 0, head_.cells[1] - 1);
     if ((next_i == i && next_j == j) || !is_usable(next_i, next_j)) break;
     i = next_i;
     j = next_j;
@@ -80,7 +83,7 @@ bool Locator::find(const Pair& position, std::int32_t& i, std::int32_t& j) const
   const auto start = starts_[bin_of(position)];
   i = start[0];
   j = start[1];
-  if (walk(position, i, j)) return true;
+  if (walk(position, i, j, any_stride)) return true;
   if (!std::isfinite(position[0] + position[1])) return false;
   const Vec point = in_space(position);
   bool found = false;
@@ -100,7 +103,7 @@ bool Locator::find(const Pair& position, std::int32_t& i, std::int32_t& j) const
 }
 
 bool Locator::move_to(double x, double y, std::int32_t& i, std::int32_t& j) const {
-  return (!is_polar(y) && walk({x, y}, i, j) && is_sure(i, j)) || find({x, y}, i, j);
+  return (!is_polar(y) && walk({x, y}, i, j, short_stride) && is_sure(i, j)) || find({x, y}, i, j);
 }
 
 Location Locator::locate(double x, double y) const {

@@ -113,7 +113,7 @@ class Locator {
   Vec in_space(std::int32_t i, std::int32_t j) const;
   Quad seen_from(const Pair& position, std::int32_t i, std::int32_t j) const;
   Quad seen_from_near_pole(const Pair& position, std::int32_t i, std::int32_t j) const;
-  bool walk(const Pair& position, std::int32_t& i, std::int32_t& j) const;
+  bool walk(const Pair& position, std::int32_t& i, std::int32_t& j, std::int32_t stride_max) const;
   std::size_t bin_of(const Pair& position) const;
   // Calls visit(i, j) for the usable cells of each block that meets `box`, until it returns true.
   bool any_cell_near(const Bounds& box, std::size_t tier, std::int32_t i, std::int32_t j,
