@@ -43,6 +43,9 @@ struct MeshSource {
   bool are_centres = false;       // the corners lie between them
   std::optional<MeshArray> mask;  // of the centres: 0 on land
   std::int32_t first_column = 0;  // that is kept
+  // If the rows stop short of a tripolar fold, one is added across it. Its point i is point fold - i of the
+  // last.
+  std::optional<std::int32_t> fold;
 
   void fields(auto& visit) {
     visit(1, arrays);
@@ -52,6 +55,7 @@ struct MeshSource {
     visit(5, are_centres);
     visit(6, mask);
     visit(7, first_column);
+    visit(8, fold);
   }
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <span>
 #include <utility>
 
 #include "field/maths.hpp"
@@ -35,6 +36,24 @@ std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int
     const std::int32_t to_slab_end = axis.reversed ? in_slab + 1 : slab_size - in_slab;
     spans.push_back({in_file / slab_size, point,
                      std::min({to_slab_end, end - point, box.size[a] - place, size_max}), place});
+  }
+  return spans;
+}
+
+// The place in the box of the row that is added across a fold, or -1.
+std::int32_t row_across_fold(const Description& field, const Box& box) {
+  const bool reaches_it = box.first[1] + box.size[1] == std::ssize(field.axes[1].points);
+  return reaches_it && field.mesh && field.mesh->source.fold ? box.size[1] - 1 : -1;
+}
+
+// Along x in that row, which runs backward through the files' last.
+std::vector<Span> spans_across_fold(const Description& field, std::uint32_t variable, const Box& box,
+                                    std::int32_t slab_size) {
+  std::vector<Span> spans;
+  for (std::int32_t place = 0; place < box.size[0]; ++place) {
+    const Box point{{*field.mesh->source.fold - box.first[0] - place}, {1}};
+    spans.push_back(spans_of(field, variable, 0, point, slab_size, 1)[0]);
+    spans.back().place = place;
   }
   return spans;
 }
@@ -170,9 +189,12 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
       room /= std::ranges::max(spans[a], {}, &Span::size).size;
     }
     if (field.variables[variable].on_surface) spans[2] = {{.size = 1}};
+    const std::int32_t added_row = row_across_fold(field, box);
+    const std::vector<Span> backward =
+        added_row < 0 ? std::vector<Span>() : spans_across_fold(field, variable, box, slabs.layout().slab[0]);
     for (const Span& z : spans[2])
       for (const Span& y : spans[1])
-        for (const Span& x : spans[0])
+        for (const Span& x : y.place == added_row ? backward : spans[0])
           parts.push_back({{key.member, key.snapshot, variable, slabs.at({x.slab, y.slab, z.slab})},
                            {{x.first, y.first, z.first}, {x.size, y.size, z.size}},
                            {x.place, y.place, z.place}});
@@ -211,9 +233,13 @@ void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
   const Box box = bricks.box(brick);
   const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
   for (std::size_t v = 0; v < bricks.field().variables.size(); ++v) undo_logarithm(bricks, brick, v, values);
+  const bool is_turned_round =  // across a fold, x and y point the other way
+      row_across_fold(bricks.field(), box) >= 0 && bricks.field().mesh->winds == Mesh::Winds::along_the_grid;
   std::vector<float> apart(bricks.field().wind_components * points);
   for (std::int32_t z = 0; z < box.size[2]; ++z, values += apart.size()) {
     std::copy_n(values, apart.size(), apart.begin());
+    for (std::size_t c = 0; c < 2 && is_turned_round; ++c)
+      for (float& value : std::span(apart).first((c + 1) * points).last(box.size[0])) value = -value;
     if (bricks.field().variables[0].fill == Fill::still)
       for (float& value : apart) value = std::isnan(value) ? 0 : value;
     (bricks.field().wind_components == 2 ? interleave_two : interleave_three)(apart.data(), points, values);

@@ -231,10 +231,14 @@ class MeshFinder {
     forget_placeholders(sheet);
     const bool on_sphere = sheet.units.empty();
     const bool is_periodic = trim_seam(sheet);
-    if (is_periodic && !trim_fold(sheet))
-      return u_.refuse(
-          "its grid is tripolar, and its last row stops short of the fold, which is not supported; supply "
-          "the model's own C-grid, or add the row across the fold");
+    if (is_periodic && !trim_fold(sheet)) {
+      const auto fold = staggering_ == Staggering::none ? find_fold(sheet) : std::nullopt;
+      if (!fold)
+        return u_.refuse(
+            "its grid is tripolar, but does not close along the fold; add the row across the fold, or "
+            "correct [field] coordinates or staggering");
+      add_row_across(sheet, *fold);
+    }
     Survey indexed = staggering_ != Staggering::none && field_.wind_components == 3 ? *surveys_[2] : u_;
     for (int a = 0; a < 2; ++a) {
       indexed.axes[a] = {"index", "1", std::vector<double>(a == 0 ? sheet.columns : sheet.rows)};

@@ -20,6 +20,22 @@ using field::MeshPoint, field::Vec;
 constexpr std::uint64_t points_max = 32'000'000;  // a node holds about 30 bytes for each
 constexpr double same_point = 0.02;               // of a cell
 
+// From a point of the last row to the nearest in some row that is not a neighbour by its number.
+constexpr std::size_t probes = 16;
+struct Across {
+  std::size_t from, to = 0;
+  double distance = NAN;
+};
+Across look_across(const Sheet& sheet, std::size_t probe, std::size_t row) {
+  Across nearest{(2 * probe + 1) * sheet.columns / (2 * probes)};
+  for (std::size_t apart = sheet.columns / probes; apart <= sheet.columns - sheet.columns / probes; ++apart) {
+    const std::size_t to = (nearest.from + apart) % sheet.columns;
+    const double distance = sheet.distance(sheet.at(nearest.from, sheet.rows - 1), sheet.at(to, row));
+    if (distance < nearest.distance || std::isnan(nearest.distance)) nearest = {nearest.from, to, distance};
+  }
+  return nearest;
+}
+
 // Whether most of the ratios that are numbers are below the limit.
 bool mostly_below(double limit, std::size_t count, auto ratio_at) {
   std::size_t below = 0, above = 0;
@@ -219,19 +235,13 @@ bool trim_seam(Sheet& sheet) {
 }
 
 bool trim_fold(Sheet& sheet) {
-  constexpr std::size_t probes = 16, rows_back_max = 3;
+  constexpr std::size_t rows_back_max = 3;
   if (sheet.rows < rows_back_max + 2 || sheet.columns < 2 * probes) return true;
   const std::size_t last = sheet.rows - 1;
-  // From points of the last row to the nearest in an earlier row that is not a neighbour by its number.
   const auto is_within = [&](double cells, std::size_t rows_back) {
     return mostly_below(cells, probes, [&](std::size_t probe) {
-      const std::size_t i = (2 * probe + 1) * sheet.columns / (2 * probes);
-      double nearest = NAN;
-      for (std::size_t apart = sheet.columns / probes; apart <= sheet.columns - sheet.columns / probes;
-           ++apart)
-        nearest = std::fmin(nearest, sheet.distance(sheet.at(i, last),
-                                                    sheet.at((i + apart) % sheet.columns, last - rows_back)));
-      return nearest / sheet.distance(sheet.at(i, last), sheet.at(i, last - 1));
+      const Across across = look_across(sheet, probe, last - rows_back);
+      return across.distance / sheet.distance(sheet.at(across.from, last), sheet.at(across.from, last - 1));
     });
   };
   for (std::size_t rows_back = 0; rows_back <= rows_back_max; ++rows_back) {
@@ -245,6 +255,23 @@ bool trim_fold(Sheet& sheet) {
            sheet.distance(sheet.at(i, last), sheet.at(i, last - 1));
   });
   return is_ring || !is_within(1.5, 0);
+}
+
+std::optional<std::int32_t> find_fold(const Sheet& sheet) {
+  std::map<std::size_t, std::size_t> votes;
+  for (std::size_t probe = 0; probe < probes; ++probe) {
+    const Across across = look_across(sheet, probe, sheet.rows - 1);
+    const std::size_t fold = (across.from + across.to) % sheet.columns;
+    if (!std::isnan(across.distance) && ++votes[fold] > probes / 2) return fold;
+  }
+  return std::nullopt;
+}
+
+void add_row_across(Sheet& sheet, std::int32_t fold) {
+  sheet.points.resize(++sheet.rows * sheet.columns);
+  for (std::size_t i = 0; i < sheet.columns; ++i)
+    sheet.at(i, sheet.rows - 1) = sheet.at((fold + sheet.columns - i) % sheet.columns, sheet.rows - 2);
+  sheet.source.fold = fold;
 }
 
 }  // namespace tidewright::dataset

@@ -46,5 +46,8 @@ bool trim_seam(Sheet& sheet);
 // For a periodic sheet. Drops a last row whose cells only repeat those across a tripolar fold. False if there
 // is a fold, but the rows stop short of it.
 bool trim_fold(Sheet& sheet);
+// For such a sheet: MeshSource::fold, unless the two halves of the last row do not match.
+std::optional<std::int32_t> find_fold(const Sheet& sheet);
+void add_row_across(Sheet& sheet, std::int32_t fold);
 
 }  // namespace tidewright::dataset

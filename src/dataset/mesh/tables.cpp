@@ -33,10 +33,12 @@ Result<GridTables> read_grid_tables(platform::Objects& objects, const field::Des
     close_faces(*sheet, *mask);
   }
   forget_placeholders(*sheet);
-  const std::size_t columns = field.axes[0].points.size(), rows = field.axes[1].points.size();
+  const std::size_t columns = field.axes[0].points.size(),
+                    rows = field.axes[1].points.size() - (source.fold ? 1 : 0);
   if (source.first_column < 0 || source.first_column + columns > sheet->columns || rows > sheet->rows)
     return changed();
   sheet->keep(source.first_column, columns, rows);
+  if (source.fold) add_row_across(*sheet, *source.fold);
   if (hash_of(*sheet, field) != field.mesh->hash) return changed();
   return std::make_shared<field::Locator>(field, sheet->points);
 }
