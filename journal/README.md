@@ -77,7 +77,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Hybrid levels are sampled as they are, in whole columns](hybrid-levels.md)
 - [A study of the atmosphere is a job file](a-study-without-code.md)
 - [Exports: one padded layout, two formats, and nodes as writers](exports.md)
-- [On a curved grid, positions stay in longitude and latitude](meshes.md)
+- [Positions stay in longitude and latitude, and a C-grid's step is taken in index space](meshes.md)
+- [Nodes read the mesh whole, and PROJ runs only at submit](where-a-mesh-comes-from.md)
 - [Python physics is data that the engine interprets](python-physics.md)
 - [One call and one install](one-call-and-one-install.md)
 - [Python and plots go through the program](python-and-plots.md)

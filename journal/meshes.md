@@ -1,22 +1,44 @@
-# On a curved grid, positions stay in longitude and latitude
+# Positions stay in longitude and latitude, and a C-grid's step is taken in index space
 
 **The problem.** A trial by an oceanographer's standards had seven of seven native NEMO, ROMS, CROCO and POP data sets refused. A fifth of the
 particles released in a coastal current ended as `missing_data`, and a polar stereographic map was traced as flat, 1.7 km wrong in 34.
 
-**The options.**
+**The options,** in nanoseconds of processor time for a step of RK4, on one busy machine. A rectilinear step takes 10 to 12.
 
-| | Keep (i, j) as the position | Keep longitude and latitude, and look up the cell |
+| | A-grid | C-grid | |
+|---|---|---|---|
+| 1. Search at every stage, one particle after another | 820 | | |
+| 2. The same, with a batch going through each link of the search together | 220 | 150 | What 0.4.0 shipped |
+| 3. Each lane keeps its cell; every stage inverts it, and the rectilinear kernel interpolates | **33** | | Chosen for A-grids |
+| 4. Each lane keeps its cell and its fluxes; invert once, and take the stages in index space | | **17** | Chosen for C-grids |
+| 5. Keep (i, j) as the particle's position | | | Not built |
+
+An independent review proposed 5. Physics, Python, records, releases and sums would each have to convert, and the seam and the fold would need rules
+and mirrored halos. All that it saves over 4 is one inversion, two tests of the cell and one blend, which are a quarter of that step's profile.
+Stepping an A-grid in index space was left out for its accuracy: the review had 110 m on POP that way, and we have 5 mm.
+
+**Index space was also the cure for a wrong answer.** We took it for speed. But stages in longitude and latitude go straight where a coast bends, and land on it.
+Of 200 particles pressed against a bending coast for ten days, 0.4.0 put all 200 ashore, and now none goes. Our old test of sliding had too weak a current to show that.
+A step ends a billionth of a cell inside its face, or rounding the longitude would do the same. A step off the mesh's edge, across a fold or within 5° of a pole is still taken the old way.
+
+**A lane may remember its cell only if the past cannot matter.** Parcels walks from a particle's last cell. Where cells overlap, as along ORCA's fold, the answer then
+depends on which node had the particle. Our definition has no memory: it starts from a table of bins, walks, and falls back on a tree of boxes. Two things make the short cut agree with it:
+- A position is inside a cell by the signs of four cross products, and the cell across an edge gets exactly the opposite number. So there is no margin, in which particles on a coast would always be.
+- Cells that overlap are marked, and searched every time. Testing all of ORCA12's would be slow, but an overlap must reach an edge of the mesh, so we spread from the edges. Without the marks, four tests fail.
+
+**What else the step costs.**
+
+| | Rectilinear | C-grid |
 |---|---|---|
-| A step | No search, so today's kernels nearly serve | A search for each sample |
-| Physics, Python, records, releases, sums | Each converts both ways, with the mesh's brick at hand | Unchanged |
-| The seam and the fold | A rule for each, and mirrored halos | None: a cell is where it lies |
-| The mesh | Bricks with no time, of any size; but seeding needs all of it | In the job, and whole in each process |
+| Daily snapshots | 12 | 17 |
+| Three components, uneven levels | 15 | 17 |
+| 800 by 700 cells, one crossed every 7 steps, and far fewer particles than cells | 13 | 46 at first; 25 with the cells round a lane prefetched |
+| Hourly snapshots, so 6 steps a visit | 19-23 | 46: each visit begins with a search |
 
-An independent review proposed the first, and it would be faster. We took the second, because every other feature then works on these grids at once,
-with no second meaning of "position" to get wrong. `Bricks::containing` is still a function of the job and the position alone.
+These vary by a fifth from run to run. Walking from the lane's last particle, which we guessed would be near, was no quicker than the bins.
+GCC silently left the stage's loop scalar while it chose by a `bool` that did not change in it: look at `-fopt-info-vec`.
 
-**The search has no memory.** Parcels walks from a particle's last cell. Where cells overlap, as along ORCA's fold, the answer then depends on the past, and
-so on which node had the particle. Ours starts from a table over longitude and latitude, walks, and falls back on a tree of boxes.
+On the three-dimensional NEMO case, with 4,000 particles, we take 17, 0.4.0 took 245, and Parcels 3.1.4 takes 1,470 (medians of three).
 
 **Against other tracers**, as the greatest distance along a path in metres:
 
@@ -24,26 +46,13 @@ so on which node had the particle. Ours starts from a table over longitude and l
 |---|---|---|---|
 | Peninsula, C-grid | 0.00002 | 0.00006 | 0.1, 1 |
 | Arctic, polar stereographic | 29.1 | 80.6 | 150, 800 |
-| NEMO over the date line | 1.9 | 2.5 | 30, 50 |
+| NEMO over the date line | 3.3 | 7.8 | 30, 50 |
 | ROMS Nordic | 1.1 | 15 | 5, 60 |
 | POP, global | 0.005 | 1.9 | 300, 5,000 |
-| NEMO in three dimensions | 13 | 95 | 100, 600 |
+| NEMO in three dimensions | 13 | 100 | 100, 600 |
 
 We measure a face once, at its middle, so that both its cells see one flux. That is probably most of the difference from Parcels on C-grids.
+In the example's islands, steps of 10 minutes err by a median 101 m in index space, and by 94 m the old way.
 
 **A wrong guess.** We first mixed eastward and northward currents at a cell's corners as they came, and all six cases passed. Solid rotation over the pole was
 306 km out, since east turns right round within a cell there. Beyond 85° each corner is now turned first, and the error is under 3 km.
-
-**The cost**, in nanoseconds of processor time for a step, from `bench/ocean` on a busy machine:
-
-| | Curvilinear A-grid | Curvilinear C-grid |
-|---|---|---|
-| One particle after another | 820 | |
-| A batch through each link of the search together | 250 | 180 |
-| And turning the winds in vectors, with a finer table | 220 | 150 |
-
-A rectilinear step takes 10 to 15, so the aim of twice that is missed by far: this is the price of the choice above. What is left is mostly
-fetching each lane's corners and faces. Keeping them while a lane stays in its cell would save that, but only in cells known to overlap no other.
-
-On the three-dimensional NEMO case, side by side with 4,000 particles, we take 200 and Parcels 3.1.4 takes 1,430 (medians of three).
-A mesh of 1442 by 1021 is read and indexed in 1.0 s, and a million seeds are read and located on it in 0.8 s more.
