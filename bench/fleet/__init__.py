@@ -36,8 +36,8 @@ CASES = {
     "small-uneven": variant(True, 4_000_000, grid=COARSE, field_memory="256MiB"),
     "small-forty": variant(True, 100_000, grid=COARSE, members=40, field_memory="256MiB"),
     "one-of-forty": variant(True, 1_250_000, nodes=3, field_memory="4GiB"),
-    "thirty-days": variant(True, 1_000_000, grid=COARSEST, hours=720, nodes=8, field_memory="256MiB"),
-    "thirty-days-even": variant(False, 1_000_000, grid=COARSEST, hours=720, nodes=8, field_memory="256MiB"),
+    "thirty-days": variant(True, 400_000, grid=COARSEST, hours=720, nodes=8, field_memory="256MiB"),
+    "thirty-days-even": variant(False, 400_000, grid=COARSEST, hours=720, nodes=8, field_memory="256MiB"),
 }
 
 
