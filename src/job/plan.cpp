@@ -22,6 +22,8 @@ constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split 
 
 // The least that the nodes of one member should hold. With files, part of it is the readers'.
 constexpr std::uint64_t snapshots_generated = 4, snapshots_read = 8;
+// With that least, nothing is read ahead. Members that must take turns anyway may as well have room.
+constexpr std::uint64_t snapshots_read_in_turns = 16;
 
 constexpr double fetching_s = 0.4, generating_s = 0.05;
 constexpr double step_s = 50e-9;  // a guess, since the physics has not been timed
@@ -65,10 +67,11 @@ field::BrickShape with_halo(const Job& job, field::Index cells) {
 
 // Nodes that cannot hold a member's window load each brick many times. With fewer members at once they can.
 std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
-  const std::uint64_t snapshots = job.field.flow == field::Flow::files ? snapshots_read : snapshots_generated;
-  return std::clamp<std::uint64_t>(
-      cluster.nodes * cluster.field_memory_bytes / snapshots / job.field.snapshot_bytes(), 1,
-      job.field.members);
+  const std::uint64_t room = cluster.nodes * cluster.field_memory_bytes / job.field.snapshot_bytes();
+  const std::uint64_t snapshots = job.field.flow != field::Flow::files          ? snapshots_generated
+                                  : room >= snapshots_read * job.field.members ? snapshots_read
+                                                                                : snapshots_read_in_turns;
+  return std::clamp<std::uint64_t>(room / snapshots, 1, job.field.members);
 }
 
 bool fills_a_box(const Job& job) { return job.seeding.filled_cells.value_or(field::Index{})[0] > 0; }
