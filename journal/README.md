@@ -35,6 +35,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Eight threads on files waited for stragglers, and for the ends of legs](eight-threads-on-files.md)
 - [A small job does not wait for a large one](small-jobs.md)
 - [Hunting for cliffs](hunting-for-cliffs.md)
+- [Awkward jobs, and one bound for particles](awkward-jobs.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
 - [Tiny chunks cost a walk and a cache flush each](tiny-chunks.md)
 - [Clients read straight from the holders](reading.md)

@@ -68,9 +68,9 @@ field::BrickShape with_halo(const Job& job, field::Index cells) {
 // Nodes that cannot hold a member's window load each brick many times. With fewer members at once they can.
 std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t room = cluster.nodes * cluster.field_memory_bytes / job.field.snapshot_bytes();
-  const std::uint64_t snapshots = job.field.flow != field::Flow::files          ? snapshots_generated
+  const std::uint64_t snapshots = job.field.flow != field::Flow::files         ? snapshots_generated
                                   : room >= snapshots_read * job.field.members ? snapshots_read
-                                                                                : snapshots_read_in_turns;
+                                                                               : snapshots_read_in_turns;
   return std::clamp<std::uint64_t>(room / snapshots, 1, job.field.members);
 }
 
