@@ -50,6 +50,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Slowness that wanders must not leave a trail](wandering-slowness.md)
 - [A detour must be far from both ends](going-round-a-cut.md)
 - [A node remembers the way that worked, and a reader borrows one](living-with-a-cut.md)
+- [One opinion of who answers, and one way round](one-opinion-and-one-way-round.md)
 - [When a job is done](when-a-job-is-done.md)
 - [How little to ask of etcd](the-coordinator-and-etcd.md)
 - [No member of etcd is trusted to have kept its disk](starting-etcd-safely.md)

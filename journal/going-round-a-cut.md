@@ -1,5 +1,7 @@
 # A detour must be far from both ends
 
+*These detours were replaced by [one overlay](one-opinion-and-one-way-round.md).*
+
 **How we knew.** We did not plan this fault. Of 125 cloud machines, three had lost their links to some of the others, and both jobs stood at 99% when
 we stopped them after 60 s. We left those machines out. Then, in the run with planned faults, the cloud did not restore the links between one machine and the
 twelve that we had cut off. That job was 99% done at 46 s, and two chunks short at 110 s. Every node was rightly called present.

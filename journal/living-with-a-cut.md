@@ -1,5 +1,7 @@
 # A node remembers the way that worked, and a reader borrows one
 
+*The memory of relays and the go-betweens were replaced by [one overlay](one-opinion-and-one-way-round.md).*
+
 An independent review cut three of 72 nodes from two thirds of the rest, for good. [Letters went round](going-round-a-cut.md), but two things did not.
 
 ## The view never settled
