@@ -38,6 +38,9 @@ Simulated, on 400 nodes of which 20 lose power and 20 pause, with one seed:
 | Before | 7.4 | 84 | 8 |
 | After | 7.0 | 106 | 32 |
 
+We also repeated [the lasting cut](living-with-a-cut.md) of three nodes from two thirds of 72, with eight seeds for each kind. The first 30 s drew 0-5 false verdicts, and 0-11 with the coordinator
+among the few, where it had been 11-43. None came later, and no node stayed absent, at 16, 72 or 289 nodes. Some had, at 16, since they tried only gatherers.
+
 ## Witnesses
 
 Reports now name the nodes that their sender reaches by no way. Two such witnesses cut the limit of silence to 0.8 s, or 3.5 beats, and take away most of the allowance for a cluster that runs late.
@@ -63,12 +66,14 @@ The even job on four nodes of 8 threads drew two false verdicts before and none 
 
 | One node | Simulated, with | without | Real, to time 8, with | without |
 |---|---|---|---|---|
-| (no fault) | 14.4 | 14.4 | REAL0 | |
-| runs a third of the time | 14.6 | 15.2 | REAL3 |
-| runs a tenth of the time | 14.9 | 17.3 | REAL10 |
+| (no fault) | 14.4 | 14.4 | 7.2, 5.8 | |
+| runs a third of the time | 14.6 | 15.2 | 7.2, 7.2 | 6.4, 5.1 |
+| runs a tenth of the time | 14.9 | 17.3 | 7.6, 6.3 | 7.3, 6.4 |
 | after another runs a tenth, for 1 s | 17.3 | 17.2 | | |
 
-It stays. A cut gives a stuttering node less work, but as a home it still delays everyone's legs. It does nothing for slowness that wanders.
+The real runs shared their machine, and show no gain beyond its noise. The simulator shows one for a node at a tenth, we think because as a home it delays everyone's legs. So the verdict stays,
+but it deserves a run on quiet machines. It does nothing for slowness that wanders. One of the two real runs without a fault drew three verdicts, with 50 threads wanting 32 cores;
+we then also took off the wait of the thread that runs the loop during a long task, without knowing whether that was the cause.
 
 ## Sizes of cluster
 
