@@ -143,9 +143,12 @@ void Threads::stand_by() {
     const auto is_awaited = [&] { return waiting_ > 0 && !baton_taken_ && idle_threads_ == 0; };
     became_busy_.wait(lock, [&] { return busy_ || is_awaited(); });
     const std::uint64_t turns = turns_;
+    const platform::Instant due = clock_.now() + stand_by_period;
     if (!became_busy_.wait_for(lock, stand_by_period, is_awaited)) {
       if (asleep_in_loop_) busy_ = false;
       if (turns != turns_ || baton_taken_) continue;
+      // A long task kept the loop waiting, and is not counted until it ends. But a late waking was a stall.
+      with_baton_ += std::max<platform::Duration>(stand_by_period - (clock_.now() - due), 0ms);
     }
     take_baton();
     const bool is_waited_for = waiting_ > 0;

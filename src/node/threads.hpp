@@ -22,7 +22,7 @@ class Threads {
   // A supply::AwaitLoop. While a task waits, the thread that stands by runs the loop whenever nobody else
   // does.
   bool await_loop(std::function<void()> request, const std::atomic<bool>& done);
-  // Of all the threads, while they ran the loop. Called on the loop.
+  // Of all the threads, while they ran the loop; and what it waited for long tasks. Called on the loop.
   platform::Duration loop_processor_time() const;
 
  private:
