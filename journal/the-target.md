@@ -2,6 +2,30 @@
 
 [docs/target.md](../docs/target.md) has the figures. This is how we got them, and what we changed. All times are simulated.
 
+## On 0.4.0
+
+**We feared that a repeat would miss the disk caches,** since its cuts differ. It does not: with a cache, readers depend only on the view. A test now holds that.
+
+**The first runs were wrong in three ways,** each because shipped code counted the miniature's bytes. With cells 16 times too wide, a member ran at half the speed of its files.
+- A frame of wind stood for 50 MB, so nodes were called slow, and there were 39 cuts in 22 s.
+- Loading a brick looked 200 times too cheap, so no particle hopped. The simulator now gives the router the true cost. The even fleet job fell from 125 GB to 92; the real one sends 87.
+- Small slabs are grouped, so a snapshot had about 55 readers for 102 nodes. A repeat then looked like 10 minutes. That is why the member's is run with `--cell-weight 2`.
+
+**A node's callbacks used to overlap in the simulator.** No matter while reading is the whole time, but it would have hidden what bounds a repeat.
+
+**That showed a real weakness.** A brick has 72 parts, one for each level and variable, at nearly as many readers, and each turn of the loop asked for a few bricks.
+A node sent 8,400 frames of wind a second, which cost as much as their bytes.
+
+| Option | |
+|---|---|
+| Give neighbouring levels to one reader | Eight levels of all variables are 100 MB, and a snapshot has 42 such runs for 102 nodes. Not tried. |
+| A fixed delay for all requests | It would slow two nodes, whose windows take 40 ms. Not tried. |
+| **Requests for later windows gather, for 0.5 ms for each that went last time, up to 50 ms** | 4,400 frames; 70% done after 10 s, where it was 56%. The fleet job is unchanged, at 8.9 and 9.9 s. These two numbers were not tuned. |
+
+What is left is mostly bytes: halos add half to each brick, and TLS runs on the loop. The aim of 4 minutes needs one of those to go.
+
+## On 0.3.0
+
 **Problem.** The first estimate, 22 minutes at 5900e22, had each node wait for its bricks at its share of the files' rate. The supply of files did not run.
 Reading is the whole time, so that assumed the answer: a supply that read each slab twice would double it.
 
