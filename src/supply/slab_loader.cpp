@@ -39,7 +39,14 @@ void SlabLoader::open(const std::shared_ptr<Shelf>& shelf) {
 
 void SlabLoader::close(JobId job) {
   queues_.erase(job);
-  if (queues_.empty()) pages_ = std::make_shared<dataset::Pages>();
+  if (!queues_.empty()) return;
+  // Giving back a GB would stall the event loop for half a second. So the pages wait for the slabs, which are
+  // dropped in this turn, and then go on another thread.
+  auto release = [&background = platform_.background,
+                  old = std::exchange(pages_, std::make_shared<dataset::Pages>())]() mutable {
+    background.run([pages = std::move(old)] {}, [] {});
+  };
+  platform_.background.run([] {}, std::move(release));
 }
 
 void SlabLoader::want(JobId job, field::SlabKey key, const SlabId& id, platform::Instant due) {
