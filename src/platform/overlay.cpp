@@ -63,7 +63,9 @@ void Overlay::listen(Channel channel, Receiver& receiver) { receivers_[std::size
 
 Peer Overlay::peer(std::string_view address) {
   const Peer peer = direct_.peer(address);
-  if (address != name_ && arrivals_.try_emplace(peer).second) table_.name(peer, address);
+  if (address == name_) return peer;
+  arrivals_.try_emplace(peer);  // it has one already if it was heard from before it was named
+  table_.name(peer, address);
   return peer;
 }
 

@@ -65,6 +65,14 @@ struct OverlayTest : testing::Test {
   std::vector<Station*> stations;
 };
 
+TEST_F(OverlayTest, WatchesAPeerThatWasHeardFromBeforeItWasNamed) {
+  start(4);
+  stations[0]->overlay.heard_from(stations[0]->process.network.peer(address(1)));
+  cut(0, 1);
+  stations[0]->overlay.check(peer(0, 1));
+  EXPECT_TRUE(is_answered(0, 1, 2s));
+}
+
 TEST_F(OverlayTest, GoesRoundACutInEitherDirectionAndComesBack) {
   start(4);
   for (const auto& [from, to] : {std::pair(0, 1), std::pair(1, 0)}) {
