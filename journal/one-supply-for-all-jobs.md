@@ -54,4 +54,6 @@ deflated files, because a job that is submitted a second later wants them.
 
 We tried huge pages for slabs too. On a virtual machine that hands its free pages back to its host, clearing them took 58% of all processor time, and a first job 9 s for 2.
 
+Giving the slabs back at the end of a job held the event loop for 0.45 s, for 0.8 GB. Another thread now does it.
+
 Slabs of under 128 KiB come from the heap, which kept them after their job. The next job, with larger slabs, then took a node with 256 MiB to 411. The heap is now trimmed, and it peaks at 298.

@@ -20,7 +20,7 @@ A node sent 8,400 frames of wind a second, which cost as much as their bytes.
 |---|---|
 | Give neighbouring levels to one reader | Eight levels of all variables are 100 MB, and a snapshot has 42 such runs for 102 nodes. Not tried. |
 | A fixed delay for all requests | It would slow two nodes, whose windows take 40 ms. Not tried. |
-| **Requests for later windows gather, for 0.5 ms for each that went last time, up to 50 ms** | 4,400 frames; 70% done after 10 s, where it was 56%. The fleet job is unchanged, at 8.9 and 9.9 s. These two numbers were not tuned. |
+| **Requests for later windows gather, for 0.5 ms for each that went last time, up to 50 ms** | 4,400 frames; 70% done after 10 s, where it was 56%. The fleet job is unchanged, at 8.9 and 9.9 s. The two builds differed in other things too. The delays were not tuned. |
 
 What is left is mostly bytes: halos add half to each brick, and TLS runs on the loop. The aim of 4 minutes needs one of those to go.
 
