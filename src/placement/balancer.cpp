@@ -11,6 +11,8 @@ namespace {
 constexpr double speed_min = 0.25, speed_max = 2;
 constexpr double speed_learning = 0.2;  // at each review
 constexpr double speed_evidence_s = 0.01;
+// Of the busiest node's time. One that steps less has few particles in each visit, and only seems slow.
+constexpr double busy_share_min = 0.25;
 
 // Reports describe the last few beats, so sooner than this they speak of the cut before.
 constexpr std::uint32_t reviews_between_cuts = 4;
@@ -20,14 +22,23 @@ constexpr std::uint32_t reviews_waited_max = 3, unsettled_reviews_max = 20;
 // A cut may move every particle. So it is made only once this many times that cost has been spent on stepping
 // since the last, and if as much is left. Meanwhile nodes that run out steal particles.
 constexpr double stepping_per_move = 300;
-// The last node may seem to lag by this part of the mean by chance. Beyond that, less will do.
-constexpr double lag_by_chance = 0.4;
+// By chance the last node may seem to lag by this part of the mean, and this part of the work to be of
+// members with too few nodes. Beyond either, less will do. Stealing copes with a few nodes that lag, and each
+// cut makes some, since particles move on while it is made.
+constexpr double lag_by_chance = 1.5, excess_by_chance = 0.1;
 constexpr double lag_learning = 0.15;  // at each review
 constexpr double stepping_per_move_min = 20;
 constexpr double lag_min = 0.15;  // of the mean
 constexpr double straying_per_move = 2;
 
 double sane(float seconds) { return std::isfinite(seconds) && seconds > 0 ? seconds : 0; }
+
+double spent_s_of(const job::Workload& workload) {
+  double seconds = 0;
+  for (const auto& [member, work] : workload.members)
+    for (const job::MemberWork::Brick& brick : work.bricks) seconds += sane(brick.spent_s);
+  return seconds;
+}
 
 }  // namespace
 
@@ -58,15 +69,20 @@ std::map<std::uint32_t, Balancer::Totals> Balancer::totals(const membership::Vie
 // its members to itself looks no faster or slower than it did, and its seconds still count as they are.
 void Balancer::learn_speeds(const membership::View& view) {
   const auto members = totals(view);
+  const auto threads_of = [&](NodeId id) { return std::max<int>(view.members[id].threads, 1); };
+  double busiest_s = 0;
+  for (const auto& [id, node] : nodes_)
+    if (view.alive(id)) busiest_s = std::max(busiest_s, spent_s_of(node.workload) / threads_of(id));
   for (auto& [id, node] : nodes_) {
     if (!view.alive(id)) continue;
-    double spent_s = 0, usual_s = 0;
+    double usual_s = 0;
     for (const auto& [member, work] : node.workload.members) {
       const Totals& all = members.at(member);
-      for (const job::MemberWork::Brick& brick : work.bricks) spent_s += sane(brick.spent_s);
       if (all.steps > 0) usual_s += sane(work.steps) * all.spent_s / all.steps;
     }
-    if (spent_s < speed_evidence_s || usual_s == 0) continue;
+    const double spent_s = spent_s_of(node.workload);
+    if (spent_s < speed_evidence_s || spent_s / threads_of(id) < busy_share_min * busiest_s || usual_s == 0)
+      continue;
     const double learning = std::max(speed_learning, 2.0 / (++node.timings + 1));
     node.speed *= std::pow(std::clamp(usual_s / spent_s, speed_min, speed_max) / node.speed, learning);
   }
@@ -180,9 +196,13 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
   }
   // Stealing hides that a member has too few nodes, but the thieves hold no blocks and spend their time on
   // wind.
-  for (const auto& [member, its] : wanted.members)
-    if (const auto given = given_.find(member); given != given_.end())
-      last_s = std::max(last_s, its.work / given->second);
+  double excess = 0;
+  for (const auto& [member, its] : wanted.members) {
+    const auto given = given_.find(member);
+    if (given == given_.end()) continue;
+    last_s = std::max(last_s, its.work / given->second);
+    excess += std::max(its.work - mean_s * given->second, 0.0) / all_work;
+  }
   const auto can_afford = [&](double per_move) {
     return stepping_s >= per_move * moving_s && all_work >= per_move * moving_s / 2;
   };
@@ -193,9 +213,10 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
   if (reviews_since_cut_ < (ripe ? reviews_between_cuts : unsettled_reviews_max)) return nullptr;
 
   const double lag_s = last_s - mean_s;
+  const double beyond_chance = std::max(lag_s / mean_s / lag_by_chance, excess / excess_by_chance);
   if (lag_s > std::max(lag_min * mean_s, 2 * grid_.settling_s) &&
-      can_afford(std::clamp(stepping_per_move * std::pow(lag_by_chance * mean_s / lag_s, 2),
-                            stepping_per_move_min, stepping_per_move)))
+      can_afford(std::clamp(stepping_per_move / (beyond_chance * beyond_chance), stepping_per_move_min,
+                            stepping_per_move)))
     return "some nodes have far more left than others";
   return straying_s > straying_per_move * moving_s && mean_s > 2 * grid_.settling_s &&
                  can_afford(stepping_per_move)
