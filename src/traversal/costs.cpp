@@ -7,7 +7,10 @@ namespace tidewright::traversal {
 namespace {
 
 constexpr double kept_each_beat = 0.7, spent_ns_min = 1000;
-constexpr double particles_assumed = 64;
+// Costs are forgotten as more is stepped, and not as time passes. A node that waits steps only stragglers,
+// which are many times dearer, and would soon take that for the cost of all.
+constexpr double member_memory_ns = 2e9, brick_memory_ns = 50e6;
+constexpr double particles_assumed = 64;  // at the member's usual cost, since a few say little of a brick
 constexpr float chance_ratio = 3;
 constexpr std::size_t bricks_remembered = 4096;  // beyond these, only the ones that were stepped in lately
 constexpr float visit_ns_min = 20;
@@ -52,7 +55,7 @@ void Costs::hear(std::uint32_t member, field::BrickIndex brick, Cost cost) {
     bricks_.try_emplace(key_of(member, brick), Brick{cost});
 }
 
-Costs::Cost Costs::Lately::cost() const {
+Costs::Cost Costs::Totals::cost() const {
   return {std::max(static_cast<float>(ns / particles), visit_ns_min),
           std::max(static_cast<float>(ns / steps), 1e-3F)};
 }
@@ -69,36 +72,43 @@ void Costs::note_visit(std::uint32_t member, field::BrickIndex brick, double par
   if (steps == 0) return;
   stepped_s_ += ns / 1e9;
   Member& all = members_[member];
-  all.lately.add({ns, steps, particles});
-  all.usual = all.lately.cost();
+  all.lately_steps += steps;
+  all.lasting.add({ns, steps, particles}, member_memory_ns);
+  all.usual = all.lasting.cost();
 
-  // A few particles say little, so the last cost stands in for some more.
   Brick& known = bricks_.try_emplace(key_of(member, brick), Brick{all.usual}).first->second;
-  known.lately.add({ns, steps, particles});
-  const double visits_ns = particles_assumed * known.cost.visit_ns;
-  Lately evidence{visits_ns, visits_ns / known.cost.step_ns, particles_assumed};
-  evidence.add(known.lately);
-  known.cost = evidence.cost();
+  if (known.lasting.ns == 0) {
+    const double visits_ns = particles_assumed * known.cost.visit_ns;
+    known.lasting = {visits_ns, visits_ns / known.cost.step_ns, particles_assumed};
+  }
+  known.lately_ns += ns;
+  known.lasting.add({ns, steps, particles}, brick_memory_ns);
+  known.cost = known.lasting.cost();
+}
+
+void Costs::Totals::add(const Totals& more, double memory_ns) {
+  const double kept = memory_ns / (memory_ns + more.ns);
+  *this = {kept * ns + more.ns, kept * steps + more.steps, kept * particles + more.particles};
 }
 
 void Costs::age() {
-  for (auto& [key, brick] : bricks_) brick.lately.scale(brick.lately.ns < spent_ns_min ? 0 : kept_each_beat);
+  for (auto& [key, brick] : bricks_) brick.lately_ns *= brick.lately_ns < spent_ns_min ? 0 : kept_each_beat;
   if (bricks_.size() > bricks_remembered)
-    std::erase_if(bricks_, [](const auto& entry) { return entry.second.lately.ns == 0; });
+    std::erase_if(bricks_, [](const auto& entry) { return entry.second.lately_ns == 0; });
   for (auto& [member, all] : members_) {
-    all.lately.scale(all.lately.ns < spent_ns_min ? 0 : kept_each_beat);
+    all.lately_steps *= kept_each_beat;
     all.hops *= kept_each_beat;
   }
 }
 
 void Costs::complete(std::map<std::uint32_t, job::MemberWork>& members, std::size_t bricks_max) const {
   for (const auto& [key, brick] : bricks_)
-    if (brick.lately.ns > 0)
+    if (brick.lately_ns > 0)
       members[key >> 32].bricks.push_back(
-          {static_cast<field::BrickIndex>(key), 0, static_cast<float>(brick.lately.ns / 1e9)});
+          {static_cast<field::BrickIndex>(key), 0, static_cast<float>(brick.lately_ns / 1e9)});
   for (auto& [member, work] : members) {
     if (const auto all = members_.find(member); all != members_.end()) {
-      work.steps = static_cast<float>(all->second.lately.steps);
+      work.steps = static_cast<float>(all->second.lately_steps);
       work.hops = static_cast<float>(all->second.hops);
     }
     std::ranges::stable_sort(work.bricks, {}, &job::MemberWork::Brick::brick);

@@ -36,22 +36,23 @@ class Costs {
   void complete(std::map<std::uint32_t, job::MemberWork>& members, std::size_t bricks_max) const;
 
  private:
-  // Totals that count for less with each beat, so that one stalled task hardly moves their ratios.
-  struct Lately {
+  // Of many visits, so that one stalled task hardly moves their ratios.
+  struct Totals {
     double ns = 0, steps = 0, particles = 0;
 
-    void add(const Lately& more) { ns += more.ns, steps += more.steps, particles += more.particles; }
-    void scale(double share) { ns *= share, steps *= share, particles *= share; }
+    // Earlier visits count for less, so that the sum is of about `memory_ns`.
+    void add(const Totals& more, double memory_ns);
     Cost cost() const;
   };
   struct Brick {
     Cost cost;  // as last known
-    Lately lately;
+    Totals lasting;
+    double lately_ns = 0;
   };
   struct Member {
     Cost usual{20'000, 50};  // the first guess is high, since a short first task is harmless
-    Lately lately;
-    double hops = 0;
+    Totals lasting;
+    double lately_steps = 0, hops = 0;
   };
 
   static std::uint64_t key_of(std::uint32_t member, field::BrickIndex brick) {
