@@ -23,6 +23,7 @@ using Leases = std::array<std::optional<supply::Lease>, 2>;  // on a window's tw
 struct Queue {
   Pile particles;
   bool admitted = false;  // there is room for its bricks
+  bool ready = false;     // both are here
   Leases leases;
 };
 

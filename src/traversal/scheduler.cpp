@@ -26,7 +26,9 @@ Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::
 
 std::map<std::uint32_t, std::uint32_t> Scheduler::oldest_windows() const {
   std::map<std::uint32_t, std::uint32_t> oldest;
-  for (const auto& [key, queue] : queues_) oldest.try_emplace(key.member, key.window);
+  std::optional<std::uint32_t> last_member;
+  for (const auto& [key, queue] : queues_)
+    if (std::exchange(last_member, key.member) != key.member) oldest.try_emplace(key.member, key.window);
   for (const auto& [key, particles] : being_stepped_) job::lower(oldest, key.member, key.window);
   return oldest;
 }
@@ -43,12 +45,14 @@ std::array<field::BrickKey, 2> Scheduler::bricks_of(QueueKey key) const {
 void Scheduler::advance_frontier() {
   auto frontier = surveyed_oldest_ = oldest_windows();
   for (const auto& [member, window] : frontier_) {
-    // Where particles hop, a node often has none for a moment.
-    if (frontier.contains(member) || (leg_limits_.contains(member) && frontier.empty() &&
-                                      frontier_.size() == 1 && frontier.emplace(member, window).second))
-      continue;
+    if (frontier.contains(member)) continue;
     if (const auto nearby = exchange_.oldest_window_nearby(tag_of(member))) {
       frontier.emplace(member, *nearby);
+      continue;
+    }
+    // Where particles hop, a node often has none for a moment. But readers wait for a node that stays behind.
+    if (!kit_.from_files() && leg_limits_.contains(member) && frontier.empty() && frontier_.size() == 1) {
+      frontier.emplace(member, window);
       continue;
     }
     constexpr auto first = std::numeric_limits<std::int64_t>::min();
@@ -92,13 +96,14 @@ bool Scheduler::admit(QueueKey key, bool even_without_room) {
 }
 
 bool Scheduler::hold(QueueKey key, Queue& queue) {
+  if (queue.ready) return true;
   bool ready = true;
   for (std::size_t i = 0; i < queue.leases.size(); ++i) {
     std::optional<supply::Lease>& lease = queue.leases[i];
     if (!lease) lease = supply_.hold(bricks_of(key)[i], key.window - frontier_.at(key.member));
     ready &= lease && lease->ready();
   }
-  return ready;
+  return queue.ready = ready;
 }
 
 // False if there is no room.
@@ -188,6 +193,7 @@ void Scheduler::survey() {
     std::size_t& holds = key.member == passed_over && its_holds_left > 0 ? its_holds_left : holds_left;
     if (holds == 0) {
       queue.leases = {};
+      queue.ready = false;
       continue;
     }
     --holds;
