@@ -97,18 +97,19 @@ std::size_t Home::stretch_of(std::uint32_t leg, Step step) const {
   return std::clamp(step, first, last) / stretch_steps_ - first / stretch_steps_;
 }
 
-void Home::note_sign(Step step, Instant now) {
+void Home::note_sign(Step step) {
+  if (std::exchange(last_sign_, step) == step) return;
   for (const Step near : {std::max<Step>(step, 1) - 1, step}) {
     const std::uint32_t leg = job_.leg_of(near);
     if (const std::size_t place = leg - legs_.front().leg.number(); place < legs_.size())
-      legs_[place].stretches[stretch_of(leg, near)] = {now};
+      legs_[place].stretches[stretch_of(leg, near)].has_sign = true;
   }
 }
 
 // The record of an ending takes the row of the next multiple, so the particle may seem to have got there.
-void Home::note_odd_sign(Step step, Instant now) {
+void Home::note_odd_sign(Step step) {
   const std::uint64_t every = job_.timeline.record_every;
-  note_sign(std::min<std::uint64_t>((step / every + 1) * every, job_.timeline.steps), now);
+  note_sign(std::min<std::uint64_t>((step / every + 1) * every, job_.timeline.steps));
 }
 
 void Home::release(const Leg& leg, std::size_t i, std::uint8_t flags) {
@@ -162,7 +163,9 @@ bool Home::review_stretches(OpenLeg& open, const job::Occupancy& occupancy, Dura
   for (Stretch& stretch : open.stretches) {
     const auto until = static_cast<Step>(
         std::min<std::uint64_t>((first / stretch_steps_ + std::uint64_t{1}) * stretch_steps_ - 1, last));
-    stretch.deserted_surveys = occupancy.overlaps(member, {first, until}) ? 0 : stretch.deserted_surveys + 1;
+    const bool is_occupied = stretch.has_sign || occupancy.overlaps(member, {first, until});
+    if (std::exchange(stretch.has_sign, false)) stretch.last_sign = now;
+    stretch.deserted_surveys = is_occupied ? 0 : stretch.deserted_surveys + 1;
     const bool is = stretch.deserted_surveys >= deserted_surveys_min && now - stretch.last_sign >= quiet;
     any |= !std::exchange(stretch.is_deserted, is) && is;
     first = until + 1;
@@ -170,12 +173,14 @@ bool Home::review_stretches(OpenLeg& open, const job::Occupancy& occupancy, Dura
   return any;
 }
 
-std::size_t Home::release_lost(OpenLeg& open, bool all, Instant now) {
+std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, bool all, Instant now) {
+  const std::uint32_t member = job_.member_of_shard(next_.shard);
   std::vector<std::size_t> lost;
   bool lost_again = false;
   for (std::size_t i = 0; i < range_.size(); ++i) {
     const std::optional<Step> reached = open.leg.owed_from(i);
-    if (!reached) continue;
+    // The audit's copy runs ahead, and its results say nothing of where the particle itself is.
+    if (!reached || (i == 0 && audited_ && !all && occupancy.overlaps(member, {0, *reached}))) continue;
     // A copy may be anywhere on its way to that step.
     const bool copied = !open.copied.empty() && open.copied[i];
     const auto there = std::span(open.stretches).first(stretch_of(open.leg.number(), *reached) + 1);
@@ -203,6 +208,7 @@ std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Instant
   // A particle may be lost before any result has opened its leg.
   if (!legs_.empty() && next_.leg < end_leg_ && legs_.back().leg.arrivals()->alive() > 0)
     open_next(legs_.back().leg.arrivals(), now);
+  last_sign_.reset();
   std::size_t count = 0;
   for (OpenLeg& open : legs_) {
     const int backoff = 1 << std::min<std::uint32_t>(open.attempts, 5);
@@ -212,12 +218,13 @@ std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Instant
     const bool forsaken = &open == &legs_.front() && now - std::max(open.last_news, last_closed_) >=
                                                          std::max(silence_max, 10 * leg_took_) * backoff;
     if (changed || forsaken || std::ranges::all_of(open.stretches, &Stretch::is_deserted))
-      count += release_lost(open, forsaken, now);
+      count += release_lost(open, occupancy, forsaken, now);
   }
   return count;
 }
 
 void Home::audit() {
+  audited_ = true;
   const Leg& first = legs_.front().leg;
   if (first.is_owed(0)) release(first, 0, ParticleHeader::stays_home | ParticleHeader::audit);
 }

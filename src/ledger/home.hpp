@@ -38,8 +38,8 @@ class Home {
   // beyond the oldest.
   Leg* open(std::uint32_t leg, std::uint32_t ahead_max, platform::Instant now);
   // Some particle has just told of this step, so it is there whatever the last survey found.
-  void note_sign(Step step, platform::Instant now);
-  void note_odd_sign(Step step, platform::Instant now);  // between multiples of record_every
+  void note_sign(Step step);
+  void note_odd_sign(Step step);  // between multiples of record_every
   // Particle `i` has returned from `leg`, and is the first of its copies to get to the end of it.
   void note_returned(std::uint32_t leg, std::size_t i, platform::Instant now);
 
@@ -66,6 +66,7 @@ class Home {
     platform::Instant last_sign;
     std::uint32_t deserted_surveys = 0;  // in a row, and since that sign
     bool is_deserted = false;            // for long enough
+    bool has_sign = false;               // since the last survey
   };
   struct OpenLeg {
     Leg leg;
@@ -78,7 +79,7 @@ class Home {
   std::size_t stretch_of(std::uint32_t leg, Step step) const;
   bool review_stretches(OpenLeg& open, const job::Occupancy& occupancy, platform::Duration quiet,
                         platform::Instant now) const;
-  std::size_t release_lost(OpenLeg& open, bool all, platform::Instant now);
+  std::size_t release_lost(OpenLeg& open, const job::Occupancy& occupancy, bool all, platform::Instant now);
 
   void open_next(std::shared_ptr<const Arrivals> before, platform::Instant now);
   void release(const Leg& leg, std::size_t i, std::uint8_t flags);
@@ -98,9 +99,11 @@ class Home {
   Leg::Releases releases_;
   std::map<std::uint32_t, std::size_t> released_in_;  // by leg
   std::deque<OpenLeg> legs_;
+  std::optional<Step> last_sign_;  // since the last survey; most repeat it
   std::size_t unstored_ = 0;
   platform::Instant last_closed_;
   platform::Duration leg_took_{};
+  bool audited_ = false;
   bool keeps_losing_ = false;  // so particles are stepped here, until a leg needs no second try
 };
 

@@ -126,9 +126,9 @@ inline const Ledger::Addressee& Ledger::addressee(std::uint32_t shard, const Bun
            home == nullptr ? nullptr : home->open(head.leg, (has_room ? 2 : 1) * open_legs_, now_)};
   if (known->leg == nullptr) return *known;
   closable_.insert(shard);
-  if (head.kind == ResultKind::record) home->note_sign(head.step, now_);
+  if (head.kind == ResultKind::record) home->note_sign(head.step);
   if (head.kind == ResultKind::checkpoint || head.kind == ResultKind::returned)
-    home->note_sign(job_.leg_end(head.leg), now_);
+    home->note_sign(job_.leg_end(head.leg));
   return *known;
 }
 
@@ -162,8 +162,8 @@ void Ledger::take(const BundleHead& head, ByteView items) {
       });
     }
     case ResultKind::odd_record:
-      return take_each(head, items, [&](const Addressee& to, std::size_t i, ByteView rest) {
-        to.home->note_odd_sign(load<Step>(rest.data()), now_);
+      return take_each(head, items, [](const Addressee& to, std::size_t i, ByteView rest) {
+        to.home->note_odd_sign(load<Step>(rest.data()));
         return to.leg->take_odd_record(i, load<Step>(rest.data()), rest.subspan(sizeof(Step)));
       });
     case ResultKind::ending:

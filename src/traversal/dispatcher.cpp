@@ -11,6 +11,8 @@ constexpr std::size_t message_body_bytes = 64 * KiB;  // or one particle, if tha
 constexpr double batch_ns_max = 2e6;                  // of work, so that a crowd is routed a part at a time
 constexpr std::size_t placed_bytes_max = 2 * MiB;     // in one turn of the event loop
 constexpr std::uint32_t born_windows_ahead = 4;
+// The work in a stolen queue, over the load of its brick. A thief that must fetch it holds the member back.
+constexpr double stolen_loads_min = 2, stolen_fetches_min = 10;
 constexpr std::chrono::seconds answer_awaited{1};
 // In all the nodes' reports together, and the bounds for one.
 constexpr std::size_t reported_bricks = 16384, reported_bricks_min = 16, reported_bricks_max = 256;
@@ -46,9 +48,11 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
 void Dispatcher::hear(const job::Pulse& pulse) {
   cluster_frontier_ = pulse.occupancy.frontier();
   may_steal_ = pulse.settled;
-  std::erase_if(sent_, [delivered = exchange_.delivered_until()](const auto& entry) {
-    return entry.second < delivered;
-  });
+  // A survey late, so that the next one surely finds the particles at one end or the other.
+  if (std::exchange(survey_, pulse.survey) != pulse.survey) {
+    const platform::Instant delivered = std::exchange(delivered_until_, exchange_.delivered_until());
+    std::erase_if(sent_, [&](const auto& entry) { return entry.second < delivered; });
+  }
 
   Queues& queues = scheduler_.queues();
   if (pulse.cut && pulse.cut->version > router_.cut_version()) {
@@ -257,7 +261,8 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
   Bytes room;
   while (has_time && scheduler_.backlog_ns() > kept_ns && !exchange_.crowded()) {
     const auto stolen =
-        scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns, 2 * router_.load_us() * 1000);
+        scheduler_.take_spare(scheduler_.backlog_ns() - kept_ns,
+                              (kit_.from_files() ? stolen_fetches_min : stolen_loads_min) * kit_.load_ns());
     if (!stolen) break;
     send(from, stolen->queue, stolen->particles.joined(room));
     hops_ += stolen->particles.bytes() / kit_.particle_bytes;
@@ -310,6 +315,13 @@ job::Workload Dispatcher::workload() const {
   for (const Queues* pool : {&released_, &displaced_, &early_, &std::as_const(scheduler_).queues()})
     for (const auto& [key, queue] : *pool) add(key, queue.particles.bytes() / kit_.particle_bytes);
   for (const auto& [key, particles] : scheduler_.being_stepped()) add(key, particles);
+  // A member's last few particles may lie in all its bricks. To load those is then most of its work.
+  std::set<std::pair<std::uint32_t, field::BrickIndex>> loaded;
+  for (const auto& [key, queue] : std::as_const(scheduler_).queues()) {
+    if (key.stays_home || !loaded.emplace(key.member, key.brick).second) continue;
+    const double loading_ns = (kit_.windows.count() - key.window) * kit_.load_ns() * costs_.crowding();
+    workload.members[key.member].bricks.push_back({key.brick, static_cast<float>(loading_ns / 1e9)});
+  }
   costs_.complete(workload.members,
                   std::clamp(reported_bricks / nodes_, reported_bricks_min, reported_bricks_max));
   return workload;

@@ -22,7 +22,7 @@ class Dispatcher {
   // Those that a task has stepped, from the visit of `from`, under that version of the cut.
   void take_departures(Bins& bins, QueueKey from, std::uint32_t cut);
   void send_results(NodeId home, const ledger::BundleHead& head, ByteView items);
-  // The window counts as occupied until all that has been sent so far is delivered.
+  // Call it after sending. The window counts as occupied until all that was sent before is delivered.
   void note_sent(std::uint32_t member, std::uint32_t window) { sent_[{member, window}] = clock_.now(); }
 
   // Sends particles that have no node to their blocks, as far as the exchange has room.
@@ -70,6 +70,8 @@ class Dispatcher {
   Queues early_;      // sent here under a cut that this node has yet to hear of
   job::Frontier cluster_frontier_;
   std::map<std::pair<std::uint32_t, std::uint32_t>, platform::Instant> sent_;  // by member and window
+  std::uint32_t survey_ = 0;
+  platform::Instant delivered_until_{};  // as of that survey
   platform::Instant next_theft_{}, busy_at_{}, displaced_at_{};
   std::uint64_t hops_ = 0;
   double stepped_s_at_cut_ = 0;

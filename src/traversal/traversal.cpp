@@ -181,7 +181,6 @@ void Traversal::finish(Work& work, platform::Duration took) {
   std::uint64_t steps = 0;
   for (Work::Visit& visit : work.visits) {
     steps += visit.outcome.steps;
-    if (bench.results.begin() != bench.results.end()) dispatcher_.note_sent(from.member, visit.queue.window);
     for (Bytes& buffer : std::move(visit.particles).buffers()) bench.departures.recycle(std::move(buffer));
   }
   // The coordinator takes a count that falls for a node's restart.
@@ -197,6 +196,8 @@ void Traversal::finish(Work& work, platform::Duration took) {
     else
       dispatcher_.send_results(home, head, bin.contents());
   }
+  if (bench.results.begin() == bench.results.end()) return;
+  for (const Work::Visit& visit : work.visits) dispatcher_.note_sent(from.member, visit.queue.window);
 }
 
 job::Activity Traversal::activity() const {

@@ -248,7 +248,8 @@ TEST_F(OneShard, AParticleThatHasJustSentARecordIsNotLost) {
 TEST_F(OneShard, ParticlesLostInDifferentLegsStartAgainTogether) {
   begin();
   trace_first_leg(0);
-  const std::vector<ParticleHeader> again = survey(std::nullopt, 2);
+  const std::vector<ParticleHeader> again =
+      survey(std::nullopt, 3);  // the first may be older than the results
   ASSERT_EQ(again.size(), 2U);
   EXPECT_EQ(std::tuple(again[0].step, again[1].step), std::tuple(0U, 10U));
 }
