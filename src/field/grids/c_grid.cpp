@@ -69,22 +69,26 @@ struct Faces {
   }
 };
 
-// What a whole cell would amount to at the scale of one place in it, in the mesh's units. It is linear.
+// What a whole cell would amount to at the scale of one place in it. It is exact at the corners and bilinear
+// between them, which spares each stage a cosine. That changes no path, and speeds by 3e-5 in a cell of 1
+// degree.
 struct Area {
-  double at_corner, along_x, along_y;
+  double at_corner, along_x, along_y, twist;
 
-  static Area of(const Quad& quad) {
-    const Pair x = quad.along_x(0), y = quad.along_y(0);
-    return {cross(x, y), cross(x, quad.twist()), cross(quad.twist(), y)};
+  static Area of(const Quad& quad, double radius) {
+    const auto at = [&](double s, double t, const Pair& corner) {
+      const Pair metres = metres_at(corner[1], radius);
+      return cross(quad.along_x(t), quad.along_y(s)) * (metres[0] * metres[1]);
+    };
+    const double a = at(0, 0, quad.a), b = at(1, 0, quad.b), c = at(0, 1, quad.c), d = at(1, 1, quad.d);
+    return {a, b - a, c - a, (d - c) - (b - a)};
   }
 };
 
 // In cells a second, and z's units a second.
-[[gnu::always_inline]] inline Vec slope_in(const Quad& quad, const Area& area, const Vec& fluxes,
-                                           const Vec& parts, double radius) {
-  const Pair metres = metres_at(quad.at(parts[0], parts[1])[1], radius);
+[[gnu::always_inline]] inline Vec slope_in(const Area& area, const Vec& fluxes, const Vec& parts) {
   const double per_area =
-      1 / ((area.at_corner + area.along_x * parts[0] + area.along_y * parts[1]) * (metres[0] * metres[1]));
+      1 / ((area.at_corner + area.along_x * parts[0]) + (area.along_y + area.twist * parts[0]) * parts[1]);
   return {fluxes[0] * per_area, fluxes[1] * per_area, fluxes[2]};
 }
 
@@ -128,10 +132,11 @@ std::optional<std::array<std::int32_t, 2>> cell_holding(double column, double ro
     cells.values[f][lane] = faces.earlier[f];
     cells.values[6 + f][lane] = faces.change[f];
   }
-  const Area area = Area::of(cells.quad(lane));
+  const Area area = Area::of(cells.quad(lane), cells.radius);
   cells.values[12][lane] = area.at_corner;
   cells.values[13][lane] = area.along_x;
   cells.values[14][lane] = area.along_y;
+  cells.values[15][lane] = area.twist;
   const auto [dx, dy, dz] = focus.strides;
   for (const std::ptrdiff_t next :
        {-dy, 2 * dy, 2 * dy + 1, -dx, 2 * dx, dy - dx + 1, dy + dx + 1, dz - dy, dz + dy}) {
@@ -235,8 +240,9 @@ struct alignas(64) Paths {
     const Vec parts = {paths.probes[0][n] - cells.origins[0][n], paths.probes[1][n] - cells.origins[1][n],
                        cells.layer(n).part(paths.probes[2][n])};
     const double weight = later_weight_at(times[n] + ahead, focus.earlier_time, focus.per_duration);
-    const Vec slope = slope_in(cells.quad(n), {cells.values[12][n], cells.values[13][n], cells.values[14][n]},
-                               faces_of(cells, n).at(parts, weight), parts, cells.radius);
+    const Vec slope =
+        slope_in({cells.values[12][n], cells.values[13][n], cells.values[14][n], cells.values[15][n]},
+                 faces_of(cells, n).at(parts, weight), parts);
     for (int a = 0; a < (has_layers ? 3 : 2); ++a)
       paths.probes[a][n] = stride.take(paths.starts[a][n], slope[a], paths.sums[a][n]);
     moved |= bit_if(!is_in_cell(cells, paths, n, has_layers), n);
@@ -322,7 +328,7 @@ class CGrid final : public Curvilinear {
       const auto [faces, part, weight] = read(sampler, mesh.wrapped(i), j, at[2], when);
       const Quad quad = mesh.corners(mesh.wrapped(i), j, from[0]);
       const Vec parts = {at[0] - i, at[1] - j, part};
-      return slope_in(quad, Area::of(quad), faces.at(parts, weight), parts, field_.radius);
+      return slope_in(Area::of(quad, field_.radius), faces.at(parts, weight), parts);
     };
     const Vec start = {place.i + place.parts[0], place.j + place.parts[1], from[2]};
     std::optional<Vec> end = take_stages(scheme, start, time, dt, slope_at);

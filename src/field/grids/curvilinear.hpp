@@ -71,7 +71,7 @@ struct alignas(64) MeshCells {
   std::array<Lanes<double>, 8> corners{};  // x and y of each
   std::array<Lanes<double>, 2> origins{};  // i and j
   Lanes<double> low{}, high{}, start{}, per_thickness{};
-  std::array<Lanes<double>, 15> values{};  // for the grid's own use
+  std::array<Lanes<double>, 16> values{};  // for the grid's own use
   Lanes<Index> cells{}, in_brick{};
   LaneMask entered = 0;  // since the focus changed
   LaneMask sure = 0;     // a position inside its corners is in no other cell
