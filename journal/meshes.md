@@ -3,7 +3,7 @@
 **The problem.** A trial by an oceanographer's standards had seven of seven native NEMO, ROMS, CROCO and POP data sets refused. A fifth of the
 particles released in a coastal current ended as `missing_data`, and a polar stereographic map was traced as flat, 1.7 km wrong in 34.
 
-**The options,** in nanoseconds of processor time for a step of RK4, on one busy machine. A rectilinear step takes 10 to 12.
+**The options,** in nanoseconds of processor time for a step of RK4, on one busy machine. A rectilinear step takes 10 to 15.
 
 | | A-grid | C-grid | |
 |---|---|---|---|
@@ -28,14 +28,17 @@ depends on which node had the particle. Our definition has no memory: it starts 
 
 **What else the step costs.**
 
-| | Rectilinear | C-grid |
-|---|---|---|
-| Daily snapshots | 12 | 17 |
-| Three components, uneven levels | 15 | 17 |
-| 800 by 700 cells, one crossed every 7 steps, and far fewer particles than cells | 13 | 46 at first; 25 with the cells round a lane prefetched |
-| Hourly snapshots, so 6 steps a visit | 19-23 | 46: each visit begins with a search |
+| Medians of three, side by side | Rectilinear in 0.4.0 | Rectilinear | C-grid, with a cosine in each stage | C-grid |
+|---|---|---|---|---|
+| Daily snapshots | 15 | 15 | 21 | 18 |
+| Three components, uneven levels | 20 | 22 | 21 | 16 |
+| 800 by 700 cells, with far fewer particles than cells | 15 | 16 | 20 | 22 |
+| Hourly snapshots, so 6 steps a visit, which begins with a search | 19 | 18 | 39 | 36 |
 
-These vary by a fifth from run to run. Walking from the lane's last particle, which we guessed would be near, was no quicker than the bins.
+The third row was 46 until the cells round each lane were prefetched. A stage waited on its cosine, so a cell's area is now bilinear between its corners.
+A curvilinear A-grid takes 35, 41, 57 and 55 in those rows.
+All vary by up to a third from run to run: in another, the first row had 11 against 21, and the last 17 against 45, with the cosine.
+Walking from the lane's last particle, which we guessed would be near, was no quicker than the bins.
 GCC silently left the stage's loop scalar while it chose by a `bool` that did not change in it: look at `-fopt-info-vec`.
 
 On the three-dimensional NEMO case, with 4,000 particles, we take 17, 0.4.0 took 245, and Parcels 3.1.4 takes 1,470 (medians of three).
@@ -46,7 +49,7 @@ On the three-dimensional NEMO case, with 4,000 particles, we take 17, 0.4.0 took
 |---|---|---|---|
 | Peninsula, C-grid | 0.00002 | 0.00006 | 0.1, 1 |
 | Arctic, polar stereographic | 29.1 | 80.6 | 150, 800 |
-| NEMO over the date line | 3.3 | 7.8 | 30, 50 |
+| NEMO over the date line | 3.6 | 8.7 | 30, 50 |
 | ROMS Nordic | 1.1 | 15 | 5, 60 |
 | POP, global | 0.005 | 1.9 | 300, 5,000 |
 | NEMO in three dimensions | 13 | 100 | 100, 600 |
