@@ -34,6 +34,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The main job again: a tenth faster, and its floor fell too](the-main-job-again.md)
 - [Eight threads on files waited for stragglers, and for the ends of legs](eight-threads-on-files.md)
 - [A small job does not wait for a large one](small-jobs.md)
+- [A grid's cells are found in vectors, and its weight is picked from the record](the-cost-of-a-grid.md)
 - [Hunting for cliffs](hunting-for-cliffs.md)
 - [Awkward jobs, and one bound for particles](awkward-jobs.md)
 - [Chunks leave out what repeats, and are not compressed](chunk-format.md)
