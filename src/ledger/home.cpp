@@ -193,7 +193,7 @@ std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, b
   if (lost_again || open.attempts == 0) ++open.attempts;
   keeps_losing_ |= open.attempts > attempts_before_staying;
   open.last_news = now;
-  std::ranges::fill(open.stretches, Stretch{now});
+  std::ranges::fill(open.stretches, Stretch{.last_sign = now, .has_sign = false});
   open.copied.resize(range_.size());
   for (const std::size_t i : lost) {
     open.copied[i] = true;

@@ -66,7 +66,7 @@ class Home {
     platform::Instant last_sign;
     std::uint32_t deserted_surveys = 0;  // in a row, and since that sign
     bool is_deserted = false;            // for long enough
-    bool has_sign = false;               // since the last survey
+    bool has_sign = true;                // since the last survey
   };
   struct OpenLeg {
     Leg leg;
