@@ -18,7 +18,7 @@ no particles, no wind, no room, or the homes' limit.
 | `jumps` | 7.3 | The same | The same | 5.6 | 5.8 |
 | `members-late` | 10.6 | A node with two members always took the older window. The other member's readers then held back all its nodes, for the sake of this one. | Take the member that has made least progress since the cut | 8.5 | 13.1 |
 | `continuous` | 5.0-5.8 | A node that was idle at the start released particles of the far future, and then went by their windows. | Go by the oldest window nearby too | 4.4 | 10.7 |
-| `members-unfit`, one day, 64 MiB | 8.3 | As many members ran as left each eight snapshots, which leaves no room to read ahead. | Sixteen, if they must take turns anyway | 6.6 | 8.3 |
+| `members-unfit`, one day, 64 MiB | 8.3 | As many members ran as left each eight snapshots, which leaves no room to read ahead. | Sixteen, if they must take turns anyway and their seeds are widespread | 6.6 | 8.3 |
 | A paused job, 4 nodes | 32% of a core | Every node looked for work every 2 ms, and asked again for all its missing wind four times a second. | Back off, and let eight requests probe | 7% | |
 
 The sample is 512 seeds, taken at `submit` with no wind. The job's region would have been simpler, but a physics or a seed file may put particles anywhere.
@@ -43,6 +43,8 @@ Dropping is safe by the [one rule](one-rule-for-lost-work.md), and senders hear 
 
 - We took the wait in `members-unfit` for a finished member, whose readers kept room for it for another second. Nodes now tell them, but that was not the cause.
   Without the readers' pacing the wait vanished, and the files were read twice over. We kept reading once.
+- We first gave sixteen snapshots to all members that take turns. Those of `members-many` need little of their wind, and one run took 12.4 s in place of 9.6.
+  They have eight again, but we have not timed that, so another of these changes may be to blame.
 - Shorter batch delays, and releasing further ahead, did nothing for `continuous` that we could measure.
 
 ## Left

@@ -22,7 +22,8 @@ constexpr std::uint64_t bricks_to_share = 24;  // so that a member can be split 
 
 // The least that the nodes of one member should hold. With files, part of it is the readers'.
 constexpr std::uint64_t snapshots_generated = 4, snapshots_read = 8;
-// With that least, nothing is read ahead. Members that must take turns anyway may as well have room.
+// With that least, a member that needs all its wind has none read ahead. Those that must take turns anyway
+// may as well have room.
 constexpr std::uint64_t snapshots_read_in_turns = 16;
 
 constexpr double fetching_s = 0.4, generating_s = 0.05;
@@ -65,12 +66,17 @@ field::BrickShape with_halo(const Job& job, field::Index cells) {
   return shape;
 }
 
+bool fills_a_wide_box(const Job& job) {
+  return job.seeding.filled_cells && 2 * (*job.seeding.filled_cells)[0] >= job.field.axes[0].cells();
+}
+
 // Nodes that cannot hold a member's window load each brick many times. With fewer members at once they can.
 std::uint32_t choose_teams(const Job& job, const ClusterShape& cluster) {
   const std::uint64_t room = cluster.nodes * cluster.field_memory_bytes / job.field.snapshot_bytes();
-  const std::uint64_t snapshots = job.field.flow != field::Flow::files         ? snapshots_generated
-                                  : room >= snapshots_read * job.field.members ? snapshots_read
-                                                                               : snapshots_read_in_turns;
+  const bool is_tight = room < snapshots_read * job.field.members && fills_a_wide_box(job);
+  const std::uint64_t snapshots = job.field.flow != field::Flow::files ? snapshots_generated
+                                  : is_tight                           ? snapshots_read_in_turns
+                                                                       : snapshots_read;
   return std::clamp<std::uint64_t>(room / snapshots, 1, job.field.members);
 }
 
@@ -108,8 +114,7 @@ bool is_thinly_spread(const Job& job) {
 // fill fewer of them; and a few nodes must each hold much of a member, and need the memory more.
 std::int32_t stretch_of_small_bricks(const Job& job, const ClusterShape& cluster) {
   if (divide_up(cluster.nodes, job.teams()) <= few_nodes_max) return 1;
-  if (!job.seeding.filled_cells) return 4;
-  return 2 * (*job.seeding.filled_cells)[0] >= job.field.axes[0].cells() ? 4 : 2;
+  return !job.seeding.filled_cells || fills_a_wide_box(job) ? 4 : 2;
 }
 
 // Halves the longest side until bricks fit the cache, the field memory and the number of nodes.
