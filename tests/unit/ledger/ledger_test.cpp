@@ -216,6 +216,7 @@ TEST_F(OneShard, ANewHomeReleasesTheLivingFromTheCheckpointAndTheUnbornFromTheir
 TEST_F(OneShard, ALateParticleStartsAgainOnlyOnceTwoSurveysFindNoneWhereItWas) {
   begin();
   trace_first_leg(0);
+  EXPECT_TRUE(survey(3, 10).empty()) << "nothing has come of it, but it may be queued at its start";
   record(1, 0, {0, 4});
   EXPECT_TRUE(survey(7, 10).empty());
   EXPECT_TRUE(survey(8).empty());
@@ -239,7 +240,7 @@ TEST_F(OneShard, ALostParticleIsFoundInTheGapBetweenOthersThatAreAheadAndBehind)
 TEST_F(OneShard, AParticleThatHasJustSentARecordIsNotLost) {
   begin();
   for (const ParticleId id : {0, 1}) record(id, 0, {0});
-  survey_of({{0, 3}}, 10);
+  EXPECT_TRUE(survey_of({{0, 3}}, 10).empty());
   for (const ParticleId id : {0, 1}) record(id, 0, {4});
   EXPECT_TRUE(survey_of({{0, 3}}, 1).empty());
   EXPECT_TRUE(survey_of({{4, 7}}, 10).empty());

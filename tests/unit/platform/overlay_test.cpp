@@ -162,6 +162,30 @@ struct Loose : Network {
   std::vector<Bytes> sent;
 };
 
+TEST_F(OverlayTest, MangledEnvelopesCrashNothingAndCloseNoWayForGood) {
+  start(4);
+  cut(0, 1);
+  cut(4, 1);
+  sim::Dice dice(1);
+  int mangled = 0;
+  world.fabric.tap = [&](std::size_t from, auto, auto, Bytes& frame) {
+    if (Overlay::contents_of(frame).size() == frame.size() || dice.chance(0.7)) return true;
+    frame[dice.between(std::size_t{8}, frame.size() - 1)] ^= std::byte(1U << (dice.bits() % 8));
+    if (dice.chance(0.1)) frame.resize(dice.between(std::size_t{8}, frame.size()));
+    ++mangled;
+    // A node might name a client's connection that does not exist. The simulator, unlike TCP, aborts at that.
+    return from == 4 || std::ranges::count(frame, std::byte{'#'}) == 0;
+  };
+  while (mangled < 20'000) {
+    ask(0, 1);
+    ask(4, 1);
+    world.run_for(50ms);
+  }
+  world.fabric.tap = [](auto, auto, auto, auto&) { return true; };
+  EXPECT_TRUE(is_answered(0, 1, 5s));
+  EXPECT_TRUE(is_answered(4, 1, 5s));
+}
+
 TEST_F(OverlayTest, AReaderGainsNoRightsByARelay) {
   start(2);
   Clock& clock = stations[0]->process.clock;
