@@ -224,8 +224,10 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   worked_at_ = platform_.clock.now();
   auto& work = dynamic_cast<traversal::Work&>(*task);
   const AtWork at_work(work.kit->id);
-  in_tasks_ += work.processor_time.value_or(0s);
-  for (const auto& visit : work.visits) in_tasks_ += Duration(visit.outcome.worker_ns);
+  if (work.processor_time) {  // not in the simulator, where a worker's real time must not count
+    in_tasks_ += *work.processor_time;
+    for (const auto& visit : work.visits) in_tasks_ += Duration(visit.outcome.worker_ns);
+  }
   loading_ += work.bricks.time_loading();
   (work.sealing ? storing_ : stepping_) += took - work.bricks.time_loading();
   if (traversal::Traversal* job = find(work.kit->id); job != nullptr && job->owns(work)) {
