@@ -249,8 +249,8 @@ TEST_F(OneShard, AParticleThatHasJustSentARecordIsNotLost) {
 TEST_F(OneShard, ParticlesLostInDifferentLegsStartAgainTogether) {
   begin();
   trace_first_leg(0);
-  const std::vector<ParticleHeader> again =
-      survey(std::nullopt, 3);  // the first may be older than the results
+  EXPECT_TRUE(survey(std::nullopt, 2).empty());  // the first may be older than the results
+  const std::vector<ParticleHeader> again = survey(std::nullopt);
   ASSERT_EQ(again.size(), 2U);
   EXPECT_EQ(std::tuple(again[0].step, again[1].step), std::tuple(0U, 10U));
 }
