@@ -28,7 +28,7 @@ We read the other tests for such checks, and took the margins from the histories
 
 | The test needed | Margin | Now |
 |---|---|---|
-| Four cuts that come of themselves | Waits of up to 10 s, and 68% of the job gone by the last. A better balancer would have failed it. | After 8 s the coordinator is paused until its successor cuts. Under load that happened once in each of three tests out of six. |
+| Four cuts that come of themselves | Waits of up to 10 s, and 68% of the job gone by the last. A better balancer would have failed it. | After 8 s the lead is deleted from etcd, and the next coordinator cuts. |
 | Particles lost to a pause that lasts for 3% of the job | 2 to 4 s of pause | The last pause lasts until they are |
 | A job with a grid still running at 40%, though it ran flat out | The engine's speed | It lasts by the clock |
 | A job still running on 1,000 nodes, with 1,000 particles | 0.6 s, if each had a thread | Its last leg takes 25 s |
@@ -36,7 +36,7 @@ We read the other tests for such checks, and took the margins from the histories
 | A blocked packet within 0.3 s, three workers hit, a connection reset | Wide | The fault goes on until then |
 | Ports that stay free between the look and the use | Chance | They are claimed, and lie below the kernel's own |
 
-One cost: where the coordinator had to be paused, that pause alone can satisfy the check that particles were released again.
+At first we forced that cut by pausing the coordinator. But the pause loses particles, so it alone satisfied the check that some were released again.
 
 ## Checks that had become weaker
 

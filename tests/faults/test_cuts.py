@@ -23,7 +23,8 @@ WAIT_FOR_A_CUT_S = 8
 def next_cut(trial):
     """Returns the coordinator within milliseconds of its making a cut.
 
-    Work that stays even needs no cut. But a new coordinator always makes one, so the old one is then paused.
+    Work that stays even needs no cut. But a new coordinator always makes one, so the lead is then taken away in etcd.
+    That harms no node and no link.
     """
     rig = trial.rig
     before = rig.count_in_logs(CUT)
@@ -35,7 +36,8 @@ def next_cut(trial):
         return new
 
     if not (new := within(WAIT_FOR_A_CUT_S)):
-        with trial.fault("pause the coordinator until there is a cut"), frozen(rig.pids(rig.in_role("coordinator"))):
+        with trial.fault("depose the coordinator"):
+            until(lambda: any(rig.etcd(member, "del", "lead/holder") for member in range(3)), "etcd answers")
             new = within(STALL_S)
     assert new, "no cut was made"
     return next(iter(new))
@@ -67,6 +69,7 @@ def test_a_node_fails_as_a_cut_is_made(local, harm, victim):
         rig, job = trial.rig, start(trial, kind=jobs.with_a_late_member, **UNEQUAL)
         # Before any fault, since a new coordinator's first cut would take the member in for another reason.
         await_logged(trial, CUT + "a member has begun", times=2)
+        released = 0  # only while a victim is away, since a particle may also be taken for lost by mistake
         # The pulse that bears the cut has yet to leave, is on its way, or has set the particles moving.
         for turn, delay_s in enumerate([0, 0.005, 0.02, 0.06]):
             coordinator = next_cut(trial)
@@ -75,9 +78,11 @@ def test_a_node_fails_as_a_cut_is_made(local, harm, victim):
             with trial.fault(f"{harm} the {victim} {delay_s} s after a cut"), frozen(pids):
                 if harm == "kill":
                     kill(pids)
+                before = was_logged(trial, RELEASED_AGAIN)
                 trial.trace_more(job)
-                if turn == 3:  # a short pause may lose nothing
-                    await_logged(trial, RELEASED_AGAIN)
+                if turn == 3 and not released:  # a short pause may lose nothing
+                    await_logged(trial, RELEASED_AGAIN, times=before + 1)
+                released += was_logged(trial, RELEASED_AGAIN) - before
             rig.up()
         trial.finish(job)
 
