@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import census
-from history import summary, summary_of_export
+from history import digest_in, summary, summary_of_export
 
 # Where a client runs, if not on a numbered node: out of every partition's way, or at a random place.
 HUB, ANYWHERE = "hub", "anywhere"
@@ -68,6 +68,12 @@ class Clients:
             began, _, result = self._call("export", job.id, *options, place=place)
             found = summary_of_export(out) if result["exit"] == 0 else {}
         return self.history.add("export", began, job=job.id, ids=ids, **found, **result)
+
+    def export_grid(self, job, place=HUB):
+        with tempfile.TemporaryDirectory() as folder:
+            options = ["--grid", job.grid, "-o", Path(folder) / "grid.nc"]
+            began, _, result = self._call("export", job.id, *options, place=place)
+        return self.history.add("grid", began, job=job.id, name=job.grid, digest=digest_in(result["error"]), **result)
 
     def wait(self, job):
         began, _, result = self._call("wait", job.id)

@@ -7,6 +7,7 @@ import contextlib
 import hashlib
 import itertools
 import json
+import re
 import threading
 import time
 
@@ -42,6 +43,11 @@ def load(folder):
 
 def fingerprint(lines):
     return hashlib.blake2b("\n".join(lines).encode(), digest_size=8).hexdigest()
+
+
+def digest_in(stderr):
+    found = re.search(r"^digest (\w+)$", stderr, re.MULTILINE)
+    return found and found[1]
 
 
 def summary(csv):

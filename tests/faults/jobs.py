@@ -20,6 +20,7 @@ class Job:
     start: float = 0.0
     leg_time: float = 0.05  # simulated
     settings: tuple[str, ...] = ()  # for `submit --set`; the reference does not get them
+    grid: str | None = None  # the name of its grid, if it has one
     id: str | None = None  # once it has been submitted
 
     def hurry(self):
@@ -93,9 +94,9 @@ def on_files(folder, name, threads, *, members=2, leg_s=0.5, crawl=True):
     return Job(file, members * count, start.timestamp(), leg.total_seconds())
 
 
-def on_a_mesh(folder, name, threads):
+def on_a_mesh(folder, name, threads, **options):
     """The same on a tripolar C-grid, whose particles cross the seam, the fold and the pole."""
-    job = on_files(folder, name, threads)
+    job = on_files(folder, name, threads, **options)
     (folder / name).mkdir()
     write_nemo(folder / name, tripolar, 242, 41, 1.5)
     text = tomllib.loads(job.file.read_text())
@@ -103,6 +104,13 @@ def on_a_mesh(folder, name, threads):
     text["particles"]["region"] = [[-180, 180], [50, 90]]
     text["tuning"]["brick"] = [20, 8]
     job.file.write_text(tomli_w.dumps(text))
+    return job
+
+
+def with_a_grid(job, every, x, y):
+    job.grid = "stay"
+    grid = {"name": job.grid, "every": every, "x": x, "y": y}
+    job.file.write_text(tomli_w.dumps(tomllib.loads(job.file.read_text()) | {"grid": [grid]}))
     return job
 
 

@@ -5,7 +5,6 @@ Usage: judge.py FOLDER, where FOLDER holds history.jsonl and the job files that 
 
 import functools
 import math
-import re
 import signal
 import sys
 import tempfile
@@ -27,14 +26,21 @@ class Truth:
 
     def __init__(self, file):
         done = tidewright("reference", file, env={"UNPACED": "1"}, timeout_s=None)
-        self.digest = re.search(r"^digest (\w+)$", done.stderr, re.MULTILINE)[1]
+        self.digest = history.digest_in(done.stderr)
         self.header = done.stdout.partition("\n")[0]
         self.tracks = tracks(done.stdout)
         self.file = file
+        self.grid_digest = functools.cache(self._grid_digest)
         job = tomllib.loads(Path(file).read_text())
         # Left to itself, the plan gives each member one for grids as small as ours.
         parts = job.get("tuning", {}).get("sum_parts", 1) if "grid" in job else 0
         self.sum_shards = parts * job["field"].get("members", len(job["field"].get("files", [None])))
+
+    def _grid_digest(self, name):
+        with tempfile.TemporaryDirectory() as folder:
+            options = ["--grid", name, "-o", Path(folder) / "grid.nc"]
+            done = tidewright("reference", self.file, *options, env={"UNPACED": "1"}, timeout_s=None)
+        return history.digest_in(done.stderr)
 
     def exported(self, first, end):
         with tempfile.TemporaryDirectory() as folder:
@@ -106,6 +112,8 @@ def broken_by_job(events, faults, truth):
             yield from broken_by_read(event, truth, event["began"] > done_at)
         if kind == "export" and code == 0 and event["complete"] and event["content"] != truth.exported(*event["ids"]):
             yield "wrong export: it is labelled complete, but is not the reference's"
+        if kind == "grid" and code == 0 and (not event["digest"] or event["digest"] != truth.grid_digest(event["name"])):
+            yield f"wrong grid: {event['digest']}, not {truth.grid_digest(event['name'])}"
         if event["ended"] > ended_at:
             return
         if code == 2:

@@ -79,6 +79,8 @@ class Load:
             clients.read(job, place=ANYWHERE)
             if self.varies:
                 self.export_some(job, dice)
+            if job.grid:
+                clients.export_grid(job, place=ANYWHERE)
             self.done.append(job)
             if len(self.done) > DONE_JOBS_KEPT:
                 clients.watched.remove(oldest := self.done.pop(0))
@@ -108,6 +110,7 @@ class Load:
             until(lambda job=job: self.clients.verify(job, must_pass=False)["exit"] == 0, "verify passes")
             self.count_copies(job, settled=True)
             assert self.clients.read(job)["exit"] == 0, "a done job cannot be read"
+            assert not job.grid or self.clients.export_grid(job)["exit"] == 0, "a done job's grid cannot be read"
 
 
 def record(clients, load, harmers, minutes, seed):

@@ -6,7 +6,7 @@ import census
 import history
 import pytest
 from clients import Clients
-from jobs import Job
+from jobs import Job, with_a_grid
 from judge import Truth, Verdict
 from product import write_job
 from rig import LocalRig
@@ -17,8 +17,7 @@ class Sound:
 
     def __init__(self, folder):
         self.job = Job(write_job(folder, particles={"count": 200}, tuning={"sum_parts": 3}), 200)
-        with open(self.job.file, "a") as file:
-            print('[[grid]]\nname = "stay"\nevery = 1.0\nx = [0, 2, 16]\ny = [0, 1, 16]', file=file)
+        with_a_grid(self.job, 1.0, [0, 2, 16], [0, 1, 16])
         self.truth = Truth(self.job.file)
         self.rig = LocalRig(folder, 2)
         try:
@@ -27,6 +26,7 @@ class Sound:
             for ask in (clients.submit, clients.wait, clients.status, clients.read):
                 ask(self.job)
             clients.export(self.job, (10, 20))
+            clients.export_grid(self.job)
             clients.verify(self.job, must_pass=True)
             clients.count_copies(self.job, self.rig.all_data(), settled=False)
         finally:
@@ -136,6 +136,10 @@ def test_sum_shards_that_no_disk_has(sound, absent):
 def test_a_wrong_status(sound, change, name):
     status = next(event["status"] for event in sound.events if event["kind"] == "status")
     assert names(sound.judged_with("status", status=status | change)) == [name]
+
+
+def test_a_wrong_grid(sound):
+    assert names(sound.judged_with("grid", digest="0" * 32)) == ["wrong grid"]
 
 
 def test_a_forgotten_job(sound):

@@ -5,7 +5,7 @@ from datetime import UTC, datetime, timedelta
 
 import numpy as np
 import tomli_w
-from jobs import PHYSICS, Job, crowded, lopsided, thinned
+from jobs import PHYSICS, Job, crowded, lopsided, on_a_mesh, thinned, with_a_grid
 from product import Winds, write_job, write_wind_file
 
 WIND_MEMBERS = 3  # a larger ensemble uses their files again
@@ -101,6 +101,10 @@ def kinds(folder, nodes):
         thinned(folder, "thinned", nodes, legs=20, leg_s=0, crawl=False),
         crowded(folder, "crowd", 200 * nodes),
         lopsided(folder, "lopsided", 2000 * nodes),
+        on_a_mesh(folder, "mesh", nodes, leg_s=0, crawl=False),
+        with_a_grid(on_a_mesh(folder, "mesh-grid", nodes, leg_s=0, crawl=False), "12h", [-180, 180, 36], [0, 90, 18]),
+        with_a_grid(many_members(folder, "members-grid", 800, members=3), 0.5, [0, 1, 16], [0, 1, 16]),
+        with_a_grid(every_step(folder, "every-step-grid", 100 * nodes), 1.0, [0, 2, 32], [0, 1, 16]),
     ]
 
 
