@@ -315,6 +315,33 @@ Another independent review ran the check twice more: at `cf1b2b9`, and at `65083
 
 It found the changes to the census, and to the simulator's large clusters, as strict as before. No seed now draws 49 to 72 nodes, and the census does not notice a sum shard that no disk has.
 
+## The eighth review
+
+An independent review checked what came after `4af439d`: the overlay, the new rule for lost particles, the memory bound, meshes that nodes read, and the new inputs.
+The judge now compares grids, and the varied soak has jobs with grids and on meshes, so its old seeds give other jobs. All seeds were fresh.
+
+| Commit | What ran | Result |
+|---|---|---|
+| 4903c45 | From seed 33849391: 10,000 seeds, 3,000 unequal ones, 4,000 with grids and 4,000 on meshes | **3 crashed a node**: below |
+| 4903c45 | Eighteen scripts from earlier reviews, each of which once showed a bug | None does |
+| With the first fix | 40,000 seeds, 8,000 unequal ones, and 5,000 with grids | **1 did not repeat**: below |
+| With the first fix | A varied soak of 3.3 minutes, seed 37830, 7 nodes: 74 faults, of which 12 missed; 74 jobs, 10 grids, 10.6 million records | No promise broken |
+| With the first fix | `odd_inputs.py`: Zarr in groups, GRIB by level, a projection, a job that goes on from a deleted one | Passed |
+| 03a1bf3 | 20,000 States of 8 KiB that crowd into one place, with a grid, on ten nodes of 16 and of 48 MiB, under a pause and a kill | The reference's bits. A temporary log line showed particles dropped 2,371 and 1,701 times. |
+| With both fixes | 10,000 seeds, 4,000 unequal ones, 4,000 with grids and 3,000 on meshes | None failed |
+| With both fixes | A varied soak of 3.3 minutes, seed 51415, 8 nodes: 76 faults, of which 9 missed; 90 jobs, 12 grids, 13.2 million records | No promise broken |
+
+- **A coordinator crashed when it checked on a node that had relayed for it.** The overlay took "has a count of arrivals" for "is in the table", but asking whether a relay's bytes
+  were arriving also makes that count. Such a peer was never watched, so no way round to it was sought either. Seeds 33849417 and 1000033850982, and 33851762 with `--unequal`.
+- **The simulator did not repeat.** A worker's real processor time reached a node's lateness. The trace counts control's frames only by their size, so it showed only when a verdict changed.
+  Printing every frame of several runs found the field at once; we had first suspected addresses, and the clock that ends a visit.
+- **A forced cut could satisfy its own test.** Pausing the coordinator loses particles. Deleting the lead from etcd harms no node, and brings a cut within a second.
+- **A cut alone can have particles released again.** We expected none after such a cut. But on 03a1bf3 eight of them brought six such releases, of 10 to 38 particles in 2,400,
+  most within half a second. It costs only time, and we did not find the cause. So the test counts releases only while its victim is away, and even that is evidence and not proof.
+- Two tests had lost a check: nothing mangled the envelopes that replaced `Through`, and the ledger's tests no longer said that a particle with no results may be queued.
+
+Neither the simulator nor `make test` is known to reach the dropping of particles under faults, since it begins 8 MiB over the bound. The large clusters were not run.
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
