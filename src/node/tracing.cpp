@@ -65,7 +65,7 @@ void Tracing::start(JobId id, job::SharedJob job) {
   if (auto program = physics::Program::load(job)) {
     run.traversal = std::make_unique<traversal::Traversal>(
         traversal::Surroundings{platform_, exchange_, supply_, keeper_, settings_.threads,
-                                settings_.visit_time_max},
+                                settings_.visit_time_max, shares_core()},
         std::make_shared<traversal::Kit>(id, std::move(job), std::move(*program)), self_);
     run.traversal->set_view(view_);
   } else {
@@ -91,7 +91,7 @@ void Tracing::set_pace() {
   for (const auto& [id, run] : runs_) particles += static_cast<double>(run.particles);
   const double turn_us =
       std::min(turn_us_max, 50 + 3 * particles / static_cast<double>(view_->members.size()));
-  const bool crowded = threads_per_core_ > 2 && !runs_.empty();
+  const bool crowded = shares_core() && !runs_.empty();
   nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
                             60ms);
   // With many particles for each thread a round is long, and a letter can afford to wait for company.

@@ -55,6 +55,7 @@ class Tracing final : public control::Tracer {
   std::size_t waiting_room() const;
   void shed();
   void announce_load();
+  bool shares_core() const { return threads_per_core_ > 2; }
   void set_pace();
   platform::Duration look_again_after() const;
 

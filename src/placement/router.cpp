@@ -41,7 +41,7 @@ void Router::set_view(std::shared_ptr<const membership::View> view, NodeId self)
 void Router::set_cut(job::Cut cut) {
   cut_ = std::move(cut);
   streams_.clear();
-  straying_us_ = 0;
+  strays_ = 0;
 }
 
 std::span<const Share> Router::owners_of(const Batch& batch) {
@@ -131,7 +131,7 @@ NodeId Router::choose(const Batch& batch, const Here& here) {
 
   Stream& stream = count(batch);
   const auto keep = [&] {
-    if (!std::exchange(stream.kept, true)) straying_us_ += load_us_;
+    if (!std::exchange(stream.kept, true)) ++strays_;
     return self_;
   };
   const bool may_load = stream.kept || here.has_room;

@@ -38,6 +38,7 @@ class Router {
   Router(const job::Job& job, const exchange::Exchange& exchange, std::mt19937_64& random, double load_us);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
+  void set_load_us(double load_us) { load_us_ = load_us; }
   void set_cut(job::Cut cut);
   std::uint32_t cut_version() const { return cut_.version; }
   bool has_blocks(std::uint32_t member) const { return cut_.trees.contains(member); }
@@ -57,8 +58,8 @@ class Router {
   // How much of this node's backlog a thief should get.
   double spare_us(double backlog_us, double thiefs_us, unsigned threads) const;
 
-  // Since the cut, on bricks outside this node's block.
-  double straying_us() const { return straying_us_; }
+  // Loads since the cut, of bricks outside this node's block.
+  double strays() const { return strays_; }
   double load_us() const { return load_us_; }
 
  private:
@@ -80,12 +81,12 @@ class Router {
   const job::Job& job_;
   const exchange::Exchange& exchange_;
   std::mt19937_64& random_;
-  const double load_us_;
+  double load_us_;
   std::shared_ptr<const membership::View> view_;
   NodeId self_ = no_node;
   job::Cut cut_;
   std::unordered_map<std::uint64_t, Stream> streams_;  // by member and brick
-  double straying_us_ = 0;
+  double strays_ = 0;
   std::vector<Share> owners_;
   std::vector<Part> parts_;
 };

@@ -48,6 +48,8 @@ void Dispatcher::set_view(std::shared_ptr<const membership::View> view, NodeId s
 void Dispatcher::hear(const job::Pulse& pulse) {
   cluster_frontier_ = pulse.occupancy.frontier();
   may_steal_ = pulse.settled;
+  // Loads are weighed against steps, whose times include the wait for a core.
+  if (scheduler_.generates_on_shared_core()) router_.set_load_us(kit_.load_ns() / 1000 * costs_.crowding());
   // A survey late, so that the next one surely finds the particles at one end or the other.
   if (std::exchange(survey_, pulse.survey) != pulse.survey) {
     const platform::Instant delivered = std::exchange(delivered_until_, exchange_.delivered_until());
@@ -300,7 +302,7 @@ job::Workload Dispatcher::workload() const {
       .cut = router_.cut_version(),
       .settled = !dealing_ && displaced_.empty() && exchange_.delivered_until() >= displaced_at_,
       .stepping_s = static_cast<float>(costs_.stepped_s() - stepped_s_at_cut_),
-      .straying_s = static_cast<float>(router_.straying_us() * costs_.crowding() / 1e6)};
+      .straying_s = static_cast<float>(router_.strays() * kit_.load_ns() * costs_.crowding() / 1e9)};
   const auto add = [&](QueueKey key, std::size_t particles) {
     if (key.stays_home) return;
     const auto count = static_cast<float>(particles);
@@ -324,6 +326,9 @@ job::Workload Dispatcher::workload() const {
   }
   costs_.complete(workload.members,
                   std::clamp(reported_bricks / nodes_, reported_bricks_min, reported_bricks_max));
+  // The system lets idle nodes go first, so they would seem fast. A node that reports no steps is not timed.
+  if (scheduler_.generates_on_shared_core())
+    for (auto& [member, work] : workload.members) work.steps = 0;
   return workload;
 }
 

@@ -16,11 +16,12 @@ constexpr std::size_t held_queues_max = 256;
 }  // namespace
 
 Scheduler::Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange,
-                     Costs& costs)
+                     Costs& costs, bool shares_core)
     : kit_(kit),
       supply_(supply),
       exchange_(exchange),
       costs_(costs),
+      shares_core_(shares_core),
       windows_ahead_(windows_ahead_min),
       strayed_from_(kit.bricks.count()) {}
 
@@ -183,8 +184,7 @@ void Scheduler::survey() {
   for (auto entry = queues_.begin(); entry != queues_.end(); ++entry) {
     auto& [key, queue] = *entry;
     const double ns = work_ns(entry);
-    // To make a brick twice costs an idle node nothing, whereas to fetch it twice would cost the source.
-    const bool is_free = backlog_ns_ == 0 && !kit_.from_files() && ns >= kit_.load_ns();
+    const bool is_free = backlog_ns_ == 0 && may_load_twice() && ns >= kit_.load_ns();
     queue.admitted = queue.admitted || admit(key, is_free);
     holding_back_ |= !queue.admitted;
     if (!queue.admitted) continue;

@@ -14,7 +14,8 @@ namespace tidewright::traversal {
 // All that it is given must outlive it.
 class Scheduler {
  public:
-  Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange, Costs& costs);
+  Scheduler(const Kit& kit, supply::JobSupply& supply, const exchange::Exchange& exchange, Costs& costs,
+            bool shares_core);
 
   Queues& queues() { return queues_; }
   const Queues& queues() const { return queues_; }
@@ -37,8 +38,10 @@ class Scheduler {
   double backlog_ns() const { return backlog_ns_; }
   double left_ns() const { return left_ns_; }  // to take those particles to the end of the run
   void add_backlog(double ns) { backlog_ns_ += ns; }
-  // A brick that it could do without. One that is made here can be made again if it must give way.
-  bool may_load_more() const { return !kit_.from_files() || has_room(); }
+  // A brick that it could do without.
+  bool may_load_more() const { return may_load_twice() || has_room(); }
+  // The bricks that this node makes take time from other nodes.
+  bool generates_on_shared_core() const { return shares_core_ && !kit_.from_files(); }
   // Some queue waits for something that may end with no event on this node.
   bool is_holding_back() const { return holding_back_; }
   bool waits_for_homes() const;
@@ -63,6 +66,8 @@ class Scheduler {
   std::array<field::BrickKey, 2> bricks_of(QueueKey key) const;
   void advance_frontier();
   bool has_room() const;
+  // To make a brick twice costs nothing on an idle core, whereas to fetch it twice would cost the source.
+  bool may_load_twice() const { return !kit_.from_files() && !shares_core_; }
   bool is_within_limit(QueueKey key) const;
   bool admit(QueueKey key, bool even_without_room);
   bool hold(QueueKey key, Queue& queue);
@@ -77,6 +82,7 @@ class Scheduler {
   supply::JobSupply& supply_;
   const exchange::Exchange& exchange_;
   Costs& costs_;
+  const bool shares_core_;
   Queues queues_;
   std::multimap<QueueKey, std::size_t> being_stepped_;
   job::LegLimits leg_limits_;

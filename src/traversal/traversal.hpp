@@ -16,6 +16,7 @@ struct Surroundings {
   store::Keeper& keeper;
   std::uint16_t threads;
   platform::Duration visit_time_max;
+  bool shares_core = false;  // with several other nodes
 };
 
 class Traversal {
