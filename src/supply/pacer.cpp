@@ -7,7 +7,8 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr std::int64_t span_min = 2;                // a window's snapshots
+constexpr std::int64_t span_min = 2;  // a window's snapshots
+constexpr std::int64_t span_to_hurry = 3;
 constexpr platform::Duration patience = 2s;         // with an asker that gets no further
 constexpr platform::Duration reply_time = 200ms;    // for it to say that it has
 constexpr platform::Duration watch_period = 500ms;  // the question or its answer may be lost
@@ -38,13 +39,20 @@ bool Pacer::is_early(const Shelf& shelf, const Ask& ask) {
   const std::int64_t outside = ask.snapshot - direction * span;  // the nearest that would not fit with it
   if (outside < 0 || outside >= std::ssize(times)) return false;
 
+  // An asker that has asked for two snapshots beyond `outside` will want it again only for a brick that
+  // particles enter. To wait for that too would leave no room to read ahead. But in the smallest cache, or if
+  // pieces hold many times, too much would be read twice.
+  const bool may_hurry = span >= span_to_hurry && shelf.field().files.slab_snapshots_max() == 1;
+  const double passed =
+      may_hurry ? times[outside + direction] * static_cast<double>(direction) : Cursors::never;
+
   const auto sign = static_cast<double>(direction);
   const platform::Instant now = clock_.now();
   Job& job = jobs_.at(shelf.id);
   bool for_itself = false, for_others = false;
   for (auto& [name, cursor] : cursors_.of(moment.member)) {
     const auto [its_job, asker] = name;
-    if (cursor.direction != sign || cursor.oldest > times[outside] * sign ||
+    if (cursor.direction != sign || cursor.oldest > times[outside] * sign || cursor.newest > passed ||
         (its_job != shelf.id && !may_wait_for(job, jobs_.at(its_job), moment.time * sign)))
       continue;
     if (!cursor.awaited_since) cursor.awaited_since = now;

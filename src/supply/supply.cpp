@@ -7,7 +7,7 @@ namespace tidewright::supply {
 namespace {
 
 // Of the memory, while any job reads a dataset. Pieces that hold many snapshots are costly to read again.
-constexpr double slab_share = 0.4, slab_share_for_long_pieces = 0.6;
+constexpr double slab_share = 0.5, slab_share_for_long_pieces = 0.6;
 // Of the rest. What is left is for bricks that steps read without a lease.
 constexpr double held_share = 0.9;
 

@@ -38,7 +38,7 @@ class SupplyTest : public testing::Test {
       bytes_delivered_ += reader.left();
       return true;
     };
-    const double share = job_->field.files.slab_snapshots_max() > 1 ? 0.6 : 0.4;
+    const double share = job_->field.files.slab_snapshots_max() > 1 ? 0.6 : 0.5;
     Settings settings{static_cast<std::size_t>(snapshots_each * WindFiles::snapshot_bytes / share), threads};
     for (NodeId id = 0; id < nodes; ++id) {
       view_.members.push_back(
