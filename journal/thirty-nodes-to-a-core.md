@@ -43,6 +43,8 @@ We kept 16 bricks in a report, since 64 alone changed nothing. Larger bricks loo
 
 **At full length** the vortices take 113 s, 2.28 times the yardstick. **The jet still does not finish in 135 s.** It stalled at 59%, and twice no coordinator
 could be reached. We do not know why. No short run showed it, and tuning on short runs was our mistake.
+A second run, of the trial code, did not stall, and had taken 88% of the steps after 120 s. From window 40 on, its fullest node held 30,000 to 80,000 of the
+393,216 particles, through 47 cuts. The next things to try are stealing while a cut settles, and spreading a hot brick by backlog, as 0.3.0 did.
 
 **Wrong guesses.** We suspected thieves of opening links and sending tiny messages. There is hardly any stealing: a cut comes every two or three seconds,
 and nobody steals until it has settled. Nor do the cuts even out the particles. The median node has about 100, and the fullest 5,000 to 30,000.
