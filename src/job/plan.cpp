@@ -214,7 +214,7 @@ std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
 // Enough for all the cells that a leg could reach, as far as the nodes have room. Most grids are far from
 // full, so one that would not fit if it were is tried all the same.
 std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
-  constexpr std::uint64_t part_bytes = 32 * MiB, parts_min = 4, parts_max = 1024;
+  constexpr std::uint64_t part_bytes = 32 * MiB, parts_min = 4, parts_max = 1024, part_cells_min = 10'000;
   const std::uint64_t leg = job.plan.leg_steps;
   std::uint64_t cells = 0;
   for (const Grid& grid : job.grids) {
@@ -226,7 +226,10 @@ std::uint32_t choose_sum_parts(const Job& job, const ClusterShape& cluster) {
         std::min(grid.cells() * bins, job.seeding.count * leg) * (grid.air_sum == Grid::AirSum::none ? 1 : 2);
   }
   const std::uint64_t room = cluster.nodes * cluster.particle_memory_bytes / job.teams() / part_bytes;
-  return std::min(divide_up(cells, cells_per_sum_part), std::clamp(room, parts_min, parts_max));
+  // Every node sends sums to every part, so a few homes would be swamped by a hundred nodes.
+  const std::uint64_t one_each = std::min<std::uint64_t>(cluster.nodes / job.teams(), cells / part_cells_min);
+  return std::min(std::max(divide_up(cells, cells_per_sum_part), one_each),
+                  std::clamp(room, parts_min, parts_max));
 }
 
 // A fault spoils the sums of every leg that even one particle has reached. So few legs are open, unless they
