@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The job and the target](the-job-and-the-target.md)
 - [Count results, not messages](count-results-not-messages.md)
 - [Blocks follow the work](blocks-follow-the-work.md)
+- [When wind is the work](when-wind-is-the-work.md)
 - [Thirty nodes to a core](thirty-nodes-to-a-core.md)
 - [Particles carry on, and lost work is redone by one rule](one-rule-for-lost-work.md)
 - [Members share the nodes by the work that they have left](members-share-the-nodes.md)

@@ -65,15 +65,31 @@ A share of 3% or 30% in place of the 5% made little difference.
   A threshold of 80 ms in place of 30 would end them, but then a throttled node goes unnoticed. The loop's own processor time should be taken off instead.
 - With forty members `submit` took 2 s, most of it comparing equal coordinates through the locale. It takes 0.4 s.
 
-## What it cost
+## What it cost, and how that was won back
 
-The jet and the vortices at 32 nodes are a quarter slower than in 0.3.0, with the same time spent stepping. There particles hop in nearly every window.
-Shorter runs on a loaded machine had shown only 5% on the jet, so we trusted them and tuned on the fleet job alone. We have no profile yet.
-The suspects are the slower pace of cuts, and that a hot brick is no longer spread by backlog.
+The jet and the vortices at 32 nodes became a quarter slower than in 0.3.0. Short runs had shown only 5%, so we had tuned on the fleet job alone.
+We suspected the slower pace of cuts. A timeline of each node showed otherwise: 85% of the time it held particles back, for lack of room for their bricks.
+Shared and stolen bricks had filled the room, so no node could pass the slowest one's window. That is a barrier.
+
+| 32 nodes on four machines; idle share of the time | Jet | Vortices |
+|---|---|---|
+| As it was | 28% | 23% |
+| No cuts at all | 46% | 29% |
+| Narrower margins for staying, keener thieves, or a longer memory of costs | 33-37% | 25% |
+| An idle node makes bricks beyond its room | 20-24% | 8% |
+| **And may keep particles that a busy owner would get, room or not** | **8%** | **5%** |
+
+Generating a brick costs an idle node nothing, so the field is now loaded 9 to 15 times and not twice. That does not hold [on a shared core](thirty-nodes-to-a-core.md), or for files.
+
+## Cuts, again
+
+Judging a node's lag over several reports let us cut sooner for a lag that lasts (`885d8a9`). On 102 machines that made seven or eight cuts in place of three, in the same 10 s.
+The lag was real, but each cut made it: the plume moves on while a cut is made, and some node gets three times its share. Stealing copes with that.
+What it cannot mend is a member with too few nodes, and that is measured with little noise. So only that brings a cut forward now, or a node that lags by far more than the mean.
+With bricks [chosen from the seeds](awkward-jobs.md), the uneven job makes three cuts, and takes 9.0-9.4 s and 65 GB.
 
 ## What to try next
 
-1. Keep a shared brick's particles where they are, as far as the new shares allow. Cuts would then be nearly free.
-2. Take records into their legs off the event loop. `Leg::take_record` and `take_arrival` are the largest items in a node's profile, ahead of TLS.
-3. Choose bricks from a sample of the seeds, so that even and uneven jobs each get their best.
-4. With forty members, a few stragglers take the last 2 s, each waiting for wind window by window.
+1. Divide a shared brick's particles by position, and not at random, so that each node's stay together and need fewer bricks.
+2. On 1,000 local nodes the jet's particles pile up on one node between cuts, and nobody steals until a cut has settled.
+3. Take records into their legs off the event loop, which is what bounds [a repeat of the target job](../docs/target.md).

@@ -18,6 +18,8 @@ We did not build the second. The third keeps chunks, the catalog, repair and rea
 
 ## The rule
 
+This is its first form. It is now applied to [stretches of a leg](#finding-the-lost-between-waves).
+
 Each node reports the oldest window that it holds for each member, including what it has sent and not yet seen delivered. The least of these is the frontier.
 **If a leg is still owed results once the frontier has passed it, in two surveys running, the home releases those particles again.**
 The frontier is a hint. Steps give the same bits every time, so a needless copy costs only time, and the home checks that its results agree.
@@ -39,10 +41,31 @@ Particles may run only a few legs ahead of the slowest home. That bounds the hom
   had [buried in loans](blocks-follow-the-work.md#idle-nodes-steal).
 - We meant to compare the States of two copies. A State may have bytes that mean nothing, so only positions and records are compared.
 
+## Finding the lost between waves
+
+The first rule was late: a power loss added 4.3 s to the uneven job. The lost node's shards start again from an old leg, and that wave held the frontier back.
+So the particles that the node had been stepping for other homes were missed only when the wave had passed, and then ran alone.
+
+| Option | |
+|---|---|
+| The home remembers which node last told of each particle | Some always move after their last record, and those decide the time. Not built. |
+| A roll call: after a loss, every node tells every home what it holds | Exact, but N² messages, and particles on their way need a snapshot. Not built. |
+| Release whatever is far behind its shard | Nodes drift twenty windows apart with no fault. Not built. |
+| **Report the ranges of steps that are occupied, not only the oldest** | No more messages. A particle's records tell which stretch of a leg it is in, so it is missed as soon as that stretch is empty. |
+
+With that, a kill added 1.2 s to the jet, where it had added 6.5. On 102 machines a kill or a pause added about 2 s in one trial. In the next a power loss or a pause added 3.2-3.5 s,
+when cuts were rarer and the job itself a second faster. A lost node's block now goes to sixteen neighbours, since every home would otherwise load its wind.
+
+The finer rule showed what the frontier had covered. Each of these released particles again with no fault, and only the logs of real machines told us:
+- The audit's copy runs ahead, so its particle seemed to be where nobody was.
+- A window was noted as occupied just before its results were sent, and so could be let go while they waited.
+- A leg that had just been opened counted a survey that was older than itself.
+
+We also blamed the rule for losses that were real: on one set of machines, single connections stalled for seconds.
+
 ## Left
 
-**The rule is late.** A power loss adds 4.3 s to the uneven job, where the aim is 3. The loss is known in under 2 s, but homes wait for the frontier, and the copies then run alone.
-The obvious mend is to release at once when a node is called absent, but a home does not know which of its particles that node had.
+**The rule is still late** when nodes are many windows apart, since some node is then in every stretch. A roll call after a loss would end that.
+After a cut by a new coordinator, a small test job released 1% of its particles again with no fault. We have not found why.
 
 A lost home takes its open legs with it, and the particles of its shards are then stepped again from the last stored leg.
-The exchange, the store and the control plane still each have their own way round a cut link.

@@ -23,5 +23,9 @@ corners, so touching it at every step cost as much as the look-ups had.
 name for each. A Python physics runs its record for the whole batch, unless that samples the field. Reading the weight from the State would be
 cheaper still, but it would need a second way to name things, and could not give a value that is worked out.
 
+**Homes.** Two nodes hid the largest cost. A grid had one home for each 250,000 cells, so six nodes of 102 took in everybody's sums, and several nodes were called slow.
+The even job took 17-20 s in place of 11. On 40 machines, where it takes 9 s, it took 14.7 and 11.7 s with 3 homes, 11.8 with 14, and 12.3 and 10.7 with 40.
+A large grid now has a home on each node. What remains is nearly all in stepping, which takes a fifth longer.
+
 **What is left.** [The figures](../docs/grids.md#cost) depend on how many particles share a cell. Where few do, most of the cost is in the node's own table,
 on the event loop. A height is still worked out for one particle at a time.
