@@ -342,6 +342,25 @@ The judge now compares grids, and the varied soak has jobs with grids and on mes
 
 Neither the simulator nor `make test` is known to reach the dropping of particles under faults, since it begins 8 MiB over the bound. The large clusters were not run.
 
+### The repeat, after the last fixes
+
+Another independent review, which wrote none of the code or tests, ran the check on 1693805. Its seeds began at 50670071, which was fresh. No promise was broken.
+
+| What ran | Result |
+|---|---|
+| A varied soak of 4.5 minutes, 7 nodes: 105 faults, of which 11 missed; 84 jobs, 811 reads, 130 exports, 12 grids, 10.8 million records | Passed |
+| 20,000 seeds, 6,000 unequal ones, 5,000 with grids and 4,000 on meshes; the four seeds above; 52 stories | None failed |
+| The fault suite and `odd_inputs.py`, 183 tests; the eighteen scripts | Passed |
+| A grid of 1440 × 720 cells with a sum shard for each node: on 10 nodes, with two members on 14, and on 8 nodes of 48 MiB. A home and the coordinator were each killed and paused, and then a home was killed again; in the first two runs its disk was emptied. | The reference's bits, after 23, 34 and 24 recounts. Every sum shard was on two disks. |
+
+The last row was run by hand: no fault test has a grid large enough for the plan to give it a shard on each node. The large clusters were not run.
+
+| Change to tests | Verdict |
+|---|---|
+| A cut is forced by deleting the lead, and releases count only while a victim is away | Stricter than the pause. Unlike the first form, it does not demand four cuts that come of themselves. With every cut forced, its four cases passed. |
+| The ledger's and the overlay's tests; grids in the judge and the soak | Stricter. They only add checks and jobs. |
+| The supply's tests take half of the memory for slabs, as the nodes now do | As strict: the room for slabs and the assertions are the same. But with the old figure a node has 3.1 snapshots, not 2.5, and one test reads the files 1.08 times. It does so under the old pacing too, so more memory can mean more reading, and no test says so. `bench/reading once` still gives 1.00. |
+
 ## Where the tests were wrong
 
 - Progress was counted from the average leg. Members of an ensemble drift apart, so the goal ran away. It is now capped.
