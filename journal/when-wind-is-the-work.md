@@ -20,6 +20,7 @@ A reader kept every snapshot that any asker might still want, and read no furthe
 | 0.3.0 | 6.9-7.6 | 9.8 |
 
 We gave up reading exactly once where memory is tight. With room for barely one member, such a rule read the files 1.5 times, and took `members-unfit` from 17 s to 13.
+On a quiet machine `marrowfield` is still 30% slower than in 0.3.0. Its nodes have room for about four snapshots of bricks, and none may pass the slowest by more.
 
 ## A starved node misleads the cut
 
