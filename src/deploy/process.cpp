@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <charconv>
 #include <csignal>
+#include <cstdio>
 #include <fstream>
 #include <thread>
 
@@ -74,7 +75,10 @@ Result<> Process::start(const Command& command) {
   if (child < 0) return platform::system_failure("start", command.arguments[0]);
   if (child == 0) become(arguments.data(), environment.data(), output.get(), command.ends_with_caller);
   pid_ = child;
-  if (std::ofstream(folder_ / "pid") << pid_ << std::endl) return {};
+  // By a rename, so that nobody reads it half written.
+  const fs::path draft = folder_ / "pid.new";
+  if (std::ofstream(draft) << pid_ << std::endl && ::rename(draft.c_str(), (folder_ / "pid").c_str()) == 0)
+    return {};
   // Nobody could find it again.
   auto error = platform::system_failure("write", folder_ / "pid");
   TW_TRY(end({this, 1}, SIGKILL));
