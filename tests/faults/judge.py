@@ -27,6 +27,7 @@ class Truth:
     def __init__(self, file):
         done = tidewright("reference", file, env={"UNPACED": "1"}, timeout_s=None)
         self.digest = history.digest_in(done.stderr)
+        assert self.digest, done.stderr
         self.header = done.stdout.partition("\n")[0]
         self.tracks = tracks(done.stdout)
         self.file = file
