@@ -58,3 +58,6 @@ In a bare Debian 12 root, the lint, the sanitizers, the fuzzers, and the unit an
 | `test-fuzz` | 1,650 | |
 
 The parts before those took 671 s on 32 cores, and installing packages takes 130 s. So we estimate 19 minutes for `make test` on a fresh machine; we have not timed the whole.
+
+**One race was the product's.** A test of meshes failed once while its job was healthy: the thread that kills workers had broken off. We did not keep the traceback,
+but its only unguarded call reads pid files, and `up` emptied one before writing it. A tight loop found it empty 36 times in four restarts. It is now renamed into place, and the loop finds none.
