@@ -150,13 +150,25 @@ class GridWriter {
   }
 
  private:
+  // To a sum that stands for `sum` times 4 to the `scale`. Powers of two change no digit.
+  static void add_product(double larger, double smaller, double& sum, std::int16_t& scale) {
+    if (larger == 0 || smaller == 0) return;
+    if (const int needed = std::isfinite(larger) ? std::ilogb(larger) : 0; sum == 0 || needed > scale) {
+      sum = std::ldexp(sum, 2 * (scale - needed));
+      scale = static_cast<std::int16_t>(needed);
+    }
+    sum += std::ldexp(larger, -scale) * std::ldexp(smaller, -scale);
+  }
+
   Result<> write_bin(const sums::SheetSource& source, std::uint32_t bin) {
     const std::size_t size = grid_.layer_cells(),
                       layers = grid_.cells(2) * (request_.only_class ? 1 : grid_.classes);
     const std::uint32_t first = request_.only_member.value_or(0),
                         members = request_.only_member ? 1 : job_.field.members;
     // By Welford's method, which does not lose a small spread in a large mean.
+    // The squares of legal values may be too large or too small for a double, so each has its own scale.
     std::vector<double> means(layout_.mean ? layers * size : 0), squares(means.size()), values(size);
+    std::vector<std::int16_t> scales(means.size());
     for (std::uint32_t nth = 0; nth < members; ++nth) {
       const sums::Sheet sheet{index_, first + nth, bin};
       const Result<sums::Entries> entries = source(sheet);
@@ -168,11 +180,12 @@ class GridWriter {
         for (std::size_t i = 0, at = layer * size; layout_.mean && i < size; ++i, ++at) {
           const double excess = values[i] - means[at];
           means[at] += excess / (nth + 1);
-          squares[at] += excess * (values[i] - means[at]);
+          add_product(excess, values[i] - means[at], squares[at], scales[at]);
         }
       }
     }
-    for (double& square : squares) square = std::sqrt(square / members);
+    for (std::size_t at = 0; at < squares.size(); ++at)
+      squares[at] = std::ldexp(std::sqrt(squares[at] / members), scales[at]);
     if (!std::ranges::all_of(squares, [](double spread) { return std::isfinite(spread); })) return overflow();
     for (std::size_t layer = 0; layout_.mean && layer < layers; ++layer) {
       TW_TRY(write_layer(*layout_.mean, 0, bin, layer, std::span(means).subspan(layer * size, size)));

@@ -22,6 +22,14 @@ struct Counts {
   std::uint64_t field_bytes_loaded = 0;
   std::uint64_t source_bytes_read = 0;  // from files or object stores, as stored
 
+  void operator+=(const Counts& more) {
+    steps += more.steps;
+    hops += more.hops;
+    messages += more.messages;
+    wire_bytes += more.wire_bytes;
+    source_bytes_read += more.source_bytes_read;
+    field_bytes_loaded += more.field_bytes_loaded;
+  }
   void fields(auto& visit) {
     visit(100, steps);
     visit(101, hops);
@@ -61,13 +69,15 @@ struct Activity {
   std::vector<SumProgress> sums;  // of the sum shards among those
   LegLimits sum_limits;           // likewise
   bool lacks_room = false;        // some of those must wait until others have finished
+  bool has_rows_enough = false;   // of the seed file, for shards that have not begun
+  bool is_stepping = false;       // it has a task of the user's physics in hand, and that is not overdue
   // `unavailable` pauses the job for as long as it is reported. Any other kind fails the job.
   std::optional<Error> trouble;
   std::string printed;  // by the physics, all told; empty unless that has just changed
 
   void serialize(auto& archive) {
     archive(job, counts, workload, occupancy, leg_limits, waits_for_homes, shards, sums, sum_limits,
-            lacks_room, trouble, printed);
+            lacks_room, has_rows_enough, is_stepping, trouble, printed);
   }
 };
 
@@ -80,8 +90,10 @@ struct Pulse {
   LegLimits leg_limits;
   std::optional<Cut> cut;                    // while some node lacks it
   std::map<std::uint32_t, Summing> summing;  // by member
+  // For this long no node has stepped, loaded or stored anything of the job, though it was not paused.
+  std::uint32_t still_s = 0;
 
-  void serialize(auto& archive) { archive(survey, settled, occupancy, leg_limits, cut, summing); }
+  void serialize(auto& archive) { archive(survey, settled, occupancy, leg_limits, cut, summing, still_s); }
 };
 
 }  // namespace tidewright::job

@@ -138,6 +138,7 @@ struct Plan {
   std::uint32_t sum_parts = 0;  // the sum shards of each member; none unless the job has grids
   // With grids: how many legs a member's particles may be spread over, and how many are recounted at once.
   std::uint32_t sum_legs = 0, recount_legs = 0;
+  std::uint32_t recount_shards = 0;  // whose copies one node has room for at once, for all members together
 
   void fields(auto& visit) {
     visit(1, bricks);
@@ -148,6 +149,7 @@ struct Plan {
     visit(6, sum_parts);
     visit(7, sum_legs);
     visit(8, recount_legs);
+    visit(9, recount_shards);
   }
 };
 

@@ -2,6 +2,8 @@
 // are occupied, since it has room for only a few ranges.
 #pragma once
 
+#include <algorithm>
+#include <chrono>
 #include <map>
 #include <vector>
 
@@ -11,6 +13,12 @@ namespace tidewright::job {
 
 // By member: the oldest step that is occupied.
 using Frontier = std::map<std::uint32_t, Step>;
+
+// A step may stay occupied for good, as by a node that is heard but cannot step. So occupancy is disbelieved
+// once the whole job has stood still for this long. That doubles each time, to outgrow any honest wait.
+inline std::chrono::seconds stillness_borne(std::uint32_t times_before) {
+  return std::chrono::seconds(120) * (1 << std::min(times_before, 16U));
+}
 
 class Occupancy {
  public:

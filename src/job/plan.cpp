@@ -199,12 +199,17 @@ Step choose_leg_steps(const Job& job, const ClusterShape& cluster) {
   return records * every;
 }
 
+std::uint64_t rows_that_fit(const Job& job) {
+  if (!job.seeding.listed) return std::numeric_limits<std::uint32_t>::max();
+  return std::max<std::uint64_t>(shard_rows_bytes_max / seed_row_bytes(job), 1);
+}
+
 // A few shards for each node, so that those of a lost node go to several others. Each node gets as many.
 std::uint32_t choose_shard_size(const Job& job, const ClusterShape& cluster) {
   constexpr std::uint64_t shards_per_node = 4, shard_size_min = 256;
   const std::uint64_t count = job.seeding.count, nodes = divide_up(cluster.nodes, job.teams());
-  const std::uint64_t fits =
-      std::max<std::uint64_t>(chunk_bytes_wanted / stored_bytes(job, job.plan.leg_steps), 1);
+  const std::uint64_t fits = std::clamp<std::uint64_t>(
+      chunk_bytes_wanted / stored_bytes(job, job.plan.leg_steps), 1, rows_that_fit(job));
   const std::uint64_t per_node = divide_up(count, nodes);
   const std::uint64_t shards = std::max(
       std::clamp<std::uint64_t>(per_node / shard_size_min, 1, shards_per_node), divide_up(per_node, fits));
@@ -246,6 +251,11 @@ std::uint32_t choose_recount_legs(const Job& job, const ClusterShape& cluster) {
   return std::clamp<std::uint64_t>(cluster.particle_memory_bytes / 8 / per_node, 1, Recount::legs_max);
 }
 
+std::uint32_t choose_recount_shards(const Job& job, const ClusterShape& cluster) {
+  const std::uint64_t shard_bytes = job.plan.shard_size * (job.particle_bytes() + seed_row_bytes(job));
+  return std::clamp<std::uint64_t>(cluster.particle_memory_bytes / 8 / shard_bytes, 1, 1024);
+}
+
 // Every node keeps a few bytes for each brick, and the kernels count within one in 32 bits.
 Result<> check_bricks(const Job& job) {
   constexpr std::uint64_t bricks_max = 1 << 25, brick_bytes_max = 256 * MiB;
@@ -267,6 +277,10 @@ Result<> check_bricks(const Job& job) {
 
 std::uint64_t leg_bytes(const Job& job) { return leg_bytes(job, job.plan.leg_steps); }
 
+std::uint64_t seed_row_bytes(const Job& job) {
+  return job.seeding.listed ? sizeof(Seed) + job.seeding.columns.size() * sizeof(double) : 0;
+}
+
 std::uint64_t trajectory_bytes_min(const Job& job) {
   return resident_bytes(job) + open_legs_min * leg_bytes(job) + waiting_bytes(job);
 }
@@ -282,11 +296,14 @@ Result<> complete_plan(Job& job, const ClusterShape& cluster) {
   plan.bricks = choose_bricks(job, cluster);
   if (plan.leg_steps == 0) plan.leg_steps = choose_leg_steps(job, cluster);
   plan.leg_steps = std::min(plan.leg_steps, std::max<Step>(job.timeline.steps, 1));
-  if (plan.shard_size == 0) plan.shard_size = choose_shard_size(job, cluster);
-  plan.shard_size = std::min<std::uint64_t>(plan.shard_size, job.seeding.count);
+  const bool has_too_many_legs = job.legs() > legs_max;
+  if (has_too_many_legs) plan.leg_steps = divide_up(std::uint64_t{job.timeline.steps}, legs_max);
+  if (plan.shard_size == 0 || has_too_many_legs) plan.shard_size = choose_shard_size(job, cluster);
+  plan.shard_size = std::min<std::uint64_t>({plan.shard_size, job.seeding.count, rows_that_fit(job)});
   if (plan.sum_parts == 0 || job.grids.empty()) plan.sum_parts = choose_sum_parts(job, cluster);
   plan.sum_legs = choose_sum_legs(job, cluster);
   plan.recount_legs = choose_recount_legs(job, cluster);
+  plan.recount_shards = choose_recount_shards(job, cluster);
 
   if (job.particle_bytes() > 256 * KiB || job.record_bytes() > 256 * KiB)
     return bad_input("physics.source: the State or a record is over 256 KiB; make it smaller");

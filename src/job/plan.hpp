@@ -19,6 +19,12 @@ constexpr std::size_t chunk_bytes_max = 12 * MiB;
 // What a sum shard is planned to have in one leg. It has room for a few times as many.
 constexpr std::uint64_t cells_per_sum_part = 250'000;
 constexpr std::uint64_t shards_max = 2'000'000;
+// Every node keeps a few words for each leg.
+constexpr std::uint64_t legs_max = 500'000;
+// A shard's rows of the seed file are all in the coordinator's cache at once, and then in one order.
+constexpr std::size_t shard_rows_bytes_max = 4 * MiB;
+// Of one such row in memory, which is more than it takes elsewhere. 0 if the job has no seed file.
+std::uint64_t seed_row_bytes(const Job& job);
 
 // Up to this many nodes can divide a member into whole rows of bricks, and each read its own.
 constexpr std::uint32_t few_nodes_max = 8;
@@ -33,6 +39,7 @@ std::uint64_t trajectory_bytes_min(const Job& job);
 std::uint64_t open_legs_within(const Job& job, std::uint64_t bytes);
 
 // Fills in whatever job.plan leaves at 0. The physics' columns and state must be known.
+// It lengthens legs and shrinks shards that are beyond the bounds above, since no result depends on them.
 // A plan that would overwhelm a node is bad input.
 Result<> complete_plan(Job& job, const ClusterShape& cluster);
 

@@ -17,8 +17,6 @@ constexpr std::uint32_t attempts_before_staying = 3;
 constexpr std::uint32_t deserted_surveys_min = 2;
 // A leg's particles are all looked at whenever one of its stretches is deserted.
 constexpr Step stretches_max = 8;
-// For when a stretch stays occupied for good, as by a node that is heard but cannot step.
-constexpr Duration silence_max = 120s;
 
 }  // namespace
 
@@ -149,7 +147,7 @@ Home::Closed Home::close(Instant now) {
   released_in_.erase(closed.leg.number());
   if (released_in_.empty()) seeds_ = Bytes();
   ++unstored_;
-  leg_took_ = now - std::exchange(last_closed_, now);
+  last_closed_ = now;
   return closed;
 }
 
@@ -204,7 +202,7 @@ std::size_t Home::release_lost(OpenLeg& open, const job::Occupancy& occupancy, b
 
 // A queued particle looks just like a lost one. What tells them apart is that no node has work left at the
 // steps that the lost one had reached.
-std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Instant now) {
+std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Duration still, Instant now) {
   // A particle may be lost before any result has opened its leg.
   if (!legs_.empty() && next_.leg < end_leg_ && legs_.back().leg.arrivals()->alive() > 0)
     open_next(legs_.back().leg.arrivals(), now);
@@ -215,8 +213,9 @@ std::size_t Home::chase(const job::Occupancy& occupancy, Duration quiet, Instant
     const bool changed = review_stretches(open, occupancy, quiet * backoff, now);
     if (!open.leg.is_owed_anything()) continue;
 
-    const bool forsaken = &open == &legs_.front() && now - std::max(open.last_news, last_closed_) >=
-                                                         std::max(silence_max, 10 * leg_took_) * backoff;
+    const Duration silence = std::min(still, now - std::max(open.last_news, last_closed_));
+    const bool forsaken = &open == &legs_.front() && silence >= job::stillness_borne(open.silences);
+    open.silences += forsaken ? 1 : 0;
     if (changed || forsaken || std::ranges::all_of(open.stretches, &Stretch::is_deserted))
       count += release_lost(open, occupancy, forsaken, now);
   }

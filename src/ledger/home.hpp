@@ -53,8 +53,10 @@ class Home {
   bool finished() const { return legs_.empty() && unstored_ == 0; }
 
   // Called once for each survey of the cluster. `quiet` is how long a result may wait at a gateway.
+  // `still` is how long nothing has moved anywhere, while the oldest leg was free to.
   // Returns the number of particles released again.
-  std::size_t chase(const job::Occupancy& occupancy, platform::Duration quiet, platform::Instant now);
+  std::size_t chase(const job::Occupancy& occupancy, platform::Duration quiet, platform::Duration still,
+                    platform::Instant now);
 
   // Releases a second copy of one particle, to be stepped here, so that physics which depends on
   // the process it runs in is caught.
@@ -73,7 +75,7 @@ class Home {
     platform::Instant last_news;
     std::vector<Stretch> stretches;
     std::vector<bool> copied;  // by particle; empty until one is released again
-    std::uint32_t attempts = 0;
+    std::uint32_t attempts = 0, silences = 0;
   };
 
   std::size_t stretch_of(std::uint32_t leg, Step step) const;
@@ -102,7 +104,6 @@ class Home {
   std::optional<Step> last_sign_;  // since the last survey; most repeat it
   std::size_t unstored_ = 0;
   platform::Instant last_closed_;
-  platform::Duration leg_took_{};
   bool audited_ = false;
   bool keeps_losing_ = false;  // so particles are stepped here, until a leg needs no second try
 };

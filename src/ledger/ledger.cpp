@@ -217,13 +217,18 @@ void Ledger::take_sealed(Sealing sealing) {
                });
 }
 
-void Ledger::chase(const job::Occupancy& occupancy, platform::Duration quiet) {
+void Ledger::chase(const job::Occupancy& occupancy, platform::Duration quiet, platform::Duration still,
+                   const job::LegLimits& limits) {
   // What was released before has not even left yet, and this bounds it.
   if (failure_ || !released_.empty()) return;
   const platform::Instant now = platform_.clock.now();
   std::size_t count = 0;
-  for (auto& [number, shard] : shards_)
-    if (shard.home) count += shard.home->chase(occupancy, quiet, now);
+  for (auto& [number, shard] : shards_) {
+    if (!shard.home) continue;
+    const auto limit = limits.find(job_.member_of_shard(number));
+    const bool is_held = limit == limits.end() || shard.home->oldest_leg() >= limit->second;
+    count += shard.home->chase(occupancy, quiet, is_held ? platform::Duration() : still, now);
+  }
   if (count > 0)
     platform_.log.info("job {:016x}: {} particles are late and no node has them, so they start again", id_,
                        count);
@@ -243,6 +248,12 @@ job::LegLimits Ledger::leg_limits() const {
     if (oldest) job::lower(limits, job_.member_of_shard(number), *oldest + open_legs_);
   }
   return limits;
+}
+
+bool Ledger::has_rows_enough() const {
+  std::size_t rows = 0;
+  for (const auto& [number, shard] : shards_) rows += shard.order.seeds.size();
+  return rows * job::seed_row_bytes(job_) > 2 * job::shard_rows_bytes_max;
 }
 
 bool Ledger::is_starting() const {

@@ -58,8 +58,9 @@ class Ledger {
 
   // Items that are malformed, or of shards that are not at home, are ignored.
   void take(const BundleHead& head, ByteView items);
-  // As Home::chase, for every home.
-  void chase(const job::Occupancy& occupancy, platform::Duration quiet);
+  // As Home::chase, for every home. `still` counts only for legs within `limits`.
+  void chase(const job::Occupancy& occupancy, platform::Duration quiet, platform::Duration still = {},
+             const job::LegLimits& limits = {});
 
   // Particles that are to be stepped, for the caller to take away.
   Bytes& released() { return released_; }
@@ -67,6 +68,8 @@ class Ledger {
   std::vector<std::uint32_t> shards() const;
   job::LegLimits leg_limits() const;
   bool lacks_room() const { return !waiting_.empty(); }
+  // The shards that have not begun hold as many rows of the seed file as they should.
+  bool has_rows_enough() const;
   // Some shard that has been admitted has yet to release its particles.
   bool is_starting() const;
   const std::optional<Error>& failure() const { return failure_; }

@@ -85,6 +85,11 @@ bool Scheduler::waits_for_homes() const {
   return std::ranges::any_of(queues_, [this](const auto& entry) { return !is_within_limit(entry.first); });
 }
 
+bool Scheduler::owes_own_steps() const {
+  return std::ranges::any_of(
+      queues_, [this](const auto& entry) { return entry.first.stays_home && is_within_limit(entry.first); });
+}
+
 bool Scheduler::admit(QueueKey key, bool even_without_room) {
   if (!is_within_limit(key)) return false;
   const auto bricks = bricks_of(key);

@@ -45,6 +45,8 @@ class Scheduler {
   // Some queue waits for something that may end with no event on this node.
   bool is_holding_back() const { return holding_back_; }
   bool waits_for_homes() const;
+  // Particles that must be stepped here are free to be, and have not been yet.
+  bool owes_own_steps() const;
   const job::LegLimits& leg_limits() const { return leg_limits_; }
   bool is_empty() const { return queues_.empty() && being_stepped_.empty(); }
 

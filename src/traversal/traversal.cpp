@@ -83,7 +83,9 @@ void Traversal::hear(const job::Pulse& pulse) {
   if (std::exchange(survey_, pulse.survey) == pulse.survey) return;
   costs_.age();
   drop_orphans(pulse.leg_limits);
-  ledger_.chase(pulse.occupancy, around_.exchange.relay_time());
+  // Copies that stay home are never shed, and more of them would be stepped no sooner.
+  const std::chrono::seconds still(pulse.still_s > 0 && scheduler_.owes_own_steps() ? 0 : pulse.still_s);
+  ledger_.chase(pulse.occupancy, around_.exchange.relay_time(), still, pulse.leg_limits);
 }
 
 void Traversal::take_results(ByteView message) {
@@ -145,6 +147,7 @@ std::unique_ptr<Work> Traversal::next_work() {
                     : std::vector<Work::Visit>();
   if (!sealing && !seeding && !errand && visits.empty()) return nullptr;
 
+  if (!visits.empty()) visits_began_at_ = around_.platform.clock.now();
   auto work = std::make_unique<Work>(kit_, supply_->provider());
   work->sealing = std::move(sealing);
   work->seeding = std::move(seeding);
@@ -200,6 +203,15 @@ void Traversal::finish(Work& work, platform::Duration took) {
   for (const Work::Visit& visit : work.visits) dispatcher_.note_sent(from.member, visit.queue.window);
 }
 
+// A task gives each of its particles one step at least, and steps are counted only when it ends.
+bool Traversal::is_stepping() const {
+  if (!kit_->job->physics.builtin.empty()) return false;
+  double seconds_max = 0;
+  for (const auto& [key, particles] : scheduler_.being_stepped())
+    seconds_max += static_cast<double>(particles) * kit_->job->physics.step_seconds_max;
+  return platform::seconds(around_.platform.clock.now() - visits_began_at_) < seconds_max;
+}
+
 job::Activity Traversal::activity() const {
   const supply::JobSupply::Counts supplied = supply_->counts();
   job::Activity activity{.job = kit_->id,
@@ -208,7 +220,9 @@ job::Activity Traversal::activity() const {
                          .leg_limits = ledger_.leg_limits(),
                          .waits_for_homes = scheduler_.waits_for_homes(),
                          .shards = ledger_.shards(),
-                         .lacks_room = ledger_.lacks_room()};
+                         .lacks_room = ledger_.lacks_room(),
+                         .has_rows_enough = ledger_.has_rows_enough(),
+                         .is_stepping = is_stepping()};
   activity.counts.steps = steps_;
   activity.counts.hops = dispatcher_.hops();
   activity.counts.field_bytes_loaded = supplied.bytes_loaded;

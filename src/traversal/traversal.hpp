@@ -58,6 +58,7 @@ class Traversal {
 
  private:
   bool may_release() const;
+  bool is_stepping() const;
   std::map<std::uint32_t, std::uint32_t> oldest_legs() const;
   void send_sums(NodeId home, std::uint32_t member, std::uint32_t leg, const ledger::SumMessage& message);
   void drop_orphans(const job::LegLimits& limits);
@@ -80,7 +81,7 @@ class Traversal {
   std::map<std::uint32_t, std::uint32_t> surveys_homeless_;  // by member, in a row
   bool homes_changed_ = false;
   std::tuple<bool, job::LegLimits, job::LegLimits> news_;
-  platform::Instant resting_until_{};
+  platform::Instant resting_until_{}, visits_began_at_{};
   std::optional<Error> failure_;
 };
 

@@ -25,6 +25,7 @@ set_tests_properties(sim_scale_repeat PROPERTIES FAIL_REGULAR_EXPRESSION "tidewr
 set(stored_twice _ZN10tidewright5store12stored_twiceERKNS_10membership4ViewESt4spanIKtLm18446744073709551615EEb)
 set(add_record _ZN10tidewright5store12ChunkBuilder3addEmjSt4spanIKSt4byteLm18446744073709551615EE)
 add_executable(sim_stories stories/garbling_test.cpp stories/planted_test.cpp stories/reading_test.cpp
+                           stories/headway_test.cpp
                            stories/regression_test.cpp)
 target_compile_definitions(sim_stories PRIVATE STORED_TWICE="${stored_twice}" ADD_RECORD="${add_record}")
 target_link_options(sim_stories PRIVATE LINKER:--wrap=${stored_twice} LINKER:--wrap=${add_record})

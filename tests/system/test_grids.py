@@ -78,6 +78,15 @@ def binned(grid, weights, **coordinates):
     return sums[(slice(1, -1),) * len(shape)]
 
 
+def test_the_spread_is_scaled_exactly_with_weights_whose_squares_no_double_holds(tmp_path):
+    usual = grid_of(smoke_job(tmp_path), "smoke", "--fast").smoke_spread
+    assert (usual > 0).any()
+    for scale in (2.0**-600, 2.0**600):
+        job = smoke_job(tmp_path, parameters={"scale": scale})
+        grid = grid_of(job, "smoke", "--fast", f"--set=name='{scale}'")
+        np.testing.assert_allclose(grid.smoke_spread / scale, usual, rtol=1e-9)
+
+
 @pytest.mark.parametrize("scale", [1e-30, 1e60])
 def test_every_step_counts_once(tmp_path, scale):
     job = smoke_job(tmp_path, parameters={"scale": scale})

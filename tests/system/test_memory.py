@@ -35,3 +35,25 @@ def test_jobs_whose_particles_far_outweigh_the_memory_stay_within_it(start_clust
     job_ids = [cluster.submit(job) for _ in range(2)]
     assert {cluster.wait(job_id)["digest"] for job_id in job_ids} == {Reference(job, "--fast").digest}
     assert max(map(peak_mib, cluster.pids())) <= FIELD_MIB + PARTICLE_MIB + OVERHEAD_MIB
+
+
+def test_shards_that_wait_for_room_do_not_all_hold_their_seed_rows(start_cluster, tmp_path):
+    """The rows take 170 MB in memory, and a node has room for one shard's particles."""
+    (tmp_path / "seeds.csv").write_text("x,y,z\n" + "0.5,0.5,0.5\n" * 100_000)
+    particles = {"count": None, "file": "seeds.csv"}
+    field = {"cells": [8, 8, 8], "members": 30}
+    job = write_job(tmp_path, "jet", field=field, time={"end": 0.3, "record_every": None}, particles=particles, tuning={"teams": 30})
+    cluster = start_cluster(2, threads=1, field_memory="4MiB", particle_memory="4MiB")
+    before = max(map(peak_mib, cluster.pids()))
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job, "--fast", "-o", tmp_path / "out.nc").digest
+    assert max(map(peak_mib, cluster.pids())) - before <= 60
+
+
+def test_a_shard_of_wide_seed_rows_is_cut_to_fit_an_order(cluster, tmp_path):
+    """As one shard, the rows would be 20 MB."""
+    names = [f"c{i}" for i in range(32)]
+    (tmp_path / "seeds.csv").write_text(f"x,y,z,{','.join(names)}\n" + f"0.5,0.5,0.5{',1' * 32}\n" * 70_000)
+    particles = {"count": None, "file": "seeds.csv", "values": names}
+    code = HEAVY.replace("1024", "1")
+    job = write_job(tmp_path, "jet", code=code, time={"end": 0.1}, particles=particles, tuning={"shard_size": 70_000, "leg_steps": 1})
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job, "--fast").digest

@@ -4,6 +4,9 @@ namespace tidewright::control {
 namespace {
 
 constexpr std::size_t traced_jobs_max = 8;
+// Besides those. Nodes must have a job to see that its input is back, so any others take turns at that.
+constexpr std::size_t hindered_jobs_max = 8;
+constexpr Duration set_aside_for = 15s;
 constexpr std::size_t seeds_per_pulse_max = 65536;
 
 constexpr Duration yield_after = 1s;  // without a write to the registry
@@ -159,7 +162,8 @@ void Coordinator::pulse() {
   for (auto& [id, supervisor] : supervisors_) {
     if (!supervisor.is_traced()) continue;
     beat.traced.push_back({supervisor.status(), supervisor.pulse(nodes_->census())});
-    if (supervisor.nodes_started() >= nodes_->view().members.size()) continue;
+    // To fetch definitions for absent nodes too would keep pushing seeds out of the book's cache.
+    if (supervisor.have_all_started(nodes_->view())) continue;
     if (SharedBytes bytes = book_.definition(id)) {
       const Supervisor* job = &supervisor;
       definitions.push_back({id, std::move(bytes), [job](NodeId node) { return job->has_started(node); }});
@@ -198,6 +202,32 @@ void Coordinator::take_stock() {
   }
 }
 
+// Of the open jobs, or of the repairs. One that is under way goes on, since to stop it would lose its legs.
+std::set<JobId> Coordinator::choose_traced(bool open, const Census& census) {
+  std::set<std::tuple<bool, Duration, std::uint64_t, JobId>> line;
+  for (const auto& [id, job] : supervisors_) {
+    if (job.is_open() != open || !job.can_be_traced()) continue;
+    line.emplace(!job.is_traced(), job.is_traced() ? 0s : job.set_aside_at(), job.place(), id);
+  }
+  std::set<JobId> chosen;
+  std::size_t hindered = 0;
+  for (const auto& [waits, set_aside_at, place, id] : line) {
+    Supervisor& job = supervisors_.at(id);
+    if (waits) {
+      if (chosen.size() - hindered < traced_jobs_max && census.now - set_aside_at > set_aside_for)
+        chosen.insert(id);
+    } else if (!outlook_.trouble.empty() || !job.is_hindered(census)) {
+      chosen.insert(id);
+    } else if (hindered < hindered_jobs_max) {
+      chosen.insert(id);
+      ++hindered;
+    } else {
+      job.set_aside(census);
+    }
+  }
+  return chosen;
+}
+
 OrdersByNode Coordinator::reconcile() {
   const Census census = nodes_->census();
   Supervisor::Leave leave{.informed = informed_,
@@ -208,12 +238,13 @@ OrdersByNode Coordinator::reconcile() {
   for (const auto& [id, supervisor] : supervisors_) by_place[supervisor.place()] = id;
 
   OrdersByNode orders;
-  std::size_t open_jobs = 0, repairs = 0, seeds_sent = 0;
+  std::set<JobId> traced = choose_traced(true, census);
+  traced.merge(choose_traced(false, census));
+  std::size_t seeds_sent = 0;
   busy_ = false;
   for (const auto& [place, id] : by_place) {
     Supervisor& supervisor = supervisors_.at(id);
-    std::size_t& traced = supervisor.is_open() ? open_jobs : repairs;
-    leave.may_trace = supervisor.wants_tracing() && traced++ < traced_jobs_max;
+    leave.may_trace = traced.contains(id);
     const JobId job = id;
     supervisor.reconcile(
         census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);

@@ -29,6 +29,7 @@ class Coordinator final : private Nodes::Listener {
   void pulse();
   void look_around();
   void take_stock();
+  std::set<JobId> choose_traced(bool open, const Census& census);
   OrdersByNode reconcile();
   std::optional<std::vector<job::Seed>> seeds_of(JobId id, std::uint32_t shard, std::size_t& sent);
   void announce(const JobStatus& status);

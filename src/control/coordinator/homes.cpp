@@ -8,6 +8,7 @@ namespace tidewright::control {
 namespace {
 
 // Of one job. Later shards wait here for a home, so that pulses and reports stay far smaller than a frame.
+// Sum shards are counted apart: they end only after their particles, whose places they must not take.
 constexpr std::uint32_t shards_per_node_max = 1024;
 constexpr Duration settled_after =
     10s;  // a home that turns slow later than this was not made so by a new shard
@@ -20,10 +21,11 @@ constexpr Duration passing_slowness = 2s;
 class Homes::Chooser {
  public:
   Chooser(const Homes& homes, const membership::View& view)
-      : homes_(homes), view_(view), shards_(view.members.size()) {
-    for (const Shard& shard : homes.shards_) {
-      if (shard.ordered) ++shards_[shard.chosen];
-      for (const NodeId home : shard.homes) ++shards_[home];
+      : homes_(homes), view_(view), shards_(view.members.size()), sums_(shards_.size()) {
+    for (std::uint32_t index = 0; index < homes.shards_.size(); ++index) {
+      const Shard& shard = homes.shards_[index];
+      if (shard.ordered) add(shard.chosen, index, 1);
+      for (const NodeId home : shard.homes) add(home, index, 1);
     }
     for (const auto standing : {membership::Standing::present, membership::Standing::slow}) {
       if (!queue_.empty()) break;
@@ -37,37 +39,41 @@ class Homes::Chooser {
   }
 
   // A holder of the checkpoint need not fetch it, and so is preferred while it has less than its share.
-  NodeId choose(const std::vector<NodeId>& holders, NodeId avoid) {
-    auto pick = queue_.begin();
-    if (std::get<NodeId>(*pick) == avoid && queue_.size() > 1) ++pick;
+  NodeId choose(std::uint32_t shard, const std::vector<NodeId>& holders, NodeId avoid) {
+    auto pick = first_to_take(shard, avoid);
+    if (pick == queue_.end()) pick = first_to_take(shard, no_node);
     const std::size_t share = divide_up(homes_.outline_.shards_at_once(), queue_.size());
     for (const NodeId holder : holders) {
       const auto entry = queue_.find(place_of(holder));
-      if (holder == avoid || entry == queue_.end()) continue;
+      if (holder == avoid || entry == queue_.end() || is_stocked(holder, shard)) continue;
       if (shards_[holder] < share || std::get<double>(*entry) <= std::get<double>(*pick)) pick = entry;
     }
     const NodeId node = std::get<NodeId>(*pick);
-    add(node, 1);
+    add(node, shard, 1);
     return node;
   }
 
   // The first members lie in a row along the nodes, as in a cut, so that most results have not far to go.
   NodeId choose_first(std::uint32_t shard) {
     const std::uint32_t shards = homes_.outline_.shards_at_once();
-    if (homes_.outline_.teams() == 1 || shard >= shards) return choose({}, no_node);
+    if (homes_.outline_.teams() == 1 || shard >= shards) return choose(shard, {}, no_node);
     const NodeId node = row_[(2 * std::uint64_t{shard} + 1) * row_.size() / (2 * std::uint64_t{shards})];
-    if (shards_[node] >= shards_per_node_max) return choose({}, no_node);
-    add(node, 1);
+    if (is_full(node, shard) || is_stocked(node, shard)) return choose(shard, {}, no_node);
+    add(node, shard, 1);
     return node;
   }
 
-  bool has_room() const { return shards_[std::get<NodeId>(*queue_.begin())] < shards_per_node_max; }
+  bool are_all_stocked(std::uint32_t shard) const { return first_to_take(shard, no_node) == queue_.end(); }
+  // Unless they are.
+  bool has_room(std::uint32_t shard) const {
+    return !is_full(std::get<NodeId>(*first_to_take(shard, no_node)), shard);
+  }
 
   // If another node would be clearly less loaded with a shard than `home` is, takes one off `home`.
-  bool relieve(NodeId home) {
+  bool relieve(NodeId home, std::uint32_t shard) {
     if (std::get<double>(*queue_.begin()) >= static_cast<double>(shards_[home]) / threads_of(home))
       return false;
-    add(home, -1);
+    add(home, shard, -1);
     return true;
   }
 
@@ -82,15 +88,29 @@ class Homes::Chooser {
             node};
   }
 
-  void add(NodeId node, int shards) {
+  bool is_of_sums(std::uint32_t shard) const { return shard >= homes_.outline_.particle_shards(); }
+  bool is_stocked(NodeId node, std::uint32_t shard) const {
+    return homes_.stocked_.contains(node) && !is_of_sums(shard);
+  }
+  bool is_full(NodeId node, std::uint32_t shard) const {
+    return (is_of_sums(shard) ? sums_[node] : shards_[node] - sums_[node]) >= shards_per_node_max;
+  }
+  Queue::const_iterator first_to_take(std::uint32_t shard, NodeId avoid) const {
+    return std::ranges::find_if(queue_, [&](const Queue::value_type& place) {
+      return std::get<NodeId>(place) != avoid && !is_stocked(std::get<NodeId>(place), shard);
+    });
+  }
+
+  void add(NodeId node, std::uint32_t shard, int shards) {
     const bool queued = queue_.erase(place_of(node)) > 0;
     shards_[node] += shards;
+    if (is_of_sums(shard)) sums_[node] += shards;
     if (queued) queue_.insert(place_of(node));
   }
 
   const Homes& homes_;
   const membership::View& view_;
-  std::vector<std::uint32_t> shards_;  // by NodeId
+  std::vector<std::uint32_t> shards_, sums_;  // by NodeId: all its shards, and the sum shards among them
   Queue queue_;
   std::vector<NodeId> row_;  // once for each thread
 };
@@ -114,6 +134,13 @@ void Homes::report(NodeId node, const std::vector<std::uint32_t>& shards, const 
     if (shard.chosen == node) shard.ordered = false;
   }
   before = shards;
+}
+
+void Homes::set_stocked(NodeId node, bool is_stocked) {
+  if (is_stocked)
+    stocked_.insert(node);
+  else
+    stocked_.erase(node);
 }
 
 void Homes::forget(NodeId node) {
@@ -187,6 +214,12 @@ bool Homes::cluster_has_grown(std::size_t present, Duration now) {
   return true;
 }
 
+bool Homes::has_a_home_of_sums(std::uint32_t member) const {
+  return std::ranges::any_of(
+      std::span(shards_).subspan(outline_.sum_shard(member, 0), outline_.plan.sum_parts),
+      [](const Shard& shard) { return shard.ordered || !shard.homes.empty(); });
+}
+
 std::uint32_t Homes::first_to_trace(std::uint32_t index, const Catalog& catalog) const {
   return shards_[index].afresh ? 0 : catalog.cover(index).first_missing;
 }
@@ -248,7 +281,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
   const std::vector<bool> waits = members_that_wait(catalog);
   std::optional<Chooser> chooser;
   std::size_t placed = 0;
-  has_holes_ = false;
+  has_holes_ = lacks_room_ = false;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     recall_to_hole(index, catalog, census, seeds, orders);
     abandon_extra_homes(index, catalog, census, orders);
@@ -262,15 +295,21 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     const bool homeless = needs_home(shard, census, present > 0);
     if (!homeless && !(spread && shard.homes.size() == 1 && !shard.ordered && first_leg + 2 < legs)) continue;
     if (!chooser) chooser.emplace(*this, census.view);
-    if (!chooser->has_room()) continue;
-    if (!homeless && !chooser->relieve(shard.homes.front())) continue;
+    if (chooser->are_all_stocked(index)) continue;
+    // A member's sum shards can end only together, so none of them waits once one has a place.
+    const bool is_of_sums = index >= outline_.particle_shards();
+    if (!chooser->has_room(index) && !(is_of_sums && has_a_home_of_sums(outline_.member_of_shard(index)))) {
+      lacks_room_ |= homeless && !is_of_sums;
+      continue;
+    }
+    if (!homeless && !chooser->relieve(shard.homes.front(), index)) continue;
 
     std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);
     if (!order) continue;
     if (homeless) bear_slowness_longer(shard, census);
     const NodeId last = homeless ? shard.chosen : shard.homes.front();
     shard.chosen = last == no_node && first_leg == 0 ? chooser->choose_first(index)
-                                                     : chooser->choose(order->holders, last);
+                                                     : chooser->choose(index, order->holders, last);
     shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got
     shard.chosen_at = census.now;
     shard.ordered = true;

@@ -18,6 +18,9 @@ class Homes {
 
   // The shards that a node says it is home to.
   void report(NodeId node, const std::vector<std::uint32_t>& shards, const Census& census);
+  // Whether it holds so many rows of the seed file, for shards that have not begun, that it is to get no
+  // more.
+  void set_stocked(NodeId node, bool is_stocked);
   void forget(NodeId node);
   // Its next home traces it from the seeds: some leg lies only where no other disk can get it.
   void start_afresh(std::uint32_t shard) { shards_[shard].afresh = true; }
@@ -33,6 +36,8 @@ class Homes {
   bool is_tended(std::uint32_t shard, const Census& census) const;
   // Whether, at the last reconciliation, some shard had lacked a leg behind later ones for a while.
   bool has_holes() const { return has_holes_; }
+  // Whether, likewise, some shard of particles had to wait until others have finished.
+  bool lacks_room() const { return lacks_room_; }
 
  private:
   struct Shard {
@@ -58,6 +63,7 @@ class Homes {
   void recall_to_hole(std::uint32_t index, const Catalog& catalog, const Census& census,
                       const SeedSource& seeds, OrdersByNode& orders);
   std::vector<bool> members_that_wait(const Catalog& catalog) const;
+  bool has_a_home_of_sums(std::uint32_t member) const;
   std::uint32_t first_to_trace(std::uint32_t index, const Catalog& catalog) const;
   std::optional<ledger::TraceOrder> order_for(std::uint32_t index, const Catalog& catalog,
                                               const Census& census, const SeedSource& seeds) const;
@@ -69,7 +75,8 @@ class Homes {
   std::optional<std::size_t> dealt_among_;  // the fewest present nodes among which shards have been dealt
   std::size_t present_ = 0;
   Duration present_since_{}, leg_time_{};
-  bool has_holes_ = false;
+  std::set<NodeId> stocked_;
+  bool has_holes_ = false, lacks_room_ = false;
 };
 
 }  // namespace tidewright::control

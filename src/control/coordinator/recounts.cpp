@@ -6,8 +6,6 @@ namespace {
 // Nodes do not answer a survey at the same instant, so a particle that hops can slip through one.
 constexpr std::uint32_t deserted_surveys_min = 3;
 constexpr Duration quiet_min = 300ms;
-// For when the frontier is held back for good, as by a node that is heard but cannot step.
-constexpr Duration silence_max = 120s;
 // A leg that was spoilt this often is stepped where it is released, so that no link can lose its particles.
 constexpr std::uint32_t attempts_before_staying = 3;
 
@@ -60,7 +58,7 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
   for (const auto& [part, home] : homes)
     news += home.progress.leg == leg ? home.progress.news + home.node + 1 : 0;
   const bool is_being_recounted = leg - state.recount.leg < state.recount.legs;
-  if (std::exchange(state.leg, leg) != leg) state.attempts = state.news = 0;
+  if (std::exchange(state.leg, leg) != leg) state.attempts = state.silences = state.news = 0;
   if (!is_being_recounted) state.orders_left = 0;
 
   bool is_ripe = leg < outline_.legs() && state.orders_left == 0;
@@ -83,18 +81,37 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
     state.deserted_since = census.now;
   }
   const int backoff = 1 << std::min<std::uint32_t>(state.attempts, 5);
-  const bool due = census.now - state.quiet_since >= silence_max * backoff ||
-                   (survey.number - state.deserted_from_survey >= deserted_surveys_min &&
-                    census.now - state.deserted_since >= quiet_min * backoff + census.pace.slack);
+  // Nodes send sums only when they leave a leg, so homes hear nothing of a long one that is going well.
+  const bool forsaken =
+      std::min(census.now - state.quiet_since, survey.still) >= job::stillness_borne(state.silences);
+  state.silences += forsaken ? 1 : 0;
+  const bool due = forsaken || (survey.number - state.deserted_from_survey >= deserted_surveys_min &&
+                                census.now - state.deserted_since >= quiet_min * backoff + census.pace.slack);
   if (due)
     state.deserted_until = std::min(
         stored_until, oldest == survey.frontier.end() ? stored_until : outline_.leg_of(oldest->second));
   return due;
 }
 
+// In orders. Members share the nodes' room.
+std::uint32_t Recounts::wave_size(const Census& census, std::size_t members) const {
+  const std::size_t present =
+      std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
+  return std::max<std::size_t>(present * outline_.plan.recount_shards / members, 1);
+}
+
+bool Recounts::has_wave_passed(std::uint32_t member, const Census& census, const Survey& survey) const {
+  const Member& state = members_.at(member);
+  const auto oldest = survey.frontier.find(member);
+  if (oldest == survey.frontier.end() || outline_.leg_of(oldest->second) > state.leg)
+    return survey.number - state.wave_survey >= 2;  // the first may have begun before its orders came
+  return std::min(census.now - state.wave_at, survey.still) >= job::stillness_borne(0);
+}
+
 void Recounts::reconcile(const Catalog& catalog, const Census& census, const Survey& survey,
                          const SeedSource& seeds, OrdersByNode& orders) {
-  for (const auto& [member, homes] : living_homes(census.view)) {
+  const std::map<std::uint32_t, HomesByPart> summed = living_homes(census.view);
+  for (const auto& [member, homes] : summed) {
     const bool due = is_due(member, homes, catalog, census, survey);
     Member& state = members_[member];
     if (due) {
@@ -104,7 +121,10 @@ void Recounts::reconcile(const Catalog& catalog, const Census& census, const Sur
         if (home.progress.leg == state.leg && state.attempts == 0) legs = std::max(legs, home.progress.legs);
       }
       const std::uint32_t deserted = std::max(state.deserted_until, state.leg) - state.leg;
-      state.recount = {state.leg, std::max(std::min({legs, deserted, outline_.plan.recount_legs}), 1U),
+      // Several legs go in one wave or not at all, since the later may be held until the first balances.
+      state.wave_left = wave_size(census, summed.size());
+      const std::uint32_t fit = state.wave_left / outline_.shards_per_member();
+      state.recount = {state.leg, std::max(std::min({legs, deserted, fit, outline_.plan.recount_legs}), 1U),
                        serial + 1};
       ++state.attempts;
       state.orders_left = state.recount.legs * outline_.shards_per_member();
@@ -114,8 +134,12 @@ void Recounts::reconcile(const Catalog& catalog, const Census& census, const Sur
     }
     // Until they have heard of it, the homes would turn its sums away.
     const auto has_heard = [&](const auto& entry) { return entry.second.progress.recount == state.recount; };
-    if (state.orders_left > 0 && std::ranges::all_of(homes, has_heard))
-      order(member, catalog, census, seeds, orders);
+    if (state.orders_left == 0 || !std::ranges::all_of(homes, has_heard)) continue;
+    if (state.wave_left == 0 && !has_wave_passed(member, census, survey)) continue;
+    if (state.wave_left == 0) state.wave_left = wave_size(census, summed.size());
+    state.wave_survey = survey.number;
+    state.wave_at = census.now;
+    order(member, catalog, census, seeds, orders);
   }
 }
 
@@ -128,7 +152,7 @@ void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census&
     if (census.view.present(node)) present.push_back(node);
     if (census.view.alive(node)) alive.push_back(node);
   }
-  for (; state.orders_left > 0; --state.orders_left) {
+  for (; state.orders_left > 0 && state.wave_left > 0; --state.orders_left, --state.wave_left) {
     const std::uint32_t nth = state.recount.legs * shards - state.orders_left;
     const std::uint32_t shard = member * shards + nth % shards, leg = state.recount.leg + nth / shards;
     ledger::TraceOrder order{.job = id_,
@@ -144,9 +168,11 @@ void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census&
     }
     for (Catalog::Stretch& stretch : catalog.stretches(shard, census.view, census.several_hosts))
       if (stretch.first_leg < leg && leg <= stretch.end_leg) order.holders = std::move(stretch.holders);
-    // A holder need not fetch the checkpoint.
+    // A holder need not fetch the checkpoint, but a few may hold all of a wave.
     std::vector<NodeId> able = order.holders;
-    std::erase_if(able, [&](NodeId node) { return !census.view.present(node); });
+    std::erase_if(able, [&](NodeId node) {
+      return !census.view.present(node) || orders[node].trace.size() >= outline_.plan.recount_shards;
+    });
     const std::vector<NodeId>& choice = !able.empty() ? able : !present.empty() ? present : alive;
     orders[choice[(shard + serial) % choice.size()]].trace.push_back(std::move(order));
   }

@@ -5,15 +5,6 @@
 namespace tidewright::control {
 namespace {
 
-void add(job::Counts& to, const job::Counts& more) {
-  to.steps += more.steps;
-  to.hops += more.hops;
-  to.messages += more.messages;
-  to.wire_bytes += more.wire_bytes;
-  to.source_bytes_read += more.source_bytes_read;
-  to.field_bytes_loaded += more.field_bytes_loaded;
-}
-
 constexpr std::size_t printing_nodes_max = 3;  // and two more on which the job has failed
 constexpr const char* being_traced_again = "some results have no living copy, and are being traced again";
 constexpr const char* hard_to_copy =
@@ -60,17 +51,20 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
-  nodes_[node] = {activity->counts,          activity->occupancy,  activity->leg_limits, activity->sum_limits,
-                  activity->waits_for_homes, activity->lacks_room, std::move(trouble)};
+  nodes_[node] = {activity->counts,      activity->occupancy,       activity->leg_limits,
+                  activity->sum_limits,  activity->waits_for_homes, activity->lacks_room,
+                  activity->is_stepping, std::move(trouble)};
   balancer_.report(node, activity->workload);
   homes_.report(node, activity->shards, census);
+  homes_.set_stocked(node, activity->has_rows_enough);
   recounts_.report(node, activity->sums);
 }
 
 void Supervisor::retire(NodeId node) {
   balancer_.forget(node);
+  homes_.set_stocked(node, false);
   recounts_.report(node, {});
-  if (const auto gone = nodes_.extract(node)) add(retired_, gone.mapped().counts);
+  if (const auto gone = nodes_.extract(node)) retired_ += gone.mapped().counts;
 }
 
 void Supervisor::forget(NodeId node) {
@@ -146,8 +140,9 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
 
 void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedSource& seeds,
                            OrdersByNode& orders) {
-  traced_ =
-      leave.may_trace && wants_tracing() && outline_.engine == TIDEWRIGHT_VERSION && !crashes_.verdict();
+  traced_ = leave.may_trace && can_be_traced();
+  if (traced_ || !wants_tracing()) set_aside_for_.clear();
+  note_headway(census, leave);
   if (is_open()) {
     reconcile_open(census, leave, seeds, orders);
   } else if (recorded_.state == JobState::done) {
@@ -162,11 +157,7 @@ std::string Supervisor::reason_to_pause(const Census& census, const Leave& leave
     return fmt::format("it was begun by Tidewright {}, and this is {}: run the nodes with that version",
                        outline_.engine, TIDEWRIGHT_VERSION);
   }
-  for (const auto& [id, node] : nodes_) {
-    if (!node.trouble || !census.view.alive(id)) continue;
-    return fmt::format("node {} ({}): {}", id, census.view.members[id].address, node.trouble->message);
-  }
-  return "";
+  return set_aside_for_.empty() ? hindrance(census) : set_aside_for_;
 }
 
 void Supervisor::place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders) {
@@ -177,13 +168,16 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
   // The job's age may include a wait, hence the bound.
   const Duration age = clock_.now() - submitted_at_;
   const auto legs = static_cast<std::int64_t>(catalog_.totals().legs_traced / outline_.shards_at_once());
-  homes_.set_leg_time(std::min<Duration>(age / std::max<std::int64_t>(legs, 1), 1min));
+  const Duration leg_time_max =
+      std::max<Duration>(1min, headway_.run_for() / std::max<std::int64_t>(legs, 1));
+  homes_.set_leg_time(std::min(age / std::max<std::int64_t>(legs, 1), leg_time_max));
   if (const std::size_t placed = homes_.reconcile(catalog_, census, seeds, orders); placed > 0) {
     log_.info("job {}: gave a home to {} of {} shards, which had none or a crowded one",
               job_id_text(recorded_.id), placed, outline_.shards());
   }
   if (outline_.plan.sum_parts > 0)
-    recounts_.reconcile(catalog_, census, {survey_, occupancy(census.view).frontier()}, seeds, orders);
+    recounts_.reconcile(catalog_, census, {survey_, occupancy(census.view).frontier(), headway_.still_for()},
+                        seeds, orders);
 }
 
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
@@ -210,6 +204,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);
   if (reason_.empty() && copies_.is_overdue(census)) reason_ = hard_to_copy;
+  if (reason_.empty()) reason_ = reason_for_standstill(census);
 }
 
 void Supervisor::reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds,
@@ -263,7 +258,7 @@ JobStatus Supervisor::progress() const {
 
   for (const auto& [id, text] : printed_) status.printed += fmt::format("--- node {} ---\n{}\n", id, text);
   status.counts = retired_;
-  for (const auto& [id, node] : nodes_) add(status.counts, node.counts);
+  for (const auto& [id, node] : nodes_) status.counts += node.counts;
   // Steps that no chunk accounts for may just not be sealed yet. Only those beyond all possible need are
   // waste.
   status.steps_repeated =
@@ -301,8 +296,9 @@ job::Occupancy Supervisor::occupancy(const membership::View& view) const {
 job::LegLimits Supervisor::leg_limits(const membership::View& view) const {
   // No leg's sums balance until every shard is through it. So if shards take turns, they must not wait for
   // sums.
-  const bool take_turns = std::ranges::any_of(
-      nodes_, [&](const auto& entry) { return entry.second.lacks_room && view.alive(entry.first); });
+  const bool take_turns = homes_.lacks_room() || std::ranges::any_of(nodes_, [&](const auto& entry) {
+                            return entry.second.lacks_room && view.alive(entry.first);
+                          });
   job::LegLimits limits;
   for (const auto& [id, node] : nodes_) {
     if (!view.alive(id)) continue;
@@ -331,6 +327,7 @@ job::Pulse Supervisor::pulse(const Census& census) {
   }
 
   job::Pulse pulse{.survey = survey_, .settled = balancer_.has_settled()};
+  pulse.still_s = static_cast<std::uint32_t>(headway_.still_for() / 1s);
   pulse.occupancy = occupancy(census.view);
   pulse.summing = recounts_.summing(catalog_, census.view);
   pulse.leg_limits = limits_sent_ = leg_limits(census.view);

@@ -4,6 +4,7 @@
 
 #include "control/coordinator/copies.hpp"
 #include "control/coordinator/crashes.hpp"
+#include "control/coordinator/headway.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/recounts.hpp"
 #include "placement/balancer.hpp"
@@ -40,9 +41,16 @@ class Supervisor {
 
   bool is_open() const { return recorded_.state == JobState::queued; }
   bool wants_tracing() const { return is_open() || recomputing_; }
+  // It wants that, and this version of the nodes can do it without crashing.
+  bool can_be_traced() const;
+  // Some living node cannot go on with it for now.
+  bool is_hindered(const Census& census) const { return !hindrance(census).empty(); }
+  // It gives up its turn, and stays paused for the same reason until it has another.
+  void set_aside(const Census& census);
+  Duration set_aside_at() const { return set_aside_at_; }
   bool is_traced() const { return traced_; }
   bool has_started(NodeId node) const { return nodes_.contains(node); }
-  std::size_t nodes_started() const { return nodes_.size(); }
+  bool have_all_started(const membership::View& view) const;  // that are alive
   std::uint64_t place() const { return place_; }
   const job::Job& outline() const { return outline_; }
 
@@ -58,7 +66,7 @@ class Supervisor {
     job::Counts counts;
     job::Occupancy occupancy;
     job::LegLimits leg_limits, sum_limits;
-    bool waits_for_homes = false, lacks_room = false;
+    bool waits_for_homes = false, lacks_room = false, is_stepping = false;
     std::optional<Error> trouble;
   };
   void retire(NodeId node);
@@ -73,6 +81,9 @@ class Supervisor {
   bool owes_limits(const membership::View& view) const;
   bool is_surveyed(const Census& census) const;
   std::string reason_to_pause(const Census& census, const Leave& leave) const;
+  std::string hindrance(const Census& census) const;
+  void note_headway(const Census& census, const Leave& leave);
+  std::string reason_for_standstill(const Census& census) const;
   std::optional<std::string> reason_to_fail() const;
   JobStatus progress() const;
   job::Digest digest() const;
@@ -89,6 +100,9 @@ class Supervisor {
   Recounts recounts_{recorded_.id, outline_, log_};
   Copies copies_;
   Crashes crashes_;
+  Headway headway_;
+  Duration set_aside_at_{};
+  std::string set_aside_for_;
   placement::Balancer balancer_;
   job::LegLimits limits_sent_;
   std::uint32_t survey_ = 0;

@@ -22,7 +22,7 @@ class Cluster::Shell {
       called_while_resting_ = true;
       return;
     }
-    while (loop_.has_free_thread()) {
+    while (loop_.has_free_thread() && !cluster_.idlers.contains(index_)) {
       std::unique_ptr<traversal::Task> next = node_.next_task();
       if (!next) return rest();
       const auto& work = dynamic_cast<const traversal::Work&>(*next);

@@ -2,6 +2,8 @@
 // is really run, at once, and is handed back after the time that its effort would have taken.
 #pragma once
 
+#include <set>
+
 #include "node/node.hpp"
 #include "sim/world/world.hpp"
 
@@ -42,6 +44,7 @@ class Cluster {
   void reset_effort() { effort_ = {}; }
   std::size_t last_to_step() const { return last_to_step_; }
 
+  std::set<std::size_t> idlers;  // nodes that serve messages, but whose threads take no task
   std::function<void(const traversal::Work&)> on_work = [](const auto&) {};  // before it runs
 
  private:

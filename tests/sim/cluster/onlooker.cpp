@@ -41,7 +41,10 @@ void Onlooker::read_own_frame(ByteView frame) {
   const std::uint64_t before = view().version;
   bulletin_.apply(pulse->news);
   if (view().version != before) on_view();
-  for (const control::Traced& traced : pulse->beat.traced) on_pulse(traced.status.id, traced.pulse);
+  for (const control::Traced& traced : pulse->beat.traced) {
+    on_pulse(traced.status.id, traced.pulse);
+    on_progress(traced.status);
+  }
 }
 
 }  // namespace tidewright::sim

@@ -22,6 +22,7 @@ class Onlooker {
   std::function<void()> on_lead = [] {};
   std::function<void()> on_view = [] {};
   std::function<void(JobId, const job::Pulse&)> on_pulse = [](JobId, const auto&) {};
+  std::function<void(const control::JobStatus&)> on_progress = [](const auto&) {};  // with each pulse
   std::function<void(const control::JobRecord&)> on_record = [](const auto&) {};
 
  private:

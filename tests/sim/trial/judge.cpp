@@ -85,6 +85,20 @@ void Judge::on_view() {
   for (auto& [id, job] : jobs_) job.saw_one_host = true;
 }
 
+// A coordinator that is stopped, or slow to pulse, cannot be expected to count that time.
+void Judge::on_progress(const control::JobStatus& status, Duration now) {
+  if (!jobs_.contains(status.id)) return;
+  Job& job = jobs_.at(status.id);
+  const std::tuple shown(onlooker_.lead(), status.share_done, status.counts.steps,
+                         status.counts.field_bytes_loaded + status.counts.source_bytes_read);
+  const Duration passed = std::min<Duration>(now - std::exchange(job.shown_at, now), 100ms);
+  const bool is_accounted_for =
+      std::exchange(job.shown, shown) != shown || status.state != JobState::running || !status.reason.empty();
+  job.unexplained_for = is_accounted_for ? 0s : job.unexplained_for + passed;
+  if (job.unexplained_for > 45s)
+    breach(Promise::honest_status, status.id, "running, with no progress and no reason");
+}
+
 // A view is published a moment after it is acted on, so this can be judged only afterwards.
 void Judge::close() {
   for (const auto& [id, job] : jobs_) {

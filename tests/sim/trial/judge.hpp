@@ -15,6 +15,7 @@ class Judge {
   // From the onlooker.
   void on_record(const control::JobRecord& record);
   void on_view();
+  void on_progress(const control::JobStatus& status, Duration now);
 
   // From clients.
   void on_acknowledged(JobId id);
@@ -40,6 +41,9 @@ class Judge {
     job::Job outline;
     std::uint32_t legs_said_stored = 0;
     bool recorded_done = false, shown_done = false;
+    // What it last showed, when and under whose lead, and for how long that has been so with no reason.
+    std::tuple<std::string, double, std::uint64_t, std::uint64_t> shown;
+    Duration shown_at{}, unexplained_for{};
     bool done_on_one_host = false, saw_one_host = false;
   };
   void judge_done(JobId id, Job& job);

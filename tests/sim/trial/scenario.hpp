@@ -25,6 +25,7 @@ struct Scenario {
   TaskCosts costs;
   std::vector<Node> nodes;
   std::vector<Errand> errands;
+  Duration extra_time{};  // that its jobs may take, if they are meant to be long
 
   std::uint64_t steps() const;
   std::string describe() const;

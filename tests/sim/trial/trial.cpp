@@ -53,7 +53,7 @@ class Trial {
     await([this] { return saboteur_.finished(); }, storm_max, Promise::ends_once_healed, "the storm to pass");
     world_.remark("HEALED");
     const Duration healed_at = world_.now();
-    await([this] { return all_ended(); }, recovery_max, Promise::ends_once_healed,
+    await([this] { return all_ended(); }, recovery_max + scenario_.extra_time, Promise::ends_once_healed,
           "every job to end and be read");
     for (const User& user : users_) {
       if (!user.finished()) world_.remark(user.machine().address + " has not finished");
@@ -109,6 +109,9 @@ class Trial {
     };
     onlooker_.on_pulse = [this](JobId id, const job::Pulse& pulse) {
       if (cuts_.on_pulse(id, pulse)) saboteur_.cue(Cue::new_cut);
+    };
+    onlooker_.on_progress = [this](const control::JobStatus& status) {
+      judge_.on_progress(status, world_.now());
     };
     onlooker_.on_record = [this](const control::JobRecord& record) {
       judge_.on_record(record);

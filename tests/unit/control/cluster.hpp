@@ -46,7 +46,7 @@ class PretendTracer final : public Tracer {
     for (const auto& [id, work] : jobs_) {
       all.emplace_back().job = id;
       all.back().counts.steps = work.steps;
-      all.back().trouble = trouble;
+      all.back().trouble = troubles.contains(id) ? troubles.at(id) : trouble;
       for (const auto& home : work.homes) all.back().shards.push_back(home.first);
     }
     return all;
@@ -58,6 +58,7 @@ class PretendTracer final : public Tracer {
   Duration nap{}, worked{};
   std::vector<ledger::TraceOrder> orders;
   std::optional<Error> trouble;
+  std::map<JobId, Error> troubles;  // of single jobs
 
  private:
   struct Work {

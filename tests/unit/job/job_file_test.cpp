@@ -156,6 +156,28 @@ TEST(Plan, TakesMembersInWavesOnlyIfTheFieldMemoryCannotHoldThemAll) {
   EXPECT_EQ(teams("3", 4), 2);
 }
 
+TEST(Plan, KeepsAShardsSeedRowsWithinAnOrderWhateverTheTuning) {
+  for (const std::string setting : {"tuning.leg_steps=5", "tuning.shard_size=70000"}) {
+    for (const std::size_t values : {0, 32, 240, 1024}) {
+      Job job = job_of({"particles.count=1e6", setting});
+      job.seeding.listed = true;
+      job.seeding.columns.resize(values);
+      ASSERT_TRUE(complete_plan(job, {2, 2}));
+      EXPECT_LE(job.plan.shard_size * (32 + 8 * values), 4 * MiB) << setting << " " << values;
+    }
+  }
+}
+
+TEST(Plan, LengthensLegsThatWouldBeTooMany) {
+  for (const Step steps : {500'000U, 500'001U, 20'000'000U, 2'000'000'000U}) {
+    Job job = job_of({"tuning.leg_steps=1"});
+    job.timeline.steps = steps;
+    ASSERT_TRUE(complete_plan(job, {2, 2}));
+    EXPECT_LE(job.legs(), 500'000U);
+    EXPECT_GT(job.legs(), 250'000U);
+  }
+}
+
 // A job is durable before any node sees it, so one that crashed the nodes would do so after every restart.
 TEST(Plan, ThatWouldOverwhelmANodeIsRefused) {
   const auto refusal = [](const std::string& setting) {

@@ -1,0 +1,137 @@
+// Long legs, long pauses, many shards and little memory: what the seeds' jobs are too short or small to meet.
+#include "control/messages.hpp"
+#include "sim/stories/story.hpp"
+
+namespace tidewright::sim {
+namespace {
+
+constexpr std::string_view grid = "\ngrid = [{name = 'g', x = [0, 1, 4], y = [0, 1, 4]}]";
+
+// No record is made between the ends of a leg.
+std::string job_text(int particles, int shard_size, int legs, int leg_steps) {
+  return fmt::format(R"(
+      field = {{source = "vortices", cells = [8, 8, 8], interval = 0.03125}}
+      time = {{start = 0, end = {}, step = 0.03125}}
+      particles.count = {}
+      physics.name = "rk4"
+      tuning = {{brick = [4, 4, 4], shard_size = {}, leg_steps = {}, sum_parts = 4}})",
+                     legs * leg_steps / 32.0, particles, shard_size, leg_steps);
+}
+
+// With all its nodes, the job's steps take that long.
+Scenario scenario_of(const std::vector<std::string>& hosts, SampleJob job, Duration length) {
+  Scenario scenario = plain_scenario(hosts);
+  scenario.errands = {{.job = std::move(job), .submitted_at = 1s}};
+  scenario.costs = {.step_ns = static_cast<double>(length.count()) * hosts.size() / scenario.steps()};
+  scenario.extra_time = 4 * length;
+  return scenario;
+}
+
+// A thread of the simulator serves no messages during a task, so tasks are kept short.
+Scenario slow_scenario(const std::vector<std::string>& hosts, SampleJob job, Duration length) {
+  Scenario scenario = scenario_of(hosts, std::move(job), length);
+  scenario.costs.task_max = 500ms;
+  scenario.costs.rest = 100ms;
+  return scenario;
+}
+
+void watch_pulses(const Stage& stage, std::function<void(const control::Pulse&)> see) {
+  drop_frames(
+      stage, [see = std::move(see)](std::size_t, std::size_t, platform::Channel channel, ByteView frame) {
+        const auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
+        const auto* pulse = message ? std::get_if<control::Pulse>(&*message) : nullptr;
+        if (pulse != nullptr && !pulse->relayed) see(*pulse);
+        return false;
+      });
+}
+
+TEST(Headway, ALegOfOverAnHourIsSteppedOnce) {
+  const Scenario scenario = slow_scenario({"a", "b"}, sample_job(job_text(64, 32, 1, 2400)), 80min);
+  const Findings findings = tell(scenario, {});
+  EXPECT_SOUND(findings);
+  EXPECT_GT(findings.marks.at("virtual seconds"), 3900U);
+  EXPECT_FALSE(findings.marks.contains("seeds in which steps were repeated"));
+}
+
+TEST(Headway, ALongRecountIsLeftToFinish) {
+  const Scenario scenario =
+      slow_scenario({"a", "b", "c"}, sample_job(job_text(96, 32, 1, 400) + std::string(grid)), 10min);
+  std::uint32_t recounts = 0;
+  const Findings findings = tell(scenario, [&](const Stage& stage) {
+    stage.world.after(1min, [stage] { stage.cluster.machine(2).kill(); });
+    watch_pulses(stage, [&](const control::Pulse& pulse) {
+      for (const control::Traced& traced : pulse.beat.traced)
+        for (const auto& [member, summing] : traced.pulse.summing) recounts = summing.recount.serial;
+    });
+  });
+  EXPECT_SOUND(findings);
+  EXPECT_EQ(recounts, 1U);
+}
+
+// Homes whose disks are full hold the particles at the end of their open legs.
+TEST(Headway, ALongPauseReleasesNothingAgain) {
+  Scenario scenario = plain_scenario({"a", "b"});
+  for (auto& node : scenario.nodes) node.settings.particle_memory_bytes = 16 * KiB;
+  scenario.errands.front().read_meanwhile = false;
+  scenario.extra_time = 40min;
+  const Findings findings = tell(scenario, [](const Stage& stage) {
+    auto& capacity = stage.cluster.machine(1).drive.capacity_bytes;
+    stage.world.after(1500ms, [&capacity] { capacity = 0; });
+    stage.world.after(40min, [&capacity] { capacity = GiB; });
+  });
+  EXPECT_SOUND(findings);
+  EXPECT_FALSE(findings.marks.contains("seeds in which steps were repeated"));
+}
+
+TEST(Headway, ANodeThatIsHeardButNeverStepsIsNamedAndThenDoneWithout) {
+  Scenario scenario = scenario_of({"a", "b", "c"}, sample_job(job_text(96, 48, 1, 32)), 3s);
+  scenario.extra_time = 40min;
+  scenario.costs.task_max = 10ms;
+  std::string reason;
+  const Findings findings = tell(scenario, [&](const Stage& stage) {
+    const auto homeless = std::make_shared<std::set<NodeId>>(std::set<NodeId>{0, 1, 2});
+    watch_pulses(stage, [&, stage, homeless](const control::Pulse& pulse) {
+      for (const control::Directive& directive : pulse.directives)
+        if (!directive.orders.trace.empty()) homeless->erase(directive.node);
+      if (homeless->size() == 1)
+        stage.cluster.idlers = {
+            *stage.cluster.index_of(stage.onlooker.view().members[*homeless->begin()].address)};
+      for (const control::Traced& traced : pulse.beat.traced)
+        if (!traced.status.reason.empty()) reason = traced.status.reason;
+    });
+  });
+  EXPECT_SOUND(findings);
+  EXPECT_NE(reason.find("has the oldest particles"), std::string::npos) << reason;
+}
+
+TEST(Headway, AJobWithAGridEndsThoughItsShardsMustWaitForHomes) {
+  for (const int shards : {2046, 2100}) {
+    Scenario scenario =
+        scenario_of({"a", "b"}, sample_job(job_text(shards, 1, 26, 1) + std::string(grid)), 2s);
+    scenario.conditions.disk = {.latency = 10us, .sync_latency = 20us};
+    EXPECT_SOUND(tell(scenario, {}));
+  }
+}
+
+TEST(Headway, ARecountIsOrderedInWavesThatFitTheParticleMemory) {
+  Scenario scenario =
+      scenario_of({"a", "b", "c"}, sample_job(job_text(1200, 50, 2, 8) + std::string(grid)), 6s);
+  for (auto& node : scenario.nodes) node.settings.particle_memory_bytes = 16 * KiB;
+  scenario.costs.task_max = 10ms;
+  std::map<Duration, std::size_t> ordered;  // by pulse
+  const Findings findings = tell(scenario, [&](const Stage& stage) {
+    stage.world.after(1500ms, [stage] { stage.cluster.machine(2).kill(); });
+    watch_pulses(stage, [&](const control::Pulse& pulse) {
+      for (const control::Directive& directive : pulse.directives)
+        for (const ledger::TraceOrder& order : directive.orders.trace)
+          if (order.recount != 0) ++ordered[pulse.beat.round];
+    });
+  });
+  EXPECT_SOUND(findings);
+  ASSERT_FALSE(ordered.empty());
+  for (const auto& [round, shards] : ordered)
+    EXPECT_LE(shards, 2U);  // an eighth of each living node's memory
+}
+
+}  // namespace
+}  // namespace tidewright::sim
