@@ -5,6 +5,7 @@
 #   make test     checks everything; or one part: lint, test-unit, test-sim, test-system, test-faults,
 #                 test-sanitize, test-fuzz
 #   make test-differential CASES=0:1000   tries more unusual physics and files than `make test` does
+#   make check-promises CHECK="--seed 7"   holds a real cluster against the promises, under faults; as root
 #   make bundle   makes build/bundle, which runs on machines with none of our packages
 #   make wheel    makes build/wheel/tidewright-*.whl, for pip: the Python package with a bundle inside
 #   make format   rewrites the C++ in our layout
@@ -14,6 +15,7 @@ SEEDS ?= 2000
 SANITIZED_SEEDS ?= 40
 FUZZ_SECONDS ?= 20
 CASES ?= 0:1000
+CHECK ?=
 
 FIRST_SEED_WITH_GRIDS = 1000000000000
 FIRST_SEED_ON_MESHES = 2000000000000
@@ -27,7 +29,7 @@ FAULT_JOBS = $(shell expr $(JOBS) / 2 + 2)
 
 .NOTPARALLEL:
 .PHONY: all demo bundle wheel test lint format test-unit test-sim test-system test-faults test-sanitize test-fuzz
-.PHONY: test-differential built venv clean packages-build packages-test
+.PHONY: test-differential check-promises built venv clean packages-build packages-test
 
 # $(call build,PRESET,OPTIONS)
 build = cmake --preset $(1) --log-level=WARNING >/dev/null && cmake --build --preset $(1) -j $(JOBS) $(2)
@@ -68,6 +70,10 @@ test-differential: built venv
 
 test-faults: built venv
 	build/venv/bin/python -m pytest -n $(FAULT_JOBS) --dist worksteal tests/faults
+
+# Run by hand, and no part of `make test`. tests/promises/README.md has the options.
+check-promises: built venv
+	$(if $(filter 0,$(shell id -u)),,sudo) tests/promises/check build/bin/tidewright $(CHECK)
 
 # When a physics exits or runs out of memory, the sanitizer makes calls of its own that a worker may not.
 test-sanitize: packages-test

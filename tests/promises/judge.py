@@ -1,0 +1,360 @@
+"""Holds a history against the promises of docs/promise-list.md. It knows only the events and the saved answers.
+
+Events come in the order in which they ended. A request has `began` and `t`. What a client learnt from one
+that ended binds every request that began later.
+"""
+
+import json
+import math
+import re
+from collections import Counter, defaultdict
+from functools import cached_property
+
+import numpy as np
+import observe
+
+NEVER = math.inf
+STATUS_KEYS = """id name submitted_at elapsed_s state reason trajectories finished share_done endings stored_until stored_bytes
+    steps steps_repeated hops messages wire_bytes field_bytes field_bytes_loaded source_bytes_read digest""".split()
+ENDINGS = ["reached_end", "stopped", "left_domain", "missing_data"]
+# The promises that a kind of job or fault puts to the test. They are named beside the one that broke.
+KIND_TESTS = {"python": [74, 81], "unequal": [22, 74], "stream": [22], "members": [22], "crowd": [9, 23], "heavy": [81]}
+
+
+class Answer:
+    def __init__(self, file):
+        with np.load(file) as saved:
+            self.rows, self.counts, self.endings = saved["rows"], saved["counts"], saved["endings"]
+            self.__dict__ |= json.loads(str(saved["about"]))
+        self.starts = np.concatenate([[0], np.cumsum(self.counts)])
+
+    def prefix_hash(self, first, counts):
+        rows, whole = self.rows[self.starts[first] : self.starts[first + len(counts)]], self.counts[first : first + len(counts)]
+        place = np.arange(len(rows)) - np.repeat(np.cumsum(whole) - whole, whole)
+        return observe.hash_of(rows[place < np.repeat(counts, whole)])
+
+    @cached_property
+    def steps(self):
+        return int(np.rint(np.abs(self.rows[self.starts[1:] - 1, 1] - self.rows[self.starts[:-1], 1]) / self.step).sum())
+
+
+class Job:
+    def __init__(self, event):
+        self.kind, self.tuning, self.born = event["kind"], event["tuning"], event["began"]
+        self.acknowledged = self.done = self.cancelled = self.deleted = self.cancel_tried = self.delete_tried = NEVER
+        self.stored, self.unfinished_at, self.size = None, self.born, None
+
+
+class Judge:
+    def __init__(self, folder):
+        self.answers = {file.stem: Answer(file) for file in (folder / "answers").glob("*.npz")}
+        self.jobs, self.names, self.broken, self.counts = {}, {}, [], Counter()
+        self.hosts, self.troubles, self.counted_for = [], [], defaultdict(set)
+        self.calm_since = NEVER  # since when all has been healed, and the cluster has said so
+        self.rot_at = self.loss_at = self.loss_known_at = -NEVER  # silent damage; disks lost in the open
+
+    def complain(self, promises, what, event):
+        job = self.jobs.get(event.get("job"))
+        about = f"job {event['job']} ({job.kind} {job.tuning})" if job else ""
+        self.broken.append({"promises": sorted(set(promises)), "what": what, "about": about, "t": event["t"],
+                            "said": event.get("err", "")[-300:].strip()})
+
+    def take(self, event):
+        self.counts[event["op"] + (" " + event["what"] if event["op"] == "fault" else "")] += 1
+        job = self.jobs.get(event.get("job"))
+        if "began" in event:
+            self.on_request(event, job)
+        getattr(self, "on_" + event["op"], lambda *_: None)(event, job)
+
+    def is_calm(self, event):
+        return self.calm_since < event["began"]
+
+    # What the check did, and what it waited for in vain.
+
+    def on_cluster(self, event, _):
+        self.hosts = event["hosts"]
+        if event["modes"] != ["0o600"] * 2:
+            self.complain([108], f"the cluster file and the reader's have modes {event['modes']}", event)
+        for kind, answer in self.answers.items():
+            counts = observe.unpack(answer.sample["counts"])
+            first = answer.sample["first"]
+            if (counts != answer.counts[first : first + 200]).any() or answer.sample["hash"] != answer.prefix_hash(first, counts):
+                self.complain([80], f"the plain and the fast reference differ on {kind}", event)
+
+    def on_fault(self, event, _):
+        self.calm_since = NEVER
+        self.troubles.append(event["t"])
+        if event.get("harm") == "rot":
+            self.rot_at = event["t"]
+        if event.get("harm") == "loss":
+            self.loss_at, self.loss_known_at = event["t"], NEVER
+
+    def on_settled(self, event, _):
+        self.calm_since = min(self.calm_since, event["t"])
+        self.loss_known_at = min(self.loss_known_at, event["t"])
+
+    def on_overdue(self, event, _):
+        self.complain(event["promises"], event["what"], event)
+
+    def on_ended(self, event, _):
+        if event["rc"] < 0 or event["disk"] == "well":
+            self.complain([14], f"node {event['node']} ended unasked, with {event['rc']}", event | {"err": event["log"]})
+
+    def on_memory(self, event, _):
+        sizes, threads = event["sizes"], event["sizes"]["threads"]
+        # cluster.md: the overhead for one job, and for each of seven more its chunks, its workers and its sums.
+        bound = sizes["field-memory"] * 19 / 16 + sizes["particle-memory"] + 96 + 32 * threads + 7 * (20 + 22 * threads + 32)
+        if event["peak_mib"] > bound:
+            self.complain([55], f"node {event['node']} with {sizes} peaked at {event['peak_mib']} MiB", event)
+
+    def on_leftovers(self, event, _):
+        if event["files"]:
+            self.complain([45], f"files of deleted jobs are still there: {event['files'][:3]}", event)
+
+    # Requests.
+
+    def on_request(self, event, job):
+        if (event["rc"] not in (0, 1, 2) and not event["killed"]) or re.search("Sanitizer|runtime error:", event["err"]):
+            self.complain([14], f"{event['op']} ended with {event['rc']}", event)
+        if job and job.acknowledged < event["began"] and job.delete_tried == NEVER and "there is no job" in event["err"]:
+            self.complain([27, 39], f"{event['op']} was told that there is no such job", event)
+        if job and job.deleted < event["began"] and event["rc"] == 0 and self.is_calm(event) and event["op"] != "delete":
+            self.complain([45], f"{event['op']} succeeded after delete", event)
+        if event["reader"] and event["op"] in ("submit", "cancel", "delete") and event["rc"] == 0:
+            self.complain([110], f"a reader's {event['op']} succeeded", event)
+
+    def on_submit(self, event, _):
+        if event["rc"] == 0 and not re.fullmatch(r"[0-9a-f]{16}\n", event["out"]):
+            self.complain([49], f"submit printed {event['out']!r}", event)
+        if event["rc"] == 2 and not event["reader"] and self.is_calm(event):
+            self.complain([12], f"a sound job ({event['kind']} {event['tuning']}) was refused", event)
+        self.names[event["name"]] = event
+        if event.get("job"):
+            self.jobs[event["job"]] = Job(event)
+            self.jobs[event["job"]].acknowledged = event["t"]
+            self.counts["jobs"] += 1
+
+    def on_found(self, event, _):
+        """A job is listed whose submit failed, or was killed."""
+        submit = self.names[event["name"]]
+        self.jobs[event["job"]] = Job(submit)
+        if submit.get("job") or submit["reader"]:
+            self.complain([110] if submit["reader"] else [26], "a submit made a job that it should not have", event)
+
+    def on_trying(self, event, job):
+        setattr(job, event["what"] + "_tried", min(event["t"], getattr(job, event["what"] + "_tried")))
+
+    def on_cancel(self, event, job):
+        if event["rc"] == 0:
+            job.cancelled = min(job.cancelled, event["t"])
+            if job.done < NEVER:
+                self.complain([44, 46], "a job that had been done was cancelled", event)
+
+    def on_delete(self, event, job):
+        if event["rc"] == 0:
+            job.deleted = min(job.deleted, event["t"])
+
+    def note_done(self, event, job):
+        if job.cancelled < NEVER:
+            self.complain([44], f"{event['op']} calls a cancelled job done", event)
+        if job.kind == "throws":
+            self.complain([77, 5], f"{event['op']} calls a job done whose physics throws", event)
+        self.counts["jobs done"] += job.done == NEVER
+        job.done = min(job.done, event["t"])
+
+    def note_failure(self, event, job, reason):
+        if job.kind != "throws":
+            self.complain([13], "a sound job failed", event | {"err": reason})
+        elif not (re.search(r"particle 17\b", reason) and "step" in reason and "planned" in reason):
+            self.complain([77], "a failure does not name its particle, step and cause", event | {"err": reason})
+
+    def on_wait(self, event, job):
+        last = event["err"].strip().rpartition("\n")[2]
+        if event["rc"] == 0:
+            self.note_done(event, job)
+        elif re.search(r"job \w+ failed", event["err"]):
+            self.note_failure(event, job, event["err"])
+        elif "was cancelled" in last and job.cancel_tried == NEVER:
+            self.complain([44, 27], "wait says that it was cancelled, but nobody asked", event)
+        elif not event["killed"] and "%" in event["err"] and not re.search("was cancelled|there is no job|gave up", last):
+            self.complain([43], "wait gave up, though it had been answered", event)
+
+    def on_status(self, event, job):
+        if event["rc"]:
+            return
+        status, answer = event["status"], self.answers[job.kind]
+        if missing := [key for key in STATUS_KEYS if key not in status]:
+            return self.complain([49], f"status lacks {missing}", event)
+        state, reason = status["state"], status["reason"]
+        event = event | {"err": f"{state}: {reason}"}
+        self.counts["state " + state] += 1
+        hearsay = "no coordinator" in reason or "quorum" in reason  # control.md allows these to be old news
+        if state in ("paused", "repairing", "failed") and not reason:
+            self.complain([47], "no reason is given", event)
+        if state == "failed":
+            self.note_failure(event, job, reason)
+        if job.done < event["began"] and state not in ("done", "repairing") and not hearsay:
+            self.complain([46], f"{state} after done", event)
+        if job.cancelled < event["began"] and state != "cancelled" and not hearsay:
+            self.complain([44], f"{state} after cancel", event)
+        if state == "cancelled" and job.cancel_tried == NEVER:
+            self.complain([44], "cancelled, but nobody asked", event)
+        if (status["digest"] is not None) != (state in ("done", "repairing")):
+            self.complain([48], f"{state}, with the digest {status['digest']}", event)
+        got = [status["finished"], status["steps"], *(status["endings"][name] for name in ENDINGS)]
+        final = [answer.trajectories, answer.steps, *np.bincount(answer.endings, minlength=5)[1:].tolist()]
+        share = (status["stored_until"] - answer.start) / answer.length
+        if state in ("done", "repairing"):
+            self.note_done(event, job)
+            if status["digest"] != answer.digest:
+                self.complain([2, *KIND_TESTS.get(job.kind, [])], "the digest is not the reference's", event)
+            if got != final:
+                self.complain([48], f"finished, steps and endings are {got}, not {final}", event)
+        elif any(a > b for a, b in zip(got, final)) or sum(got[2:]) != got[0]:
+            self.complain([48], f"finished, steps and endings are {got}, and will end at {final}", event)
+        if state == "done":
+            job.size = status["stored_bytes"]
+        if not -1e-9 < share < 1 + 1e-9 or not 0 <= status["share_done"] <= 1 or (state == "done" and share < 1 - 1e-9):
+            self.complain([28], f"stored_until is {status['stored_until']}, and share_done {status['share_done']}", event)
+        if state in ("running", "queued"):
+            job.unfinished_at = max(job.unfinished_at, event["began"])
+        if not hearsay and state == "running":
+            steps = round(share * abs(answer.length) / answer.step)
+            if job.stored and self.calm_since < job.born and job.stored["t"] < event["began"] and steps < job.stored["steps"]:
+                self.counts["stored_until fell, with no fault"] += 1  # allowed only if a busy node was called absent
+            if not job.stored or steps >= job.stored["steps"] or job.stored["began"] < self.loss_known_at < event["began"]:
+                job.stored = {"steps": steps, "began": event["began"], "t": event["t"]}
+
+    def check_records(self, event, job, complete, also):
+        """Returns which trajectories are whole, or None if the records are wrong."""
+        answer, (first, end), got = self.answers[job.kind], event["ids"], event["got"]
+        also = also + KIND_TESTS.get(job.kind, [])
+        if "malformed" in got:
+            return self.complain([1, 4, *also], f"{event['op']}: {got['malformed']}", event)
+        counts, final = observe.unpack(got["counts"]), answer.counts[first:end]
+        self.counts["records checked"] += int(counts.sum())
+        if len(counts) != len(final) or (counts > final).any():
+            return self.complain([1, *also], f"{event['op']} gave records or trajectories that do not exist", event)
+        if got["hash"] != answer.prefix_hash(first, counts):
+            return self.complain([2, 4, *also], f"{event['op']} gave records that are no prefix of the reference's", event)
+        if complete:
+            self.note_done(event, job)
+            if (counts < final).any():
+                return self.complain([1, 5, *also], f"{event['op']} called {int((counts < final).sum())} short trajectories complete", event)
+        if event["rc"] == 0:
+            self.counts[f"{event['op']}: {'whole' if complete else 'prefixes'}"] += 1
+        return counts == final
+
+    def on_read(self, event, job):
+        prefixes = "these are prefixes" in event["err"]
+        self.check_records(event, job, event["rc"] == 0 and not prefixes, [])
+        if event["rc"] == 0 and prefixes and job.done < event["began"]:
+            self.complain([29, 30], "a read of a done job succeeded with prefixes", event)
+
+    def on_export(self, event, job):
+        also = [68] if event["op"] == "dataset" else [58, 62] if "--parallel" in event["flags"] else [58]
+        if event.get("spoilt"):
+            self.complain([61], "an export that failed changed its output", event)
+        if "got" not in event:
+            return
+        got, answer, (first, end) = event["got"], self.answers[job.kind], event["ids"]
+        complete = got.get("complete")
+        whole = self.check_records(event, job, complete, also + [59 if complete else 60])
+        if whole is None:
+            return
+        endings = observe.unpack(got["endings"])
+        ended = endings != 0
+        if (ended & (~whole | (endings != answer.endings[first:end]))).any() or (complete and not ended.all()):
+            self.complain([*also, 59 if complete else 60], f"{event['op']} has a wrong status for some trajectories", event)
+        if not complete and "--partial" not in event["flags"]:
+            self.complain([59], "an unfinished job was exported without --partial", event)
+        if complete and end - first == answer.trajectories and event["op"] == "export" and got["digest"] != answer.digest:
+            self.complain([2, 58], "an export's digest is not the reference's", event)
+        if not complete and job.done < event["began"] and self.is_calm(event):
+            self.complain([29], "a done job was exported as prefixes", event)
+
+    def on_dataset(self, event, job):
+        self.on_export(event, job)
+        if event["rc"] and not event["killed"] and "TidewrightError:" not in event["err"]:
+            self.complain([70], "Python raised something else than TidewrightError", event)
+
+    def on_grid(self, event, job):
+        if "got" in event:
+            self.counts["grids checked"] += 1
+            self.note_done(event, job)
+            if event["got"] != (expected := self.answers[job.kind].grid):
+                self.complain([64, 65], f"a grid is {event['got']}, not {expected}", event)
+
+    def on_verify(self, event, job):
+        if event["rc"] == 0:
+            self.note_done(event, job)
+        if "differ" in event["err"]:
+            self.complain([2, 36], "verify found copies that differ", event)
+
+    # The disks.
+
+    def on_census(self, event, job):
+        """`after` is "power", with all machines off, or "verify", which has just succeeded."""
+        answer, shards = self.answers[job.kind], event["shards"]
+        if event["differing"]:
+            self.complain([2, 36], f"copies of chunks differ: {event['differing'][:5]}", event)
+        if job.delete_tried < NEVER:
+            return
+        if event["after"] == "verify":
+            legs, promises = None, [37, 32]
+        elif self.rot_at > job.born:
+            return  # no protocol can know of damage that nobody has read
+        elif job.done < NEVER and (self.loss_at < job.born or self.loss_known_at < job.unfinished_at):
+            legs, promises = None, [3]
+        elif job.stored and "leg_steps" in job.tuning and (self.loss_at < job.born or self.loss_known_at < job.stored["began"]):
+            legs, promises = -(-job.stored["steps"] // job.tuning["leg_steps"]), [28]
+        else:
+            return
+        if legs == 0:
+            return
+        self.counts[f"copies counted for P{promises[0]}"] += 1
+        self.counted_for[promises[0]].add(event["t"])
+        whole, legs = legs is None, legs or max([len(shard["legs"]) for shard in shards], default=1)
+        spans = sorted(shard["span"] for shard in shards if shard["span"])
+        sums = len(shards) - len(spans)
+        if ([first for first, _ in spans] + [answer.trajectories] != [0] + [first + count for first, count in spans]
+                or [shard["shard"] for shard in shards] != list(range(len(shards)))
+                or hasattr(answer, "grid") != (sums > 0) or sums % answer.members):
+            return self.complain(promises, f"after {event['after']}, some shards are on no disk", event)
+        chunks = [(shard["shard"], leg, copies or {"on": []}) for shard in shards
+                  for leg, copies in enumerate((shard["legs"] + [None] * legs)[:legs])]
+        if short := [(shard, leg, copies["on"]) for shard, leg, copies in chunks if len(copies["on"]) < 2]:
+            return self.complain(promises, f"after {event['after']}, {len(short)} of {len(chunks)} chunks lack two copies: {short[:4]}", event)
+        # With a fault in the job's life, there may have been a moment with one host alive.
+        untroubled = self.troubles[-2:-1] < [job.born - 10] and event["after"] == "power"
+        if untroubled and any(len({self.hosts[node] for node in copies["on"]}) < 2 for *_, copies in chunks):
+            self.complain([3, 35], "both copies of a chunk are on one host", event)
+        if whole and sum(shard["legs"][-1]["finished"] for shard in shards) != answer.trajectories:
+            self.complain(promises, f"after {event['after']}, the last legs are on no disk", event)
+        if whole and job.size is not None and job.size != (size := sum(copies["bytes"] for *_, copies in chunks)):
+            self.complain([48], f"stored_bytes is {job.size}, but one copy of the chunks has {size}", event)
+
+    def report(self):
+        faults = {key[6:]: n for key, n in sorted(self.counts.items()) if key.startswith("fault ")}
+        print(f"{sum(faults.values())} faults:", ", ".join(f"{name} {n}" for name, n in faults.items()))
+        print("counts:", ", ".join(f"{key} {n}" for key, n in sorted(self.counts.items()) if not key.startswith("fault ")))
+        alike = defaultdict(list)
+        for each in self.broken:
+            alike[str(each["promises"]), re.sub(r"[0-9a-f]{16}|\d+", "", each["what"])[:40]].append(each)
+        for first, *more in alike.values():
+            print(describe(first) + f"\n    and {len(more)} more like it" * bool(more))
+        numbers = sorted({number for each in self.broken for number in each["promises"]})
+        print("BROKEN: " + " ".join(f"P{n}" for n in numbers) if numbers else "No promise was broken.")
+        return int(bool(numbers))
+
+
+def describe(each):
+    numbers = " ".join(f"P{n}" for n in each["promises"])
+    return f"{numbers} at {each['t']:.1f} s: {each['what']}  {each['about']}" + f"\n    {each['said']}" * bool(each["said"])
+
+
+def rejudge(folder, events):
+    judge = Judge(folder)
+    for event in events:
+        judge.take(event)
+    return judge
