@@ -28,7 +28,8 @@ bool covers_twice(std::span<const Copy> copies, std::uint32_t legs, const member
   const auto is_twice = [&](std::uint32_t leg) {
     std::vector<NodeId> holders;
     for (const Copy& copy : copies) {
-      if (copy.first_leg <= leg && leg < copy.end_leg && view.alive(copy.node)) holders.push_back(copy.node);
+      if (copy.synced && copy.first_leg <= leg && leg < copy.end_leg && view.alive(copy.node))
+        holders.push_back(copy.node);
     }
     return leg >= legs || store::stored_twice(view, holders, several_hosts);
   };

@@ -105,8 +105,9 @@ struct Locations {
     std::uint32_t shard = 0;
     std::uint32_t first_leg = 0, end_leg = 0;
     NodeId node = no_node;
+    bool synced = true;  // or else it can be read, but does not count
 
-    void serialize(auto& archive) { archive(shard, first_leg, end_leg, node); }
+    void serialize(auto& archive) { archive(shard, first_leg, end_leg, node, synced); }
   };
   std::vector<Copy> copies;                    // by shard
   std::map<NodeId, membership::Member> nodes;  // every node named above

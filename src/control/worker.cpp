@@ -77,7 +77,7 @@ void Worker::erase_deleted() {
 
 bool Worker::on_store_change() {
   erased_as_of_ = 0;
-  const std::vector<store::Holding> inventory = store_.holdings();
+  const std::vector<store::Holding> inventory = store_.readable();
   feed_.update(inventory);
   const auto is_last = [&](const store::Holding& holding) {
     const auto job = started_.find(holding.job);
@@ -89,7 +89,7 @@ bool Worker::on_store_change() {
 
 void Worker::describe_store(Report& report) {
   // The store tells of a change a moment late, and "done" must not rest on what it no longer has.
-  feed_.update(store_.holdings());
+  feed_.update(store_.readable());
   report.inventory = feed_.delta();
   report.disk = store_.health();
   report.store_troubles = store_.troubles();
@@ -121,10 +121,10 @@ Answer Worker::answer(const Question& question, NodeId self) const {
 
 Answer Worker::locate(const ask::Locate& question, NodeId self) const {
   Locations locations{.nodes = {{self, bulletin_.view()->members[self]}}};
-  for (const store::Holding& holding : store_.holdings()) {
+  for (const store::Holding& holding : store_.readable()) {
     if (holding.job == question.job && holding.shard >= question.first_shard &&
         holding.shard < question.end_shard) {
-      locations.copies.push_back({holding.shard, holding.first_leg, holding.end_leg, self});
+      locations.copies.push_back({holding.shard, holding.first_leg, holding.end_leg, self, holding.synced});
     }
   }
   return locations;

@@ -31,7 +31,7 @@ class Disk {
   virtual void append(const std::string& name, SharedBytes bytes, Done<> done) = 0;
   // Makes the file's name and earlier appends survive a power loss. After an error those appends
   // may be lost even if a later sync succeeds, and even though they can still be read.
-  // It fails, once, if another program has removed the file or changed its size since this Disk first
+  // It fails, once, if another program has removed, moved or resized the file since this Disk first
   // appended to it or synced it: what was appended then does not lie where its writer thinks.
   virtual void sync(const std::string& name, Done<> done) = 0;
   virtual void remove(const std::string& name, Done<> done) = 0;

@@ -19,6 +19,7 @@ class Registry {
     std::string key;
     Bytes value;
     Revision revision = 0;
+    bool damaged = false;  // no sound copy of it was found, and `value` is empty
   };
   struct Transaction {  // may not put one key twice, nor put a key that it erases
     std::vector<std::pair<std::string, Revision>> expect;

@@ -11,9 +11,11 @@ struct Holding {
   std::uint32_t shard = 0;
   std::uint32_t first_leg = 0, end_leg = 0;
   Tally tally;  // of the last of them
+  // Or else they are intact and can be read, but may lie only in the page cache, and are not counted.
+  bool synced = true;
 
   bool operator==(const Holding&) const = default;
-  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, tally); }
+  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, tally, synced); }
 };
 
 }  // namespace tidewright::store

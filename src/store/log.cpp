@@ -41,12 +41,17 @@ std::optional<std::uint32_t> format_named_by(const std::string& name) {
   return std::nullopt;
 }
 
+std::optional<JobId> job_named_by(const std::string& name) {
+  const JobId job = hex_at(name, 0);
+  return name == log_name(job, hex_at(name, 17)) ? std::optional(job) : std::nullopt;
+}
+
 Log::Log(platform::Platform platform, std::function<void()> changed)
     : platform_(platform),
       changed_(std::move(changed)),
       retry_(platform.clock.alarm([this] { disk_ ? probe() : open(opened_); })) {}
 
-void Log::open(std::function<void()> opened) {
+void Log::open(std::function<void(const Listing&)> opened) {
   opened_ = std::move(opened);
   platform_.disk.list([this](Result<std::vector<platform::Disk::File>> found) {
     if (!found) return fail(found.error());
@@ -54,20 +59,19 @@ void Log::open(std::function<void()> opened) {
     failure_.clear();
     probe();
     changed_();
-    opened_();
+    opened_(*found);
   });
 }
 
 void Log::adopt(const std::vector<platform::Disk::File>& found) {
   std::uint64_t room_bytes = platform_.disk.free_bytes();
+  // Files that are out of sight now may come back, and must not find their names taken.
+  next_number_ = static_cast<std::uint64_t>(std::clamp(platform_.clock.calendar_seconds(), 0.0, 1e12) * 1000);
   for (const auto& [name, size] : found) {
     room_bytes += size;
-    const std::uint64_t id = hex_at(name, 0), number = hex_at(name, 17);
+    const std::uint64_t id = hex_at(name, 0);
     if (format_named_by(name)) disk_ = std::min(id, disk_.value_or(id));
-    if (name == log_name(id, number)) {
-      files_[name] = {id, number, size};
-      next_number_ = std::max(next_number_, number + 1);
-    }
+    note_size(name, size);
   }
   reserve_bytes_ = std::clamp(room_bytes / reserve_share, reserve_bytes_min, reserve_bytes_max);
   if (disk_) return;
@@ -125,11 +129,23 @@ void Log::erase(JobId job) {
   next();
 }
 
-void Log::note_shrunk(const std::string& name, std::uint64_t size) {
-  const auto file = files_.find(name);
-  if (file == files_.end()) return;
-  file->second.size = size;
+bool Log::note_size(const std::string& name, std::uint64_t size) {
+  const std::optional<JobId> job = job_named_by(name);
+  if (!job || unwanted_.contains(name)) return false;
+  const std::uint64_t number = hex_at(name, 17);
+  next_number_ = std::max(next_number_, number + 1);
+  if (files_.insert_or_assign(name, File{*job, number, size}).second) changed_();
   leave(name);
+  return true;
+}
+
+void Log::note_missing(const std::string& name) {
+  leave(name);
+  if (files_.erase(name) > 0) changed_();
+}
+
+bool Log::takes_chunks(const std::string& name) const {
+  return std::ranges::any_of(current_, [&](const auto& current) { return current.second == name; });
 }
 
 void Log::next() {
@@ -172,7 +188,9 @@ void Log::finish_group() {
     unsynced_bytes_ -= write.chunk->size();
     const auto current = current_.find(write.job);
     if (current == current_.end() || current->second != write.place.file) continue;
-    files_.at(write.place.file).size = write.place.offset + write.chunk->size();
+    File& file = files_.at(write.place.file);
+    file.size = write.place.offset + write.chunk->size();
+    file.barren = false;
     synced.insert(write.place.file);
   }
 
@@ -206,7 +224,7 @@ std::string Log::file_for(JobId job) {
   const auto [current, fresh] = current_.try_emplace(job);
   if (fresh) {
     current->second = log_name(job, next_number_);
-    files_[current->second] = {job, next_number_++};
+    files_[current->second] = {.job = job, .number = next_number_++, .barren = true};
     changed_();
   }
   return current->second;
@@ -216,7 +234,7 @@ void Log::leave(const std::string& name) {
   const auto file = files_.find(name);
   if (file == files_.end()) return;
   std::erase_if(current_, [&](const auto& current) { return current.second == name; });
-  if (file->second.size > 0) return;
+  if (!file->second.barren) return;
   files_.erase(file);
   unwanted_.insert(name);
   changed_();

@@ -15,6 +15,9 @@ namespace tidewright::store {
 // The format of a data folder, if this is the name of the file that tells it.
 std::optional<std::uint32_t> format_named_by(const std::string& name);
 
+// The job whose chunks a file holds, if it is such a file.
+std::optional<JobId> job_named_by(const std::string& name);
+
 struct Mark {
   static constexpr std::uint64_t signature = 0x316465636e795354;  // "TSynced1"
 
@@ -28,13 +31,16 @@ class Log {
     JobId job = 0;
     std::uint64_t number = 0;  // later files have higher ones
     std::uint64_t size = 0;    // as found, or as last synced
+    bool barren = false;       // this process made it, and has never synced it
   };
+
+  using Listing = std::vector<platform::Disk::File>;
 
   // `changed` follows a change of disk(), fault() or the names in files().
   Log(platform::Platform platform, std::function<void()> changed);
 
   // Lists the folder, for as long as that takes, and then calls `opened`.
-  void open(std::function<void()> opened);
+  void open(std::function<void(const Listing&)> opened);
   std::optional<DiskId> disk() const { return disk_; }
   const std::map<std::string, File>& files() const { return files_; }
 
@@ -48,10 +54,16 @@ class Log {
   void write(JobId job, SharedBytes chunk, platform::Disk::Done<Place> done);
   // The job's files leave files() at once, and its waiting writes fail.
   void erase(JobId job);
-  // Someone else has cut the file short or removed it, so it takes no more chunks.
-  void note_shrunk(const std::string& name, std::uint64_t size);
-  // The file takes no more chunks.
+  // The file takes no more chunks. Only a barren one is removed.
   void leave(const std::string& name);
+  // A listing shows a file that was not known, or another size than was expected. It takes no more chunks.
+  // Returns false if that is not the name of a file of chunks.
+  bool note_size(const std::string& name, std::uint64_t size);
+  // A listing does not show the file. It may yet come back.
+  void note_missing(const std::string& name);
+  bool takes_chunks(const std::string& name) const;
+  // Until a probe succeeds, the disk takes no chunks.
+  void fail(const Error& error);
 
  private:
   struct Write {
@@ -67,12 +79,12 @@ class Log {
   void append_group();
   void finish_group();
   std::string file_for(JobId job);
-  void fail(const Error& error);
   void start_step(std::function<void()> then);
   platform::Disk::Done<> part_of_step(const std::string& name);
 
   platform::Platform platform_;
-  std::function<void()> changed_, opened_;
+  std::function<void()> changed_;
+  std::function<void(const Listing&)> opened_;
   std::unique_ptr<platform::Alarm> retry_;
   std::optional<DiskId> disk_;
   std::uint64_t reserve_bytes_ = 0;

@@ -14,8 +14,8 @@ constexpr auto tracing_lasts = 3s;
 
 }  // namespace
 
-Repairer::Repairer(platform::Clock& clock, const Inventory& inventory, Courier& courier)
-    : clock_(clock), inventory_(inventory), courier_(courier), rest_(clock.alarm([this] { advance(); })) {}
+Repairer::Repairer(platform::Clock& clock, const Shelf& shelf, Courier& courier)
+    : clock_(clock), shelf_(shelf), courier_(courier), rest_(clock.alarm([this] { advance(); })) {}
 
 void Repairer::set_view(std::shared_ptr<const membership::View> view) { view_ = std::move(view); }
 
@@ -51,10 +51,9 @@ void Repairer::advance() {
 bool Repairer::send_next(std::deque<CopyOrder>& orders) {
   while (!orders.empty()) {
     CopyOrder& order = orders.front();
-    const auto held = inventory_.entries().lower_bound({order.job, order.shard, order.first_leg});
-    if (held == inventory_.entries().end() ||
-        held->first >= ChunkKey{order.job, order.shard, order.end_leg} || !view_ || !view_->alive(order.to) ||
-        !courier_.usable(order.to)) {
+    const auto* held = shelf_.readable_from({order.job, order.shard, order.first_leg});
+    if (held == nullptr || held->first >= ChunkKey{order.job, order.shard, order.end_leg} || !view_ ||
+        !view_->alive(order.to) || !courier_.usable(order.to)) {
       orders.pop_front();
       continue;
     }

@@ -9,7 +9,7 @@ namespace tidewright::store {
 
 class Repairer {
  public:
-  Repairer(platform::Clock& clock, const Inventory& inventory, Courier& courier);
+  Repairer(platform::Clock& clock, const Shelf& shelf, Courier& courier);
 
   void set_view(std::shared_ptr<const membership::View> view);
   void copy(const CopyOrder& order);
@@ -27,7 +27,7 @@ class Repairer {
   bool send_next(std::deque<CopyOrder>& orders);
 
   platform::Clock& clock_;
-  const Inventory& inventory_;
+  const Shelf& shelf_;
   Courier& courier_;
   std::shared_ptr<const membership::View> view_;
   std::deque<CopyOrder> urgent_, spare_;  // `first_leg` rises as the legs are sent

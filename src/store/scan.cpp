@@ -43,6 +43,7 @@ class Scan : public std::enable_shared_from_this<Scan> {
     skip_bytes_ *= 2;
     offset_ += skipped;
     findings_.damaged_bytes += skipped;
+    findings_.unreadable = true;
     read(piece_bytes_min);
   }
 
@@ -95,7 +96,11 @@ void scan_log(platform::Disk& disk, const std::string& name, std::uint64_t size,
               std::function<void(Findings)> done) {
   auto scan = std::make_shared<Scan>(disk, name, size, std::move(done));
   // The file may be a copy that someone has just put back, which its marks cannot speak for.
-  disk.sync(name, [scan](const Result<>&) { scan->read(piece_bytes); });
+  // The first sync of such a file may fail for that very reason.
+  disk.sync(name, [scan, &disk, name](const Result<>& synced) {
+    if (synced) return scan->read(piece_bytes);
+    disk.sync(name, [scan](const Result<>&) { scan->read(piece_bytes); });
+  });
 }
 
 }  // namespace tidewright::store

@@ -13,6 +13,7 @@ struct Findings {
   Chunks synced;
   Chunks unmarked;  // intact, but perhaps only in the page cache
   std::uint64_t damaged_bytes = 0;
+  bool unreadable = false;  // some of those could not be read at all
 };
 
 void scan_log(platform::Disk& disk, const std::string& name, std::uint64_t size,

@@ -29,7 +29,7 @@ void Scrubber::hurry() {
 void Scrubber::rest() { alarm_->set(std::exchange(hurried_, false) ? 0s : interval); }
 
 void Scrubber::wake() {
-  if (shelf_.inventory().entries().empty()) return rest();
+  if (!shelf_.log().disk()) return rest();
   credit_bytes_ = std::min(credit_bytes_ + bytes_each_interval, bytes_each_interval);
   shelf_.audit([this](const auto&) {
     const auto& entries = shelf_.inventory().entries();

@@ -16,7 +16,7 @@ bool Server::swamped(platform::Peer peer) const {
 }
 
 void Server::serve(platform::Peer from, const Fetch& request) {
-  const Entry* entry = shelf_.inventory().find(request.key);
+  const Entry* entry = shelf_.readable(request.key);
   if (entry == nullptr) return void(send(network_, from, Fetched{request.key}));
   if (swamped(from)) return;  // it will ask again
   const std::size_t bytes = entry->bytes;
@@ -35,10 +35,10 @@ void Server::serve(platform::Peer from, const ReadSlices& request) {
   };
   const auto reading = std::make_shared<Reading>(Reading{{request.id, request.end_leg}});
 
-  const auto& entries = shelf_.inventory().entries();
   const ChunkKey end = {request.job, request.shard, request.end_leg};
-  for (auto held = entries.lower_bound({request.job, request.shard, request.first_leg});
-       held != entries.end() && held->first < end; ++held) {
+  for (const auto* held = shelf_.readable_from({request.job, request.shard, request.first_leg});
+       held != nullptr && held->first < end;
+       held = shelf_.readable_from({request.job, request.shard, held->first.leg + 1})) {
     const std::vector<std::uint32_t>& offsets = held->second.slice_offsets;
     if (request.first_slice >= request.end_slice || request.end_slice >= offsets.size()) continue;
     const auto bytes =

@@ -12,6 +12,10 @@ constexpr std::size_t unsynced_bytes_max = 32 * MiB;
 constexpr std::size_t waiters_max = 16;  // for one chunk
 constexpr auto stalled_after = 2s;
 constexpr auto rewrite_interval = 3s;
+// Scanning a file again takes at most this share of the time, and less and less if it is only found damaged.
+constexpr int rest_for_each_scan = 20;
+constexpr auto rest_min = 2s;
+constexpr std::uint32_t doublings_max = 12;
 // Long enough for every home to hear that the job is gone.
 constexpr auto erased_jobs_refused_for = 10s;
 
@@ -27,56 +31,103 @@ Shelf::Shelf(platform::Platform platform, std::function<void()> changed)
              changed_();
            }),
       retry_(platform.clock.alarm([this] {
-        unmarked_ = std::exchange(unwritten_, {});
-        recover_next();
+        unwritten_.clear();
+        for (const auto& [key, entry] : unsynced_.entries()) unwritten_.push_back(key);
+        recover();
       })) {
-  log_.open([this] {
+  log_.open([this](const Log::Listing& listing) {
+    listed_(listing);
     for (const auto& [name, file] : log_.files()) unscanned_.push_back(name);
     std::ranges::sort(unscanned_, {},
                       [this](const std::string& name) { return log_.files().at(name).number; });
-    recover_next();
+    recover();
   });
+}
+
+const std::pair<const ChunkKey, Entry>* Shelf::readable_from(ChunkKey key) const {
+  const std::pair<const ChunkKey, Entry>* first = nullptr;
+  for (const Inventory* each : {&inventory_, &unsynced_}) {
+    const auto found = each->entries().lower_bound(key);
+    if (found != each->entries().end() && (first == nullptr || found->first < first->first)) first = &*found;
+  }
+  return first;
+}
+
+const Entry* Shelf::readable(ChunkKey key) const {
+  const Entry* entry = inventory_.find(key);
+  return entry != nullptr ? entry : unsynced_.find(key);
+}
+
+void Shelf::recover() {
+  if (!std::exchange(recovering_, true)) recover_next();
 }
 
 // The newest file first: it is the likeliest to be needed, and it holds what the last start wrote again.
 void Shelf::recover_next() {
-  while (!unmarked_.empty()) {
-    auto [key, entry] = std::move(unmarked_.back());
-    unmarked_.pop_back();
-    if (inventory_.find(key) == nullptr && log_.files().contains(entry.place.file))
-      return rewrite(key, entry);
+  while (!unwritten_.empty()) {
+    const ChunkKey key = unwritten_.back();
+    unwritten_.pop_back();
+    if (const Entry* entry = unsynced_.find(key)) return rewrite(key, *entry);
   }
   while (!unscanned_.empty()) {
     const std::string name = std::move(unscanned_.back());
     unscanned_.pop_back();
     if (!log_.files().contains(name)) continue;
-    return scan_log(platform_.disk, name, log_.files().at(name).size, [this, name](Findings findings) {
-      if (!log_.files().contains(name)) return recover_next();
-      if (findings.damaged_bytes > 0) {
-        platform_.log.warn("store: {} has {} torn or damaged bytes", name, findings.damaged_bytes);
-      }
-      for (auto& [key, entry] : findings.synced) inventory_.add(key, std::move(entry));
-      unmarked_ = std::move(findings.unmarked);
-      changed_();
+    const platform::Instant began = platform_.clock.now();
+    return scan_log(platform_.disk, name, log_.files().at(name).size, [this, name, began](Findings findings) {
+      if (log_.files().contains(name)) take(name, std::move(findings), platform_.clock.now() - began);
       recover_next();
     });
   }
-  if (!unwritten_.empty()) retry_->set(rewrite_interval);
+  recovering_ = false;
+  if (!unsynced_.entries().empty() && !retry_->is_set()) retry_->set(rewrite_interval);
   if (std::exchange(checked_, true)) return;
   platform_.log.info("store: checked the disk, and holds {} chunks", inventory_.entries().size());
   changed_();
 }
 
+void Shelf::take(const std::string& name, Findings findings, platform::Duration took) {
+  const std::size_t held = inventory_.entries().size();
+  for (auto& [key, entry] : findings.synced) {
+    unsynced_.remove(key);
+    inventory_.add(key, std::move(entry));
+  }
+  for (auto& [key, entry] : findings.unmarked) {
+    if (readable(key) != nullptr) continue;
+    unsynced_.add(key, std::move(entry));
+    unwritten_.push_back(key);
+  }
+  if (checked_ && inventory_.entries().size() > held) {
+    platform_.log.info("store: {} chunks in {} count again", inventory_.entries().size() - held, name);
+  }
+  changed_();
+  // A read that failed during the scan has left a doubt that is due, and that stands.
+  Doubt& doubt = doubts_[name];
+  if (doubt.due > platform_.clock.now() - took && doubt.due != platform::Instant::max()) return;
+  if (findings.damaged_bytes == 0) return void(doubts_.erase(name));
+  if (doubt.scans == 0) {
+    platform_.log.warn("store: {} has {} {} bytes", name, findings.damaged_bytes,
+                       findings.unreadable ? "unreadable" : "torn or damaged");
+  }
+  const int doubled = findings.unreadable ? 1 : 1 << std::min(doubt.scans, doublings_max);
+  doubt = {
+      platform_.clock.now() + doubled * std::max<platform::Duration>(rest_min, rest_for_each_scan * took),
+      doubt.scans + 1};
+}
+
 // The chunk's sync may have failed, and then no later sync saves it. Only writing it again does.
 void Shelf::rewrite(ChunkKey key, const Entry& entry) {
-  const auto check = [this, key, entry](Result<Bytes> chunk) {
-    if (!chunk || !check_chunk(*chunk) || !log_.files().contains(entry.place.file)) return recover_next();
-    put(std::make_shared<const Bytes>(std::move(*chunk)), [this, key, entry](const Verdict& verdict) {
-      if (verdict.kind != Kind::stored) unwritten_.emplace_back(key, entry);
-      recover_next();
-    });
-  };
-  platform_.disk.read(entry.place.file, entry.place.offset, entry.bytes, check);
+  if (ask({.key = key, .fingerprint = entry.fingerprint, .bytes = entry.bytes}).kind == Kind::refused)
+    return later_([this] { recover_next(); });
+  read(key, [this](std::optional<Bytes> chunk) {
+    if (!chunk) return recover_next();
+    put(std::make_shared<const Bytes>(std::move(*chunk)), [this](const Verdict&) { recover_next(); });
+  });
+}
+
+bool Shelf::was_just_erased(JobId job) const {
+  const auto erased = erased_.find(job);
+  return erased != erased_.end() && platform_.clock.now() < erased->second;
 }
 
 Verdict Shelf::ask(const Ticket& ticket) {
@@ -84,11 +135,7 @@ Verdict Shelf::ask(const Ticket& ticket) {
   if (const Entry* held = inventory_.find(ticket.key)) {
     return {held->fingerprint == ticket.fingerprint ? Kind::stored : Kind::wanted};
   }
-  const auto erased = erased_.find(ticket.key.job);
-  if (!log_.disk() || arriving_.contains(ticket.key) ||
-      (erased != erased_.end() && platform_.clock.now() < erased->second)) {
-    return {Kind::wait};
-  }
+  if (!log_.disk() || arriving_.contains(ticket.key) || was_just_erased(ticket.key.job)) return {Kind::wait};
   if (std::string fault = log_.fault(ticket.bytes); !fault.empty()) {
     if (std::exchange(refused_bytes_, ticket.bytes) == 0) changed_();
     return {Kind::refused, std::move(fault)};
@@ -126,6 +173,7 @@ void Shelf::write(ChunkKey key, const SharedBytes& chunk) {
     } else {
       Entry entry = Entry::of(*chunk, std::move(*place));
       const std::uint64_t fingerprint = entry.fingerprint;
+      unsynced_.remove(key);
       inventory_.add(key, std::move(entry));
       // Recovery may have found another meanwhile. The sender will ask again, and hear of it.
       if (inventory_.find(key)->fingerprint != fingerprint) verdict = {Kind::wait};
@@ -143,11 +191,12 @@ void Shelf::erase(JobId job) {
   erased_[job] = now + erased_jobs_refused_for;
   refused_bytes_ = 0;
   inventory_.remove(job);
+  unsynced_.remove(job);
   log_.erase(job);
 }
 
 void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {
-  const Entry* entry = inventory_.find(key);
+  const Entry* entry = readable(key);
   if (entry == nullptr) return later_([done = std::move(done)] { done(std::nullopt); });
   const Place place = entry->place;
   platform_.disk.read(
@@ -169,7 +218,7 @@ void Shelf::uncache(ChunkKey key) {
 
 void Shelf::read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                         std::function<void(std::optional<Slices::Leg>)> done) {
-  const Entry* entry = inventory_.find(key);
+  const Entry* entry = readable(key);
   TW_CHECK(entry != nullptr && first < end && end < entry->slice_offsets.size());
   const std::vector<std::uint32_t>& offsets = entry->slice_offsets;
   Slices::Leg leg{.leg = key.leg};
@@ -197,35 +246,68 @@ void Shelf::audit(std::function<void(std::map<JobId, std::uint32_t>)> done) {
   platform_.disk.list([this, expected = log_.files(),
                        done = std::move(done)](Result<std::vector<platform::Disk::File>> listed) {
     if (!listed) return done({});
-    std::map<std::string, std::uint64_t> found, shrunk;
-    for (const auto& [name, size] : *listed) found[name] = size;
-    for (const auto& [name, file] : expected) {
-      if (found[name] < file.size) shrunk[name] = found[name];
+    listed_(*listed);
+    std::map<JobId, std::uint32_t> lost = compare(expected, *listed);
+    const platform::Instant now = platform_.clock.now();
+    std::erase_if(doubts_, [this](const auto& doubt) { return !log_.files().contains(doubt.first); });
+    for (auto& [name, doubt] : doubts_) {
+      if (doubt.due > now) continue;
+      doubt.due = platform::Instant::max();  // until it has been scanned
+      unscanned_.insert(unscanned_.begin(), name);
     }
-    if (shrunk.empty()) return done({});
-
-    std::vector<ChunkKey> lost;
-    for (const auto& [key, entry] : inventory_.entries()) {
-      const auto file = shrunk.find(entry.place.file);
-      if (file != shrunk.end() && entry.place.offset + entry.bytes > file->second) lost.push_back(key);
-    }
-    std::map<JobId, std::uint32_t> counts;
-    for (const ChunkKey key : lost) {
-      inventory_.remove(key);
-      ++counts[key.job];
-    }
-    for (const auto& [name, size] : shrunk) log_.note_shrunk(name, size);
-    if (!lost.empty()) {
-      platform_.log.warn("store: lost {} chunks: {} was removed or cut short", lost.size(),
-                         shrunk.begin()->first);
-      changed_();
-    }
-    done(std::move(counts));
+    if (!unscanned_.empty()) recover();
+    done(std::move(lost));
   });
 }
 
+std::map<JobId, std::uint32_t> Shelf::compare(const std::map<std::string, Log::File>& expected,
+                                              const Log::Listing& listing) {
+  std::map<std::string, std::uint64_t> found, shrunk;
+  for (const auto& [name, size] : listing) found[name] = size;
+  for (const auto& [name, file] : expected) {
+    if (file.barren || !log_.files().contains(name)) continue;
+    const auto there = found.find(name);
+    if (there == found.end()) {
+      shrunk[name] = 0;
+      log_.note_missing(name);
+    } else if (there->second < file.size) {
+      shrunk[name] = there->second;
+    }
+  }
+  for (const auto& [name, size] : found) {
+    const std::optional<JobId> job = job_named_by(name);
+    if (!job || was_just_erased(*job)) continue;
+    const auto known = log_.files().find(name);
+    const bool is_new = known == log_.files().end() && !expected.contains(name);
+    const bool grown = known != log_.files().end() && size > known->second.size && !log_.takes_chunks(name);
+    if ((is_new || grown || shrunk.contains(name)) && log_.note_size(name, size))
+      doubts_[name] = {platform_.clock.now()};
+  }
+  if (shrunk.empty()) return {};
+
+  std::map<JobId, std::uint32_t> counts;
+  std::size_t all = 0;
+  for (Inventory* each : {&inventory_, &unsynced_}) {
+    std::vector<ChunkKey> lost;
+    for (const auto& [key, entry] : each->entries()) {
+      const auto file = shrunk.find(entry.place.file);
+      if (file != shrunk.end() && entry.place.offset + entry.bytes > file->second) lost.push_back(key);
+    }
+    for (const ChunkKey key : lost) {
+      each->remove(key);
+      ++counts[key.job];
+    }
+    all += lost.size();
+  }
+  if (all > 0) {
+    platform_.log.warn("store: lost {} chunks: {} was removed or cut short", all, shrunk.begin()->first);
+    changed_();
+  }
+  return counts;
+}
+
 void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
-  const Entry* entry = inventory_.find(key);
+  const Entry* entry = readable(key);
   if (entry == nullptr || entry->place != place) return;
   // One bad file may have thousands of chunks.
   const bool news = std::exchange(last_bad_file_, place.file) != place.file;
@@ -235,6 +317,10 @@ void Shelf::drop(ChunkKey key, const Place& place, std::string_view why) {
   // If the file was cut short, whatever is appended lands elsewhere than we think.
   log_.leave(place.file);
   inventory_.remove(key);
+  unsynced_.remove(key);
+  const platform::Instant due = platform_.clock.now() + rest_min;
+  Doubt& doubt = doubts_.try_emplace(place.file, Doubt{due}).first->second;
+  doubt.due = std::min(doubt.due, due);
   suspect_();
   changed_();
 }

@@ -1,5 +1,6 @@
 // The chunks on this node's disk. One is in the inventory only once it is synced, or has been checked
-// since the process began; and it leaves as soon as any read finds it damaged.
+// since the process began; and it leaves as soon as any read of it fails. That proves nothing about its file,
+// which is looked at again, and whose chunks then count again if they check.
 #pragma once
 
 #include <deque>
@@ -18,12 +19,21 @@ class Shelf {
 
   const Log& log() const { return log_; }
   const Inventory& inventory() const { return inventory_; }
+  // Intact chunks that may never have been synced, and that the disk has not yet taken again.
+  const Inventory& unsynced() const { return unsynced_; }
+  // The first chunk of either kind from this key on, or null.
+  const std::pair<const ChunkKey, Entry>* readable_from(ChunkKey key) const;
+  const Entry* readable(ChunkKey key) const;
   bool checked() const { return checked_; }
   // A disk that the store has filled still has some room, though not for the chunk that it last refused.
   std::string fault() const { return log_.fault(refused_bytes_); }
 
   // `suspect` is called when a read or a write has failed, and so other chunks may be lost too.
   void on_suspicion(std::function<void()> suspect) { suspect_ = std::move(suspect); }
+
+  // `listed` is given each listing of the folder.
+  void on_listing(std::function<void(const Log::Listing&)> listed) { listed_ = std::move(listed); }
+  void note_failed_write(const Error& error) { log_.fail(error); }
 
   // What a `put` of this chunk would meet with.
   Verdict ask(const Ticket& ticket);
@@ -35,11 +45,11 @@ class Shelf {
   void read(ChunkKey key, std::function<void(std::optional<Bytes>)> done);
   // Makes the chunk's next read come from the device, and not from a cache.
   void uncache(ChunkKey key);
-  // Checked slices of a chunk that is in the inventory and has them, or nothing.
+  // Checked slices of a chunk that is readable and has them, or nothing.
   void read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
                    std::function<void(std::optional<Slices::Leg>)> done);
   // Drops the chunks of files that have been removed or cut short, which an open file may hide from a
-  // read. `done` is told how many of each job.
+  // read. `done` is told how many of each job. Then it scans the files that are new, changed or in doubt.
   void audit(std::function<void(std::map<JobId, std::uint32_t>)> done);
 
  private:
@@ -48,25 +58,37 @@ class Shelf {
     std::vector<std::function<void(Verdict)>> waiters;
   };
 
+  // A file that did not give all that it might hold.
+  struct Doubt {
+    platform::Instant due;
+    std::uint32_t scans = 0;
+  };
+
+  void recover();
   void recover_next();
+  void take(const std::string& name, Findings findings, platform::Duration took);
+  std::map<JobId, std::uint32_t> compare(const std::map<std::string, Log::File>& expected,
+                                         const Log::Listing& listing);
+  bool was_just_erased(JobId job) const;
   void rewrite(ChunkKey key, const Entry& entry);
   void write(ChunkKey key, const SharedBytes& chunk);
   void drop(ChunkKey key, const Place& place, std::string_view why);
 
   platform::Platform platform_;
   std::function<void()> changed_, suspect_ = [] {};
+  std::function<void(const Log::Listing&)> listed_ = [](const Log::Listing&) {};
   Later later_;
   Log log_;
-  Inventory inventory_;
+  Inventory inventory_, unsynced_;
   std::map<ChunkKey, Arrival> arriving_;
   std::map<JobId, platform::Instant> erased_;
   std::string last_bad_file_;
   std::size_t refused_bytes_ = 0;
 
-  bool checked_ = false;
+  bool checked_ = false, recovering_ = false;
   std::vector<std::string> unscanned_;
-  Findings::Chunks unmarked_;
-  Findings::Chunks unwritten_;  // unmarked, and the disk would not take them again
+  std::map<std::string, Doubt> doubts_;
+  std::vector<ChunkKey> unwritten_;  // of unsynced_: those still to be tried in this round
   std::unique_ptr<platform::Alarm> retry_;
 };
 

@@ -17,7 +17,7 @@ struct Store::Parts final : platform::Network::Receiver {
         courier(given, shelf,
                 [this](const Ticket& ticket, const Verdict& verdict) { on_verdict(ticket, verdict); }),
         replicator(given.clock, courier, [this] { changed(); }),
-        repairer(given.clock, shelf.inventory(), courier),
+        repairer(given.clock, shelf, courier),
         finder(given, shelf),
         server(given.network, shelf) {
     given.network.listen(platform::Channel::store, *this);
@@ -157,6 +157,12 @@ std::vector<JobId> Store::jobs() const {
 }
 
 std::vector<Holding> Store::holdings() const { return parts_->shelf.inventory().holdings(); }
+
+std::vector<Holding> Store::readable() const {
+  std::vector<Holding> all = holdings();
+  for (const Holding& holding : parts_->shelf.unsynced().holdings()) all.emplace_back(holding).synced = false;
+  return all;
+}
 
 DiskHealth Store::health() const {
   const Shelf& shelf = parts_->shelf;

@@ -66,6 +66,8 @@ class Store final : public Keeper {
   std::vector<JobId> jobs() const;
   // In order. A copy that is found damaged or missing leaves them.
   std::vector<Holding> holdings() const;
+  // Those, and after them the ones that are not `synced`.
+  std::vector<Holding> readable() const;
   DiskHealth health() const;
   // `unavailable` while one of a job's chunks can find no two disks; `failure`, for good, once two
   // different chunks were seen under one key.

@@ -9,7 +9,6 @@ namespace {
 
 std::uint32_t count_copies(const std::vector<NodeId>& holders, const membership::View& view,
                            bool several_hosts) {
-  if (holders.empty()) return 0;
   if (!store::stored_twice(view, holders, several_hosts)) return 1;
   std::set<DiskId> disks;
   for (const NodeId holder : holders) disks.insert(view.members[holder].disk);
@@ -35,7 +34,7 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
       if (copy.end_leg == holding.end_leg && copy.tally != holding.tally)
         conflict_ = {shard, copy.end_leg - 1};
     }
-    copies.push_back({node, holding.first_leg, holding.end_leg, holding.tally});
+    copies.push_back({node, holding.first_leg, holding.end_leg, holding.tally, holding.synced});
   }
   if (copies.size() > others) {
     shards_of_[node].insert(shard);
@@ -109,14 +108,16 @@ std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const memb
   std::vector<Stretch> stretches;
   for (std::uint32_t leg = 0; leg < legs_; leg = stretches.back().end_leg) {
     Stretch stretch{.first_leg = leg, .end_leg = legs_};
+    std::vector<NodeId> synced;
     for (const Copy& copy : shards_[shard].copies) {
       if (!view.alive(copy.node) || copy.end_leg <= leg) continue;
       const bool holds = copy.first_leg <= leg;
       if (holds) stretch.holders.push_back(copy.node);
+      if (holds && copy.synced) synced.push_back(copy.node);
       stretch.end_leg = std::min(stretch.end_leg, holds ? copy.end_leg : copy.first_leg);
     }
     std::ranges::sort(stretch.holders);
-    stretch.copies = count_copies(stretch.holders, view, several_hosts);
+    stretch.copies = stretch.holders.empty() ? 0 : count_copies(synced, view, several_hosts);
     stretches.push_back(std::move(stretch));
   }
   return stretches;
@@ -136,7 +137,7 @@ Locations Catalog::locate(std::uint32_t first_shard, std::uint32_t end_shard,
   for (std::uint32_t shard = first_shard; shard < std::min<std::size_t>(end_shard, shards_.size()); ++shard) {
     for (const Copy& copy : shards_[shard].copies) {
       if (!view.alive(copy.node)) continue;
-      locations.copies.push_back({shard, copy.first_leg, copy.end_leg, copy.node});
+      locations.copies.push_back({shard, copy.first_leg, copy.end_leg, copy.node, copy.synced});
       locations.nodes.try_emplace(copy.node, view.members[copy.node]);
     }
   }

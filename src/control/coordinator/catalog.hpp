@@ -14,8 +14,8 @@ class Catalog {
   struct Stretch {
     std::uint32_t first_leg = 0, end_leg = 0;
     std::vector<NodeId> holders;
-    std::uint32_t copies =
-        0;  // 0 to 3. The second must be on another disk, and another host if there is one.
+    // 0 to 3. Two must both be synced, on two disks, and on two hosts if there are several.
+    std::uint32_t copies = 0;
   };
   // Each `first_` is the number of legs if there is no such leg.
   struct Cover {
@@ -68,6 +68,7 @@ class Catalog {
     NodeId node;
     std::uint32_t first_leg, end_leg;
     store::Tally tally;
+    bool synced;
   };
   struct Shard {
     std::vector<Copy> copies;

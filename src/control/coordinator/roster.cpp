@@ -36,9 +36,8 @@ void Roster::load() {
     if (!entries) return;
     revision_ = entries->empty() ? 0 : entries->front().revision;
     if (!entries->empty()) {
-      const auto addresses = wire::decode<std::vector<std::string>>(entries->front().value);
-      TW_CHECK(addresses.has_value());
-      addresses_ = *addresses;
+      // A damaged list is made again, as nodes ask to join.
+      addresses_ = wire::decode<std::vector<std::string>>(entries->front().value).value_or(addresses_);
     }
     for (NodeId node = 0; node < addresses_.size(); ++node) ids_[addresses_[node]] = node;
     poll();

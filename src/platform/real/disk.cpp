@@ -53,7 +53,10 @@ class Writer {
     if (!file || ::fdatasync(file->fd.get()) != 0 || ::fstat(file->fd.get(), &status) != 0) {
       return system_failure("sync", folder_ / name);
     }
-    if (status.st_nlink == 0 || std::uint64_t(status.st_size) != file->size) {
+    struct stat named {};
+    const bool is_there = ::lstat((folder_ / name).c_str(), &named) == 0 && named.st_dev == status.st_dev &&
+                          named.st_ino == status.st_ino;
+    if (!is_there || std::uint64_t(status.st_size) != file->size) {
       files_.erase(name);
       return failure((folder_ / name).string() + " was removed or changed by another program");
     }

@@ -30,6 +30,7 @@ void Disk::read(const std::string& name, std::uint64_t offset, std::size_t size,
   loop_.after(time_for(conditions_.latency, expected), [=, this, done = std::move(done)] {
     const auto found = drive_.files().find(name);
     if (found == drive_.files().end()) return done(failure(name + ": No such file or directory"));
+    if (drive_.unreadable) return done(failure(name + ": Too many open files"));
     const ByteView all = found->second.bytes;
     const ByteView rest = all.subspan(std::min<std::uint64_t>(offset, all.size()));
     done(Bytes(rest.begin(), rest.begin() + std::min(size, rest.size())));

@@ -46,7 +46,8 @@ class Drive {
   std::uint64_t capacity_bytes = 1024 * GiB;
   bool hides_fullness = false;  // as when another user of the filesystem takes the room at the last moment
   double sync_failure_chance = 0;
-  bool sync_lies = false;  // says that it synced, and does not: for showing that a checker can fail
+  bool unreadable = false;  // every read fails, as when a process is out of descriptors
+  bool sync_lies = false;   // says that it synced, and does not: for showing that a checker can fail
 
  private:
   File* any_file_with_bytes();

@@ -190,8 +190,9 @@ TEST_F(Etcd, AFlippedBitInOneDatabaseIsNeverRead) {
   ASSERT_TRUE(members[0].start_on_own_disk());
   up();
   const auto read = await<std::vector<Registry::Entry>>(&Registry::get, "key");
-  ASSERT_FALSE(read);
-  EXPECT_NE(read.error().message.find("damaged"), std::string::npos);
+  ASSERT_TRUE(read && read->size() == 1);
+  EXPECT_TRUE(read->front().damaged);
+  EXPECT_TRUE(read->front().value.empty());
   for (int fresh_start = 0; fresh_start < 20; ++fresh_start) {
     registry = make_registry(loop, cluster);
     EXPECT_EQ(get("key").at(0).value, bytes(value));

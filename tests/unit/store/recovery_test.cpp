@@ -164,6 +164,77 @@ TEST(Scrub, AFileWithALostChunkTakesNoMore) {
   EXPECT_EQ(cluster.drive(1).files().size(), files + 1);
 }
 
+TEST(Scrub, FilesThatWereAwayAreKeptAndCountAgain) {
+  for (const bool from_the_start : {false, true}) {
+    Cluster cluster(2);
+    cluster.keep_shard(0, 0);
+    cluster.world.run_for(1s);
+    if (from_the_start) cluster.machine(1).kill();
+    SCOPED_TRACE(from_the_start);
+    const sim::Drive::Files away = cluster.drive(1).files();
+    cluster.drive(1).replace_with({});
+    if (from_the_start) cluster.start(1);
+    cluster.world.run_for(8s);
+    EXPECT_EQ(legs_on(cluster, 1), Legs{});
+    if (from_the_start) cluster.keep_shard(0, 2);
+    cluster.world.run_for(1s);
+    sim::Drive::Files files = away;
+    files.insert(cluster.drive(1).files().begin(), cluster.drive(1).files().end());
+    for (auto& [name, file] : files) file.synced_bytes = file.bytes.size();
+    cluster.drive(1).replace_with(files);
+    cluster.keep_shard(0, 1);
+    cluster.world.run_for(8s);
+    for (std::uint32_t shard = 0; shard < (from_the_start ? 3 : 2); ++shard) {
+      EXPECT_EQ(cluster.durable_on({sample::id, shard, 3}), (Nodes{0, 1}));
+      EXPECT_EQ(cluster.holders({sample::id, shard, 3}), (Nodes{0, 1}));
+    }
+  }
+}
+
+TEST(Scrub, ChunksThatCouldNotBeReadCountAgainOnceTheyCan) {
+  for (const bool from_the_start : {false, true}) {
+    Cluster cluster(2);
+    cluster.keep_shard(0, 0);
+    cluster.world.run_for(1s);
+    if (from_the_start) cluster.machine(1).kill();
+    cluster.drive(1).unreadable = true;
+    if (from_the_start) cluster.start(1);
+    cluster.world.run_for(10min);
+    EXPECT_EQ(legs_on(cluster, 1), Legs{});
+    cluster.drive(1).unreadable = false;
+    cluster.world.run_for(11s);
+    EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+  }
+}
+
+TEST(Scrub, ADamagedFileThatIsPutRightCountsAgain) {
+  Cluster cluster(2);
+  cluster.keep_shard(0, 0);
+  cluster.world.run_for(1s);
+  const sim::Drive::Files sound = cluster.drive(1).files();
+  cluster.damage(1, leg(1));
+  cluster.world.run_for(20s);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 2, 3}));
+  cluster.drive(1).replace_with(sound);
+  cluster.world.run_for(30s);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+}
+
+TEST(Recovery, AnUnmarkedChunkOnAFullDiskCanBeReadAndCopied) {
+  Cluster cluster(4);
+  cluster.keep_shard(0, 0);
+  cluster.world.run_for(1s);
+  cluster.machine(2).kill();
+  cluster.tamper(2, [](Bytes& bytes) { bytes.pop_back(); });
+  cluster.drive(2).capacity_bytes = 0;
+  cluster.start(2);
+  EXPECT_FALSE(cluster[2].readable().back().synced);
+  cluster[2].copy({sample::id, 0, 0, 4, 1});
+  cluster.world.run_for(1s);
+  EXPECT_EQ(legs_on(cluster, 1), (Legs{0, 1, 2, 3}));
+  EXPECT_EQ(legs_on(cluster, 2), (Legs{0, 1, 2}));
+}
+
 TEST(Copy, GivesANodeOnlyWhatItLacks) {
   for (const bool spare : {false, true}) {
     Cluster cluster(4);

@@ -196,6 +196,7 @@ class EtcdRegistry final : public Registry {
     Json request;
     std::vector<Entry> entries;
     std::function<void(Result<std::vector<Entry>>)> done;
+    std::size_t members_passed_over = 0;  // for holding a damaged entry
   };
 
   static Revision revision_of(Json& reply) {
@@ -213,13 +214,16 @@ class EtcdRegistry final : public Registry {
         auto key = pair.is_object() ? from_base64<std::string>(pair["key"]) : std::nullopt;
         auto value = key ? from_base64<Bytes>(pair["value"]) : std::nullopt;
         const auto intact = value ? unsealed(*value) : std::nullopt;
-        if (!key || !intact) {
+        if (!key) return read->done(unavailable("a member of etcd gave a malformed answer"));
+        if (!intact && ++read->members_passed_over < members_->addresses.size()) {
           members_->favourite = (members_->favourite + 1) % members_->addresses.size();
-          return read->done(unavailable("a member of etcd holds a damaged entry"));
+          read->request.emplace("revision", std::to_string(revision_of(*reply)));
+          read->request["key"] = to_base64(*key);
+          return read_page(read);
         }
-        value->resize(intact->size());
-        read->entries.push_back(
-            {std::move(*key), std::move(*value), Revision(EtcdGateway::number(pair, "mod_revision"))});
+        Entry& entry = read->entries.emplace_back(
+            Entry{std::move(*key), {}, Revision(EtcdGateway::number(pair, "mod_revision")), !intact});
+        if (intact) entry.value.assign(intact->begin(), intact->end());
       }
       if ((*reply)["more"] != true || read->entries.empty()) return read->done(std::move(read->entries));
       read->request.emplace("revision", std::to_string(revision_of(*reply)));  // the first page's stays

@@ -75,7 +75,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   }
 
   bool send(Peer to, Channel channel, Bytes frame) override {
-    TW_CHECK(frame.size() <= frame_bytes_max);
+    if (frame.size() > frame_bytes_max) return false;
     const auto found = links_.find(to);
     if (found == links_.end()) return false;
     Link& link = found->second;
