@@ -108,7 +108,7 @@ Identity identity_of(const field::Description& field) {
   return hash_of(field.files, field.variables, field.axes, field.times);
 }
 
-Identity identity_of(const field::Description& field, SlabKey slab) {
+Identity identity_of(const field::Description& field, SlabKey slab, std::uint64_t session) {
   const field::Slabs slabs(field, slab);
   const field::Layout& layout = slabs.layout();
   const field::Box in_file = slabs.box_in_file(slab.slab), box = slabs.box(slab.slab);
@@ -118,11 +118,13 @@ Identity identity_of(const field::Description& field, SlabKey slab) {
   const std::string& name = field.variables[slab.variable].name;
   const XXH128_hash_t names =
       XXH3_128bits_withSeed(file.path.data(), file.path.size(), XXH3_64bits(name.data(), name.size()));
+  const std::array reversed{field.axes[0].reversed, field.axes[1].reversed, field.axes[2].reversed};
   std::array<std::byte, 128> bytes{};
   auto end = bytes.begin();
   for (const ByteView part :
        {bytes_of(names), bytes_of(file.bytes), bytes_of(file.stamp), bytes_of(place), bytes_of(in_file.first),
-        bytes_of(box), bytes_of(layout.dimension), bytes_of(layout.to_common_units)})
+        bytes_of(box), bytes_of(layout.dimension), bytes_of(layout.to_common_units), bytes_of(reversed),
+        bytes_of(file.edition), bytes_of(session)})
     end = std::ranges::copy(part, end).out;
   const XXH128_hash_t hash = XXH3_128bits(bytes.data(), bytes.size());
   return {hash.low64, hash.high64};

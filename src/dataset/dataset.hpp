@@ -14,12 +14,13 @@ namespace tidewright::dataset {
 
 using Identity = std::array<std::uint64_t, 2>;
 
-// A hash of the paths as given, their sizes and stamps, the variables and the cut into slabs. Where two
-// fields have the same one, each SlabKey means the same values in both.
+// A hash of the paths as given, their sizes, stamps and editions, the variables and the cut into slabs. Where
+// two fields have the same one, each SlabKey means the same values in both.
 Identity identity_of(const field::Description& field);
 
-// The same for one slab. It is equal also in fields that share only some of their files or variables.
-Identity identity_of(const field::Description& field, field::SlabKey slab);
+// The same for one slab. It is equal also in fields that share only some of their files or variables, if the
+// `session`, which the caller may number as it likes, is the same.
+Identity identity_of(const field::Description& field, field::SlabKey slab, std::uint64_t session = 0);
 
 class OpenContainers;
 

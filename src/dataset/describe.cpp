@@ -34,6 +34,14 @@ struct Record {
 // Of one variable, by the member's number. What has no number belongs to all of a pattern's members.
 using Records = std::map<std::optional<double>, std::vector<Record>>;
 
+// One for each of very many files would crowd the job. They then share one, which changes with any of theirs.
+void merge_editions(std::vector<field::File>& files) {
+  if (files.size() <= 32'768) return;
+  std::uint32_t all = 0;
+  for (const field::File& file : files) all = 31 * all + file.object.edition;
+  for (field::File& file : files) file.object.edition = all;
+}
+
 class Describer {
  public:
   Describer(platform::Objects& objects, const Request& request)
@@ -57,6 +65,7 @@ class Describer {
     firsts_.resize(names_.size());
     for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
+    merge_editions(field_.files.files);
     TW_TRY(describe_variables());
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);

@@ -15,6 +15,8 @@ constexpr std::uint64_t remote_pieces_max = 16;  // in a slab, since each may ta
 constexpr std::uint64_t blocks_part_bytes = 8 * MiB;
 // A larger piece is cut into bands, so that a small cache can keep just what the particles are near.
 constexpr std::uint64_t slab_bytes_max = 4 * MiB, band_bytes = 512 * KiB;
+// A smaller slab costs more to ask for and to keep than its values do, however many times its piece holds.
+constexpr std::uint64_t slab_values_min = 256;
 // A variable without levels is the same at all of them.
 constexpr std::int32_t every_level = 1 << 30;
 
@@ -75,6 +77,17 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
     unit[d] = std::min(unit[d] * even_share(divide_up(lengths[d], unit[d]), room), lengths[d]);
   }
 
+  const std::uint64_t values_at_once = values_in(unit);
+  std::uint64_t slab_values = 1;
+  for (std::size_t d = 0; d < unit.size(); ++d) slab_values *= is_space(d) ? unit[d] : 1;
+  for (std::size_t d = unit.size(); d-- > 0;) {
+    if (!is_space(d) || unit[d] < piece[d]) continue;
+    const std::uint64_t joined =
+        std::min(unit[d] * std::max<std::uint64_t>(slab_values_min / slab_values, 1), lengths[d]);
+    slab_values = slab_values / unit[d] * joined;
+    unit[d] = joined;
+  }
+
   Shape slab = unit;
   for (std::size_t d = 0; d < slab.size(); ++d)
     if (!is_space(d)) slab[d] = 1;
@@ -92,7 +105,7 @@ field::Layout choose_layout(const Array& array, std::array<std::int8_t, 5> dimen
   if (dimension[4] >= 0) layout.slab_members = static_cast<std::uint32_t>(unit[dimension[4]]);
   // The stored bytes, and the decoded ones.
   const std::uint64_t decoded = array.access == Access::whole ? values_in(array.piece) : 0;
-  layout.scratch_bytes = 2 * std::max(values_in(unit), decoded) * value_bytes;
+  layout.scratch_bytes = 2 * std::max(values_at_once, decoded) * value_bytes;
   return layout;
 }
 

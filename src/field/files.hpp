@@ -28,6 +28,7 @@ struct File {
     visit(3, object.stamp);
     visit(4, pins);
     visit(5, joined);
+    visit(100, object.edition);
   }
 };
 

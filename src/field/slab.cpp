@@ -103,16 +103,14 @@ Box Slabs::box(std::uint32_t slab) const {
 
 std::array<std::uint32_t, 2> Slabs::inflated_together() const {
   const std::uint32_t together = layout().slab_snapshots;
-  const auto shares_chunks = [&](std::uint32_t snapshot) {
-    return snapshot < field_.times.size() &&
-           &field_.files.stretch(key_.member, key_.variable, snapshot) == &stretch_ &&
-           stretch_.record_of(snapshot) / together == record() / together;
-  };
-  std::uint32_t first = key_.snapshot, last = key_.snapshot;
-  if (together == 1) return {first, last};
-  while (shares_chunks(first - 1)) --first;
-  while (shares_chunks(last + 1)) ++last;
-  return {first, last};
+  if (together == 1) return {key_.snapshot, key_.snapshot};
+  const std::vector<Stretch>& all = field_.files.members[key_.member][key_.variable];
+  const auto end = &stretch_ == &all.back() ? static_cast<std::uint32_t>(field_.times.size())
+                                            : (&stretch_)[1].first_snapshot;
+  std::uint32_t before = record() % together, after = together - 1 - before;
+  if (stretch_.descending) std::swap(before, after);
+  return {key_.snapshot - std::min(before, key_.snapshot - stretch_.first_snapshot),
+          key_.snapshot + std::min(after, end - 1 - key_.snapshot)};
 }
 
 bool Slabs::shares_pieces_with(std::uint32_t member) const {
@@ -137,12 +135,28 @@ SlabKey Slabs::leader() const {
   return {member, inflated_together()[0], key_.variable, at(first_of_piece())};
 }
 
-std::vector<SlabKey> Slabs::together() const {
+std::vector<SlabKey> Slabs::together() const { return together(SIZE_MAX, 0, UINT32_MAX); }
+
+std::vector<SlabKey> Slabs::together(std::size_t most, std::uint32_t from, std::uint32_t to) const {
+  // Keeps `count` of them at most. Whichever of those asks gets the same ones.
+  const auto narrow = [](std::uint32_t& low, std::uint32_t& high, std::uint32_t own, std::size_t count) {
+    if (high - low < count) return;
+    low += (own - low) / count * count;
+    high = static_cast<std::uint32_t>(std::min<std::size_t>(high, low + count - 1));
+  };
   const Index first = first_of_piece();
   const auto end = [&](int a) { return std::min(first[a] + layout().piece_slabs[a], counts_[a]); };
-  const auto [earliest, latest] = inflated_together();
+  auto [earliest, latest] = inflated_together();
+  earliest = std::clamp(from, earliest, key_.snapshot);
+  latest = std::clamp(to, key_.snapshot, latest);
+  const Index& boxes = layout().piece_slabs;
+  const std::size_t moments = std::max<std::size_t>(most / boxes[0] / boxes[1] / boxes[2], 1);
+  std::uint32_t first_member = 0, last_member = field_.members - 1;
+  if (layout().slab_members > moments) narrow(first_member, last_member, key_.member, moments);
+  const std::size_t members = std::min(layout().slab_members, last_member - first_member + 1);
+  narrow(earliest, latest, key_.snapshot, std::max<std::size_t>(moments / members, 4));
   std::vector<SlabKey> keys;
-  for (std::uint32_t member = 0; member < field_.members; ++member)
+  for (std::uint32_t member = first_member; member <= last_member; ++member)
     for (std::uint32_t snapshot = earliest; snapshot <= latest && shares_pieces_with(member); ++snapshot)
       for (std::int32_t z = first[2]; z < end(2); ++z)
         for (std::int32_t y = first[1]; y < end(1); ++y)

@@ -32,6 +32,8 @@ class Slabs {
   std::size_t bytes() const { return box(key_.slab).points() * sizeof(float); }
   // The slabs of all members, snapshots and boxes that are decoded along with this one, itself among them.
   std::vector<SlabKey> together() const;
+  // Only about `most` of them, nearby, and of the snapshots between `from` and `to` and this one's own.
+  std::vector<SlabKey> together(std::size_t most, std::uint32_t from, std::uint32_t to) const;
   SlabKey leader() const;  // the first of those
   // The first and last of the snapshots that are inflated along with this one.
   std::array<std::uint32_t, 2> inflated_together() const;

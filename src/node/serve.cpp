@@ -2,6 +2,7 @@
 
 #include <malloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
 
 #include <thread>
 
@@ -17,17 +18,20 @@ using namespace std::chrono_literals;
 
 std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& data, const Settings& settings) {
   auto source = platform::make_objects({.while_short = 30s, .for_its_time = 3s});
-  std::error_code ignored;
   if (settings.cache_disk_bytes == 0) {
-    std::filesystem::remove_all(data / "cache", ignored);  // nothing would make it give way to results
+    platform::DiskCache::remove(data / "cache");  // nothing would make it give way to results
     return source;
   }
   // Twice what the store of results keeps free, and room for what results grow by until the cache looks
   // again.
-  const std::uint64_t margin = std::min(std::filesystem::space(data, ignored).capacity / 8, GiB);
+  struct statvfs disk {};
+  ::statvfs(data.c_str(), &disk);
+  const std::uint64_t margin = std::min<std::uint64_t>(disk.f_blocks * disk.f_frsize / 8, GiB);
+  const std::uint64_t files_margin = std::min<std::uint64_t>(disk.f_files / 4, 16'384);
   return std::make_unique<platform::DiskCache>(
       std::move(source), data / "cache",
-      platform::DiskCache::Limits{settings.cache_disk_bytes, settings.spared_disk_bytes + margin});
+      platform::DiskCache::Limits{settings.cache_disk_bytes, settings.spared_disk_bytes + margin,
+                                  files_margin});
 }
 
 }  // namespace

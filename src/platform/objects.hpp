@@ -20,12 +20,17 @@ struct Object {
   std::string path;  // a URL, or an absolute path that is the same on every machine
   std::uint64_t bytes = 0;
   std::int64_t stamp = 0;  // a file's modification time in nanoseconds, or a hash of an ETag
+  // Tells apart what the pin cannot, such as a file and the copy that has replaced it. It is no part of the
+  // pin, since it may differ from machine to machine. But nothing that was read of one edition serves
+  // another. If a server gives no stamp, each finding is a new edition.
+  std::uint32_t edition = 0;
 
   bool operator==(const Object&) const = default;
   void fields(auto& visit) {
     visit(1, path);
     visit(2, bytes);
     visit(3, stamp);
+    visit(100, edition);
   }
 };
 
@@ -45,7 +50,8 @@ class Objects {
     return bad_input(prefix + " cannot be listed");
   }
   // The paths of the objects and folders that match a shell pattern, with *, ?, [] and {}, sorted.
-  // A URL with no wildcard is returned as it is, whether it exists or not.
+  // A URL with no wildcard is returned as it is, whether it exists or not. It is an error if a folder on the
+  // way cannot be looked into, or if braces name a file or folder in full that is missing.
   virtual Result<std::vector<std::string>> glob(const std::string& pattern) = 0;
   // Fills all of `to` with the pinned object's bytes from `offset`, or fails. A range that ends beyond
   // object.bytes is a `failure`. After an error `to` holds anything.
@@ -57,6 +63,10 @@ class Objects {
     TW_TRY(read(object, offset, to));
     return to.size();
   }
+  // The object as this machine finds it now: a file gets its present edition.
+  virtual Result<Object> as_it_is_here(const Object& object) { return object; }
+  // What was read of the object makes no sense, so a cache must not serve it again.
+  virtual void distrust(const Object&) {}
 };
 
 }  // namespace tidewright::platform

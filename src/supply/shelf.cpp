@@ -11,29 +11,57 @@ namespace {
 
 constexpr std::size_t bricks_noted_max = 256;
 
+// For one read of a shelf, on any of its threads.
 class CountingObjects final : public platform::Objects {
  public:
-  explicit CountingObjects(Shelf& shelf) : shelf_(shelf), objects_(shelf.objects) {}
+  CountingObjects(Shelf& shelf, platform::Pulse::Count& pulse)
+      : shelf_(shelf), objects_(shelf.objects), pulse_(pulse) {}
 
   Result<std::optional<platform::Object>> stat(const std::string& path) override {
-    return objects_.stat(path);
+    return watched([&] { return objects_.stat(path); });
   }
   Result<std::vector<platform::Object>> list(const std::string& prefix) override {
-    return objects_.list(prefix);
+    return watched([&] { return objects_.list(prefix); });
   }
   Result<std::vector<std::string>> glob(const std::string& pattern) override {
-    return objects_.glob(pattern);
+    return watched([&] { return objects_.glob(pattern); });
   }
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {
-    const Result<std::size_t> fetched = objects_.read_through_cache(object, offset, to, shelf_.pass);
+    const Result<std::size_t> fetched =
+        watched([&] { return objects_.read_through_cache(object, offset, to, shelf_.pass); });
     TW_TRY(fetched);
     shelf_.source_bytes_read += *fetched;
+    const std::lock_guard lock(mutex_);
+    used_.try_emplace(object.path, object);
+    has_used_cache_ |= *fetched < to.size();
     return {};
   }
 
+  // Damage must not stay in the disk cache, and fails a job only if the source has it.
+  auto without_cached_damage(const auto& read_all) {
+    for (bool is_first = true;; is_first = false) {
+      auto result = read_all();
+      if (result || result.error().kind == Error::Kind::unavailable) return result;
+      for (const auto& [path, object] : used_) objects_.distrust(object);
+      if (!is_first || !has_used_cache_) return result;
+    }
+  }
+
  private:
+  template <class Call>
+  std::invoke_result_t<Call> watched(const Call& call) {
+    const platform::Pulse pulse(pulse_);
+    auto result = call();
+    if (result) platform::Pulse::beat();
+    return result;
+  }
+
   Shelf& shelf_;
   platform::Objects& objects_;
+  platform::Pulse::Count& pulse_;
+  std::mutex mutex_;
+  std::map<std::string, platform::Object> used_;
+  bool has_used_cache_ = false;
 };
 
 Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
@@ -43,7 +71,8 @@ Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   dataset::Pages pages;
-  const auto slabs = shelf.read(keys, pages);
+  platform::Pulse::Count pulse;
+  const auto slabs = shelf.read(keys, pages, pulse);
   TW_TRY(slabs);
   for (const field::Part& part : parts) {
     const field::Slab& slab = *(*slabs)[std::ranges::lower_bound(keys, part.slab) - keys.begin()];
@@ -63,10 +92,10 @@ Result<> await_fetch(const std::shared_ptr<Shelf>& shelf, field::BrickKey key,
 }  // namespace
 
 Result<std::vector<field::SharedSlab>> Shelf::read(std::span<const field::SlabKey> slabs,
-                                                   dataset::Pages& pages) {
+                                                   dataset::Pages& pages, platform::Pulse::Count& pulse) {
   const AtWork at_work(id);
-  CountingObjects counting(*this);
-  auto read = dataset->read(counting, slabs, pages);
+  CountingObjects counting(*this, pulse);
+  auto read = counting.without_cached_damage([&] { return dataset->read(counting, slabs, pages); });
   TW_TRY(read);
   for (const field::SharedSlab& slab : *read) bytes_loaded += slab->bytes;
   return read;
@@ -74,8 +103,9 @@ Result<std::vector<field::SharedSlab>> Shelf::read(std::span<const field::SlabKe
 
 Result<dataset::GridTables> Shelf::read_grid_tables() {
   const AtWork at_work(id);
-  CountingObjects counting(*this);
-  return dataset::read_grid_tables(counting, field());
+  platform::Pulse::Count pulse;
+  CountingObjects counting(*this, pulse);
+  return counting.without_cached_damage([&] { return dataset::read_grid_tables(counting, field()); });
 }
 
 bool Lease::ready() const { return !pin_->shelf->dataset || pin_->slot->fetched; }

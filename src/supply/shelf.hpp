@@ -3,6 +3,7 @@
 
 #include "dataset/dataset.hpp"
 #include "dataset/mesh/tables.hpp"
+#include "platform/pulse.hpp"
 #include "supply/brick_cache.hpp"
 #include "supply/supply.hpp"
 
@@ -27,8 +28,12 @@ class Shelf {
   const field::Description& field() const { return job->field; }
   bool backward() const { return job->timeline.dt < 0; }
   std::size_t brick_bytes() const { return bricks.floats_max() * sizeof(float); }
+  dataset::Identity identity_of(field::SlabKey slab) const {
+    return dataset::identity_of(field(), slab, sessions[field::Slabs(field(), slab).stretch().file]);
+  }
   // Blocks, and counts what it reads.
-  Result<std::vector<field::SharedSlab>> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages);
+  Result<std::vector<field::SharedSlab>> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages,
+                                              platform::Pulse::Count& pulse);
   Result<dataset::GridTables> read_grid_tables();  // likewise
 
   const JobId id;
@@ -40,6 +45,7 @@ class Shelf {
   // These are set before the shelf is shared.
   std::shared_ptr<BrickCache> cache;
   std::shared_ptr<const dataset::Dataset> dataset;  // null for a formula
+  std::vector<std::uint64_t> sessions;              // by file, as in Sessions
   AwaitLoop await_loop;
   std::int64_t pass = 0;  // as in platform::Objects
 

@@ -42,8 +42,14 @@ std::int64_t SlabCache::snapshots_that_fit(std::uint64_t member) const {
   return static_cast<std::int64_t>(bytes_max_ / all_bytes);
 }
 
+// That of the first few thousand is part of a node's overhead.
+std::size_t SlabCache::bookkeeping_bytes() const {
+  constexpr std::size_t bytes_each = 512, slabs_excused = 4096;
+  return (std::max(slabs_.size(), slabs_excused) - slabs_excused) * bytes_each;
+}
+
 bool SlabCache::make_room(std::size_t bytes, double distance) {
-  for (bool ranked = false; bytes_ + bytes > bytes_max_;) {
+  for (bool ranked = false; bytes_ + bytes + bookkeeping_bytes() > bytes_max_;) {
     const bool may_go = !victims_.empty() &&
                         (victims_.back().distance == Cursors::never || victims_.back().distance > distance);
     if (!ranked && (!may_go || evicted_since_ranked_ > bytes_max_ / 16)) {

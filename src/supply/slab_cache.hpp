@@ -58,6 +58,7 @@ class SlabCache {
     Moment moment;
   };
 
+  std::size_t bookkeeping_bytes() const;
   void rank_victims();
   bool evict_from(Moment moment);
 

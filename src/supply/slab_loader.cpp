@@ -9,13 +9,19 @@ namespace {
 
 // For each job. A store far away gives little on each stream. Files need only keep the decoders busy.
 constexpr std::size_t url_reads_max = 128, file_reads_min = 4;
-constexpr std::size_t all_reads_max = 512;  // each has a thread, and one that hangs keeps it
+// Each has a thread, and one that hangs keeps it. Beyond the first bound a job gets only a few, so that those
+// that hang do not shut out the others.
+constexpr std::size_t all_reads_wanted = 512, all_reads_max = 1024, crowded_reads_max = 2;
 constexpr std::size_t batch_bytes_wanted = 2 * MiB;
+// Each slab takes the event loop some microseconds, however small it is.
+constexpr std::size_t mates_min = 256, bytes_for_each_mate = 16, batch_slabs_wanted = 1024,
+                      all_slabs_max = 16'384;
 
-// Time is counted in ticks, so that our own pause is not held against the source. A read has hung when no
-// read of its job has ended for a while, or after much longer. A large one is given more ticks.
+// Time is counted in ticks, so that our own pause is not held against the source. A read has hung when
+// nothing has come for any read of its job for a while, or for itself for much longer. A large one is given
+// more ticks.
 constexpr platform::Duration tick = std::chrono::seconds(1);
-constexpr int ticks_without_progress = 8, ticks_max = 60;
+constexpr int ticks_without_progress = 8, ticks_max = 120;
 
 }  // namespace
 
@@ -32,9 +38,17 @@ SlabLoader::SlabLoader(platform::Platform platform, SlabCache& cache, unsigned t
 
 void SlabLoader::open(const std::shared_ptr<Shelf>& shelf) {
   const bool is_far = platform::is_url(field::Slabs(shelf->field(), {}).file().path);
+  const std::vector<double>& times = shelf->field().times;
+  const job::Timeline& run = shelf->job->timeline;
+  const auto [early, late] = std::minmax({run.start, run.time_at(run.steps)});
+  const auto snapshot_from = [&](double time) {
+    return static_cast<std::uint32_t>(std::ranges::lower_bound(times, time) - times.begin());
+  };
   queues_[shelf->id] = {
       .shelf = shelf,
-      .reads_max = is_far ? url_reads_max : std::max<std::size_t>(2 * threads_, file_reads_min)};
+      .reads_max = is_far ? url_reads_max : std::max<std::size_t>(2 * threads_, file_reads_min),
+      .first_snapshot = std::max(snapshot_from(early), 1U) - 1,
+      .last_snapshot = snapshot_from(late) + 1};
 }
 
 void SlabLoader::close(JobId job) {
@@ -63,11 +77,16 @@ void SlabLoader::work() {
   for (bool began = true; began;) {
     Queue* next = nullptr;
     for (auto& [id, queue] : queues_)
-      if (!queue.order.empty() && queue.reads < queue.reads_max &&
-          (next == nullptr || queue.turn < next->turn))
+      if (!queue.order.empty() && may_begin(queue) && (next == nullptr || queue.turn < next->turn))
         next = &queue;
     began = next != nullptr && begin_read(*next);
   }
+}
+
+// Or else must wait for its own reads to end, or to hang.
+bool SlabLoader::may_begin(const Queue& queue) const {
+  if (reads_.size() >= all_reads_max) return queue.reads == 0;
+  return queue.reads < (reads_.size() < all_reads_wanted ? queue.reads_max : crowded_reads_max);
 }
 
 // False if it must wait for room.
@@ -75,23 +94,33 @@ bool SlabLoader::begin_read(Queue& queue) {
   const field::SlabKey first = queue.order.begin()->second;
   const SlabId id = queue.wanted.at(first).id;
   const auto other = being_read_.find(id);
-  const bool is_hung = other != being_read_.end() ? other->second->hung : queue.hung_reads >= queue.reads_max;
+  const std::size_t hung_max = reads_.size() < all_reads_wanted ? queue.reads_max : crowded_reads_max;
+  const bool is_hung = other != being_read_.end() ? other->second->hung : queue.hung_reads >= hung_max;
   if (is_hung || other != being_read_.end() || cache_.contains(id)) {
     queue.erase(first);
     if (is_hung) report_hung(*queue.shelf, first, id);
     return true;
   }
-  if (reads_.size() >= all_reads_max) return false;
+  if (reads_.size() >= all_reads_max) {
+    if (reading_slabs_ > 0) return false;
+    queue.erase(first);
+    listener_(id,
+              unavailable(fmt::format("{} cannot be read: too many reads of other files hang on this node",
+                                      field::Slabs(queue.shelf->field(), first).file().path)));
+    return true;
+  }
+  if (reading_slabs_ >= all_slabs_max) return false;
 
-  const auto read =
-      std::make_shared<Read>(Read{queue.shelf, {}, {}, queue.shelf->dataset->scratch_bytes(first)});
+  const auto read = std::make_shared<Read>();
+  read->shelf = queue.shelf;
+  read->bytes = queue.shelf->dataset->scratch_bytes(first);
   if (!add_piece(*read, queue, first)) return false;
   // Wanted neighbours come along, since they may lie next to it in the file.
   const std::size_t bytes_max =
       read->bytes - field::Slabs(queue.shelf->field(), first).bytes() + batch_bytes_wanted;
   for (field::SlabKey key = first; ++key.slab, queue.wanted.contains(key);) {
     const SlabId next = queue.wanted.at(key).id;
-    if (being_read_.contains(next) || cache_.contains(next) ||
+    if (being_read_.contains(next) || cache_.contains(next) || read->keys.size() >= batch_slabs_wanted ||
         read->bytes + field::Slabs(queue.shelf->field(), key).bytes() > bytes_max ||
         !add_piece(*read, queue, key))
       break;
@@ -100,12 +129,14 @@ bool SlabLoader::begin_read(Queue& queue) {
   if (queue.reads++ == 0 && queue.hung_reads == 0) queue.ticks_since_progress = 0;
   queue.turn = ++turns_;
   reading_bytes_ += read->bytes;
+  reading_slabs_ += read->keys.size();
   reads_.push_back(read);
   if (!ticker_->is_set()) ticker_->set(tick);
-  platform_.background.run([read, pages = pages_] { read->slabs = read->shelf->read(read->keys, *pages); },
-                           [this, read, alive = std::weak_ptr(alive_)] {
-                             if (!alive.expired()) finish_read(read);
-                           });
+  platform_.background.run(
+      [read, pages = pages_] { read->slabs = read->shelf->read(read->keys, *pages, read->pulse); },
+      [this, read, alive = std::weak_ptr(alive_)] {
+        if (!alive.expired()) finish_read(read);
+      });
   return true;
 }
 
@@ -121,8 +152,10 @@ bool SlabLoader::add_piece(Read& read, Queue& queue, field::SlabKey key) {
   const field::Description& field = queue.shelf->field();
   std::vector<Candidate> candidates;
   std::size_t piece_bytes = 0;
-  for (const field::SlabKey mate : field::Slabs(field, key).together()) {
-    const SlabId id = dataset::identity_of(field, mate);
+  const field::Slabs slabs(field, key);
+  const std::size_t mates_max = std::clamp(slabs.bytes() / bytes_for_each_mate, mates_min, all_slabs_max);
+  for (const field::SlabKey mate : slabs.together(mates_max, queue.first_snapshot, queue.last_snapshot)) {
+    const SlabId id = queue.shelf->identity_of(mate);
     if (being_read_.contains(id) || cache_.contains(id)) continue;
     const double distance = mate == key ? -2
                             : queue.wanted.contains(mate)
@@ -160,9 +193,11 @@ SlabLoader::Queue* SlabLoader::queue_of(const Read& read) {
 
 void SlabLoader::finish_read(const std::shared_ptr<Read>& read) {
   reads_.remove(read);
-  if (!read->hung) reading_bytes_ -= read->bytes;
+  set_hung(*read, false);
+  reading_bytes_ -= read->bytes;
+  reading_slabs_ -= read->keys.size();
   if (Queue* queue = queue_of(*read)) {
-    --(read->hung ? queue->hung_reads : queue->reads);
+    --queue->reads;
     queue->ticks_since_progress = 0;
   }
   for (std::size_t i = 0; i < read->keys.size(); ++i) {
@@ -179,6 +214,17 @@ void SlabLoader::finish_read(const std::shared_ptr<Read>& read) {
   work();
 }
 
+// One that has hung takes none of the room for reads.
+void SlabLoader::set_hung(Read& read, bool hung) {
+  if (std::exchange(read.hung, hung) == hung) return;
+  reading_bytes_ = hung ? reading_bytes_ - read.bytes : reading_bytes_ + read.bytes;
+  reading_slabs_ = hung ? reading_slabs_ - read.keys.size() : reading_slabs_ + read.keys.size();
+  if (Queue* queue = queue_of(read)) {
+    --(hung ? queue->reads : queue->hung_reads);
+    ++(hung ? queue->hung_reads : queue->reads);
+  }
+}
+
 void SlabLoader::report_hung(const Shelf& shelf, field::SlabKey key, const SlabId& id) {
   listener_(id, unavailable(fmt::format("{} cannot be read: its filesystem or store does not answer",
                                         field::Slabs(shelf.field(), key).file().path)));
@@ -187,18 +233,19 @@ void SlabLoader::report_hung(const Shelf& shelf, field::SlabKey key, const SlabI
 void SlabLoader::on_tick() {
   for (auto& [id, queue] : queues_) ++queue.ticks_since_progress;
   for (const std::shared_ptr<Read>& read : reads_) {
+    if (read->pulse.exchange(0) == 0) continue;
+    read->ticks = 0;
+    set_hung(*read, false);
+    if (Queue* queue = queue_of(*read)) queue->ticks_since_progress = 0;
+  }
+  for (const std::shared_ptr<Read>& read : reads_) {
+    const Queue* queue = queue_of(*read);
+    if ((!read->hung || queue != nullptr) && !ticker_->is_set()) ticker_->set(tick);
     if (read->hung) continue;
-    if (!ticker_->is_set()) ticker_->set(tick);
-    Queue* queue = queue_of(*read);
     const int ticks = ++read->ticks - static_cast<int>(read->bytes / (4 * MiB));
     const bool is_still = queue == nullptr || queue->ticks_since_progress >= ticks_without_progress;
     if (ticks < (is_still ? ticks_without_progress : ticks_max)) continue;
-    read->hung = true;
-    reading_bytes_ -= read->bytes;
-    if (queue != nullptr) {
-      --queue->reads;
-      ++queue->hung_reads;
-    }
+    set_hung(*read, true);
     for (std::size_t i = 0; i < read->keys.size(); ++i)
       report_hung(*read->shelf, read->keys[i], read->ids[i]);
   }

@@ -1,5 +1,6 @@
 // Reads wanted slabs into the cache, many at once and away from the event loop. Jobs take turns, and a slab
-// that several want is read once. A read that hangs is reported, and does not hold up other jobs.
+// that several want is read once. A read that hangs is reported, and does not hold up other jobs. One
+// that is only slow is waited for.
 #pragma once
 
 #include <set>
@@ -33,6 +34,7 @@ class SlabLoader {
     std::map<field::SlabKey, Wanted> wanted;
     std::set<std::pair<platform::Instant, field::SlabKey>> order;
     std::size_t reads_max = 0, reads = 0, hung_reads = 0;
+    std::uint32_t first_snapshot = 0, last_snapshot = 0;  // of the run
     int ticks_since_progress = 0;
     std::uint64_t turn = 0;  // when it last began a read
 
@@ -43,15 +45,18 @@ class SlabLoader {
     std::vector<field::SlabKey> keys;
     std::vector<SlabId> ids;
     std::size_t bytes = 0;  // with the scratch
-    int ticks = 0;
+    platform::Pulse::Count pulse;
+    int ticks = 0;  // since its store last gave it anything
     bool hung = false;
     Result<std::vector<field::SharedSlab>> slabs;
   };
 
+  bool may_begin(const Queue& queue) const;
   bool begin_read(Queue& queue);
   bool add_piece(Read& read, Queue& queue, field::SlabKey key);
   void finish_read(const std::shared_ptr<Read>& read);
   Queue* queue_of(const Read& read);
+  void set_hung(Read& read, bool hung);
   void report_hung(const Shelf& shelf, field::SlabKey key, const SlabId& id);
   void on_tick();
 
@@ -63,7 +68,7 @@ class SlabLoader {
   std::map<JobId, Queue> queues_;
   std::list<std::shared_ptr<Read>> reads_;
   std::unordered_map<SlabId, const Read*, SlabIdHash> being_read_;
-  std::size_t reading_bytes_ = 0;  // of the reads that have not hung
+  std::size_t reading_bytes_ = 0, reading_slabs_ = 0;  // of the reads that have not hung
   std::uint64_t turns_ = 0;
   std::unique_ptr<platform::Alarm> ticker_;
   std::shared_ptr<char> alive_ = std::make_shared<char>();

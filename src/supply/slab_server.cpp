@@ -103,11 +103,10 @@ void SlabServer::begin(const SharedRequest& request, const Shelf& shelf) {
 
 bool SlabServer::admit(const SharedRequest& request, const Shelf& shelf) {
   const Ask& ask = request->ask;
-  const field::Description& field = shelf.field();
   if (pacer_.is_early(shelf, ask)) return false;
   for (std::uint32_t want = 0; want < ask.wants.size(); ++want) {
     const field::SlabKey key = ask.slab_of(ask.wants[want]);
-    const SlabId id = dataset::identity_of(field, key);
+    const SlabId id = shelf.identity_of(key);
     if (field::SharedSlab slab = cache_.use(id)) {
       make_ready(request, want, std::move(slab));
     } else {

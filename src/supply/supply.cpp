@@ -2,6 +2,7 @@
 
 #include "supply/fetcher.hpp"
 #include "supply/grid_reader.hpp"
+#include "supply/sessions.hpp"
 
 namespace tidewright::supply {
 namespace {
@@ -19,9 +20,11 @@ struct Supply::Parts {
   Parts(platform::Platform given_platform, Settings given)
       : platform(given_platform), settings(std::move(given)), fetcher(platform, settings) {}
 
-  std::shared_ptr<const dataset::Dataset> dataset_of(const job::SharedJob& job) {
+  std::shared_ptr<const dataset::Dataset> dataset_of(const Shelf& shelf) {
+    const job::SharedJob& job = shelf.job;
     std::erase_if(datasets, [](const auto& entry) { return entry.second.expired(); });
-    std::weak_ptr<const dataset::Dataset>& known = datasets[dataset::identity_of(job->field)];
+    std::weak_ptr<const dataset::Dataset>& known =
+        datasets[{dataset::identity_of(job->field), shelf.sessions}];
     auto shared = known.lock();
     if (!shared)
       known = shared =
@@ -69,7 +72,9 @@ struct Supply::Parts {
   const std::shared_ptr<BrickCache> cache = std::make_shared<BrickCache>(settings.memory_bytes);
   Fetcher fetcher;
   std::map<JobId, std::shared_ptr<Shelf>> shelves;
-  std::map<dataset::Identity, std::weak_ptr<const dataset::Dataset>> datasets;
+  Sessions sessions;
+  std::map<std::pair<dataset::Identity, std::vector<std::uint64_t>>, std::weak_ptr<const dataset::Dataset>>
+      datasets;
   dataset::KnownGrids grids;
   std::size_t brick_bytes = 0;  // for all jobs
   std::int64_t last_pass = 0;
@@ -88,7 +93,8 @@ class Supply::Parts::Handle final : public JobSupply {
     // By the calendar, so that passes go on growing after a restart. A wrong one costs only hits.
     shelf_->pass = parts_.last_pass =
         std::max(parts_.last_pass + 1, static_cast<std::int64_t>(parts_.platform.clock.calendar_seconds()));
-    if (shelf_->field().flow == field::Flow::files) shelf_->dataset = parts_.dataset_of(shelf_->job);
+    shelf_->sessions = parts_.sessions.join(shelf_->field().files);
+    if (shelf_->field().flow == field::Flow::files) shelf_->dataset = parts_.dataset_of(*shelf_);
     parts_.cache->open(id, shelf_->brick_bytes(), shelf_->backward());
     parts_.divide_memory();
     grid_.emplace(parts_.platform, parts_.grids, shelf_);
@@ -107,6 +113,7 @@ class Supply::Parts::Handle final : public JobSupply {
     shelf_->fetch = nullptr;
     if (shelf_->dataset) parts_.fetcher.close(shelf_->id);
     parts_.cache->close(shelf_->id);
+    parts_.sessions.leave(shelf_->field().files);
     parts_.shelves.erase(shelf_->id);
     parts_.divide_memory();
   }

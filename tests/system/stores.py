@@ -133,8 +133,11 @@ class _Handler(http.server.BaseHTTPRequestHandler):
         self.end_headers()
         if self.command == "GET":
             self.wfile.write(body)
+        return True
 
     def do_GET(self):
+        if self.server.intercept(self):
+            return None
         path = self.server.root / self.path.lstrip("/")
         fault = self.server.fault() if self.command == "GET" else None
         if "Authorization" in self.headers:
@@ -149,7 +152,7 @@ class _Handler(http.server.BaseHTTPRequestHandler):
             return self.reply(fault or 404, b"no")
         if fault == "excuse":
             return self.reply(200, b"<html>Back soon</html>" * 5000, Content_Type="text/html", ETag='"page"')
-        data, etag = path.read_bytes(), f'"{path.stat().st_mtime_ns}"'
+        data, etag = path.read_bytes(), f'"{path.stat().st_mtime_ns}"' * self.server.gives_etags
         if fault == "whole" or "Range" not in self.headers:
             return self.reply(200, data, ETag=etag)
         first, last = (int(number) for number in self.headers["Range"].removeprefix("bytes=").split("-"))
@@ -177,11 +180,13 @@ class _Server(http.server.ThreadingHTTPServer):
 @contextlib.contextmanager
 def unreliable(root):
     """Yields a server with a `url`. Its `fault()` says what goes wrong with each GET, and
-    `fault_with_password` what goes wrong with every request that has a password.
+    `fault_with_password` what goes wrong with every request that has a password. `intercept(request)` may
+    answer any request itself, and then returns True.
     """
     with _Server(("127.0.0.1", 0), _Handler) as server:
         server.root, server.url = root, f"http://127.0.0.1:{server.server_port}"
         server.fault, server.fault_with_password = lambda: None, None
+        server.intercept, server.gives_etags = lambda _: False, True
         threading.Thread(target=server.serve_forever, args=[0.02]).start()
         try:
             yield server

@@ -84,25 +84,32 @@ std::string Pin::path_of(const ObjectGrid& grid, std::uint64_t number) const {
 }
 
 Result<Pin::Group> Pin::look_up(platform::Objects& objects, const ObjectGrid& grid, std::uint64_t first,
-                                std::uint64_t count) const {
+                                std::uint64_t count, std::optional<std::uint64_t> expected) const {
   std::vector<std::string> paths(count);
   for (std::size_t i = 0; i < count; ++i) paths[i] = path_of(grid, first + i);
-  if (const std::vector<std::string> prefixes = prefixes_to_list(grid, paths); !prefixes.empty())
-    if (auto listed = find_by_listing(objects, prefixes, paths);
-        listed || listed.error().kind != Error::Kind::bad_input)
+  const bool is_url = platform::is_url(grid.folder);
+  Group all(count);
+  if (const std::vector<std::string> prefixes = prefixes_to_list(grid, paths); !prefixes.empty()) {
+    Result<Group> listed = find_by_listing(objects, prefixes, paths);
+    if (listed ? summary_of(*listed, is_url) == expected : listed.error().kind != Error::Kind::bad_input)
       return listed;
+    if (listed) all = std::move(*listed);
+  }
 
-  // Each error may take seconds, so the first ends it.
-  std::vector<Result<Found>> found(count);
+  // A listing may lag, or spell the keys otherwise than the URL does. Each error may take seconds, so the
+  // first ends it.
+  std::vector<std::size_t> unknown;
+  for (std::size_t i = 0; i < count; ++i)
+    if (!all[i]) unknown.push_back(i);
+  std::vector<Result<Found>> found(unknown.size());
   std::atomic<bool> failed = false;
-  const auto ask = [&](std::size_t i) {
-    if (!failed && !(found[i] = objects.stat(paths[i]))) failed = true;
+  const auto ask = [&](std::size_t u) {
+    if (!failed && !(found[u] = objects.stat(paths[unknown[u]]))) failed = true;
   };
-  in_parallel(count, threads_max, ask, platform::is_url(grid.folder) ? 2 : 256);
-  Group all;
-  for (Result<Found>& one : found) {
-    TW_TRY(one);
-    all.push_back(std::move(*one));
+  in_parallel(unknown.size(), threads_max, ask, is_url ? 2 : 256);
+  for (std::size_t u = 0; u < unknown.size(); ++u) {
+    TW_TRY(found[u]);
+    all[unknown[u]] = std::move(*found[u]);
   }
   return all;
 }
@@ -138,7 +145,8 @@ Result<Pin> Pin::make(platform::Objects& objects, const ObjectGrid& grid, Needed
         pin.groups_.push_back(summary_of(std::span(*found).subspan(i, std::min(each, found->size() - i)),
                                          platform::is_url(grid.folder)));
       if (object) pin.newest_ = std::max(pin.newest_, object->stamp);
-      pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_) : hash_of(0, 0, pin.hash_);
+      pin.hash_ = object ? hash_of(object->bytes, object->stamp, pin.hash_ ^ object->edition)
+                         : hash_of(0, 0, pin.hash_);
     }
   }
   return pin;
@@ -154,7 +162,7 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
                                                            std::uint64_t index) const {
   const std::uint64_t first = index * group_size_, size = std::min(group_size_, values_in(count_) - first);
   const bool is_url = platform::is_url(grid.folder);
-  Result<Group> group = look_up(objects, grid, first, size);
+  Result<Group> group = look_up(objects, grid, first, size, groups_[index]);
   TW_TRY(group);
   const std::uint64_t summary = summary_of(*group, is_url), pinned = groups_[index];
   if (summary == pinned) return std::make_shared<const Group>(std::move(*group));

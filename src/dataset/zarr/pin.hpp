@@ -51,9 +51,10 @@ class Pin {
   using Group = std::vector<Found>;
   static constexpr std::size_t checked_bytes_max = 1 * MiB;
 
-  // The objects with numbers from `first` on.
+  // The objects with numbers from `first` on. What a listing leaves out is asked about too, unless the
+  // listing has the summary that is `expected`.
   Result<Group> look_up(platform::Objects& objects, const ObjectGrid& grid, std::uint64_t first,
-                        std::uint64_t count) const;
+                        std::uint64_t count, std::optional<std::uint64_t> expected = {}) const;
   std::string path_of(const ObjectGrid& grid, std::uint64_t number) const;
   void note_exactly(std::uint64_t number, const Found& found);
   Result<std::shared_ptr<const Group>> check_group(platform::Objects& objects, const ObjectGrid& grid,
@@ -67,7 +68,7 @@ class Pin {
   std::uint64_t group_size_ = 0;
   std::vector<std::uint64_t> groups_;  // a hash of its objects, and in the lowest bits how many are absent
   std::int64_t newest_ = 0;            // of the stamps. A file that is written later is newer
-  std::uint64_t hash_ = 0;             // of all sizes and stamps, so that a changed store is another dataset
+  std::uint64_t hash_ = 0;             // of all that was found, so that a changed store is another dataset
 
   std::shared_ptr<Recent<std::uint64_t, Group>> checked_ =
       std::make_shared<Recent<std::uint64_t, Group>>(checked_bytes_max);

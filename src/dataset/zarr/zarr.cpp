@@ -153,7 +153,8 @@ class Store final : public Container {
   Result<> add_by_listing(platform::Objects& objects) {
     if (path_.find_first_of("*?[]{}\\") != path_.npos) return {};
     const Result<std::vector<std::string>> paths = objects.glob(path_ + "/*");
-    if (!paths && path_.starts_with("http")) return {};  // a web server need not have index pages
+    // A web server need not have index pages, nor a folder let itself be listed.
+    if (!paths && !path_.starts_with("s3://")) return {};
     TW_TRY(paths);
     for (const std::string& path : *paths) TW_TRY(add_array(objects, path.substr(path.rfind('/') + 1)));
     return {};

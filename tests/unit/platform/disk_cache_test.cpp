@@ -122,6 +122,29 @@ TEST_F(DiskCacheTest, GivesWayWhenTheDiskIsShortEvenIfNobodyReads) {
   EXPECT_TRUE(files().empty());
 }
 
+TEST_F(DiskCacheTest, ForgetsAnObjectThatMadeNoSense) {
+  restart(10);
+  scan(a, 0, 3);
+  scan(b, 0, 3);
+  cache->distrust(a);
+  EXPECT_EQ(scan(a, 0, 3), 3U);
+  EXPECT_EQ(scan(b, 0, 3), 0U);
+}
+
+TEST_F(DiskCacheTest, RemovesOnlyWhatItMade) {
+  std::vector<fs::path> own;
+  for (const char* name : {"thesis.txt", "01/notes", "01/1-2-3-4", "deep/er/file"}) {
+    fs::create_directories(own.emplace_back(folder.path / "cache" / name).parent_path());
+    std::ofstream(own.back()) << "the user's";
+  }
+  restart(10);
+  scan(a, 0, 3);
+  EXPECT_EQ(files().size(), own.size() + 3);
+  cache.reset();
+  DiskCache::remove(folder.path / "cache");
+  EXPECT_TRUE(std::ranges::is_permutation(files(), own));
+}
+
 TEST_F(DiskCacheTest, ManyThreadsGetTheRightBytes) {
   restart(8);
   for (; pass < 5; ++pass) {

@@ -35,6 +35,26 @@ TEST_F(FileStore, FindsAndReads) {
   EXPECT_EQ(objects->glob(folder.path / "w/{*.nc,*/?.nc}").value(), std::vector({a, b}));
 }
 
+TEST_F(FileStore, APatternPassesOverNothingThatMayBeThere) {
+  const std::string a = write("0/w.nc", ""), b = write("2/w.nc", ""), odd = write("2/{a,b}[1].nc", "");
+  write("README", "");
+  write("empty/.hidden.nc", "");
+  const auto glob = [&](const char* pattern) { return objects->glob(folder.path / pattern); };
+  for (const char* pattern : {"*/w.nc", "?/w.*", "{0,2}/w*.{nc,nc4}", "{0,{2,empty}}/[vw].nc", "*/{v,w}.nc"})
+    EXPECT_EQ(glob(pattern).value(), std::vector({a, b})) << pattern;
+  EXPECT_EQ(glob(R"(2/\{a,b\}\[1\].nc)").value(), std::vector({odd}));
+  EXPECT_EQ(glob("[0R]*/").value(), std::vector<std::string>({folder.path / "0/"}));
+  for (const char* pattern : {"{0,1,2}/w.nc", "{0,1,2}/*.nc", "0/{v,w}.nc"})
+    EXPECT_FALSE(glob(pattern)) << pattern;
+
+  // A folder on a disk that is away, and one that cannot be opened, even by root.
+  for (const char* target : {"unmounted/1", "1"}) {
+    fs::create_directory_symlink(target, folder.path / "1");
+    for (const char* pattern : {"*/w.nc", "*/w*.nc", "{0,1,2}/w*.nc"}) EXPECT_FALSE(glob(pattern)) << pattern;
+    fs::remove(folder.path / "1");
+  }
+}
+
 TEST_F(FileStore, TellsAMissingFileFromAChangedOne) {
   const Object pinned = pin(write("a", "0123"));
   fs::remove(pinned.path);

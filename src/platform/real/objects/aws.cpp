@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <boost/property_tree/ini_parser.hpp>
 #include <fstream>
 
@@ -70,6 +71,14 @@ Result<HttpRequest> Aws::request(const std::string& bucket, const std::string& k
     read_at_ = now;
   }
   TW_TRY(settings_);
+  // It becomes part of a URL to which the keys are sent. Servers other than AWS may have "tenant:bucket".
+  const auto fits = [&](unsigned char c) {
+    return std::isalnum(c) != 0 || c == '.' || c == '-' || c == '_' ||
+           (c == ':' && !settings_->endpoint.empty());
+  };
+  if (bucket.empty() || !std::ranges::all_of(bucket, fits))
+    return bad_input(
+        "a bucket's name may have only letters, digits, \".\", \"-\" and \"_\"; correct [field] files");
   AwsSigning signing = settings_->signing;
   if (const auto known = regions_.find(bucket); known != regions_.end()) signing.region = known->second;
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 #include <xxhash.h>
 
@@ -22,14 +23,19 @@ constexpr std::uint64_t block_bytes = 64 * KiB, range_bytes_max = 8 * MiB, page_
 constexpr std::size_t ranges_max = 1 << 20;  // each takes 200 bytes of memory
 constexpr std::int64_t second_ns = 1'000'000'000;
 constexpr auto watch_period = std::chrono::milliseconds(100);
+// A quota does not show in the free space, so now and then the cache tries whether results would have room.
+constexpr int watches_to_probe = 10;
+constexpr std::uint64_t probe_bytes = 4 * MiB;
+constexpr auto restraint_time = std::chrono::minutes(10);
 
 std::uint64_t disk_bytes(std::uint64_t range_bytes) {
   return divide_up(range_bytes + divide_up(range_bytes, block_bytes) * sizeof(std::uint64_t), page_bytes) *
          page_bytes;
 }
 
-std::array<std::uint64_t, 2> name_of(const Object& object) {
-  const std::string text = fmt::format("{} {} {}", object.bytes, object.stamp, object.path);
+std::array<std::uint64_t, 2> hash_of(const Object& object) {
+  const std::string text =
+      fmt::format("{} {} {} {}", object.bytes, object.stamp, object.edition, object.path);
   const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
   return {hash.low64, hash.high64};
 }
@@ -49,50 +55,95 @@ void set_time(const Descriptor& file, std::pair<std::int64_t, std::int64_t> time
   ::futimens(file.get(), times.data());
 }
 
+std::uint64_t excess(std::uint64_t a, std::uint64_t b) { return a - std::min(a, b); }
+
+struct Room {
+  std::uint64_t bytes = 0, files = 0;
+};
+
+Room room_in(const fs::path& folder) {
+  struct statvfs status {};
+  if (::statvfs(folder.c_str(), &status) != 0) return {};
+  return {status.f_bavail * status.f_frsize, status.f_files == 0 ? UINT32_MAX : status.f_favail};
+}
+
+bool is_lack_of_room(int error) { return error == ENOSPC || error == EDQUOT; }
+
+bool refuses_more(const fs::path& folder) {
+  Descriptor file(::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
+  if (std::string name = folder / "probe-XXXXXX"; !file && errno == EOPNOTSUPP)
+    if ((file = Descriptor(::mkostemp(name.data(), O_CLOEXEC)))) ::unlink(name.c_str());
+  return (!file || ::fallocate(file.get(), 0, 0, probe_bytes) != 0) && is_lack_of_room(errno);
+}
+
 }  // namespace
 
 DiskCache::DiskCache(std::unique_ptr<Objects> source, fs::path folder, Limits limits)
-    : source_(std::move(source)), folder_(std::move(folder)), limits_(limits) {
-  watcher_ = std::jthread([this](const std::stop_token& stop) {
-    std::call_once(scanned_, &DiskCache::scan, this);
-    std::condition_variable_any never;
-    for (std::unique_lock lock(mutex_); !stop.stop_requested();) {
-      shrink();
-      never.wait_for(lock, stop, watch_period, [] { return false; });
+    : source_(std::move(source)),
+      folder_(std::move(folder)),
+      limits_(limits),
+      ranges_max_(ranges_max),
+      watcher_([this](const std::stop_token& stop) { watch(stop); }) {}
+
+void DiskCache::watch(const std::stop_token& stop) {
+  std::call_once(scanned_, &DiskCache::scan, this);
+  std::condition_variable_any never;
+  std::unique_lock lock(mutex_);
+  for (std::uint64_t watches = 1; !stop.stop_requested(); ++watches) {
+    shrink();
+    if (watches % watches_to_probe == 0 && !ranges_.empty() && refuses_more(folder_)) give_way();
+    if (std::chrono::steady_clock::now() - gave_way_at_ > restraint_time) {
+      bytes_max_ = limits_.bytes_max;
+      ranges_max_ = ranges_max;
     }
+    never.wait_for(lock, stop, watch_period, [] { return false; });
+  }
+}
+
+fs::path DiskCache::name_of(const Place& place, std::uint64_t bytes) {
+  return fmt::format("{:02x}/{:x}-{:x}-{:x}-{:x}", place.object[0] % 256, place.object[0], place.object[1],
+                     place.offset, bytes);
+}
+
+void DiskCache::for_each_file(const fs::path& folder, const auto& visit) {
+  for (int number = 0; number < 256; ++number) {
+    std::error_code error;
+    for (fs::directory_iterator entry(folder / fmt::format("{:02x}", number), error), end;
+         !error && entry != end; entry.increment(error)) {
+      Place place{};
+      std::uint64_t bytes = 0;
+      std::istringstream name(entry->path().filename());
+      char dash = 0;
+      name >> std::hex >> place.object[0] >> dash >> place.object[1] >> dash >> place.offset >> dash >> bytes;
+      // Hashes are long, and a user's numbers short.
+      struct stat status {};
+      if (std::max(place.object[0], place.object[1]) > UINT32_MAX && bytes > 0 && bytes <= range_bytes_max &&
+          entry->path() == folder / name_of(place, bytes) && ::lstat(entry->path().c_str(), &status) == 0 &&
+          S_ISREG(status.st_mode))
+        visit(entry->path(), place, Range{bytes, {status.st_mtim.tv_sec, status.st_mtim.tv_nsec}});
+    }
+  }
+}
+
+void DiskCache::remove(const fs::path& folder) {
+  std::set<fs::path> used;
+  for_each_file(folder, [&](const fs::path& path, const Place&, const Range&) {
+    ::unlink(path.c_str());
+    used.insert(path.parent_path());
   });
-}
-
-fs::path DiskCache::path_of(const Place& place, std::uint64_t bytes) const {
-  return folder_ / fmt::format("{:02x}/{:x}-{:x}-{:x}-{:x}", place.object[0] % 256, place.object[0],
-                               place.object[1], place.offset, bytes);
-}
-
-std::uint64_t DiskCache::free_bytes() const {
-  std::error_code error;
-  const fs::space_info space = fs::space(folder_.parent_path(), error);
-  return error ? 0 : space.available;
+  for (const fs::path& path : used) ::rmdir(path.c_str());  // only if it is empty
+  if (!used.empty()) ::rmdir(folder.c_str());
 }
 
 void DiskCache::scan() {
   const std::lock_guard lock(mutex_);
-  std::error_code error;
-  for (fs::recursive_directory_iterator entry(folder_, error), end; !error && entry != end;
-       entry.increment(error)) {
-    struct stat status {};
-    if (::lstat(entry->path().c_str(), &status) != 0 || S_ISDIR(status.st_mode)) continue;
-    Place place{};
-    std::uint64_t bytes = 0;
-    std::istringstream name(entry->path().filename());
-    char dash = 0;
-    name >> std::hex >> place.object[0] >> dash >> place.object[1] >> dash >> place.offset >> dash >> bytes;
+  for_each_file(folder_, [&](const fs::path& path, const Place& place, const Range& range) {
     const auto next = at_or_after(place);
-    if (bytes > 0 && bytes <= range_bytes_max && entry->path() == path_of(place, bytes) &&
-        (next == ranges_.end() || next->first.offset >= place.offset + bytes))
-      insert(place, {bytes, {status.st_mtim.tv_sec, status.st_mtim.tv_nsec}});
+    if (next == ranges_.end() || next->first.offset >= place.offset + range.bytes)
+      insert(place, range);
     else
-      ::unlink(entry->path().c_str());
-  }
+      ::unlink(path.c_str());
+  });
 }
 
 DiskCache::Ranges::iterator DiskCache::at_or_after(const Place& place) {
@@ -125,12 +176,27 @@ void DiskCache::forget(Ranges::iterator range) {
   ranges_.erase(range);
 }
 
+void DiskCache::evict() { erase(ranges_.find(ranks_.begin()->second)); }
+
 // Results come first, so here even what a running job has used makes way.
 void DiskCache::shrink() {
   if (ranges_.empty()) return;
-  const std::uint64_t lacking = limits_.free_bytes_min - std::min(limits_.free_bytes_min, free_bytes());
-  const std::uint64_t bytes_max = std::min(limits_.bytes_max, bytes_ - std::min(bytes_, lacking));
-  while (bytes_ > bytes_max) erase(ranges_.find(ranks_.begin()->second));
+  const Room free = room_in(folder_.parent_path());
+  const std::uint64_t bytes = std::min(bytes_max_, excess(bytes_ + free.bytes, limits_.free_bytes_min));
+  const std::uint64_t count =
+      std::min(ranges_max_, excess(ranges_.size() + free.files, limits_.free_files_min));
+  while (bytes_ > bytes || ranges_.size() > count) {
+    const fs::path folder = path_of(ranks_.begin()->second, 0).parent_path();
+    evict();
+    ::rmdir(folder.c_str());  // if it is empty now, since it counts as a file too
+  }
+}
+
+void DiskCache::give_way() {
+  bytes_max_ = bytes_ / 4 * 3;
+  ranges_max_ = ranges_.size() * 3 / 4;
+  gave_way_at_ = std::chrono::steady_clock::now();
+  shrink();
 }
 
 Result<std::size_t> DiskCache::read_through_cache(const Object& object, std::uint64_t offset,
@@ -138,8 +204,10 @@ Result<std::size_t> DiskCache::read_through_cache(const Object& object, std::uin
   // A server that gives neither an ETag nor a time could change the object unseen.
   if (is_url(object.path) && object.stamp == 0) return Objects::read_through_cache(object, offset, to, pass);
   std::call_once(scanned_, &DiskCache::scan, this);
+  const Result<Object> here = source_->as_it_is_here(object);
+  TW_TRY(here);
   std::size_t fetched = 0;
-  for (Place place{name_of(object), offset}; !to.empty();) {
+  for (Place place{hash_of(*here), offset}; !to.empty();) {
     std::unique_lock lock(mutex_);
     const auto found = at_or_after(place);
     const auto [first, range] = found != ranges_.end() ? *found : Ranges::value_type{};
@@ -170,6 +238,13 @@ Result<std::size_t> DiskCache::read_through_cache(const Object& object, std::uin
   return fetched;
 }
 
+void DiskCache::distrust(const Object& object) {
+  std::call_once(scanned_, &DiskCache::scan, this);
+  const Place first{hash_of(source_->as_it_is_here(object).value_or(object)), 0};
+  const std::lock_guard lock(mutex_);
+  for (auto range = at_or_after(first); range != ranges_.end(); range = at_or_after(first)) erase(range);
+}
+
 bool DiskCache::load(const Place& range, std::uint64_t range_bytes, std::uint64_t offset,
                      std::span<std::byte> to, Rank rank) const {
   const Descriptor file(::open(path_of(range, range_bytes).c_str(), O_RDONLY | O_CLOEXEC));
@@ -194,7 +269,7 @@ bool DiskCache::load(const Place& range, std::uint64_t range_bytes, std::uint64_
 // Another thread may have kept some of these bytes meanwhile.
 void DiskCache::keep(Place place, ByteView bytes, std::int64_t pass) {
   for (std::uint64_t size = 0; !bytes.empty(); place.offset += size, bytes = bytes.subspan(size)) {
-    const std::uint64_t free = free_bytes();
+    const Room free = room_in(folder_.parent_path());
     std::unique_lock lock(mutex_);
     size = std::min<std::uint64_t>(bytes.size(), range_bytes_max);
     if (const auto next = at_or_after(place); next != ranges_.end()) {
@@ -202,40 +277,43 @@ void DiskCache::keep(Place place, ByteView bytes, std::int64_t pass) {
       size = std::min(size, next->first.offset + (is_kept ? next->second.bytes : 0) - place.offset);
       if (is_kept) continue;
     }
-    const std::uint64_t could_hold = bytes_ + free - std::min(bytes_ + free, limits_.free_bytes_min);
-    while (bytes_ + disk_bytes(size) > std::min(limits_.bytes_max, could_hold) ||
-           ranges_.size() >= ranges_max) {
+    const std::uint64_t could_hold = excess(bytes_ + free.bytes, limits_.free_bytes_min);
+    const std::uint64_t could_count = excess(ranges_.size() + free.files, limits_.free_files_min);
+    while (bytes_ + disk_bytes(size) > std::min(bytes_max_, could_hold) ||
+           ranges_.size() >= std::min(ranges_max_, could_count)) {
       if (ranks_.empty() || ranks_.begin()->first.first >= pass) return;
-      erase(ranges_.find(ranks_.begin()->second));
+      evict();
     }
     const Rank rank = next_rank(pass);
     insert(place, {size, rank, false});
     lock.unlock();
-    const bool stored = store(place, bytes.first(size), rank);
+    const int error = store(place, bytes.first(size), rank);
     lock.lock();
     const auto range = ranges_.find(place);
     if (range == ranges_.end() || range->second.rank != rank)
       ::unlink(path_of(place, size).c_str());  // it was evicted meanwhile
-    else if (stored)
+    else if (error == 0)
       range->second.written = true;
     else
       erase(range);
+    if (is_lack_of_room(error)) return give_way();
   }
 }
 
-bool DiskCache::store(const Place& place, ByteView bytes, Rank rank) const {
+int DiskCache::store(const Place& place, ByteView bytes, Rank rank) const {
   std::vector<std::uint64_t> sums;
   for (std::size_t at = 0; at < bytes.size(); at += block_bytes)
     sums.push_back(checksum(bytes.subspan(at, std::min(block_bytes, bytes.size() - at)), place.object,
                             place.offset + at));
   const fs::path path = path_of(place, bytes.size());
-  std::error_code ignored;
-  fs::create_directories(path.parent_path(), ignored);
+  std::error_code error;
+  fs::create_directories(path.parent_path(), error);
+  if (error) return error.value();
   const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
   if (!file || !write_all(file.get(), bytes) || !write_all(file.get(), std::as_bytes(std::span(sums))))
-    return false;
+    return errno;
   set_time(file, rank);
-  return true;
+  return 0;
 }
 
 }  // namespace tidewright::platform

@@ -1,6 +1,7 @@
 // Keeps the ranges that a node has read on its own disk, as they are stored, for later jobs and restarts.
 //
-// A range is named by its object's path, size and stamp, so a changed source is never served. It is a file
+// A range is named by its object's path, size and stamp, and a file's edition on this machine, so a changed
+// source is never served. It is a file
 // with a checksum for each block. Nothing is synced: whatever is lost or damaged is read from the source
 // again.
 //
@@ -27,9 +28,12 @@ class DiskCache final : public Objects {
     std::uint64_t bytes_max = 0;
     std::uint64_t free_bytes_min =
         0;  // of the disk. The cache shrinks to leave them, even when it is not in use
+    std::uint64_t free_files_min = 0;  // likewise
   };
 
   DiskCache(std::unique_ptr<Objects> source, std::filesystem::path folder, Limits limits);
+  // Removes what a cache has made in the folder, and nothing else.
+  static void remove(const std::filesystem::path& folder);
 
   Result<std::optional<Object>> stat(const std::string& path) override { return source_->stat(path); }
   Result<std::vector<Object>> list(const std::string& prefix) override { return source_->list(prefix); }
@@ -41,6 +45,7 @@ class DiskCache final : public Objects {
   }
   Result<std::size_t> read_through_cache(const Object& object, std::uint64_t offset, std::span<std::byte> to,
                                          std::int64_t pass) override;
+  void distrust(const Object& object) override;
 
  private:
   struct Place {
@@ -64,15 +69,22 @@ class DiskCache final : public Objects {
   void insert(const Place& place, Range range);
   void erase(Ranges::iterator range);
   void forget(Ranges::iterator range);  // but leaves its file
+  void evict();
   void shrink();
+  void give_way();
 
+  // Visits the files that are named as ranges are, with their places and sizes.
+  static void for_each_file(const std::filesystem::path& folder, const auto& visit);
+  static std::filesystem::path name_of(const Place& place, std::uint64_t bytes);
+  void watch(const std::stop_token& stop);
   void scan();
   bool load(const Place& range, std::uint64_t range_bytes, std::uint64_t offset, std::span<std::byte> to,
             Rank rank) const;
   void keep(Place place, ByteView bytes, std::int64_t pass);
-  bool store(const Place& place, ByteView bytes, Rank rank) const;
-  std::filesystem::path path_of(const Place& place, std::uint64_t bytes) const;
-  std::uint64_t free_bytes() const;
+  int store(const Place& place, ByteView bytes, Rank rank) const;  // returns 0, or an errno
+  std::filesystem::path path_of(const Place& place, std::uint64_t bytes) const {
+    return folder_ / name_of(place, bytes);
+  }
 
   const std::unique_ptr<Objects> source_;
   const std::filesystem::path folder_;
@@ -82,6 +94,9 @@ class DiskCache final : public Objects {
   Ranges ranges_;
   std::set<std::pair<Rank, Place>> ranks_;
   std::uint64_t bytes_ = 0;  // on disk
+  // Lower than usual for a while after the disk has refused a write.
+  std::uint64_t bytes_max_ = limits_.bytes_max, ranges_max_;
+  std::chrono::steady_clock::time_point gave_way_at_;
   std::int64_t uses_ = 0;
   std::jthread watcher_;  // last, so that it is joined first
 };

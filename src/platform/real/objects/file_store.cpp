@@ -2,14 +2,17 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <glob.h>
+#include <fnmatch.h>
 #include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <set>
 
+#include "platform/pulse.hpp"
 #include "platform/real/files.hpp"
+#include "platform/real/objects/patterns.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -18,6 +21,7 @@ namespace fs = std::filesystem;
 
 constexpr std::int64_t second_ns = 1'000'000'000;
 constexpr std::size_t differing_max = 4096;
+constexpr std::size_t beat_bytes = 1 * MiB;
 
 // Tools that copy a file with its time, such as tar, may keep only the whole seconds.
 bool same_time(std::int64_t a_ns, std::int64_t b_ns) {
@@ -25,13 +29,19 @@ bool same_time(std::int64_t a_ns, std::int64_t b_ns) {
 }
 
 Object object_of(const std::string& path, const struct stat& status) {
+  // No copy can keep these.
+  const std::int64_t marks[] = {static_cast<std::int64_t>(status.st_ino), status.st_ctim.tv_sec,
+                                status.st_ctim.tv_nsec};
   return {path, static_cast<std::uint64_t>(status.st_size),
-          status.st_mtim.tv_sec * second_ns + status.st_mtim.tv_nsec};
+          status.st_mtim.tv_sec * second_ns + status.st_mtim.tv_nsec,
+          static_cast<std::uint32_t>(XXH3_64bits(marks, sizeof marks))};
 }
 
 // Of a path that does not exist.
 bool leads_through_dangling_link(fs::path path) {
   struct stat status {};
+  // With a slash at its end, a link would be followed.
+  if (!path.has_filename()) path = path.parent_path();
   while (path.has_relative_path() && ::lstat(path.c_str(), &status) != 0) path = path.parent_path();
   return S_ISLNK(status.st_mode) && ::stat(path.c_str(), &status) != 0;
 }
@@ -40,26 +50,95 @@ auto unreadable(const std::string& path, int error = errno) {
   return unavailable(fmt::format("{} cannot be read: {}", path, std::generic_category().message(error)));
 }
 
+// After a call on the path has failed: an error, unless that shows for certain that it does not exist.
+// A dangling link is something that is away, and must not pass for something that never was.
+Result<> check_absence(const std::string& path, int error = errno) {
+  if (error != ENOENT && error != ENOTDIR) return unreadable(path, error);
+  if (leads_through_dangling_link(path)) return unreadable(path, ENOENT);
+  return {};
+}
+
+// The name that a part of a pattern stands for, unless it has a wildcard.
+std::optional<std::string> plain_name(std::string_view part) {
+  std::string name;
+  for (std::size_t at = 0; at < part.size(); ++at) {
+    if (part[at] == '*' || part[at] == '?' || (part[at] == '[' && part.find(']', at) != part.npos))
+      return std::nullopt;
+    if (part[at] == '\\' && at + 1 < part.size()) ++at;
+    name += part[at];
+  }
+  return name;
+}
+
+// `folder` is empty, or ends with a slash.
+Result<> add_matches(const std::string& folder, const std::string& part, std::vector<std::string>& paths) {
+  std::error_code error;
+  for (fs::directory_iterator entry(folder + ".", error), end; !error && entry != end; entry.increment(error))
+    if (const std::string name = entry->path().filename();
+        name != "lost+found" && ::fnmatch(part.c_str(), name.c_str(), FNM_PERIOD) == 0)
+      paths.push_back(folder + name);
+  return error ? check_absence(folder, error.value()) : Result<>();
+}
+
+struct Matches {
+  std::vector<std::string> paths;
+  std::string stem;  // the pattern's parts before the first that has a wildcard
+};
+
+// The pattern has no braces.
+Result<Matches> match(const std::string& pattern) {
+  std::vector<std::string> paths{""};
+  std::optional<std::string> stem;
+  bool are_listed = false;
+  for (std::size_t from = 0, to = 0; from <= pattern.size(); from = to + 1) {
+    to = std::min(pattern.find('/', from), pattern.size());
+    const std::string part = pattern.substr(from, to - from);
+    const std::optional<std::string> name = plain_name(part);
+    are_listed = !name;
+    for (std::string& folder : std::exchange(paths, {})) {
+      if (from > 0) folder += '/';
+      if (!name && !stem) stem = folder;
+      if (name)
+        paths.push_back(folder + *name);
+      else
+        TW_TRY(add_matches(folder, part, paths));
+    }
+  }
+  Matches matches{.stem = stem ? *stem : paths.front()};
+  for (std::string& path : paths) {
+    if (struct stat status{}; are_listed || ::lstat(path.c_str(), &status) == 0)
+      matches.paths.push_back(std::move(path));
+    else
+      TW_TRY(check_absence(path));
+  }
+  return matches;
+}
+
 }  // namespace
 
 Result<std::optional<Object>> FileStore::stat(const std::string& path) {
   struct stat status {};
   if (::stat(path.c_str(), &status) != 0) {
-    if (errno != ENOENT && errno != ENOTDIR) return unreadable(path);
-    // A dangling link is an object that is away, and must not pass for one that never was.
-    return leads_through_dangling_link(path) ? Result<std::optional<Object>>(unreadable(path, ENOENT))
-                                             : std::nullopt;
+    TW_TRY(check_absence(path));
+    return std::nullopt;
   }
   if (!S_ISREG(status.st_mode)) return std::nullopt;
   return object_of(path, status);
 }
 
 Result<std::vector<std::string>> FileStore::glob(const std::string& pattern) {
-  glob_t found{};
+  const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
+  TW_TRY(alternatives);
   std::set<std::string> paths;
-  if (::glob(pattern.c_str(), GLOB_BRACE | GLOB_NOSORT, nullptr, &found) == 0)
-    paths.insert(found.gl_pathv, found.gl_pathv + found.gl_pathc);
-  ::globfree(&found);
+  std::optional<std::string> missing;
+  for (const std::string& alternative : *alternatives) {
+    const Result<Matches> found = match(alternative);
+    TW_TRY(found);
+    paths.insert(found->paths.begin(), found->paths.end());
+    if (found->paths.empty() && !found->stem.empty() && ::access(found->stem.c_str(), F_OK) != 0)
+      missing = found->stem;
+  }
+  if (missing && !paths.empty()) return missing_alternative(*missing, pattern);
   return std::vector(paths.begin(), paths.end());
 }
 
@@ -70,16 +149,24 @@ Result<> FileStore::read(const Object& object, std::uint64_t offset, std::span<s
   if (!file) return unreadable(object.path);
   TW_TRY(check(object, file.get()));
   while (!to.empty()) {
-    const ssize_t got = ::pread(file.get(), to.data(), to.size(), static_cast<off_t>(offset));
+    const ssize_t got =
+        ::pread(file.get(), to.data(), std::min(to.size(), beat_bytes), static_cast<off_t>(offset));
     if (got < 0 && errno == EINTR) continue;
     if (got < 0) return unreadable(object.path);
     if (got == 0) break;
     to = to.subspan(got);
     offset += got;
+    Pulse::beat();
   }
   TW_TRY(check(object, file.get()));  // it may have changed while we read
   if (!to.empty()) return unavailable(object.path + " cannot be read: it ends early");
   return {};
+}
+
+Result<Object> FileStore::as_it_is_here(const Object& object) {
+  struct stat status {};
+  if (::stat(object.path.c_str(), &status) != 0) return unreadable(object.path);
+  return Object{object.path, object.bytes, object.stamp, object_of(object.path, status).edition};
 }
 
 Result<> FileStore::check(const Object& pinned, int descriptor) {

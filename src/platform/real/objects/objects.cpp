@@ -20,6 +20,9 @@ class AllStores final : public Objects {
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     return store_of(object.path).read(object, offset, to);
   }
+  Result<Object> as_it_is_here(const Object& object) override {
+    return store_of(object.path).as_it_is_here(object);
+  }
 
  private:
   Objects& store_of(const std::string& path) { return is_url(path) ? static_cast<Objects&>(web_) : files_; }

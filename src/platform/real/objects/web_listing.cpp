@@ -3,34 +3,15 @@
 #include <fmt/format.h>
 #include <fnmatch.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <boost/property_tree/xml_parser.hpp>
 #include <set>
 
+#include "platform/real/objects/patterns.hpp"
 #include "platform/real/objects/web_store.hpp"
 
 namespace tidewright::platform {
 namespace {
-
-constexpr std::size_t alternatives_max = 1'000'000;
-
-// The patterns that "{a,b}" stands for, in no particular order.
-std::vector<std::string> expand_braces(const std::string& pattern) {
-  std::vector<std::string> expanded, pending{pattern};
-  while (!pending.empty() && expanded.size() <= alternatives_max) {
-    const std::string next = std::move(pending.back());
-    pending.pop_back();
-    const std::size_t close = next.find('}'), open = next.rfind('{', close);
-    if (close == std::string::npos || open == std::string::npos) {
-      expanded.push_back(next);
-      continue;
-    }
-    for (std::size_t from = open + 1, to = 0; from <= close; from = to + 1) {
-      to = next.find_first_of(",}", from);
-      pending.push_back(next.substr(0, open) + next.substr(from, to - from) + next.substr(close + 1));
-    }
-  }
-  return expanded;
-}
 
 // Where the first wildcard is. The host has none, and neither has a query such as "?version=2".
 std::size_t first_wildcard(const std::string& url) {
@@ -57,6 +38,24 @@ std::vector<std::string> links_of(const std::string& page, std::string_view fold
   return names;
 }
 
+// Whether a page is a folder's index, and not one of excuses. An index says that it is one, or shows the
+// names that it links to, or has no words at all.
+bool is_index(const std::string& page, const std::vector<std::string>& names) {
+  std::string words;
+  bool is_in_tag = false;
+  for (const char c : page) {
+    if (!is_in_tag && c != '<') words += c;
+    is_in_tag = c == '<' || (is_in_tag && c != '>');
+  }
+  for (const char* heading : {"Index of", "Directory listing", "Parent Directory"})
+    if (boost::icontains(words, heading)) return true;
+  if (names.empty()) return !page.empty() && words.find_first_not_of(" \t\r\n./") == words.npos;
+  return std::ranges::any_of(names, [&](const std::string& name) {
+    const std::string shown = ">" + percent_decoded(name);
+    return page.find(shown + "<") != page.npos || page.find(shown + "/<") != page.npos;
+  });
+}
+
 }  // namespace
 
 Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool recursively) {
@@ -69,7 +68,9 @@ Result<WebStore::Listing> WebStore::list_bucket(const std::string& prefix, bool 
         fmt::format("?{}{}list-type=2&prefix={}",
                     token.empty() ? "" : "continuation-token=" + percent_encoded(token) + "&",
                     recursively ? "" : "delimiter=%2F&", percent_encoded(start));
-    const Result<std::string> text = get_text(root, query);
+    const Result<std::string> text = get_text(root, query, [](const std::string& answer, bool) {
+      return answer.find("ListBucketResult") != answer.npos;
+    });
     TW_TRY(text);
     try {
       std::istringstream stream(*text);
@@ -104,20 +105,29 @@ Result<std::vector<Object>> WebStore::list(const std::string& prefix) {
   return std::move(listing->objects);
 }
 
-Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, const std::string& start) {
+Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, const std::string& part) {
+  std::vector<std::string> names;
+  const auto differs = [&](const std::string& name) {
+    return ::fnmatch(part.c_str(), (is_s3(folder) ? name : percent_decoded(name)).c_str(), FNM_PERIOD) != 0;
+  };
   if (!is_s3(folder)) {
-    const Result<std::string> page = get_text(folder, "");
-    if (page) return links_of(*page, folder);
+    const Result<std::string> page = get_text(folder, "", [&](const std::string& text, bool is_astray) {
+      names = links_of(text, folder);
+      return !std::ranges::all_of(names, differs) || (!is_astray && is_index(text, names));
+    });
+    std::erase_if(names, differs);
+    if (page) return names;
     return unavailable(page.error().message +
                        "; a wildcard needs the server's index page, and {a,b} does not");
   }
-  Result<Listing> listing = list_bucket(folder + start, false);
+  Result<Listing> listing = list_bucket(folder + part.substr(0, part.find_first_of("*?[\\")), false);
   TW_TRY(listing);
-  std::vector<std::string> paths = std::move(listing->folders), names;
+  std::vector<std::string> paths = std::move(listing->folders);
   for (const Object& object : listing->objects) paths.push_back(object.path + "/");
   for (const std::string& path : paths)
     if (path.size() > folder.size() + 1)
       names.push_back(path.substr(folder.size(), path.size() - folder.size() - 1));
+  std::erase_if(names, differs);
   return names;
 }
 
@@ -131,11 +141,9 @@ Result<std::vector<std::string>> WebStore::match(const std::string& pattern) {
     to = std::min(pattern.find('/', from), pattern.size());
     const std::string part = plain(pattern.substr(from, to - from));
     for (const std::string& folder : std::exchange(paths, {})) {
-      const auto names = names_in(folder + "/", part.substr(0, part.find_first_of("*?[\\")));
+      const auto names = names_in(folder + "/", part);
       TW_TRY(names);
-      for (const std::string& name : *names)
-        if (::fnmatch(part.c_str(), plain(name).c_str(), FNM_PERIOD) == 0)
-          paths.push_back(fmt::format("{}/{}", folder, name));
+      for (const std::string& name : *names) paths.push_back(fmt::format("{}/{}", folder, name));
     }
   }
   return paths;
@@ -143,14 +151,22 @@ Result<std::vector<std::string>> WebStore::match(const std::string& pattern) {
 
 Result<std::vector<std::string>> WebStore::glob(const std::string& pattern) {
   TW_TRY(check_for_secrets(pattern));
-  const std::vector<std::string> alternatives = expand_braces(pattern);
-  if (alternatives.size() > alternatives_max) return bad_input(pattern + " has too many alternatives");
+  const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
+  TW_TRY(alternatives);
   std::set<std::string> paths;
-  for (const std::string& alternative : alternatives) {
+  std::optional<std::string> missing;
+  for (const std::string& alternative : *alternatives) {
     const auto found = match(alternative);
     TW_TRY(found);
     paths.insert(found->begin(), found->end());
+    // A web server has said so itself if the folder is missing. In a bucket it only seems empty.
+    if (!found->empty() || !is_s3(pattern) || alternatives->size() == 1) continue;
+    const std::string stem = alternative.substr(0, alternative.rfind('/', first_wildcard(alternative)) + 1);
+    const Result<Listing> listing = list_bucket(stem, false);
+    TW_TRY(listing);
+    if (listing->objects.empty() && listing->folders.empty()) missing = stem;
   }
+  if (missing && !paths.empty()) return missing_alternative(*missing, pattern);
   return std::vector(paths.begin(), paths.end());
 }
 

@@ -5,7 +5,10 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
+#include <random>
 #include <thread>
+
+#include "platform/pulse.hpp"
 
 namespace tidewright::platform {
 namespace {
@@ -49,12 +52,28 @@ bool is_web_page(const HttpResponse& response) {
   return response.header("content-type").starts_with("text/html");
 }
 
+// The last part of a URL's path, with the slash that may follow it.
+std::string last_name_of(std::string_view url) {
+  url = url.substr(0, url.find_first_of("?#"));
+  return percent_decoded(url.substr(url.find_last_of('/', url.size() - 2) + 1));
+}
+
+// A redirect may lead to a mirror, or to a page about something else. Only a mirror keeps the name.
+bool keeps_name(const HttpRequest& request, const HttpResponse& response, std::string_view more = "") {
+  return last_name_of(response.final_url) == last_name_of(request.url).append(more);
+}
+
 // Where the body begins in the object, if it can be trusted to hold the object's byte at `offset`.
 Result<std::uint64_t> vet(const HttpResponse& response, const Object& object, std::uint64_t offset) {
   const Claim claim(response);
   const bool size_differs = claim.object_bytes && *claim.object_bytes != object.bytes;
-  if (!is_web_page(response) && ((claim.stamp != 0 && claim.stamp != object.stamp) ||
-                                 (size_differs && !response.header("content-range").empty())))
+  const std::string type = response.header("content-type");
+  const bool is_note =
+      response.status == 200 && claim.object_bytes != object.bytes &&
+      (type.starts_with("text/") || type.find("json") != type.npos || type.find("xml") != type.npos);
+  if (!is_web_page(response) && !is_note &&
+      ((claim.stamp != 0 && claim.stamp != object.stamp) ||
+       (size_differs && !response.header("content-range").empty())))
     return failure(
         fmt::format("{} has changed since the job was submitted (its {} differs); submit again once the "
                     "objects are final",
@@ -80,9 +99,15 @@ class WebStore::Tries {
   void note(std::string reason, bool may_pass, bool timed_out = false) {
     reason_ = std::move(reason);
     may_pass_ = may_pass;
-    timeouts_ += timed_out ? 1 : 0;
+    // A transfer that was given up for its slowness has still brought something.
+    const bool has_progressed = std::exchange(has_progressed_, false);
+    timeouts_ += timed_out && !has_progressed ? 1 : 0;
   }
-  void note_progress() { failures_ = 0; }
+  void note_progress() {
+    failures_ = 0;
+    has_progressed_ = true;
+    Pulse::beat();
+  }
   bool rest() {
     if (!may_pass_ || ++failures_ == failures_max || timeouts_ >= timeouts_max) return false;
     std::this_thread::sleep_for(first_rest * (1 << (failures_ - 1)));
@@ -93,7 +118,7 @@ class WebStore::Tries {
  private:
   const std::string& path_;
   std::string reason_;
-  bool may_pass_ = true;
+  bool may_pass_ = true, has_progressed_ = false;
   int failures_ = 0, timeouts_ = 0;
 };
 
@@ -172,13 +197,18 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
     TW_TRY(response);
     const long status = response->status;
     // A web server sends whoever asks for a folder to its index.
-    const bool is_folder = status != 0 && status < 500 && response->final_url.ends_with('/');
-    if (status == 404 || status == 410 || is_folder) return std::nullopt;
-    if (is_success(*response) && is_web_page(*response))
+    const bool is_absent = status == 404 || status == 410;
+    const bool is_folder = (is_absent || is_success(*response) || status == 403) &&
+                           keeps_name(*request, *response, path.ends_with('/') ? "" : "/");
+    const bool is_astray = !response->final_url.empty() && !keeps_name(*request, *response);
+    if (is_folder || (is_absent && !is_astray)) return std::nullopt;
+    if (is_astray && (is_absent || response->final_url.ends_with('/')))
+      tries.note("the server redirects to something else", true);
+    else if (is_success(*response) && is_web_page(*response))
       tries.note("the server answered with a web page", true);
     else if (const Claim claim(*response);
              is_success(*response) && claim.object_bytes && response->broken.empty())
-      return Object{path, *claim.object_bytes, claim.stamp};
+      return Object{path, *claim.object_bytes, claim.stamp, claim.stamp == 0 ? std::random_device()() : 0};
     // Some servers answer GET only.
     if (by_head && (status == 200 || status == 400 || status == 403 || status == 405 || status == 501))
       by_head = false;
@@ -205,7 +235,7 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
       **position += body.size();
       offset += taken;
       to = to.subspan(taken);
-      if (taken > 0) tries.note_progress();
+      taken > 0 ? tries.note_progress() : Pulse::beat();
       return true;
     };
     const auto response = attempt(object.path, *request, take, tries);
@@ -220,7 +250,8 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
   return {};
 }
 
-Result<std::string> WebStore::get_text(const std::string& path, const std::string& query) {
+Result<std::string> WebStore::get_text(const std::string& path, const std::string& query,
+                                       const std::function<bool(const std::string&, bool)>& will_do) {
   for (Tries tries(path);;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
@@ -228,11 +259,15 @@ Result<std::string> WebStore::get_text(const std::string& path, const std::strin
     std::string text;
     const auto take = [&](const HttpResponse&, ByteView body) {
       text.append(reinterpret_cast<const char*>(body.data()), body.size());
+      Pulse::beat();
       return text.size() <= text_bytes_max;
     };
     const auto response = attempt(path, *request, take, tries);
     TW_TRY(response);
-    if (response->status == 200 && response->broken.empty() && text.size() <= text_bytes_max) return text;
+    if (response->status == 200 && response->broken.empty() && text.size() <= text_bytes_max) {
+      if (will_do(text, !keeps_name(*request, *response))) return text;
+      tries.note("the server's answer is not a list of what it holds", true);
+    }
     if (!tries.rest()) return tries.error();
   }
 }

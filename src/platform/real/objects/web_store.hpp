@@ -26,11 +26,12 @@ class WebStore final : public Objects {
   // Notes in `tries` why it failed, if the status or the transfer says that it did.
   Result<HttpResponse> attempt(const std::string& path, HttpRequest request, const BodySink& sink,
                                Tries& tries);
-  Result<std::string> get_text(const std::string& path, const std::string& query);
+  // It asks again until the text `will_do`, which is told whether a redirect led to another name.
+  Result<std::string> get_text(const std::string& path, const std::string& query,
+                               const std::function<bool(const std::string&, bool)>& will_do);
   Result<Listing> list_bucket(const std::string& prefix, bool recursively);
-  // The last parts of the paths of what a folder holds. It may leave out those that do not begin with
-  // `start`.
-  Result<std::vector<std::string>> names_in(const std::string& folder, const std::string& start);
+  // The last parts of the paths of what a folder holds, if they match `part`.
+  Result<std::vector<std::string>> names_in(const std::string& folder, const std::string& part);
   Result<std::vector<std::string>> match(const std::string& pattern);
 
   Http http_;

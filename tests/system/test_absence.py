@@ -1,0 +1,139 @@
+"""A chunk becomes fill values, or a file drops out of a pattern, only if its store is certain that it is not there."""
+
+import collections
+import shutil
+from urllib.parse import parse_qs, urlsplit
+
+import pytest
+import stores
+from harness import Reference, tidewright
+from other_formats import as_dataset, exact_winds, write_zarr
+from wind_files import write, write_job
+
+EXCUSE = b'<html><link href="style.css">We are busy. See <a href="status.html">our status page</a>.</html>'
+
+
+@pytest.fixture(scope="module")
+def winds(tmp_path_factory):
+    folder, values = tmp_path_factory.mktemp("winds"), exact_winds()
+    for day in range(4):
+        (folder / f"days/{day}").mkdir(parents=True)
+        write(folder / f"days/{day}/w.nc", values, records=[day])
+    (folder / "days/empty").mkdir()
+    write_zarr(folder / "all.zarr", as_dataset(values), chunks=(1, 3, 19, 18))
+    job = write_job(folder, values, files=["days/*/w.nc"])
+    return folder, job, Reference(job).digest
+
+
+def run(job, pattern, **options):
+    source = "zarr" if pattern.endswith("zarr") else "netcdf"
+    return tidewright("reference", job, f'--set=field.files=["{pattern}"]', f'--set=field.source="{source}"', **options)
+
+
+@pytest.mark.parametrize(("page", "status"), [("/", 200), ("/busy/", 429), ("/login/", 403), ("/gone.html", 404)])
+@pytest.mark.parametrize("times", [2, 1000])
+def test_a_redirect_to_something_else_is_no_proof_that_a_chunk_is_absent(winds, page, status, times):
+    folder, job, digest = winds
+    chunks = sorted(path for path in (folder / "all.zarr/u").rglob("[0-9]*") if path.is_file())
+    unlucky, asked = {f"/{path.relative_to(folder)}" for path in chunks[4:8]}, collections.Counter()
+
+    def intercept(request):
+        asked[request.path] += 1
+        if request.path == page:
+            return request.reply(status, EXCUSE, Content_Type="text/html")
+        return request.path in unlucky and asked[request.path] <= times and request.reply(302, Location=page)
+
+    with stores.unreliable(folder) as server:
+        server.intercept = intercept
+        done = run(job, f"{server.url}/all.zarr", expect=0 if times == 2 else 2)
+    assert (digest if times == 2 else "redirects") in done.stderr
+
+
+def test_a_mirror_may_say_that_something_is_absent(winds):
+    folder, job, digest = winds
+    with stores.unreliable(folder) as server:
+        server.intercept = lambda request: request.path.startswith("/old/") and request.reply(302, Location=request.path[4:])
+        assert digest in run(job, f"{server.url}/old/all.zarr").stderr
+
+
+def index_page(request):
+    path = request.server.root / request.path.lstrip("/")
+    if not path.is_dir():
+        return False
+    links = "".join(f'<a href="{each.name}">{each.name}</a>' for each in path.iterdir())
+    return request.reply(200, f"<html>{links}</html>".encode(), Content_Type="text/html")
+
+
+@pytest.mark.parametrize("excuse", [EXCUSE, b"Back soon", b"", "redirect"])
+@pytest.mark.parametrize("times", [2, 1000])
+def test_a_page_of_excuses_is_not_an_empty_folder(winds, excuse, times):
+    folder, job, digest = winds
+    left = iter(range(times))
+
+    def intercept(request):
+        if request.path != "/days/1/" or next(left, None) is None:
+            return index_page(request)
+        return request.reply(302, Location="/") if excuse == "redirect" else request.reply(200, excuse)
+
+    with stores.unreliable(folder) as server:
+        server.intercept = intercept
+        done = run(job, f"{server.url}/days/*/*.nc", expect=0 if times == 2 else 2)
+    assert (digest if times == 2 else "/days/1/") in done.stderr
+
+
+def test_an_empty_folder_on_a_web_server_is_passed_over(winds, tmp_path):
+    with stores.nginx(winds[0], tmp_path) as url:
+        assert winds[2] in run(winds[1], f"{url}/days/*/*.nc").stderr
+
+
+def test_a_folder_that_is_away_is_not_passed_over(winds, tmp_path):
+    days = shutil.copytree(winds[0] / "days", tmp_path / "days")
+    shutil.rmtree(days / "1")
+    assert "days/1" in run(winds[1], f"{days}/{{0,1,2,3}}/w.nc", expect=2).stderr
+    (days / "1").symlink_to(tmp_path / "unmounted")
+    assert "days/1" in run(winds[1], f"{days}/*/*.nc", expect=2).stderr
+
+
+def as_bucket(server, keeps):
+    """Makes the server one of S3, whose listings have only the keys that it `keeps`. Returns the variables for it."""
+
+    def intercept(request):
+        request.path = request.path.removeprefix("/wind")
+        if "list-type" not in request.path:
+            return False
+        query = parse_qs(urlsplit(request.path).query, keep_blank_values=True)
+        prefix, entries = query["prefix"][0], set()
+        for path in server.root.rglob("*"):
+            key, status = str(path.relative_to(server.root)), path.stat()
+            if not (path.is_file() and key.startswith(prefix) and keeps(key)):
+                continue
+            if "delimiter" in query and (slash := key.find("/", len(prefix))) >= 0:
+                entries.add(f"<CommonPrefixes><Prefix>{key[: slash + 1]}</Prefix></CommonPrefixes>")
+            else:
+                entries.add(f"<Contents><Key>{key}</Key><Size>{status.st_size}</Size><ETag>{status.st_mtime_ns}</ETag></Contents>")
+        return request.reply(200, f"<ListBucketResult><IsTruncated>false</IsTruncated>{''.join(entries)}</ListBucketResult>".encode())
+
+    server.intercept = intercept
+    return stores.NO_AWS | {"AWS_ENDPOINT_URL": server.url}
+
+
+@pytest.mark.parametrize(("prefix", "left_out"), [("days/../", "nothing"), ("days/..//", "nothing"), ("./", "nothing"), ("", "1")])
+def test_what_a_listing_leaves_out_is_asked_about(winds, prefix, left_out):
+    folder, job, digest = winds
+    with stores.unreliable(folder) as server:
+        env = as_bucket(server, lambda key: not key.endswith(left_out))
+        assert digest in run(job, f"s3://wind/{prefix}all.zarr", env=env).stderr
+
+
+def test_a_folder_that_braces_name_must_be_in_the_bucket(winds):
+    folder, job, digest = winds
+    with stores.unreliable(folder) as server:
+        env = as_bucket(server, lambda _: True)
+        assert digest in run(job, "s3://wind/days/{0,1,2,3}/{w,x}*.nc", env=env).stderr
+        assert "days/9/" in run(job, "s3://wind/days/{0,9,2,3}/*.nc", env=env, expect=2).stderr
+
+
+@pytest.mark.parametrize("bucket", ["127%2e0%2e0%2e1:1#", "localhost:1#", ""])
+def test_a_buckets_name_cannot_lead_to_another_host(winds, bucket):
+    env = stores.NO_AWS | {"https_proxy": "http://127.0.0.1:1"}
+    assert "bucket's name" in run(winds[1], f"s3://{bucket}/w.nc", env=env, expect=2).stderr
