@@ -15,7 +15,7 @@ import xarray as xr
 
 from . import results
 from .command import BadInput, StrPath, TidewrightError, run
-from .exports import open_dataset
+from .exports import load_dataset
 from .job_file import JobSpec, job_file
 
 
@@ -40,8 +40,7 @@ def _grid(command: list[object], name: str, quantity: str, molar_mass: float | N
     with tempfile.TemporaryDirectory() as folder:
         out = Path(folder, "grid.nc")
         run(*command, "-o", out, "--as", quantity.replace("_", "-"), *_options(grid=name, molar_mass=molar_mass, **only))
-        with open_dataset(out) as dataset:
-            return dataset.load()
+        return load_dataset(out)
 
 
 class Cluster:
@@ -163,8 +162,9 @@ class Job:
         Call .load() on what you want to keep after the cluster has stopped.
         """
         return results.job_dataset(
-            lambda out, ids: self.export(out, ids=ids, partial=partial),
+            lambda out, ids, prefixes: self.export(out, ids=ids, partial=prefixes),
             self.status(),
+            partial,
             results.Selection(trajectory, member, time),
             chunks,
         )
@@ -210,8 +210,7 @@ def reference(
     with job_file(job, changes, seeds, release) as path, tempfile.TemporaryDirectory() as folder:
         out = Path(folder, "reference.nc")
         run("reference", path, "-o", out, *_options(ids=_ids(ids)))
-        with open_dataset(out) as dataset:
-            return dataset.load()
+        return load_dataset(out)
 
 
 def reference_grid(

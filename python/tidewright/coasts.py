@@ -12,6 +12,7 @@ from matplotlib.axes import Axes
 from matplotlib.collections import LineCollection, PolyCollection
 
 from .exports import Array
+from .netcdf import LOCK
 
 # Both are GSHHG. The first, from python-cartopy-data, is polygons good to 25 km. The second, from
 # gmt-gshhg-low, is lines good to 1 km, cut into squares.
@@ -47,7 +48,7 @@ def _rings(path: Path) -> list[Array]:
 
 
 def _fine_lines(west: float, east: float, south: float, north: float) -> list[Array]:
-    with netCDF4.Dataset(FINE) as file:
+    with LOCK, netCDF4.Dataset(FINE) as file:
         file.set_auto_mask(False)
         side = file["Bin_size_in_minutes"][0] / 60
         firsts, counts = file["Id_of_first_segment_in_a_bin"][:], file["N_segments_in_a_bin"][:]

@@ -1,5 +1,6 @@
 """Opens exports, and decodes their times."""
 
+from collections.abc import Collection
 from pathlib import Path
 from typing import Any
 
@@ -10,12 +11,18 @@ import xarray as xr
 from xarray.backends import BackendArray
 from xarray.core import indexing
 
-from .command import BadInput, StrPath
+from .command import BadInput, StrPath, TidewrightError
+from .netcdf import open_raw, write
 
 Array = npt.NDArray[Any]
 
 _NUMPY_CALENDARS = ("standard", "gregorian", "proleptic_gregorian")
-_NUMPY_SECONDS_MAX = 6e9  # either side of 1970; datetime64[ns] ends at 9.2e9, and the run needs room
+_NUMPY_START_MAX, _NUMPY_END_MAX = 6e9, 9.2e9  # seconds either side of 1970; datetime64[ns] ends just after the second
+_SEARCHED_MAX = 1 << 24  # values of a variable, when an export is opened
+
+
+class LargeInteger(TidewrightError):
+    """It has turned up in a variable that was taken to fit in doubles."""
 
 
 def open_dataset(path: StrPath) -> xr.Dataset:
@@ -24,23 +31,58 @@ def open_dataset(path: StrPath) -> xr.Dataset:
     Unlike xarray.open_dataset, it leaves a synthetic flow's times as numbers, and keeps the padding NaN
     in a model calendar.
     """
-    engine = "zarr" if Path(path).is_dir() else "netcdf4"
-    raw = xr.open_dataset(path, engine=engine, decode_cf=False)
+    return _decoded_export(open_raw(path), _SEARCHED_MAX)
+
+
+def load_dataset(path: StrPath) -> xr.Dataset:
+    """As open_dataset, in memory."""
+    with open_raw(path) as raw:
+        return _decoded_export(raw, np.inf).load()
+
+
+def _decoded_export(raw: xr.Dataset, searched_max: float) -> xr.Dataset:
     if "tidewright_grid" not in raw.attrs:
-        return decoded(raw)
+        rows = int(min(raw.sizes["trajectory"], searched_max / raw.sizes["obs"] + 1))
+        ends = [raw.isel(trajectory=part) for part in (slice(rows), slice(-1, None))]
+        return decoded(raw, set().union(*map(large_integers, ends)))
     return xr.decode_cf(raw, decode_times="tidewright_synthetic" not in raw["time"].attrs, decode_timedelta=False)
 
 
-def decoded(raw: xr.Dataset) -> xr.Dataset:
+def large_integers(raw: xr.Dataset) -> set[str]:
+    """The recorded variables that doubles might round."""
+    return {str(name) for name in _integers_in(raw) if _has_large(raw[name].values, raw[name].attrs["_FillValue"])}
+
+
+def _integers_in(raw: xr.Dataset) -> list[Any]:
+    return [name for name, each in raw.data_vars.items() if each.dtype == np.int64 and "_FillValue" in each.attrs]
+
+
+def _has_large(values: Array, padding: int) -> bool:
+    return bool(np.any((values != padding) & ((values > 2**53) | (values < -(2**53)))))
+
+
+def decoded(raw: xr.Dataset, integers: Collection[str]) -> xr.Dataset:
+    """Those `integers` stay so, with their padding. Any others become doubles, so that theirs can be NaN."""
+    file, raw = raw, raw.copy()
+    for name in _integers_in(raw):
+        each = raw[name].variable
+        raw[name] = xr.Variable(each.dims, indexing.LazilyIndexedArray(_Small(name, each)), each.attrs, each.encoding)
     time = raw["time"].variable
     has_dates = "tidewright_synthetic" not in time.attrs
-    fits_numpy = time.attrs["calendar"] in _NUMPY_CALENDARS and abs(raw.tidewright_start) < _NUMPY_SECONDS_MAX
-    dataset = xr.decode_cf(raw, decode_times=has_dates and fits_numpy, decode_timedelta=False)
+    start = raw.tidewright_start
+    end = raw.attrs.get("tidewright_end", start + (raw.sizes["obs"] - 1) * raw.attrs.get("tidewright_record_every", 0))
+    fits_numpy = time.attrs["calendar"] in _NUMPY_CALENDARS and abs(start) < _NUMPY_START_MAX and abs(end) < _NUMPY_END_MAX
+    dataset = xr.decode_cf(raw.drop_vars(integers), decode_times=has_dates and fits_numpy, decode_timedelta=False)
+    for name in integers:
+        dataset[name] = file[name].variable.copy(deep=False)
+        dataset[name].attrs.pop("coordinates", None)
     if has_dates and not fits_numpy:
         attributes = dict(dataset["time"].attrs)
         encoding = {key: attributes.pop(key) for key in ("units", "calendar")}
         dataset["time"] = xr.Variable(time.dims, indexing.LazilyIndexedArray(_Dates(time)), attributes, encoding)
-    return dataset.reset_coords()  # xarray takes the position for a coordinate only if more was recorded
+    dataset = dataset.reset_coords()  # xarray takes the position for a coordinate only if more was recorded
+    dataset.set_close(file.close)
+    return dataset
 
 
 def write_last_records(dataset: xr.Dataset, path: Path) -> None:
@@ -48,11 +90,56 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
     if "time" not in dataset or dataset["time"].dims != ("trajectory", "obs"):
         raise BadInput("continue_from: give a Dataset of trajectories, as tw.trace returns one")
     dataset = dataset.reset_coords()
+    _refuse_if_cut(dataset)
     last = dataset.isel(obs=(dataset["time"].notnull().sum("obs") - 1).compute()).drop_encoding()
     for name in [name for name, each in dataset.data_vars.items() if each.dims == dataset["time"].dims]:
         last[name] = last[name].expand_dims("obs", axis=1)
     seconds = {"units": "seconds since 1970-01-01", "dtype": "f8"} if last["time"].dtype.kind in "MO" else {}
-    last.to_netcdf(path, encoding={"time": seconds})
+    write(last, path, {"time": seconds})
+
+
+def _refuse_if_cut(dataset: xr.Dataset) -> None:
+    """`status` tells how a trajectory ended, which may have been after the records that are left."""
+    if "tidewright_end" not in dataset.attrs or "status" not in dataset or dataset["status"].ndim != 1:
+        return
+    start, end, every = (dataset.attrs[f"tidewright_{name}"] for name in ("start", "end", "record_every"))
+    has_ended, counts = dataset["status"].values > 1, dataset["time"].notnull().sum("obs").values
+    if not has_ended.any() or not counts.all():
+        return
+    times = dataset["time"].values[np.arange(len(counts)), counts - 1]
+    if times.dtype.kind == "M":
+        times = (times - np.datetime64(0, "s")) / np.timedelta64(1, "s")
+    elif times.dtype.kind == "O":
+        times = cftime.date2num(times, "seconds since 1970-01-01", times[0].calendar)
+    left = (end - times) / every  # in recording intervals, whichever way the job ran
+    slack = 1e-6 + 2e-6 * (dataset["time"].dtype.kind in "MO") / abs(every)
+    has_all_obs = dataset.sizes["obs"] - 1 >= (end - start) / every - slack
+    if left.min() <= slack or has_all_obs and has_ended.all():
+        return
+    if np.any(has_ended & ((counts == dataset.sizes["obs"]) | (left <= left.min() + slack))):
+        raise BadInput(
+            "continue_from: this Dataset was cut before its job's end, so it does not say which particles had ended "
+            "by then; give all of it, or trace up to that time and go on from there"
+        )
+
+
+class _Small(BackendArray):
+    """Integers that are to become doubles."""
+
+    def __init__(self, name: str, integers: xr.Variable) -> None:
+        self._name, self._integers = name, integers
+        self.shape, self.dtype = integers.shape, integers.dtype
+
+    def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
+        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._checked)
+
+    def _checked(self, key: tuple[Any, ...]) -> Array:
+        if _has_large(values := self._integers[key].values, self._integers.attrs["_FillValue"]):
+            raise LargeInteger(
+                f"`{self._name}` has whole numbers here that a double would round; ask Job.dataset for fewer "
+                "trajectories, or open an export with xarray.open_dataset(path, mask_and_scale=False)"
+            )
+        return values
 
 
 class _Dates(BackendArray):

@@ -6,13 +6,15 @@ import os
 import re
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
 
 from .command import BadInput
 from .job_file import escaped
+from .limits import settle_limits
+from .netcdf import open_raw, write
 
 # East, north and the vertical. Names that are known come first, and then CF's standard names.
 _NAMES = [
@@ -31,15 +33,26 @@ _STANDARD_NAMES = [
     r"(\w+_)?(northward|y)_(wind|\w*velocity)\w*|sea_water_y_velocity",
     r"(up|down)ward_(air|sea_water)_velocity|lagrangian_tendency_of_air_pressure",
 ]
+_NOT_THE_FLOW = r"_ice_|stokes|tendency|shear|geostrophic|bolus|due_to"  # unless a file has nothing else
 # A field's vertical coordinate and built-in physics may need these, without the job's naming them.
 _TEMPERATURES = {"t", "T", "ta", "temp", "temperature", "air", "air_temperature"}
+_SURFACE_PRESSURES = r"(ln)?(sp|ps)|aps|psfc|(logarithm_of_)?surface_(air_)?pressure"
 _REFERENCES = ("coordinates", "grid_mapping", "bounds", "formula_terms")
 
-Variables = Mapping[str, tuple[str, tuple[int, ...]]]  # by name: the standard name, and the sizes above 1
+
+class _Variable(NamedTuple):
+    standard_name: str
+    is_speed: bool
+    dimensions: int
 
 
-def field_section(field: Any, options: Mapping[str, Any], read: Iterable[str], folder: Path) -> dict[str, Any]:
-    """`read` names the variables that the physics reads. A Dataset is written into the folder."""
+Variables = Mapping[str, _Variable]
+
+
+def field_section(
+    field: Any, options: Mapping[str, Any], read: Collection[str], operations: Collection[str], folder: Path
+) -> dict[str, Any]:
+    """The physics reads those variables, and has those operations. A Dataset is written into the folder."""
     if isinstance(field, Mapping) and not isinstance(field, xr.Dataset):
         section = {**field, **options}
         if "files" not in section:
@@ -47,8 +60,16 @@ def field_section(field: Any, options: Mapping[str, Any], read: Iterable[str], f
     else:
         members = _members_of(field)
         section = dict(options)
+        of_air = [name for name in ("air_temperature", "air_density") if name in operations and name not in read]
+        is_standard_air = bool(of_air) and "temperature" not in section
+        variables, unseen = _variables_of(members) if "wind" not in section or is_standard_air else ({}, [])
         if "wind" not in section:
-            section["wind"] = _wind_among(_variables_of(members[0]))
+            section["wind"] = _wind_among(variables, unseen)
+        if is_standard_air and (hidden := [name for name in of_air if name in variables]):
+            raise BadInput(
+                f"field.{hidden[0]}() gives the standard atmosphere, and does not read the variable `{hidden[0]}`; "
+                f'write field.scalar("{hidden[0]}", p), or name the air\'s temperature with temperature="..."'
+            )
         if not isinstance(members[0], xr.Dataset):
             section.setdefault("source", _format_of(members[0][0]))
             section["files"] = [[_pattern(name) for name in member] for member in members]
@@ -60,7 +81,7 @@ def field_section(field: Any, options: Mapping[str, Any], read: Iterable[str], f
     if "files" not in section:
         paths = [folder / f"field-{number}.nc" for number in range(len(members))]
         for member, path in zip(members, paths):
-            _write(member, list(wind), section["scalars"] or [], path)
+            _write(member, list(wind), section["scalars"] or [], _texts_in(list(options.values())), path)
         section |= {"source": "netcdf", "files": [escaped(str(path)) for path in paths]}
     return section
 
@@ -98,79 +119,124 @@ def _pattern(name: str) -> str:
 def _format_of(name: str) -> str:
     if re.search(r"\.zarr/?$", name) or os.path.isdir(name):
         return "zarr"
-    for path in [name] if os.path.isfile(name) else sorted(glob.glob(_pattern(name)))[:1]:
+    for path in [name] if os.path.isfile(name) else _matches(name)[:1]:
         with contextlib.suppress(OSError), open(path, "rb") as file:
             if file.read(4) == b"GRIB":  # such files often have no suffix
                 return "grib"
     return "grib" if re.search(r"\.(grib|grb)[12]?$", name, re.IGNORECASE) else "netcdf"
 
 
-def _variables_of(member: Any) -> Variables:
-    if isinstance(member, xr.Dataset):
-        return {
-            str(name): (str(variable.attrs.get("standard_name", "")), tuple(n for n in variable.shape if n > 1))
-            for name, variable in member.data_vars.items()
-        }
-    # Files that differ only in their digits are taken to hold the same variables.
-    paths = [
-        path for name in member for path in ([name] if os.path.exists(name) else sorted(glob.glob(_pattern(name))))
-    ]
-    if not paths and not re.search(r"://|\{", member[0]):
-        raise BadInput(f"field: there is no file {member[0]}")
-    variables: dict[str, Any] = {}
-    for path in {re.sub(r"\d+", "", path): path for path in paths}.values():
-        if _format_of(path) != "grib":
-            engine = "zarr" if _format_of(path) == "zarr" else "netcdf4"
+def _texts_in(value: Any) -> list[str]:
+    if isinstance(value, list | tuple):
+        return [text for each in value for text in _texts_in(each)]
+    return [value] if isinstance(value, str) else []
+
+
+def _matches(name: str) -> list[str]:
+    """As the program matches a pattern on this machine."""
+    if os.path.exists(name):
+        return [name]
+    if braces := re.search(r"(?<!\\)\{((?:\\.|[^{}\\])*)\}", name):  # the innermost
+        before, after = name[: braces.start()], name[braces.end() :]
+        return sorted({path for each in re.split(r"(?<!\\),", braces[1]) for path in _matches(before + each + after)})
+    pattern = re.sub(r"\\(.)|\[\^", lambda m: glob.escape(m[1]) if m[1] else "[!", os.path.expanduser(name))
+    return sorted(glob.glob(pattern))
+
+
+def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
+    return {
+        str(name): _Variable(
+            str(variable.attrs.get("standard_name", "")),
+            bool(re.search(r"/ ?s|s(ec\w*)?(\^|\*\*)?-1", str(variable.attrs.get("units", "")))),
+            variable.ndim,
+        )
+        for name, variable in dataset.data_vars.items()
+    }
+
+
+def _variables_of(members: list[Any]) -> tuple[Variables, list[str]]:
+    """Those of every file, and what could not be looked into."""
+    if isinstance(members[0], xr.Dataset):
+        return {name: each for member in members for name, each in _variables_in(member).items()}, []
+    variables: dict[str, _Variable] = {}
+    unseen = []
+    for name in dict.fromkeys(name for member in members for name in member):
+        paths = [name] if "://" in name else _matches(name)
+        if not paths:
+            raise BadInput(f"field: there is no file {name}")
+        for path in paths:
+            if "://" in path or _format_of(path) == "grib":
+                unseen.append(path)
+                continue
             try:
-                with xr.open_dataset(path, engine=engine, decode_cf=False) as dataset:
-                    variables |= _variables_of(dataset)
+                with open_raw(path) as dataset:
+                    variables |= _variables_in(dataset)
             except (OSError, ValueError) as error:
                 raise BadInput(f"field: {path} cannot be read: {error}") from None
-    return variables
+    return variables, unseen
 
 
-def _wind_among(variables: Variables) -> list[str]:
+def _wind_among(variables: Variables, unseen: Sequence[str]) -> list[str]:
     def meaning(pattern: str) -> list[str]:
-        return [name for name, (standard, _) in variables.items() if re.fullmatch(pattern, standard)]
+        return [name for name, each in variables.items() if re.fullmatch(pattern, each.standard_name)]
 
     east, north, vertical = map(meaning, _STANDARD_NAMES)
     for u, v, w in _NAMES:
         if u in variables and v in variables:
             east, north, vertical = [u], [v], [name for name in w.split() if name in variables] or vertical
             break
-    if len(east) != 1 or len(north) != 1 or len(vertical) > 1:
+    else:
+        is_lesser = any(re.search(_NOT_THE_FLOW, variables[name].standard_name) for name in east + north)
+        if is_lesser and any(each.is_speed and not each.standard_name for each in variables.values()):
+            east = []
+    if len(east) == 1 and not vertical:  # it may go by another model's name
+        usual = {name for *_, w in _NAMES for name in w.split()} & variables.keys()
+        like = variables[east[0]].dimensions
+        vertical = [name for name in usual if variables[name].is_speed and variables[name].dimensions == like]
+    if len(east) != 1 or len(north) != 1 or len(vertical) > 1 or unseen and not vertical:
         among = f", from among {', '.join(variables)}" if variables else ""
+        among += f" and those of {unseen[0]}" if variables and unseen else ""
         raise BadInput(f'wind: say which variables are the wind or the current, as in wind=["u", "v"]{among}')
     return east + north + vertical
 
 
-def _write(dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], path: Path) -> None:
+def _write(dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], named: Iterable[str], path: Path) -> None:
     """Its values are written, and never the files that it came from, since it may have been changed."""
     for name in [*wind, *scalars]:
         if name not in dataset.data_vars:
             who = "wind" if name in wind else "the physics or `scalars`"
             raise BadInput(f"field: {who} names `{name}`, but it has only {', '.join(map(str, dataset.data_vars))}")
+    sampled = {*wind, *scalars, *named}
+    used = set(sampled)
+    for each in dataset.variables.values():
+        used.update(word for key in _REFERENCES for word in str((each.encoding | each.attrs).get(key, "")).split())
     unused = [
         name
         for name, variable in dataset.data_vars.items()
         if variable.ndim >= max(4, dataset[wind[0]].ndim)
-        and name not in [*wind, *scalars]
-        and not {name, variable.attrs.get("standard_name")} & _TEMPERATURES
+        and name not in used
+        and not any(
+            word in _TEMPERATURES or _is_surface_pressure(word) for word in (name, variable.attrs.get("standard_name"))
+        )
     ]
     copy = dataset.drop_vars(unused).copy()
     copy.encoding = {}
-    for variable in copy.variables.values():
+    for key, variable in copy.variables.items():
+        words = (key, variable.attrs.get("standard_name"))
+        is_sampled = key in copy.data_vars and (key in sampled or any(map(_is_surface_pressure, words)))
+        settle_limits(str(key), variable, is_sampled)
         _forget_packing(variable)
-    copy.to_netcdf(path, engine="netcdf4")
+    write(copy, path)
+
+
+def _is_surface_pressure(name: object) -> bool:
+    return bool(re.fullmatch(_SURFACE_PRESSURES, str(name).lower()))
 
 
 def _forget_packing(variable: xr.Variable) -> None:
     """Packed again, values that were changed could overflow."""
     old, attributes = variable.encoding, dict(variable.attrs)
     variable.encoding = {key: old[key] for key in _REFERENCES if key in old}
-    if "scale_factor" in old or "add_offset" in old:
-        for key in ("valid_range", "valid_min", "valid_max"):  # they speak of the packed values
-            attributes.pop(key, None)
     variable.attrs = {
         key: value if np.asarray(value).dtype.kind in "iufU" and np.ndim(value) < 2 else str(value)
         for key, value in attributes.items()

@@ -1,6 +1,7 @@
 """Turns dicts and arrays into the files that the command line takes. It does all the checking."""
 
 import contextlib
+import json
 import os
 import re
 import tempfile
@@ -13,15 +14,15 @@ import numpy as np
 import tomli_w
 
 from .command import BadInput, StrPath
-from .language.physics import Physics
+from .language.physics import Physics, load
 from .language.physics import physics as physics_of
 from .language.program import compile_physics
-from .seeds import Columns, columns_of, floats_in, other_numbers, write_seeds
+from .seeds import Columns, columns_of, doubtful_names, floats_in, other_numbers, write_seeds
 from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
 
-_PATH_KEYS = ("field.files", "field.mesh", "field.half_levels", "particles.file", "particles.from", "physics.source")
+_PATH_KEYS = "field.files field.mesh field.half_levels particles.file particles.from particles.dropped physics.source".split()
 
 
 @contextlib.contextmanager
@@ -38,11 +39,10 @@ def job_file(
     table = changed(job if isinstance(job, Mapping) else _load(Path(job)), changes)
     home = Path.cwd() if isinstance(job, Mapping) else Path(job).absolute().parent
     with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
-        physics = _take_physics(table)
+        physics = take_physics(table)
         columns = None
         if seeds is not None:
-            # Only the physics knows its keywords, and one in a file is not run here: so every column is passed on.
-            keywords = physics.keywords() if physics else other_numbers(seeds)
+            keywords = physics.keywords() if physics else starting_values(table, seeds, home)
             columns = columns_of(seeds, {} if release is None else {"time": release}, keywords)
         path = Path(folder, "job.toml" if isinstance(job, Mapping) else Path(job).name)
         program = None
@@ -73,7 +73,23 @@ def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[s
     return table
 
 
-def _take_physics(table: dict[str, Any]) -> Physics | None:
+def starting_values(table: dict[str, Any], seeds: Any, home: Path) -> list[str]:
+    """The columns for a physics that is no Python object. It cannot be asked what it takes, so it is offered all."""
+    section, particles = table.get("physics"), table.setdefault("particles", {})
+    source = home / str(section.get("source", "")) if isinstance(section, dict) else home
+    offered = other_numbers(seeds)
+    if not source.is_file():
+        return offered
+    if source.suffix not in (".py", ".json"):
+        return list(particles.setdefault("values", offered) if offered else particles.get("values", []))
+    if ambiguous := doubtful_names(seeds):  # only for these is it worth running the file
+        with contextlib.suppress(Exception, SystemExit):  # the program says what is wrong with it
+            own = load(source).keywords() if source.suffix == ".py" else json.loads(source.read_bytes())["keywords"]
+            offered += [name for name in ambiguous if name in own]
+    return offered
+
+
+def take_physics(table: dict[str, Any]) -> Physics | None:
     """Removes a physics that is a Python object, which may stand for the section or for its `source`."""
     section = table.get("physics")
     if isinstance(section, Physics):
@@ -86,7 +102,8 @@ def write_job(path: Path, table: dict[str, Any], program: str | None, columns: C
     _anchor_paths(table, home)
     if program:
         path.with_name("physics.json").write_text(program, encoding="utf-8")
-        table["physics"] = {"source": "physics.json"}
+        others = {key: value for key, value in table["physics"].items() if key not in ("name", "parameters")}
+        table["physics"] = others | {"source": "physics.json"}
     if columns:
         particles = table.setdefault("particles", {})
         particles.pop("count", None)

@@ -3,12 +3,15 @@
 python -m tidewright.plot_command PNG file PATH COUNT TIME LAYER | job ID COUNT CLUSTER_FILE | load < HISTORY.json
 """
 
+import contextlib
 import json
 import sys
 import warnings
 
 import xarray as xr
-from matplotlib.figure import Figure
+
+with contextlib.chdir("/"):  # it obeys a matplotlibrc in the current folder, where anyone may have put one
+    from matplotlib.figure import Figure
 
 from . import BadInput, Cluster, Job, TidewrightError, open_dataset
 from .pictures import plot, plot_load

@@ -2,6 +2,7 @@
 
 import datetime
 import math
+import re
 import tempfile
 import threading
 from collections import OrderedDict
@@ -17,28 +18,43 @@ import xarray as xr
 from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
-from .command import BadInput
-from .exports import Array, decoded
+from .command import BadInput, TidewrightError
+from .exports import Array, decoded, large_integers
+from .netcdf import open_raw
+from .times import bare, moment_text
 
 Time = float | str | datetime.datetime | np.datetime64
 Numbers = range | Array  # of trajectories; a range stays small for billions of them
-Exporter = Callable[[Path, range], object]
+Exporter = Callable[[Path, range, bool], object]  # the last says whether prefixes will do
 
 PAGE_BYTES = 64 << 20
 CACHE_BYTES = 1 << 30  # xarray asks for one variable after another, and a page holds them all
 
-_lock = threading.Lock()  # netCDF is not thread-safe, and dask has threads
+_lock = threading.Lock()  # of the caches, since dask has threads
+
+_MOMENT = re.compile(
+    r"(?P<day>-?\d+-\d\d?-\d\d?)"
+    r"(?:(?:T| +)(?P<hour>[01]?\d|2[0-3])(?::(?P<minute>[0-5]?\d)(?::(?P<second>[0-5]?\d(?:\.\d*)?))?)?"
+    r" *(?:(?P<sign>[+-])(?P<hours>\d\d?)(?::?(?P<minutes>\d\d))?)?)? *(?:Z|UTC)?"
+)
 
 
 def _read(path: Path, rows: slice = slice(None)) -> xr.Dataset:
-    with _lock, xr.open_dataset(path, engine="netcdf4", decode_cf=False) as dataset:
+    with open_raw(path) as dataset:
         return dataset.isel(trajectory=rows).load()
 
 
-def _fetch(export: Exporter, ids: range) -> xr.Dataset:
+def _fetch(export: Exporter, ids: range, partial: bool = False) -> xr.Dataset:
     with tempfile.TemporaryDirectory(prefix="tidewright-") as folder:
-        export(path := Path(folder, "page.nc"), ids)
+        export(path := Path(folder, "page.nc"), ids, partial)
         return _read(path)
+
+
+def _whole_page(export: Exporter, ids: range) -> xr.Dataset:
+    try:
+        return _fetch(export, ids)
+    except TidewrightError as error:  # the nodes within reach may never have heard of the end
+        raise type(error)(str(error).partition("; use --partial")[0]) from None
 
 
 class _Snapshot:
@@ -48,7 +64,7 @@ class _Snapshot:
         self._folder = tempfile.TemporaryDirectory(prefix="tidewright-")
         self._path = Path(self._folder.name, "prefixes.nc")
         self._first = ids.start
-        export(self._path, ids)
+        export(self._path, ids, True)
 
     def __call__(self, ids: range) -> xr.Dataset:
         return _read(self._path, slice(ids.start - self._first, ids.stop - self._first))
@@ -60,6 +76,8 @@ class _Period:
     def __init__(self, time: Time | slice, sample: xr.Dataset) -> None:
         start, every = sample.attrs["tidewright_start"], sample.attrs["tidewright_record_every"]
         last = sample.sizes["obs"] - 1
+        if isinstance(time, slice) and time.step is not None:
+            raise BadInput("time: a slice has no step here; thin the result with .isel(obs=...)")
         ends = (time.start, time.stop) if isinstance(time, slice) else (time, time)
         # Counted in recording intervals from the start, whichever way the job runs.
         first, final = (
@@ -68,7 +86,9 @@ class _Period:
         )
         if None not in ends:
             first, final = sorted((first, final))
-        slack = 1e-6  # 0.3 must match 30 steps of 0.01
+        # 0.3 must match 30 steps of 0.01. Times are rounded to a double, and dates to a microsecond.
+        rounding = 0 if "tidewright_synthetic" in sample["time"].attrs else 1e-6
+        slack = 1e-6 + (rounding + 2 * math.ulp(abs(start) + last * abs(every))) / abs(every)
         self._start, self._every, self._bounds = start, every, (first - slack, final + slack)
         # A release, or an ending, may add a record between two multiples of the interval.
         self.obs = min(last, math.ceil(final - slack)) - max(0, math.floor(first + slack)) + 1
@@ -77,13 +97,22 @@ class _Period:
 
     @staticmethod
     def _seconds(time: Time, sample: xr.Dataset) -> float:
-        if isinstance(time, int | float | np.number):
-            return float(time)
+        text = moment_text("time", time)
+        if isinstance(text, float) and math.isfinite(text):
+            return text
+        if not (parts := _MOMENT.fullmatch(str(text).strip())):
+            raise BadInput(f'time: {time!r} is not understood; write it as "2020-01-02" or "2020-01-02T12:00"')
         calendar = sample["time"].attrs["calendar"]
-        text = str(time).replace("T", " ").removesuffix("Z")
-        # Read by cftime, since the date may exist only in the field's calendar.
-        date = cftime.num2date(0, f"seconds since {text}", calendar)
-        return float(cftime.date2num(date, sample["time"].attrs["units"], calendar))
+        try:  # by cftime, since the day may exist only in the field's calendar
+            day = cftime.num2date(0, f"seconds since {parts['day']}", calendar)
+            midnight = float(cftime.date2num(day, sample["time"].attrs["units"], calendar))
+        except ValueError:
+            raise BadInput(f"time: the calendar {calendar} has no day {parts['day']}") from None
+        hour, minute, second, hours, minutes = (
+            float(part or 0) for part in parts.group("hour", "minute", "second", "hours", "minutes")
+        )
+        zone = (60 * hours + minutes) * (-1 if parts["sign"] == "-" else 1)
+        return midnight + 60 * (60 * hour + minute - zone) + second
 
     def crop(self, page: xr.Dataset) -> xr.Dataset:
         place = (page["time"].values - self._start) / self._every
@@ -114,7 +143,7 @@ class Selection:
             chosen = _checked("trajectory", self.trajectory, trajectories)
         if self.member is not None:
             wanted, count = _checked("member", self.member, members), trajectories // members
-            parts = [_within(chosen, member * count, (member + 1) * count) for member in wanted.tolist()]
+            parts = [_within(chosen, member * count, (member + 1) * count) for member in wanted.tolist()] or [range(0)]
             chosen = parts[0] if len(parts) == 1 else np.concatenate([np.asarray(p, np.int64) for p in parts])
         if len(chosen) == 0:
             raise BadInput("the selection has no trajectory in it")
@@ -122,10 +151,14 @@ class Selection:
 
 
 def _checked(name: str, given: int | Iterable[int], end: int) -> Array:
-    numbers = np.array(list(given) if isinstance(given, Iterable) else [given], dtype=np.int64)
-    if len(numbers) == 0 or numbers.min() < 0 or numbers.max() >= end:
-        raise BadInput(f"{name}: give numbers from 0 to {end - 1}")
-    return numbers
+    given = bare(given)
+    numbers = np.atleast_1d(list(given) if isinstance(given, Iterable) and not hasattr(given, "dtype") else given)
+    if numbers.dtype == bool and numbers.shape == (end,) and isinstance(given, Iterable):
+        return np.flatnonzero(numbers)
+    are_whole = numbers.ndim == 1 and numbers.dtype.kind in "iuf" and np.all(numbers == np.floor(numbers))
+    if not are_whole or len(numbers) == 0 or numbers.min() < 0 or numbers.max() >= end:
+        raise BadInput(f"{name}: give whole numbers from 0 to {end - 1}, or a mask of {end} truths")
+    return numbers.astype(np.int64)
 
 
 def _within(numbers: Numbers, first: int, end: int) -> Numbers:
@@ -193,25 +226,31 @@ class _LazyVariable(BackendArray):
 
 
 class _Backend(BackendEntrypoint):
-    def open_dataset(self, rows: Any, *, drop_variables: Any = None) -> xr.Dataset:
+    def open_dataset(self, rows: Any, *, drop_variables: Any = None, integers: Any = ()) -> xr.Dataset:
         variables = {
             name: (like.dims, indexing.LazilyIndexedArray(_LazyVariable(rows, name)), like.attrs)
             for name, like in rows.sample.data_vars.items()
         }
-        return decoded(xr.Dataset(variables, attrs=rows.sample.attrs))
+        return decoded(xr.Dataset(variables, attrs=rows.sample.attrs), integers)
 
 
 def job_dataset(
-    export: Exporter, status: Mapping[str, Any], selection: Selection, chunks: Mapping[str, int] | None
+    export: Exporter, status: Mapping[str, Any], partial: bool, selection: Selection, chunks: Mapping[str, int] | None
 ) -> xr.Dataset:
-    sample = _fetch(export, range(1))  # tells the names, types and attributes
+    """Once the job is known to be done, prefixes never do."""
+    sample = _fetch(export, range(1), partial and not status.get("digest"))  # tells the names, types and attributes
     numbers = selection.numbers(status["trajectories"], int(sample.attrs["tidewright_members"]))
     period = None if selection.time is None else _Period(selection.time, sample)
     complete = sample.attrs["tidewright_complete"] == 1
-    fetch = (lambda ids: _fetch(export, ids)) if complete else _Snapshot(export, _span(numbers))
+    fetch = (lambda ids: _whole_page(export, ids)) if complete else _Snapshot(export, _span(numbers))
+    integers = large_integers(sample)
+    if any(each.dtype == np.int64 for each in sample.data_vars.values()):
+        span = _span(numbers)  # the type depends on the values, so a page's worth of them is looked at
+        for ids in [span] if len(span) * sample.nbytes <= PAGE_BYTES else [span[:1], span[-1:]]:
+            integers |= large_integers(fetch(ids))
 
     rows: Any = _Rows(fetch, sample, numbers, period)
-    dataset = xr.open_dataset(rows, engine=_Backend, chunks=chunks and dict(chunks))
+    dataset = xr.open_dataset(rows, engine=_Backend, chunks=chunks and dict(chunks), integers=sorted(integers))
     dataset = dataset.assign_coords(trajectory=pd.Index(numbers))
     dataset["trajectory"].attrs.update(sample["trajectory"].attrs)
     # Those of the sample speak of one trajectory.

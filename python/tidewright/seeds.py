@@ -22,16 +22,18 @@ ALIASES = {
 
 def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -> Columns:
     """`seeds` is None, rows of x, y and z, or anything with named columns. A lone value is for all seeds."""
-    columns: Columns = {}
+    given: dict[str, tuple[str, Any]] = {}
     for name, values in [*_named(seeds), *more.items()]:
         ours = name if name in keywords else ALIASES.get(name.lower())
         if not ours:
             if near := difflib.get_close_matches(name, keywords, 1, cutoff=0.8):
                 raise BadInput(f"seeds: the physics has no `{name}`; did you mean `{near[0]}`? If not, drop the column")
             continue
-        if ours in columns:
+        if ours in given:
             raise BadInput(f"seeds: `{name}` gives {ours} a second time; remove one")
-        columns[ours] = _checked(name, values, ours)
+        given[ours] = name, values
+    aligned = _aligned(dict(given.values()), is_one_dataset=hasattr(seeds, "variables"))
+    columns = {ours: _checked(name, aligned[name], ours) for ours, (name, _) in given.items()}
     if "x" not in columns or "y" not in columns:
         raise BadInput("seeds: name the columns x and y, or lon and lat; z and time may be given too")
     shapes = {name: values.shape for name, values in columns.items() if values.size != 1}
@@ -45,8 +47,16 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
 
 def other_numbers(seeds: Any) -> list[str]:
     """The columns that could be starting values."""
-    names = [name for name in seeds.keys() if isinstance(name, str)] if hasattr(seeds, "keys") else []
-    return [name for name in names if name.lower() not in ALIASES and np.asarray(seeds[name]).dtype.kind in "biuf"]
+    named = dict(_named(seeds))
+    if hasattr(seeds, "variables"):  # its other variables may be of any shape
+        size = max((each.size for name, each in named.items() if ALIASES.get(name.lower()) in ("x", "y")), default=1)
+        named = {name: each for name, each in named.items() if name in seeds.data_vars or each.size == size}
+    return [name for name, each in named.items() if name.lower() not in ALIASES and np.asarray(each).dtype.kind in "biuf"]
+
+
+def doubtful_names(seeds: Any) -> list[str]:
+    """The columns that give a place, unless a physics has a keyword of that name."""
+    return [name for name, _ in _named(seeds) if name.lower() in ALIASES and name not in ("x", "y", "z", "lon", "lat", "time")]
 
 
 def floats_in(columns: Columns | None) -> list[str]:
@@ -57,7 +67,7 @@ def _named(seeds: Any) -> list[tuple[str, Any]]:
     if seeds is None:
         return []
     if hasattr(seeds, "variables"):  # an xarray Dataset
-        return [(str(name), variable.values) for name, variable in seeds.variables.items()]
+        return [(str(name), seeds[name]) for name in seeds.variables]
     if hasattr(seeds, "keys") and any(isinstance(name, str) for name in seeds.keys()):
         return [(str(name), seeds[name]) for name in seeds.keys()]
     rows = np.asanyarray(seeds)
@@ -66,6 +76,32 @@ def _named(seeds: Any) -> list[tuple[str, Any]]:
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
         raise BadInput(f"seeds: the shape is {rows.shape}; give (n, 3), or (n, 2) for a single level")
     return list(zip("xyz", rows.T))
+
+
+def _aligned(columns: Columns, is_one_dataset: bool) -> Columns:
+    """Values are paired by their places, so those that have named dimensions or labels must agree on the order."""
+    many = {name: each for name, each in columns.items() if np.size(each) > 1}
+    arrays = {name: each for name, each in many.items() if hasattr(each, "dims")}
+    aligned, labels = dict(columns), dict[Any, Any]()
+    for name, each in arrays.items():
+        first, like = next(iter(arrays.items()))
+        if set(each.dims) == set(like.dims) and len(arrays) == len(many):
+            aligned[name] = each.transpose(*like.dims)
+        elif each.dims != like.dims and (is_one_dataset or set(each.dims) & set(like.dims)):
+            raise BadInput(
+                f"seeds: `{first}` lies on {like.dims} and `{name}` on {each.dims}; "
+                "give all the same dimensions, as xarray.broadcast does"
+            )
+    for name, each in many.items():
+        indexes = getattr(each, "indexes", {"index": each.index} if hasattr(each, "iloc") else {})
+        for dimension, index in indexes.items():
+            first, its = labels.setdefault(dimension, (name, index))
+            if not index.equals(its) and len(index) == len(its) and index.isin(its).all():
+                raise BadInput(
+                    f"seeds: `{first}` and `{name}` have their {dimension} in different orders; "
+                    "sort them alike, or give their .values"
+                )
+    return aligned
 
 
 def _checked(name: str, given: Any, meaning: str) -> Any:

@@ -2,6 +2,7 @@
 
 import contextlib
 import difflib
+import numbers
 import re
 import tempfile
 import warnings
@@ -14,14 +15,13 @@ import xarray as xr
 
 from .cluster import Cluster, Job, progress_bar
 from .command import BadInput, StrPath, TidewrightError, run, started
-from .exports import open_dataset, write_last_records
+from .exports import LargeInteger, load_dataset, open_dataset, write_last_records
 from .fields import field_section, holds_datasets
-from .job_file import changed, in_own_words, write_job
+from .job_file import changed, in_own_words, starting_values, take_physics, write_job
 from .language.physics import Physics, load
-from .language.physics import physics as physics_of
 from .language.plain import Conversation
-from .language.program import compile_physics, variables_in
-from .seeds import ALIASES, Columns, columns_of, floats_in, other_numbers
+from .language.program import compile_physics, operations_in, variables_in
+from .seeds import ALIASES, Columns, columns_of, floats_in
 from .times import bare, is_duration, seconds_in
 
 _VERTICAL = ["levels", "half_levels", "surface_pressure", "temperature"]
@@ -71,22 +71,28 @@ def trace(
     seeds     a DataFrame, a dict of arrays, or rows of x, y, z. Or give lon=, lat=, z=, time= and the physics'
               keywords as arguments; or count= and region=
     """
-    if _is_named(physics) and Path(physics).suffix == ".py":
-        physics = load(Path(physics).absolute())
-    python = physics if isinstance(physics, Physics) else None if _is_named(physics) else physics_of(physics)
-    # Any other physics is offered every column, since it cannot be asked what it takes.
-    keywords = python.keywords() if python else other_numbers(seeds)
+    # Changes to the physics and the field come first, since those are compiled and written before the job is.
+    early = {key: value for key, value in (changes or {}).items() if _comes_first(key)}
+    changes = {key: value for key, value in (changes or {}).items() if key not in early}
+    given = changed({"physics": _physics_section(physics, parameters)}, early)
+    python, source = take_physics(given), given["physics"].get("source", "")
+    if source.endswith(".py"):
+        python = load(Path(source).absolute())
+    parameters = given["physics"].get("parameters")
+    keywords = python.keywords() if python else starting_values(given, seeds, Path.cwd())
     if plain and (cluster or not python):
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")
     if grid is not None and not isinstance(grid, Mapping):
         raise BadInput("grid: give one dict, since the result is that grid; for several, use Cluster.submit and Job.grid")
     if (end is None) == (runtime is None):
         raise BadInput('give either `runtime` or `end`, as in runtime="30d"')
-    sections, values = _sorted(more, keywords if seeds is not None or ALIASES.keys() & more.keys() else {})
+    sections, values = _sorted(more, keywords, has_seeds=seeds is not None or bool(ALIASES.keys() & more.keys()))
     columns = columns_of(seeds, values, keywords) if seeds is not None or values else None
     placed_by_the_job = releases or continue_from is not None or {"count", "region"} & sections["particles"].keys()
     if bool(columns) == bool(placed_by_the_job):
         raise BadInput("give either seeds, or lon= and lat=, or else count= and perhaps region=")
+    if columns and (replaced := changes.keys() & {"particles.count", "particles.region", "particles.file"}):
+        raise BadInput(f"changes: the seeds take the place of {min(replaced)}; leave out one or the other")
     if start is None and columns and "time" in columns:  # the run begins with the first release
         backward = any(_is_negative(duration) for duration in (step, runtime))
         start = (max if backward else min)(columns["time"])
@@ -98,30 +104,29 @@ def trace(
     with tempfile.TemporaryDirectory(prefix="tidewright-", dir=scratch) as name:
         path = Path(name, "job.toml").absolute()
         program = _program(python, parameters or {}, columns, plain) if python else None
-        read = (
-            _variables_read(python, parameters or {}) if plain and python else variables_in(program) if program else []
-        )
+        whole = _without_printing(python, parameters or {}) if plain and python else program
+        read, operations = (variables_in(whole), operations_in(whole)) if whole else ([], set())
         earlier, flags = _earlier(continue_from, cluster, path.with_name("earlier.nc"))
         job: dict[str, Any] = {
-            "name": python.__name__ if python else Path(physics).stem,
-            "field": field_section(field, sections["field"], read, path.parent),
+            "name": python.__name__ if python else Path(source or given["physics"].get("name", "job")).stem,
+            "field": field_section(field, sections["field"] | given.get("field", {}), read, operations, path.parent),
             "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
-            "particles": sections["particles"] | {"from": earlier, "dropped": columns and "dropped.txt"},
+            "particles": sections["particles"]
+            | given.get("particles", {})
+            | {"from": earlier, "dropped": columns and path.with_name("dropped.txt")},
             "release": list(releases) or None,
             "grid": grid and [{"name": "grid"} | {key: grid[key] for key in grid if key not in _GRID_OPTIONS}],
-            "physics": {} if python else _named_physics(physics, parameters),
+            "physics": given["physics"],
         }
-        if not python and keywords and Path(physics).suffix:
-            job["particles"]["values"] = list(keywords)
         with _in_own_words(path):
-            write_job(path, changed(job, changes), program, columns, Path.cwd())
+            write_job(path, job := changed(job, changes), program, columns, Path.cwd())
             if cluster:
                 dataset = _on_a_cluster(cluster, path, out, progress, _grid_flags(grid))
             else:
                 talk = Conversation(python, parameters or {}) if plain and python else None
                 dataset = _here(path, out, threads, progress, talk, _grid_flags(grid), flags)
-        if columns and not grid and sections["particles"].get("outside") == "drop":
-            dropped = np.array(path.with_name("dropped.txt").read_text().split(), np.int64)
+        if columns and not grid and job["particles"].get("outside") == "drop":
+            dropped = np.array(Path(job["particles"]["dropped"]).read_text().split(), np.int64)
             kept = np.delete(np.arange(len(columns["x"])), dropped)
             dataset = dataset.assign_coords(seed=("trajectory", np.resize(kept, dataset.sizes["trajectory"])))
     return dataset
@@ -151,24 +156,33 @@ def _is_negative(duration: Any) -> bool:
     return str(seconds_in("step", duration) if is_duration(duration) else duration).startswith("-")
 
 
-def _is_named(physics: Any) -> bool:
-    return isinstance(physics, str | Path)
+def _comes_first(key: str) -> bool:
+    section, _, name = key.partition(".")
+    return section == "physics" or section == "field" and name in _KEYS["field"] or key == "particles.values"
 
 
-def _named_physics(physics: StrPath, parameters: Mapping[str, Any] | None) -> dict[str, Any]:
-    return {"source" if Path(physics).suffix else "name": physics, "parameters": parameters}
+def _physics_section(physics: Any, parameters: Mapping[str, Any] | None) -> dict[str, Any]:
+    is_builtin = isinstance(physics, str | Path) and not Path(physics).suffix
+    return {"name" if is_builtin else "source": physics, "parameters": parameters}
 
 
-def _sorted(more: Mapping[str, Any], keywords: Collection[str]) -> tuple[dict[str, dict[str, Any]], Columns]:
+def _sorted(
+    more: Mapping[str, Any], declared: Collection[str], has_seeds: bool
+) -> tuple[dict[str, dict[str, Any]], Columns]:
     """The job's keys by their section, and the seeds' columns."""
     sections: dict[str, dict[str, Any]] = {section: {} for section in _KEYS}
-    values = {}
+    values, keywords = {}, declared if has_seeds else ()
     for name, value in more.items():
         section = next((section for section, keys in _KEYS.items() if name in keys), None)
         if value is None:
             continue
         if name in keywords and name in _VERTICAL and not isinstance(value, str):  # those keys name variables
             section = None
+        if not has_seeds and section == "field" and name in declared and isinstance(bare(value), numbers.Real):
+            raise BadInput(
+                f"`{name}` could mean the physics' keyword or the job's key; "
+                f'give the first as tw.physics(..., {name}={value}), or the second as changes={{"field.{name}": ...}}'
+            )
         if section and name in keywords and not isinstance(value, str):
             raise BadInput(
                 f"`{name}` could mean the physics' keyword or the job's key; "
@@ -192,11 +206,11 @@ def _program(physics: Physics, parameters: Mapping[str, Any], columns: Columns |
     return compile_physics(physics, parameters, floats_in(columns))
 
 
-def _variables_read(physics: Physics, parameters: Mapping[str, Any]) -> list[str]:
+def _without_printing(physics: Physics, parameters: Mapping[str, Any]) -> str | None:
     """A physics that prints cannot be compiled as it is, but it reads what it would without printing."""
     with contextlib.suppress(BadInput):
-        return variables_in(compile_physics(physics, parameters, skips_printing=True))
-    return []
+        return compile_physics(physics, parameters, skips_printing=True)
+    return None
 
 
 @contextlib.contextmanager
@@ -241,11 +255,7 @@ def _here(
 
 
 def _opened(export: StrPath, in_memory: bool) -> xr.Dataset:
-    dataset = open_dataset(export)
-    if in_memory:
-        with dataset:
-            dataset.load()
-    return dataset
+    return load_dataset(export) if in_memory else open_dataset(export)
 
 
 def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: bool, grid: list[str]) -> xr.Dataset:
@@ -262,7 +272,10 @@ def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: b
         return _opened(export, in_memory=out is None).assign_attrs(tidewright_job=job.id)
     dataset = job.dataset() if out is None else open_dataset(job.export(out))
     if out is None and dataset.nbytes <= _LOADED_BYTES_MAX:
-        dataset.load()
+        try:
+            dataset.load()
+        except LargeInteger:
+            dataset = load_dataset(job.export(path.with_name("trajectories.nc")))
     return _with_warning(dataset.assign_attrs(tidewright_job=job.id))
 
 

@@ -50,6 +50,12 @@ Result<> export_job(const Options& options) {
   }
   const auto range = range_in(options.ids, results->job());
   TW_TRY(range);
+  if (results->may_be_done()) {
+    return unavailable(fmt::format(
+        "only prefixes are within reach, but job {} may be done: neither etcd nor enough nodes can "
+        "be reached to tell; export it when they can, or use `read` for the prefixes",
+        options.id));
+  }
   if (!results->complete() && !options.partial) {
     return failure(fmt::format("job {} is {}, not done; use --partial to export what is stored so far",
                                options.id, control::name_of(results->status().state)));

@@ -1,6 +1,9 @@
+#include <sys/prctl.h>
+
 #include <algorithm>
 #include <csignal>
 #include <cstdio>
+#include <cstdlib>
 #include <filesystem>
 
 #include "cli/commands.hpp"
@@ -38,11 +41,22 @@ tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
   }
 }
 
+// The Python package gives its process id, so that no command outlives a Python that was killed.
+void end_with_caller() {
+  const char* caller = std::getenv("TIDEWRIGHT_CALLER");
+  if (!caller) return;
+  prctl(PR_SET_PDEATHSIG, SIGTERM);
+  const auto process = static_cast<pid_t>(std::strtol(caller, nullptr, 10));
+  if (kill(process, 0) != 0 && errno == ESRCH) std::raise(SIGTERM);  // it has gone already
+  unsetenv("TIDEWRIGHT_CALLER");
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   using namespace tidewright;
   std::signal(SIGPIPE, SIG_IGN);
+  end_with_caller();
 
   CLI::App app("Traces particles through wind fields too large for one machine.", "tidewright");
   app.set_version_flag("--version", TIDEWRIGHT_VERSION);

@@ -178,6 +178,7 @@ Attributes provenance(const job::Job& job, job::TrajectoryRange range, const job
                       bool partial) {
   Attributes attributes = provenance(job, digest, partial);
   attributes.emplace_back("featureType", "trajectory");
+  attributes.emplace_back("tidewright_end", job.timeline.time_at(job.timeline.steps));
   attributes.emplace_back("tidewright_record_every", job.timeline.record_every * job.timeline.dt);
   attributes.emplace_back("tidewright_ids", fmt::format("{}:{}", range.first, range.end));
   return attributes;

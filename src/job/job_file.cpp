@@ -189,8 +189,13 @@ Physics::Parameter parameter_in(const Section& parameters, const std::string& na
   if (node.is_boolean()) return node.as_boolean()->get();
   if (node.is_string()) return node.as_string()->get();
   const auto number = [&](const toml::node& item) {
-    if (const std::optional<double> finite = finite_number(item)) return *finite;
-    parameters.refuse(name, "must be a finite number, a list of them, true, false or text in quotes");
+    const std::optional<double> finite = finite_number(item);
+    if (!finite)
+      parameters.refuse(name, "must be a finite number, a list of them, true, false or text in quotes");
+    if (const auto* whole = item.as_integer(); whole && static_cast<long double>(whole->get()) != *finite)
+      parameters.refuse(name,
+                        "a double would round this whole number; write it with .0, or give it in two parts");
+    return *finite;
   };
   if (!node.is_array()) return number(node);
   std::vector<double> numbers;

@@ -33,4 +33,8 @@ class Complaint {
 // In a handler: what a physics did by throwing that.
 std::string describe_exception();
 
+// A physics' words reach logs, terminals, JSON and the job's record. So control characters are replaced, and
+// a text of over `bytes_max`, which is at least 16, loses its middle.
+std::string quotable(std::string_view text, std::size_t bytes_max = 4 * KiB);
+
 }  // namespace tidewright::physics

@@ -124,7 +124,8 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   TW_TRY(job::complete_grids(submission.job));
   if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
   for (const auto& [name, value] : physics.parameters) {
-    if (std::ranges::count(findings->parameters_asked, name) > 0) continue;
+    // Python's compiler has taken them, and refuses any that no function names.
+    if (!physics.program.empty() || std::ranges::count(findings->parameters_asked, name) > 0) continue;
     if (!physics.builtin.empty())
       return bad_input(fmt::format("physics.parameters.{}: it has no use here; remove it, or use one of {}",
                                    name, fmt::join(findings->parameters_asked, ", ")));

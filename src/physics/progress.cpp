@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include "physics/complaint.hpp"
+
 namespace tidewright::physics {
 
-Error Progress::blame(const job::Job& job, std::string_view what) const {
+Error Progress::blame(const job::Job& job, std::string_view words) const {
+  const std::string what = quotable(words);
   if (function == Function::constructor) return {.message = fmt::format("the physics' constructor {}", what)};
   if (function < Function::seed || function > Function::record)
     return {.message = fmt::format("as its globals were initialised, the physics {}", what)};

@@ -28,8 +28,8 @@ struct Progress : detail::Cursor {
     return function == Function::step &&
            (one_is_missing != 0 || (lane == whole_batch ? missing : missing >> (lane & 31) & 1) != 0);
   }
-  // Any bytes will do. `what` is such as "threw an exception".
-  Error blame(const job::Job& job, std::string_view what) const;
+  // Any bytes will do. `words` are such as "threw an exception", and are cut short if they are long.
+  Error blame(const job::Job& job, std::string_view words) const;
   // Ends this process. Safe in a signal's handler.
   [[noreturn]] void give_up(std::string_view what, std::string_view more = "");
 };

@@ -90,7 +90,8 @@ Result<> Seeder::keep_above_ground(job::ParticleHeader& particle, const Bunch& b
   return {};
 }
 
-Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> rows, std::byte* particles) {
+Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> rows, std::byte* particles,
+                      const std::stop_token& stop) {
   TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
   const auto row_of = [&](std::uint64_t i) { return rows.empty() ? nullptr : &rows[i]; };
   // Brick by brick, if it may read any.
@@ -107,7 +108,9 @@ Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> row
   std::memset(particles, 0, range.size() * job_.particle_bytes());
   for (std::uint64_t nth = 0; nth < range.size(); ++nth) {
     const std::uint64_t i = order.empty() ? nth : order[nth].second;
-    if (header = seed(range.first + i, row_of(i), one); !header) break;
+    header =
+        stop.stop_requested() ? unavailable("the job has stopped") : seed(range.first + i, row_of(i), one);
+    if (!header) break;
     runner_.clear_padding(one, 0);
     std::byte* const place = particles + i * job_.particle_bytes();
     std::memcpy(place, &*header, sizeof *header);

@@ -12,8 +12,9 @@ namespace {
 // For the engine's own physics, which runs on the caller's thread.
 class LocalStepper final : public Stepper {
  public:
-  LocalStepper(const Stage& stage, const detail::Entry& entry)
+  LocalStepper(const Stage& stage, const detail::Entry& entry, std::stop_token stop)
       : stage_(stage),
+        stop_(std::move(stop)),
         runner_(*stage.job, stage.bricks, entry, stage.set),
         visitor_(make_visitor(stage, runner_)),
         particle_bytes_(stage.job->particle_bytes()),
@@ -24,7 +25,8 @@ class LocalStepper final : public Stepper {
     TW_TRY(runner_.construct());
     const std::size_t before = particles.size();
     particles.resize(before + range.size() * particle_bytes_);
-    return Seeder(*stage_.job, stage_.bricks, runner_, bricks).seed(range, rows, particles.data() + before);
+    return Seeder(*stage_.job, stage_.bricks, runner_, bricks)
+        .seed(range, rows, particles.data() + before, stop_);
   }
 
   Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
@@ -46,6 +48,7 @@ class LocalStepper final : public Stepper {
 
  private:
   const Stage& stage_;
+  const std::stop_token stop_;
   Runner runner_;
   const std::unique_ptr<Visitor> visitor_;
   const std::size_t particle_bytes_;
@@ -61,12 +64,14 @@ class LocalProgram final : public Program {
       : stage_{std::move(job), manner}, entry_(std::move(entry)) {}
 
   std::unique_ptr<Stepper> stepper() const override {
-    return std::make_unique<LocalStepper>(stage_, *entry_);
+    return std::make_unique<LocalStepper>(stage_, *entry_, stop_.get_token());
   }
+  void interrupt() const override { stop_.request_stop(); }
 
  private:
   const Stage stage_;
   const std::shared_ptr<const detail::Entry> entry_;
+  mutable std::stop_source stop_;
 };
 
 }  // namespace

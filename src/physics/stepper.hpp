@@ -102,7 +102,8 @@ class Program {
   virtual ~Program() = default;
   virtual std::unique_ptr<Stepper> stepper() const = 0;
   // For a job that has stopped. Calls to a user's physics, now and later, end at once as `unavailable`.
-  // One that is waiting in its provider ends when that returns.
+  // One that is waiting in its provider ends when that returns. A Python physics finishes its particle's
+  // seed, or its task of steps.
   virtual void interrupt() const {}
   // A few KiB of what the physics has printed: the beginning, and what came just before a fault.
   virtual std::string printed() const { return {}; }

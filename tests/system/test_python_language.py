@@ -1,5 +1,6 @@
 """Physics in Python: the compiler against Python itself, and against the same physics in C++."""
 
+import itertools
 import math
 import os
 import textwrap
@@ -232,6 +233,69 @@ def test_a_failure_names_the_particle_and_the_line(tmp_path, cluster, line, said
             part in str(failure.value)
             for part in ("particle 7, step 1", said, f'mine.py", line {8 + line.count(chr(10))}')
         ), failure.value
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "for a, b in zip([p.uniform() for _ in range(2)], [p.uniform() for _ in range(2)]):\n    p.mass += a - b",
+        "for a, b in zip((p.uniform() for _ in range(3)), (p.normal() for _ in range(2))):\n    p.mass += a - b",
+        "for n, a in zip(reversed([p.uniform(), 2]), [p.uniform(), p.normal()]):\n    p.mass += n * a",
+        "for gain in (p.mass * k for k in (1, 2, 3)):\n    p.mass += gain",
+        "for a in (p.uniform() for _ in range(5)):\n    if a < 0.4:\n        break\nelse:\n    p.mass = -1",
+        "k = 5\nfor a in (k * j for k in (k, 2) for j in (k, p.x)):\n    k += a if a > 5 else 1\np.mass += k",
+        "for n, a in enumerate(b + p.mass for b in (p.uniform() * k for k in TABLE)):\n    p.mass += n * a",
+        "p.mass = np.floor(2**60 + p.id) % 7 + np.fmod(-(2**60) - p.id, 5) + np.fmod(p.id, -3) + 3 ** -(-35) % 10",
+    ],
+)
+def test_expressions_are_worked_out_as_and_when_python_would(tmp_path, body):
+    physics = with_body(tmp_path, body + "\np.mass += p.uniform()")
+    assert_same_bits(traced(physics), traced(physics, plain=True))
+
+
+def test_lambdas_on_one_line_are_told_apart(tmp_path):
+    lambdas = "f = lambda x: x + 1; g = lambda x: x * 100; h = [lambda x: 7, (lambda a: lambda x: a - x)(2)]\n"
+    step = "@tw.physics(a=0, b=0, c=0, d=0)\ndef mine(p, field, dt):\n    p.a, p.b, p.c, p.d = f(3), g(3), h[0](3), h[1](3)\n"
+    result = traced(load(written(tmp_path, HEAD + lambdas + step)))
+    assert [result[name][0, -1] for name in "abcd"] == [4, 300, 7, -1]
+
+
+@pytest.mark.parametrize("name", "sin cos tan log log1p acos acosh atanh exp gamma lgamma fmod/2 pow/2 log/2".split())
+def test_math_fails_the_job_just_where_it_raises(name):
+    function, numbers = getattr(math, name.removesuffix("/2")), [-math.inf, -1.0, 0.0, 1.0, 1e308, math.inf, math.nan]
+
+    @tw.physics(result=0.0)
+    def call(p, field, dt, arguments=()):
+        p.result = function(*[x + p.id for x in arguments])
+
+    for arguments in itertools.product(numbers, repeat=2 if "/" in name else 1):
+        try:
+            expected = function(*arguments)
+        except (ValueError, ArithmeticError):
+            with pytest.raises(tw.TidewrightError, match="gave .*math"):
+                traced(call, count=1, parameters={"arguments": arguments})
+        else:
+            result = traced(call, count=1, parameters={"arguments": arguments}).result[0, -1]
+            np.testing.assert_allclose(result, expected, rtol=1e-13, err_msg=str(arguments))
+
+
+def test_what_is_too_deep_or_has_its_own_indexing_is_refused_with_its_line(tmp_path):
+    class Doubled(list):
+        def __getitem__(self, index):
+            return 2 * super().__getitem__(index)
+
+    table = Doubled([1, 2])
+
+    @tw.physics(mass=0)
+    def look_up(p, field, dt):
+        p.mass = table[p.id % 2]
+
+    with pytest.raises(tw.BadInput, match="(?s)line .*__getitem__"):
+        traced(look_up)
+    chain = "if p.id == 0:\n    pass\n" + "".join(f"elif p.id == {n}:\n    p.mass = {n}\n" for n in range(1, 200))
+    for body in (chain, "p.mass = " + " + ".join(["p.x"] * 600)):
+        with pytest.raises(tw.BadInput, match="(?s)line .*too deeply"):
+            traced(with_body(tmp_path, body))
 
 
 def test_a_file_that_was_edited_since_is_not_taken_for_the_function(tmp_path):

@@ -144,6 +144,8 @@ class Arithmetic(Builder):
 
     def element(self, sequence: Any, index: Any) -> Any:
         """Of a Row, or at an index that differs between particles."""
+        if _has_its_own_indexing(sequence):
+            raise Misuse("this has a __getitem__ of its own, which cannot be compiled; make a plain list or array of it")
         if isinstance(sequence, Row):
             row = sequence
         elif known(sequence):
@@ -166,6 +168,14 @@ class Arithmetic(Builder):
         for place, item in enumerate(items[1:], 1):
             chosen = self.select(self.compare("==", index, place), item, chosen)
         return chosen
+
+
+def _has_its_own_indexing(table: Any) -> bool:
+    if isinstance(table, list | tuple):
+        usual = list.__getitem__ if isinstance(table, list) else tuple.__getitem__
+        return type(table).__getitem__ is not usual or any(map(_has_its_own_indexing, table))
+    is_numpys = type(table).__module__.startswith("numpy")
+    return isinstance(table, np.ndarray) and not is_numpys and type(table).__getitem__ is not np.ndarray.__getitem__
 
 
 def array_of(table: Any) -> Any:

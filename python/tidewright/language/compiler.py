@@ -6,7 +6,7 @@ from typing import Any
 
 from .arithmetic import known
 from .builder import Block, Kind
-from .expressions import ONLY_ITS_OWN, Expressions
+from .expressions import ONLY_ITS_OWN, Expressions, Lazy
 
 _UNROLLED_MAX = 64  # turns of nested loops over ranges
 
@@ -92,10 +92,10 @@ class Compiler(Expressions):
             if isinstance(node.iter, ast.Call) and self._builtin(node.iter) is range and not node.iter.keywords:
                 self._over_range(node, end, self._spread(node.iter.args))
             else:
-                self._unroll(node, end, self._items(node.iter))
+                self._unroll(node, end, self._iterable(node.iter))
             self.run(node.orelse)
 
-    def _unroll(self, node: ast.For, end: Block, items: list[Any]) -> None:
+    def _unroll(self, node: ast.For, end: Block, items: list[Any] | Lazy) -> None:
         outer, self._unrolled = self._unrolled, self._unrolled * len(items)
         try:
             for item in items:

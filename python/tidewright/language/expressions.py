@@ -10,7 +10,7 @@ import enum
 import functools
 import inspect
 import sys
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
 from types import FunctionType
 from typing import Any, NoReturn
@@ -20,7 +20,7 @@ import numpy as np
 from ..command import BadInput
 from . import api, library
 from .api import Misuse
-from .builder import UNSET, Block, Float32, Kind, Maybe, Row, Unusable, Value, describe, kind_of
+from .builder import UNSET, Block, Float32, Kind, Maybe, Names, Row, Unusable, Value, describe, kind_of
 from .arithmetic import Arithmetic, known, plain
 from .physics import Physics
 from .source import Source, source_of
@@ -58,6 +58,20 @@ class Frame:
     loops: list[tuple[Block, Block]] = field(default_factory=list)  # where `break` and `continue` go
 
 
+@dataclass
+class Lazy:
+    """Each item is compiled when it is asked for, as Python would work it out."""
+
+    items: Iterator[Any]
+    about: int  # how many there may be
+
+    def __iter__(self) -> Iterator[Any]:
+        return self.items
+
+    def __len__(self) -> int:
+        return self.about
+
+
 class Expressions:
     def __init__(self) -> None:
         self.b = Arithmetic()
@@ -79,6 +93,8 @@ class Expressions:
             raise
         except (Misuse, TypeError, ValueError, AttributeError, ArithmeticError) as error:
             self.refuse(error)
+        except RecursionError:
+            self.refuse("this is nested too deeply; break it into several statements, or use a table")
 
     def visit(self, node: ast.stmt | ast.expr) -> Any:
         frame = self._frames[-1]
@@ -251,7 +267,8 @@ class Expressions:
 
     def _BinOp(self, node: ast.BinOp) -> Any:
         a, b = self.visit(node.left), self.visit(node.right)
-        if isinstance(node.op, ast.Pow) and isinstance(node.right, ast.UnaryOp) and isinstance(node.right.op, ast.USub):
+        is_negated = isinstance(node.right, ast.UnaryOp) and isinstance(node.right.op, ast.USub)
+        if isinstance(node.op, ast.Pow) and is_negated and not (known(a, b) and kind_of(b) == Kind.INT and b >= 0):
             a = self.b.to_float(a) if kind_of(a) is not None else a  # 2 ** -n is hardly ever an integer
         return self._binary(node.op, a, b)
 
@@ -330,38 +347,55 @@ class Expressions:
     def _IfExp(self, node: ast.IfExp) -> Any:
         return self._branch(node.test, lambda: self.visit(node.body), lambda: self.visit(node.orelse))
 
-    def _ListComp(self, node: ast.ListComp | ast.GeneratorExp) -> list[Any]:
-        def results(clauses: list[ast.comprehension]) -> Iterator[Any]:
-            if not clauses:
-                yield self.visit(node.elt)
-                return
-            for item in self._items(clauses[0].iter):
-                self._store(clauses[0].target, item)
-                if all(map(passes, clauses[0].ifs)):
-                    yield from results(clauses[1:])
+    def _ListComp(self, node: ast.ListComp) -> list[Any]:
+        return list(self._generator(node))
+
+    def _generator(self, node: ast.ListComp | ast.GeneratorExp) -> Lazy:
+        def results(items: Iterable[Any], clause: ast.comprehension, *inner: ast.comprehension) -> Iterator[Any]:
+            for item in items:
+                self._store(clause.target, item)
+                if all(map(passes, clause.ifs)):
+                    yield from results(self._iterable(inner[0].iter), *inner) if inner else [self.visit(node.elt)]
 
         def passes(test: ast.expr) -> bool:
             if not known(truth := self.b.truth(self.visit(test))):
                 self.refuse("a list's length must be the same for all particles; write `x if test else 0`")
             return bool(truth)
 
+        def swap(others: Names) -> Names:
+            """Its own variables are apart from the function's."""
+            taken: Names = {key: x for key, x in self.b.names.items() if key in own}
+            self.b.names = {key: x for key, x in self.b.names.items() if key not in own} | others
+            return taken
+
+        def resumed(made: Iterator[Any]) -> Iterator[Any]:
+            hidden = swap({})
+            for item in made:
+                kept = swap(hidden)
+                yield item
+                hidden = swap(kept)
+            swap(hidden)
+
         targets = [n for clause in node.generators for n in ast.walk(clause.target) if isinstance(n, ast.Name)]
         own = {(self._frames[-1], target.id) for target in targets}
-        hidden = {key: x for key, x in self.b.names.items() if key in own}
-        made = list(results(node.generators))
-        self.b.names = {key: x for key, x in self.b.names.items() if key not in own} | hidden
-        return made
+        outermost = self._iterable(node.generators[0].iter)
+        return Lazy(resumed(results(outermost, *node.generators)), len(outermost))
 
-    def _items(self, node: ast.expr) -> list[Any]:
+    def _iterable(self, node: ast.expr) -> list[Any] | Lazy:
         """Iterators can be used only once, so they are known only here, where they are used at once."""
         if isinstance(node, ast.GeneratorExp):
-            return self._ListComp(node)
+            return self._generator(node)
         if isinstance(node, ast.Call) and (function := self._builtin(node)) in (zip, enumerate, reversed):
             first, *rest = node.args
-            others = [self._items(n) if function is zip else self.visit(n) for n in rest]
+            items = self._items(first) if function is reversed else self._iterable(first)
+            others = [self._iterable(n) if function is zip else self.visit(n) for n in rest]
             keywords = {str(keyword.arg): self.visit(keyword.value) for keyword in node.keywords}
-            return list(function(self._items(first), *others, **keywords))
+            length = min(map(len, [items, *others])) if function is zip else len(items)
+            return Lazy(function(items, *others, **keywords), length)
         return library.items_of(self.b, self.visit(node))
+
+    def _items(self, node: ast.expr) -> list[Any]:
+        return list(self._iterable(node))
 
     def _builtin(self, node: ast.Call) -> Any:
         return self.visit(node.func) if isinstance(node.func, ast.Name) else None

@@ -13,6 +13,8 @@ from .arithmetic import Arithmetic, array_of, known, widest
 
 Rule = Callable[..., Any]  # takes the Arithmetic, and then the function's own arguments
 
+_OUTSIDE = "gave a function of math a number outside its domain, or made it overflow"
+
 
 def items_of(b: Arithmetic, sequence: Any) -> list[Any]:
     if isinstance(sequence, Row):
@@ -77,7 +79,24 @@ def _sign(b: Arithmetic, x: Any, /) -> Any:
 
 
 def _log(b: Arithmetic, x: Any, base: Any = None, /) -> Any:
-    return b.floats("log", x) if base is None else b.binary("/", b.floats("log", x), b.floats("log", base))
+    log = _strict(_one("log"))
+    if base is None:
+        return log(b, x)
+    above, below = log(b, x), log(b, base)
+    b.demand(b.compare("!=", below, 0), "gave math.log the base 1")
+    return b.binary("/", above, below)
+
+
+def _rounding(operation: str) -> Rule:
+    return lambda b, x, /: x if widest(x) == Kind.INT else b.floats(operation, x)
+
+
+def _numpy_fmod(b: Arithmetic, x: Any, y: Any, /) -> Any:
+    if widest(x, y) == Kind.FLOAT:
+        return b.floats("fmod", x, y)
+    rest = b.binary("%", x, y)
+    signs_differ = b.binary("^", b.compare("<", x, 0), b.compare("<", y, 0))
+    return b.binary("-", rest, b.select(b.binary("&", signs_differ, b.truth(rest)), y, 0))
 
 
 def _hypot(b: Arithmetic, x: Any, y: Any, /, *more: Any) -> Any:
@@ -116,17 +135,26 @@ def _range(b: Arithmetic, *bounds: Any) -> range:
 
 
 def _strict(rule: Rule) -> Rule:
-    """math raises an exception where numpy gives NaN or infinity."""
+    """math raises an exception where numpy makes NaN of numbers, or infinity of finite ones."""
 
     def strict(b: Arithmetic, *arguments: Any) -> Any:
         result = rule(b, *arguments)
-        fine = _is_finite(b, result)
+        fine, is_number = _is_finite(b, result), b.compare("==", result, result)
         for x in arguments:
-            fine = b.binary("|", fine, b.binary("^", _is_finite(b, x), True))
-        b.demand(fine, "gave a function of math a number outside its domain, or made it overflow")
+            is_endless = b.binary("^", _is_finite(b, x), True)
+            fine = b.binary("|", fine, b.select(is_number, is_endless, _is_nan(b, x)))
+        b.demand(fine, _OUTSIDE)
         return result
 
     return strict
+
+
+def _circular(operation: str) -> Rule:
+    def rule(b: Arithmetic, x: Any, /) -> Any:
+        b.demand(b.compare("!=", b.floats("absolute", x), math.inf), _OUTSIDE)
+        return b.floats(operation, x)
+
+    return rule
 
 
 def _square_root(b: Arithmetic, x: Any, /) -> Any:
@@ -155,10 +183,11 @@ _MATHS = {
 RULES: dict[Any, Rule] = {
     **{getattr(m, name): _one(its) for name, its in _MATHS.items() for m in (math, np) if name in vars(m)},
     **{getattr(math, name): _to_whole(name) for name in ("floor", "ceil", "trunc")},
-    **{getattr(np, name): _one(name) for name in ("floor", "ceil", "trunc", "rint", "log")},
+    **{getattr(np, name): _rounding(name) for name in ("floor", "ceil", "trunc")},
+    **{getattr(np, name): _one(name) for name in ("rint", "log")},
+    **{getattr(math, name): _circular(name) for name in ("sin", "cos", "tan")},
     **dict.fromkeys((math.atan2, np.arctan2), _two("atan2")),
     **dict.fromkeys((math.copysign, np.copysign), _two("copysign")),
-    **dict.fromkeys((math.fmod, np.fmod), _two("fmod")),
     **dict.fromkeys((math.radians, np.radians, np.deg2rad), lambda b, x, /: b.binary("*", x, math.pi / 180)),
     **dict.fromkeys((math.degrees, np.degrees, np.rad2deg), lambda b, x, /: b.binary("*", x, 180 / math.pi)),
     **dict.fromkeys((math.isnan, np.isnan), _is_nan),
@@ -168,6 +197,8 @@ RULES: dict[Any, Rule] = {
     **dict.fromkeys((abs, np.abs), _absolute),
     **dict.fromkeys((float, np.float64), _float),
     **dict.fromkeys((int, np.int64), lambda b, x, /: b.to_int(x)),
+    math.fmod: _two("fmod"),
+    np.fmod: _numpy_fmod,
     math.pow: _two("pow"),
     math.sqrt: _square_root,
     math.log: _log,
@@ -201,7 +232,7 @@ RULES: dict[Any, Rule] = {
     tuple: lambda b, items, /: tuple(items_of(b, items)),
     list: lambda b, items, /: items_of(b, items),
 }
-_RAISING = "exp exp2 expm1 log log2 log10 log1p pow fmod asin acos acosh atanh sinh cosh gamma lgamma".split()
+_RAISING = "exp exp2 expm1 log2 log10 log1p pow fmod asin acos acosh atanh sinh cosh gamma lgamma".split()
 RULES |= {getattr(math, name): _strict(RULES[getattr(math, name)]) for name in _RAISING}
 
 # These use up a generator at once, so it is as good as a list.

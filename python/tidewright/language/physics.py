@@ -10,6 +10,7 @@ from typing import TYPE_CHECKING, Any
 
 from ..command import BadInput
 from .api import ALIASES, IDENTITY, POSITION, Field, Particle
+from .neighbours import importing_from
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -133,13 +134,10 @@ def load(file: Path) -> Physics:
     """Runs a file as a module, and returns its physics. It may import its neighbours."""
     if not file.is_file():
         raise BadInput(f"physics: there is no file {file}")
-    module = sys.modules["__physics__"] = types.ModuleType("__physics__")
-    module.__file__ = str(file)
-    sys.path.insert(0, str(file.parent))
-    try:
+    with importing_from(file.parent):
+        module = sys.modules["__physics__"] = types.ModuleType("__physics__")
+        module.__file__ = str(file)
         exec(compile(file.read_bytes(), str(file), "exec", dont_inherit=True), vars(module))
-    finally:
-        sys.path.remove(str(file.parent))
     found = list(dict.fromkeys(each for each in vars(module).values() if isinstance(each, Physics)))
     whole = [each for each in found if not any(each in other.parts() for other in found if other is not each)]
     own = [each for each in whole if any(step.__module__ == module.__name__ for step in each.steps())]

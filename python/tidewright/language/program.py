@@ -198,6 +198,11 @@ def compile_physics(
     return json.dumps(program, separators=(",", ":"))
 
 
+def operations_in(program: str) -> set[str]:
+    parts = json.loads(program)
+    return {each[0] for each in parts["seed"] + parts["step"] + parts["record"]}
+
+
 def variables_in(program: str) -> list[str]:
     """The names of the field's variables that it reads."""
     parts = json.loads(program)

@@ -10,10 +10,13 @@ import warnings
 from collections.abc import Iterator
 from dataclasses import dataclass
 from types import CodeType, FunctionType
+from typing import Any
 
 from .api import Misuse
 
 Definition = ast.FunctionDef | ast.Lambda
+
+_QUOTED_MAX = 120  # characters of a line before the carets, and above them
 
 
 @dataclass(frozen=True)
@@ -30,8 +33,12 @@ class Source:
         line = self.lines[node.lineno - 1].rstrip().encode()  # a node's columns count bytes
         end = node.end_col_offset if node.end_lineno == node.lineno else len(line)
         before, marked = line[: node.col_offset].decode().lstrip(), line[node.col_offset : end].decode()
+        after = line[end:].decode()
+        before = before if len(before) <= _QUOTED_MAX else "..." + before[-_QUOTED_MAX:]
+        if len(marked + after) > 2 * _QUOTED_MAX:
+            marked, after = marked[:_QUOTED_MAX], (marked + after)[len(marked[:_QUOTED_MAX]) : 2 * _QUOTED_MAX] + "..."
         return (
-            f'File "{self.file}", line {node.lineno}\n    {line.decode().lstrip()}\n'
+            f'File "{self.file}", line {node.lineno}\n    {before}{marked}{after}\n'
             f"    {' ' * len(before)}{'^' * max(1, len(marked))}"
         )
 
@@ -66,12 +73,32 @@ def _definition(text: str, code: CodeType) -> Definition | None:
         module = ast.parse(text)
     except SyntaxError:
         return None
-    for statement in module.body:
-        matches = [node for node in ast.walk(statement) if isinstance(node, Definition) and _defines(node, code)]
+    matches = [
+        (node, statement)
+        for statement in module.body
+        for node in ast.walk(statement)
+        if isinstance(node, Definition) and _defines(node, code)
+    ]
+    if len(matches) > 1:  # lambdas on one line; of those that lie within each other, the innermost comes last
+        matches = [(node, statement) for node, statement in matches if _holds(node, code)][-1:]
+    for node, statement in matches:
         # A file is compiled whole, and a notebook's cell by the statement.
-        if len(matches) == 1 and any(_compiles_to(tree, code) for tree in (module, ast.Module([statement], []))):
-            return matches[0]
+        if any(_compiles_to(tree, code) for tree in (module, ast.Module([statement], []))):
+            return node
     return None
+
+
+def _holds(node: Definition, code: CodeType) -> bool:
+    """Whether a lambda's body is where the code's instructions say that they come from."""
+    spans: Any = [((line, column), (last, end)) for line, last, column, end in code.co_positions() if end]
+    body: Any = node.body
+    if not isinstance(node, ast.Lambda):
+        return False
+    first, last = (body.lineno, body.col_offset), (body.end_lineno, body.end_col_offset)
+    # Its return may be given the place of the whole lambda.
+    whole = (node.lineno, node.col_offset), (node.end_lineno, node.end_col_offset)
+    inner = [span for span in spans if span != whole]
+    return bool(inner) and all(first <= start and end <= last for start, end in inner)
 
 
 def _defines(node: Definition, code: CodeType) -> bool:

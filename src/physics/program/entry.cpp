@@ -128,7 +128,7 @@ class Instance {
       performer_.run(context, lanes);
     } catch (Complaint::Misuse& misuse) {
       if (const std::string& where = program_.texts[context.where]; !where.empty())
-        misuse.what += "\n" + where;
+        misuse.what = quotable(misuse.what, KiB) + "\n" + quotable(where, 3 * KiB - 1);
       throw;
     }
   }

@@ -114,7 +114,13 @@ template <int width>
       context.where = now.where;
       throw Complaint::Misuse{what};
     };
-    const auto leave = [&](LaneMask leaving) {
+    const auto spend = [&](Word bits, Word cost) __attribute__((always_inline)) {
+      const Word before = work == 0 ? 0 : ~Word{0};
+      EACH_LANE work_.word[i] = (work_.word[i] & before) + ((bits & bit_of[i]) != 0 ? cost : 0);
+      work += std::max<Word>(cost, 1);
+    };
+    const auto leave = [&](LaneMask leaving) __attribute__((always_inline)) {
+      if (now.literal != 0 && (active & leaving) != 0) spend(active & leaving, -now.literal);
       waiting_[now.to] |= active & leaving;
       active &= ~leaving;
       if (active == 0) next = code + now.next;
@@ -215,9 +221,8 @@ template <int width>
         break;
       case +Operation::again: {
         if (active == 0) break;
-        const Word bits = active, before = work == 0 ? 0 : ~Word{0}, cost = now.literal;
-        EACH_LANE work_.word[i] = (work_.word[i] & before) + ((bits & bit_of[i]) != 0 ? cost : 0);
-        if ((work += cost) > work_max) fail_any(lanes_where<width>(LANE(work_.word[i] > work_max)), endless);
+        spend(active, now.literal);
+        if (work > work_max) fail_any(lanes_where<width>(LANE(work_.word[i] > work_max)), endless);
         next = code + now.next;
         break;
       }

@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "physics/complaint.hpp"
 #include "physics/program/fusion.hpp"
 
 namespace tidewright::physics::program {
@@ -249,6 +250,8 @@ class Assembler {
       std::size_t start = 0;
       Word cost_before = 0;
       std::vector<std::size_t> skipping;  // instructions that go to its end if no lane is active
+      std::vector<std::pair<std::size_t, Word>> leaves;  // that are for its end, and the cost up to each
+      bool in_loop = false;
     };
     std::vector<Instruction> code;
     std::vector<Opened> opened(1);
@@ -257,6 +260,8 @@ class Assembler {
     const auto close_here = [&] {
       for (const std::size_t from : opened.back().skipping)
         code[from].next = static_cast<std::uint32_t>(code.size());
+      for (const auto& [from, cost_there] : opened.back().leaves)
+        code[from].literal = opened.back().in_loop ? cost - 1 - cost_there : 0;
       opened.pop_back();
     };
     for (const Line& line : lines_) {
@@ -265,7 +270,9 @@ class Assembler {
       const Operation operation = instruction.operation;
       cost += line.function ? function_cost : 1;
       if (operation == Operation::block || operation == Operation::loop) {
-        opened.push_back({code.size(), cost});
+        opened.push_back({.start = code.size(),
+                          .cost_before = cost,
+                          .in_loop = opened.back().in_loop || operation == Operation::loop});
         continue;
       }
       if (operation == Operation::again) {
@@ -275,6 +282,8 @@ class Assembler {
       if (operation == Operation::end || operation == Operation::again) close_here();
       if (operation >= Operation::end && operation <= Operation::leave_unless)
         opened.back().skipping.push_back(code.size());
+      if (operation >= Operation::leave && operation <= Operation::leave_unless)
+        opened[instruction.to].leaves.emplace_back(code.size(), cost);
       fed.push_back(fed_argument(line));
       code.push_back(instruction);
     }
@@ -333,15 +342,33 @@ Result<Program> check(std::string_view text) {
 }
 
 Result<> check_variables(const Program& program, const field::Description& field) {
+  std::vector<std::string_view> names, read;
+  for (const field::Variable& variable : field.variables) names.push_back(variable.name);
+  const auto refuse = [&](const Call& call, const std::string& why) {
+    return bad_input(
+        fmt::format("\n{}\n{}", quotable(program.texts[call.where], 3 * KiB), quotable(why, KiB)));
+  };
   for (const Call& call : program.calls) {
-    const std::string& name = program.texts[call.text];
-    if (!call.function->names_a_variable ||
-        std::ranges::count(field.variables, name, &field::Variable::name) > 0)
+    if (!call.function->names_a_variable) continue;
+    if (std::ranges::count(names, read.emplace_back(program.texts[call.text])) > 0) continue;
+    return refuse(call, fmt::format("the field has no `{}`, but only {}; add it to field.scalars",
+                                    read.back(), fmt::join(names, ", ")));
+  }
+  // field.NAME(p) is a variable, unless it is one of these.
+  const std::pair<std::string_view, std::optional<std::uint32_t>> methods_and_sources[] = {
+      {"air_temperature", field.vertical.temperature},
+      {"surface_pressure", field.vertical.surface_pressure},
+      {"air_density", std::nullopt},
+      {"height", std::nullopt},
+      {"wind", std::nullopt}};
+  for (const auto& [name, source] : methods_and_sources) {
+    const auto call = std::ranges::find(program.calls, function_named(name), &Call::function);
+    if (call == program.calls.end() || std::ranges::count(names, name) == 0 ||
+        std::ranges::count(read, name) > 0 || (source && names[*source] == name))
       continue;
-    std::vector<std::string_view> names;
-    for (const field::Variable& variable : field.variables) names.push_back(variable.name);
-    return bad_input(fmt::format("\n{}\nthe field has no `{}`, but only {}; add it to field.scalars",
-                                 program.texts[call.where], name, fmt::join(names, ", ")));
+    return refuse(*call, fmt::format("field.{0}() is built in, and does not read the variable `{0}`; write "
+                                     "field.scalar(\"{0}\", p), or take it out of field.scalars",
+                                     name));
   }
   return {};
 }

@@ -30,7 +30,7 @@ constexpr std::size_t instructions_max = 50'000;
 constexpr std::size_t registers_max = 16'384;
 constexpr std::size_t depth_max = 256;
 constexpr std::size_t keywords_max = 1'000;
-// For one particle in one call. Each turn of a loop costs its length, with a function counted as ten.
+// For one particle in one call. Each turn of a loop costs what it runs, with a function counted as ten.
 constexpr Word work_max = 50'000'000;
 
 // Those that are done in line, for all lanes at once. The rest are Functions.
@@ -52,7 +52,9 @@ struct Instruction {
   std::array<std::uint16_t, 3> from{};  // registers
   std::uint16_t where = 0;              // a text
   std::uint32_t next = 0;  // where to go if no lane is active; for `again`, if one is; or a run's length
-  Word literal = 0;        // for `call`, an index of `calls`; for `again`, the turn's cost
+  // For `call`, an index of `calls`. For `again`, the cost of the whole turn; for a leave, what it skips of
+  // that.
+  Word literal = 0;
 };
 
 struct Program {
@@ -73,7 +75,7 @@ struct Program {
 // Safe on any input.
 Result<Program> check(std::string_view text);
 
-// Refuses a program that reads a variable which the field lacks, and says where.
+// Refuses a program that reads a variable which the field lacks, or only seems to read one, and says where.
 Result<> check_variables(const Program& program, const field::Description& field);
 
 }  // namespace tidewright::physics::program

@@ -1,5 +1,6 @@
 #include "physics/program/python.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <spawn.h>
 #include <sys/mman.h>
@@ -21,9 +22,10 @@ namespace fs = std::filesystem;
 using Words = std::vector<std::string>;
 
 // Nothing, if it could not start or was killed. What it prints goes to standard error.
-std::optional<int> exit_code_of(const Words& command) {
+std::optional<int> exit_code_of(const Words& command, bool quietly = false) {
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
+  if (quietly) posix_spawn_file_actions_addopen(&actions, STDERR_FILENO, "/dev/null", O_WRONLY, 0);
   posix_spawn_file_actions_adddup2(&actions, STDERR_FILENO, STDOUT_FILENO);
   pid_t child = 0;
   const int error =
@@ -73,7 +75,11 @@ Result<Words> python_command(std::string_view module, std::string_view needs) {
   const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
   const fs::path prefix = program.parent_path().parent_path();
   std::string search_path = prefix / "share/tidewright/python";
-  if (const char* more = std::getenv("PYTHONPATH")) search_path += fmt::format(":{}", more);
+  const char* more = std::getenv("PYTHONPATH");
+  std::istringstream folders(more ? more : "");
+  for (std::string folder; std::getline(folders, folder, ':');) {
+    if (!folder.empty()) search_path += ":" + folder;  // an empty one would be the current folder
+  }
   setenv("PYTHONPATH", search_path.c_str(), 1);
   setenv("TIDEWRIGHT_BIN", program.c_str(), 1);
 
@@ -85,8 +91,9 @@ Result<Words> python_command(std::string_view module, std::string_view needs) {
   const char* chosen = std::getenv("TIDEWRIGHT_PYTHON");
   for (const std::string& python :
        chosen ? Words{chosen} : Words{"python3", "/usr/bin/python3", prefix / "venv/bin/python"}) {
-    // -P: a folder or script named tidewright in the user's own folder must not be imported instead.
-    if (exit_code_of({python, "-c", test}) == 0) return Words{python, "-P", "-m", std::string(module)};
+    // -P: nothing is imported from the current folder, where anyone may have put it. An old Python objects.
+    if (exit_code_of({python, "-P", "-c", test}, true) == 0)
+      return Words{python, "-P", "-m", std::string(module)};
   }
   return failure(fmt::format(
       "this needs Python 3.11 or later, with {}; run `pip install ./python` in Tidewright's source, or set "

@@ -6,6 +6,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "physics/complaint.hpp"
+
 namespace tidewright::physics::worker {
 namespace {
 
@@ -33,13 +35,7 @@ tl::unexpected<Loss> cannot_share() {
   return verdict(unavailable("no memory can be shared with the physics' worker").value());
 }
 
-// A physics' words reach logs, terminals and JSON.
-std::string printable(std::string_view text) {
-  std::string clean(text.substr(0, 8 * KiB));
-  std::ranges::replace_if(
-      clean, [](unsigned char c) { return (c < ' ' && c != '\n' && c != '\t') || c == 0x7f; }, '?');
-  return clean;
-}
+std::string printable(std::string_view text) { return quotable(text, 8 * KiB); }
 
 }  // namespace
 

@@ -82,5 +82,31 @@ TEST(Program, AnEndlessLoopEnds) {
   EXPECT_THROW(stepped(program, field::InstructionSet::plain, 1), Complaint::Misuse);
 }
 
+// Odd lanes take a branch of 1,200 operations, and even ones skip it.
+TEST(Program, OnlyWhatALaneRunsCountsAsItsWork) {
+  const std::string sines =
+      fmt::format("{}", fmt::join(std::vector<std::string>(120, R"("sin", [1], 0)"), ", 0, 0], ["));
+  const auto program_for = [&](std::string_view turns) {
+    return with_step({R"("id", [], 0)", R"("and", [2, 0], 0)", R"("variable", [0], 0)", turns,
+                      R"("block", [], 0)", R"("loop", [], 0)", R"("int_add", [4, 0], 0)",
+                      R"("assign", [4, 6], 0)", R"("int_less", [5, 4], 0)", R"("leave_if", [7], 1)",
+                      R"("block", [], 0)", R"("leave_unless", [3], 0)", sines, R"("end", [], 0)",
+                      R"("end", [], 0)", R"("end", [], 0)", R"("set_keyword", [4], 0)"})
+        .value();
+  };
+  const Program program = program_for(R"("constant", [], 50000)");
+  const field::InstructionSet set = field::best_instruction_set();
+  EXPECT_EQ(stepped(program, set, 1), std::vector<Word>{50'001});
+  EXPECT_THROW(stepped(program, set, 2), Complaint::Misuse);
+  EXPECT_THROW(stepped(program_for(R"("constant", [], 9000000)"), set, 1), Complaint::Misuse);
+}
+
+TEST(Program, ALongTextLosesItsMiddleButNoHalfOfALetter) {
+  std::string text = "a";
+  for (int i = 0; i < 1000; ++i) text += "é";
+  EXPECT_EQ(quotable(text + "\x1b", 19), "aéé [...] éé?");
+  EXPECT_EQ(quotable(text), text);
+}
+
 }  // namespace
 }  // namespace tidewright::physics::program

@@ -1,0 +1,71 @@
+"""This package's only way to the netCDF library, which is not thread-safe."""
+
+import threading
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import xarray as xr
+from xarray.backends import NetCDF4DataStore, locks
+from xarray.backends.common import ArrayWriter
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
+
+from .command import StrPath
+
+
+class _Lock:
+    """xarray's own lock, made re-entrant. xarray takes it for values, but not for all of opening a file."""
+
+    _owner: int | None = None
+    _depth = 0
+
+    def acquire(self, blocking: bool = True) -> bool:
+        if self._owner != threading.get_ident():
+            if not locks.acquire(NETCDF4_PYTHON_LOCK, blocking):  # type: ignore[no-untyped-call]
+                return False
+            self._owner = threading.get_ident()
+        self._depth += 1
+        return True
+
+    def release(self, *_: object) -> None:
+        if self._depth > 1:
+            self._depth -= 1
+            return
+        self._owner, self._depth = None, 0
+        NETCDF4_PYTHON_LOCK.release()
+
+    __enter__, __exit__ = acquire, release
+
+    def __reduce__(self) -> str:
+        return "LOCK"  # a lazy dataset may be copied, or pickled
+
+
+LOCK: Any = _Lock()
+
+
+def open_raw(path: StrPath) -> xr.Dataset:
+    """A NetCDF file or a Zarr store, lazily, with nothing decoded."""
+    if Path(path).is_dir():
+        return xr.open_dataset(path, engine="zarr", decode_cf=False)
+    with LOCK:
+        return xr.open_dataset(path, engine="netcdf4", decode_cf=False, lock=LOCK)
+
+
+def write(dataset: xr.Dataset, path: Path, encoding: Mapping[str, Any] | None = None) -> None:
+    """As Dataset.to_netcdf. Fetching values may need the lock, so it is not held then."""
+    dataset = dataset.copy()
+    for variable in dataset.variables.values():
+        if variable.chunks is None or variable.dtype.kind not in "biuf":
+            variable.load()
+    kind_of_store: Any = NetCDF4DataStore
+    kind_of_writer: Any = ArrayWriter
+    writer = kind_of_writer()
+    with LOCK:
+        store = kind_of_store.open(str(path), mode="w", lock=LOCK)
+    try:
+        with LOCK:
+            dataset.dump_to_store(store, writer=writer, encoding=encoding)
+        writer.sync()  # dask's arrays, chunk by chunk
+    finally:
+        with LOCK:
+            store.close()

@@ -1,0 +1,134 @@
+"""Python, and a Python physics, harm neither their own process nor the cluster."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+import tidewright as tw
+from harness import BINARY, PATIENCE_S, ROOT, GatedJob, command_line, tidewright, until, write_job
+from python_fields import JET, QUIET, box
+from xarray.backends import NetCDF4DataStore
+from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
+
+ENVIRONMENT = os.environ | {"PYTHONPATH": f"{ROOT / 'python'}:{ROOT / 'tests/system'}", "TIDEWRIGHT_BIN": str(BINARY)}
+JOB = {"field": JET, "time": {"start": 0.0, "end": 1.0, "step": 0.25}, "particles": {"count": 100}}
+
+
+@pytest.mark.parametrize("operation", [["fail", [], 0, 1, 1], ["demand", [0], 0, 1, 1]])
+def test_a_failures_text_is_cut_short(start_cluster, tmp_path, operation):
+    program = {"version": 1, "setup": [["constant", [], 0, 0, 0]], "seed": [], "step": [operation], "record": []}
+    program |= {"keywords": [], "columns": [], "tables": [], "texts": ["", "first\x1b" + "é" * 2_000_000 + "last"]}
+    (tmp_path / "physics.json").write_text(json.dumps(program, ensure_ascii=False))
+    cluster = start_cluster(2)
+    job = tw.Cluster(cluster.file).submit(JOB | {"physics": {"source": tmp_path / "physics.json"}})
+    with pytest.raises(tw.TidewrightError, match="failed: particle"):
+        job.wait(PATIENCE_S, progress=False)
+    reason = job.status()["reason"]
+    assert len(reason.encode()) < 5000 and "first?é" in reason and reason.endswith("élast") and "\ufffd" not in reason
+    assert all(map(command_line, cluster.pids()))
+
+
+def test_a_long_line_is_quoted_only_near_its_carets(tmp_path):
+    table = str(list(range(50_000)))
+    (tmp_path / "mine.py").write_text(
+        f"import tidewright as tw\n@tw.physics()\ndef mine(p, field, dt):\n    a = {table}; p.x = p.nothing; b = {table}\n"
+    )
+    with pytest.raises(tw.BadInput) as refusal:
+        tw.trace(tmp_path / "mine.py", JET, count=1, runtime=1, step=1, **QUIET)
+    _, line, carets, _ = str(refusal.value).splitlines()
+    assert len(line) < 500 and line[carets.index("^") : len(carets)] == "p.nothing"
+
+
+def test_a_deleted_job_stops_seeding(start_cluster):
+    @tw.physics(turns=0.0)
+    def slow(p, field, dt):
+        pass
+
+    @slow.seed
+    def _(p, field):
+        for _ in range(4_000_000):
+            p.turns = p.turns * 0.5 + 1
+
+    def processor_ticks(pid):
+        return int(Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split()[11])
+
+    cluster = start_cluster(2)
+    connection, before = tw.Cluster(cluster.file), {pid: processor_ticks(pid) for pid in cluster.pids()}
+    job = connection.submit(JOB | {"physics": slow}, {"particles.count": 2_000_000, "tuning.shard_size": 50_000})
+    until(lambda: all(processor_ticks(pid) > ticks + 100 for pid, ticks in before.items()), "both nodes are seeding")
+    job.delete()
+    connection.submit(JOB | {"physics": {"name": "rk4"}}).wait(PATIENCE_S, progress=False)
+
+
+@pytest.mark.parametrize("path", [None, "", "/nowhere:", ":/nowhere"])
+def test_nothing_is_taken_from_the_current_folder(tmp_path, monkeypatch, path):
+    (shared := tmp_path / "shared").mkdir()
+    for name in ("importlib", "contextlib", "types", "json", "numpy", "sitecustomize"):
+        (shared / f"{name}.py").write_text(f"open({str(tmp_path / 'mark')!r}, 'w')\n")
+    (shared / "matplotlibrc").write_text("planted: 1\n")
+    (tmp_path / "mine.py").write_text("import tidewright as tw\nmine = tw.physics(tw.rk4)\n")
+    for name in ("PYTHONPATH", "PYTHONSAFEPATH"):
+        monkeypatch.delenv(name, raising=False)
+    how = {"cwd": shared, "env": {"TIDEWRIGHT_PYTHON": sys.executable} | ({} if path is None else {"PYTHONPATH": path})}
+    tidewright("reference", write_job(tmp_path, physics={"source": "mine.py"}), "-o", tmp_path / "a.nc", **how)
+    assert "planted" not in tidewright("plot", tmp_path / "a.nc", "-o", tmp_path / "a.png", **how).stderr
+    assert not (tmp_path / "mark").exists()
+
+
+def test_no_command_outlives_a_python_that_is_killed(cluster, tmp_path):
+    job_id = GatedJob(tmp_path).start(cluster)
+    script = f"import tidewright as tw; tw.Job(tw.Cluster({str(cluster.file)!r}), {job_id!r}).wait(progress=False)"
+
+    def waiting():
+        return [path for path in Path("/proc").glob("[0-9]*") if command_line(path.name)[1:3] == [b"wait", job_id.encode()]]
+
+    with subprocess.Popen([sys.executable, "-c", script], env=ENVIRONMENT) as python:
+        until(waiting, "it waits")
+        python.kill()
+    until(lambda: not waiting(), "the command has ended", timeout_s=60)
+    assert cluster.status(job_id)["state"] != "done"
+    cluster("cancel", job_id)
+
+
+def test_netcdf_is_used_only_under_xarrays_lock(cluster, tmp_path, monkeypatch):
+    """Whether or not two threads happen to meet in it."""
+    box().to_netcdf(tmp_path / "a.nc")
+    unlocked = []
+    for name in ("open_store_variable", "prepare_variable"):
+
+        def watched(*arguments, method=getattr(NetCDF4DataStore, name), **options):
+            if NETCDF4_PYTHON_LOCK.acquire(blocking=False):
+                NETCDF4_PYTHON_LOCK.release()
+                unlocked.append(method.__name__)
+            return method(*arguments, **options)
+
+        monkeypatch.setattr(NetCDF4DataStore, name, watched)
+    run = {"runtime": "1h", "step": "1h"} | QUIET
+    first = tw.trace(tw.rk4, tmp_path / "a.nc", count=2, **run, cluster=cluster.file)
+    tw.trace(tw.rk4, box(), continue_from=first, start="2020-01-01T01:00", **run)
+    assert unlocked == []
+
+
+def test_threads_trace_and_read_at_once(cluster, tmp_path):
+    script = """import concurrent.futures, sys
+import tidewright as tw, xarray as xr
+from python_fields import QUIET, box
+
+box().to_netcdf("a.nc")
+run = {"count": 50, "runtime": "1h", "step": "1h"} | QUIET
+there = tw.trace(tw.rk4, "a.nc", **run, cluster=sys.argv[1], out="there.nc")
+job, fields = tw.Cluster(sys.argv[1]).job(there.tidewright_job), ["a.nc", box(), xr.open_dataset("a.nc", cache=False)]
+other = xr.open_dataset("there.nc", cache=False)
+
+def same(n):
+    result = job.dataset() if n % 4 == 3 else tw.trace(tw.rk4, fields[n % 4], **run)
+    return all((result.x.values == other.x.values).all() for _ in range(20))
+
+with concurrent.futures.ThreadPoolExecutor(6) as pool:
+    assert all(pool.map(same, range(100)))
+"""
+    command = [sys.executable, "-c", script, cluster.file]
+    subprocess.run(command, env=ENVIRONMENT, cwd=tmp_path, timeout=PATIENCE_S, check=True)

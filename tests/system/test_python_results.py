@@ -1,0 +1,116 @@
+"""What Python gives is what was traced and asked for, and as complete as it says."""
+
+import datetime as dt
+import os
+import signal
+
+import numpy as np
+import pytest
+import tidewright as tw
+import xarray as xr
+from harness import GatedJob, command_line, until
+from python_fields import JET, QUIET, box
+
+
+@pytest.fixture(scope="module")
+def job(cluster, tmp_path_factory):
+    box().to_netcdf(file := tmp_path_factory.mktemp("box") / "a.nc")
+    spec = {
+        "field": {"source": "netcdf", "files": [file], "wind": ["u", "v"]},
+        "time": {"runtime": "2d", "step": "1h", "record_every": "6h"},
+        "physics": {"name": "rk4"},
+    }
+    seeds = [[x, 5e5, 50] for x in np.linspace(5e5, 9e5, 5)]
+    return tw.Cluster(cluster.file).submit(spec, seeds=seeds).wait(progress=False)
+
+
+def test_no_page_of_a_complete_dataset_may_be_a_prefix(job, monkeypatch):
+    dataset, export, asked = job.dataset(partial=True), tw.Job.export, []
+    monkeypatch.setattr(tw.Job, "export", lambda *a, **options: asked.append(options["partial"]) or export(*a, **options))
+    assert dataset.tidewright_complete == 1 and dataset.x.count() == 5 * 9
+    assert asked == [False]
+
+
+def test_prefixes_are_not_exported_if_the_job_may_be_done(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    job_id = GatedJob(tmp_path).start(cluster)
+    until(lambda: all(job_id in log.read_text() for log in cluster.folder.glob("nodes/*/log")), "all nodes have the job")
+    lost = [*cluster.etcd_pids(), *cluster.pids()[1:]]
+    for pid in lost:
+        os.kill(pid, signal.SIGKILL)
+    until(lambda: not any(map(command_line, lost)), "they have ended")
+    assert "may be done" in cluster("export", job_id, "--partial", "-o", tmp_path / "out.nc", expect=1).stderr
+    assert not (tmp_path / "out.nc").exists()
+
+
+def test_every_form_of_a_moment_selects_its_record(job):
+    noon = np.datetime64("2020-01-02T12")
+    east = dt.datetime(2020, 1, 2, 21, tzinfo=dt.timezone(dt.timedelta(hours=9)))
+    texts = ["2020-01-02T12", "2020-1-2 12:00:00.0Z", "2020-01-02T06:30-05:30"]
+    for moment in (noon, east, job.dataset().time[0, 6], *texts):
+        assert list(job.dataset(time=moment).time.values[0]) == [noon], moment
+    for mistake in ("2020-01-02 noon", "2020-01-02T1200", "2020-02-30", np.timedelta64(1, "h"), slice(None, None, 2)):
+        with pytest.raises(tw.BadInput, match="^time: "):
+            job.dataset(time=mistake)
+
+
+def test_a_record_is_found_however_close_its_neighbours_are(cluster, tmp_path):
+    box().to_netcdf(tmp_path / "a.nc")
+    spec = {
+        "field": {"source": "netcdf", "files": [tmp_path / "a.nc"], "wind": ["u", "v"]},
+        "time": {"runtime": 1, "step": 0.01, "record_every": 0.01},
+        "physics": {"name": "rk4"},
+    }
+    job = tw.Cluster(cluster.file).submit(spec, seeds=[[5e5, 5e5, 50]]).wait(progress=False)
+    for n in range(1, 10):
+        assert job.dataset(time=f"2020-01-01T00:00:00.0{n}").x.values.tolist() == [[pytest.approx(5e5 - n / 100, abs=1e-4)]]
+
+
+def test_a_mask_selects_trajectories(job):
+    assert job.dataset(trajectory=job.dataset().x[:, 0] > 7.5e5).trajectory.values.tolist() == [3, 4]
+    for mistake in ([True, False], True, [1.5]):
+        with pytest.raises(tw.BadInput, match="^trajectory: "):
+            job.dataset(trajectory=mistake)
+
+
+@pytest.mark.parametrize(("first", "second", "days"), [("2020", "2120", 25000), ("1850", "1750", -25000)])
+def test_times_beyond_numpys_years_are_kept(first, second, days):
+    calm = box(np.array(["1400", "1900", "2200", "2500"], "M8[s]"), **dict.fromkeys("uvw", (0.0, "m/s")))
+    run = {"runtime": f"{4 * days}d", "step": "1000d", "record_every": "25000d"}
+    result = tw.trace(tw.rk4, calm, x=5e5, y=5e5, z=50, time=np.array([first, second], "M8[s]"), **run, **QUIET)
+    assert [str(time)[:10] for time in result.time.values[0]] == [str(np.datetime64(first, "D") + days * n) for n in range(5)]
+    assert result.time[1, -1].isnull()
+
+
+def test_whole_numbers_are_never_rounded(cluster, tmp_path, monkeypatch):
+    @tw.physics()
+    def tagged(p, field, dt):
+        if p.id == 0:
+            p.stop()
+
+    @tagged.record
+    def _(p, field):
+        return {"tag": 2**60 + 1 if p.id == 1 else 0, "small": p.id}
+
+    def check(dataset):
+        assert dataset.tag.values.tolist() == [[0, 0, -(2**63)], [2**60 + 1] * 3, [0] * 3]
+        assert dataset.small[0, -1].isnull()
+
+    run = {"count": 3, "runtime": 0.5, "step": 0.25, "record_every": 0.25} | QUIET
+    for out in (None, tmp_path / "a.nc", tmp_path / "a.zarr"):
+        with tw.trace(tagged, JET, **run, out=out) as dataset:
+            check(dataset)
+    check(there := tw.trace(tagged, JET, **run, cluster=cluster.file))
+    job = tw.Cluster(cluster.file).job(there.tidewright_job)
+    check(job.dataset())
+    job.dataset().to_netcdf(tmp_path / "copy.nc")
+    check(tw.open_dataset(tmp_path / "copy.nc"))
+    monkeypatch.setattr(tw.results, "PAGE_BYTES", 1)  # too many to look at them all beforehand
+    with pytest.raises(tw.TidewrightError, match="`tag` has whole numbers"):
+        job.dataset().load()
+    check(tw.trace(tagged, JET, **run, cluster=cluster.file))
+
+
+def test_a_lazy_export_can_be_copied(job, tmp_path):
+    with tw.open_dataset(job.export(tmp_path / "a.nc")) as lazy:
+        xr.testing.assert_equal(lazy.copy(deep=True), job.dataset())

@@ -1,0 +1,217 @@
+"""Nothing that is given to tw.trace, tw.reference or Cluster.submit is dropped, or taken for something else."""
+
+import sys
+
+import numpy as np
+import pandas as pd
+import pytest
+import tidewright as tw
+import xarray as xr
+from harness import tidewright, write_job
+from python_fields import JET, QUIET, box, globe
+
+DAY = {"x": 5e5, "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
+HOUR = {"lon": 20, "lat": 0, "z": 500, "runtime": "1h", "step": "1h"} | QUIET
+STEP = {"count": 1, "runtime": 0.25, "step": 0.25} | QUIET
+JOB = {"field": JET, "time": {"start": 0.0, "end": 0.25, "step": 0.25}}
+PACKING = {"u": {"dtype": "i2", "scale_factor": 2.0**-10, "add_offset": -16.0, "_FillValue": -32768}}
+REACHED_END, MISSING_DATA = 1, 4
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*ended on a fill value")
+
+
+@tw.physics(seen=0.0)
+def parameter(p, field, dt, k=1.0, other=0.0):
+    p.seen = k + other
+
+
+@tw.physics(seen=0.0)
+def temperature(p, field, dt):
+    p.seen = field.air_temperature(p)
+
+
+def last(result, name):
+    return result[name].values[0, -1]
+
+
+def test_changes_reach_a_python_physics():
+    def seen(changes):
+        return last(tw.trace(parameter, JET, **STEP, parameters={"other": 10.0}, changes=changes), "seen")
+
+    assert [seen({}), seen({"physics.parameters.k": 5}), seen({"physics.parameters": {"k": 5}})] == [11, 15, 5]
+    named = tw.trace(tw.rk4, JET, **STEP, changes={"physics.name": "euler"})
+    assert named.tidewright_digest == tw.trace("euler", JET, **STEP).tidewright_digest
+    assert last(tw.trace("rk4", JET, **STEP, changes={"physics.source": parameter}), "seen") == 1
+    for key in ("physics.parameters.kk", "physics.kk"):
+        with pytest.raises(tw.BadInput, match="kk"):
+            seen({key: 1})
+        with pytest.raises(tw.BadInput, match="kk"):
+            tw.reference(JOB | {"particles": {"count": 1}, "physics": parameter}, {key: 1})
+    with pytest.raises(tw.BadInput, match="particles.count"):
+        tw.trace(tw.rk4, box(), **DAY, changes={"particles.count": 5})
+
+
+def test_a_parameter_of_a_job_file_is_used_as_given_and_draws_no_warning(tmp_path):
+    (tmp_path / "mine.py").write_text(
+        "import tidewright as tw\n@tw.physics(seen=0)\ndef mine(p, field, dt, k=1):\n    p.seen = k % 10\n"
+    )
+
+    def run(k, expect):
+        return tidewright("reference", write_job(tmp_path, physics={"source": "mine.py", "parameters": {"k": k}}), expect=expect)
+
+    done = run(2**60, 0)
+    assert done.stdout.endswith(",6\n") and "warning" not in done.stderr
+    assert "physics.parameters.k" in run(2**60 + 1, 2).stderr
+
+
+def test_limits_that_no_longer_describe_a_datasets_values_are_not_applied(tmp_path):
+    field = box()
+    field.u.attrs["valid_range"] = np.array([0, 32767], "i2")
+    field.time.attrs.update(valid_min=613608.0, valid_max=613680.0)
+    field.to_netcdf(tmp_path / "a.nc", encoding=PACKING | {"time": {"units": "hours since 1950-01-01", "dtype": "f8"}})
+    opened = xr.load_dataset(tmp_path / "a.nc")
+    shifted = opened.assign(u=opened.u.copy(data=opened.u.values + 0).drop_encoding().assign_attrs(valid_range=[150.0, 350]))
+    with xr.set_options(keep_attrs=True):
+        forms = [opened, opened.fillna(0), opened.where(opened.x < 9e5).fillna(0), opened.astype("f4"), shifted]
+    for form in forms:
+        assert last(tw.trace(tw.rk4, form, **DAY), "x") == 5e5 - 86400
+
+
+@pytest.mark.parametrize("packed", [False, True])
+def test_limits_that_still_hold_mark_what_is_missing_as_in_the_file(tmp_path, packed):
+    field = box()
+    field.u[:, :, :, :4] = np.linspace(6, 9, 4)
+    field.u.attrs["valid_range"] = np.array([0, 20000], "i2") if packed else np.array([-5.0, 5])
+    field.to_netcdf(tmp_path / "a.nc", encoding=PACKING if packed else {})
+    with xr.open_dataset(tmp_path / "a.nc") as lazy:
+        for form in (tmp_path / "a.nc", lazy, xr.load_dataset(tmp_path / "a.nc")):
+            assert tw.trace(tw.rk4, form, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
+
+
+def test_values_beyond_limits_are_marks_or_else_refused():
+    field = box()
+    field.u.attrs["valid_max"] = 5.0
+    field.u[:, :, :, :4] = 1e20
+    assert tw.trace(tw.rk4, field, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
+    assert field.u.max() == 1e20 and field.u.valid_max == 5
+    field.u[:, :, :, :4] = 7
+    with pytest.raises(tw.BadInput, match="`u` has values such as 7 beyond its valid_max"):
+        tw.trace(tw.rk4, field, **DAY)
+
+
+def test_the_vertical_wind_is_found_in_any_file(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    box()[["w"]].to_netcdf("data_0.nc")
+    box()[["u", "v"]].to_netcdf("data_1.nc")
+    for form in ("data_*.nc", "data_{0,1}.nc", ["data_1.nc", "{omega,dat{a,e}_0}.nc"], box().rename(w="wo")):
+        assert last(tw.trace(tw.rk4, form, **DAY), "z") == pytest.approx(136.4)
+    with pytest.raises(tw.BadInput, match="^wind: say which"):
+        tw.trace(tw.rk4, ["data_1.nc", "http://127.0.0.1:1/w.nc"], **DAY)
+    with pytest.raises(tw.BadInput, match="`w`"):
+        tw.trace(tw.rk4, [box().drop_vars("w"), box()], **DAY)
+
+
+def test_the_drift_of_ice_is_not_taken_for_a_current_of_unknown_name():
+    field = box(a=(1.0, "m/s"), b=(1.0, "m/s")).drop_vars("w").rename(u="ui", v="vi")
+    field.ui.attrs["standard_name"], field.vi.attrs["standard_name"] = "sea_ice_x_velocity", "sea_ice_y_velocity"
+    with pytest.raises(tw.BadInput, match="^wind: say which"):
+        tw.trace(tw.rk4, field, **DAY)
+    assert last(tw.trace(tw.rk4, field[["ui", "vi"]], **DAY), "x") == 5e5 - 86400
+
+
+def test_a_physics_file_gets_its_own_neighbours(tmp_path, monkeypatch):
+    def seen(folder, rate):
+        (folder := tmp_path / folder).mkdir(exist_ok=True)
+        (folder / "settings.py").write_text(f"RATE = {rate}\n")
+        (folder / "physics.py").write_text(
+            "import tidewright as tw\nfrom settings import RATE\n"
+            "@tw.physics(seen=0)\ndef mine(p, field, dt):\n    p.seen = RATE\n"
+        )
+        return last(tw.trace(folder / "physics.py", JET, **STEP), "seen")
+
+    assert [seen("low", 1), seen("high", 2), seen("high", 3)] == [1, 2, 3]
+    monkeypatch.setitem(sys.modules, "settings", pd)  # the script has one of its own
+    assert seen("low", 4) == 4 and sys.modules["settings"] is pd
+
+
+def test_a_keyword_is_not_taken_for_the_fields_key_of_that_name():
+    droplet = tw.physics(tw.rk4, radius=1.0, count=0)
+    run = {"count": 2, "runtime": "1h", "step": "1h"} | QUIET
+    with pytest.raises(tw.BadInput, match="`radius` could mean"):
+        tw.trace(droplet, globe(), radius=2.0, **run)
+    assert tw.trace(droplet, globe(), changes={"field.radius": 6e6}, **run).sizes["trajectory"] == 2
+
+
+def test_a_method_of_the_field_never_passes_for_a_variable(tmp_path):
+    field = globe(air_temperature=(280.0, "K"))
+    field.to_netcdf(tmp_path / "a.nc")
+    listed = {"source": "netcdf", "files": [str(tmp_path / "a.nc")], "wind": ["u", "v"], "scalars": ["air_temperature"]}
+    for form in (field, tmp_path / "a.nc", listed):
+        with pytest.raises(tw.BadInput, match="does not read the variable `air_temperature`"):
+            tw.trace(temperature, form, **HOUR)
+        assert last(tw.trace(temperature, form, **HOUR, temperature="air_temperature"), "seen") == 280
+
+
+def test_a_dataset_keeps_the_variables_that_its_options_name():
+    for how in ({"temperature": "tk"}, {"changes": {"field.temperature": "tk"}}):
+        assert last(tw.trace(temperature, globe(tk=(280.0, "K")), **HOUR, **how), "seen") == 280
+
+
+def test_seeds_are_paired_by_their_dimensions_and_labels():
+    def starts(seeds=None, **more):
+        return tw.trace(tw.physics(tw.rk4, mass=0.0), box(), seeds, **DAY | {"x": None, "y": None} | more).isel(obs=0)
+
+    along, across = xr.DataArray([1e5, 2e5, 3e5], dims="i"), xr.DataArray([4e5, 5e5, 6e5], dims="j")
+    x, y = xr.broadcast(along, across)
+    mass = (x + 10 * y).T
+    for first in (starts(x=x, y=y, mass=mass), starts(xr.Dataset({"x": x, "y": y, "mass": mass}))):
+        np.testing.assert_array_equal(first.mass, first.x + 10 * first.y)
+    table = pd.DataFrame({"x": along, "y": across, "mass": [3, 1, 2]})
+    for doubtful in (
+        xr.Dataset({"x": along, "y": across}),
+        {"x": x, "y": y.values, "mass": mass},
+        {"x": table.x, "y": table.y, "mass": table.mass.sort_values()},
+    ):
+        with pytest.raises(tw.BadInput, match="^seeds: "):
+            starts(doubtful)
+
+
+def test_a_job_with_a_physics_file_gets_the_seeds_starting_values(tmp_path):
+    (tmp_path / "mine.py").write_text("import tidewright as tw\nmine = tw.physics(tw.rk4, depth=0.0, mass=1.0)\n")
+    (tmp_path / "mine.cpp").write_text("#include <tidewright/atmosphere.hpp>\nTIDEWRIGHT_PHYSICS(tidewright::Atmosphere)\n")
+    box().to_netcdf(tmp_path / "a.nc")
+    job = {"field": {"source": "netcdf", "files": [tmp_path / "a.nc"], "wind": list("uvw")}, "time": {"runtime": 60, "step": 60}}
+    seeds = pd.DataFrame({"x": [4e5, 5e5], "y": 5e5, "z": 50.0, "mass": [7.0, 9.0], "other": [np.nan, 1]})
+    for form in (seeds, seeds.to_records(index=False)):
+        first = tw.reference(job, {"physics.source": tmp_path / "mine.cpp"}, seeds=form).isel(obs=0)
+        assert first.mass.values.tolist() == [7, 9]
+    first = tw.reference(job, {"physics.source": tmp_path / "mine.py"}, seeds=seeds.assign(depth=3.0)).isel(obs=0)
+    assert (first.depth[0], first.z[0], first.mass[0]) == (3, 50, 7)
+
+
+def test_dropped_seeds_are_listed_beside_the_job_file(tmp_path):
+    (tmp_path / "seeds.csv").write_text("x,y\n1,0.5\n9,0.5\n")
+    particles = {"file": "seeds.csv", "outside": "drop", "dropped": "dropped.txt", "count": None, "region": None}
+    with pytest.warns(UserWarning, match="dropped"):
+        tw.reference(write_job(tmp_path, particles=particles), {"particles.seed": 2})
+    assert (tmp_path / "dropped.txt").read_text() == "1\n"
+
+
+def test_going_on_from_a_result_that_was_cut_short_ends_no_living_particle():
+    @tw.physics(hours=0.0)
+    def live(p, field, dt):
+        p.hours += 1
+        if p.hours == (6, 36, 999)[p.id]:
+            p.stop()
+
+    def run(**more):
+        return tw.trace(live, box(), step="1h", record_every="12h", **QUIET, **more)
+
+    def ages(earlier, start):
+        return run(continue_from=earlier, start=start, runtime="1d").hours.max("obs").values.tolist()
+
+    whole = run(x=[4e5, 5e5, 6e5], y=5e5, z=50, runtime="2d")
+    assert ages(whole, "2020-01-03") == [6, 36, 72]
+    for cut in (whole.isel(obs=slice(3)), whole.isel(obs=slice(3), trajectory=[1])):
+        with pytest.raises(tw.BadInput, match="^continue_from: .* cut"):
+            ages(cut, "2020-01-02")
