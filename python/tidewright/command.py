@@ -65,13 +65,18 @@ def environment() -> dict[str, str]:
 
 
 @contextlib.contextmanager
-def started(*arguments: object) -> Iterator["subprocess.Popen[str]"]:
-    """The program at work, with pipes for its input and output. Raises at the end if it has failed."""
+def started(*arguments: object, apart: bool = False) -> Iterator["subprocess.Popen[str]"]:
+    """The program at work, with pipes for its input and output. Raises at the end if it has failed.
+
+    If it is `apart`, a terminal's interrupt does not reach it.
+    """
     command, pipe = [program(), *map(str, arguments)], subprocess.PIPE
     # It then ends with this thread, even if Python is killed. A cluster is not left half started or stopped.
     tie = {} if arguments[0] in ("up", "down") else {"TIDEWRIGHT_CALLER": str(os.getpid())}
     with tempfile.TemporaryFile("w+", errors="replace") as said:
-        process = subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=said, text=True, env=environment() | tie)
+        process = subprocess.Popen(
+            command, stdin=pipe, stdout=pipe, stderr=said, text=True, env=environment() | tie, start_new_session=apart
+        )
         try:
             yield process
             process.wait()

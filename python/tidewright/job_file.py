@@ -22,7 +22,8 @@ from .times import bare, is_duration, is_moment, moment_text, seconds_in
 
 JobSpec = StrPath | Mapping[str, Any]
 
-_PATH_KEYS = "field.files field.mesh field.half_levels particles.file particles.from particles.dropped physics.source".split()
+_PATH_KEYS = ["field.files", "field.mesh", "field.half_levels", "physics.source"]
+_PATH_KEYS += ["particles.file", "particles.from", "particles.dropped"]
 
 
 @contextlib.contextmanager

@@ -56,7 +56,8 @@ def other_numbers(seeds: Any) -> list[str]:
 
 def doubtful_names(seeds: Any) -> list[str]:
     """The columns that give a place, unless a physics has a keyword of that name."""
-    return [name for name, _ in _named(seeds) if name.lower() in ALIASES and name not in ("x", "y", "z", "lon", "lat", "time")]
+    never_keywords = ("x", "y", "z", "lon", "lat", "time")
+    return [name for name, _ in _named(seeds) if name.lower() in ALIASES and name not in never_keywords]
 
 
 def floats_in(columns: Columns | None) -> list[str]:

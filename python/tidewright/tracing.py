@@ -4,6 +4,7 @@ import contextlib
 import difflib
 import numbers
 import re
+import subprocess
 import tempfile
 import warnings
 from collections.abc import Collection, Iterator, Mapping, Sequence
@@ -39,6 +40,7 @@ _ARGUMENTS = {
 }
 _GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass"}
 _LOADED_BYTES_MAX = 2 << 30
+_SUBMIT_GRACE_S = 10
 
 
 def trace(
@@ -258,8 +260,21 @@ def _opened(export: StrPath, in_memory: bool) -> xr.Dataset:
     return load_dataset(export) if in_memory else open_dataset(export)
 
 
+def _submitted(cluster: Cluster, path: Path) -> Job:
+    """An interrupt may come when the job is durable, but its id not yet known. So it waits a little for that."""
+    with started("submit", path, "--cluster", cluster.file, apart=True) as process:
+        try:
+            job_id = process.communicate()[0].strip()
+        except KeyboardInterrupt:
+            with contextlib.suppress(subprocess.TimeoutExpired, TidewrightError):
+                if job_id := process.communicate(timeout=_SUBMIT_GRACE_S)[0].strip():
+                    Job(cluster, job_id).cancel()
+            raise
+    return Job(cluster, job_id)
+
+
 def _on_a_cluster(cluster: Cluster, path: Path, out: StrPath | None, progress: bool, grid: list[str]) -> xr.Dataset:
-    job: Job = cluster.submit(path)
+    job = _submitted(cluster, path)
     try:
         job.wait(progress=progress)
     except KeyboardInterrupt:

@@ -93,6 +93,20 @@ def test_no_command_outlives_a_python_that_is_killed(cluster, tmp_path):
     cluster("cancel", job_id)
 
 
+def test_an_interrupt_just_as_the_job_has_become_durable_cancels_it(start_cluster, monkeypatch):
+    cluster = start_cluster(2)
+
+    def interrupted(process, *arguments, **options):
+        monkeypatch.undo()
+        process.wait()
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(subprocess.Popen, "communicate", interrupted)
+    with pytest.raises(KeyboardInterrupt):
+        tw.trace(tw.rk4, JET, count=10_000, runtime=1000, step=1e-4, cluster=cluster.file, **QUIET)
+    assert [job["state"] for job in cluster.status()["jobs"]] == ["cancelled"]
+
+
 def test_netcdf_is_used_only_under_xarrays_lock(cluster, tmp_path, monkeypatch):
     """Whether or not two threads happen to meet in it."""
     box().to_netcdf(tmp_path / "a.nc")

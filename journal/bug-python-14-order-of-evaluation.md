@@ -1,0 +1,14 @@
+# python-14: two orders of evaluation are not Python's
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_python_language.py::test_expressions_are_worked_out_as_and_when_python_would`
+
+**How it showed.** `zip` of two lists of draws swapped them. A generator after `for ... in` ran to its end first, even past a `break`.
+
+**Cause.** `zip`'s first argument was compiled last, and every generator was made a list.
+
+**Fix.** Arguments are compiled in order. A generator's items are compiled as the loop, `zip` or `enumerate` asks for them, with its
+variables apart from the function's.
+
+**Cost.** Such physics get other bits.
