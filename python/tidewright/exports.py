@@ -42,8 +42,8 @@ def load_dataset(path: StrPath) -> xr.Dataset:
 
 def _decoded_export(raw: xr.Dataset, searched_max: float) -> xr.Dataset:
     if "tidewright_grid" not in raw.attrs:
-        rows = int(min(raw.sizes["trajectory"], searched_max / raw.sizes["obs"] + 1))
-        ends = [raw.isel(trajectory=part) for part in (slice(rows), slice(-1, None))]
+        rows = int(min(raw.sizes.get("trajectory", 1), searched_max / raw.sizes.get("obs", 1) + 1))
+        ends = [raw.isel(trajectory=part, missing_dims="ignore") for part in (slice(rows), slice(-1, None))]
         return decoded(raw, set().union(*map(large_integers, ends)))
     return xr.decode_cf(raw, decode_times="tidewright_synthetic" not in raw["time"].attrs, decode_timedelta=False)
 
@@ -70,7 +70,8 @@ def decoded(raw: xr.Dataset, integers: Collection[str]) -> xr.Dataset:
     time = raw["time"].variable
     has_dates = "tidewright_synthetic" not in time.attrs
     start = raw.tidewright_start
-    end = raw.attrs.get("tidewright_end", start + (raw.sizes["obs"] - 1) * raw.attrs.get("tidewright_record_every", 0))
+    length = (raw.sizes.get("obs", 1) - 1) * raw.attrs.get("tidewright_record_every", 0)
+    end = raw.attrs.get("tidewright_end", start + length)
     fits_numpy = time.attrs["calendar"] in _NUMPY_CALENDARS and abs(start) < _NUMPY_START_MAX and abs(end) < _NUMPY_END_MAX
     dataset = xr.decode_cf(raw.drop_vars(integers), decode_times=has_dates and fits_numpy, decode_timedelta=False)
     for name in integers:
@@ -100,10 +101,12 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
 
 def _refuse_if_cut(dataset: xr.Dataset) -> None:
     """`status` tells how a trajectory ended, which may have been after the records that are left."""
-    if "tidewright_end" not in dataset.attrs or "status" not in dataset or dataset["status"].ndim != 1:
+    if "tidewright_end" not in dataset.attrs or "status" not in dataset:
         return
     start, end, every = (dataset.attrs[f"tidewright_{name}"] for name in ("start", "end", "record_every"))
-    has_ended, counts = dataset["status"].values > 1, dataset["time"].notnull().sum("obs").values
+    is_masked = "obs" in dataset["status"].dims  # as .where() leaves it
+    has_ended = (dataset["status"].max("obs") if is_masked else dataset["status"]).values > 1
+    counts = dataset["time"].notnull().sum("obs").values
     if not has_ended.any() or not counts.all():
         return
     times = dataset["time"].values[np.arange(len(counts)), counts - 1]
@@ -113,7 +116,7 @@ def _refuse_if_cut(dataset: xr.Dataset) -> None:
         times = cftime.date2num(times, "seconds since 1970-01-01", times[0].calendar)
     left = (end - times) / every  # in recording intervals, whichever way the job ran
     slack = 1e-6 + 2e-6 * (dataset["time"].dtype.kind in "MO") / abs(every)
-    has_all_obs = dataset.sizes["obs"] - 1 >= (end - start) / every - slack
+    has_all_obs = not is_masked and dataset.sizes["obs"] - 1 >= (end - start) / every - slack
     if left.min() <= slack or has_all_obs and has_ended.all():
         return
     if np.any(has_ended & ((counts == dataset.sizes["obs"]) | (left <= left.min() + slack))):

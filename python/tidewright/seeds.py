@@ -32,7 +32,7 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
         if ours in given:
             raise BadInput(f"seeds: `{name}` gives {ours} a second time; remove one")
         given[ours] = name, values
-    aligned = _aligned(dict(given.values()), is_one_dataset=hasattr(seeds, "variables"))
+    aligned = _aligned(dict(given.values()), is_one_dataset=_has_dimensions(seeds))
     columns = {ours: _checked(name, aligned[name], ours) for ours, (name, _) in given.items()}
     if "x" not in columns or "y" not in columns:
         raise BadInput("seeds: name the columns x and y, or lon and lat; z and time may be given too")
@@ -77,6 +77,11 @@ def _named(seeds: Any) -> list[tuple[str, Any]]:
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
         raise BadInput(f"seeds: the shape is {rows.shape}; give (n, 3), or (n, 2) for a single level")
     return list(zip("xyz", rows.T))
+
+
+def _has_dimensions(seeds: Any) -> bool:
+    """A Dataset that was made of plain lists has one for each, and they mean nothing."""
+    return hasattr(seeds, "variables") and any(each.ndim > 0 for each in seeds.data_vars.values())
 
 
 def _aligned(columns: Columns, is_one_dataset: bool) -> Columns:

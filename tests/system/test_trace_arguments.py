@@ -166,6 +166,7 @@ def test_seeds_are_paired_by_their_dimensions_and_labels():
     mass = (x + 10 * y).T
     for first in (starts(x=x, y=y, mass=mass), starts(xr.Dataset({"x": x, "y": y, "mass": mass}))):
         np.testing.assert_array_equal(first.mass, first.x + 10 * first.y)
+    assert starts(xr.Dataset({"x": [1e5, 2e5], "y": [3e5, 4e5]})).y.values.tolist() == [3e5, 4e5]
     table = pd.DataFrame({"x": along, "y": across, "mass": [3, 1, 2]})
     for doubtful in (
         xr.Dataset({"x": along, "y": across}),
@@ -212,6 +213,6 @@ def test_going_on_from_a_result_that_was_cut_short_ends_no_living_particle():
 
     whole = run(x=[4e5, 5e5, 6e5], y=5e5, z=50, runtime="2d")
     assert ages(whole, "2020-01-03") == [6, 36, 72]
-    for cut in (whole.isel(obs=slice(3)), whole.isel(obs=slice(3), trajectory=[1])):
+    for cut in (whole.isel(obs=slice(3)), whole.where(whole.time <= np.datetime64("2020-01-02"))):
         with pytest.raises(tw.BadInput, match="^continue_from: .* cut"):
             ages(cut, "2020-01-02")
