@@ -39,9 +39,10 @@ Result<std::vector<std::string>> expand_braces(const std::string& pattern) {
 }
 
 tl::unexpected<Error> missing_alternative(const std::string& path, const std::string& pattern) {
-  return bad_input(fmt::format(
-      "{} is missing, though \"{}\" names it; restore it, or take it out of the braces in [field] files",
-      path, pattern));
+  return bad_input(
+      fmt::format("the wind file {} is missing, though \"{}\" names it; restore it, or take it out of the "
+                  "braces in [field] files",
+                  path, pattern));
 }
 
 }  // namespace tidewright::platform
