@@ -28,7 +28,9 @@ class Ceiling {
 
   bool exists() const { return !variable_.empty() || height_ > 0; }
   double at(const Field& field, const Vec& position, double time) const {
-    return variable_.empty() ? height_ : field.scalar(variable_, position, time);
+    if (variable_.empty()) return height_;
+    field.check_metres(variable_);
+    return field.scalar(variable_, position, time);
   }
 
  private:
@@ -44,11 +46,14 @@ inline bool happens(double dt, double mean_time, Random& random) {
 }  // namespace detail
 
 // Gives a particle that is below `height` a new place below it, with every kilogram of air as likely.
+// There is no air above the top level.
 inline void mix_below(double height, Vec& position, double time, const Field& field, Random& random) {
   if (!(height > 0)) return;
-  const double top = field.z_at_height(position, time, height),
+  const double ceiling = field.z_at_height(position, time, height);
+  if (!(position[2] >= ceiling)) return;
+  const double top = fmax(ceiling, field.top_level(position, time)),
                ground = field.surface_pressure(position, time);
-  if (position[2] >= top) position[2] = top + (ground - top) * random.uniform();
+  position[2] = top + (ground - top) * random.uniform();
 }
 
 // A random walk with constant diffusivities. The defaults are FLEXPART's, for the free troposphere and the
@@ -64,12 +69,13 @@ struct Diffusion {
   void apply(Vec& position, double time, const Field& field, double dt, Random& random) const {
     if (horizontal > 0) {
       const double metres = sqrt(2 * horizontal * abs(dt));
-      position = field.moved(position, {metres * random.normal(), metres * random.normal(), 0});
+      const double east = metres * random.normal(), north = metres * random.normal();
+      position = field.jumped(position, time, east, north);
     }
     if (vertical == 0 || field.shape()[2] == 1) return;
     double& z = position[2];
     if (field.pascals_per_unit() == 0) {
-      z += sqrt(2 * vertical * abs(dt)) * random.normal();
+      z = field.rebounded(position, time, z + sqrt(2 * vertical * abs(dt)) * random.normal());
       return;
     }
     // Air is spread evenly along pressure. There the diffusivity is K (rho g)^2, and its slope is the drift.
@@ -79,11 +85,9 @@ struct Diffusion {
       return vertical * abs(dt) * per_metre * per_metre;
     };
     const double here = spread_at(z), above = spread_at(0.999 * z);
-    const double from = z,
-                 to = z + (z > 0 ? (here - above) / (0.001 * z) + sqrt(2 * here) * random.normal() : 0);
+    const double to = z + (z > 0 ? (here - above) / (0.001 * z) + sqrt(2 * here) * random.normal() : 0);
     if (std::isnan(to)) return;  // a fill value, which ends the particle
-    const double ground = field.has_ground() ? field.surface_pressure(position, time) : HUGE_VAL;
-    z = to > ground && from <= ground ? 2 * ground - to : to;
+    z = field.rebounded(position, time, to);
   }
 };
 

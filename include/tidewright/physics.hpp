@@ -171,6 +171,15 @@ class Field {
   virtual double height(const Vec& position, double time) const = 0;
   virtual double z_at_height(const Vec& position, double time, double height) const = 0;
 
+  // What the mixing in atmosphere.hpp rests on. Each fails the job if a length that it needs is not in
+  // metres. A random jump, in metres along a great circle. One that would end under the ground or above the
+  // top level is not made.
+  virtual Vec jumped(const Vec& position, double time, double east, double north) const = 0;
+  // Where a random jump to the level z ends: the top and the bottom mirror it, unless particles leave there.
+  virtual double rebounded(const Vec& position, double time, double z) const = 0;
+  virtual double top_level(const Vec& position, double time) const = 0;  // its z, where there is a ground
+  virtual void check_metres(std::string_view variable) const = 0;
+
   // For some particles of a batch. The others cannot meet a fill value, and their results mean nothing.
   virtual void wind(LaneMask lanes, const Vecs& positions, const Lanes<double>& times, Vecs& winds) const = 0;
   virtual void scalar(LaneMask lanes, std::string_view name, const Vecs& positions,

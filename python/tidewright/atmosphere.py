@@ -7,7 +7,7 @@ from typing import Any
 
 import numpy as np
 
-from .language.api import Field, Particle, diffuse, mix_below
+from .language.api import Field, Particle, ceiling, diffuse, mix_below
 
 __all__ = ["boundary_layer", "convection", "decay", "diffusion", "mix_below"]
 
@@ -18,7 +18,7 @@ def _happens(p: Particle, dt: float, mean_time: float) -> Any:
 
 
 def _top(p: Particle, field: Field, dt: float, variable: str | None, height: float) -> Any:
-    return field.scalar(variable, p.x, p.y, p.z, p.time + dt) if variable else height
+    return ceiling(p, field, variable, p.time + dt) if variable else height
 
 
 def diffusion(

@@ -95,8 +95,18 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
     last = dataset.isel(obs=(dataset["time"].notnull().sum("obs") - 1).compute()).drop_encoding()
     for name in [name for name, each in dataset.data_vars.items() if each.dims == dataset["time"].dims]:
         last[name] = last[name].expand_dims("obs", axis=1)
-    seconds = {"units": "seconds since 1970-01-01", "dtype": "f8"} if last["time"].dtype.kind in "MO" else {}
-    write(last, path, {"time": seconds})
+    # What was decoded into dates goes back into the units in which it was recorded.
+    dates = {
+        name: {key: dataset[name].encoding[key] for key in ("units", "calendar") if key in dataset[name].encoding}
+        for name, each in last.data_vars.items()
+        if each.dtype.kind in "MO" and "obs" in each.dims
+    }
+    for name, encoding in dates.items():
+        if name == "time":
+            encoding["units"] = "seconds since 1970-01-01"
+        elif "units" not in encoding and last[name].dtype.kind == "M":
+            raise BadInput(f"continue_from: the dates in `{name}` have lost their units; give the export instead")
+    write(last, path, {str(name): each | {"dtype": "f8"} for name, each in dates.items() if "units" in each})
 
 
 def _refuse_if_cut(dataset: xr.Dataset) -> None:

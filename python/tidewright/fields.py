@@ -127,7 +127,7 @@ def _format_of(name: str) -> str:
 
 
 def _texts_in(value: Any) -> list[str]:
-    if isinstance(value, list | tuple):
+    if isinstance(value, list | tuple | dict):  # the keys of `units` name variables too
         return [text for each in value for text in _texts_in(each)]
     return [value] if isinstance(value, str) else []
 

@@ -60,7 +60,13 @@ def job_file(
 def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[str, Any]:
     """A copy in TOML's types, with changes like those of --set."""
     table: dict[str, Any] = _plain(job, "")
-    for key, value in (changes or {}).items():
+    changes = changes or {}
+    # As with --set, naming another physics takes away the parameters of the job's own, and no others.
+    if "physics.name" in changes and isinstance(own := table.get("physics"), dict):
+        last_named = [changes[key] for key in changes if key in ("physics.name", "physics.source")][-1]
+        if ("source" in own or own.get("name") == "atmosphere") and own.get("source", "atmosphere") != last_named:
+            own.pop("parameters", None)
+    for key, value in changes.items():
         *sections, last = key.split(".")
         inner = table
         for section in sections:
@@ -69,7 +75,6 @@ def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[s
             inner = inner.setdefault(section, {})
         if key == "physics.name":  # as with --set, it replaces the job's own physics
             inner.pop("source", None)
-            inner.pop("parameters", None)
         inner[last] = _plain(value, key)
     return table
 

@@ -19,9 +19,11 @@ def plot_grid(grid: xr.Dataset, *, time: int | None = None, layer: int | None = 
     else, the layer nearest the ground is drawn: a footprint over all times, and the rest at the last time.
     """
     name = grid.attrs["tidewright_variable"]
-    is_sum = name == grid.attrs["tidewright_grid"]
     has_members = name in grid  # a summary's spreads cannot be added up
-    if time is None and not (has_members and (is_sum or name == "footprint")):
+    described = grid[name if has_members else f"{name}_mean"].attrs  # names say nothing: a user chooses the grid's
+    adds_over_time = described.get("cell_methods") == "time: sum"
+    is_sum = adds_over_time and name == grid.attrs["tidewright_grid"] and described["long_name"] != "footprint"
+    if time is None and not (has_members and adds_over_time):
         time = -1
     if layer is None and not (has_members and is_sum):
         layer = -1 if grid["z"].attrs.get("positive") == "down" else 0

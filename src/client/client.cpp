@@ -84,11 +84,18 @@ Result<JobId> Client::submit(job::Submission submission) {
 
   const JobId id = connection_->random();
   const std::size_t per_piece = control::seeds_per_piece(submission.job.seeding.columns.size());
-  for (std::size_t first = 0; first < submission.seeds.size(); first += per_piece) {
-    const auto rows =
-        std::span(submission.seeds).subspan(first, std::min(per_piece, submission.seeds.size() - first));
+  const std::uint64_t rows = submission.job.seeding.listed ? submission.job.seed_rows() : 0;
+  if (const std::uint64_t most = control::seed_pieces_max * per_piece; rows > most) {
+    return bad_input(
+        fmt::format("particles: with a file or `from`, each particle has a row, and a cluster takes {} rows "
+                    "like these, not "
+                    "{}; use fewer particles, or trace new releases in a job of their own",
+                    most, rows));
+  }
+  for (std::uint64_t first = 0; first < rows; first += per_piece) {
     const auto piece = static_cast<std::uint32_t>(first / per_piece);
-    TW_TRY(acceptance_in(enquirer_->ask(ask::UploadSeeds{id, piece, {rows.begin(), rows.end()}})));
+    TW_TRY(acceptance_in(enquirer_->ask(
+        ask::UploadSeeds{id, piece, submission.rows_of({first, std::min(first + per_piece, rows)})})));
   }
   const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
   if (!accepted && accepted.error().kind == Error::Kind::unavailable) {

@@ -22,7 +22,8 @@ struct Means {
 // What a container is opened for.
 struct Purpose {
   std::vector<std::string> variables;
-  bool with_others = false;  // coordinates and whatever else there is, which only `submit` needs
+  bool with_others = false;      // coordinates and whatever else there is, which only `submit` needs
+  bool with_attributes = false;  // those of the whole file
 };
 
 // The records of an array that a run needs.
@@ -38,6 +39,8 @@ class Container {
 
   const std::vector<Array>& arrays() const { return arrays_; }
   const Array* find(const std::string& name) const;
+  // Of the whole file, if it was opened for them.
+  const std::map<std::string, Attribute>& attributes() const { return attributes_; }
 
   // `array` is one of arrays(), of numbers and with no refusal, and the selections lie within it.
   // `unavailable` if an object cannot be read just now, and `failure` if it has changed or is damaged.
@@ -51,6 +54,7 @@ class Container {
   std::size_t index_of(const Array& array) const { return &array - arrays_.data(); }
 
   std::vector<Array> arrays_;
+  std::map<std::string, Attribute> attributes_;
 };
 
 using OpenContainer = Result<std::shared_ptr<const Container>>;

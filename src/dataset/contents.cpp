@@ -80,6 +80,8 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     const Bytes pins = wire::encode(contents.file.pins);
     contents.file.object.stamp = static_cast<std::int64_t>(XXH3_64bits(pins.data(), pins.size()));
   }
+  for (const auto& [name, units] : request.units)
+    if ((*container)->find(name) != nullptr) contents.given_units.push_back(name);
   contents.surface_pressure = cf::find_surface_pressure(**container);
   for (const Array& array : (*container)->arrays())
     if (array.dimensions.size() >= 2 || !array.refusal.empty()) contents.others.push_back(array.name);

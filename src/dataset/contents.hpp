@@ -16,6 +16,7 @@ struct Contents {
   std::vector<std::optional<Variable>> variables;  // those that were asked for, in that order
   std::string surface_pressure;                    // a variable that looks like it, if any does
   std::vector<std::string> others;                 // that might have been meant
+  std::vector<std::string> given_units;            // its arrays that [field.units] names
 };
 
 // Safe on any thread. `files` is how many the job has, since they share its room for pins.

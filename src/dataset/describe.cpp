@@ -11,6 +11,7 @@
 #include "dataset/cf/units.hpp"
 #include "dataset/contents.hpp"
 #include "dataset/mesh/describe.hpp"
+#include "dataset/mesh/files.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/speed.hpp"
 #include "dataset/vertical.hpp"
@@ -66,6 +67,7 @@ class Describer {
     for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
     merge_editions(field_.files.files);
+    TW_TRY(check_units_named());
     TW_TRY(describe_variables());
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
@@ -116,6 +118,7 @@ class Describer {
     while (field_.files.files.size() < end_file) {
       Result<Contents> contents = next_file();
       TW_TRY(contents);
+      given_units_.insert(contents->given_units.begin(), contents->given_units.end());
       if (field_.files.files.size() == first_file) others = contents->others;
       TW_TRY(add_file(std::move(*contents), records));
     }
@@ -313,6 +316,18 @@ class Describer {
     }
   }
 
+  Result<> check_units_named() const {
+    for (const auto& [name, units] : request_.units) {
+      if (given_units_.contains(name)) continue;
+      SheetFiles mesh(objects_, request_, *firsts_[0]);
+      if (!request_.mesh.empty()) TW_TRY(mesh.open());
+      if (!mesh.has(name))
+        return bad_input(fmt::format(
+            "field.units.{}: no file has a variable of that name; correct it, or remove it", name));
+    }
+    return {};
+  }
+
   Result<> describe_variables() {
     for (std::size_t v = 0; v < names_.size(); ++v)
       field_.variables.push_back({.name = names_[v],
@@ -376,6 +391,7 @@ class Describer {
   std::vector<std::optional<Survey>> firsts_;  // each variable, as its first file has it
   std::optional<Survey> first_;                // the first of them with times, which sets the calendar
   std::size_t dated_ = 0;                      // the first variable with times, if any has
+  std::set<std::string> given_units_;          // the names in [field.units] that some file has
   field::Description field_;
 };
 

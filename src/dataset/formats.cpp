@@ -72,7 +72,7 @@ OpenContainer open_container(Buffered& objects, Format format, const field::File
     return grib::open(objects.store(), file.joined.empty() ? std::vector{file.object} : file.joined, purpose);
   const Result<Signature> signature = signature_of(objects, file.object);
   TW_TRY(signature);
-  if (*signature == Signature::classic) return netcdf::open_classic(objects, file.object);
+  if (*signature == Signature::classic) return netcdf::open_classic(objects, file.object, purpose);
   return netcdf::open_hdf5(objects, file.object, purpose);
 }
 

@@ -6,9 +6,11 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cstdio>
 #include <fstream>
-#include <nlohmann/json.hpp>
 #include <random>
+
+#include "export/zarr_store.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -17,7 +19,7 @@ namespace fs = std::filesystem;
 using platform::Descriptor;
 using platform::system_failure;
 
-constexpr std::string_view draft_mark = ".incomplete-";
+constexpr std::string_view draft_mark = ".incomplete-", doomed_mark = "-done";
 
 // Not mkstemp and mkdtemp, whose permissions would keep a shared folder's other users out.
 std::string unique_suffix() {
@@ -32,22 +34,34 @@ fs::path plain(const fs::path& out) {
   return absolute.has_filename() ? absolute : absolute.parent_path();
 }
 
-bool is_our_store(const fs::path& folder) {
-  std::ifstream attributes(folder / ".zattrs");
-  return nlohmann::json::parse(attributes, nullptr, false).contains("tidewright_complete");
+bool is_draft_of(const fs::path& out, std::string_view name) {
+  const std::string prefix = out.filename().string().append(draft_mark);
+  if (!name.starts_with(prefix)) return false;
+  name.remove_prefix(prefix.size());
+  if (name.ends_with(doomed_mark)) name.remove_suffix(doomed_mark.size());
+  return name.size() == 16 && name.find_first_not_of("0123456789abcdef") == name.npos;
+}
+
+// Undoes a publishing that stopped between its two renames. False if the draft still holds the earlier store.
+bool put_back_earlier(const fs::path& draft, const fs::path& out) {
+  const auto lacks = [&](const char* name) {
+    std::error_code ignored;
+    return fs::symlink_status(draft / name, ignored).type() == fs::file_type::not_found;
+  };
+  const bool was_published = lacks("content") && lacks("abandoned");
+  return was_published || lacks("earlier") || ::rename((draft / "earlier").c_str(), out.c_str()) == 0;
 }
 
 void remove_abandoned_drafts(const fs::path& out) {
-  const std::string prefix = out.filename().string().append(draft_mark);
   std::error_code ignored;
   for (const fs::directory_entry& entry : fs::directory_iterator(out.parent_path(), ignored)) {
-    if (!entry.path().filename().string().starts_with(prefix)) continue;
+    if (!is_draft_of(out, entry.path().filename().string()) || entry.is_symlink(ignored)) continue;
     const Descriptor lock(::open((entry.path() / "lock").c_str(), O_RDWR | O_CLOEXEC));
     if (lock && ::flock(lock.get(), LOCK_EX | LOCK_NB) == 0) {
       // Locks do not reach across every shared file system. If its writer lives after all, it must
       // find its content gone, and not publish half of it.
       fs::rename(entry.path() / "content", entry.path() / "abandoned", ignored);
-      fs::remove_all(entry.path(), ignored);
+      if (put_back_earlier(entry.path(), out)) fs::remove_all(entry.path(), ignored);
     }
   }
 }
@@ -70,11 +84,13 @@ Result<Format> format_of_destination(const fs::path& out) {
   if (::access(path.parent_path().c_str(), W_OK) != 0)
     return refuse("its folder is read-only; choose another");
   if (!fs::exists(path, ignored)) return format;
-  const bool replaceable = format == Format::netcdf ? fs::is_regular_file(path, ignored)
-                                                    : fs::is_directory(path, ignored) &&
-                                                          (fs::is_empty(path, ignored) || is_our_store(path));
+  const bool replaceable =
+      format == Format::netcdf
+          ? fs::is_regular_file(path, ignored)
+          : fs::is_directory(path, ignored) && (fs::is_empty(path, ignored) || is_as_exported(path));
   if (!replaceable)
-    return refuse("it exists and is not an earlier export; remove it, or choose another name");
+    return refuse(
+        "it exists and is not an earlier export, or was changed since; remove it, or choose another name");
   return format;
 }
 
@@ -94,9 +110,10 @@ Draft::Draft(fs::path out, fs::path folder)
 }
 
 Draft::~Draft() {
+  if (!put_back_earlier(folder_, out_)) return;  // the next export tries again
   lock_ = Descriptor();
   // Renamed first, so that a node that is still writing into it cannot keep it from being emptied.
-  const fs::path doomed = folder_.string() + "-done";
+  const fs::path doomed = folder_.string().append(doomed_mark);
   std::error_code error;
   fs::rename(folder_, doomed, error);
   fs::remove_all(error ? folder_ : doomed, error);
@@ -104,17 +121,14 @@ Draft::~Draft() {
 
 Result<> Draft::publish() {
   TW_TRY(format_of_destination(out_));  // something else may have taken the name meanwhile
-  // A rename cannot replace a folder, and not every shared file system can exchange two.
-  const fs::path earlier = folder_ / "earlier";
   std::error_code ignored;
-  if (fs::is_directory(out_, ignored) && ::rename(out_.c_str(), earlier.c_str()) != 0) {
-    return system_failure("replace", out_);
+  // A rename cannot replace a folder, and not every shared file system can exchange two.
+  if (fs::is_directory(out_, ignored)) {
+    if (::renameat2(AT_FDCWD, content().c_str(), AT_FDCWD, out_.c_str(), RENAME_EXCHANGE) == 0)
+      return sync(out_.parent_path());
+    if (::rename(out_.c_str(), (folder_ / "earlier").c_str()) != 0) return system_failure("replace", out_);
   }
-  if (::rename(content().c_str(), out_.c_str()) != 0) {
-    const auto error = system_failure("write", out_);
-    fs::rename(earlier, out_, ignored);
-    return error;
-  }
+  if (::rename(content().c_str(), out_.c_str()) != 0) return system_failure("write", out_);
   return sync(out_.parent_path());
 }
 

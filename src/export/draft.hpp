@@ -16,7 +16,8 @@ Result<Format> format_of_destination(const std::filesystem::path& out);
 
 class Draft {
  public:
-  // Also removes the drafts that killed exports to the same destination have left.
+  // Also removes the drafts that killed exports to the same destination have left. If one had set the
+  // earlier store aside, that is put back.
   static Result<std::unique_ptr<Draft>> begin(const std::filesystem::path& out);
   ~Draft();  // removes whatever was not published
   Draft(const Draft&) = delete;

@@ -6,6 +6,8 @@
 #include <ctime>
 #include <limits>
 
+#include "dataset/cf/units.hpp"
+
 namespace tidewright::exports {
 namespace {
 
@@ -45,11 +47,27 @@ Attributes vertical_attributes(const field::Description& field) {
   return attributes;
 }
 
-// A column named after a variable of the field is taken to be a sample of it.
+// A column named after a variable of the field is taken to be a sample of it. But a physics can get a wind or
+// a surface pressure both in the files' units and in the grid's, so where those differ, neither is known.
 std::string units_of(const job::Column& column, const field::Description& field) {
   if (!column.units.empty()) return column.units;
   const auto same = std::ranges::find(field.variables, column.name, &field::Variable::name);
-  return same == field.variables.end() ? "" : same->units;
+  return same == field.variables.end() || same->to_grid_units != 1 || same->logarithmic ? "" : same->units;
+}
+
+bool name_the_same(const std::string& units, const std::string& others) {
+  return dataset::cf::conversion(units, others) == 1 ||
+         (units.starts_with("deg") && others.starts_with("deg"));
+}
+
+// None, if the physics has given that name to something in other units.
+Attributes position_attributes_of(const job::Column& column, const field::Description& field) {
+  Attributes attributes = position_attributes(column.name, field);
+  for (const auto& [name, value] : attributes)
+    if (name == "units" && !column.units.empty() &&
+        !name_the_same(column.units, std::get<std::string>(value)))
+      return {};
+  return attributes;
 }
 
 }  // namespace
@@ -128,10 +146,10 @@ Layout::Layout(const job::Job& job, job::TrajectoryRange trajectories) : range(t
 
   std::string coordinates = "time";
   for (const job::Column& column : job.physics.columns) {
-    if (!position_attributes(column.name, job.field).empty()) coordinates += " " + column.name;
+    if (!position_attributes_of(column, job.field).empty()) coordinates += " " + column.name;
   }
   for (const job::Column& column : job.physics.columns) {
-    Attributes attributes = position_attributes(column.name, job.field);
+    Attributes attributes = position_attributes_of(column, job.field);
     if (attributes.empty()) {
       attributes = {{"long_name", column.name}, {"coordinates", coordinates}};
       if (const std::string units = units_of(column, job.field); !units.empty()) {
@@ -168,8 +186,7 @@ Attributes provenance(const job::Job& job, const job::Digest& digest, bool parti
       {"tidewright_complete", partial ? 0 : 1},
   };
   std::string names;  // in the order of their numbers
-  for (const job::Release& release : job.seeding.releases)
-    names += (names.empty() ? "" : "\n") + release.name;
+  for (const std::string& name : job.seeding.sources()) names += (names.empty() ? "" : "\n") + name;
   if (!names.empty()) attributes.emplace_back("tidewright_releases", names);
   return attributes;
 }

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <zstd.h>
 
+#include <fstream>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "export/draft.hpp"
 
@@ -65,13 +67,46 @@ Json array_metadata(const Variable& variable, const Schema& schema) {
           {"compressor", {{"id", "zstd"}, {"level", zstd_level}}}};
 }
 
+// A physics file need not be valid UTF-8, and zarr 2 reads only ASCII.
+std::string text_of(const Json& json) { return json.dump(1, ' ', true, Json::error_handler_t::replace); }
+
 Result<> write_json(const fs::path& store, const std::string& name, const Json& json) {
-  // A physics file need not be valid UTF-8, and zarr 2 reads only ASCII.
-  const std::string text = json.dump(1, ' ', true, Json::error_handler_t::replace);
+  const std::string text = text_of(json);
   return write_whole(store / name, std::as_bytes(std::span(text)), store.parent_path());
 }
 
+// Empty unless it is a file, and of a size that our metadata could have.
+std::string text_in(const fs::path& path) {
+  std::error_code ignored;
+  if (!fs::is_regular_file(path, ignored) || fs::file_size(path, ignored) > 64 * MiB) return {};
+  std::ostringstream text;
+  text << std::ifstream(path, std::ios::binary).rdbuf();
+  return text.str();
+}
+
 }  // namespace
+
+// Other programs copy our attributes, so those prove nothing. But none lays out its metadata as we do, and
+// .zmetadata accounts for every file that we wrote.
+bool is_as_exported(const fs::path& store) {
+  const std::string text = text_in(store / ".zmetadata");
+  if (!text.starts_with("{\n \"zarr_consolidated_format\": 1,\n \"metadata\": {\n")) return false;
+  const Json all = Json::parse(text, nullptr, false);
+  if (!all.contains(Json::json_pointer("/metadata/.zattrs/tidewright_complete"))) return false;
+  const Json& files = all["metadata"];
+  std::error_code error;
+  for (fs::recursive_directory_iterator entry(store, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().lexically_relative(store);
+    const bool is_chunk =
+        entry.depth() == 1 && entry->path().filename().string().find_first_not_of("0123456789.") == name.npos;
+    const bool is_ours = entry->is_directory(error) ? files.contains(name + "/.zarray")
+                         : files.contains(name)     ? text_in(entry->path()) == text_of(files[name])
+                                                    : is_chunk || name == ".zmetadata";
+    if (!is_ours) return false;
+  }
+  return !error;
+}
 
 Result<> ZarrStore::create() const {
   for (const Variable& variable : schema_.variables) {

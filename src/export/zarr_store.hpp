@@ -30,4 +30,7 @@ class ZarrStore {
   const Schema& schema_;
 };
 
+// Whether we wrote that store, and nobody has added to it or changed its metadata.
+bool is_as_exported(const std::filesystem::path& store);
+
 }  // namespace tidewright::exports

@@ -1,12 +1,14 @@
 #include "job/buried.hpp"
 
+#include <fmt/format.h>
+
 #include "dataset/source.hpp"
 #include "field/sampler.hpp"
 #include "job/windows.hpp"
 
 namespace tidewright::job {
 
-Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> seeds) try {
+Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> seeds, double slack) try {
   const std::optional<std::uint32_t> ground = job.field.vertical.surface_pressure;
   if (!ground) return {};
   const field::Bricks bricks(job.field, {.cells = {32, 32, job.field.axes[2].cells()}});
@@ -18,17 +20,26 @@ Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> se
     return field::BrickValues(values, values.get());
   });
   std::map<std::pair<std::uint32_t, field::BrickIndex>, std::vector<std::size_t>> rows;
-  for (std::size_t row = 0; row < seeds.size(); ++row)
-    rows[{windows.containing(seeds[row].release), bricks.containing(seeds[row].position)}].push_back(row);
+  const auto sort_rows = [&](std::size_t first, std::size_t count) {
+    rows.clear();
+    for (std::size_t row = first; row < first + count; ++row)
+      if (seeds[row].release != Seed::ended)
+        rows[{windows.containing(seeds[row].release), bricks.containing(seeds[row].position)}].push_back(row);
+  };
+  const std::uint64_t own_rows = job.seeding.continued;
+  if (own_rows == 0) sort_rows(0, seeds.size());
 
   std::map<std::size_t, Buried> found;
   for (std::uint32_t member = 0; member < job.field.members; ++member) {
+    if (own_rows > 0) sort_rows(member * own_rows, own_rows);
     for (const auto& [place, some] : rows) {
       sampler.focus_on(member, place.second, windows.snapshots(place.first));
       for (const std::size_t row : some) {
         const double here = sampler.ground(seeds[row].position, job.timeline.time_at(seeds[row].release));
-        if (seeds[row].position[2] > here * (1 + ground_slack))
-          found.try_emplace(row, Buried{row, member, here});
+        const double z = seeds[row].position[2];
+        if (z > here * (1 + slack)) found.try_emplace(row, Buried{row, member, here});
+        if (is_above_top(z, here, sampler.levels(), slack))
+          found.try_emplace(row, Buried{row, member, sampler.levels().walls(here).low});
       }
     }
   }
@@ -37,6 +48,14 @@ Result<std::vector<Buried>> find_buried(const Job& job, std::span<const Seed> se
   return buried;
 } catch (const Error& error) {
   return tl::unexpected(error);
+}
+
+std::string why_buried(const Job& job, const Seed& seed, const Buried& buried) {
+  const double z = seed.position[2];
+  return fmt::format("{} is {}, which is at {:.7g} {} there{}", z,
+                     z > buried.wall ? "under the ground" : "above the top level", buried.wall,
+                     job.field.axes[2].units,
+                     job.field.members > 1 ? fmt::format(" in member {}", buried.member) : "");
 }
 
 }  // namespace tidewright::job

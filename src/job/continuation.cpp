@@ -4,9 +4,11 @@
 
 #include <bit>
 #include <cmath>
+#include <sstream>
 
 #include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
+#include "job/buried.hpp"
 #include "job/places.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
@@ -19,6 +21,10 @@ using dataset::Array;
 
 constexpr std::uint64_t values_at_once = 1 << 21;
 constexpr std::uint64_t seed_rows_max = 1 << 26;  // of a cluster; it spares reading a job that cannot go on
+constexpr double unnamed_sources_max = 20'000;
+// Particles that lay on the ground may be this far from it, if their place was recorded as floats, or the
+// next files are packed differently. It is some metres.
+constexpr double packing_slack = 1e-3;
 
 // Each trajectory's last record. The vectors are all of one length.
 struct LastRecords {
@@ -28,7 +34,26 @@ struct LastRecords {
   };
   std::vector<double> members, times, endings;
   std::vector<Variable> variables;
+  std::vector<std::string> sources;  // the job's
 };
+
+template <class T>
+double starting_value(T recorded) {
+  const auto value = static_cast<double>(recorded);
+  if constexpr (std::is_integral_v<T>)
+    if (static_cast<long double>(value) != static_cast<long double>(recorded)) return Seed::too_long;
+  return value;
+}
+
+// An export puts '_' for all but letters and digits, and "recorded_" before a name that is taken. The long
+// name is then what the physics recorded, unless a user has changed either.
+std::string recorded_name(const Array& array) {
+  std::string plain = array.text("long_name");
+  std::ranges::replace_if(
+      plain, [](unsigned char c) { return std::isalnum(c) == 0; }, '_');
+  while (plain.size() < array.name.size()) plain.insert(0, "recorded_");
+  return array.has("long_name") && plain == array.name ? array.text("long_name") : array.name;
+}
 
 // What `from` names, for messages.
 struct Origin {
@@ -49,7 +74,7 @@ class Export {
     container_ = checked(dataset::open_container(buffered_, format, file, {{"time"}, true}));
     std::vector<std::string> names;
     for (const Array& array : container_->arrays()) names.push_back(array.name);
-    container_ = checked(dataset::open_container(buffered_, format, file, {names, true}));
+    container_ = checked(dataset::open_container(buffered_, format, file, {names, true, true}));
     const Array& time = array("time");
     if (time.dimensions.size() != 2 || time.dimensions[0].name != "trajectory" ||
         dataset::values_in(time.shape()) == 0)
@@ -66,12 +91,30 @@ class Export {
     LastRecords found{last("ensemble_member"), last("time"), last("status")};
     for (const Array& each : container_->arrays()) {
       if (each.dimensions == array("time").dimensions && each.name != "time")
-        found.variables.push_back({each.name, each.text("units"), last(each.name)});
+        found.variables.push_back({recorded_name(each), each.text("units"), last(each.name)});
     }
+    const auto names = container_->attributes().find("tidewright_releases");
+    std::istringstream lines(names == container_->attributes().end() ? "" : names->second.text);
+    for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
+    check_numbers();
     return found;
   }
 
  private:
+  // A row's place becomes its id, on which random numbers and a physics may depend.
+  void check_numbers() {
+    const Array* numbers = container_->find("trajectory");
+    if (!numbers || numbers->type == dataset::Type::other) return;
+    for (std::uint64_t row = 0; const double number : last("trajectory")) {
+      if (number != static_cast<double>(row))
+        origin_.refuse(
+            fmt::format("it holds only a part of a job, or in another order, so trajectory {} would "
+                        "become {}; go on from the whole job, or number its trajectories from 0",
+                        number, row));
+      ++row;
+    }
+  }
+
   const Array& array(const std::string& name) const {
     const Array* found = container_->find(name);
     if (!found || found->type == dataset::Type::other || !found->refusal.empty()) refuse_kind();
@@ -115,7 +158,7 @@ class Export {
       for (std::size_t at = 0; at < bytes.size(); take(row)) {
         for (double& value : row) {
           value = dataset::with_type(values.type,
-                                     [&]<class T>(T) { return static_cast<double>(load<T>(&bytes[at])); });
+                                     [&]<class T>(T) { return starting_value(load<T>(&bytes[at])); });
           at += size;
         }
       }
@@ -134,7 +177,7 @@ class Export {
 double value_at(const std::byte* place, Column::Type type) {
   switch (type) {
     case Column::Type::f32: return load<float>(place);
-    case Column::Type::i64: return static_cast<double>(load<std::int64_t>(place));
+    case Column::Type::i64: return starting_value(load<std::int64_t>(place));
     case Column::Type::i32: return load<std::int32_t>(place);
     default: return load<double>(place);
   }
@@ -151,7 +194,7 @@ LastRecords last_records_of(const Origin& origin, const JobReader& read_job) {
   if (job.trajectories() > seed_rows_max)
     origin.refuse(
         fmt::format("it has over {} trajectories, which is the most that can go on", seed_rows_max));
-  LastRecords found;
+  LastRecords found{.sources = job.seeding.sources()};
   for (const Column& column : job.physics.columns) found.variables.push_back({column.name, column.units});
   check(done->tracks({0, job.trajectories()}, [&](std::span<const Track> tracks) -> Result<> {
     for (const Track& track : tracks) {
@@ -209,10 +252,45 @@ void read_positions(const Origin& earlier, LastRecords& last, const Job& job, st
   }
 }
 
+// A new release must not get a number that an old particle has, even one that never had a name.
+std::vector<std::string> sources_of(const Origin& earlier, const LastRecords& last, bool has_releases) {
+  const auto numbers = std::ranges::find(last.variables, "source", &LastRecords::Variable::name);
+  if (numbers == last.variables.end()) return {};
+  std::vector<std::string> names = last.sources;
+  for (const double number : numbers->values) {
+    if (!has_releases || !(number >= static_cast<double>(names.size()))) continue;
+    if (number >= unnamed_sources_max)
+      earlier.refuse(
+          fmt::format("a particle's source is {}, which is too large to number releases after it; "
+                      "record it under another name, or remove the releases",
+                      number));
+    while (static_cast<double>(names.size()) <= number)
+      names.push_back(fmt::format("(unnamed {})", names.size()));
+  }
+  return names;
+}
+
+// Whether a C++ physics takes it up is known only once it asks.
+void check_exact(const Origin& earlier, LastRecords::Variable& variable, const Physics& physics) {
+  if (std::ranges::none_of(variable.values, Seed::is_too_long)) return;
+  if (std::ranges::count(physics.keywords, variable.name) > 0)
+    earlier.refuse(fmt::format("its '{}' {}", variable.name, Seed::too_long_text));
+  std::ranges::fill(variable.values, Seed::too_long);  // so that the first particle shows it
+}
+
+void check_in_the_air(const Origin& earlier, const Job& job, std::span<const Seed> seeds) {
+  const Result<std::vector<Buried>> buried = find_buried(job, seeds, packing_slack);
+  if (!buried) earlier.refuse(buried.error().message);
+  if (buried->empty()) return;
+  const Buried& first = buried->front();
+  earlier.refuse(fmt::format("trajectory {}: {}; use winds that cover it", first.row,
+                             why_buried(job, seeds[first.row], first)));
+}
+
 }  // namespace
 
 void read_continuation(const Section& particles, const std::filesystem::path& folder,
-                       const JobReader& read_job, Submission& submission) {
+                       const JobReader& read_job, bool has_releases, Submission& submission) {
   Job& job = submission.job;
   Seeding& seeding = job.seeding;
   const std::string from = particles.text("from", "\"january.nc\"");
@@ -229,7 +307,9 @@ void read_continuation(const Section& particles, const std::filesystem::path& fo
   std::vector<Seed>& seeds = submission.seeds;
   seeds.resize(last.members.size());
   read_positions(earlier, last, job, seeds);
-  for (const LastRecords::Variable& variable : last.variables) {
+  seeding.earlier_sources = sources_of(earlier, last, has_releases);
+  for (LastRecords::Variable& variable : last.variables) {
+    check_exact(earlier, variable, job.physics);
     seeding.columns.push_back(variable.name);
     for (std::size_t row = 0; row < seeds.size(); ++row) seeds[row].values.push_back(variable.values[row]);
   }
@@ -254,6 +334,7 @@ void read_continuation(const Section& particles, const std::filesystem::path& fo
     if (const std::string why = why_off_grid(job.field, {x, x}, {y, y}); !why.empty())
       earlier.refuse(fmt::format("trajectory {}: {}; use winds that cover it", row, why));
   }
+  check_in_the_air(earlier, job, seeds);
 }
 
 }  // namespace tidewright::job

@@ -11,6 +11,6 @@ namespace tidewright::job {
 // Makes a seed of each trajectory's last record in an export, or in a job on a cluster. The job has its
 // field, timeline and physics.
 void read_continuation(const Section& particles, const std::filesystem::path& folder,
-                       const JobReader& read_job, Submission& submission);
+                       const JobReader& read_job, bool has_releases, Submission& submission);
 
 }  // namespace tidewright::job

@@ -1,6 +1,7 @@
 #include "job/job.hpp"
 
 #include <cmath>
+#include <set>
 
 #include "job/windows.hpp"
 
@@ -12,6 +13,14 @@ std::optional<Step> Timeline::release_step(double time) const {
   return static_cast<Step>(std::clamp<double>(std::ceil(exact - slack), 0, steps));
 }
 
+std::vector<std::string> Seeding::sources() const {
+  std::vector<std::string> names = earlier_sources;
+  const std::set<std::string_view> earlier(earlier_sources.begin(), earlier_sources.end());
+  for (const Release& each : releases)
+    if (!earlier.contains(each.name)) names.push_back(each.name);
+  return names;
+}
+
 std::uint64_t Job::field_bytes() const {
   const std::vector<double>& times = field.times;
   const auto [first, last] = std::minmax({timeline.start, timeline.time_at(timeline.steps)});
@@ -19,6 +28,18 @@ std::uint64_t Job::field_bytes() const {
   const auto from = std::max(std::ranges::upper_bound(times, first + slack), times.begin() + 1) - 1;
   const auto to = std::min(std::ranges::lower_bound(times, last - slack), times.end() - 1);
   return (to - from + 1) * field.snapshot_bytes() * field.members;
+}
+
+std::vector<Seed> Submission::rows_of(TrajectoryRange range) const {
+  const Seeding& seeding = job.seeding;
+  std::vector<Seed> rows;
+  for (Trajectory trajectory = range.first; seeding.listed && trajectory < range.end; ++trajectory) {
+    const std::uint64_t member = trajectory / seeding.count, id = trajectory % seeding.count;
+    rows.push_back(seeding.continued == 0 || id < seeding.continued
+                       ? seeds.at(member * seeding.continued + id)
+                       : Seed{.values = std::vector<double>(seeding.columns.size())});
+  }
+  return rows;
 }
 
 }  // namespace tidewright::job

@@ -45,10 +45,14 @@ struct Seeding {
   // If there are any of these, they place all the particles: first an earlier job's, and then each release's.
   std::uint64_t continued = 0;
   std::vector<Release> releases;
+  std::vector<std::string> earlier_sources;  // the names of the numbers that an earlier job's particles bring
   // The sides of the box that the particles fill, or zeros if they lie in clumps. For the plan, and not
   // stored.
   std::optional<field::Index> filled_cells;
 
+  // The names of the numbers that particles have as their `source`: the earlier job's, then each new
+  // release's.
+  std::vector<std::string> sources() const;
   void fields(auto& visit) {
     visit(1, count);
     visit(2, seed);
@@ -60,6 +64,7 @@ struct Seeding {
     visit(8, uniform);
     visit(9, continued);
     visit(10, releases);
+    visit(11, earlier_sources);
   }
 };
 
@@ -234,7 +239,11 @@ using SharedJob = std::shared_ptr<const Job>;
 
 struct Submission {
   Job job;
-  std::vector<Seed> seeds;  // if seeding.listed: by trajectory, modulo Job::seed_rows()
+  std::vector<Seed> seeds;  // a seed file's rows, or an earlier job's particles, member by member
+
+  // The rows of these trajectories; none unless seeding.listed. A release's particle has one that says
+  // nothing.
+  std::vector<Seed> rows_of(TrajectoryRange range) const;
 };
 
 }  // namespace tidewright::job

@@ -59,11 +59,31 @@ void overrule(toml::table& old, const toml::table& changes) {
 // A file overrules a name, so naming a built-in physics must also take the file away.
 void apply(const toml::table& setting, toml::table& job) {
   toml::table* physics = job.get_as<toml::table>("physics");
-  if (physics && setting["physics"]["name"]) {
-    physics->erase("source");
-    physics->erase("parameters");
-  }
+  if (physics && setting["physics"]["name"]) physics->erase("source");
   overrule(job, setting);
+}
+
+// The file or the name; empty for a physics that takes no parameters.
+std::string taker_of_parameters(const toml::table& job) {
+  const std::string name = job["physics"]["name"].value_or("");
+  return job["physics"]["source"].value_or(name == "atmosphere" ? name : "");
+}
+
+// Naming another physics takes away the parameters that the job file gave its own.
+void apply_all(const std::vector<toml::table>& settings, toml::table& job) {
+  if (std::ranges::any_of(settings, [](const toml::table& each) { return !!each["physics"]["name"]; })) {
+    toml::table changed = job;
+    for (const toml::table& setting : settings) apply(setting, changed);
+    const std::string own = taker_of_parameters(job);
+    if (!own.empty() && own != taker_of_parameters(changed)) job["physics"].as_table()->erase("parameters");
+  }
+  for (bool source_was_set = false; const toml::table& setting : settings) {
+    apply(setting, job);
+    // A file that was set, and is then replaced by a physics without parameters, takes its own with it too.
+    if (source_was_set && setting["physics"]["name"] && taker_of_parameters(job).empty())
+      job["physics"].as_table()->erase("parameters");
+    source_was_set |= !!setting["physics"]["source"];
+  }
 }
 
 toml::table parse_setting(const std::string& setting) {
@@ -286,7 +306,9 @@ Result<std::invoke_result_t<Read, toml::table>> parsed(std::string_view text, co
                                                        const std::vector<std::string>& settings, Read read) {
   try {
     toml::table table = toml::parse(text);
-    for (const std::string& setting : settings) apply(parse_setting(setting), table);
+    std::vector<toml::table> changes;
+    std::ranges::transform(settings, std::back_inserter(changes), parse_setting);
+    apply_all(changes, table);
     return read(table);
   } catch (const toml::parse_error& error) {
     return bad_input(fmt::format("{}, line {}: {}; correct the TOML there", file.string(),

@@ -1,6 +1,9 @@
 // A particle and its records as they travel: fixed-width bytes that only the physics interprets.
 #pragma once
 
+#include <bit>
+#include <string_view>
+
 #include "base/ids.hpp"
 #include "field/description.hpp"
 
@@ -40,6 +43,12 @@ static_assert(sizeof(ParticleHeader) == 40);
 // One row of a seed file.
 struct Seed {
   static constexpr Step ended = ~Step{0};  // as a release: it ended in the job that this one continues
+  // A NaN among the values, in place of a whole number that no double holds. A physics may not take it up.
+  static constexpr std::uint64_t too_long_bits = 0x7ff8'0000'0b16'0b16;
+  static constexpr double too_long = std::bit_cast<double>(too_long_bits);
+  static constexpr std::string_view too_long_text =
+      "has whole numbers beyond 2^53, which a starting value cannot hold; record it in two parts";
+  static bool is_too_long(double value) { return std::bit_cast<std::uint64_t>(value) == too_long_bits; }
 
   field::Vec position{};
   Step release = 0;

@@ -30,6 +30,9 @@ Release release_in(const Section& section, const Job& job) {
   section.allow_only({"name", "place", "region", "height", "uniform", "period", "mass", "rate", "count"});
   const job::Timeline& timeline = job.timeline;
   Release release{.name = section.text("name", "\"ruhr\""), .period = {timeline.start, timeline.start}};
+  if (release.name.find('\n') != std::string::npos ||
+      release.name.find_first_not_of(" \t\r") == std::string::npos)
+    section.refuse("name", "must be one line of text, since exports list the names a line each");
   if (section.has("place") == section.has("region"))
     section.refuse("place", "give either this or a region, such as place = [7.0, 51.5]");
   for (int a = 0; a < 3; ++a) release.region[a] = extent_of(job.field, a);

@@ -2,22 +2,16 @@
 
 #include <fmt/format.h>
 
-#include <charconv>
 #include <cmath>
 #include <fstream>
 #include <limits>
 #include <unordered_map>
 
-#define CSV_IO_NO_THREAD
-#pragma GCC diagnostic push
-#pragma GCC diagnostic ignored "-Wstringop-truncation"
-#include <libfccp/csv.h>
-#pragma GCC diagnostic pop
-
 #include "job/buried.hpp"
 #include "job/continuation.hpp"
 #include "job/places.hpp"
 #include "job/releases.hpp"
+#include "job/seed_table.hpp"
 #include "job/times.hpp"
 
 namespace tidewright::job {
@@ -29,20 +23,7 @@ constexpr std::size_t releases_max = 1 << 18;
 
 // The columns are x, y, z, time and the starting values. Those that the file lacks are null.
 constexpr std::size_t starting_values_max = 32;
-using Row = std::array<char*, 4 + starting_values_max>;
-
-template <unsigned columns>
-using Reader = io::CSVReader<columns, io::trim_chars<' ', '\t'>, io::double_quote_escape<',', '"'>,
-                             io::throw_on_overflow, io::single_and_empty_line_comment<'#'>>;
-constexpr io::ignore_column any_columns = io::ignore_extra_column | io::ignore_missing_column;
-
-std::optional<double> number_in(std::string_view text) {
-  if (text.starts_with('+')) text.remove_prefix(1);
-  double number = 0;
-  const auto [rest, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || rest != text.data() + text.size()) return std::nullopt;
-  return number;
-}
+using Row = std::array<const char*, 4 + starting_values_max>;
 
 // Empty if it is inside the grid.
 std::string why_outside(const Seed& seed, const field::Description& field) {
@@ -85,12 +66,6 @@ Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
   return seed;
 }
 
-bool has_column(const std::string& path, const std::string& name) {
-  Reader<1> reader(path);
-  reader.read_header(any_columns, name);
-  return reader.has_column(name);
-}
-
 bool drops_outsiders(const Section& particles) {
   const std::string rule = particles.has("outside") ? particles.text("outside", "\"drop\"") : "refuse";
   if (rule != "refuse" && rule != "drop") particles.refuse("outside", R"(must be "refuse" or "drop")");
@@ -109,7 +84,7 @@ void report_dropped(const Section& particles, const std::filesystem::path& folde
 
 // Adds the numbers of those that it drops.
 void refuse_or_drop_buried(const Section& particles, const std::string& path, const Job& job,
-                           std::span<const std::array<std::uint32_t, 2>> lines_and_numbers,
+                           std::vector<std::array<std::uint32_t, 2>> lines_and_numbers,
                            std::vector<Seed>& seeds, std::vector<std::size_t>& dropped) {
   const auto set_releases = [&](std::vector<Seed> all) {
     const auto [from, until] = *job.seeding.release;
@@ -120,22 +95,27 @@ void refuse_or_drop_buried(const Section& particles, const std::string& path, co
               .value_or(0);
     return all;
   };
-  const Result<std::vector<Buried>> buried =
-      job.seeding.release ? find_buried(job, set_releases(seeds)) : find_buried(job, seeds);
-  if (!buried) particles.refuse("file", buried.error().message);
-  for (const auto& [row, member, ground] : *buried) {
-    if (!drops_outsiders(particles)) {
-      particles.refuse(
-          "file",
-          fmt::format(
-              R"({}, line {}: {} is under the ground, which is at {:.7g} {} there{}; move or remove that seed, or set particles.outside = "drop")",
-              path, lines_and_numbers[row][0], seeds[row].position[2], ground, job.field.axes[2].units,
-              job.field.members > 1 ? fmt::format(" in member {}", member) : ""));
+  // The times of a period depend on how many seeds are left, so those must be looked at again.
+  for (bool again = true; again;) {
+    const Result<std::vector<Buried>> buried =
+        job.seeding.release ? find_buried(job, set_releases(seeds)) : find_buried(job, seeds);
+    if (!buried) particles.refuse("file", buried.error().message);
+    for (const Buried& one : *buried) {
+      auto& [line, number] = lines_and_numbers[one.row];
+      if (!drops_outsiders(particles)) {
+        particles.refuse(
+            "file",
+            fmt::format(R"({}, line {}: {}; move or remove that seed, or set particles.outside = "drop")",
+                        path, line, why_buried(job, seeds[one.row], one)));
+      }
+      dropped.push_back(number);
+      seeds[one.row].release = Seed::ended;
+      line = 0;
     }
-    dropped.push_back(lines_and_numbers[row][1]);
-    seeds[row].release = Seed::ended;
+    std::erase_if(seeds, [](const Seed& seed) { return seed.release == Seed::ended; });
+    std::erase_if(lines_and_numbers, [](const auto& each) { return each[0] == 0; });
+    again = !buried->empty() && job.seeding.release && (*job.seeding.release)[0] != (*job.seeding.release)[1];
   }
-  std::erase_if(seeds, [](const Seed& seed) { return seed.release == Seed::ended; });
   std::ranges::sort(dropped);
 }
 
@@ -151,40 +131,39 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
                      fmt::format("there is no file {}; give its path from the job file's folder", path));
   }
   try {
+    SeedTable table(path);
     std::ranges::copy_if(job.physics.keywords, std::back_inserter(job.seeding.columns),
-                         [&](const std::string& keyword) { return has_column(path, keyword); });
+                         [&](const std::string& keyword) { return table.use(keyword).has_value(); });
     for (const std::string& name :
          particles.has("values") ? particles.texts("values", R"(["mass"])") : std::vector<std::string>()) {
-      if (!has_column(path, name))
+      if (!table.use(name))
         particles.refuse("values", fmt::format("{} has no column {}; add it", path, name));
       if (std::ranges::count(job.seeding.columns, name) == 0) job.seeding.columns.push_back(name);
     }
     if (job.seeding.columns.size() > starting_values_max)
       particles.refuse("file",
                        fmt::format("{} gives over {} starting values; use fewer", path, starting_values_max));
-    std::array<std::string, Row().size()> names = {"x", "y", "z", "time"};
-    std::ranges::fill(std::ranges::copy(job.seeding.columns, names.begin() + 4).out, names.end(),
-                      "\n");  // no column's
-    Reader<Row().size()> reader(path);
-    std::apply([&](const auto&... each) { reader.read_header(any_columns, each...); }, names);
+    std::vector places = {table.use("x"), table.use("y"), table.use("z"), table.use("time")};
+    for (const std::string& name : job.seeding.columns) places.push_back(table.use(name));
     for (int a = 0; a < 3; ++a) {
-      if (reader.has_column(axis_names[a]) || job.field.axes[a].points.size() == 1) continue;
+      if (places[a] || job.field.axes[a].points.size() == 1) continue;
       particles.refuse("file", fmt::format("{} has no column {}; begin it with the line x,y,z or x,y,z,time",
                                            path, axis_names[a]));
     }
-    if (reader.has_column("time") && job.seeding.release) {
+    if (places[3] && job.seeding.release) {
       particles.refuse("release", fmt::format("{} gives times too; remove one or the other", path));
     }
     Releases known;
     const auto refuse_row = [&](const std::string& why) {
-      particles.refuse("file", fmt::format("{}, line {}: {}", path, reader.get_file_line(), why));
+      particles.refuse("file", fmt::format("{}, line {}: {}", path, table.line(), why));
     };
-    for (Row row{}; std::apply([&](auto&... each) { return reader.read_row(each...); }, row);) {
+    for (Row row{}; table.next_row();) {
+      std::ranges::transform(places, row.begin(), [&](auto place) { return table.cell(place); });
       Result<Seed> seed = seed_of(row, job, known);
       if (!seed) refuse_row(seed.error().message);
       if (const std::string why = why_outside(*seed, job.field); why.empty()) {
         lines_and_numbers.push_back(
-            {reader.get_file_line(), static_cast<std::uint32_t>(seeds.size() + dropped.size())});
+            {table.line(), static_cast<std::uint32_t>(seeds.size() + dropped.size())});
         seeds.push_back(std::move(*seed));
       } else if (drops) {
         dropped.push_back(seeds.size() + dropped.size());
@@ -192,12 +171,11 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
         refuse_row(why + R"(; move or remove that seed, or set particles.outside = "drop")");
       }
     }
-  } catch (const io::error::base& error) {
-    particles.refuse("file",
-                     fmt::format("{} It must be CSV with the columns x,y,z and perhaps time", error.what()));
+  } catch (const SeedTable::Malformed& malformed) {
+    particles.refuse("file", malformed.message);
   }
   if (job.field.vertical.surface_pressure)
-    refuse_or_drop_buried(particles, path, job, lines_and_numbers, seeds, dropped);
+    refuse_or_drop_buried(particles, path, job, std::move(lines_and_numbers), seeds, dropped);
   if (seeds.empty() && !dropped.empty())
     particles.refuse("outside", fmt::format("every seed was dropped; look at {}", extent_text(job.field, 0)));
   if (seeds.empty()) particles.refuse("file", fmt::format("{} has no rows; add one for each particle", path));
@@ -212,21 +190,24 @@ void read_sources(const Section& root, const std::filesystem::path& folder, cons
   for (const char* key : {"file", "region", "height", "uniform", "release", "values"})
     if (particles.has(key))
       particles.refuse(key, "particles.from or a [[release]] places them; remove one or the other");
-  if (particles.has("from")) read_continuation(particles, folder, read_job, submission);
-  if (!root.sections("release").empty()) {
+  const bool has_releases = !root.sections("release").empty();
+  if (particles.has("from")) read_continuation(particles, folder, read_job, has_releases, submission);
+  if (has_releases) {
     read_releases(root, particles, submission.job);
   } else if (particles.has("count") &&
              std::cmp_not_equal(particles.whole("count", 1, trajectories_max), seeding.count)) {
     particles.refuse("count", fmt::format("that job has {}; leave it out", seeding.count));
   }
-  if (!seeding.listed) return;
-  // Every particle has a row, though a release's says nothing.
-  std::vector<Seed> rows(submission.job.trajectories(),
-                         {.values = std::vector<double>(seeding.columns.size())});
-  for (std::size_t row = 0; row < submission.seeds.size(); ++row)
-    rows[row / seeding.continued * seeding.count + row % seeding.continued] =
-        std::move(submission.seeds[row]);
-  submission.seeds = std::move(rows);
+}
+
+// They would have no effect.
+void refuse_keys_of_a_file(const Section& particles) {
+  const auto refuse = [&](const char* key) {
+    particles.refuse(key, "is only for the rows of particles.file, and there is none; remove it");
+  };
+  if (drops_outsiders(particles)) refuse("outside");
+  if (particles.has("dropped")) refuse("dropped");
+  if (particles.has("values") && !particles.texts("values", R"(["mass"])").empty()) refuse("values");
 }
 
 }  // namespace
@@ -238,6 +219,7 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   Seeding& seeding = job.seeding;
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
+  if (!particles.has("file")) refuse_keys_of_a_file(particles);
   if (particles.has("from") || !root.sections("release").empty())
     return read_sources(root, folder, read_job, submission);
   if (particles.has("release")) seeding.release = period_in(particles, "release", job);

@@ -49,6 +49,10 @@ class FieldView final : public Field {
   double surface_pressure(const Vec& position, double time) const override;
   double height(const Vec& position, double time) const override;
   double z_at_height(const Vec& position, double time, double height) const override;
+  Vec jumped(const Vec& position, double time, double east, double north) const override;
+  double rebounded(const Vec& position, double time, double z) const override;
+  double top_level(const Vec& position, double time) const override;
+  void check_metres(std::string_view variable) const override;
 
  private:
   enum class Use { records, single_steps, batch_steps };
@@ -62,6 +66,8 @@ class FieldView final : public Field {
   void read_undone(LaneMask undone, const Vecs& positions, const Lanes<double>& times, auto sample,
                    auto keep) const;
   double read_air(bool needs_ground, const Vec& position, double time, auto sample) const;
+  field::Walls walls_at(const Vec& position, double time) const;
+  void check_axis(int axis) const;
   void note_fill_value() const;
   LaneMask in_batch(LaneMask lanes) const;
   std::size_t variable_named(std::string_view name) const;
@@ -76,7 +82,9 @@ class FieldView final : public Field {
   Use use_ = Use::records;
   bool forgives_indices_ = false;
   const detail::Bunch* bunch_ = nullptr;
-  mutable int reads_of_nan_ = 0;  // in this call, for particles that had met a fill value
+  mutable int reads_of_nan_ = 0;                // in this call, for particles that had met a fill value
+  mutable std::array<bool, 3> axes_checked_{};  // and found to be in metres
+  mutable std::vector<std::string> variables_checked_;  // likewise
   mutable Lookahead lookahead_;
   mutable ScalarLookahead scalars_;
   alignas(64) mutable Vecs results_{};

@@ -61,7 +61,11 @@ class StartingValues final : public Parameters {
 
  private:
   double value_of(std::string_view name) const {
-    return values_[std::ranges::find(names_, name) - names_.begin()];
+    const double value = values_[std::ranges::find(names_, name) - names_.begin()];
+    if (job::Seed::is_too_long(value))
+      complaint_.misuse(
+          fmt::format("takes up the earlier job's '{:.200}', but that {}", name, job::Seed::too_long_text));
+    return value;
   }
   [[noreturn]] void refuse(std::string_view name) const {
     complaint_.misuse(fmt::format(

@@ -2,6 +2,8 @@
 
 #include <cmath>
 
+#include "job/buried.hpp"
+
 namespace tidewright::physics {
 namespace {
 
@@ -29,6 +31,10 @@ Placer::Placer(const job::Job& job)
              .uniform = job.seeding.uniform} {
   for (std::uint64_t first = job.seeding.continued; const job::Release& release : job.seeding.releases)
     firsts_.push_back(std::exchange(first, first + release.count));
+  if (job.seeding.earlier_sources.empty()) return;
+  std::map<std::string, std::size_t> numbers;
+  for (std::size_t number = 0; const std::string& name : job.seeding.sources()) numbers[name] = number++;
+  for (const job::Release& release : job.seeding.releases) sources_.push_back(numbers.at(release.name));
 }
 
 const job::Release& Placer::release_of(std::uint64_t id) const {
@@ -68,8 +74,9 @@ job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
     return seed;
   }
   const job::Release& release = release_of(id);
-  const std::size_t source = &release - seeding.releases.data();
-  job::Seed seed{draw(release, id, 0), step_in(release.period, id - firsts_[source], release.count)};
+  const std::size_t nth = &release - seeding.releases.data();
+  const std::size_t source = sources_.empty() ? nth : sources_[nth];
+  job::Seed seed{draw(release, id, 0), step_in(release.period, id - firsts_[nth], release.count)};
   for (const std::string& column : seeding.columns) {
     seed.values.push_back(column == "mass"     ? release.mass / static_cast<double>(release.count)
                           : column == "source" ? static_cast<double>(source)
@@ -96,8 +103,9 @@ bool Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) con
     const double part = fraction(id, 2, 0);
     const double found = release.uniform == Uniform::air_mass ? between({z_at(low), z_at(high)}, part)
                                                               : z_at(between({low, high}, part));
-    if (std::isfinite(found)) z = found;
-    return true;
+    if (!std::isfinite(found)) return true;
+    z = found;
+    return !job::is_above_top(z, sampler.ground(seed.position, time), sampler.levels());
   }
   for (std::uint64_t attempt = 1; attempt < attempts_max; ++attempt) {
     const double ground = sampler.ground(seed.position, time);

@@ -26,6 +26,7 @@ class Placer {
   const job::Job& job_;
   job::Release whole_;                 // for a job that has no releases
   std::vector<std::uint64_t> firsts_;  // each release's first id
+  std::vector<std::size_t> sources_;   // and its number, if an earlier job has given some out
 };
 
 }  // namespace tidewright::physics

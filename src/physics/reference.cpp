@@ -28,15 +28,14 @@ class Cohort final : public Outlet {
     member_ = static_cast<std::uint32_t>(range.first / job.seeding.count);
   }
 
-  Result<> trace(const job::Job& job, std::span<const job::Seed> seeds,
+  Result<> trace(const job::Job& job, const job::Submission& given,
                  std::span<const std::unique_ptr<Stepper>> steppers) {
     const field::Bricks bricks(job.field, job.plan.bricks);
     const job::Windows windows(job);
     LocalBricks provider(bricks, field_bytes_max);
 
     Bytes seeded;
-    if (job.seeding.listed) seeds = seeds.subspan(range_.first % job.seed_rows(), range_.size());
-    TW_TRY(steppers[0]->seed(range_, seeds, provider, seeded));
+    TW_TRY(steppers[0]->seed(range_, given.rows_of(range_), provider, seeded));
     for (std::size_t at = 0; at < seeded.size(); at += job.particle_bytes()) {
       const auto header = load<job::ParticleHeader>(&seeded[at]);
       count(header.step);
@@ -170,7 +169,7 @@ Result<job::TrackSource> reference(job::Submission submission, Pace pace, sums::
       const Trajectory member_end = (first / job->seeding.count + 1) * job->seeding.count;
       const Trajectory end = std::min({range.end, member_end, first + together});
       Cohort cohort(*job, {first, end}, sums, effort);
-      TW_TRY(cohort.trace(*job, given->seeds, steppers));
+      TW_TRY(cohort.trace(*job, *given, steppers));
       TW_TRY(sink(cohort.tracks()));
       first = end;
     }

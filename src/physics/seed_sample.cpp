@@ -30,9 +30,7 @@ Result<Bytes> seed_sample(const job::Submission& submission) {
   for (std::uint64_t i = 0; i < sample_size; ++i) {
     // Scattered, since seeds often follow a pattern in their ids.
     const Trajectory id = (i * 0x9e3779b97f4a7c15 >> 32) * job->seeding.count >> 32;
-    const auto row =
-        job->seeding.listed ? std::span(submission.seeds).subspan(id, 1) : std::span<const job::Seed>();
-    TW_TRY(stepper->seed({id, id + 1}, row, bricks, particles));
+    TW_TRY(stepper->seed({id, id + 1}, submission.rows_of({id, id + 1}), bricks, particles));
     if (std::chrono::steady_clock::now() > deadline) return failure("seeding is slow");
   }
   return particles;

@@ -27,10 +27,10 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
     TW_TRY(read_at(place_of(trajectory, seed.position, seed.release),
                    [&](field::Sampler& sampler) { found = !fits || placer_.fit(id, seed, sampler); }));
     if (!found) {
-      return failure(
-          fmt::format("particle {} cannot start: its place or region is under the ground, or above the top "
-                      "level; move it, or give a height above the ground",
-                      id));
+      return failure(fmt::format(
+          "particle {} cannot start: its place, region or height is under the ground, or above the top "
+          "level; move it, or give a height that is between them",
+          id));
     }
   }
   edges_.wrap(seed.position);
@@ -45,10 +45,10 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   set_lane(bunch.position, 0, seed.position);
   std::memset(bunch.state(0), 0, bunch.state_size());
   TW_TRY(runner_.seed(bunch));
-  if (id < job_.seeding.continued) {  // it goes on where it was, though the physics may scatter new ones
+  if (id < job_.seeding.continued) {  // it goes on as it was, though the physics may scatter or stop new ones
     set_lane(bunch.position, 0, seed.position);
     bunch.time[0] = job_.timeline.start;
-    bunch.stopped[0] |= has_ended;
+    bunch.stopped[0] = has_ended;
   }
 
   job::ParticleHeader header{.position = lane_of(bunch.position, 0), .trajectory = trajectory};
@@ -73,12 +73,19 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
 // A physics that only puts off the release cannot know how the ground will have moved, so that is no fault.
 Result<> Seeder::keep_above_ground(job::ParticleHeader& particle, const Bunch& bunch, bool was_moved) {
   double ground = 0, asked_ground = 0;
+  double& z = particle.position[2];
+  bool is_too_high = false;
   TW_TRY(
       read_at(place_of(particle.trajectory, particle.position, particle.step), [&](field::Sampler& sampler) {
         ground = sampler.ground(particle.position, job_.timeline.time_at(particle.step));
         asked_ground = sampler.ground(particle.position, bunch.time[0]);
+        is_too_high = job::is_above_top(z, ground, sampler.levels()) &&
+                      job::is_above_top(z, asked_ground, sampler.levels());
       }));
-  double& z = particle.position[2];
+  if (was_moved && is_too_high) {
+    return tl::unexpected(runner_.blame(
+        bunch, 0, Function::seed, fmt::format("put it at z = {}, above the top level; start it lower", z)));
+  }
   if (was_moved && z > std::max(ground, asked_ground) * (1 + job::ground_slack)) {
     return tl::unexpected(runner_.blame(
         bunch, 0, Function::seed,

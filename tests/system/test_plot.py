@@ -1,10 +1,12 @@
 """`plot` draws what is there. Each test looks at the pixels."""
 
 import matplotlib.image
+import model_levels as model
 import numpy as np
 import pytest
 from harness import GatedJob, tidewright, until, write_job
 from sphere_job import write_sphere_job
+from tidewright import open_dataset, plot
 
 
 def share_of(png, colour):
@@ -49,3 +51,25 @@ def test_mistakes(cluster, tmp_path):
         (line,) = cluster("plot", subject, "-o", "a.png", cwd=tmp_path, expect=2).stderr.splitlines()
         assert subject in line
     assert not (tmp_path / "a.png").exists()
+
+
+@pytest.mark.parametrize("name", ["concentration", "footprint", "mixing_ratio"])
+def test_what_is_drawn_of_a_grid_does_not_depend_on_its_name(tmp_path, name):
+    model.write_cf(tmp_path / "a.nc")
+    grid = {"name": name, "x": [0, 20, 2], "y": [40, 55, 2], "z": [0, 1000, 2000], "vertical": "height", "every": "2h"}
+    job = model.write_job(
+        tmp_path,
+        time={"start": "2020-01-01T06:00:00Z", "end": "2020-01-01T00:00:00Z"},
+        particles={"file": None},
+        release=[{"name": "a", "place": [17, 42], "height": [0, 2000], "count": 100}],
+        physics={"name": "atmosphere"},
+        grid=[grid],
+    )
+    for quantity, variable, part in (
+        ("sum", name, {}),
+        (name.replace("_", "-"), name, {"z": 0} if name == "footprint" else {"z": 0, "time": -1}),
+    ):
+        tidewright("reference", job, "--grid", name, "--as", quantity, "-o", tmp_path / "grid.zarr")
+        with open_dataset(tmp_path / "grid.zarr") as values:
+            drawn = plot(values).axes[0].collections[0].get_array().sum()
+            assert drawn == pytest.approx(float(values[variable].isel(part).sum()), rel=1e-9, abs=0)

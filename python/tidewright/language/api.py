@@ -200,6 +200,12 @@ def diffuse(p: Particle, time: Any, dt: Any, horizontal: Any, vertical: Any) -> 
     p.x, p.y, p.z = p._engine.call("diffuse", "fffffff>fff", p.x, p.y, p.z, time, dt, horizontal, vertical)
 
 
+def ceiling(p: Particle, field: Field, name: str, time: Any) -> Any:
+    """A variable that must be in metres."""
+    p._engine.call("check_metres", ">", text=_name(name))
+    return field.scalar(name, p.x, p.y, p.z, time)
+
+
 def mix_below(p: Particle, time: Any, height: Any) -> None:
     """Gives a particle that is below this height a new place below it, with every kilogram of air as likely."""
     p.z = p._engine.call("mix_below", "fffff>f", p.x, p.y, p.z, time, height)

@@ -116,10 +116,23 @@ def parameters_for(function: Function, given: Mapping[str, Any], skip: int) -> d
     for parameter in list(inspect.signature(function).parameters.values())[skip:]:
         if parameter.name in given:
             value = given[parameter.name]
+            if isinstance(value, str):
+                _check_text(parameter, value)
             # A job file's numbers all arrive as floats.
             is_whole = type(parameter.default) is int and isinstance(value, float) and value.is_integer()
             taken[parameter.name] = int(value) if is_whole else value
     return taken
+
+
+def _check_text(parameter: inspect.Parameter, text: str) -> None:
+    """--set makes text of whatever is not TOML, such as False or .5, and any text counts as true."""
+    if isinstance(parameter.default, str):
+        return
+    if isinstance(parameter.default, numbers.Real) or text.lower() in ("true", "false"):
+        raise BadInput(
+            f"the parameter `{parameter.name}` is given the text {text!r}; give a number such as 0.5, or true or "
+            "false (in a job file or --set, without capitals or quotes), or make its default a text"
+        )
 
 
 def check_parameters(physics: Physics, given: Mapping[str, Any]) -> None:

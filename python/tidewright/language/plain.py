@@ -62,9 +62,13 @@ class Conversation:
             self._names |= self._states[order["state"]]
         if self._recording:
             return {"columns": [column for each in physics.records() for column in self._columns(each)]}
+        # An earlier job's particle is seeded only for the keywords that it did not bring.
+        brought = {name: self._names[name] for name in order["starting"] if order["goes_on"]}
+        seeds = [] if order["goes_on"] and len(brought) == len(physics.keywords()) else physics.seeds()
         with contextlib.suppress(_FillValue):
-            for function in physics.seeds() if routine == "seed" else physics.steps():
+            for function in seeds if routine == "seed" else physics.steps():
                 self._run(function, *([_float_of(order["dt"])] if routine == "step" else []))
+        self._names |= brought
         self._states.append({name: self._names[name] for name in physics.keywords()})
         return {"place": [bits_of(self._names[name]) for name in place], "state": len(self._states) - 1}
 

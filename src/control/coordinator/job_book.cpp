@@ -13,8 +13,6 @@ constexpr std::size_t piece_bytes = 512 * KiB;
 constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
-// Of all jobs together: 1.9 GB. A full etcd would take no write, not even the one that deletes a job.
-constexpr std::size_t seed_pieces_max = 4096;
 constexpr Duration upload_given_up_after = 10min;
 
 bool is_well_formed(const std::vector<job::Seed>& piece) {
@@ -47,6 +45,8 @@ Result<> check(const job::Job& job, std::uint32_t seed_pieces) {
 job::Job outline_of(const job::Job& job) {
   job::Job outline{.engine = job.engine, .timeline = job.timeline, .seeding = job.seeding, .plan = job.plan};
   outline.field.members = job.field.members;
+  outline.seeding.releases = {};  // they may be thousands, and the record is written with every change
+  outline.seeding.earlier_sources = {};
   return outline;
 }
 

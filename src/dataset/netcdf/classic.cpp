@@ -95,12 +95,12 @@ class Classic final : public Container {
  public:
   explicit Classic(platform::Object object) : object_(std::move(object)) {}
 
-  Result<> read_header(platform::Objects& objects) {
+  Result<> read_header(platform::Objects& objects, const Purpose& purpose) {
     Cursor in(objects, object_);
     records_ = in.count();
     std::vector<Dimension> dimensions;
     in.list(10, [&] { dimensions.push_back({in.name(), in.count()}); });
-    in.attributes();
+    if (auto all = in.attributes(); purpose.with_attributes) attributes_ = std::move(all);
     in.list(11, [&] { read_variable(in, dimensions); });
     TW_TRY(in.state());
     return check_extents(in.position());
@@ -171,9 +171,10 @@ class Classic final : public Container {
 
 }  // namespace
 
-OpenContainer open_classic(platform::Objects& objects, const platform::Object& object) {
+OpenContainer open_classic(platform::Objects& objects, const platform::Object& object,
+                           const Purpose& purpose) {
   const auto classic = std::make_shared<Classic>(object);
-  TW_TRY(classic->read_header(objects));
+  TW_TRY(classic->read_header(objects, purpose));
   return classic;
 }
 

@@ -7,6 +7,7 @@
 namespace tidewright::dataset::netcdf {
 
 // It makes many small reads: see Buffered.
-OpenContainer open_classic(platform::Objects& objects, const platform::Object& object);
+OpenContainer open_classic(platform::Objects& objects, const platform::Object& object,
+                           const Purpose& purpose);
 
 }  // namespace tidewright::dataset::netcdf

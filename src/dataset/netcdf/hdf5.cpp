@@ -38,6 +38,10 @@ class Hdf5 final : public Container {
  public:
   Hdf5(platform::Object object, Variables variables) : object_(std::move(object)) {
     for (auto& [array, storage] : variables) {
+      if (array.name == root_group) {
+        attributes_ = std::move(array.attributes);
+        continue;
+      }
       arrays_.push_back(std::move(array));
       storage_.push_back(std::move(storage));
     }
@@ -99,9 +103,10 @@ class Hdf5 final : public Container {
 }  // namespace
 
 OpenContainer open_hdf5(platform::Objects& objects, const platform::Object& object, const Purpose& purpose) {
+  Question question{object.bytes, purpose.variables, purpose.with_others};
+  if (purpose.with_attributes) question.variables.emplace_back(root_group);
   Result<Variables> variables =
-      helper::ask<Variables>(list_variables, Question{object.bytes, purpose.variables, purpose.with_others},
-                             object.path, ranges_of(objects, object));
+      helper::ask<Variables>(list_variables, question, object.path, ranges_of(objects, object));
   TW_TRY(variables);
   for (const auto& [array, storage] : *variables)
     if (array.piece.size() != array.dimensions.size() || values_in(array.piece) == 0 ||

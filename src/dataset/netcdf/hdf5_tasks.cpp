@@ -303,6 +303,10 @@ Bytes list_variables(ByteView asked) {
     for (const auto& [name, address] : links) names_by_address[address] = name;
 
   Variables variables;
+  if (std::ranges::count(question.variables, root_group) > 0) {
+    Array& root = variables.emplace_back(Array{.name = std::string(root_group)}, Storage{}).first;
+    for (const std::string& name : attribute_names(file)) root.attributes[name] = read_attribute(file, name);
+  }
   for (const auto& [name, address] : links) {
     if (address == HADDR_UNDEF) {
       variables.emplace_back(Array{.name = name, .refusal = fmt::format(elsewhere, "a link")}, Storage{});

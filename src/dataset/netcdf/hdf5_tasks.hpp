@@ -27,6 +27,9 @@ struct Storage {
   void serialize(auto& archive) { archive(big_endian, codecs, needs_library, fill, first_page); }
 };
 
+// Asked for as a variable, it comes back as one that has the file's own attributes.
+constexpr std::string_view root_group = "/";
+
 struct Question {
   std::uint64_t file_bytes = 0;
   std::vector<std::string> variables;

@@ -40,6 +40,7 @@ class Store final : public Container {
     is_version_3_ = root->has_value();
     for (const std::string& name : purpose.variables) TW_TRY(add_array(objects, name));
     if (purpose.with_others) TW_TRY(add_others(objects));
+    if (purpose.with_attributes) TW_TRY(add_attributes(objects));
     for (const auto& [name, bytes] : file.pins) TW_TRY(hold_to_pin(name, bytes, purpose));
     return {};
   }
@@ -97,6 +98,19 @@ class Store final : public Container {
   void add(Metadata metadata, std::uint64_t hash) {
     arrays_.push_back(std::move(metadata.array));
     stored_.push_back({std::move(metadata.storage), hash});
+  }
+
+  // Only those that are text.
+  Result<> add_attributes(platform::Objects& objects) {
+    const std::string key = is_version_3_ ? "zarr.json" : ".zattrs";
+    const auto text = read_document(objects, key);
+    TW_TRY(text);
+    return interpreting(key, [&] {
+      const Json root = parse_json(text->value_or("{}"));
+      const Json all = is_version_3_ ? root.value("attributes", Json::object()) : root;
+      for (const auto& [name, value] : all.items())
+        if (value.is_string()) attributes_[name] = Attribute::of(value.get<std::string>());
+    });
   }
 
   // From the array's own documents, if it exists.

@@ -61,6 +61,7 @@ void Conversation::run(Context& context, int lanes) const {
       {"member", bunch.member},
       {"dt", bits_of(dt_)},
       {"state", state},
+      {"goes_on", context.goes_on},
       {"starting", Json::object()}};
   for (const double* part : place) order["place"].push_back(bits_of(*part));
   for (std::size_t k = 0; k < context.starting.size(); ++k) {

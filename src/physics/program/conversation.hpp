@@ -3,7 +3,7 @@
 //
 // Each line on standard output or input is JSON, with doubles as the integers that have their bits.
 //   We:      {"routine": "step", "place": [x, y, z, time], "id": 7, "member": 0, "dt": ..., "state": 3,
-//             "starting": {"mass": ...}}
+//             "goes_on": false, "starting": {"mass": ...}}
 //   Python:  {"function": "wind", "arguments": [...], "text": ""}        as often as it likes
 //   We:      {"results": [...], "missing": false} or {"failure": "..."}
 //   Python:  {"place": [...], "state": 4} or {"columns": [[name, type, units, value], ...]}

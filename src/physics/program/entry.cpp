@@ -80,13 +80,29 @@ class Instance {
       if (keyword < starting_.size() && !(is_released && std::isnan(value))) starting_[keyword] = value;
     }
     Random random(bunch.seed, bunch.id[lane], detail::seeding);
-    run({.routine = Routine::seed,
-         .bunch = &bunch,
-         .first = lane,
-         .field = &field,
-         .seed_random = &random,
-         .starting = starting_},
-        1);
+    const Context context{.routine = Routine::seed,
+                          .bunch = &bunch,
+                          .first = lane,
+                          .field = &field,
+                          .seed_random = &random,
+                          .starting = starting_,
+                          .goes_on = bunch.id[lane] < seeding_.continued};
+    if (!context.goes_on || !std::is_same_v<Performer, Machine>) return run(context, 1);
+    // An earlier job's particle needs the routine only for the keywords that it did not bring.
+    if (!std::ranges::all_of(starting_, &std::optional<double>::has_value)) run(context, 1);
+    take_up(context);
+  }
+
+  // Sets each keyword that has a starting value, by the call with which the seed routine begins it.
+  void take_up(Context context) {
+    context.program = &program_;
+    Word* state = static_cast<Word*>(context.bunch->states) + context.first * program_.keywords.size();
+    Register word{};
+    for (const Call& call : program_.calls) {
+      if (call.function->shape.literal != Literal::keyword || !starting_[call.literal]) continue;
+      call.function->run(context, {.function = call.function, .literal = call.literal}, &word, 1);
+      state[call.literal] = word.word[0];
+    }
   }
 
   void record(const detail::Bunch& bunch, int lane, const Field& field, Recorder& out) {

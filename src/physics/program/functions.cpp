@@ -363,6 +363,7 @@ constexpr Function functions[] = {
       mix_below(height, position, time, l.field(), l.random());
       return position[2];
     })),
+    naming_a_variable(each("check_metres", for_particles, [](Lane l) { l.field().check_metres(l.text()); })),
     each("radius", for_particles, [](Lane l) { return l.field().radius(); }),
 };
 // clang-format on

@@ -58,6 +58,7 @@ struct Context {
   detail::Picker* picker = nullptr;  // the recorder, if it takes a whole batch
   Random* seed_random = nullptr;
   std::span<const std::optional<double>> starting;  // what the seed file gives, by keyword
+  bool goes_on = false;   // those come from an earlier job, and the seed routine may not change them
   std::size_t where = 0;  // the text that quotes the latest instruction that could fail
 };
 

@@ -69,11 +69,11 @@ TEST_F(Export, LeavesNothingIfTheSourceIsWrong) {
 
 TEST_F(Export, ReplacesAnEarlierExportOnlyOnSuccess) {
   ASSERT_TRUE(to("a.zarr"));
-  std::ofstream(folder / "a.zarr/stale");
+  std::ofstream(folder / "a.zarr/time/999.0");
   EXPECT_FALSE(to("a.zarr", source_with([](auto& tracks) { tracks.pop_back(); })));
-  EXPECT_TRUE(fs::exists(folder / "a.zarr/stale"));
+  EXPECT_TRUE(fs::exists(folder / "a.zarr/time/999.0"));
   EXPECT_TRUE(to("a.zarr/"));
-  EXPECT_FALSE(fs::exists(folder / "a.zarr/stale"));
+  EXPECT_FALSE(fs::exists(folder / "a.zarr/time/999.0"));
   EXPECT_EQ(entries(), 1);
 }
 

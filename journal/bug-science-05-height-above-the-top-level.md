@@ -1,0 +1,13 @@
+# science-05: a `height` above the top level is accepted, and the particle is mirrored
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_going_on.py::test_a_height_above_the_top_level`
+
+**How it showed.** A release at 25,000 m, in winds up to 100 hPa, was at 12,500 m from the first step on.
+
+**Cause.** `Placer::fit` did not look at the walls once it had a height.
+
+**Fix.** It does. At submission, the first particle of each release is placed at the top of its heights, and the job is refused with exit 2; any other particle above the top level fails the job when it is seeded. So does one that a physics' `seed` puts there.
+
+**Cost.** Submission reads up to 500 more small bricks; not measured.

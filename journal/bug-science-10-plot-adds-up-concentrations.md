@@ -1,0 +1,13 @@
+# science-10: `plot` adds up the times and layers of a grid named "concentration"
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_plot.py::test_what_is_drawn_of_a_grid_does_not_depend_on_its_name`
+
+**How it showed.** The map showed ten times the concentration, or three times the footprint.
+
+**Cause.** Plain sums were told by the variable having the grid's name.
+
+**Fix.** The variable's `cell_methods` and `long_name` decide, which exports of 0.4.0 have too.
+
+**Cost.** None.

@@ -1,0 +1,13 @@
+# science-12: keys that name nothing, and bad values, are ignored
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_nothing_ignored.py::test_units_must_be_those_of_something`
+
+**How it showed.** `[field.units] U = "cm/s"` did nothing for `u`. Without `file`, any `outside`, `dropped` or `values` passed.
+
+**Cause.** Those keys were looked at only where they were needed.
+
+**Fix.** Units for a name that no wind file or mesh has are refused. So are those three keys without a seed file, unless they ask for nothing (`test_keys_of_a_seed_file_need_one`).
+
+**Cost.** None.

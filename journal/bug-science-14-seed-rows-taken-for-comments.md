@@ -1,0 +1,13 @@
+# science-14: a seed row whose first cell begins with `#` is skipped
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_nothing_ignored.py::test_a_row_is_not_taken_for_a_comment`
+
+**How it showed.** Sondes `A`, `#2` and `C` gave two trajectories.
+
+**Cause.** The reader took every line that began with `#` for a comment.
+
+**Fix.** Such a line is a row if it has a row's cells. Prose is still skipped, and so is a row whose `#` stands before a number that would be read, which can only have been commented out. A spreadsheet's `#N/A` is refused by its line.
+
+**Cost.** A row that was commented out in a file whose first column is ignored now counts.

@@ -1,0 +1,74 @@
+// What the FieldView does for the mixing in atmosphere.hpp. Air stays well mixed if a jump is as likely as
+// the jump back, so each follows a great circle, and none crosses a wall.
+#include <fmt/format.h>
+
+#include "job/grids.hpp"
+#include "physics/field_view.hpp"
+
+namespace tidewright::physics {
+namespace {
+
+// Without any, metres are all that they could be taken for.
+bool are_metres(const std::string& units) { return units.empty() || job::metres_in(units) == 1; }
+
+}  // namespace
+
+void FieldView::check_axis(int axis) const {
+  if (axes_checked_[axis]) return;
+  const field::Axis& along = field_.axes[axis];
+  if (along.points.size() > 1 && !are_metres(along.units))
+    complaint_.misuse(
+        fmt::format("diffused along an axis in {:.200}, but diffusivities need axes in metres, degrees or a "
+                    "pressure; convert "
+                    "it, or write a random walk of your own",
+                    along.units));
+  axes_checked_[axis] = true;
+}
+
+void FieldView::check_metres(std::string_view variable) const {
+  if (std::ranges::count(variables_checked_, variable) > 0) return;
+  const std::string& units = field_.variables[variable_named(variable)].units;
+  if (!are_metres(units))
+    complaint_.misuse(
+        fmt::format("took '{:.200}' for metres above the ground, but it is in {:.200}; name another "
+                    "variable, or give its "
+                    "units under [field.units]",
+                    variable, units));
+  variables_checked_.emplace_back(variable);
+}
+
+field::Walls FieldView::walls_at(const Vec& position, double time) const {
+  const field::Levels& levels = sampler_.levels();
+  return has_ground() ? levels.walls(surface_pressure(position, time))
+                      : field::Walls{levels.z_of(0, 0), levels.z_of(levels.cells, 0)};
+}
+
+double FieldView::top_level(const Vec& position, double time) const {
+  return sampler_.levels().cells == 0 ? 0 : walls_at(position, time).low;  // a single level stands for any z
+}
+
+Vec FieldView::jumped(const Vec& position, double time, double east, double north) const {
+  for (int axis = 0; radius() == 0 && axis < 2; ++axis) check_axis(axis);
+  const Vec to = radius() > 0 ? field::along_great_circle(position, east / radius(), north / radius())
+                              : moved(position, {east, north, 0});
+  if (!has_ground() || sampler_.levels().cells == 0) return to;
+  const field::Walls there = walls_at(to, time);
+  const auto fits = [&](double z) { return !(z < there.low || z > there.high); };
+  // The wind may have carried it beyond a wall, from which the end of the step will bring it back.
+  return fits(position[2]) ||
+                 fits(field::confined(position[2], walls_at(position, time), field_.vertical.top_and_bottom))
+             ? to
+             : position;
+}
+
+double FieldView::rebounded(const Vec& position, double time, double z) const {
+  if (pascals_per_unit() == 0) check_axis(2);
+  if (field_.axes[2].period > 0) return z;
+  const field::Walls walls = walls_at(position, time);
+  if (!(position[2] >= walls.low && position[2] <= walls.high) || !std::isfinite(z)) return z;
+  if (field_.vertical.top_and_bottom != field::Boundary::leave)
+    return field::confined(z, walls, field::Boundary::reflect);
+  return has_ground() && z > walls.high ? 2 * walls.high - z : z;
+}
+
+}  // namespace tidewright::physics

@@ -1,0 +1,225 @@
+"""Going on from a job changes nothing but the time, and no start is outside the air."""
+
+
+import model_levels as model
+import numpy as np
+import pytest
+import tidewright as tw
+import xarray as xr
+from harness import Reference, tidewright
+from model_levels import records, write_job
+
+NO_FILE = {"file": None}
+STILL = {"name": "atmosphere", "parameters": {"horizontal_diffusivity": 0, "vertical_diffusivity": 0}}
+FIELD = {"files": ["a.nc"]}
+
+
+@pytest.fixture
+def folder(tmp_path):
+    model.write_cf(tmp_path / "a.nc", values={name: 0 * model.VALUES[name] for name in "uvw"})
+    return tmp_path
+
+
+def hour_job(folder, hour, earlier=None, **sections):
+    time = {"start": f"2020-01-01T0{hour}:00:00Z", "end": f"2020-01-01T0{hour + 1}:00:00Z"}
+    start = {"particles": NO_FILE | {"from": earlier}} if earlier else {}
+    return write_job(folder, **{"field": FIELD, "time": time} | start | sections)
+
+
+def releases(*names):
+    return [{"name": name, "place": [3 + ord(name[0]) % 10, 42], "height": 100, "count": 2} for name in names]
+
+
+def names_by_particle(export):
+    run = xr.load_dataset(export)
+    return [run.tidewright_releases.split("\n")[int(number)] for number in run.source[:, 0]]
+
+
+@pytest.mark.parametrize("form", ["nc", "zarr", "job"])
+def test_sources_keep_their_names_along_a_chain(folder, cluster, form):
+    earlier, expected = None, []
+    for hour, names in enumerate([("ruhr", "po"), (), ("fire", "po"), ("ruhr", "étna")]):
+        sections = {"particles": NO_FILE | {"from": earlier}, "release": releases(*names), "physics": STILL}
+        job, out = hour_job(folder, hour, **sections), folder / f"{hour}.{form.replace('job', 'nc')}"
+        if form == "job":
+            cluster("export", earlier := cluster.trace(job), "-o", out)
+        else:
+            tidewright("reference", job, "-o", out)
+            earlier = out.name
+        expected += [name for name in names for _ in range(2)]
+        assert names_by_particle(out) == expected
+    assert xr.load_dataset(out).tidewright_releases == "ruhr\npo\nfire\nétna"
+
+
+def test_a_new_release_does_not_take_a_number_that_had_no_name(folder):
+    job = hour_job(folder, 0, physics=STILL)
+    (folder / "seeds.csv").write_text("x,y,z,source\n5,45,50000,1\n")
+    tidewright("reference", job, "-o", folder / "0.nc")
+    tidewright("reference", hour_job(folder, 1, "0.nc", release=releases("new"), physics=STILL), "-o", folder / "1.nc")
+    assert names_by_particle(folder / "1.nc") == ["(unnamed 1)", "new", "new"]
+
+
+@pytest.mark.parametrize("plain", [False, True])
+@pytest.mark.parametrize("records_all", [False, True])
+def test_pythons_seed_leaves_old_particles_as_they_were(folder, plain, records_all):
+    @tw.physics(size=1.0, turns=0, is_big=False, mass=1.0, source=0, spare=0.0)
+    def bubble(p, field, dt):
+        p.turns += 1
+        p.mass *= 0.5
+
+    @bubble.seed
+    def _(p, field):
+        p.size *= 1 + p.uniform()
+        p.is_big = p.uniform() < 0.5
+        p.turns, p.mass, p.spare = 0, 1024.0, 7.0
+        if p.time > model.START and p.z < 60e3:
+            p.stop()
+
+    @bubble.record
+    def _(p, field):
+        spare = "spare" if records_all else "shown"
+        return {"size": p.size, "turns": p.turns, "is_big": p.is_big, "mass": p.mass, "source": p.source, spare: p.spare}
+
+    run = {"step": "30min", "progress": False, "plain": plain}
+    seeds = {"lon": np.linspace(2, 8, 12), "lat": 42, "z": 50e3}
+    whole = tw.trace(bubble, folder / "a.nc", seeds, runtime="2h", **run).isel(obs=-1)
+    first = tw.trace(bubble, folder / "a.nc", seeds, runtime="1h", **run)
+    more = {"continue_from": first, "releases": releases("new"), "start": "2020-01-01T01:00"}
+    second = tw.trace(bubble, folder / "a.nc", runtime="1h", **more, **run).isel(obs=-1)
+    xr.testing.assert_equal(second.isel(trajectory=slice(12)), whole)
+    assert (second.mass[12:] == 256).all()
+
+
+COUNTER = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+constexpr const char* names[] = {"status", "PM2.5", "PM2_5", "recorded_status", "ensemble_member", "_a", "obs", "δ13C"};
+struct Counter {
+  struct State { double counts[8]; long long tag; };
+  bool takes_tag;
+  explicit Counter(const tw::Parameters& given) : takes_tag(given.has("takes_tag")) {}
+  void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const {
+    for (int i = 0; i < 8; ++i) p.state.counts[i] = start.number(names[i], 100 * i);
+    p.state.tag = takes_tag ? static_cast<long long>(start.number("tag", 0)) : (1LL << 60) + (p.id == 7);
+  }
+  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const {
+    for (double& count : p.state.counts) ++count;
+  }
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out.position(p);
+    for (int i = 0; i < 8; ++i) out(names[i], p.state.counts[i]);
+    out("tag", p.state.tag);
+  }
+};
+TIDEWRIGHT_PHYSICS(Counter)
+"""
+
+
+@pytest.mark.parametrize("form", ["nc", "zarr", "job"])
+def test_every_value_comes_back_exactly_or_is_refused(folder, cluster, form):
+    (folder / "counter.cpp").write_text(COUNTER)
+    physics = {"source": "counter.cpp"}
+    job, earlier = hour_job(folder, 0, physics=physics), f"0.{form}"
+    if form == "job":
+        earlier = cluster.trace(job)
+    else:
+        tidewright("reference", job, "-o", folder / earlier)
+    job = hour_job(folder, 1, earlier, physics=physics)
+    assert records(job, "--cluster", cluster.file).iloc[-1, -9:-1].tolist() == [100 * i + 12 for i in range(8)]
+    message = cluster("reference", job, "--set", "physics.parameters.takes_tag=true", expect=2).stderr
+    assert "'tag'" in message and "2^53" in message
+
+
+def test_keywords_come_back_from_a_dataset(folder):
+    @tw.physics(θ=0.0, landed=(0.0, "hours since 2001-01-01"))
+    def count(p, field, dt):
+        p.θ += 1
+        p.landed += 1.5 + p.id
+
+    run = {"runtime": "1h", "step": "30min", "progress": False}
+    first = tw.trace(count, folder / "a.nc", lon=[3, 4], lat=42, z=50e3, **run)
+    second = tw.trace(count, folder / "a.nc", continue_from=first, start="2020-01-01T01:00", **run)
+    xr.testing.assert_equal(second.isel(obs=0), first.isel(obs=-1))
+
+
+def test_a_part_of_a_job_is_not_renumbered(folder):
+    tidewright("reference", hour_job(folder, 0), "--ids", "3:6", "-o", folder / "middle.nc")
+    tidewright("reference", hour_job(folder, 0), "--ids", "0:3", "-o", folder / "front.nc")
+    assert "trajectory 3 would become 0" in tidewright("reference", hour_job(folder, 1, "middle.nc"), expect=2).stderr
+    assert records(hour_job(folder, 1, "front.nc")).trajectory.max() == 2
+
+
+def test_a_large_release_takes_no_room_in_the_client(folder, cluster):
+    tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
+    job = hour_job(folder, 1, "0.nc", release=[releases("big")[0] | {"count": 4_000_000_000}], physics=STILL)
+    assert records(job, "--ids", "10:14").source.tolist() == [0] * 4 + [1] * 4
+    assert "rows" in cluster("submit", job, expect=2).stderr
+
+
+def test_a_cluster_takes_thousands_of_releases(folder, cluster):
+    job = hour_job(folder, 0, particles=NO_FILE | {"count": 17_000}, physics=STILL)
+    job.write_text(job.read_text() + "".join(f'[[release]]\nname="r{n}"\nplace=[5,42,5e4]\n' for n in range(17_000)))
+    assert cluster.status(cluster.trace(job))["digest"] == Reference(job, "--fast").digest
+
+
+def write_lower_levels(folder):
+    """Returns the top one's pressure in a column."""
+    arrays = [("ap", ["lev"], model.AP[4:], "Pa"), ("b", ["lev"], model.B[4:], "1")]
+    terms = "ap: ap b: b ps: ps"
+    model.write(folder / "a.nc", model.NOMINAL_HPA / 1000, levels=slice(4, None), arrays=arrays, formula_terms=terms)
+    return lambda lon, lat: model.AP[4] + model.B[4] * model.column("ps", lon, lat, 0)
+
+
+def test_seeds_above_the_top_hybrid_level(folder):
+    top, random = write_lower_levels(folder), np.random.default_rng(1)
+    places = random.uniform([1, 41], [19, 54], (200, 2))
+    seeds = [(x, y, top(x, y) + offset) for (x, y), offset in zip(places, random.choice([-3000, -1, 0, 1, 3000], 200))]
+    above = [row for row, (x, y, z) in enumerate(seeds) if z < top(x, y) - 0.5]
+    message = tidewright("reference", write_job(folder, seeds), expect=2).stderr
+    assert f"line {above[0] + 2}:" in message and "above the top level" in message
+    tidewright("reference", write_job(folder, seeds, particles={"outside": "drop", "dropped": "dropped.txt"}))
+    assert list(map(int, (folder / "dropped.txt").read_text().split())) == above
+
+
+@pytest.mark.parametrize(("z", "words"), [(30e3, "above the top level"), (95e3, "under the ground")])
+def test_old_particles_must_be_in_the_new_winds_air(folder, z, words):
+    flat = {name: 0 * model.VALUES[name] for name in "uvw"} | {"ps": 0 * model.VALUES["ps"] + 1e5}
+    model.write_cf(folder / "a.nc", values=flat)
+    tidewright("reference", hour_job(folder, 0, seeds=[(10, 47, 65e3), (10, 47, z)]), "-o", folder / "0.nc")
+    write_lower_levels(folder)
+    message = tidewright("reference", hour_job(folder, 1, "0.nc"), expect=2).stderr
+    assert "trajectory 1" in message and words in message
+
+
+@pytest.mark.parametrize("height", [8000, [0, 8000]])
+def test_a_height_above_the_top_level(folder, height):
+    write_lower_levels(folder)
+    sources = [releases("low")[0] | {"count": 10}, releases("volcano")[0] | {"height": height}]
+    message = tidewright("reference", write_job(folder, particles=NO_FILE, release=sources), expect=2).stderr
+    assert "volcano" in message and "above the top level" in message
+    job = write_job(folder, particles=NO_FILE | {"count": 100, "height": height})
+    assert "above the top level" in tidewright("reference", job, expect=2).stderr
+
+
+def test_a_seed_function_cannot_start_above_the_top_level(folder):
+    write_lower_levels(folder)
+
+    @tw.physics()
+    def high(p, field, dt):
+        pass
+
+    @high.seed
+    def _(p, field):
+        p.z = field.z_at_height(p, 8000)
+
+    with pytest.raises(tw.BadInput, match="above the top level"):
+        tw.trace(high, folder / "a.nc", lon=[3], lat=42, z=90e3, runtime="1h", step="1h", progress=False)
+
+
+def test_seeds_that_are_kept_are_in_the_air_at_the_times_that_they_then_get(folder):
+    """The ground sinks with time, and dropping the first rows makes the others earlier."""
+    depths = np.linspace(0, 550, 12)
+    seeds = [(3, 42, 110e3)] * 12 + [(3, 42, model.column("ps", 3, 42, 0) + 250 + depth / 2) for depth in depths]
+    particles = {"outside": "drop", "release": ["2020-01-01T00:00:00Z", "2020-01-01T06:00:00Z"]}
+    first = records(write_job(folder, [(3, 42, 50e3), *seeds, *[(3, 42, 50e3)] * 3], particles=particles)).groupby("trajectory").first()
+    assert (first.z <= [model.column("ps", 3, 42, time - model.START) + 0.2 for time in first.time]).all()

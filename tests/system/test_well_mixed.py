@@ -1,0 +1,136 @@
+"""Air that is well mixed stays so: on the sphere, over mountains, and under the top level."""
+
+import netCDF4
+import numpy as np
+import pytest
+import xarray as xr
+from harness import tidewright
+from model_levels import RADIUS, write_job
+
+OFF = {"horizontal_diffusivity": 0, "vertical_diffusivity": 0}
+LON, LAT = np.arange(0.0, 360, 5), np.arange(-90.0, 91, 5)
+
+
+def write_calm(folder, levels=(100, 500, 1000), units="hPa", ground=1e5, sigma=False, blh="m", x=None):
+    """On the globe; or on a plane whose axes are in `x`."""
+    axes = {"time": ([0, 24_000], "hours since 2020-01-01"), "lev": (levels, units)}
+    axes |= {"y": (LAT, x), "x": (LON, x)} if x else {"lat": (LAT, "degrees_north"), "lon": (LON, "degrees_east")}
+    surface = [name for name in axes if name != "lev"]
+    variables = {"u": (axes, 0, "m/s"), "v": (axes, 0, "m/s"), "ps": (surface, ground, "Pa")}
+    variables |= {"cape": (surface, 1000, "J/kg"), "blh": (surface, 1.5, blh)}
+    with netCDF4.Dataset(folder / "calm.nc", "w") as file:
+        for name, (points, _) in axes.items():
+            file.createDimension(name, len(points))
+        for name, (along, values, unit) in ({name: ([name], *axis) for name, axis in axes.items()} | variables).items():
+            file.createVariable(name, "f8", list(along))[:] = values
+            file[name].units = unit
+        if sigma:
+            file["lev"].setncatts({"standard_name": "atmosphere_sigma_coordinate", "formula_terms": "sigma: lev ps: ps"})
+
+
+def calm_job(folder, physics, particles, steps=1, field=None, backward=False):
+    time = {"start": "2020-06-01T00:00:00Z", "end": None, "runtime": f"{'-' * backward}{steps}d", "step": "1d"}
+    field = {"files": ["calm.nc"], "wind": ["u", "v"], "top_and_bottom": "reflect"} | (field or {})
+    return write_job(folder, field=field, time=time, particles={"file": None} | particles, physics=physics)
+
+
+def traced(folder, parameters, particles, steps, field=None, backward=False):
+    job = calm_job(folder, {"name": "atmosphere", "parameters": OFF | parameters}, particles, steps, field, backward)
+    tidewright("reference", job, "--fast", "--threads", 2, "-o", folder / "out.nc")
+    run = xr.load_dataset(folder / "out.nc")
+    assert (run.status == 1).all()
+    return run.isel(obs=0), run.isel(obs=-1)
+
+
+def assert_even(values, low, high, bins):
+    counts = np.histogram(values, bins, (low, high))[0]
+    assert np.abs(counts - len(values) / bins).max() < 4.5 * np.sqrt(len(values) / bins), counts
+
+
+@pytest.mark.parametrize("backward", [False, True])
+def test_on_the_sphere(tmp_path, backward):
+    write_calm(tmp_path)
+    everywhere = {"count": 40_000, "uniform": "area"}
+    _, last = traced(tmp_path, {"horizontal_diffusivity": 5e6}, everywhere, 40, backward=backward)
+    assert_even(np.sin(np.radians(last.lat)), -1, 1, 40)
+
+
+@pytest.mark.parametrize(("latitude", "diffusivity", "steps"), [(81, 20, 400), (-75, 5e4, 10), (90, 5e4, 10)])
+def test_a_puff_does_not_drift(tmp_path, latitude, diffusivity, steps):
+    """The mean of a random walk on a sphere stays on the line from the centre through its start."""
+    write_calm(tmp_path)
+    puff = {"count": 30_000, "region": [[0, 0], [latitude, latitude], [500, 500]]}
+    _, last = traced(tmp_path, {"horizontal_diffusivity": diffusivity}, puff, steps)
+    lon, lat, start = np.radians(last.lon.values), np.radians(last.lat.values), np.radians(latitude)
+    north = RADIUS * (np.sin(lat) * np.cos(start) - np.cos(lat) * np.cos(lon) * np.sin(start))
+    assert north.var() == pytest.approx(2 * diffusivity * steps * 86400, rel=0.04)
+    assert abs(north.mean()) < 4 * north.std() / np.sqrt(len(north))
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+@pytest.mark.parametrize("sigma", [False, True])
+def test_over_random_mountains(tmp_path, sigma, seed):
+    ground = np.random.default_rng(seed).uniform(60e3, 100e3, (len(LAT), len(LON)))
+    write_calm(tmp_path, *(([0.5, 0.7, 0.99], "1") if sigma else ([30e3, 50e3, 100e3], "Pa")), ground, sigma)
+    parameters = {"horizontal_diffusivity": 2e5, "vertical_diffusivity": 0.5 * seed}
+    field = {"surface_pressure": "ps", "top_and_bottom": ["hold", "reflect"][seed]}
+    first, last = traced(tmp_path, parameters, {"count": 40_000, "uniform": "air mass", "seed": seed}, 20, field)
+    assert np.abs(last.lat - first.lat).mean() > 3
+    grounds = xr.DataArray(np.c_[ground, ground[:, 0]], {"lat": LAT, "lon": [*LON, 360]})
+
+    def counts(at):
+        under = grounds.interp(lat=at.lat, lon=at.lon % 360).values
+        return np.histogram2d(under, at.z.values / under, [[0, 75e3, 85e3, 101e3], [0, 0.52, 0.7, 0.9, 0.98, 1.01]])[0]
+
+    before, after = counts(first), counts(last)
+    assert (np.abs(after - before) < 4.5 * np.sqrt(after + before)).all(), after / before
+
+
+@pytest.mark.parametrize("rule", ["hold", "reflect"])
+@pytest.mark.parametrize(
+    "parameters", [{"cape": "cape"}, {"boundary_layer_height": 6000}, {"vertical_diffusivity": 3}, {"cape": "cape", "vertical_diffusivity": 30}]
+)
+def test_under_a_low_top_level(tmp_path, parameters, rule):
+    write_calm(tmp_path, [600, 800, 1000])
+    field = {"surface_pressure": "ps", "top_and_bottom": rule}
+    _, last = traced(tmp_path, parameters, {"count": 20_000, "uniform": "air mass"}, 5, field)
+    assert_even(last.z, 600, 1000, 16)
+
+
+def test_between_levels_in_metres(tmp_path):
+    write_calm(tmp_path, [0, 500, 1000], "m")
+    _, last = traced(tmp_path, {"vertical_diffusivity": 0.2}, {"count": 20_000}, 5, {"top_and_bottom": "hold"})
+    assert_even(last.z, 0, 1000, 16)
+
+
+PARTS = {
+    "up": ("tw.atmosphere.diffusion(p, field, dt, 0.0, 1.0)", "tw::Diffusion(0, 1)"),
+    "across": ("tw.atmosphere.diffusion(p, field, dt, 1e-6, 0.0)", "tw::Diffusion(1e-6, 0)"),
+    "layer": ('tw.atmosphere.boundary_layer(p, field, dt, "blh")', "tw::BoundaryLayer(given)"),
+}
+
+
+@pytest.mark.parametrize("suffix", ["py", "cpp"])
+@pytest.mark.parametrize("part", PARTS)
+def test_a_users_physics_cannot_take_kilometres_for_metres(tmp_path, part, suffix):
+    python, cpp = PARTS[part]
+    (tmp_path / "mine.py").write_text(f"import tidewright as tw\n@tw.physics()\ndef mix(p, field, dt):\n    {python}\n")
+    (tmp_path / "mine.cpp").write_text(
+        f"""#include <tidewright/atmosphere.hpp>
+        namespace tw = tidewright;
+        struct Mine {{
+          {cpp.partition("(")[0]} part;
+          explicit Mine(const tw::Parameters& given) : part({cpp}) {{}}
+          void step(tw::Particle<>& p, const tw::Field& f, double dt, tw::Random& r) const {{
+            part.apply(p.position, p.time + dt, f, dt, r);
+          }}
+        }};
+        TIDEWRIGHT_PHYSICS(Mine)"""
+    )
+    physics = {"source": f"mine.{suffix}"} | ({"parameters": {"boundary_layer": "blh"}} if suffix == "cpp" else {})
+    field = {"surface_pressure": "ps", "scalars": ["blh"]} if part == "layer" else {}
+    for needed, other in (("m", "km"), ("km", "m")):
+        shapes = {"up": {"units": needed, "x": other}, "across": {"units": other, "x": needed}, "layer": {"blh": needed}}
+        write_calm(tmp_path, **shapes[part])
+        done = tidewright("reference", calm_job(tmp_path, physics, {"count": 3}, field=field), expect=None)
+        assert (done.returncode == 0) if needed == "m" else (done.returncode in (1, 2) and "in km" in done.stderr), done.stderr
