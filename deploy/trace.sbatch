@@ -6,6 +6,7 @@
 #
 # Starts a node on each machine of the allocation, traces the job, and exports it to OUT.
 # If the allocation ends first, submit it again on the same machines: it goes on from what was stored.
+# If the job, its physics, its seeds or its wind have changed meanwhile, it is traced as a new job.
 #
 #   STATE            a folder that all the machines share, for the cluster file, the job's id and the logs
 #   TIDEWRIGHT_DATA  where to put the nodes' data folders, best on local disks (default STATE/data)
@@ -51,14 +52,34 @@ srun --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 
 nodes=$!
 trap 'kill $nodes 2>/dev/null || true; wait' EXIT
 
-# A job is cut to suit the nodes that are there when it is submitted, so give them all two minutes to come.
-[[ -s $STATE/job ]] && wanted=2 || wanted=$count
 ready() { "$TIDEWRIGHT" status --json 2>/dev/null | grep -o '"ready": *true' | wc -l; }
-while (($(ready) < wanted && SECONDS < 120)); do
-  kill -0 $nodes
-  sleep 1
-done
+await_nodes() {
+  while (($(ready) < $1 && SECONDS < 120)); do
+    kill -0 $nodes
+    sleep 1
+  done
+}
+await_nodes 2
 
-[[ -s $STATE/job ]] || "$TIDEWRIGHT" submit "$job" >"$STATE/job"
-"$TIDEWRIGHT" wait "$(<"$STATE/job")"
-"$TIDEWRIGHT" export "$(<"$STATE/job")" -o "$out"
+# STATE/submitted has the id of each job under its fingerprint, and STATE/job the id of this one.
+mkdir -p "$STATE/submitted"
+fingerprint=$("$TIDEWRIGHT" fingerprint "$job")
+known=$STATE/submitted/$fingerprint
+if [[ ! -s $known ]]; then
+  if [[ -s $STATE/job ]]; then
+    echo "$job is not the job that was traced last. That one, $(<"$STATE/job"), is kept until you delete it." >&2
+  fi
+  # A job is cut to suit the nodes that are there when it is submitted, so give them all two minutes to come.
+  await_nodes "$count"
+  id=$("$TIDEWRIGHT" submit "$job")
+  if [[ $("$TIDEWRIGHT" fingerprint "$job") != "$fingerprint" ]]; then
+    "$TIDEWRIGHT" delete "$id"
+    echo "$job, or a file that it names, changed while it was being submitted. Submit it again." >&2
+    exit 1
+  fi
+  echo "$id" >"$known"
+fi
+id=$(<"$known")
+echo "$id" >"$STATE/job"
+"$TIDEWRIGHT" wait "$id"
+"$TIDEWRIGHT" export "$id" -o "$out"

@@ -96,6 +96,12 @@ Result<> run_node(NodeOptions options) {
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
   }
+  if (cluster->etcd.front().node.empty()) {
+    // The members that `up` starts share the disk of all nodes. A small one has little left beside them.
+    std::error_code ignored;
+    options.settings.spared_disk_bytes = std::clamp<std::uint64_t>(
+        fs::space(*data, ignored).capacity / 16, 16 * MiB, deploy::EtcdSupervisor::rejoining_bytes);
+  }
   return node::serve(*cluster, *data, options.settings,
                      [&](platform::Network& network) { return make_scribe(network, options.cluster_file); });
 }

@@ -21,6 +21,7 @@ void add_init(CLI::App& app, Action& action);
 void add_share(CLI::App& app, Action& action);
 void add_node(CLI::App& app, Action& action);
 void add_crashed(CLI::App& app, Action& action);
+void add_fingerprint(CLI::App& app, Action& action);
 void add_read(CLI::App& app, Action& action);
 void add_verify(CLI::App& app, Action& action);
 void add_reference(CLI::App& app, Action& action);

@@ -1,6 +1,8 @@
 // submit, wait, cancel and delete.
 #include <fmt/format.h>
+#include <xxhash.h>
 
+#include "base/wire.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "cli/progress.hpp"
@@ -24,6 +26,20 @@ Result<> submit(const Options& options) {
   const Result<JobId> id = (*client)->submit(std::move(*submission));
   TW_TRY(id);
   fmt::print("{}\n", control::job_id_text(*id));
+  return {};
+}
+
+// Of all that decides a job's results: its file, its physics, its seeds and the pins of its wind.
+Result<> print_fingerprint(const Options& options) {
+  auto submission =
+      physics::read_and_prepare(options.job_file, options.settings, reader_of(options.cluster_file));
+  TW_TRY(submission);
+  submission->job.physics.trial.clear();  // whether there is one depends on the machine's speed
+  std::uint64_t hash = 0;
+  const auto add = [&](const Bytes& bytes) { hash = XXH3_64bits_withSeed(bytes.data(), bytes.size(), hash); };
+  add(wire::encode(submission->job));
+  for (const job::Seed& seed : submission->seeds) add(wire::encode(seed));
+  fmt::print("{:016x}\n", hash);
   return {};
 }
 
@@ -69,6 +85,16 @@ void add_submit(CLI::App& app, Action& action) {
       "  ID=$(tidewright submit gyre.toml --cluster lab/cluster.toml)\n"
       "  ID=$(tidewright submit co2.toml --set particles.count=1000 --set 'time.step=\"1min\"')");
   when_chosen(command, action, [options] { return submit(*options); });
+}
+
+void add_fingerprint(CLI::App& app, Action& action) {
+  const auto options = std::make_shared<Options>();
+  CLI::App& command =
+      *app.add_subcommand("fingerprint", "How trace.sbatch tells whether it has submitted a job before")
+           ->group("");
+  add_job_options(command, options->job_file, options->settings);
+  add_cluster_option(command, options->cluster_file);
+  when_chosen(command, action, [options] { return print_fingerprint(*options); });
 }
 
 void add_wait(CLI::App& app, Action& action) {

@@ -42,11 +42,13 @@ Result<ClusterFile> load_or_create_cluster_file(const fs::path& folder, const Lo
   return ClusterFile::create(cluster_file_in(folder), std::move(etcd), std::move(contacts));
 }
 
-Result<> start_etcd(const fs::path& folder, const ClusterFile& cluster, bool ends_with_caller) {
+Result<> start_etcd(const fs::path& folder, const ClusterFile& cluster, bool ends_with_caller,
+                    const Process::Census& census) {
   std::vector<EtcdMember> members;
   members.reserve(cluster.etcd.size());
   for (std::size_t i = 0; i < cluster.etcd.size(); ++i) {
-    members.emplace_back(cluster, i, folder / "etcd" / std::to_string(i), ends_with_caller);
+    members.emplace_back(cluster, i, folder / "etcd" / std::to_string(i), ends_with_caller, census);
+    TW_TRY(members.back().check_folder());
   }
   spdlog::logger decisions("up");
   try {
@@ -59,12 +61,13 @@ Result<> start_etcd(const fs::path& folder, const ClusterFile& cluster, bool end
 
 class LocalNodes {
  public:
-  LocalNodes(const fs::path& folder, LocalSettings settings, bool ends_with_caller)
+  LocalNodes(const fs::path& folder, LocalSettings settings, bool ends_with_caller,
+             const Process::Census& census)
       : cluster_file_(cluster_file_in(folder)),
         settings_(std::move(settings)),
         ends_with_caller_(ends_with_caller) {
     for (const std::uint16_t port : settings_.ports) {
-      nodes_.push_back({Process(folder / "nodes" / std::to_string(nodes_.size())), loopback(port)});
+      nodes_.push_back({Process(folder / "nodes" / std::to_string(nodes_.size()), census), loopback(port)});
     }
   }
 
@@ -144,10 +147,11 @@ class LocalNodes {
   std::string trouble_;
 };
 
-std::vector<Process> processes_in(const fs::path& folder) {
+std::vector<Process> processes_in(const fs::path& folder, const Process::Census& census = {}) {
   std::vector<Process> processes;
   std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(folder, ignored)) processes.emplace_back(entry.path());
+  for (const auto& entry : fs::directory_iterator(folder, ignored))
+    processes.emplace_back(entry.path(), census);
   return processes;
 }
 
@@ -167,7 +171,8 @@ Result<> check_contents(const fs::path& folder) {
 }
 
 Result<> end_all(const fs::path& folder) {
-  auto nodes = processes_in(folder / "nodes"), etcd = processes_in(folder / "etcd");
+  const Process::Census census = Process::take_census();
+  auto nodes = processes_in(folder / "nodes", census), etcd = processes_in(folder / "etcd", census);
   const Result<> nodes_ended = Process::end(nodes, SIGTERM);
   // etcd loses nothing by it. Asked politely, its members spend seconds handing leadership to each other.
   TW_TRY(Process::end(etcd, SIGKILL));
@@ -189,10 +194,20 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   const auto cluster = load_or_create_cluster_file(folder, *settings);
   TW_TRY(cluster);
 
-  Result<> started = start_etcd(folder, *cluster, options.ends_with_caller);
-  if (started) started = LocalNodes(folder, *settings, options.ends_with_caller).start_and_await();
+  const Process::Census census = Process::take_census();
+  for (Process& member : processes_in(folder / "etcd", census)) TW_TRY(member.check_no_stranger());
+  const Result<> etcd = start_etcd(folder, *cluster, options.ends_with_caller, census);
+  // With a quorum, jobs can be read and deleted, which may be just what the last member needs.
+  Result<> started = etcd;
+  if (etcd || (!is_new && etcd_has_quorum(*cluster)))
+    started = LocalNodes(folder, *settings, options.ends_with_caller, census).start_and_await();
   if (!started && is_new) TW_TRY(end_all(folder));
-  return started;
+  TW_TRY(started);
+  if (etcd || etcd.error().kind == Error::Kind::bad_input) return etcd;
+  fmt::print(stderr,
+             "tidewright: warning: a member of etcd has no vote: {}; run `up` again once that is mended\n",
+             etcd.error().message);
+  return {};
 }
 
 Result<> down(const fs::path& given) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
+#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -12,6 +13,7 @@
 #include <csignal>
 #include <cstdio>
 #include <fstream>
+#include <sstream>
 #include <thread>
 
 #include "base/c_strings.hpp"
@@ -37,6 +39,12 @@ std::string_view field_in(std::string_view status, std::string_view name) {
   return status.substr(0, status.find('\n'));
 }
 
+pid_t number_in(std::string_view text) {
+  pid_t number = -1;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
+
 // Runs between fork and exec, so it may only make system calls.
 [[noreturn]] void become(char** arguments, char** environment, int log, bool ends_with_caller) {
   if (ends_with_caller) ::prctl(PR_SET_PDEATHSIG, SIGKILL);
@@ -57,16 +65,66 @@ std::string_view field_in(std::string_view status, std::string_view name) {
 
 }  // namespace
 
-Process::Process(fs::path folder) : folder_(std::move(folder)) {
-  const std::string text = platform::read_text(folder_ / "pid").value_or("");
-  std::from_chars(text.data(), text.data() + text.size(), pid_);
+Process::Census Process::take_census() {
+  Census census;
+  std::error_code error;
+  for (fs::directory_iterator at("/proc", error), end; !error && at != end; at.increment(error)) {
+    const pid_t pid = number_in(at->path().filename().string());
+    // Its children may have the same command line, but lead no session.
+    if (pid <= 0 || ::getsid(pid) != pid) continue;
+    if (number_in(field_in(proc_file(pid, "status"), "Uid")) != pid_t(::getuid())) continue;
+    std::istringstream words(proc_file(pid, "cmdline"));
+    for (std::string before, word; std::getline(words, word, '\0'); before = word) {
+      if (before == "--data" || before == "--data-dir") census[word] = pid;
+    }
+  }
+  return census;
+}
+
+Process::Process(fs::path folder, const Census& census) : folder_(std::move(folder)) {
+  pid_ = number_in(platform::read_text(folder_ / "pid").value_or(""));
   if (pid_ <= 0 || proc_file(pid_, "cmdline").find('\0' + data().string() + '\0') == std::string::npos)
     pid_ = 0;
+  if (const auto found = census.find(data()); pid_ == 0 && found != census.end()) {
+    pid_ = found->second;
+    write_pid();
+  }
+}
+
+// By a rename, so that nobody reads it half written.
+bool Process::write_pid() const {
+  const fs::path draft = folder_ / "pid.new";
+  return std::ofstream(draft) << pid_ << std::endl && ::rename(draft.c_str(), (folder_ / "pid").c_str()) == 0;
+}
+
+bool Process::data_is_in_use() const {
+  const platform::Descriptor folder(::open(data().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (folder && ::flock(folder.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) return true;
+  std::error_code error;
+  for (fs::directory_iterator at(data() / "member/wal", error), end; !error && at != end;
+       at.increment(error)) {
+    const platform::Descriptor file(::open(at->path().c_str(), O_RDONLY | O_CLOEXEC));
+    struct flock lock {};
+    lock.l_type = F_RDLCK;
+    if (file && ::fcntl(file.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK) return true;
+  }
+  return false;
+}
+
+Result<> Process::check_no_stranger() {
+  const auto deadline = std::chrono::steady_clock::now() + 5s;
+  for (; !exists() && data_is_in_use(); std::this_thread::sleep_for(20ms)) {
+    if (std::chrono::steady_clock::now() < deadline) continue;
+    return failure(data().string() +
+                   " is in use by a process that cannot be found; if the folder was moved while the "
+                   "cluster ran, move it back");
+  }
+  return {};
 }
 
 Result<> Process::start(const Command& command) {
+  TW_TRY(platform::create_folder(folder_));
   std::error_code ignored;
-  fs::create_directories(folder_, ignored);
   if (fs::file_size(log(), ignored) > log_bytes_max) fs::rename(log(), folder_ / "log.1", ignored);
   const platform::Descriptor output(::open(log().c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
   if (!output) return platform::system_failure("write", log());
@@ -75,10 +133,7 @@ Result<> Process::start(const Command& command) {
   if (child < 0) return platform::system_failure("start", command.arguments[0]);
   if (child == 0) become(arguments.data(), environment.data(), output.get(), command.ends_with_caller);
   pid_ = child;
-  // By a rename, so that nobody reads it half written.
-  const fs::path draft = folder_ / "pid.new";
-  if (std::ofstream(draft) << pid_ << std::endl && ::rename(draft.c_str(), (folder_ / "pid").c_str()) == 0)
-    return {};
+  if (write_pid()) return {};
   // Nobody could find it again.
   auto error = platform::system_failure("write", folder_ / "pid");
   TW_TRY(end({this, 1}, SIGKILL));
@@ -125,6 +180,7 @@ Result<> Process::end(std::span<Process> processes, int signal) {
   for (Process& process : processes) {
     if (!gone(process))
       return failure(fmt::format("process {} of {} will not end", process.pid_, process.folder_.string()));
+    TW_TRY(process.check_no_stranger());
     std::error_code ignored;
     fs::remove(process.folder_ / "pid", ignored);
   }

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <map>
 #include <span>
 #include <string>
 #include <vector>
@@ -20,15 +21,23 @@ class Process {
     bool ends_with_caller = false;
   };
 
+  // The daemons of this user that are running, by their data folders.
+  using Census = std::map<std::filesystem::path, pid_t>;
+  static Census take_census();
+
   // `folder` must be canonical. Finds the process if it is running; a zombie, or another program
-  // that has been given the old pid, is not taken for it.
-  explicit Process(std::filesystem::path folder);
+  // that has been given the old pid, is not taken for it. With a census, it needs no pid file.
+  explicit Process(std::filesystem::path folder, const Census& census = {});
 
   // As a daemon, which shares no terminal, pipe or other descriptor with the caller.
   Result<> start(const Command& command);
   bool running();  // false as soon as it has been sent SIGKILL
   bool paused() const;
   pid_t pid() const { return pid_; }  // 0 once it is known to have gone
+  // Whether any process, known or not, has locked the data: as a node does, or as etcd does.
+  bool data_is_in_use() const;
+  // Fails if that is so for some seconds, though this process is not running.
+  Result<> check_no_stranger();
   // Sends `signal`, then SIGKILL to any that linger, and returns when all have gone.
   static Result<> end(std::span<Process> processes, int signal);
 
@@ -41,6 +50,7 @@ class Process {
 
  private:
   bool exists();
+  bool write_pid() const;
 
   std::filesystem::path folder_;
   pid_t pid_ = 0;

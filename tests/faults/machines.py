@@ -112,12 +112,14 @@ def lacking():
 
 
 class Machines(Rig):
-    """Made by `init` and `node`. Three of the nodes also run etcd."""
+    """Made by `init` and `node`. Some of the nodes also run etcd."""
 
-    def __init__(self, folder, nodes, with_disks=False, options_of=lambda node: ["--threads", "1"]):
+    def __init__(self, folder, nodes, with_disks=False, options_of=lambda node: ["--threads", "1"], members=3):
         super().__init__(folder, nodes)
         self.addresses = {node: f"{self.ip(node)}:{PORT}" for node in self.nodes}
-        self.etcd_nodes = [member * nodes // 3 for member in range(3)]
+        self.members = range(members)
+        self.etcd_nodes = [member * nodes // members for member in self.members]
+        self.rotten = set()  # nodes in whose member's files bits were flipped
         self.disks = {}
         self._with_disks = with_disks
         self._options_of = options_of
@@ -146,14 +148,15 @@ class Machines(Rig):
     def entrance(self, place=HUB):
         return self._spaces[random.choice([HUB, *self.nodes]) if place == ANYWHERE else place].entrance
 
+    def node_line(self, node):
+        line = [*self._spaces[node].entrance, BINARY, "node", "--cluster", self.file, *self._options_of(node)]
+        return [*line, "--data", self.data(node), "--listen", self.addresses[node]]
+
     def start(self, nodes):
         for node in nodes:
-            line = [*self._spaces[node].entrance, BINARY, "node", "--cluster", self.file]
-            line += self._options_of(node)
-            line += ["--data", self.data(node), "--listen", self.addresses[node]]
             with open(self.data(node).with_name("log"), "a") as log:
                 environment = os.environ | self.node_environment
-                self._processes[node] = subprocess.Popen(line, stdout=log, stderr=log, env=environment)
+                self._processes[node] = subprocess.Popen(self.node_line(node), stdout=log, stderr=log, env=environment)
             self._started[self.pid(node)] = node
 
     def pid(self, node):
@@ -170,11 +173,11 @@ class Machines(Rig):
         return pids
 
     def etcd_processes(self):
-        """The members that their nodes have seen stop, by pid. On a dead or a full disk, etcd is right to."""
+        """The members that their nodes have seen stop, by pid. On a dead, full or rotten disk, etcd is right to."""
         return {
             int(pid): member
             for member, node in enumerate(self.etcd_nodes)
-            if not (node in self.disks and self.disks[node].was_harmed)
+            if not (node in self.disks and self.disks[node].was_harmed) and node not in self.rotten
             for pid in ETCD_STOPPED.findall(self.data(node).with_name("log").read_text())
         }
 

@@ -106,6 +106,7 @@ class Rig:
         self.folder = folder
         self.file = folder / "cluster.toml"
         self.nodes = list(range(nodes))
+        self.members = range(3)  # of etcd
         self.addresses = {}
         self._started = {}  # every node process so far: its node, by pid
         self.orders = folder / "tamper"
@@ -210,7 +211,7 @@ class Rig:
 
     def etcd_leader(self):
         def leaders():
-            answers = {member: self.etcd(member, "endpoint", "status") for member in range(3)}
+            answers = {member: self.etcd(member, "endpoint", "status") for member in self.members}
             statuses = {member: answer[0]["Status"] for member, answer in answers.items() if answer}
             return [member for member, says in statuses.items() if says.get("leader") == says["header"]["member_id"]]
 
@@ -218,7 +219,7 @@ class Rig:
 
     def await_etcd(self):
         # A learner refuses to read.
-        until(lambda: all(self.etcd(member, "get", "anything") for member in range(3)), "all of etcd votes")
+        until(lambda: all(self.etcd(member, "get", "anything") for member in self.members), "all of etcd votes")
 
     def save_logs(self, target):
         for log in [*self.folder.glob("*.log"), *self.folder.glob("*/*/log"), *self.folder.glob("*/*/data/etcd/log")]:

@@ -19,6 +19,7 @@ from pathlib import Path
 
 import jobs
 import machines
+import member_faults
 import nemesis
 import varied
 from clients import ANYWHERE, Clients
@@ -113,8 +114,8 @@ class Load:
             assert not job.grid or self.clients.export_grid(job)["exit"] == 0, "a done job's grid cannot be read"
 
 
-def record(clients, load, harmers, minutes, seed):
-    """Stops making faults and jobs after `minutes`. Then every job must end."""
+def record(clients, load, harmers, minutes, seed, at_least=lambda: True):
+    """Stops making faults and jobs after `minutes`, once `at_least` holds. Then every job must end."""
 
     def harm(harmer):
         while not load.over.is_set():
@@ -127,7 +128,7 @@ def record(clients, load, harmers, minutes, seed):
             until(lambda: clients.watched, "a job is accepted")
             faults = [pool.submit(harm, harmer) for harmer in harmers]
             deadline = time.monotonic() + 60 * minutes
-            while time.monotonic() < deadline and not any(task.done() for task in lanes + faults):
+            while (time.monotonic() < deadline or not at_least()) and not any(task.done() for task in lanes + faults):
                 time.sleep(0.5)
         finally:
             load.over.set()
@@ -162,6 +163,24 @@ def soak(folder, scratch, nodes, minutes, seed, mix="even"):
         rig.close()
 
 
+def soak_members(folder, scratch, members, minutes, seed):
+    """The same for harm to etcd's members, which needs root. Each kind is drawn at least once."""
+    rig = machines.Machines(scratch, members + 1, with_disks=True, members=members)
+    try:
+        rig.up()
+        clients = Clients(rig.command, History(folder))
+        harmer = member_faults.OfMembers(rig, clients, f"{seed}/{members}")
+        load = Load(clients, len(rig.nodes), rig.all_data(), "even")
+        record(clients, load, [harmer], minutes, seed, at_least=lambda: not harmer.untried)
+        assert not rig.stopped_by_themselves(), f"nodes {rig.stopped_by_themselves()} crashed"
+    except AssertionError:
+        print(rig.call("status").stdout, judge(folder))
+        raise
+    finally:
+        rig.save_logs(folder)
+        rig.close()
+
+
 def passes(verdict):
     return not verdict.broken and len(verdict.missed) <= verdict.counts["fault"] / 2 and verdict.counts["wait"] > 0
 
@@ -178,6 +197,7 @@ def main():
     }.items():
         parser.add_argument(f"--{mix}", dest="mix", action="store_const", const=mix, default="even", help=what)
     parser.add_argument("--cluster", help="an existing cluster's file; its nodes must see the folder's .nc file")
+    parser.add_argument("--members", type=int, choices=(3, 5), help="harm so many members of etcd instead; needs root")
     options = parser.parse_args()
     folder = options.folder.resolve()
     folder.mkdir(parents=True, exist_ok=bool(options.cluster))
@@ -188,6 +208,9 @@ def main():
 
         clients = Clients(command, History(folder))
         record(clients, Load(clients, options.nodes, [], options.mix), [], options.minutes, options.seed)
+    elif options.members:
+        with tempfile.TemporaryDirectory() as scratch:
+            soak_members(folder, Path(scratch), options.members, options.minutes, options.seed)
     else:
         with tempfile.TemporaryDirectory() as scratch:
             soak(folder, Path(scratch), options.nodes, options.minutes, options.seed, options.mix)

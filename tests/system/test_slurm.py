@@ -10,7 +10,7 @@ import tempfile
 from pathlib import Path
 
 import pytest
-from harness import BINARY, PATIENCE_S, ROOT, Cluster, GatedJob, until
+from harness import BINARY, PATIENCE_S, ROOT, Cluster, GatedJob, Reference, until, write_drifters
 from ports import free_ports
 
 CONFIGURATION = """
@@ -110,4 +110,27 @@ def test_a_job_outlives_a_crash_a_lost_task_and_its_allocation(slurm, tmp_path):
     assert (state / "job").read_text().strip() == job_id
     assert job.reference().digest.encode() in subprocess.check_output(["ncdump", "-h", out])
     assert not any(node_process(state / f"data/n{node}") for node in range(1, 5))
+    shutil.rmtree(state)
+
+
+def test_a_job_whose_file_or_physics_has_changed_is_traced_anew(slurm, tmp_path):
+    state, job = tmp_path / "state", write_drifters(tmp_path, particles={"count": 50})
+
+    def trace():
+        out = tmp_path / "out.nc"
+        out.unlink(missing_ok=True)
+        script = ROOT / "deploy/trace.sbatch"
+        slurm("sbatch", "--nodes=3", f"--output={tmp_path}/%j.out", script, state, job, out, "--threads", "1")
+        until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+        assert Reference(job).digest.encode() in subprocess.check_output(["ncdump", "-h", out])
+        return (state / "job").read_text()
+
+    first = trace()
+    write_drifters(tmp_path, particles={"count": 77})
+    second = trace()
+    with open(tmp_path / "drifters.cpp", "a") as physics:
+        physics.write("// edited\n")
+    assert len({first, second, trace()}) == 3
+    write_drifters(tmp_path, particles={"count": 50})
+    assert trace() == first
     shutil.rmtree(state)

@@ -1,5 +1,9 @@
 #include "deploy/etcd/admin.hpp"
 
+#include <numeric>
+
+#include "platform/real/etcd/relief.hpp"
+
 namespace tidewright::deploy {
 namespace {
 
@@ -10,6 +14,8 @@ constexpr auto call_timeout = 5s;
 // A read that is asked during an election may never be answered, so it is soon asked again.
 // If it was merely slow, its answer counts for the later asking.
 constexpr auto probe_wait = 400ms;
+constexpr std::uint64_t bytes_per_second_min = 16 * MiB;
+constexpr const char* turn_lease = "1";
 
 }  // namespace
 
@@ -17,6 +23,19 @@ EtcdAdmin::EtcdAdmin(platform::EventLoop& loop, const platform::ClusterFile& clu
     : loop_(loop), members_(cluster.etcd), last_read_(members_.size()), gateway_(loop, cluster.credentials) {}
 
 std::optional<std::size_t> EtcdAdmin::first_in_quorum(const std::vector<std::size_t>& members) {
+  const std::vector<std::size_t> found = probe(members, 1);
+  return found.empty() ? std::nullopt : std::optional(found.front());
+}
+
+std::vector<std::size_t> EtcdAdmin::all_in_quorum() { return probe(everyone(), members_.size()); }
+
+std::vector<std::size_t> EtcdAdmin::everyone() const {
+  std::vector<std::size_t> members(members_.size());
+  std::iota(members.begin(), members.end(), 0);
+  return members;
+}
+
+std::vector<std::size_t> EtcdAdmin::probe(const std::vector<std::size_t>& members, std::size_t enough) {
   const auto began = std::chrono::steady_clock::now();
   const auto ended = std::make_shared<std::size_t>(0);
   const auto any_read = std::make_shared<const std::string>(R"({"key": "AA=="})");
@@ -29,14 +48,18 @@ std::optional<std::size_t> EtcdAdmin::first_in_quorum(const std::vector<std::siz
                   });
   }
   const auto has_read = [&](std::size_t member) { return last_read_[member] > began; };
-  loop_.run_until([&] { return std::ranges::any_of(members, has_read) || *ended == members.size(); },
-                  probe_wait);
-  const auto first = std::ranges::find_if(members, has_read);
-  return first == members.end() ? std::nullopt : std::optional(*first);
+  loop_.run_until(
+      [&] {
+        return std::size_t(std::ranges::count_if(members, has_read)) >= enough || *ended == members.size();
+      },
+      probe_wait);
+  std::vector<std::size_t> found;
+  std::ranges::copy_if(members, std::back_inserter(found), has_read);
+  return found;
 }
 
 Result<std::vector<Seat>> EtcdAdmin::seats(std::size_t member) {
-  auto list = call(members_[member].peer, "/members", nullptr);
+  auto list = call(members_[member].peer, "/members", nullptr, call_timeout);
   TW_TRY(list);
   std::vector<Seat> seats;
   for (Json& entry : *list) {
@@ -48,6 +71,30 @@ Result<std::vector<Seat>> EtcdAdmin::seats(std::size_t member) {
     seats.push_back({entry["id"], std::size_t(found - members_.begin()), entry["isLearner"] == true});
   }
   return seats;
+}
+
+Result<EtcdAdmin::Status> EtcdAdmin::status(std::size_t member) {
+  auto reply = ask(member, "/v3/maintenance/status", Json::object());
+  TW_TRY(reply);
+  const auto number = EtcdGateway::number;
+  const Json header = reply->value("header", Json::object());
+  return Status{number(header, "cluster_id"), number(header, "member_id"), number(*reply, "leader"),
+                number(*reply, "dbSize"), number(*reply, "dbSizeInUse")};
+}
+
+Result<> EtcdAdmin::take_turn(std::size_t through) {
+  const auto granted = order(through, "/v3/lease/grant", {{"ID", turn_lease}, {"TTL", "5"}});
+  // A full etcd grants nothing, and may need this member before it can be emptied.
+  if (granted || platform::says_etcd_is_full(granted.error().message)) return {};
+  return unavailable("an etcd member waits for its turn to rejoin");
+}
+
+void EtcdAdmin::end_turn(std::size_t through) {
+  std::ignore = order(through, "/v3/lease/revoke", {{"ID", turn_lease}});  // or else it lapses
+}
+
+Result<> EtcdAdmin::move_lead(std::size_t leader, const Seat& to) {
+  return order(leader, "/v3/maintenance/transfer-leadership", {{"targetID", std::to_string(to.id)}});
 }
 
 Result<> EtcdAdmin::remove(std::size_t through, const Seat& seat) {
@@ -67,16 +114,23 @@ Result<> EtcdAdmin::promote(std::size_t through, const Seat& seat) {
 }
 
 Result<> EtcdAdmin::order(std::size_t through, const char* path, const Json& body) {
-  TW_TRY(call(members_[through].client, path, body));
+  TW_TRY(ask(through, path, body));
   return {};
 }
 
-Result<EtcdAdmin::Json> EtcdAdmin::call(const std::string& address, const char* path, const Json& body) {
+Result<EtcdAdmin::Json> EtcdAdmin::ask(std::size_t member, const char* path, const Json& body,
+                                       std::uint64_t work_bytes) {
+  return call(members_[member].client, path, body,
+              call_timeout + 1s * int(work_bytes / bytes_per_second_min));
+}
+
+Result<EtcdAdmin::Json> EtcdAdmin::call(const std::string& address, const char* path, const Json& body,
+                                        platform::Duration timeout) {
   const auto reply = std::make_shared<std::optional<EtcdGateway::Reply>>();
   gateway_.call(address,
-                {path, body.is_null() ? nullptr : std::make_shared<std::string>(body.dump()), call_timeout},
+                {path, body.is_null() ? nullptr : std::make_shared<std::string>(body.dump()), timeout},
                 [reply](EtcdGateway::Reply answer) { *reply = std::move(answer); });
-  loop_.run_until([&] { return reply->has_value() || loop_.stopped(); }, 2 * call_timeout);
+  loop_.run_until([&] { return reply->has_value() || loop_.stopped(); }, 2 * timeout);
   const EtcdGateway::Reply answer = reply->value_or(EtcdGateway::Reply{.problem = "no answer"});
   if (answer.outcome != EtcdGateway::Outcome::answered)
     return unavailable("etcd at " + address + ": " + answer.problem);

@@ -8,21 +8,40 @@ namespace tidewright::deploy {
 
 class EtcdAdmin {
  public:
+  using Json = platform::EtcdGateway::Json;
+
+  struct Status {
+    std::uint64_t founding = 0, seat = 0, leader = 0;
+    std::uint64_t database_bytes = 0, used_bytes = 0;
+  };
+
   EtcdAdmin(platform::EventLoop& loop, const platform::ClusterFile& cluster);
 
   // The first of these members to complete a linearizable read, which proves that it has caught up
   // and that there is a quorum.
   std::optional<std::size_t> first_in_quorum(const std::vector<std::size_t>& members);
+  // All that do so within a moment.
+  std::vector<std::size_t> all_in_quorum();
+  std::vector<std::size_t> everyone() const;
   // As that member knows them. It needs no quorum.
   Result<std::vector<Seat>> seats(std::size_t member);
+  Result<Status> status(std::size_t member);
 
+  // The right to change the seats, for a few seconds at most. It fails if another has it.
+  Result<> take_turn(std::size_t through);
+  void end_turn(std::size_t through);
   Result<> remove(std::size_t through, const Seat& seat);
   Result<> add_learner(std::size_t through, std::size_t member);
   Result<> promote(std::size_t through, const Seat& seat);
+  Result<> move_lead(std::size_t leader, const Seat& to);
+
+  // Any call to a member's gateway. One that goes through a database of `work_bytes` is given longer.
+  Result<Json> ask(std::size_t member, const char* path, const Json& body, std::uint64_t work_bytes = 0);
 
  private:
-  using Json = platform::EtcdGateway::Json;
-  Result<Json> call(const std::string& address, const char* path, const Json& body);
+  std::vector<std::size_t> probe(const std::vector<std::size_t>& members, std::size_t enough);
+  Result<Json> call(const std::string& address, const char* path, const Json& body,
+                    platform::Duration timeout);
   Result<> order(std::size_t through, const char* path, const Json& body);
 
   platform::EventLoop& loop_;

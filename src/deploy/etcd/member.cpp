@@ -1,8 +1,12 @@
 #include "deploy/etcd/member.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
+#include <xxhash.h>
 
+#include <csignal>
+#include <random>
 #include <sstream>
 
 #include "deploy/ports.hpp"
@@ -58,53 +62,223 @@ std::vector<Seat> first_seats(std::size_t members) {
   return seats;
 }
 
+std::uint64_t draw_token() {
+  std::random_device device;
+  return std::uniform_int_distribution<std::uint64_t>(1)(device);
+}
+
+auto refusal(const fs::path& data, const std::string& whose) {
+  return bad_input(fmt::format(
+      "{} holds etcd's data of {}, and is left as it is; put the right folders back, or move this one away",
+      data.string(), whose));
+}
+
+Result<> move(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) return platform::system_failure("move", from);
+  return platform::sync_folder(to.parent_path());
+}
+
+// By way of another name, so that a crash leaves no half of it to be taken for data.
+Result<> discard(const fs::path& data) {
+  const fs::path bin = data.parent_path() / "data.gone";
+  std::error_code error;
+  fs::remove_all(bin, error);
+  if (!error && fs::exists(data, error)) TW_TRY(move(data, bin));
+  if (!error) fs::remove_all(bin, error);
+  if (error) return failure("cannot clear " + data.string() + ": " + error.message());
+  return {};
+}
+
 }  // namespace
 
 std::string peer_url(const platform::ClusterFile::EtcdMember& member) { return "https://" + member.peer; }
 
 EtcdMember::EtcdMember(platform::ClusterFile cluster, std::size_t index, const fs::path& folder,
-                       bool ends_with_caller)
-    : cluster_(std::move(cluster)), index_(index), ends_with_caller_(ends_with_caller), process_(folder) {}
+                       bool ends_with_caller, const Process::Census& census)
+    : cluster_(std::move(cluster)),
+      index_(index),
+      ends_with_caller_(ends_with_caller),
+      process_(folder, census),
+      drawn_token_(draw_token()) {}
 
 Sighting EtcdMember::sighting() {
   if (std::chrono::steady_clock::now() - last_start_ > failures_forgotten_after) failed_starts_ = 0;
-  const bool running = process_.running();
-  const auto log = read_log_end(process_.data());
-  return {running, !running && (!log || failed_starts_ >= failed_starts_max), log.value_or(LogEnd())};
+  const bool running = process_.running(), falls_back = !running && old_data_is_better();
+  const DataFolder data = DataFolder::read(falls_back ? old_data() : process_.data());
+  const bool as_known = !running && !falls_back;
+  return {.running = running,
+          .damaged = as_known && (!data.log || is_failing()),
+          .log = data.log.value_or(LogEnd()),
+          .founding = data.owner.founding,
+          .token = running || data.log != LogEnd() ? data.token : drawn_token_,
+          .learner = as_known && known_as_ == Known::learner,
+          .refused = !check_folder(),
+          .in_quorum = running && in_quorum_,
+          .passes = passes_};
 }
 
-Result<> EtcdMember::start_new_cluster() {
-  TW_TRY(set_data_aside());
-  return launch("new", first_seats(cluster_.etcd.size()));
+bool EtcdMember::is_failing() const {
+  return known_as_ == Known::damaged || failed_starts_ >= failed_starts_max;
 }
 
-Result<> EtcdMember::start_on_own_disk() { return launch("existing", first_seats(cluster_.etcd.size())); }
+// A copy that was cut short must not hide the log that it was to replace.
+bool EtcdMember::old_data_is_better() const {
+  if (!has_old_data()) return false;
+  const DataFolder now = DataFolder::read(process_.data()), old = DataFolder::read(old_data());
+  if (!old.log || !old.log->has_been_led()) return now.log == LogEnd() && old.has_history();
+  if (now.has_history() && now.owner.founding != old.owner.founding) return false;
+  return known_as_ != Known::nothing || (now.log && *now.log < *old.log);
+}
+
+Label EtcdMember::own_label() const {
+  const std::string& certificate = cluster_.credentials.certificate;
+  return {XXH3_64bits(certificate.data(), certificate.size()), std::uint32_t(index_)};
+}
+
+Result<> EtcdMember::check_folder() const {
+  for (const fs::path& data : {process_.data(), old_data()}) {
+    const auto label = read_label(data);
+    TW_TRY(label);
+    bool foreign = *label && (*label)->cluster != own_label().cluster;
+    std::error_code ignored;
+    // 0.4.0 wrote no label, but kept its cluster's certificate beside the data.
+    if (const fs::path file = process_.folder() / "certificate.pem";
+        !*label && fs::exists(data / "member", ignored) && fs::exists(file, ignored)) {
+      const auto certificate = platform::read_text(file);
+      if (!certificate) return unavailable(certificate.error().message);
+      foreign = *certificate != cluster_.credentials.certificate;
+    }
+    if (foreign) return refusal(data, "another cluster");
+    if (*label && (*label)->member != index_) {
+      const std::size_t member = (*label)->member;
+      const std::string node = member < cluster_.etcd.size() ? cluster_.etcd[member].node : "";
+      return refusal(data, fmt::format("member {}{}{}, not of member {}", member, node.empty() ? "" : " at ",
+                                       node, index_));
+    }
+  }
+  return {};
+}
+
+Result<> EtcdMember::check_founding(std::uint64_t founding) const {
+  TW_TRY(check_folder());
+  for (const fs::path& data : {process_.data(), old_data()}) {
+    const DataFolder found = DataFolder::read(data);
+    if (found.has_history() && found.owner.founding != 0 && found.owner.founding != founding) {
+      return refusal(data, fmt::format("another founding of this cluster ({:x}) than other members do",
+                                       found.owner.founding));
+    }
+  }
+  return {};
+}
+
+// Having no pid for it proves nothing.
+Result<> EtcdMember::check_stopped() {
+  if (process_.running()) return unavailable("an etcd member is still running");
+  TW_TRY(listen_url(cluster_.etcd[index_].client));
+  TW_TRY(listen_url(cluster_.etcd[index_].peer));
+  if (process_.data_is_in_use()) return unavailable("another process is using " + process_.data().string());
+  return {};
+}
+
+Result<> EtcdMember::prepare_to_copy(std::uint64_t founding, std::uint64_t database_bytes) {
+  TW_TRY(check_founding(founding));
+  TW_TRY(check_stopped());
+  TW_TRY(find_etcd());
+  TW_TRY(platform::create_folder(process_.folder()));
+  TW_TRY(keep_only_better_data());
+  TW_TRY(make_room(reserve(), process_.data(), bytes_to_rejoin(database_bytes)));
+  return write_credentials();  // which shows that the disk can be written to
+}
+
+Result<> EtcdMember::start_new_cluster(std::uint64_t token) {
+  TW_TRY(check_founding(0));
+  TW_TRY(check_stopped());
+  for (const fs::path& data : {process_.data(), old_data()}) {
+    if (DataFolder::read(data).has_history()) return unavailable("etcd cannot start on " + data.string());
+  }
+  TW_TRY(begin_new_data(token));
+  return launch("new", first_seats(cluster_.etcd.size()), token);
+}
+
+Result<> EtcdMember::start_on_own_disk() {
+  TW_TRY(check_folder());
+  TW_TRY(check_stopped());
+  if (old_data_is_better()) TW_TRY(keep_only_better_data());
+  return launch("existing", first_seats(cluster_.etcd.size()));
+}
 
 Result<> EtcdMember::start_blank(const std::vector<Seat>& seats) {
-  TW_TRY(set_data_aside());
+  TW_TRY(begin_new_data(0));
   return launch("existing", seats);
 }
 
-void EtcdMember::settle() {
+Result<> EtcdMember::stop() {
+  stopped_pid_ = process_.pid();
   failed_starts_ = 0;
+  return Process::end({&process_, 1}, SIGKILL);
+}
+
+Result<> EtcdMember::note_folder_of(std::size_t member) {
+  return write_label(process_.data(), {own_label().cluster, std::uint32_t(member), 0, owner().founding});
+}
+
+Result<> EtcdMember::note_vote() {
+  failed_starts_ = 0;
+  const auto found = read_label(process_.data());
+  TW_TRY(found);
+  Label label = own_label();
+  label.founding = owner().founding;
+  return *found == label || label.founding == 0 ? Result<>() : write_label(process_.data(), label);
+}
+
+bool EtcdMember::has_voted() const {
+  const auto label = read_label(process_.data());
+  return label && *label && (*label)->founding != 0;
+}
+
+void EtcdMember::note_quorum(bool in_it) {
+  in_quorum_ = in_it;
+  if (in_it) passes_ = 0;
+}
+
+bool EtcdMember::has_old_data() const {
   std::error_code ignored;
-  fs::remove_all(process_.folder() / "data.old", ignored);
+  return fs::exists(old_data(), ignored);
 }
 
-Result<> EtcdMember::set_data_aside() {
-  const fs::path old = process_.folder() / "data.old";
-  std::error_code error;
-  if (!fs::exists(process_.data(), error)) return {};
-  if (fs::exists(old, error)) {
-    fs::remove_all(process_.data(), error);  // it comes from an attempt that never caught up
-  } else {
-    fs::rename(process_.data(), old, error);
+Result<> EtcdMember::drop_old_data() {
+  TW_TRY(check_founding(owner().founding));
+  return discard(old_data());
+}
+
+// Leaves it in `data`.
+Result<> EtcdMember::keep_only_better_data() {
+  if (!has_old_data()) return {};
+  if (!old_data_is_better()) return discard(old_data());
+  TW_TRY(discard(process_.data()));
+  known_as_ = Known::nothing;
+  return move(old_data(), process_.data());
+}
+
+Result<> EtcdMember::begin_new_data(std::uint64_t token) {
+  TW_TRY(keep_only_better_data());
+  const bool worth_keeping = DataFolder::read(process_.data()).has_history();
+  TW_TRY(worth_keeping ? move(process_.data(), old_data()) : discard(process_.data()));
+  TW_TRY(platform::create_folder(process_.data()));
+  Label label = own_label();
+  label.token = token;
+  return write_label(process_.data(), label);
+}
+
+Result<> EtcdMember::write_credentials() const {
+  for (const auto& [name, text] : {std::pair("certificate.pem", &cluster_.credentials.certificate),
+                                   std::pair("key.pem", &cluster_.credentials.private_key)}) {
+    TW_TRY(platform::write_private(process_.folder() / name, *text));
   }
-  if (error) return failure("cannot clear " + process_.data().string() + ": " + error.message());
-  return platform::sync_folder(process_.folder());
+  return {};
 }
 
-Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats) {
+Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, std::uint64_t token) {
   const auto& own = cluster_.etcd[index_];
   const auto program = find_etcd();
   const auto for_clients = listen_url(own.client), for_peers = listen_url(own.peer);
@@ -113,9 +287,9 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats) {
   TW_TRY(for_peers);
   const fs::path certificate = process_.folder() / "certificate.pem", key = process_.folder() / "key.pem";
   TW_TRY(platform::create_folder(process_.data()));
-  fs::permissions(process_.data(), fs::perms::owner_all);
-  TW_TRY(platform::write_private(certificate, cluster_.credentials.certificate));
-  TW_TRY(platform::write_private(key, cluster_.credentials.private_key));
+  if (::chmod(process_.data().c_str(), 0700) != 0)
+    return platform::system_failure("protect", process_.data());
+  TW_TRY(write_credentials());
 
   std::vector<std::string> peers;
   peers.reserve(seats.size());
@@ -127,6 +301,8 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats) {
                     "--listen-peer-urls=" + *for_peers, "--initial-advertise-peer-urls=" + peer_url(own),
                     fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
                     fmt::format("--initial-cluster-state={}", state),
+                    // etcd makes its cluster's id from this, and talks to no member that has another.
+                    fmt::format("--initial-cluster-token={:x}", token),
                     // A member that was cut off or paused does not unseat the leader when it returns.
                     "--pre-vote",
                     // It would refuse a learner until the others had been connected for five seconds.
@@ -134,12 +310,15 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats) {
                     // These bound its disk, its memory and its log. Any stranger can cause a warning.
                     "--auto-compaction-retention=1m", "--snapshot-count=2000", "--max-wals=2",
                     "--max-snapshots=2", "--logger=zap", "--log-level=error",
-                    // Room for the seeds of deleted jobs, which linger until the next compaction.
-                    fmt::format("--quota-backend-bytes={}", 8 * GiB)},
+                    // Room for the seeds of deleted jobs, which linger until the next compaction. And more
+                    // than 0.4.0 gave it, so that one which was full can still record a deletion.
+                    fmt::format("--quota-backend-bytes={}", 9 * GiB)},
       .environment = {"GOMAXPROCS=4"},
       .ends_with_caller = ends_with_caller_};
   std::ranges::copy(security_flags(certificate, key), std::back_inserter(command.arguments));
   ++failed_starts_;
+  known_as_ = Known::nothing;
+  in_quorum_ = false;
   last_start_ = std::chrono::steady_clock::now();
   return process_.start(command);
 }

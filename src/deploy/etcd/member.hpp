@@ -3,6 +3,7 @@
 
 #include <chrono>
 
+#include "deploy/etcd/data_folder.hpp"
 #include "deploy/etcd/start_rule.hpp"
 #include "deploy/process.hpp"
 #include "platform/real/cluster_file.hpp"
@@ -14,35 +15,78 @@ struct Seat {
   std::uint64_t id = 0;
   std::size_t member = 0;  // its index in the cluster file
   bool learner = false;
+
+  bool operator==(const Seat&) const = default;
 };
 
 std::string peer_url(const platform::ClusterFile::EtcdMember& member);
 
+// Its folder holds `data`, and while it is being replaced also `data.old`. Neither is ever set aside or
+// removed if it is another cluster's, another member's, or of another founding.
 class EtcdMember {
  public:
   EtcdMember(platform::ClusterFile cluster, std::size_t index, const std::filesystem::path& folder,
-             bool ends_with_caller);
+             bool ends_with_caller, const Process::Census& census = {});
 
   std::size_t index() const { return index_; }
   Process& process() { return process_; }
   Sighting sighting();
+  LogOwner owner() const { return read_log_owner(process_.data()); }
 
-  Result<> start_new_cluster();
+  // Bad input, naming the folder, if that is another cluster's or another member's.
+  Result<> check_folder() const;
+  // The same, and also if it is of another founding than this one.
+  Result<> check_founding(std::uint64_t founding) const;
+  // All that must hold before it gives up its seat or its data: those checks, that no process has its ports
+  // or its files, and that there is room for a database of this size.
+  Result<> prepare_to_copy(std::uint64_t founding, std::uint64_t database_bytes);
+
+  Result<> start_new_cluster(std::uint64_t token);
   Result<> start_on_own_disk();
-  // With no data, in the place that `seats` gives it. The old data is kept as data.old until settle().
+  // With no data, in the place that `seats` gives it. Call prepare_to_copy() first.
   Result<> start_blank(const std::vector<Seat>& seats);
-  // To be called once it has caught up and votes.
-  void settle();
+  Result<> stop();
+  bool has_stopped(pid_t pid) const { return pid == stopped_pid_; }  // by stop(), the last time
+
+  // What the warden has found out about its data.
+  void note_damaged() { known_as_ = Known::damaged; }
+  void note_learner() { known_as_ = Known::learner; }
+  Result<> note_folder_of(std::size_t member);
+  Result<> note_vote();
+  bool has_voted() const;  // with the data that it has now
+
+  void make_way() { ++passes_; }
+  void note_quorum(bool in_it);
+
+  bool has_old_data() const;
+  // To be called once the new data has been read and checked.
+  Result<> drop_old_data();
+  void keep_room() { reserve_room(reserve(), process_.data()); }
 
  private:
-  Result<> set_data_aside();
-  Result<> launch(const char* state, const std::vector<Seat>& seats);
+  enum class Known : std::uint8_t { nothing, learner, damaged };
+
+  std::filesystem::path old_data() const { return process_.folder() / "data.old"; }
+  std::filesystem::path reserve() const { return process_.folder() / "reserve"; }
+  Label own_label() const;
+  bool is_failing() const;
+  bool old_data_is_better() const;
+  Result<> check_stopped();
+  Result<> keep_only_better_data();
+  Result<> begin_new_data(std::uint64_t token);
+  Result<> write_credentials() const;
+  Result<> launch(const char* state, const std::vector<Seat>& seats, std::uint64_t token = 0);
 
   platform::ClusterFile cluster_;
   std::size_t index_;
   bool ends_with_caller_;
   Process process_;
-  unsigned failed_starts_ = 0;  // counting one that has not settled yet
+  std::uint64_t drawn_token_;
+  Known known_as_ = Known::nothing;
+  unsigned failed_starts_ = 0;  // counting one that has not voted yet
+  std::uint32_t passes_ = 0;
+  bool in_quorum_ = false;
+  pid_t stopped_pid_ = 0;
   std::chrono::steady_clock::time_point last_start_;
 };
 

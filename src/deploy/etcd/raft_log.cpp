@@ -13,7 +13,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // From etcd's wal and walpb packages. A file is a series of protocol buffers, each after its length.
-enum class RecordType : std::uint8_t { entry = 2, checksum = 4, snapshot = 5 };
+enum class RecordType : std::uint8_t { owner = 1, entry = 2, checksum = 4, snapshot = 5 };
 constexpr std::uint64_t record_bytes_max = 16 * MiB;
 
 struct Record {
@@ -77,14 +77,43 @@ std::optional<LogEnd> end_of_segment(const fs::path& path) {
   return end;
 }
 
+std::optional<LogOwner> owner_of_segment(const fs::path& path) {
+  std::ifstream file(path, std::ios::binary);
+  try {
+    const auto first = next_record(file), second = next_record(file);
+    if (first && second && second->type == std::uint64_t(RecordType::owner) &&
+        second->checksum == extend_checksum(first->checksum, second->data)) {
+      return LogOwner{number_in(second->data, 1), number_in(second->data, 2)};
+    }
+  } catch (const protozero::exception&) {
+    return std::nullopt;
+  }
+  return std::nullopt;
+}
+
+// Newest first.
+std::set<fs::path, std::greater<>> segments_in(const fs::path& etcd_data, std::error_code& error) {
+  std::set<fs::path, std::greater<>> segments;
+  for (fs::directory_iterator at(etcd_data / "member/wal", error), end; !error && at != end;
+       at.increment(error)) {
+    if (at->path().extension() == ".wal") segments.insert(at->path());
+  }
+  return segments;
+}
+
 }  // namespace
 
-std::optional<LogEnd> read_log_end(const fs::path& etcd_data) {
-  std::set<fs::path, std::greater<>> segments;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(etcd_data / "member/wal", error)) {
-    if (entry.path().extension() == ".wal") segments.insert(entry.path());
+LogOwner read_log_owner(const fs::path& etcd_data) {
+  std::error_code ignored;
+  for (const fs::path& segment : segments_in(etcd_data, ignored)) {
+    if (const auto owner = owner_of_segment(segment)) return *owner;
   }
+  return {};
+}
+
+std::optional<LogEnd> read_log_end(const fs::path& etcd_data) {
+  std::error_code error;
+  const auto segments = segments_in(etcd_data, error);
   if (error && error != std::errc::no_such_file_or_directory) return std::nullopt;
   if (segments.empty()) return LogEnd();
   // The newest segment may hold no entry, or only a snapshot of older ones.

@@ -13,11 +13,21 @@ namespace tidewright::deploy {
 struct LogEnd {
   std::uint64_t term = 0, index = 0;
 
+  // The entries of term 1 list the first members. Each member writes them for itself, before any election.
+  bool has_been_led() const { return term > 1; }
+
   auto operator<=>(const LogEnd&) const = default;
   void serialize(auto& archive) { archive(term, index); }
 };
 
 // The last entry before any torn or damaged record. Nothing if there is a log that cannot be read at all.
 std::optional<LogEnd> read_log_end(const std::filesystem::path& etcd_data);
+
+// etcd's own ids, which stand at the head of each file of a log. Zero if none can be read.
+struct LogOwner {
+  std::uint64_t seat = 0;
+  std::uint64_t founding = 0;  // what etcd calls the cluster's id
+};
+LogOwner read_log_owner(const std::filesystem::path& etcd_data);
 
 }  // namespace tidewright::deploy

@@ -1,52 +1,140 @@
 #include "deploy/etcd/start_rule.hpp"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 namespace tidewright::deploy {
 namespace {
 
-// Of the entries that list the first members. Each member writes them for itself, before any election.
-constexpr std::uint64_t founding_term = 1;
+bool has_history(const Sighting& member) {
+  return member.log.has_been_led() || (member.damaged && member.founding != 0);
+}
+
+bool has_begun(const Sighting& member) { return member.running || member.log != LogEnd(); }
+
+bool could_lead(const Sighting& member, std::uint64_t founding) {
+  return !member.damaged && !member.learner && member.founding == founding;
+}
+
+std::vector<Start> choose_founders(std::span<const Sighting> members) {
+  std::vector starts(members.size(), Start::wait);
+  if (std::ranges::any_of(members, &Sighting::damaged)) return starts;
+  const std::uint64_t token = founding_token(members);
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    const Sighting& member = members[i];
+    if (member.learner) continue;
+    if (member.running) {
+      if (member.token != token) starts[i] = Start::stop;
+    } else {
+      starts[i] = has_begun(member) && member.token == token ? Start::own_disk : Start::new_cluster;
+    }
+  }
+  return starts;
+}
+
+// Makes up a bare majority, one member at a time.
+void add_a_voter(std::span<const Sighting> members, std::vector<bool> voters, std::uint64_t founding,
+                 bool stuck, std::vector<Start>& starts) {
+  // Whoever cannot reach the greatest log cannot learn who votes. It may be stopped, but not started.
+  const bool known = !voters.empty();
+  voters.resize(members.size(), true);
+  // The least log is the one that we can best spare.
+  const auto worth = [&](std::size_t i) {
+    return std::tuple(members[i].passes, members[i].damaged, members[i].log);
+  };
+  std::size_t voting = 0, behind = 0;
+  std::optional<std::size_t> waiting, lagging;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (!voters[i] || is_stranger(members[i], founding)) continue;
+    if (!members[i].running && starts[i] == Start::wait) {
+      if (!waiting || worth(i) < worth(*waiting)) waiting = i;
+      continue;
+    }
+    ++voting;
+    if (has_greatest_log(members, i)) continue;
+    ++behind;
+    if (!lagging || worth(i) < worth(*lagging)) lagging = i;
+  }
+  const auto is_majority = [&](std::size_t count) {
+    return 2 * count > std::size_t(std::ranges::count(voters, true));
+  };
+  if (!waiting || (is_majority(voting) && !stuck)) return;
+  if (is_majority(behind + 1)) {
+    if (stuck && lagging) starts[*lagging] = Start::stop;
+    return;
+  }
+  if (!known) return;
+  // A founder's log is as good as blank, and etcd refuses a blank member until it has once had a quorum.
+  const Sighting& next = members[*waiting];
+  const bool founder = has_begun(next) && !next.log.has_been_led() && could_lead(next, founding);
+  starts[*waiting] = founder ? Start::own_disk : Start::blank;
+}
 
 }  // namespace
 
+std::optional<std::uint64_t> prevailing_founding(std::span<const Sighting> members) {
+  std::map<std::uint64_t, std::size_t> holders;
+  for (const Sighting& member : members) {
+    if (has_history(member) && !member.learner) ++holders[member.founding];
+  }
+  if (holders.empty()) return 0;
+  for (const auto& [founding, count] : holders) {
+    if (holders.size() == 1 || 2 * count > members.size()) return founding;
+  }
+  return std::nullopt;
+}
+
+bool is_stranger(const Sighting& member, std::uint64_t founding) {
+  return has_history(member) && member.founding != 0 && member.founding != founding;
+}
+
+std::uint64_t founding_token(std::span<const Sighting> members) {
+  for (const bool begun : {true, false}) {
+    for (const Sighting& member : members) {
+      if (member.token != 0 && !member.learner && has_begun(member) == begun) return member.token;
+    }
+  }
+  return 0;
+}
+
 LogEnd greatest_log(std::span<const Sighting> members) {
+  const auto founding = prevailing_founding(members);
   LogEnd greatest;
   for (const Sighting& member : members) {
-    if (!member.damaged) greatest = std::max(greatest, member.log);
+    if (founding && could_lead(member, *founding)) greatest = std::max(greatest, member.log);
   }
   return greatest;
 }
 
-std::vector<Start> choose_starts(std::span<const Sighting> members, const std::vector<bool>& voters) {
-  std::vector starts(members.size(), Start::wait);
-  const std::size_t damaged = std::ranges::count(members, true, &Sighting::damaged);
-  const LogEnd greatest = greatest_log(members);
-  const bool never_led = greatest.term <= founding_term;
-  if (2 * damaged > members.size() || (never_led && damaged > 0)) return starts;
+bool has_greatest_log(std::span<const Sighting> members, std::size_t member) {
+  const auto founding = prevailing_founding(members);
+  return founding && could_lead(members[member], *founding) && members[member].log == greatest_log(members);
+}
 
-  std::size_t voting = 0;
-  std::optional<std::size_t> least;
-  const auto worth = [&](std::size_t i) { return std::tuple(members[i].damaged, members[i].log); };
+std::vector<Start> choose_starts(std::span<const Sighting> members, const std::vector<bool>& voters,
+                                 bool stuck) {
+  std::vector starts(members.size(), Start::wait);
+  const auto founding = prevailing_founding(members);
+  const std::size_t damaged = std::ranges::count(members, true, &Sighting::damaged);
+  if (!founding || 2 * damaged > members.size() || std::ranges::any_of(members, &Sighting::refused) ||
+      std::ranges::any_of(members, &Sighting::in_quorum)) {
+    return starts;
+  }
+  if (*founding == 0 && !greatest_log(members).has_been_led()) return choose_founders(members);
+  if (!greatest_log(members).has_been_led()) return starts;
+
+  // Two foundings never run side by side.
   for (std::size_t i = 0; i < members.size(); ++i) {
-    const Sighting& member = members[i];
-    if (!member.running && !member.damaged && (never_led || member.log == greatest)) {
-      starts[i] = member.log == LogEnd() ? Start::new_cluster : Start::own_disk;
-    }
-    if (voters.empty() || !voters[i]) continue;
-    if (member.running || starts[i] != Start::wait) {
-      ++voting;
-    } else if (!least || worth(i) < worth(*least)) {
-      least = i;
-    }
+    if (members[i].running && members[i].founding != 0 && members[i].founding != *founding)
+      starts[i] = Start::stop;
   }
-  // Make up a bare majority, one member at a time. The least log is the one that we can best spare.
-  if (least && 2 * voting <= std::size_t(std::ranges::count(voters, true))) {
-    // A founder's log is as good as blank, and etcd refuses a blank member until it has once had a quorum.
-    const bool founder = members[*least].log.term == founding_term && !members[*least].damaged;
-    starts[*least] = founder ? Start::own_disk : Start::blank;
+  if (std::ranges::count(starts, Start::stop) > 0) return starts;
+
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (!members[i].running && has_greatest_log(members, i)) starts[i] = Start::own_disk;
   }
+  add_a_voter(members, voters, *founding, stuck, starts);
   return starts;
 }
 

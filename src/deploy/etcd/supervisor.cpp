@@ -2,11 +2,10 @@
 
 #include <csignal>
 #include <mutex>
-#include <random>
 #include <set>
 #include <thread>
 
-#include "base/wire.hpp"
+#include "deploy/etcd/surveyor.hpp"
 #include "deploy/etcd/warden.hpp"
 #include "platform/real/address.hpp"
 #include "platform/real/files.hpp"
@@ -17,21 +16,15 @@ namespace {
 
 namespace fs = std::filesystem;
 using namespace std::chrono_literals;
-using platform::Channel;
 using platform::ClusterFile;
 
 // Above the node's own port: far enough for many nodes on one machine to have consecutive ports.
 constexpr unsigned client_port_offset = 1000, peer_port_offset = 2000, warden_port_offset = 3000;
 
-// A question if it has no sighting, and otherwise the answer.
-struct SurveyMessage {
-  std::uint64_t survey = 0;
-  std::optional<Sighting> sighting;
+constexpr auto while_well = 2000ms, while_not = 250ms;  // between looks
+constexpr auto hiccup_max = 5s;                         // an election, say, which is not worth a word
 
-  void serialize(auto& archive) { archive(survey, sighting); }
-};
-
-class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
+class Supervisor final : public EtcdSupervisor {
  public:
   Supervisor(ClusterFile cluster, std::size_t member, const fs::path& folder, platform::Descriptor lock,
              spdlog::logger& log)
@@ -43,10 +36,12 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
   ~Supervisor() override { loop_.stop(); }
 
   Result<> start(bool trust_disk) {
+    if (const auto own = member_.check_folder(); !own && own.error().kind == Error::Kind::bad_input)
+      return own;
     auto network = platform::make_node_network(loop_, cluster_, cluster_.etcd[member_.index()].warden, log_);
     TW_TRY(network);
     network_ = std::move(*network);
-    network_->listen(Channel::control, *this);
+    surveyor_.emplace(loop_, *network_, cluster_, member_);
     thread_ = std::jthread([this, trust_disk] { supervise(trust_disk); });
     return {};
   }
@@ -63,70 +58,47 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
       if (const auto started = member_.start_on_own_disk(); !started) report(started);
     }
     Warden warden(
-        loop_, cluster_, {&member_, 1}, [this] { return survey(); }, log_);
-    bool well = false;
-    pid_t pid = 0;  // kept from before, since a process that has gone may have none
+        loop_, cluster_, {&member_, 1}, [this] { return surveyor_->survey(); }, log_);
+    Process& process = member_.process();
+    pid_t voter = 0;  // kept from before, since a process that has gone may have none
+    auto well_at = std::chrono::steady_clock::now();
     while (!loop_.stopped()) {
-      if (well && !member_.process().running()) {
-        log_.warn("our etcd member, process {}, has stopped: see {}", pid, member_.process().log().string());
-        well = false;
+      if (voter != 0 && (!process.running() || process.pid() != voter)) {
+        if (!member_.has_stopped(voter))
+          log_.warn("our etcd member, process {}, has stopped: see {}", voter, process.log().string());
+        voter = 0;
       }
-      if (!well) well = report(warden.tend());
-      if (const pid_t now = member_.process().pid(); now != 0) pid = now;
-      loop_.run_until([this] { return loop_.stopped(); }, 250ms);
+      Result<> tended = warden.tend();
+      if (tended && process.paused()) tended = unavailable("it is paused");
+      const auto now = std::chrono::steady_clock::now();
+      if (tended) well_at = now;
+      if (tended && voter == 0) voter = process.pid();
+      if (tended || voter == 0 || now - well_at > hiccup_max) report(tended);
+      for (auto left = tended ? while_well : while_not; left > 0s && !loop_.stopped(); left -= while_not) {
+        loop_.run_until([this] { return loop_.stopped(); }, while_not);
+        if (!process.running()) break;
+      }
     }
     if (const auto ended = Process::end({&member_.process(), 1}, SIGKILL); !ended) report(ended);
   }
 
-  bool report(const Result<>& result) {
+  void report(const Result<>& result) {
     const std::string news = result ? "our etcd member votes in a quorum" : result.error().message;
     if (news != std::exchange(last_news_, news)) log_.info("{}", news);
     std::string fault = result ? "" : "its etcd member has no vote: " + cause_of(news);
     const std::scoped_lock lock(fault_mutex_);
     fault_ = std::move(fault);
-    return result.has_value();
   }
 
-  // Without room etcd starts and dies over and over, and the warden sees only that it is rejoining.
+  // Without room etcd may start and die over and over, and the warden sees only that it is starting.
   std::string cause_of(const std::string& news) {
     std::error_code error;
     const fs::space_info space = fs::space(member_.process().folder(), error);
-    if (error || space.available >= rejoining_bytes) return news;
+    if (error || space.available >= rejoining_bytes || news.find("nearly full") != std::string::npos)
+      return news;
     return fmt::format("{}; its disk is nearly full, and it may need {} MiB free to rejoin", news,
                        rejoining_bytes / MiB);
   }
-
-  Result<std::vector<Sighting>> survey() {
-    ++survey_;
-    answers_.clear();
-    for (const auto& member : cluster_.etcd) {
-      network_->send(network_->peer(member.warden), Channel::control, wire::encode(SurveyMessage{survey_}));
-    }
-    loop_.run_until([this] { return answers_.size() == cluster_.etcd.size() || loop_.stopped(); }, 1s);
-    std::vector<Sighting> sightings;
-    for (const auto& member : cluster_.etcd) {
-      const auto answer = answers_.find(network_->peer(member.warden));
-      if (answer == answers_.end()) {
-        return unavailable("etcd has no quorum, and waits for the node at " + member.node +
-                           ", which may hold the latest writes; start that node, or see --trust-etcd-disk");
-      }
-      sightings.push_back(answer->second);
-    }
-    return sightings;
-  }
-
-  void on_frame(platform::Peer from, ByteView frame) override {
-    const auto message = wire::decode<SurveyMessage>(frame);
-    if (!message) return;
-    if (!message->sighting) {
-      network_->send(from, Channel::control,
-                     wire::encode(SurveyMessage{message->survey, member_.sighting()}));
-    } else if (message->survey == survey_) {
-      answers_[from] = *message->sighting;
-    }
-  }
-
-  void on_broken(platform::Peer) override {}
 
   ClusterFile cluster_;
   platform::Descriptor lock_;
@@ -134,8 +106,7 @@ class Supervisor final : public EtcdSupervisor, platform::Network::Receiver {
   EtcdMember member_;
   platform::EventLoop loop_;
   std::unique_ptr<platform::Network> network_;
-  std::uint64_t survey_ = std::uint64_t(std::random_device()()) << 32;  // unlike any of an earlier process
-  std::map<platform::Peer, Sighting> answers_;
+  std::optional<Surveyor> surveyor_;
   std::string last_news_;
   mutable std::mutex fault_mutex_;
   std::string fault_;

@@ -1,6 +1,5 @@
 #include "deploy/etcd/warden.hpp"
 
-#include <numeric>
 #include <thread>
 
 namespace tidewright::deploy {
@@ -12,6 +11,18 @@ using SteadyClock = std::chrono::steady_clock;
 // Time for a member that has just started to replay its changes of membership, and for a leader that has
 // lost its quorum to step down, and so forget how much it believes the others have.
 constexpr auto settling_time = 2s;
+// Each is doubled whenever it may have been too short.
+constexpr auto election_time_max = 10s, catching_up_max = 90s;
+constexpr auto between_inspections_min = 10s;
+constexpr int rest_for_each_inspection = 50;  // times as long as it took
+constexpr std::uint64_t unused_bytes_max = 64 * MiB;
+
+// What will pass goes first, so that a member which needs a person does not end the tending of the others.
+void keep_first(Result<>& kept, Result<> next) {
+  if (!next && (kept || next.error().kind == Error::Kind::unavailable)) kept = std::move(next);
+}
+
+bool is_awake(EtcdMember& ward) { return ward.process().running() && !ward.process().paused(); }
 
 }  // namespace
 
@@ -21,99 +32,238 @@ Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, 
       member_count_(cluster.etcd.size()),
       wards_(wards),
       survey_(std::move(survey)),
-      log_(log) {}
+      log_(log),
+      rejoiner_(admin_, log) {}
 
 Result<> Warden::tend() {
-  std::vector<std::size_t> everyone(member_count_);
-  std::iota(everyone.begin(), everyone.end(), 0);
-  const auto through = admin_.first_in_quorum(everyone);
+  const auto through = admin_.first_in_quorum(admin_.everyone());
   if (!through) return tend_without_quorum();
-  greatest_running_since_.reset();
+  outage_.reset();
   Result<> result;
+  bool rejoining = false;
   for (EtcdMember& ward : wards_) {
-    if (auto tended = tend_with_quorum(ward, *through); !tended) result = std::move(tended);
+    const bool stopped = !ward.process().running();
+    if (stopped && rejoining) continue;
+    Result<> tended = tend_with_quorum(ward, *through);
+    ward.note_quorum(tended && is_awake(ward));
+    rejoining |= stopped && ward.process().running();
+    keep_first(result, std::move(tended));
   }
+  if (result || result.error().kind != Error::Kind::unavailable) keep_first(result, inspect());
   return result;
 }
 
 Result<> Warden::tend_with_quorum(EtcdMember& ward, std::size_t through) {
   if (!ward.process().running()) {
-    TW_TRY(rejoin(ward, through));
+    progress_[ward.index()].behind_since.reset();
+    TW_TRY(rejoiner_.rejoin(ward, through));
     return unavailable("an etcd member is rejoining");
   }
-  if (ward.process().paused()) return {};
+  Progress& progress = progress_[ward.index()];
+  Result<> voting;
+  if (!ward.process().paused() &&
+      (progress.admitted != ward.process().pid() || !admin_.first_in_quorum({ward.index()}))) {
+    voting = admit(ward, through);
+  }
+  if (voting || !progress.behind_since)
+    progress.behind_since = voting ? std::nullopt : std::optional(SteadyClock::now());
+  if (voting || SteadyClock::now() - *progress.behind_since < catching_up_max * (1 << progress.stops))
+    return voting;
+  // Damage can make etcd hang, and not only crash.
+  log_.warn("etcd member {} does not catch up, and is stopped", ward.index());
+  progress = {.stops = std::min(progress.stops + 1, 6U)};
+  TW_TRY(ward.stop());
+  return voting;
+}
+
+Result<> Warden::admit(EtcdMember& ward, std::size_t through) {
   const auto seats = admin_.seats(through);
   TW_TRY(seats);
   const auto seat = std::ranges::find(*seats, ward.index(), &Seat::member);
+  const std::uint64_t own_id = ward.owner().seat;
+  if (own_id != 0 && (seat == seats->end() || seat->id != own_id)) {
+    log_.info("etcd member {} is stopped, since the quorum has no seat for it", ward.index());
+    TW_TRY(ward.stop());
+    return unavailable("an etcd member has lost its seat");
+  }
   if (seat != seats->end() && seat->learner)
     TW_TRY(admin_.promote(through, *seat));  // refused until it is in step
   if (!admin_.first_in_quorum({ward.index()})) return unavailable("an etcd member is catching up");
-  ward.settle();
+  if (const auto noted = ward.note_vote(); !noted) log_.warn("{}", noted.error().message);
+  if (std::exchange(progress_[ward.index()].admitted, ward.process().pid()) != ward.process().pid())
+    inspection_due_ = {};
   return {};
 }
 
-Result<> Warden::rejoin(EtcdMember& ward, std::size_t through) {
-  auto seats = admin_.seats(through);
-  TW_TRY(seats);
-  // Even a learner's seat is given up: the leader remembers how much it has sent there.
-  if (const auto seat = std::ranges::find(*seats, ward.index(), &Seat::member); seat != seats->end()) {
-    TW_TRY(admin_.remove(through, *seat));
-    seats->erase(seat);
+Result<> Warden::inspect() {
+  const Time began = SteadyClock::now();
+  if (began < inspection_due_ || std::ranges::none_of(wards_, is_awake)) return {};
+  const auto audit = audit_members(admin_);
+  TW_TRY(audit);
+  for (EtcdMember& ward : wards_) {
+    if (!is_awake(ward)) continue;
+    if (std::ranges::count(audit->read, ward.index()) == 0) return unavailable("an etcd member is slow");
+    TW_TRY(replace_if_damaged(ward, *audit));
   }
-  TW_TRY(admin_.add_learner(through, ward.index()));
-  seats->push_back({.member = ward.index(), .learner = true});
-  log_.info("etcd member {} rejoins as a learner, since the others have a quorum", ward.index());
-  return ward.start_blank(*seats);
+  for (EtcdMember& ward : wards_) {
+    if (is_awake(ward) && audit->passes(ward.index())) TW_TRY(tidy(ward, *audit));
+  }
+  const Time now = SteadyClock::now();
+  const auto rest =
+      std::clamp<Time::duration>(rest_for_each_inspection * (now - began), between_inspections_min, 10min);
+  inspection_due_ = now + (audit->damaged.empty() ? rest : between_inspections_min);
+  return {};
+}
+
+// One at a time, and only if the others are a quorum without it.
+Result<> Warden::replace_if_damaged(EtcdMember& ward, const Audit& audit) {
+  if (audit.passes(ward.index())) return {};
+  log_.warn("etcd member {} holds damaged entries in {}", ward.index(), ward.process().data().string());
+  if (audit.damaged.front() != ward.index() || 2 * (audit.read.size() - 1) <= member_count_) return {};
+  TW_TRY(ward.stop());
+  ward.note_damaged();
+  return unavailable("a damaged etcd member is being replaced");
+}
+
+Result<> Warden::tidy(EtcdMember& ward, const Audit& audit) {
+  if (ward.has_old_data() && audit.agreed) {
+    const auto sound = holds_only_sound_entries(admin_, ward.index());
+    TW_TRY(sound);
+    const Result<> dropped =
+        *sound ? ward.drop_old_data() : failure("the copy that was to replace it has damaged entries");
+    if (!dropped) log_.warn("etcd member {} keeps its old data: {}", ward.index(), dropped.error().message);
+  }
+  // Its file never shrinks by itself, and is copied whole.
+  const auto status = admin_.status(ward.index());
+  std::error_code error;
+  if (status && status->database_bytes > 4 * status->used_bytes + unused_bytes_max &&
+      std::filesystem::space(ward.process().data(), error).available > bytes_to_rejoin(status->used_bytes)) {
+    std::ignore = admin_.ask(ward.index(), "/v3/maintenance/defragment", EtcdAdmin::Json::object(),
+                             status->database_bytes);  // or else the next time
+  }
+  ward.keep_room();
+  return {};
 }
 
 Result<> Warden::tend_without_quorum() {
-  if (std::ranges::all_of(wards_, [](EtcdMember& ward) { return ward.process().running(); })) {
-    return unavailable("etcd has no quorum");
+  if (!outage_) outage_.emplace(Outage());
+  for (EtcdMember& ward : wards_) {
+    ward.note_quorum(false);
+    progress_[ward.index()].behind_since.reset();
   }
+  const bool all_run = std::ranges::all_of(wards_, [](EtcdMember& ward) { return ward.process().running(); });
+  if (all_run && SteadyClock::now() - outage_->began < settling_time)
+    return unavailable("etcd has no quorum");
+  for (EtcdMember& ward : wards_) TW_TRY(ward.check_folder());
   const auto members = survey_();
+  if (!members && all_run) return unavailable("etcd has no quorum");
   TW_TRY(members);
+
   const std::vector<Seat> seats = settled_seats(*members);
   std::vector<bool> voters(seats.empty() ? 0 : member_count_);
   for (const Seat& seat : seats) voters[seat.member] = !seat.learner;
-
-  const std::vector<Start> starts = choose_starts(*members, voters);
-  for (EtcdMember& ward : wards_) {
-    switch (starts[ward.index()]) {
-      case Start::wait: break;
-      case Start::new_cluster:
-        log_.info("etcd member {} starts a new cluster, since none has ever had a leader", ward.index());
-        TW_TRY(ward.start_new_cluster());
-        break;
-      case Start::own_disk:
-        log_.info("etcd member {} starts on its own disk, now that all logs have been compared",
-                  ward.index());
-        TW_TRY(ward.start_on_own_disk());
-        break;
-      case Start::blank:
-        log_.info("etcd member {} starts blank, to be filled by a member with a greater log", ward.index());
-        TW_TRY(ward.start_blank(seats));
-        break;
+  const std::vector<Start> starts = choose_starts(*members, voters, is_stuck(*members));
+  Result<> result;
+  for (EtcdMember& ward : wards_) keep_first(result, carry_out(starts[ward.index()], ward, *members, seats));
+  TW_TRY(result);
+  if (SteadyClock::now() - outage_->last_change > settling_time &&
+      std::ranges::none_of(*members, &Sighting::in_quorum)) {
+    for (EtcdMember& ward : wards_) {
+      if ((*members)[ward.index()].running) TW_TRY(stop_if_it_cannot_vote(ward));
     }
   }
+  return explain_wait(*members);
+}
+
+// Only etcd can tell from its files that they are a learner's, or, if 0.4.0 wrote them, another member's.
+Result<> Warden::stop_if_it_cannot_vote(EtcdMember& ward) {
+  if (!is_awake(ward)) return {};
+  const auto seats = admin_.seats(ward.index()).value_or(std::vector<Seat>());
+  const auto own = std::ranges::find(seats, ward.owner().seat, &Seat::id);
+  if (own == seats.end() || (own->member == ward.index() && !own->learner)) return {};
+  // One that has voted is a learner only while it replays its log, unless it lost the news of its promotion.
+  if (own->member == ward.index() && ward.has_voted() && SteadyClock::now() - outage_->last_change < 30s)
+    return {};
+  TW_TRY(ward.stop());
+  if (own->member != ward.index()) return ward.note_folder_of(own->member);
+  log_.info("etcd member {} is stopped until there is a quorum, since it is only a learner", ward.index());
+  ward.note_learner();
+  return {};
+}
+
+Result<> Warden::carry_out(Start start, EtcdMember& ward, const std::vector<Sighting>& members,
+                           const std::vector<Seat>& seats) {
+  switch (start) {
+    case Start::wait: break;
+    case Start::new_cluster:
+      log_.info("etcd member {} starts a new cluster, since none has ever had a leader", ward.index());
+      return ward.start_new_cluster(founding_token(members));
+    case Start::own_disk:
+      log_.info("etcd member {} starts on its own disk, now that all logs have been compared", ward.index());
+      return ward.start_on_own_disk();
+    case Start::blank:
+      if (auto ready = ward.prepare_to_copy(prevailing_founding(members).value_or(0),
+                                            database_bytes_in(ward.process().data()));
+          !ready) {
+        ward.make_way();
+        return unavailable(ready.error().message);
+      }
+      log_.info("etcd member {} starts blank, to be filled by a member with a greater log", ward.index());
+      return ward.start_blank(seats);
+    case Start::stop:
+      if (!is_awake(ward)) break;
+      log_.info("etcd member {} is stopped, so that others may form a quorum", ward.index());
+      ward.make_way();
+      ++outage_->stops;
+      return ward.stop();
+  }
+  return {};
+}
+
+Result<> Warden::explain_wait(const std::vector<Sighting>& members) {
+  const auto founding = prevailing_founding(members);
   for (EtcdMember& ward : wards_) {
-    if (!(*members)[ward.index()].damaged) continue;
+    const Sighting& own = members[ward.index()];
+    if (!founding) TW_TRY(ward.check_founding(0));
+    if (founding && *founding != 0 && is_stranger(own, *founding))
+      return unavailable(ward.check_founding(*founding).error().message);
+    if (!own.damaged) continue;
     return unavailable("etcd has no quorum, and cannot start on " + ward.process().data().string() +
                        "; see " + ward.process().log().string());
   }
+  if (!founding || std::ranges::any_of(members, &Sighting::refused))
+    return unavailable(
+        "etcd has no quorum, and some members are on the wrong folders: see their nodes' logs");
   return unavailable("etcd has no quorum yet");
 }
 
-// The seats according to a member that has the greatest log and has been running for a while, if any has.
+// The seats according to a voter that has the greatest log and has been running for a while, if any has.
 std::vector<Seat> Warden::settled_seats(const std::vector<Sighting>& members) {
+  auto& since = outage_->greatest_running_since;
+  bool out_of_reach = false;
   for (std::size_t i = 0; i < members.size(); ++i) {
-    if (!members[i].running || members[i].log != greatest_log(members)) continue;
+    if (!members[i].running || !has_greatest_log(members, i)) continue;
     auto seats = admin_.seats(i);
+    out_of_reach = !seats;
     if (!seats) continue;
-    if (!greatest_running_since_) greatest_running_since_ = SteadyClock::now();
-    return SteadyClock::now() - *greatest_running_since_ < settling_time ? std::vector<Seat>() : *seats;
+    if (!since) since = SteadyClock::now();
+    const auto own = std::ranges::find(*seats, i, &Seat::member);
+    if (own != seats->end() && own->learner) continue;
+    return SteadyClock::now() - *since < settling_time ? std::vector<Seat>() : *seats;
   }
-  greatest_running_since_.reset();
+  since.reset();
+  // A member that cannot be filled from there must not be the one that all wait for.
+  if (out_of_reach && wards_.size() == 1 && SteadyClock::now() - outage_->last_change > settling_time)
+    wards_.front().make_way();
   return {};
+}
+
+bool Warden::is_stuck(const std::vector<Sighting>& members) {
+  std::vector<std::pair<bool, LogEnd>> seen;
+  seen.reserve(members.size());
+  for (const Sighting& member : members) seen.emplace_back(member.running, member.log);
+  if (std::exchange(outage_->last_seen, seen) != seen) outage_->last_change = SteadyClock::now();
+  return SteadyClock::now() - outage_->last_change > election_time_max * (1 << std::min(outage_->stops, 6U));
 }
 
 Result<> start_local_etcd(const platform::ClusterFile& cluster, std::span<EtcdMember> members,
@@ -132,6 +282,16 @@ Result<> start_local_etcd(const platform::ClusterFile& cluster, std::span<EtcdMe
       return tended;
     std::this_thread::sleep_for(30ms);
   }
+}
+
+bool etcd_has_quorum(const platform::ClusterFile& cluster) {
+  platform::EventLoop loop;
+  EtcdAdmin admin(loop, cluster);
+  for (const auto deadline = SteadyClock::now() + 3s; SteadyClock::now() < deadline;) {
+    if (admin.first_in_quorum(admin.everyone())) return true;
+    std::this_thread::sleep_for(30ms);
+  }
+  return false;
 }
 
 }  // namespace tidewright::deploy

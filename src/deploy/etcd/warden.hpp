@@ -1,10 +1,13 @@
 // Starts etcd's members so that none votes with less than it has acknowledged. If the others have a
-// quorum, a member gives up its seat and its data, and rejoins as a learner. If not, start_rule.hpp decides.
+// quorum, rejoin.hpp says how. If not, start_rule.hpp decides. A member that is found damaged is replaced.
 #pragma once
 
 #include <spdlog/logger.h>
 
-#include "deploy/etcd/admin.hpp"
+#include <map>
+
+#include "deploy/etcd/audit.hpp"
+#include "deploy/etcd/rejoin.hpp"
 
 namespace tidewright::deploy {
 
@@ -17,26 +20,56 @@ class Warden {
   Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, std::span<EtcdMember> wards,
          Survey survey, spdlog::logger& log);
 
-  // Does what can be done now. Succeeds once every ward that is not paused votes in a quorum.
-  // `unavailable` says what it is waiting for: call it again.
+  // Does what can be done now. Succeeds while every ward that is not paused votes in a quorum, and has been
+  // checked. `unavailable` says what it is waiting for: call it again. Other errors need a person.
   Result<> tend();
 
  private:
+  using Time = std::chrono::steady_clock::time_point;
+
   Result<> tend_with_quorum(EtcdMember& ward, std::size_t through);
-  Result<> rejoin(EtcdMember& ward, std::size_t through);
+  Result<> admit(EtcdMember& ward, std::size_t through);
+  Result<> inspect();
+  Result<> replace_if_damaged(EtcdMember& ward, const Audit& audit);
+  Result<> tidy(EtcdMember& ward, const Audit& audit);
+
   Result<> tend_without_quorum();
+  Result<> stop_if_it_cannot_vote(EtcdMember& ward);
   std::vector<Seat> settled_seats(const std::vector<Sighting>& members);
+  bool is_stuck(const std::vector<Sighting>& members);
+  Result<> carry_out(Start start, EtcdMember& ward, const std::vector<Sighting>& members,
+                     const std::vector<Seat>& seats);
+  Result<> explain_wait(const std::vector<Sighting>& members);
 
   EtcdAdmin admin_;
   std::size_t member_count_;
   std::span<EtcdMember> wards_;
   Survey survey_;
   spdlog::logger& log_;
-  std::optional<std::chrono::steady_clock::time_point> greatest_running_since_;
+  Rejoiner rejoiner_;
+  Time inspection_due_;
+
+  struct Progress {
+    pid_t admitted = 0;  // the process that was last seen to vote
+    std::optional<Time> behind_since;
+    unsigned stops = 0;
+  };
+  std::map<std::size_t, Progress> progress_;  // by member
+
+  // Since there was last a quorum.
+  struct Outage {
+    Time began = std::chrono::steady_clock::now(), last_change = began;
+    std::optional<Time> greatest_running_since;
+    std::vector<std::pair<bool, LogEnd>> last_seen;
+    unsigned stops = 0;
+  };
+  std::optional<Outage> outage_;
 };
 
-// Tends all the members, which are on this machine, until they are well or a minute has passed.
+// Tends all the members, which are on this machine, until they are well, or need a person, or a minute has
+// passed.
 Result<> start_local_etcd(const platform::ClusterFile& cluster, std::span<EtcdMember> members,
                           spdlog::logger& log);
+bool etcd_has_quorum(const platform::ClusterFile& cluster);
 
 }  // namespace tidewright::deploy

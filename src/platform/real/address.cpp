@@ -40,7 +40,8 @@ Result<Address> listening_address(const Address& address) {
   boost::asio::io_context io;
   boost::system::error_code error;
   const auto found = Tcp::resolver(io).resolve(address.host, "0", Tcp::resolver::numeric_service, error);
-  if (error) return bad_input(fmt::format("cannot find the host '{}': {}", address.host, error.message()));
+  // After a power cut the name server may come up later than we do, or not know us yet.
+  if (error) return unavailable(fmt::format("cannot find the host '{}': {}", address.host, error.message()));
   const auto ip = preferred_endpoint(found).address();
   // Debian resolves a machine's own name to 127.0.1.1, which is not what the others will dial.
   if (ip.is_loopback() && address.host != "localhost") return Address{"0.0.0.0", address.port};

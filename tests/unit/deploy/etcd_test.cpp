@@ -4,8 +4,10 @@
 #include <csignal>
 #include <fstream>
 
+#include "base/seal.hpp"
 #include "deploy/etcd/warden.hpp"
 #include "deploy/ports.hpp"
+#include "platform/real/etcd/entries.hpp"
 #include "unit/platform/support.hpp"
 
 namespace tidewright::deploy {
@@ -60,6 +62,50 @@ struct Etcd : testing::Test {
     return insist<Registry::Revision>(&Registry::commit, transaction);
   }
   void put(const std::string& key) { commit({.put = {{key, bytes(key)}}}); }
+
+  // As if no warden had looked at its entries yet.
+  void start_unchecked(std::size_t i) {
+    ASSERT_TRUE(members[i].start_on_own_disk());
+    await_vote(i);
+  }
+  void await_vote(std::size_t i) {
+    EtcdAdmin admin(loop, cluster);
+    const auto deadline = std::chrono::steady_clock::now() + 120s;
+    while (!admin.first_in_quorum({i})) {
+      ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+      run_for(loop, 50ms);
+    }
+  }
+  // One bit of the last character, wherever the text stands in that member's database.
+  void flip(std::size_t i, const std::string& text) {
+    await_vote(i);
+    ASSERT_TRUE(
+        EtcdAdmin(loop, cluster).ask(i, "/v3/maintenance/defragment", EtcdAdmin::Json::object(), GiB));
+    kill({i});
+    const std::string content = read_text(data(i) / "member/snap/db").value();
+    ASSERT_NE(content.find(text), std::string::npos);
+    std::fstream file(data(i) / "member/snap/db", std::ios::in | std::ios::out | std::ios::binary);
+    for (auto at = content.find(text); at != std::string::npos; at = content.find(text, at + 1))
+      file.seekp(std::streamoff(at + text.size() - 1)).put(char(text.back() ^ 1)).flush();
+    start_unchecked(i);
+  }
+  void put_as_in_0_4_0(const std::string& key) {
+    const EtcdAdmin::Json entry{{"key", to_base64(key)}, {"value", to_base64(sealed(bytes("old")))}};
+    EtcdAdmin admin(loop, cluster);
+    for (int tries = 0; !admin.ask(0, "/v3/kv/put", entry); ++tries) ASSERT_LT(tries, 20);
+  }
+  // The sound entries that one member has.
+  std::vector<std::string> keys_at(std::size_t i, const std::string& prefix) {
+    ClusterFile alone = cluster;
+    alone.etcd = {cluster.etcd[i]};
+    registry = make_registry(loop, alone);
+    std::vector<std::string> keys;
+    for (const auto& entry : get(prefix)) {
+      if (!entry.damaged) keys.push_back(entry.key);
+    }
+    registry = make_registry(loop, cluster);
+    return keys;
+  }
 
   // Member 0 alone has the last acknowledged write: 2 missed it, and 1 is back with an old disk.
   void lay_the_trap() {
@@ -129,7 +175,7 @@ TEST_F(Etcd, AnyMemberMayDieAndRejoinsUnderANewName) {
 TEST_F(Etcd, AClusterIsFoundedThoughOneMemberStartsLongBeforeTheOthers) {
   kill({0, 1, 2});
   for (const std::size_t i : {0, 1, 2}) fs::remove_all(data(i));
-  ASSERT_TRUE(members[2].start_new_cluster());
+  ASSERT_TRUE(members[2].start_new_cluster(42));
   ASSERT_TRUE(run_until(loop, [&] { return members[2].sighting().log != LogEnd(); }));
   up();
 }
@@ -187,8 +233,7 @@ TEST_F(Etcd, AFlippedBitInOneDatabaseIsNeverRead) {
   ClusterFile only_the_damaged = cluster;
   only_the_damaged.etcd.resize(1);
   registry = make_registry(loop, only_the_damaged);
-  ASSERT_TRUE(members[0].start_on_own_disk());
-  up();
+  start_unchecked(0);
   const auto read = await<std::vector<Registry::Entry>>(&Registry::get, "key");
   ASSERT_TRUE(read && read->size() == 1);
   EXPECT_TRUE(read->front().damaged);
@@ -196,6 +241,74 @@ TEST_F(Etcd, AFlippedBitInOneDatabaseIsNeverRead) {
   for (int fresh_start = 0; fresh_start < 20; ++fresh_start) {
     registry = make_registry(loop, cluster);
     EXPECT_EQ(get("key").at(0).value, bytes(value));
+  }
+}
+
+TEST_F(Etcd, AFlippedBitInAKeyNeitherHidesAnEntryNorInventsOne) {
+  const std::vector<std::string> keys{"jobs/moved-out", "jobs/moved-within", "jobs/old"};
+  commit({.put = {{keys[0], {}}, {keys[1], {}}}});
+  put_as_in_0_4_0(keys[2]);
+  for (const char* harmed : {"jobs/moved-within", "jobs/"}) {
+    flip(0, harmed);
+    for (int fresh_start = 0; fresh_start < 20; ++fresh_start) {
+      registry = make_registry(loop, cluster);
+      std::vector<std::string> found;
+      for (const auto& entry : get("jobs/")) found.push_back(entry.key);
+      EXPECT_EQ(found, keys);
+    }
+  }
+  up();
+  EXPECT_EQ(keys_at(0, "job"), keys);
+}
+
+TEST_F(Etcd, AnEntryOf040WhoseKeyIsFlippedIsOutvoted) {
+  put_as_in_0_4_0("jobs/old");
+  flip(1, "jobs/old");
+  up();
+  EXPECT_EQ(keys_at(1, "jobs/"), std::vector<std::string>{"jobs/old"});
+}
+
+TEST_F(Etcd, MembersThatAreEachDamagedElsewhereMendEachOther) {
+  for (std::size_t i = 0; i < 3; ++i)
+    commit({.put = {{std::to_string(i), bytes(fmt::format("value {}.", i))}}});
+  for (std::size_t i = 0; i < 3; ++i) flip(i, fmt::format("value {}.", i));
+  up();
+  for (std::size_t i = 0; i < 3; ++i) EXPECT_EQ(keys_at(i, "").size(), 3u);
+}
+
+TEST_F(Etcd, OldDataOutlastsACopyThatIsDamaged) {
+  commit({.put = {{"key", bytes("a value")}}});
+  kill({2});
+  fs::copy(data(2), folder.path / "2/data.old", fs::copy_options::recursive);
+  start_unchecked(2);
+  for (std::size_t i = 0; i < 3; ++i) flip(i, "a value");
+  up();
+  EXPECT_TRUE(members[2].has_old_data());
+  put("key");
+  up();
+  EXPECT_FALSE(members[2].has_old_data());
+}
+
+TEST_F(Etcd, ACopyThatWasCutShortDoesNotHideTheOldData) {
+  put("key");
+  kill({0, 1, 2});
+  fs::rename(data(0), folder.path / "0/data.old");
+  for (const std::size_t i : {1, 2}) fs::remove_all(data(i));
+  up();
+  EXPECT_EQ(get("key").size(), 1u);
+}
+
+TEST_F(Etcd, AFileThatIsMostlyUnusedIsShrunk) {
+  for (int i = 0; i < 80; ++i) commit({.put = {{"big", Bytes(MiB - 9)}}});
+  const auto revision = commit({.erase_prefixes = {"big"}});
+  ASSERT_TRUE(
+      EtcdAdmin(loop, cluster)
+          .ask(0, "/v3/kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}}, GiB));
+  for (int tries = 0; database_bytes_in(data(0)) > 16 * MiB; ++tries) {
+    ASSERT_LT(tries, 100);
+    put("freed pages are counted at a later write");
+    run_for(loop, 200ms);
+    up();
   }
 }
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <random>
 
 namespace tidewright::deploy {
 namespace {
@@ -28,6 +29,49 @@ TEST(StartRule, TheGreatestLogStartsFirstAndTheLeastIsSpared) {
   members[1].running = true;
   EXPECT_EQ(choose_starts(members, all_three), (std::vector{blank, wait, wait}));
   EXPECT_EQ(choose_starts(members, {false, true, true}), (std::vector{wait, wait, blank}));
+}
+
+TEST(StartRule, FoundersTakeTheTokenOfOneThatHasBegun) {
+  std::vector<Sighting> members{{.token = 5}, {.token = 6}, {.token = 7}};
+  EXPECT_EQ(founding_token(members), 5u);
+  members[1].running = members[2].running = true;
+  EXPECT_EQ(founding_token(members), 6u);
+  EXPECT_EQ(choose_starts(members, unknown), (std::vector{new_cluster, wait, stop}));
+}
+
+TEST(StartRule, LogsOfTwoFoundingsAreNeverCompared) {
+  std::vector<Sighting> members{
+      {.log = {9, 900}, .founding = 1}, {.log = {2, 7}, .founding = 2}, {.log = {2, 5}, .founding = 2}};
+  EXPECT_EQ(choose_starts(members, unknown), (std::vector{wait, own_disk, wait}));
+  members[0].running = true;
+  EXPECT_EQ(choose_starts(members, unknown), (std::vector{stop, wait, wait}));
+  members[0] = {.log = {2, 1}, .founding = 1};
+  members[1].running = true;
+  EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, blank}));
+  members[2] = {};
+  EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, wait}));
+}
+
+TEST(StartRule, NobodyStartsWhileAMemberIsOnAnothersFolder) {
+  const std::vector<Sighting> members{{.log = {2, 7}}, {.log = {2, 7}}, {.refused = true}};
+  EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, wait}));
+}
+
+TEST(StartRule, ALearnersLogIsNotTheGreatest) {
+  std::vector<Sighting> members{{.log = {2, 8}, .learner = true}, {.log = {2, 7}}, {}};
+  EXPECT_EQ(choose_starts(members, unknown), (std::vector{wait, own_disk, wait}));
+  members[1].running = true;
+  EXPECT_EQ(choose_starts(members, {false, true, true}), (std::vector{wait, wait, blank}));
+}
+
+TEST(StartRule, OneThatIsCutOffFromTheGreatestLogMakesWay) {
+  std::vector<Sighting> members{
+      {.running = true, .log = {2, 9}}, {.running = true, .log = {2, 5}}, {.log = {2, 8}}};
+  EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, wait}));
+  for (const auto& voters : {unknown, all_three})
+    EXPECT_EQ(choose_starts(members, voters, true), (std::vector{wait, stop, wait}));
+  members[1] = {.log = {2, 5}, .passes = 1};
+  EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, blank}));
 }
 
 // Every state of three or five members, with logs of three lengths.
@@ -56,6 +100,34 @@ TEST(StartRule, ThoseWhoAreBehindNeverBecomeAMajorityButAMajorityAlwaysStarts) {
       ASSERT_LT(2 * std::size_t(std::ranges::count_if(members, behind)), count) << state;
       ASSERT_GT(2 * running(), count) << state;
     }
+  }
+}
+
+TEST(StartRule, NoStateLosesTheBestLogOrAStrangersOrLetsThoseBehindBeAMajority) {
+  std::mt19937 dice(1);
+  for (int state = 0; state < 100'000; ++state) {
+    std::vector<Sighting> members(dice() % 2 == 0 ? 3 : 5);
+    std::vector<bool> voters;
+    for (Sighting& member : members) {
+      member = {
+          .running = dice() % 3 == 0, .log = {2, dice() % 3 + 1}, .founding = dice() % 5 == 0 ? 2u : 1u};
+      member.passes = dice() % 2;
+      member.learner = !member.running && dice() % 6 == 0;
+      member.damaged = !member.running && dice() % 6 == 0;
+      voters.push_back(!member.learner);
+    }
+    const auto starts = choose_starts(members, voters, dice() % 2 == 0);
+    const auto founding = prevailing_founding(members);
+    std::size_t behind = 0;
+    for (std::size_t i = 0; i < members.size(); ++i) {
+      const bool begins = starts[i] != wait && starts[i] != stop, best = has_greatest_log(members, i);
+      ASSERT_FALSE(begins && (members[i].running || members[i].learner || members[i].founding != founding))
+          << state;
+      ASSERT_FALSE(best && (starts[i] == blank || starts[i] == stop)) << state;
+      behind += (begins || members[i].running) && !best;
+    }
+    if (std::ranges::count(starts, blank) == 0) continue;
+    ASSERT_LE(2 * behind, std::size_t(std::ranges::count(voters, true))) << state;
   }
 }
 

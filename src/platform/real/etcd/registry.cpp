@@ -1,10 +1,10 @@
-// The Registry, kept in etcd. Its database has no checksums, so each value carries one of ours.
-#include <openssl/evp.h>
-
+// The Registry, kept in etcd.
+#include <map>
 #include <random>
+#include <set>
 
-#include "base/seal.hpp"
-#include "platform/real/etcd/gateway.hpp"
+#include "platform/real/etcd/entries.hpp"
+#include "platform/real/etcd/relief.hpp"
 #include "platform/real/services.hpp"
 
 namespace tidewright::platform {
@@ -19,40 +19,6 @@ constexpr Duration also_ask_next_after = 500ms;
 constexpr Duration first_pause = 50ms;
 constexpr int entries_per_page = 500;
 
-std::string to_base64(ByteView bytes) {
-  std::string text((bytes.size() + 2) / 3 * 4, '\0');
-  EVP_EncodeBlock(reinterpret_cast<unsigned char*>(text.data()),
-                  reinterpret_cast<const unsigned char*>(bytes.data()), int(bytes.size()));
-  return text;
-}
-
-std::string to_base64(const std::string& text) { return to_base64(std::as_bytes(std::span(text))); }
-
-template <class Container>
-std::optional<Container> from_base64(const Json& field) {
-  if (field.is_null()) return Container();
-  if (!field.is_string()) return std::nullopt;
-  const auto& text = field.get_ref<const std::string&>();
-  if (text.size() % 4 != 0) return std::nullopt;
-  Container bytes(text.size() / 4 * 3, {});
-  const int size = EVP_DecodeBlock(reinterpret_cast<unsigned char*>(bytes.data()),
-                                   reinterpret_cast<const unsigned char*>(text.data()), int(text.size()));
-  const int padding = int(text.ends_with('=')) + int(text.ends_with("=="));
-  if (size < padding) return std::nullopt;
-  bytes.resize(size - padding);
-  return bytes;
-}
-
-// The keys that begin with `prefix`. To etcd, one zero byte is both the least key and "no end".
-Json range_of(const std::string& prefix) {
-  const std::string zero(1, '\0');
-  std::string end = prefix;
-  while (end.ends_with('\xff')) end.pop_back();
-  if (!end.empty()) ++end.back();
-  return {{"key", to_base64(prefix.empty() ? zero : prefix)},
-          {"range_end", to_base64(end.empty() ? zero : end)}};
-}
-
 // The members, and which of them answered last.
 struct Members {
   Members(EventLoop& loop, const ClusterFile& cluster)
@@ -61,10 +27,20 @@ struct Members {
     favourite = std::random_device()() % addresses.size();
   }
 
+  void relieve() {
+    if (!std::exchange(relieving, true)) relieve_etcd(gateway, addresses, [this] { relieving = false; });
+  }
+
   std::unique_ptr<Clock> clock;
   EtcdGateway gateway;
   std::vector<std::string> addresses;
   std::size_t favourite;
+  bool relieving = false;
+};
+
+struct Answer {
+  Json body;
+  std::size_t member = 0;
 };
 
 // Asks one member after another, without waiting long for any, and takes the first answer.
@@ -75,22 +51,26 @@ class Call : public std::enable_shared_from_this<Call> {
   enum class Effect { reads, changes };
 
   Call(const std::shared_ptr<Members>& members, const char* path, const Json& body, Effect effect,
-       std::function<void(Result<Json>)> done)
+       const std::set<std::size_t>& left_out, std::function<void(Result<Answer>)> done)
       : members_(members),
         path_(path),
         body_(std::make_shared<std::string>(body.dump())),
         effect_(effect),
         done_(std::move(done)),
         deadline_(members->clock->now() + answer_within),
-        first_(members->favourite),
-        alarm_(members->clock->alarm([this] { ask_next(); })) {}
+        alarm_(members->clock->alarm([this] { ask_next(); })) {
+    for (std::size_t i = 0; i < members->addresses.size(); ++i) {
+      const std::size_t member = (members->favourite + i) % members->addresses.size();
+      if (!left_out.contains(member)) order_.push_back(member);
+    }
+  }
 
   void ask_next() {
     const auto self = weak_from_this().lock();
     pausing_ = nullptr;
     const auto members = members_.lock();
-    if (!members || asked_ == members->addresses.size() || sent_to_) return;
-    const std::size_t member = (first_ + asked_++) % members->addresses.size();
+    if (!members || asked_ == order_.size() || sent_to_) return;
+    const std::size_t member = order_[asked_++];
     ++waiting_;
     const auto may_send = [this, member] {
       if (!done_ || sent_to_) return false;
@@ -110,7 +90,11 @@ class Call : public std::enable_shared_from_this<Call> {
     Members& members = *members_.lock();
     if (reply.outcome == Outcome::answered) {
       members.favourite = member;
-      return finish(std::move(reply.body));
+      return finish(Answer{std::move(reply.body), member});
+    }
+    if (says_etcd_is_full(reply.problem)) {
+      members.relieve();
+      return finish(unavailable("etcd is full, and room is being made; if this lasts, delete a job"));
     }
     if (reply.outcome == Outcome::rejected)
       return finish(failure("etcd refused a request: " + reply.problem));
@@ -123,7 +107,7 @@ class Call : public std::enable_shared_from_this<Call> {
       sent_to_.reset();
     }
     if (sent_to_) return;
-    if (asked_ < members.addresses.size() && members.clock->now() < deadline_) return ask_next();
+    if (asked_ < order_.size() && members.clock->now() < deadline_) return ask_next();
     // Members that are up but have no leader are probably electing one.
     if (reached_ && members.clock->now() + pause_ < deadline_) {
       asked_ = 0;
@@ -139,7 +123,7 @@ class Call : public std::enable_shared_from_this<Call> {
                        ")"));
   }
 
-  void finish(Result<Json> result) {
+  void finish(Result<Answer> result) {
     alarm_->cancel();
     pausing_ = nullptr;
     std::exchange(done_, nullptr)(std::move(result));
@@ -149,9 +133,10 @@ class Call : public std::enable_shared_from_this<Call> {
   std::string path_;
   std::shared_ptr<const std::string> body_;
   Effect effect_;
-  std::function<void(Result<Json>)> done_;
+  std::function<void(Result<Answer>)> done_;
   Instant deadline_;
-  std::size_t first_, asked_ = 0, waiting_ = 0;
+  std::vector<std::size_t> order_;
+  std::size_t asked_ = 0, waiting_ = 0;
   std::optional<std::size_t> sent_to_;  // the member that may have carried out the change
   bool reached_ = false;
   std::string problem_;
@@ -160,78 +145,138 @@ class Call : public std::enable_shared_from_this<Call> {
   std::shared_ptr<Call> pausing_;  // keeps the call alive while no request does
 };
 
+Registry::Revision revision_of(Json& reply) {
+  return Registry::Revision(EtcdGateway::number(reply["header"], "revision"));
+}
+
+// Reads a range, page by page. A seal shows an entry that is damaged, but not one that is missing. So a
+// second member is asked too, and more while an entry is damaged in all that were.
+class Reading : public std::enable_shared_from_this<Reading> {
+ public:
+  using Entries = std::vector<Registry::Entry>;
+
+  Reading(const std::shared_ptr<Members>& members, std::string prefix,
+          std::function<void(Result<Entries>)> done)
+      : members_(members),
+        member_count_(members->addresses.size()),
+        prefix_(std::move(prefix)),
+        done_(std::move(done)) {}
+
+  void read_page(const std::string& from = "") {
+    Json request = etcd_range_of(prefix_);
+    if (!from.empty()) request["key"] = to_base64(from);
+    if (revision_ != 0) request["revision"] = std::to_string(revision_);
+    request["limit"] = entries_per_page;
+    std::make_shared<Call>(members_.lock(), "/v3/kv/range", request, Call::Effect::reads, heard_,
+                           [self = shared_from_this(), from](Result<Answer> answer) {
+                             answer ? self->take_page(*answer, from) : self->give_up(answer.error());
+                           })
+        ->ask_next();
+  }
+
+ private:
+  using Found = std::map<std::string, Registry::Entry>;
+
+  void take_page(Answer& answer, const std::string& from) {
+    if (revision_ == 0) revision_ = revision_of(answer.body);
+    answering_.insert(answer.member);
+    std::string last = from;
+    for (const EtcdEntry& entry : etcd_entries_in(answer.body)) {
+      const auto value = entry.value();
+      if (!entry.key.starts_with(prefix_)) {
+        suspect_ = true;
+        continue;
+      }
+      newest_[entry.key] = {entry.key, value ? Bytes(value->begin(), value->end()) : Bytes(),
+                            Registry::Revision(entry.revision), !value};
+      last = entry.key;
+    }
+    if (answer.body["more"] == true) return read_page(std::max(last, from) + '\0');
+    merge();
+    if (heard_.size() < member_count_ && (has_damage() || (rounds_ == 1 && wants_second_opinion())))
+      return read_page();
+    finish();
+  }
+
+  void merge() {
+    // A damaged entry that another member lacks is one whose key is damaged.
+    std::erase_if(found_,
+                  [&](const auto& each) { return each.second.damaged && !newest_.contains(each.first); });
+    for (auto& [key, entry] : newest_) {
+      const auto known = found_.find(key);
+      const auto worth = [](const Registry::Entry& each) { return std::pair(each.revision, !each.damaged); };
+      if (known == found_.end() ? rounds_ == 0 || !entry.damaged : worth(entry) > worth(known->second))
+        found_[key] = std::move(entry);
+    }
+    newest_.clear();
+    heard_.merge(answering_);
+    ++rounds_;
+  }
+
+  bool has_damage() const {
+    return std::ranges::any_of(found_, [](const auto& each) { return each.second.damaged; });
+  }
+
+  // Not for one key that was found, nor for those that are polled: they are soon written again.
+  bool wants_second_opinion() const {
+    return suspect_ ||
+           !(found_.contains(prefix_) || prefix_.starts_with("lead/") || prefix_.starts_with("join/"));
+  }
+
+  void give_up(const Error& error) {
+    if (rounds_ == 0) return done_(tl::unexpected(error));
+    if ((suspect_ || has_damage()) && 2 * heard_.size() <= member_count_)
+      return done_(unavailable("a member of etcd holds a damaged entry, and too few others answer"));
+    finish();
+  }
+
+  void finish() {
+    Entries entries;
+    entries.reserve(found_.size());
+    for (auto& [key, entry] : found_) entries.push_back(std::move(entry));
+    done_(std::move(entries));
+  }
+
+  std::weak_ptr<Members> members_;
+  std::size_t member_count_;
+  std::string prefix_;
+  std::function<void(Result<Entries>)> done_;
+  Registry::Revision revision_ = 0;  // of the first page, and so of all
+  std::size_t rounds_ = 0;
+  Found found_, newest_;                     // in the rounds so far, and in this one
+  std::set<std::size_t> heard_, answering_;  // likewise
+  bool suspect_ = false;                     // a key came that was not asked for
+};
+
 class EtcdRegistry final : public Registry {
  public:
   EtcdRegistry(EventLoop& loop, const ClusterFile& cluster)
       : members_(std::make_shared<Members>(loop, cluster)) {}
 
   void get(const std::string& prefix, std::function<void(Result<std::vector<Entry>>)> done) override {
-    auto read = std::make_shared<PagedRead>(PagedRead{range_of(prefix), {}, std::move(done)});
-    read->request["limit"] = entries_per_page;
-    read_page(read);
+    std::make_shared<Reading>(members_, prefix, std::move(done))->read_page();
   }
 
   void commit(Transaction transaction, std::function<void(Result<Revision>)> done) override {
     Json compare = Json::array(), success = Json::array();
-    for (const auto& [key, revision] : transaction.expect) {
-      compare.push_back(
-          {{"key", to_base64(key)}, {"target", "MOD"}, {"mod_revision", std::to_string(revision)}});
-    }
+    for (const auto& [key, revision] : transaction.expect) compare.push_back(etcd_expectation(key, revision));
     for (const std::string& prefix : transaction.erase_prefixes) {
-      success.push_back({{"request_delete_range", range_of(prefix)}});
+      success.push_back({{"request_delete_range", etcd_range_of(prefix)}});
     }
     for (auto& [key, value] : transaction.put) {
-      success.push_back(
-          {{"request_put", {{"key", to_base64(key)}, {"value", to_base64(sealed(std::move(value)))}}}});
+      const Bytes stored = EtcdEntry::seal(key, std::move(value));
+      success.push_back({{"request_put", {{"key", to_base64(key)}, {"value", to_base64(stored)}}}});
     }
-    call("/v3/kv/txn", {{"compare", std::move(compare)}, {"success", std::move(success)}},
-         Call::Effect::changes, [done = std::move(done)](Result<Json> reply) {
-           if (!reply) return done(tl::unexpected(reply.error()));
-           done((*reply)["succeeded"] == true ? revision_of(*reply) : 0);
-         });
+    const Json request{{"compare", std::move(compare)}, {"success", std::move(success)}};
+    std::make_shared<Call>(members_, "/v3/kv/txn", request, Call::Effect::changes, std::set<std::size_t>(),
+                           [done = std::move(done)](Result<Answer> answer) {
+                             if (!answer) return done(tl::unexpected(answer.error()));
+                             done(answer->body["succeeded"] == true ? revision_of(answer->body) : 0);
+                           })
+        ->ask_next();
   }
 
  private:
-  struct PagedRead {
-    Json request;
-    std::vector<Entry> entries;
-    std::function<void(Result<std::vector<Entry>>)> done;
-    std::size_t members_passed_over = 0;  // for holding a damaged entry
-  };
-
-  static Revision revision_of(Json& reply) {
-    return Revision(EtcdGateway::number(reply["header"], "revision"));
-  }
-
-  void call(const char* path, const Json& body, Call::Effect effect, std::function<void(Result<Json>)> done) {
-    std::make_shared<Call>(members_, path, body, effect, std::move(done))->ask_next();
-  }
-
-  void read_page(const std::shared_ptr<PagedRead>& read) {
-    call("/v3/kv/range", read->request, Call::Effect::reads, [this, read](Result<Json> reply) {
-      if (!reply) return read->done(tl::unexpected(reply.error()));
-      for (Json& pair : (*reply)["kvs"]) {
-        auto key = pair.is_object() ? from_base64<std::string>(pair["key"]) : std::nullopt;
-        auto value = key ? from_base64<Bytes>(pair["value"]) : std::nullopt;
-        const auto intact = value ? unsealed(*value) : std::nullopt;
-        if (!key) return read->done(unavailable("a member of etcd gave a malformed answer"));
-        if (!intact && ++read->members_passed_over < members_->addresses.size()) {
-          members_->favourite = (members_->favourite + 1) % members_->addresses.size();
-          read->request.emplace("revision", std::to_string(revision_of(*reply)));
-          read->request["key"] = to_base64(*key);
-          return read_page(read);
-        }
-        Entry& entry = read->entries.emplace_back(
-            Entry{std::move(*key), {}, Revision(EtcdGateway::number(pair, "mod_revision")), !intact});
-        if (intact) entry.value.assign(intact->begin(), intact->end());
-      }
-      if ((*reply)["more"] != true || read->entries.empty()) return read->done(std::move(read->entries));
-      read->request.emplace("revision", std::to_string(revision_of(*reply)));  // the first page's stays
-      read->request["key"] = to_base64(read->entries.back().key + '\0');
-      read_page(read);
-    });
-  }
-
   std::shared_ptr<Members> members_;
 };
 

@@ -1,0 +1,23 @@
+// Whether the members of etcd hold the same entries, and sound ones. etcd itself never looks.
+#pragma once
+
+#include "deploy/etcd/admin.hpp"
+
+namespace tidewright::deploy {
+
+struct Audit {
+  std::vector<std::size_t> read;     // the members that answered
+  std::vector<std::size_t> damaged;  // those of them that another could replace with no loss
+  bool agreed = true;                // all the others hold the same
+
+  bool passes(std::size_t member) const;
+};
+
+// Compares the members' own hashes, and reads all their entries only if those differ. If no member is wholly
+// sound, each damaged entry is written again from a member that has it intact.
+Result<Audit> audit_members(EtcdAdmin& admin);
+
+// Reads every entry of one member, and says whether all their seals hold.
+Result<bool> holds_only_sound_entries(EtcdAdmin& admin, std::size_t member);
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,123 @@
+#include "deploy/etcd/data_folder.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "base/seal.hpp"
+#include "base/wire.hpp"
+#include "platform/real/files.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+namespace fs = std::filesystem;
+
+// etcd claims this much for the file of its log that it writes to, and as much for the next.
+constexpr std::uint64_t segment_bytes = 64'000'000;
+constexpr std::uint64_t margin_bytes = 16 * MiB;
+
+// The end of a file, which has space on the disk but holds nothing that is needed.
+struct Slack {
+  fs::path file;
+  std::uint64_t from = 0, bytes = 0;
+};
+
+Slack slack_of(const fs::path& path, bool all_of_it) {
+  const platform::Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status {};
+  if (!file || ::fstat(file.get(), &status) != 0) return {path};
+  const off_t from = all_of_it ? 0 : ::lseek(file.get(), 0, SEEK_HOLE);
+  if (from < 0 || (!all_of_it && ::lseek(file.get(), from, SEEK_DATA) >= 0)) return {path};
+  return {path, std::uint64_t(from), std::uint64_t(std::max<off_t>(status.st_blocks * 512 - from, 0))};
+}
+
+std::vector<Slack> slack_in(const fs::path& data) {
+  std::vector<Slack> found;
+  std::error_code error;
+  for (fs::directory_iterator at(data / "member/wal", error), end; !error && at != end; at.increment(error)) {
+    const fs::path kind = at->path().extension();
+    if (kind == ".wal" || kind == ".tmp") found.push_back(slack_of(at->path(), kind == ".tmp"));
+  }
+  return found;
+}
+
+std::uint64_t free_bytes_at(const fs::path& folder) {
+  std::error_code error;
+  const fs::space_info space = fs::space(folder, error);
+  return error ? 0 : space.available;
+}
+
+std::uint64_t size_of(const fs::path& file) {
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(file, error);
+  return error ? 0 : size;
+}
+
+}  // namespace
+
+Result<std::optional<Label>> read_label(const fs::path& data) {
+  std::error_code error;
+  if (!fs::exists(data / "label", error) && !error) return std::nullopt;
+  const auto text = platform::read_text(data / "label");
+  if (!text) return unavailable(text.error().message);
+  const auto intact = unsealed(std::as_bytes(std::span(*text)));
+  return intact ? wire::decode<Label>(*intact) : std::nullopt;
+}
+
+Result<> write_label(const fs::path& data, const Label& label) {
+  const Bytes bytes = sealed(wire::encode(label));
+  return platform::write_private(data / "label", {reinterpret_cast<const char*>(bytes.data()), bytes.size()});
+}
+
+DataFolder DataFolder::read(const fs::path& data) {
+  const Label label = read_label(data).value_or(std::nullopt).value_or(Label());
+  DataFolder found{read_log_end(data), read_log_owner(data), label.token};
+  if (found.owner.founding != 0) return found;
+  if (label.founding != 0 || found.log != LogEnd()) found.log.reset();
+  found.owner.founding = label.founding;
+  return found;
+}
+
+// The entries may come as a log, and then take their room twice.
+std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes) {
+  return 2 * segment_bytes + 2 * database_bytes + margin_bytes;
+}
+
+std::uint64_t database_bytes_in(const fs::path& data) { return size_of(data / "member/snap/db"); }
+
+void reserve_room(const fs::path& reserve, const fs::path& data) {
+  std::uint64_t written = 0;
+  for (const Slack& slack : slack_in(data)) written += slack.from;
+  const std::uint64_t wanted = (2 * database_bytes_in(data) + std::min(written, segment_bytes)) / MiB * MiB;
+  const std::uint64_t held = size_of(reserve);
+  if (wanted == held) return;
+  const platform::Descriptor file(::open(reserve.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
+  std::error_code ignored;
+  if (wanted < held) {
+    fs::resize_file(reserve, wanted, ignored);
+  } else if (file && free_bytes_at(data) > wanted - held + bytes_to_rejoin(0)) {
+    ::fallocate(file.get(), 0, 0, off_t(wanted));
+  }
+}
+
+Result<> make_room(const fs::path& reserve, const fs::path& data, std::uint64_t bytes) {
+  const fs::path folder = data.parent_path();
+  std::uint64_t within_reach = free_bytes_at(folder);
+  if (within_reach >= bytes) return {};
+  std::vector<Slack> slacks = slack_in(data);
+  slacks.push_back(slack_of(reserve, true));
+  for (const Slack& slack : slacks) within_reach += slack.bytes;
+  if (within_reach < bytes) {
+    return failure(fmt::format("the disk of {} is nearly full: etcd needs {} MiB more to rejoin",
+                               folder.string(), (bytes - within_reach) / MiB + 1));
+  }
+  std::error_code ignored;
+  for (const Slack& slack : slacks) {
+    if (slack.bytes > 0) fs::resize_file(slack.file, slack.from, ignored);
+  }
+  return {};
+}
+
+}  // namespace tidewright::deploy

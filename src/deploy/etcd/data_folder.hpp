@@ -1,0 +1,46 @@
+// A folder of etcd's data, as it lies on the disk: whose it is, and how much room it takes.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "base/result.hpp"
+#include "deploy/etcd/raft_log.hpp"
+
+namespace tidewright::deploy {
+
+// Ours, beside etcd's own files. 0.4.0 wrote none.
+struct Label {
+  std::uint64_t cluster = 0;  // a hash of its certificate
+  std::uint32_t member = 0;
+  std::uint64_t token = 0;     // if the member was a founder
+  std::uint64_t founding = 0;  // once it has voted
+
+  bool operator==(const Label&) const = default;
+  void serialize(auto& archive) { archive(cluster, member, token, founding); }
+};
+
+// Nothing if there is none, or it is damaged. An error if it cannot be read just now.
+Result<std::optional<Label>> read_label(const std::filesystem::path& data);
+Result<> write_label(const std::filesystem::path& data, const Label& label);
+
+struct DataFolder {
+  std::optional<LogEnd> log;  // nothing if it cannot be read, or has gone missing
+  LogOwner owner;
+  std::uint64_t token = 0;
+
+  static DataFolder read(const std::filesystem::path& data);
+  // Whether it may hold anything that a client wrote.
+  bool has_history() const { return !log || log->has_been_led(); }
+};
+
+// What a member needs free to copy a database of this size.
+std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes);
+std::uint64_t database_bytes_in(const std::filesystem::path& data);
+
+// The file `reserve` holds the part of that room which grows with the data. It takes only what is free.
+void reserve_room(const std::filesystem::path& reserve, const std::filesystem::path& data);
+// For a member that is stopped. If less than `bytes` are free, it gives up the reserve, and the space that
+// etcd has claimed but not written to. If even that would be too little, it changes nothing and says so.
+Result<> make_room(const std::filesystem::path& reserve, const std::filesystem::path& data,
+                   std::uint64_t bytes);
+
+}  // namespace tidewright::deploy

@@ -1,0 +1,98 @@
+"""etcd comes back though a link is cut or a disk is nearly full, and its members outlast harm to their folders."""
+
+import os
+import shutil
+
+import machines
+import pytest
+import soak
+from judge import judge
+from machines import Disk, apart
+from product import Cluster, Etcd, until, write_job
+from rig import frozen, kill
+
+
+def accepts_a_job(rig):
+    job = write_job(rig.folder, particles={"count": 50})
+    until(lambda: rig.call("submit", job).returncode == 0, "a job is accepted", 150)
+
+
+def leave_free(folder, mebibytes):
+    with open(folder / "ballast", "wb") as ballast:
+        os.posix_fallocate(ballast.fileno(), 0, shutil.disk_usage(folder).free - mebibytes * 2**20)
+
+
+def test_a_restart_beside_a_cut_link_does_not_end_the_quorum(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3)).rig
+    leader = rig.etcd_leader()
+    far, middle = (node for node in rig.nodes if node != leader)
+    rig.block(apart([leader], [far]))
+    until(lambda: rig.etcd(leader, "del", "nothing"), "a write that the far member lacks")
+    kill(rig.pids([middle]))
+    rig.etcd(leader, "del", "nothing", "--command-timeout=1s")  # and one that only the leader has
+    rig.start([middle])
+    accepts_a_job(rig)
+
+
+def test_logs_are_compared_round_a_cut_link(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3)).rig
+    kill(rig.pids([2]))
+    kill(rig.pids([1]))
+    rig.etcd(0, "del", "nothing", "--command-timeout=1s")
+    kill(rig.pids([0]))
+    rig.block(apart([0], [1]))
+    rig.start(rig.nodes)
+    accepts_a_job(rig)
+
+
+def test_a_member_rejoins_on_a_disk_that_another_program_has_nearly_filled(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
+    until(lambda: rig.count_in_logs("votes in a quorum")[2], "its node has seen it well")
+    kill(rig.pids([2]))
+    leave_free(rig.data(2), 50)
+    rig.start([2])
+    until(lambda: rig.etcd(2, "get", "anything"), "it votes", 120)
+
+
+def test_a_member_keeps_its_seat_and_its_data_until_it_has_room(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
+    seats = until(lambda: rig.etcd(0, "member", "list"), "etcd answers")["members"]
+    with frozen(rig.pids([2])):
+        leave_free(rig.data(2), 2)
+        kill(rig.pids([2]))
+    rig.start([2])
+    until(lambda: rig.count_in_logs("more to rejoin|rejoins as a learner")[2], "its node has decided")
+    assert {seat["ID"] for seat in rig.etcd(0, "member", "list")["members"]} == {seat["ID"] for seat in seats}
+    assert not (rig.data(2) / "etcd/data.old").exists()
+
+
+def test_up_starts_the_nodes_though_a_member_has_no_room(root, tmp_path):
+    (folder := tmp_path / "disk").mkdir()
+    disk, cluster = Disk(tmp_path / "image", folder), Cluster(folder / "cluster")
+    try:
+        job_id, etcd = cluster.up(2, 1).trace(write_job(tmp_path, particles={"count": 50})), Etcd(cluster.file)
+        pids = [int((cluster.folder / "etcd/0/pid").read_text()), *cluster.pids()]
+        kill(pids)
+        shutil.rmtree(cluster.folder / "etcd/0")
+        leave_free(folder, 40)
+        cluster.up()
+        assert not etcd.votes(0)
+        cluster.read(job_id)
+        cluster("delete", job_id)
+        (folder / "ballast").unlink()
+        cluster.up()
+        assert etcd.votes(0)
+    finally:
+        cluster.down()
+        disk.unmount()
+        shutil.rmtree(tmp_path)
+
+
+@pytest.mark.parametrize("members", [3, 5])
+def test_random_harm_to_members_under_load(root, record, tmp_path, members):
+    try:
+        soak.soak_members(record, tmp_path, members, minutes=0.75, seed=1)
+    finally:
+        shutil.rmtree(tmp_path, ignore_errors=True)
+    verdict = judge(record)
+    assert not verdict.broken and verdict.counts["wait"] > 0, str(verdict)

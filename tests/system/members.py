@@ -1,0 +1,176 @@
+"""Nodes that are started by hand and each run a member of etcd, and ways to see and to harm those members."""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import signal
+import ssl
+import subprocess
+import tomllib
+from concurrent.futures import ThreadPoolExecutor
+
+from harness import BINARY, Cluster, command_line, tidewright, until
+from ports import free_ports
+
+# It holds a member back for as long as there is a file `gate` beside its data, or pauses it once for `pause`.
+WRAPPER = """#!/bin/sh
+while [ -e "$2/../gate" ]; do sleep 0.05; done
+if [ -e "$2/../pause" ]; then rm "$2/../pause"; kill -STOP $$; fi
+exec {etcd} "$@" {options}
+"""
+
+
+def wrapped_etcd(folder, options=""):
+    """An environment in which Tidewright finds etcd behind WRAPPER."""
+    (wrapper := folder / "bin/etcd").parent.mkdir()
+    wrapper.write_text(WRAPPER.format(etcd=shutil.which("etcd"), options=options))
+    wrapper.chmod(0o755)
+    return {"PATH": f"{wrapper.parent}:{os.environ['PATH']}"}
+
+
+def encoded(text):
+    return base64.b64encode(text).decode()
+
+
+def flip(database, mark):
+    """One bit, wherever `mark` stands in the file."""
+    with open(database, "r+b", buffering=0) as file:
+        content, at, count = file.read(), -1, 0
+        while (at := content.find(mark, at + 1)) >= 0:
+            count += os.pwrite(file.fileno(), bytes([content[at] ^ 1]), at)
+    assert count > 0, "nothing to flip"
+
+
+class Etcd:
+    """A cluster's etcd, as a client of its own sees it."""
+
+    def __init__(self, cluster_file):
+        cluster = tomllib.loads(cluster_file.read_text())
+        self.members = cluster["etcd"]
+        (pem := cluster_file.with_name("test.pem")).write_text(
+            cluster["credentials"]["certificate"] + cluster["credentials"]["private_key"]
+        )
+        self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        self._tls.check_hostname, self._tls.verify_mode = False, ssl.CERT_NONE
+        self._tls.load_cert_chain(pem)
+
+    def call(self, member, path, body=None, port="client", times=1):
+        """None if it fails."""
+        connection = http.client.HTTPSConnection(self.members[member][port], context=self._tls, timeout=5)
+        with contextlib.closing(connection), contextlib.suppress(OSError, http.client.HTTPException):
+            for _ in range(times):
+                connection.request("GET" if body is None else "POST", path, None if body is None else json.dumps(body))
+                reply = connection.getresponse()
+                text = reply.read()
+            return json.loads(text) if reply.status == 200 else None
+        return None
+
+    def votes(self, member):
+        return self.call(member, "/v3/kv/range", {"key": "AA=="}) is not None
+
+    def await_votes(self, members=None):
+        for member in range(len(self.members)) if members is None else members:
+            until(lambda member=member: self.votes(member), f"member {member} votes")
+
+    def leader(self):
+        def leads(member):
+            status = self.call(member, "/v3/maintenance/status", {})
+            return status and status.get("leader") == status["header"]["member_id"]
+
+        return until(lambda: list(filter(leads, range(len(self.members)))), "etcd has a leader")[0]
+
+    def learners(self, through):
+        peers = ["https://" + member["peer"] for member in self.members]
+        seats = self.call(through, "/members", port="peer") or []
+        return [peers.index(seat["peerURLs"][0]) for seat in seats if seat.get("isLearner")]
+
+    def value(self, member, key):
+        """As that member has it, be it a learner."""
+        reply = self.call(member, "/v3/kv/range", {"key": encoded(key), "serializable": True}) or {}
+        return base64.b64decode(reply.get("kvs", [{}])[0].get("value", ""))
+
+    def age(self):
+        """Writes until etcd has cut its log. A learner is then sent the leader's file, and not its entries."""
+
+        def index():
+            return int((self.call(0, "/v3/maintenance/status", {}) or {}).get("raftIndex", 0))
+
+        def write(_):
+            self.call(0, "/v3/kv/deleterange", {"key": "AA=="}, times=50)
+
+        with ThreadPoolExecutor(20) as pool:
+            until(lambda: list(pool.map(write, range(20))) and index() > 6500, "the log is cut")
+
+
+class Members(Cluster):
+    def __init__(self, folder, count, addresses=None):
+        super().__init__(folder)
+        folder.mkdir(exist_ok=True)
+        self.all = range(count)
+        self.addresses = addresses or [f"127.0.0.1:{port}" for port in free_ports(count)]
+        self.processes = {}
+        self._environment = os.environ | wrapped_etcd(folder)
+        tidewright("init", "--cluster", self.file, "--etcd", ",".join(self.addresses))
+        self.etcd = Etcd(self.file)
+
+    def etcd_folder(self, node):
+        return self.node_folder(node) / "data/etcd"
+
+    def database(self, node):
+        return self.etcd_folder(node) / "data/member/snap/db"
+
+    def start(self, nodes):
+        for node in nodes:
+            line = [BINARY, "node", "--cluster", self.file, "--data", self.node_folder(node) / "data", "--threads", "1"]
+            line += ["--listen", self.addresses[node], "--host", f"machine{node}"]
+            self.node_folder(node).mkdir(parents=True, exist_ok=True)
+            with open(self.node_folder(node) / "log", "a") as log:
+                self.processes[node] = subprocess.Popen(line, stderr=log, env=self._environment)
+
+    def start_all(self):
+        """Returns once all vote, and have nothing left to tidy."""
+        self.start(node for node in self.all if node not in self.processes)
+        self.etcd.await_votes()
+        for node in self.all:
+            until(lambda node=node: self.last_news(node).endswith("votes in a quorum"), "its node has seen it vote")
+        return self
+
+    def member_pid(self, node):
+        with contextlib.suppress(OSError):
+            pid = int((self.etcd_folder(node) / "pid").read_text())
+            return pid if bytes(self.etcd_folder(node) / "data") in command_line(pid) else None
+        return None
+
+    def kill(self, nodes):
+        for node in list(nodes):
+            process = self.processes.pop(node)
+            process.send_signal(signal.SIGKILL)
+            process.wait()
+            until(lambda node=node: not self.member_pid(node), "etcd has ended with its node")
+            with open(self.node_folder(node) / "log", "a") as log:
+                print("the node and its etcd member were killed", file=log)
+
+    def log(self, node):
+        return (self.node_folder(node) / "log").read_text()
+
+    def last_news(self, node):
+        return ["", *(line for line in self.log(node).splitlines() if "etcd member" in line)][-1]
+
+    def restart_as_learner(self, node, through):
+        """Returns once it has a learner's seat. Put a file `gate` or `pause` in its folder to keep it there."""
+        self.kill([node])
+        self.start([node])
+        until(lambda: self.etcd.learners(through) == [node] and self.member_pid(node), "it is a learner")
+
+    def traced(self, job_file):
+        """A done job's id and its records."""
+        job_id = until(lambda: self("submit", job_file, expect=None).stdout.strip(), "a job is accepted")
+        self.wait(job_id)
+        return job_id, self.read(job_id)
+
+    def reads(self, job_id):
+        self.wait(job_id)
+        return job_id, self.read(job_id)

@@ -1,0 +1,238 @@
+"""No sound member of etcd loses its seat or its data to a wrong folder, a second fault or a flipped bit."""
+
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import BINARY, PATIENCE_S, command_line, tidewright, until, write_job
+from members import Etcd, Members, encoded, flip, wrapped_etcd
+
+
+@pytest.fixture
+def members(tmp_path):
+    """`members(count)` makes a cluster that is not started yet."""
+    made = []
+
+    def make(count, addresses=None):
+        made.append(Members(tmp_path / f"cluster{len(made)}", count, addresses))
+        return made[-1]
+
+    yield make
+    for cluster in made:
+        cluster.kill(cluster.processes)
+        print(cluster.log_tails(40))
+    shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture
+def job(tmp_path):
+    return write_job(tmp_path, particles={"count": 50})
+
+
+def contents(folder):
+    return {path.relative_to(folder): hash(path.read_bytes()) for path in folder.glob("data/**/*") if path.is_file()}
+
+
+def as_written_by_0_4_0(folder):
+    (folder / "data/label").unlink(missing_ok=True)
+
+
+def swap(one, other):
+    aside = one.rename(one.with_name("aside"))
+    other.rename(one)
+    aside.rename(other)
+
+
+def all_pids(cluster):
+    return {file: int(file.read_text()) for file in cluster.folder.glob("*/*/pid")}
+
+
+def test_up_and_down_find_processes_that_have_no_pid_files(start_cluster, job):
+    cluster = start_cluster(2)
+    job_id, pids = cluster.trace(job), all_pids(cluster)
+    try:
+        for file in pids:
+            file.unlink()
+        assert all_pids(cluster.up()) == pids
+        for file in pids:
+            file.unlink()
+        cluster.down()
+        assert not any(map(command_line, pids.values()))
+    finally:
+        for pid in pids.values():
+            if any(bytes(cluster.folder) in word for word in command_line(pid)):
+                os.kill(pid, signal.SIGKILL)
+    cluster.up().wait(job_id)
+
+
+def test_a_folder_that_was_moved_while_it_ran_is_left_alone(start_cluster, job):
+    cluster = start_cluster(2)
+    job_id, pids = cluster.trace(job), all_pids(cluster)
+    moved = cluster.folder.rename(cluster.folder.with_suffix(".moved"))
+    try:
+        assert "move it back" in tidewright("down", "--dir", moved, expect=1).stderr
+        assert "move it back" in tidewright("up", "--dir", moved, expect=1).stderr
+    finally:
+        moved.rename(cluster.folder)
+    assert all_pids(cluster) == pids
+    Etcd(cluster.file).await_votes()
+    cluster.wait(job_id)
+
+
+@pytest.mark.parametrize("labelled", [True, False], ids=["labelled", "of 0.4.0"])
+def test_another_clusters_folder_is_refused(members, job, labelled):
+    earlier = members(3).start_all()
+    earlier.kill(earlier.all)
+    cluster = members(3, earlier.addresses).start_all()
+    done = cluster.traced(job)
+    cluster.kill(cluster.all)
+    if not labelled:
+        as_written_by_0_4_0(earlier.etcd_folder(0))
+    swap(cluster.etcd_folder(0), earlier.etcd_folder(0))
+    before = [contents(cluster.etcd_folder(node)) for node in cluster.all]
+    cluster.start(cluster.all)
+    assert cluster.processes[0].wait(60) == 2
+    assert f"{cluster.etcd_folder(0)}/data holds etcd's data of another cluster" in cluster.log(0)
+    assert [contents(cluster.etcd_folder(node)) for node in cluster.all] == before
+    cluster.kill([0])
+    swap(cluster.etcd_folder(0), earlier.etcd_folder(0))
+    assert cluster.start_all().reads(done[0]) == done
+
+
+def test_true_folders_outlast_a_start_on_empty_ones(members, job):
+    cluster = members(3).start_all()
+    done = cluster.traced(job)
+    cluster.kill(cluster.all)
+    true = [cluster.node_folder(node) / "true" for node in cluster.all]
+    for node in cluster.all:
+        (cluster.node_folder(node) / "data").rename(true[node])
+    cluster.start_all()
+    for node in cluster.all:
+        cluster.kill([node])
+        swap(cluster.node_folder(node) / "data", true[node])
+        before = contents(cluster.etcd_folder(node))
+        cluster.start([node])
+        if node == 0:
+            until(lambda: "another founding" in cluster.log(0) or cluster.etcd.votes(0), "it has decided")
+            assert f"{cluster.etcd_folder(0)}/data holds etcd's data of another founding" in cluster.log(0)
+            assert contents(cluster.etcd_folder(0)) == before
+    cluster.start_all()
+    assert cluster.etcd.value(0, f"jobs/{done[0]}".encode())
+    assert cluster.reads(done[0]) == done
+
+
+@pytest.mark.parametrize("labelled", [True, False], ids=["labelled", "of 0.4.0"])
+def test_members_on_each_others_folders_say_so(members, job, labelled):
+    cluster = members(3).start_all()
+    done = cluster.traced(job)
+    cluster.kill(cluster.all)
+    folders = [cluster.etcd_folder(node) for node in cluster.all]
+    for folder in [] if labelled else folders:
+        as_written_by_0_4_0(folder)
+    for other in (1, 2):
+        swap(folders[0], folders[other])
+    cluster.start(cluster.all)
+    until(lambda: any("data of member" in cluster.log(node) for node in cluster.all), "a node names the folder", 90)
+    assert not labelled or [process.wait(PATIENCE_S) for process in cluster.processes.values()] == [2, 2, 2]
+    cluster.kill(cluster.all)
+    for other in (2, 1):
+        swap(folders[0], folders[other])
+    assert cluster.start_all().reads(done[0]) == done
+
+
+def test_of_five_one_that_is_lost_while_it_rejoins_keeps_no_other_out(members, job):
+    cluster = members(5).start_all()
+    (cluster.etcd_folder(4) / "gate").touch()
+    cluster.restart_as_learner(4, through=0)
+    cluster.kill([4])
+    for node in (3, 2):
+        cluster.kill([node])
+        cluster.start([node])
+        until(lambda node=node: cluster.etcd.votes(node), "it votes again", 120)
+    (cluster.etcd_folder(4) / "gate").unlink()
+    cluster.start_all().traced(job)
+
+
+def test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own(members, job):
+    cluster = members(3).start_all()
+    done, etcd = cluster.traced(job), cluster.etcd
+    (gate := cluster.etcd_folder(2) / "gate").touch()
+    cluster.restart_as_learner(2, through=0)
+    cluster.processes[2].send_signal(signal.SIGSTOP)  # so that it is never promoted
+    gate.unlink()
+    until(lambda: etcd.value(2, f"jobs/{done[0]}".encode()), "the learner has caught up")
+    leader = etcd.leader()
+    os.kill(cluster.member_pid(1 - leader), signal.SIGSTOP)
+    etcd.call(leader, "/v3/kv/deleterange", {"key": encoded(b"nothing")})  # which only the learner gets
+    cluster.kill(cluster.all)
+    shutil.rmtree(cluster.etcd_folder(leader))
+    shutil.rmtree(cluster.etcd_folder(2) / "data.old")
+    cluster.start(cluster.all)
+    until(lambda: all(map(etcd.votes, cluster.all)), "all vote", 120)
+    assert "starts blank" not in cluster.log(1 - leader)
+    assert cluster.reads(done[0]) == done
+
+
+def test_a_member_that_is_paused_while_it_rejoins_is_promoted_later(members):
+    cluster = members(3).start_all()
+    (cluster.etcd_folder(2) / "pause").touch()
+    cluster.restart_as_learner(2, through=0)
+    until(lambda: "is paused" in cluster.log(2) or cluster.log(2).count("votes in a quorum") > 1, "its node notices")
+    os.kill(cluster.member_pid(2), signal.SIGCONT)
+    until(lambda: cluster.etcd.votes(2), "it votes", 120)
+
+
+def test_a_damaged_leader_is_not_copied_but_replaced(members, job):
+    cluster = members(3).start_all()
+    done, etcd = cluster.traced(job), cluster.etcd
+    etcd.age()
+    key, leader = f"jobs/{done[0]}".encode(), etcd.leader()
+    sound = until(lambda: etcd.value(leader, key), "the record is read")
+    other = (leader + 1) % 3
+    cluster.kill([other])
+    flip(cluster.database(leader), sound[20:])
+    cluster.start([other])
+    assert until(lambda: etcd.votes(other) and etcd.value(other, key), "it has rejoined") == sound
+    until(lambda: etcd.value(leader, key) == sound, "the damaged member has been replaced")
+    until(lambda: not list(cluster.folder.glob("nodes/*/data/etcd/data.old")), "the old data has gone")
+
+
+def test_up_replaces_a_member_that_has_a_damaged_key(start_cluster, job):
+    cluster = start_cluster(2)
+    job_id, etcd = cluster.trace(job), Etcd(cluster.file)
+    for pid in cluster.pids():
+        os.kill(pid, signal.SIGKILL)
+    etcd.call(0, "/v3/maintenance/defragment", {})  # which puts all entries into the file
+    cluster.down()
+    flip(cluster.folder / "etcd/0/data/member/snap/db", key := f"jobs/{job_id}".encode())
+    cluster.up()
+    assert all(etcd.value(member, key) for member in range(3))
+    cluster.wait(job_id)
+
+
+def test_a_full_etcd_is_relieved(start_cluster, job, tmp_path):
+    cluster = start_cluster(2, env=wrapped_etcd(tmp_path, f"--quota-backend-bytes={8 * 2**20}"))
+    job_id, etcd = cluster.trace(job), Etcd(cluster.file)
+
+    def is_full():
+        etcd.call(0, "/v3/kv/put", {"key": encoded(b"ballast"), "value": encoded(bytes(2**19))})
+        return (etcd.call(0, "/v3/maintenance/alarm", {"action": "GET"}) or {}).get("alarms")
+
+    for pid in cluster.pids():
+        os.kill(pid, signal.SIGKILL)
+    until(is_full, "etcd raises its alarm")
+    cluster.up()
+    until(lambda: cluster("delete", job_id, expect=None).returncode == 0, "a job can be deleted", 120)
+    cluster.trace(job)
+
+
+def test_a_node_that_cannot_look_up_its_name_may_be_started_again(tmp_path):
+    """systemd and trace.sbatch give up on exit code 2."""
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"], check=False).returncode != 0:
+        pytest.skip("a network with no name server needs root")
+    cluster = Members(tmp_path, 1, ["machine.invalid:5400"])
+    line = [BINARY, "node", "--cluster", cluster.file, "--data", tmp_path / "data", "--listen", *cluster.addresses]
+    ended = subprocess.run(["unshare", "--net", *line], capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert ended.returncode == 1 and "cannot find the host" in ended.stderr
