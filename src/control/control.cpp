@@ -79,10 +79,13 @@ class Control::Parts final : public platform::Network::Receiver {
   void tick() {
     const Duration worked_before = std::exchange(worked_, tracer_.time_worked());
     const bool was_slow = lateness_.read().stalled > stalled_max;
-    const bool stalled =
-        lateness_.add(platform_.clock.now() - tick_due_, tracer_.longest_nap(), worked_ - worked_before);
+    const Duration late = platform_.clock.now() - tick_due_;
+    const bool stalled = lateness_.add(late, tracer_.longest_nap(), worked_ - worked_before);
+    tracer_.note_lateness(late - tracer_.longest_nap(), beat_.pace.strain);
     const Duration now = watch_.now();
-    const Pace& pace = beat_.pace;
+    strain_.note_lateness(lateness_.recurring(), platform_.clock.now());
+    Pace pace = beat_.pace;
+    pace.slack = std::max(pace.slack, strain_.value());
     watch_.set_stride(pace.beat());
     reachability().set_patience(pace.detour());
     // After a stall it soon looks again, so that a slow node is found as quickly in a large cluster.
@@ -99,7 +102,8 @@ class Control::Parts final : public platform::Network::Receiver {
     } else if (now - reported_at_ > pace.beat() * 3 / 2) {
       report(false);
     }
-    election_->tick(!coordinator_ && (unheard || beat_.yielding || refuses(lead_address_)), pace);
+    election_->tick(!coordinator_ && (unheard || beat_.yielding || refuses(lead_address_)), pace,
+                    strain_.value());
   }
 
   void fail_over() {
@@ -138,12 +142,14 @@ class Control::Parts final : public platform::Network::Receiver {
     if (epoch <= lead_epoch_) return;
     follow(lead.address, epoch);
     if (lead.incarnation != self_.incarnation) return;
-    coordinator_ = std::make_unique<Coordinator>(platform_, watch_, links_, self_, epoch, view());
+    coordinator_ = std::make_unique<Coordinator>(platform_, watch_, links_, self_, epoch, view(),
+                                                 std::max(beat_.pace.strain, strain_.value()));
   }
 
   void follow(const std::string& address, Epoch epoch) {
     if (coordinator_) platform_.log.info("no longer coordinator: {} has epoch {}", address, epoch);
     coordinator_.reset();
+    strain_.note_verdict();
     lead_address_ = address;
     lead_epoch_ = epoch;
   }
@@ -203,6 +209,7 @@ class Control::Parts final : public platform::Network::Receiver {
     if (epoch_of(view().version) > lead_epoch_) {
       follow(view().members[view().coordinator].address, epoch_of(view().version));
     }
+    if (id_ < before->members.size() && view().has_lost(id_, *before)) strain_.note_verdict();
     route_.set_view(view(), id_);
     election_->set_view(view(), id_);
     store_.set_view(bulletin_.view(), id_);
@@ -240,6 +247,7 @@ class Control::Parts final : public platform::Network::Receiver {
                   .version = bulletin_.version(),
                   .lateness = lateness_.read(),
                   .accused = accusations()};
+    report.lateness.strain = strain_.value();
     report.crashes = crashes_;
     if (!recognised_) report.self = self_;
     worker_.describe_store(report);
@@ -285,6 +293,7 @@ class Control::Parts final : public platform::Network::Receiver {
 
   Watch watch_;
   LatenessMeter lateness_;
+  Strain strain_;
   Links links_;
   Route route_;
   Relay relay_;

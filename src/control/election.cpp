@@ -7,14 +7,15 @@ namespace tidewright::control {
 
 using platform::Registry;
 
-// Each look may cost etcd a handshake, and a slow etcd is one reason to look. If nodes did not take turns,
-// they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
-constexpr Duration turn = 250ms;
 constexpr Duration left_out_after = 30s;  // longer than a large cluster takes to form
 
 Election::Election(platform::Platform platform, Watch& watch, membership::Member self,
                    std::function<void(const Lead&, Epoch)> on_lead)
     : platform_(platform), watch_(watch), self_(std::move(self)), on_lead_(std::move(on_lead)) {}
+
+// Each look may cost etcd a handshake, and a slow etcd is one reason to look. If nodes did not take turns,
+// they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
+Duration Election::turn() const { return 250ms + strain_ / 16; }
 
 // Rank by rank, so that the first successors are in different groups and do not all die together.
 void Election::set_view(const membership::View& view, NodeId self) {
@@ -29,8 +30,9 @@ void Election::set_view(const membership::View& view, NodeId self) {
   punctual_ = view.members[self].standing != membership::Standing::slow;
 }
 
-void Election::tick(bool discontented, const Pace& pace) {
+void Election::tick(bool discontented, const Pace& pace, Duration own_strain) {
   pace_ = pace;
+  strain_ = std::max(pace.strain, own_strain);
   const Duration now = watch_.now();
   if (!discontented) {
     discontented_since_.reset();
@@ -39,7 +41,7 @@ void Election::tick(bool discontented, const Pace& pace) {
   if (!discontented_since_) {
     discontented_since_ = now;
     lead_seen_ = vigil_seen_ = 0;
-    look_at_ = now + turn * place_.value_or(0);
+    look_at_ = now + turn() * place_.value_or(0);
   }
   if (waiting_) return;
   if (!place_ && now >= join_at_) {
@@ -73,7 +75,7 @@ void Election::look() {
 
 void Election::rest() {
   waiting_ = false;
-  look_at_ = watch_.now() + (place_ ? 80ms + 2 * turn * *place_ : back_off(looks_));
+  look_at_ = watch_.now() + (place_ ? 80ms + 2 * turn() * *place_ : back_off(looks_));
 }
 
 // For a node that has not joined, and so knows neither its turn nor how many others there are.
@@ -104,7 +106,7 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
 
   // One that has never joined looks ever more seldom, and would miss every turn that a minority leaves it.
   if (!place_ && discontented_since_ && now - *discontented_since_ > left_out_after && vigil.is_minority())
-    look_at_ = std::min(look_at_, now + turn * std::max(vigil.nodes, 4U));
+    look_at_ = std::min(look_at_, now + turn() * std::max(vigil.nodes, 4U));
 
   if (lead_revision != 0) on_lead_(lead, static_cast<Epoch>(lead_revision));
   if (!discontented_since_ || lead.incarnation == self_.incarnation) return;
@@ -123,7 +125,7 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
   // The smaller tries again now and then, since it may have grown. Whoever led longest ago goes first,
   // or two lone nodes could pass the lead between them for ever.
   const Duration term = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
-  if (vigil.is_minority() && now - lead_since_ > term + pace_.slack) {
+  if (vigil.is_minority() && now - lead_since_ > term + pace_.slack + 4 * strain_) {
     return "it cannot reach most nodes";
   }
   return nullptr;

@@ -20,7 +20,7 @@ class Election {
   // The strength of this node's side, from a coordinator that counts it in.
   void set_reached(std::uint32_t reached) { reached_ = reached; }
   // Called several times a beat.
-  void tick(bool discontented, const Pace& pace);
+  void tick(bool discontented, const Pace& pace, Duration own_strain = {});
 
  private:
   void ask_to_join();
@@ -29,14 +29,19 @@ class Election {
   const char* reason_to_replace(const Lead& lead, const Vigil& vigil);
   void take_lead(platform::Registry::Revision lead, platform::Registry::Revision vigil, const char* reason);
   void rest();
+  Duration turn() const;
   Duration back_off(std::uint32_t& attempts);
-  Duration stale_after(const Vigil& vigil) const { return vigil.period * 5 / 2 + pace_.slack / 2; }
+  // In a crowd etcd may take no write for long, and a successor would do no better.
+  Duration stale_after(const Vigil& vigil) const {
+    return vigil.period * 5 / 2 + pace_.slack / 2 + 4 * strain_;
+  }
 
   platform::Platform platform_;
   Watch& watch_;
   membership::Member self_;
   std::function<void(const Lead&, Epoch)> on_lead_;
   Pace pace_;
+  Duration strain_{};  // its own or the cluster's
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
   std::uint32_t reached_ = 0;

@@ -16,6 +16,7 @@ struct Pace {
   std::uint32_t nodes = 0;
   bool busy = false;  // some job needs attention
   Duration slack{};   // added to timeouts while the whole cluster runs late
+  Duration strain{};  // that which many nodes feel. It is in the slack, and lengthens the beat too
 
   // Grows with sqrt(N), as the coordinator's fan-out does: 0.1 s at 32 nodes, 0.5 s at 1,000.
   Duration beat() const;
@@ -28,7 +29,7 @@ struct Pace {
   // Long enough for the effects of an event to have been reported by everyone.
   Duration patience() const { return 3 * beat() + slack / 2; }
 
-  void serialize(auto& archive) { archive(nodes, busy, slack); }
+  void serialize(auto& archive) { archive(nodes, busy, slack, strain); }
 };
 
 // Time that this node was awake to see. A pause or a leap of the clock counts as one stride, so a node
@@ -57,8 +58,9 @@ struct Lateness {
   // The least of the last three, beyond the node's own work. A busy node is late too, but only one that is
   // kept from its processors is slow.
   Duration stalled{};
+  Duration strain{};  // see Strain
 
-  void serialize(auto& archive) { archive(usual, worst, stalled); }
+  void serialize(auto& archive) { archive(usual, worst, stalled, strain); }
 };
 
 class LatenessMeter {
@@ -66,11 +68,30 @@ class LatenessMeter {
   // `worked` is the processor time that the node has had since the alarm was set. Returns whether it stalled.
   bool add(Duration late, Duration nap, Duration worked);
   Lateness read() const;
+  // The third worst, beyond naps. One or two pauses do not move it.
+  Duration recurring() const;
 
  private:
   std::array<Duration, 8> rings_{}, beyond_naps_{};
   std::array<Duration, 3> stalls_{};
   std::size_t next_ = 0;
+};
+
+// How much longer a node waits for others because its own machine is crowded; 0 unless its alarms keep
+// ringing late. Every node has its own, so it needs no message to begin, and outlives any coordinator.
+class Strain {
+ public:
+  static constexpr Duration most = 5min;
+
+  void note_lateness(Duration recurring, platform::Instant now);
+  // The node was called absent, or a coordinator replaced. Under strain, that was probably for lack of
+  // patience.
+  void note_verdict() { value_ = std::min(2 * value_, most); }
+  Duration value() const { return value_; }
+
+ private:
+  Duration value_{};
+  platform::Instant noted_at_{};
 };
 
 }  // namespace tidewright::control

@@ -34,6 +34,8 @@ class Tracer {
   virtual platform::Duration longest_nap() const = 0;
   // The time that work has taken from the event loop so far, had nothing kept the node from its processors.
   virtual platform::Duration time_worked() const = 0;
+  // By how much an alarm has just rung late, beyond any nap; and the cluster's strain. A few times a beat.
+  virtual void note_lateness(platform::Duration /*late*/, platform::Duration /*strain*/) {}
 };
 
 }  // namespace tidewright::control

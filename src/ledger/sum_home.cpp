@@ -10,7 +10,8 @@ namespace {
 constexpr std::uint32_t open_legs_max = 24;
 constexpr std::size_t openings_bytes_max = MiB;
 constexpr std::size_t cells_max =
-    4 * job::cells_per_sum_part;  // of one leg; and as many in all, where it can
+    4 * job::cells_per_sum_part;                  // of one leg; and as many in all, where it can
+constexpr std::size_t loose_cells_max = 180'000;  // of all legs, which take some 12 MiB
 
 auto too_large() {
   return failure(
@@ -23,16 +24,21 @@ auto too_large() {
 Result<SharedBytes> SumHome::Closed::seal(const job::Job& job, store::Tally& tally) && {
   const sums::Cells cells(job);
   const sums::SliceIndex index(job);
-  const sums::Entries entries = table.take_sorted();
-  std::vector<sums::Entries> sorted(index.count());
-  for (std::span<const sums::Entry> rest = entries; !rest.empty();) {
-    const sums::Sheet sheet = cells.sheet_of(rest.front().cell);
-    const std::span some = sums::within(rest, cells.range_of(sheet));
-    sorted[index.of(sheet)].insert(sorted[index.of(sheet)].end(), some.begin(), some.end());
-    rest = rest.subspan(some.size());
-  }
+  std::vector<sums::Encoder> encoders(index.count());
+  sums::Encoder* encoder = nullptr;
+  sums::Cell sheet_end = 0;
+  std::size_t count = 0;
+  table.drain([&](const sums::Entry& entry) {
+    if (entry.cell >= sheet_end) {
+      const sums::Sheet sheet = cells.sheet_of(entry.cell);
+      sheet_end = cells.range_of(sheet).end;
+      encoder = &encoders[index.of(sheet)];
+    }
+    if (++count <= cells_max) encoder->add(entry);
+  });
+  if (count > cells_max) return too_large();
   std::vector<Bytes> slices;
-  for (const sums::Entries& each : sorted) slices.push_back(each.empty() ? Bytes() : sums::encode(each));
+  for (sums::Encoder& each : encoders) slices.push_back(each.empty() ? Bytes() : std::move(each).finish());
   SharedBytes chunk = store::seal_sums(key, slices, tally);
   if (!chunk) return too_large();
   tally.bytes += chunk->size();
@@ -74,9 +80,17 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message) {
   if (!entries || (!entries->empty() && entries->back().cell >= sums::Cells(job_).end())) return {};
   account->table.add(*entries);
   account->marks += message.marks;
-  cells_most_ = std::max(cells_most_, account->table.size());
+  keep_within_memory();
+  cells_most_ = std::max(cells_most_, account->table.cells());
   if (cells_most_ > cells_max) return too_large();
   return {};
+}
+
+void SumHome::keep_within_memory() {
+  const auto loose_cells = [](const auto& entry) { return entry.second.table.loose_cells(); };
+  std::size_t cells = 0;
+  for (const auto& entry : legs_) cells += loose_cells(entry);
+  if (cells > loose_cells_max) std::ranges::max_element(legs_, {}, loose_cells)->second.table.pack();
 }
 
 void SumHome::hear(job::Recount recount) {

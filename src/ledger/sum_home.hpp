@@ -7,7 +7,7 @@
 #include "job/summing.hpp"
 #include "ledger/sum_message.hpp"
 #include "store/chunk.hpp"
-#include "sums/table.hpp"
+#include "sums/packed_table.hpp"
 
 namespace tidewright::ledger {
 
@@ -16,7 +16,7 @@ class SumHome {
   // A leg that balances, taken from its home so that any thread can seal it.
   struct Closed {
     store::ChunkKey key;
-    sums::Table table;
+    sums::PackedTable table;
 
     // Brings `tally` from the start of the leg to its end.
     Result<SharedBytes> seal(const job::Job& job, store::Tally& tally) &&;
@@ -42,7 +42,7 @@ class SumHome {
  private:
   struct Account {
     std::uint8_t tag = 0;
-    sums::Table table;
+    sums::PackedTable table;
     Marks marks = 0;
     std::vector<bool> opened;  // by the member's shard
     std::uint32_t openings = 0, news = 0;
@@ -50,6 +50,7 @@ class SumHome {
   };
 
   Account* open(std::uint32_t leg);
+  void keep_within_memory();
   bool is_balanced(std::uint32_t leg) const;
   std::uint32_t legs_with_room() const;
 

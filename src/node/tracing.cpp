@@ -48,6 +48,7 @@ void Tracing::set_view(std::shared_ptr<const membership::View> view, NodeId self
   for (const membership::Member& member : view_->members)
     if (member.host == settings_.host) threads_here += member.threads;
   threads_per_core_ = settings_.cores > 0 ? threads_here / settings_.cores : 0;
+  restraint_.set_threads_on_machine(threads_here);
   exchange_.set_view(view_, self);
   supply_.set_view(view_, self);
   for (auto& [id, run] : runs_)
@@ -94,12 +95,21 @@ void Tracing::set_pace() {
   const bool crowded = shares_core() && !runs_.empty();
   nap_ = std::min<Duration>(std::chrono::microseconds(crowded ? std::lround(threads_per_core_ * turn_us) : 0),
                             60ms);
+  // The cores may be fewer than they seem, or busy with other work.
+  const Duration strained = runs_.empty() ? 0s : std::min<Duration>(strain_ / 64, 250ms);
+  nap_ = std::max(nap_, std::min<Duration>(strained / 2, 60ms));
   // With many particles for each thread a round is long, and a letter can afford to wait for company.
   double threads = 0;
   for (const membership::Member& member : view_->members) threads += std::max<int>(member.threads, 1);
   const Duration round(std::lround(particles / threads * visit_ns_usual));
   const auto part_of_round = std::min<Duration>(std::max(round / 16, round / 4 - 8ms), 10ms);
-  exchange_.set_batch_delay_min(std::max(nap_ * 3 / 2, part_of_round));
+  exchange_.set_batch_delay_min(std::max({nap_ * 3 / 2, part_of_round, strained}));
+}
+
+void Tracing::note_lateness(Duration late, Duration strain) {
+  if (!restraint_.may_be_crowded()) return;
+  restraint_.note_lateness(late);
+  if (std::exchange(strain_, strain) != strain) set_pace();
 }
 
 traversal::Traversal* Tracing::find(JobId id) {
@@ -181,6 +191,10 @@ void Tracing::announce_load() {
 
 std::unique_ptr<traversal::Task> Tracing::next_task() {
   if (runs_.empty()) return nullptr;
+  if (const Duration rest = restraint_.rest_left(platform_.clock.now()); rest > 0s) {
+    look_again_->set(rest);
+    return nullptr;
+  }
   std::vector<Run*> order;
   for (auto& [id, run] : runs_)
     if (run.traversal) order.push_back(&run);
@@ -225,8 +239,10 @@ void Tracing::finish(std::unique_ptr<traversal::Task> task, Duration took) {
   auto& work = dynamic_cast<traversal::Work&>(*task);
   const AtWork at_work(work.kit->id);
   if (work.processor_time) {  // not in the simulator, where a worker's real time must not count
-    in_tasks_ += *work.processor_time;
-    for (const auto& visit : work.visits) in_tasks_ += Duration(visit.outcome.worker_ns);
+    Duration used = *work.processor_time;
+    for (const auto& visit : work.visits) used += Duration(visit.outcome.worker_ns);
+    in_tasks_ += used;
+    restraint_.note_task(used / settings_.threads, took / settings_.threads, worked_at_);
   }
   loading_ += work.bricks.time_loading();
   (work.sealing ? storing_ : stepping_) += took - work.bricks.time_loading();

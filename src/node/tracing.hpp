@@ -4,6 +4,7 @@
 
 #include "control/tracer.hpp"
 #include "node/node.hpp"
+#include "node/restraint.hpp"
 #include "traversal/traversal.hpp"
 
 namespace tidewright::node {
@@ -23,6 +24,7 @@ class Tracing final : public control::Tracer {
   job::TimeSpent time_spent() const override;
   platform::Duration longest_nap() const override { return nap_; }
   platform::Duration time_worked() const override;
+  void note_lateness(platform::Duration late, platform::Duration strain) override;
 
   // As in Node.
   std::unique_ptr<traversal::Task> next_task();
@@ -73,7 +75,8 @@ class Tracing final : public control::Tracer {
   std::map<JobId, Run> runs_;
   std::size_t tasks_out_ = 0;
   double threads_per_core_ = 0;  // of all the nodes on this machine
-  platform::Duration nap_{};
+  platform::Duration nap_{}, strain_{};
+  Restraint restraint_;
   std::unique_ptr<platform::Alarm> look_again_;
   platform::Instant started_, worked_at_{};
   platform::Duration stepping_{}, loading_{}, storing_{}, in_loop_{};

@@ -44,16 +44,28 @@ std::span<const Entry> within(std::span<const Entry> sorted, CellRange range) {
           std::ranges::lower_bound(sorted, range.end, {}, &Entry::cell)};
 }
 
-// Like numbers are put side by side, where they compress well.
 Bytes encode(std::span<const Entry> sorted) {
+  Encoder encoder;
+  for (const Entry& entry : sorted) encoder.add(entry);
+  return std::move(encoder).finish();
+}
+
+void Encoder::add(const Entry& entry) {
+  std::string* column = columns_.data();
+  const auto put = [&](std::uint64_t number) { protozero::add_varint_to_buffer(column++, number); };
+  put(entry.cell - std::exchange(last_, entry.cell));
+  put(entry.sum.top);
+  for (const std::int64_t digit : entry.sum.digits) put(protozero::encode_zigzag64(digit));
+  ++count_;
+}
+
+Bytes Encoder::finish() && {
   std::string plain;
-  const auto put = [&](std::uint64_t number) { protozero::add_varint_to_buffer(&plain, number); };
-  put(sorted.size());
-  Cell last = 0;
-  for (const Entry& entry : sorted) put(entry.cell - std::exchange(last, entry.cell));
-  for (const Entry& entry : sorted) put(entry.sum.top);
-  for (int place = 0; place < Sum::places; ++place)
-    for (const Entry& entry : sorted) put(protozero::encode_zigzag64(entry.sum.digits[place]));
+  protozero::add_varint_to_buffer(&plain, count_);
+  std::size_t size = plain.size();
+  for (const std::string& column : columns_) size += column.size();
+  plain.reserve(size);
+  for (std::string& column : columns_) plain += std::exchange(column, {});
   const std::string packed = schema::detail::compress(plain);
   const ByteView bytes = std::as_bytes(std::span(packed));
   return {bytes.begin(), bytes.end()};

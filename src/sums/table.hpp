@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <string>
 
 #include "base/bytes.hpp"
 #include "sums/cells.hpp"
@@ -43,6 +44,18 @@ std::span<const Entry> within(std::span<const Entry> sorted, CellRange range);
 
 // For entries sorted by cell, with none twice. Equal entries give equal bytes.
 Bytes encode(std::span<const Entry> sorted);
+// The same, an entry at a time.
+class Encoder {
+ public:
+  void add(const Entry& entry);
+  bool empty() const { return count_ == 0; }
+  Bytes finish() &&;
+
+ private:
+  std::array<std::string, 2 + Sum::places> columns_;  // like numbers side by side, where they compress well
+  std::uint64_t count_ = 0;
+  Cell last_ = 0;
+};
 // Nothing, if they are not such bytes. Safe on any input.
 std::optional<Entries> decode(ByteView bytes);
 

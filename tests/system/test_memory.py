@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import Reference, write_job
+from harness import Reference, tidewright, write_job
 
 FIELD_MIB, PARTICLE_MIB, OVERHEAD_MIB = 16, 64, 128
 
@@ -57,3 +57,14 @@ def test_a_shard_of_wide_seed_rows_is_cut_to_fit_an_order(cluster, tmp_path):
     code = HEAVY.replace("1024", "1")
     job = write_job(tmp_path, "jet", code=code, time={"end": 0.1}, particles=particles, tuning={"shard_size": 70_000, "leg_steps": 1})
     assert cluster.wait(cluster.submit(job))["digest"] == Reference(job, "--fast").digest
+
+
+def test_full_sum_shards_stay_within_their_memory(start_cluster, tmp_path):
+    """Each node is home to two sum shards, which have nearly a million cells in each leg."""
+    job = write_job(tmp_path, "jet", field={"cells": [32, 32, 32]}, time={"end": 4.0, "record_every": None}, particles={"count": 150_000})
+    job.write_text(job.read_text() + '\n[[grid]]\nname = "g"\nx = [0, 1, 1900]\ny = [0, 1, 1900]\n')
+    cluster = start_cluster(2, threads=1, field_memory="4MiB", particle_memory="48MiB")
+    job_id = cluster.trace(job, "--set=tuning.sum_parts=4")
+    assert max(map(peak_mib, cluster.pids())) <= 4 + 48 + OVERHEAD_MIB + 2 * 32
+    exports = [cluster("export", job_id, "--grid=g", "-o", tmp_path / "a.nc"), tidewright("reference", job, "--fast", "--grid=g", "-o", tmp_path / "b.nc")]
+    assert len({re.search(r"^digest (\w+)$", done.stderr, re.MULTILINE)[1] for done in exports}) == 1

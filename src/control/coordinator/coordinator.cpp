@@ -18,13 +18,14 @@ constexpr Duration spares_after = 3s;  // of the last job
 }  // namespace
 
 Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self,
-                         Epoch epoch, membership::View inherited)
+                         Epoch epoch, membership::View inherited, Duration inherited_strain)
     : platform_(platform),
       watch_(watch),
       links_(links),
       self_(std::move(self)),
       epoch_(epoch),
       inherited_(std::move(inherited)),
+      inherited_strain_(inherited_strain),
       tenure_(platform, watch, epoch),
       roster_(tenure_, watch, self_, [this](Roster::Joined joined) { on_join(std::move(joined)); }),
       book_(
@@ -39,6 +40,7 @@ void Coordinator::on_join(Roster::Joined joined) {
   if (!nodes_) {
     nodes_.emplace(platform_, watch_, links_, static_cast<Listener&>(*this), epoch_, roster_.addresses(),
                    self_.address, std::exchange(inherited_, {}));
+    nodes_->presume_strain(inherited_strain_);
     desk_.emplace(platform_, links_, tenure_, book_, *nodes_, supervisors_, outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
@@ -183,7 +185,7 @@ void Coordinator::look_around() {
     const bool all_here = nodes_->alive() == census.nodes.size();
     const bool quiet = census.now - nodes_->last_join_at() > stragglers_within &&
                        (nodes_->alive() * 2 > census.nodes.size() || tenure > stragglers_within);
-    informed_ = (nodes_->all_ready() && (all_here || quiet)) || tenure > informed_within;
+    informed_ = (nodes_->all_ready() && (all_here || quiet)) || tenure > informed_within + census.pace.strain;
     if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.nodes.size());
   }
   outlook_.forming = !informed_ && tenure < forming_max;
@@ -234,6 +236,9 @@ OrdersByNode Coordinator::reconcile() {
                           .checking = nodes_->any_checking(),
                           .spare_time = census.now - busy_at_ > spares_after && nodes_->alive() > 2,
                           .trouble = outlook_.trouble};
+  // In a crowd it may be long in hearing of a successor, and would take the nodes that follow that one for
+  // lost.
+  leave.may_move_homes = census.pace.strain == 0s || tenure_.unanswered_for() < census.pace.strain / 2;
   std::map<std::uint64_t, JobId> by_place;
   for (const auto& [id, supervisor] : supervisors_) by_place[supervisor.place()] = id;
 

@@ -9,7 +9,7 @@ namespace tidewright::control {
 class Coordinator final : private Nodes::Listener {
  public:
   Coordinator(platform::Platform platform, Watch& watch, Links& links, membership::Member self, Epoch epoch,
-              membership::View inherited);
+              membership::View inherited, Duration inherited_strain);
 
   void on_bundle(Bundle bundle);
   void on_request(platform::Peer from, Request request);
@@ -41,6 +41,7 @@ class Coordinator final : private Nodes::Listener {
   const membership::Member self_;
   const Epoch epoch_;
   membership::View inherited_;
+  const Duration inherited_strain_;
 
   Tenure tenure_;
   Roster roster_;

@@ -9,6 +9,7 @@ namespace {
 using membership::Standing;
 
 constexpr Duration slack_max = 10s;
+constexpr std::size_t outliers_min = 8;  // strained nodes that are just slow, and no sign of a crowd
 constexpr int slow_lateness_factor = 6;
 constexpr Duration stranded_max = 3s;
 constexpr Duration slow_hold = 2s;
@@ -46,7 +47,8 @@ void Detector::heard(NodeId id, NodeId relay, Duration round, Lateness lateness,
   }
   node.bypassed_at.reset();
   const auto plausible = [](Duration late) { return std::clamp<Duration>(late, 0s, 1h); };
-  node.lateness = {plausible(lateness.usual), plausible(lateness.worst), plausible(lateness.stalled)};
+  node.lateness = {plausible(lateness.usual), plausible(lateness.worst), plausible(lateness.stalled),
+                   std::min(plausible(lateness.strain), Strain::most)};
   node.refused.clear();
   node.unreached.clear();
   // A node that speaks but does not hear is no use either.
@@ -73,10 +75,11 @@ Duration Detector::late_for(NodeId id) const {
 }
 
 Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) {
-  std::vector<Duration> usual, worst, stalled;
+  std::vector<Duration> usual, worst, stalled, strains;
   std::size_t quiet = 0, slow = 0;
   for (const Node& node : nodes_) {
     if (node.standing == Standing::absent) continue;
+    strains.push_back(node.lateness.strain);
     usual.push_back(node.lateness.usual);
     worst.push_back(node.lateness.worst);
     stalled.push_back(node.lateness.stalled);
@@ -88,10 +91,15 @@ Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) 
   if (!usual.empty()) climate.usual = std::max(climate.usual, usual[(usual.size() - 1) / 2]);
   // A round trip passes four event loops, each of which may be that late.
   const Duration lag = std::max(typical(worst), nodes_.at(self).lateness.usual);
-  slack_ = std::min(6 * lag, slack_max);
+  std::ranges::sort(strains);
+  // The system wakes idle processes first, so most of a crowd may be punctual while the busy ones starve.
+  const std::size_t outliers = std::min(strains.size() / 2, std::max(strains.size() / 16, outliers_min));
+  strain_ = climate.strain = strains.empty() ? 0s : strains[strains.size() - 1 - outliers];
+  slack_ = std::max(std::min(std::max(6 * lag, nodes_.at(self).lateness.strain), slack_max), strain_);
   climate.witnessed_silence = std::max<Duration>(800ms, pace.detour() + pace.beat());
   // When many fall quiet at once, overload is likelier than death.
-  if (quiet >= 3 && quiet * 4 > climate.alive) climate.witnessed_silence = climate.silence *= 2;
+  if (quiet >= 3 && quiet * 4 > climate.alive)
+    climate.witnessed_silence = climate.silence = 2 * climate.silence + 4 * strain_;
   return climate;
 }
 
@@ -129,7 +137,8 @@ bool Detector::may_return(Node& node, const Climate& climate, Duration now, cons
 }
 
 bool Detector::is_late(const Node& node, const Climate& climate) {
-  return node.lateness.stalled > std::max(stalled_max, slow_lateness_factor * climate.usual);
+  return node.lateness.stalled >
+         std::max({stalled_max, slow_lateness_factor * climate.usual, climate.strain / 2});
 }
 
 void Detector::note_lateness(Node& node, bool stranded, Duration now, const Pace& pace) {

@@ -22,6 +22,10 @@ class Detector {
 
   // A new incarnation, or one taken over from the last coordinator. Its silence counts from `from`.
   void admit(NodeId node, membership::Standing standing, Duration from);
+  // Of every node, until it reports its own.
+  void presume_strain(Duration strain) {
+    for (Node& node : nodes_) node.lateness.strain = strain;
+  }
   // A report has come by `relay`, from a node that last heard the pulse sent at `round`.
   void heard(NodeId node, NodeId relay, Duration round, Lateness lateness, Duration now, const Pace& pace);
   // Whether it finds no two disks for its chunks, though the cluster has them. It is then a poor home.
@@ -35,6 +39,7 @@ class Detector {
   Duration late_for(NodeId node) const;
   // For Pace, as of the last judgement.
   Duration slack() const { return slack_; }
+  Duration strain() const { return strain_; }
 
  private:
   // Each offence within a minute of the last doubles the time to be served.
@@ -62,6 +67,7 @@ class Detector {
     std::size_t alive = 0, slow = 0;
     Duration silence{}, witnessed_silence{};  // the limits
     Duration usual{};  // the lateness of the median node, or the stalls that most stay below
+    Duration strain{};
   };
 
   Climate survey(NodeId self, Duration now, const Pace& pace);
@@ -72,7 +78,7 @@ class Detector {
   static Duration hold(const Node& node, const Climate& climate);
 
   std::vector<Node> nodes_;
-  Duration slack_{};
+  Duration slack_{}, strain_{};
 };
 
 }  // namespace tidewright::control

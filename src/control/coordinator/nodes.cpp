@@ -130,6 +130,7 @@ bool Nodes::on_inventory(const Report& report) {
 bool Nodes::judge() {
   const auto verdicts = detector_.judge(self_, watch_.now(), pace_);
   pace_.slack = detector_.slack();
+  pace_.strain = detector_.strain();
   for (const auto& [node, standing, reason] : verdicts) {
     membership::Member member = view().members[node];
     platform_.log.info("node {} ({}) is {}: {}", node, member.address, name_of(standing), reason);

@@ -39,6 +39,7 @@ class Nodes {
   std::size_t alive() const { return alive_; }
   std::uint32_t with_sound_disks() const;  // of those alive
 
+  void presume_strain(Duration strain) { detector_.presume_strain(strain); }
   // The roster has grown. Its new nodes are absent until they join.
   void extend(const std::vector<std::string>& addresses);
   void join(NodeId node, membership::Member member);

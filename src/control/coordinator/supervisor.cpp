@@ -199,7 +199,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
     reason_ = "earlier jobs are being traced";
   }
   if (!leave.informed || !traced_) return;
-  place_homes(census, seeds, orders);
+  if (leave.may_move_homes) place_homes(census, seeds, orders);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);
@@ -232,7 +232,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   }
   if (missing > 0 && !holed_at_) holed_at_ = census.now;
   if (holed_at_ && census.now - *holed_at_ > repair_grace) recomputing_ = true;
-  place_homes(census, seeds, orders);
+  if (leave.may_move_homes) place_homes(census, seeds, orders);
   copies_.mend(catalog_, homes_, census, false, orders);
   recomputing_ |= retrace_stuck_shards(census, leave);
 }

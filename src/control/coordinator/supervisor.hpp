@@ -19,6 +19,7 @@ class Supervisor {
     bool informed = false;   // the catalog has had time to fill, so what it lacks is really missing
     bool checking = false;   // some node is still checking its disk
     bool spare_time = false;
+    bool may_move_homes = true;
     std::string trouble;  // of the cluster, which pauses any job
   };
 

@@ -68,18 +68,21 @@ TEST(Headway, ALongRecountIsLeftToFinish) {
   EXPECT_EQ(recounts, 1U);
 }
 
-// Homes whose disks are full hold the particles at the end of their open legs.
 TEST(Headway, ALongPauseReleasesNothingAgain) {
-  Scenario scenario = plain_scenario({"a", "b"});
-  for (auto& node : scenario.nodes) node.settings.particle_memory_bytes = 16 * KiB;
-  scenario.errands.front().read_meanwhile = false;
+  Scenario scenario = scenario_of({"a", "b"}, sample_job(job_text(96, 48, 1, 32)), 3s);
+  scenario.costs.task_max = 10ms;
   scenario.extra_time = 40min;
   const Findings findings = tell(scenario, [](const Stage& stage) {
-    auto& capacity = stage.cluster.machine(1).drive.capacity_bytes;
-    stage.world.after(1500ms, [&capacity] { capacity = 0; });
-    stage.world.after(40min, [&capacity] { capacity = GiB; });
+    // The lack of a quorum pauses the job, and meanwhile no node steps, as if none had its wind.
+    const auto pause = [stage](bool is_paused) {
+      stage.world.registry.down = is_paused;
+      stage.cluster.idlers = is_paused ? std::set<std::size_t>{0, 1} : std::set<std::size_t>{};
+    };
+    stage.world.after(1500ms, [=] { pause(true); });
+    stage.world.after(40min, [=] { pause(false); });
   });
   EXPECT_SOUND(findings);
+  EXPECT_GT(findings.marks.at("virtual seconds"), 2400U);
   EXPECT_FALSE(findings.marks.contains("seeds in which steps were repeated"));
 }
 
