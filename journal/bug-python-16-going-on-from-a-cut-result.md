@@ -8,7 +8,7 @@
 
 **Cause.** The final `status` was used with an earlier record.
 
-**Fix.** Exports say when their job ended. A result that stops before then is refused if any trajectory that ended may have done so after
+**Fix.** Exports say when their job ended. A Dataset or file that stops before then is refused if any trajectory that ended may have done so after
 the cut. An export of 0.4.0 lacks that attribute, and cannot be checked.
 
 **Cost.** Exports have a new attribute, `tidewright_end`.

@@ -93,6 +93,7 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
     dataset = dataset.reset_coords()
     _refuse_if_cut(dataset)
     last = dataset.isel(obs=(dataset["time"].notnull().sum("obs") - 1).compute()).drop_encoding()
+    last.attrs = {key: value for key, value in last.attrs.items() if key != "tidewright_end"}  # or it would seem cut
     for name in [name for name, each in dataset.data_vars.items() if each.dims == dataset["time"].dims]:
         last[name] = last[name].expand_dims("obs", axis=1)
     # What was decoded into dates goes back into the units in which it was recorded.

@@ -97,10 +97,38 @@ class Export {
     std::istringstream lines(names == container_->attributes().end() ? "" : names->second.text);
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
     check_numbers();
+    check_uncut(found);
     return found;
   }
 
  private:
+  // NaN if the export does not say, as one of 0.4.0 does not of its end.
+  double clock(const std::string& name) const {
+    const auto found = container_->attributes().find("tidewright_" + name);
+    return found == container_->attributes().end() || found->second.numbers.empty()
+               ? NAN
+               : found->second.numbers[0];
+  }
+
+  // The status tells how a trajectory ended, which may have been after the records that a user has kept.
+  void check_uncut(const LastRecords& found) const {
+    const double end = clock("end"), every = clock("record_every"), slack = 1e-6;
+    const auto intervals_after = [&](double time) { return (end - time) / every; };
+    const auto has_ended = [](double ending) { return ending > static_cast<double>(Ending::reached_end); };
+    const double cut = std::ranges::min(found.times, {}, intervals_after);
+    const std::uint64_t obs = array("time").dimensions[1].length;
+    const bool has_all_obs = static_cast<double>(obs - 1) >= intervals_after(clock("start")) - slack;
+    if (!(intervals_after(cut) > slack) || (has_all_obs && std::ranges::all_of(found.endings, has_ended)))
+      return;
+    for (std::size_t row = 0; row < rows_; ++row) {
+      if (has_ended(found.endings[row]) && (lasts_[row] + 1 == obs || found.times[row] == cut))
+        origin_.refuse(
+            "it was cut before its job's end, so it does not say which particles had ended by then; go on "
+            "from "
+            "all of it, or trace up to that time first");
+    }
+  }
+
   // A row's place becomes its id, on which random numbers and a physics may depend.
   void check_numbers() {
     const Array* numbers = container_->find("trajectory");

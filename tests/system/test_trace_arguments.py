@@ -198,7 +198,7 @@ def test_dropped_seeds_are_listed_beside_the_job_file(tmp_path):
     assert (tmp_path / "dropped.txt").read_text() == "1\n"
 
 
-def test_going_on_from_a_result_that_was_cut_short_ends_no_living_particle():
+def test_going_on_from_a_result_that_was_cut_short_ends_no_living_particle(tmp_path):
     @tw.physics(hours=0.0)
     def live(p, field, dt):
         p.hours += 1
@@ -216,3 +216,10 @@ def test_going_on_from_a_result_that_was_cut_short_ends_no_living_particle():
     for cut in (whole.isel(obs=slice(3)), whole.where(whole.time <= np.datetime64("2020-01-02"))):
         with pytest.raises(tw.BadInput, match="^continue_from: .* cut"):
             ages(cut, "2020-01-02")
+    whole.isel(obs=slice(3)).to_netcdf(tmp_path / "cut.nc")
+    with pytest.raises(tw.BadInput, match="^continue_from: .* cut before"):
+        ages(tmp_path / "cut.nc", "2020-01-02")
+    whole.to_netcdf(tmp_path / "whole.nc")
+    assert ages(tmp_path / "whole.nc", "2020-01-03") == [6, 36, 72]
+    all_ended = run(x=[4e5, 5e5], y=5e5, z=50, runtime="2d", out=tmp_path / "ended.nc")
+    assert ages(all_ended, "2020-01-03") == ages(tmp_path / "ended.nc", "2020-01-03") == [6, 36]
