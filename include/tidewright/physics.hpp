@@ -81,7 +81,7 @@ class Random {
 
   std::uint64_t drawn_, made_;
   detail::Bunch* bunch_;  // if there is one, this becomes that lane's Random at its first draw
-  int lane_;
+  std::int64_t lane_;     // so wide that there is no padding
   std::uint64_t seed_, who_, when_;
   std::array<std::uint64_t, 4> words_;
 };

@@ -39,7 +39,7 @@ void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_vi
   }
 }
 
-// The standard library reports a lack of memory, and some troubles with paths, by throwing.
+// The standard library reports a lack of memory or threads, and some troubles with paths, by throwing.
 tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
   try {
     return action();
@@ -48,6 +48,8 @@ tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
   } catch (const std::filesystem::filesystem_error& error) {
     return tidewright::bad_input("cannot use the path '" + error.path1().string() +
                                  "': " + error.code().message());
+  } catch (const std::system_error& error) {
+    return tidewright::unavailable(std::string(error.what()) + "; see the limits on threads and open files");
   }
 }
 
@@ -66,6 +68,7 @@ void end_with_caller() {
 int main(int argc, char** argv) {
   using namespace tidewright;
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGCHLD, SIG_DFL);  // if the caller ignored it, no child would tell how it ended
   end_with_caller();
 
   CLI::App app("Traces particles through wind fields too large for one machine.", "tidewright");

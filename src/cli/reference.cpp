@@ -5,8 +5,8 @@
 
 #include <condition_variable>
 #include <csignal>
-#include <thread>
 
+#include "base/threads.hpp"
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "cli/grid_options.hpp"
@@ -14,6 +14,7 @@
 #include "export/csv.hpp"
 #include "export/export.hpp"
 #include "physics/prepare.hpp"
+#include "platform/real/files.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -73,6 +74,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& sour
 }
 
 Result<> reference(const Options& options) {
+  platform::allow_many_descriptors();  // each thread's worker takes a few
   Result<job::Submission> submission =
       physics::read_and_prepare(options.job_file, options.settings, reader_of(options.earlier_cluster_file),
                                 physics::Confinement::none, options.converses);
@@ -85,7 +87,9 @@ Result<> reference(const Options& options) {
   std::atomic<std::uint64_t> done = 0;
   std::jthread reporter;
   if (options.progress)
-    reporter = std::jthread(report, std::cref(done), static_cast<double>(range->size()) * job.timeline.steps);
+    reporter = try_thread([&](const std::stop_token& stop) {
+      report(stop, done, static_cast<double>(range->size()) * job.timeline.steps);
+    });
   const Result<job::TrackSource> source = physics::reference(
       std::move(*submission), options.fast ? physics::Pace::fast : physics::Pace::plain,
       is_grid ? &sums : nullptr, {options.threads > 0 ? options.threads : deploy::usable_cores(), &done});

@@ -3,8 +3,9 @@
 
 #include <algorithm>
 #include <atomic>
-#include <thread>
 #include <vector>
+
+#include "base/threads.hpp"
 
 namespace tidewright::dataset {
 
@@ -16,7 +17,8 @@ void in_parallel(std::size_t count, std::size_t threads_max, const auto& work, s
     for (std::size_t piece = next++; piece < count; piece = next++) work(piece);
   };
   std::vector<std::jthread> threads;
-  for (std::size_t t = 1; t < std::min(threads_max, count / each_min); ++t) threads.emplace_back(take_turns);
+  for (std::size_t t = 1; t < std::min(threads_max, count / each_min); ++t)
+    threads.push_back(try_thread(take_turns));
   take_turns();
 }
 

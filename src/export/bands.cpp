@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <future>
+#include "base/threads.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -48,7 +48,7 @@ class Filler {
     std::swap(filling_, full_);
     filling_.index = full_.index + 1;
     filling_.rows = 0;
-    writing_ = std::async(std::launch::async, [this] { return sink_(full_); });
+    writing_ = try_async([this] { return sink_(full_); });
     return {};
   }
 

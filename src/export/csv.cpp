@@ -2,7 +2,8 @@
 
 #include <cerrno>
 #include <charconv>
-#include <future>
+
+#include "base/threads.hpp"
 
 namespace tidewright::exports {
 namespace {
@@ -81,8 +82,10 @@ Result<> print_csv(const job::Job& job, const job::TrackSource& source, job::Tra
     std::vector<std::future<void>> formatted;
     for (std::size_t i = 0; i < parts; ++i) {
       const std::size_t first = tracks.size() * i / parts, end = tracks.size() * (i + 1) / parts;
-      formatted.push_back(std::async(i == 0 ? std::launch::deferred : std::launch::async, format,
-                                     std::cref(job), tracks.subspan(first, end - first), std::ref(texts[i])));
+      const auto format_part = [&, i, first, end] {
+        format(job, tracks.subspan(first, end - first), texts[i]);
+      };
+      formatted.push_back(i == 0 ? std::async(std::launch::deferred, format_part) : try_async(format_part));
     }
     for (std::size_t i = 0; i < parts; ++i) {
       formatted[i].get();

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/threads.hpp"
 #include "base/wire.hpp"
 #include "export/zarr_store.hpp"
 
@@ -49,7 +50,8 @@ void Scribe::on_frame(platform::Peer from, ByteView frame) {
     return digest ? Outcome{part->ticket, *digest} : Outcome{part->ticket, digest.error()};
   });
   in_hand_ = task.get_future();
-  thread_ = std::jthread(std::move(task));
+  thread_ = try_thread(std::move(task));
+  if (!thread_.joinable()) in_hand_ = {};  // the client will ask again
 }
 
 void Scribe::collect() {

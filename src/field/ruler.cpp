@@ -46,7 +46,7 @@ void Ruler::tabulate() {
 
 Place Ruler::locate_centred(double x) const {
   if (!even) {
-    x = x > low ? std::min(x, high) : low;
+    x = x >= low ? std::min(x, high) : low;  // a zero keeps its sign, as in the kernels
     const std::int32_t cell = search(x);
     return {cell, static_cast<float>((x - points[cell]) * per_width(cell))};
   }

@@ -57,6 +57,14 @@ inline void lower(std::map<std::uint32_t, std::uint32_t>& least, std::uint32_t m
   known = std::min(known, value);
 }
 
+// A node's tasks keep failing for a reason of its own, as when its workers are killed. Others may do better.
+struct Unfitness {
+  std::string reason;
+  bool is_recent = true;  // or else it has had no task for a while, and may be well again
+
+  void serialize(auto& archive) { archive(reason, is_recent); }
+};
+
 struct Activity {
   JobId job = 0;
   Counts counts;
@@ -73,11 +81,12 @@ struct Activity {
   bool is_stepping = false;       // it has a task of the user's physics in hand, and that is not overdue
   // `unavailable` pauses the job for as long as it is reported. Any other kind fails the job.
   std::optional<Error> trouble;
+  std::optional<Unfitness> unfit;
   std::string printed;  // by the physics, all told; empty unless that has just changed
 
   void serialize(auto& archive) {
     archive(job, counts, workload, occupancy, leg_limits, waits_for_homes, shards, sums, sum_limits,
-            lacks_room, has_rows_enough, is_stepping, trouble, printed);
+            lacks_room, has_rows_enough, is_stepping, trouble, unfit, printed);
   }
 };
 

@@ -18,7 +18,7 @@ constexpr std::size_t ending_count = ending_names.size();
 constexpr std::size_t index_of(Ending ending) { return static_cast<std::size_t>(ending) - 1; }
 using Endings = std::array<std::uint64_t, ending_count>;
 
-// Followed by the physics' State, with its padding cleared.
+// Followed by the physics' State, as the physics left it. Its padding may hold anything.
 struct ParticleHeader {
   static constexpr std::uint8_t unrecorded = 1;       // the record at its release is still to be made
   static constexpr std::uint8_t at_release = 2;       // it has taken no step yet

@@ -1,8 +1,7 @@
 #include "node/threads.hpp"
 
 #include "base/processor_time.hpp"
-
-#include <thread>
+#include "base/threads.hpp"
 
 namespace tidewright::node {
 namespace {
@@ -17,7 +16,8 @@ void Threads::run(Node& node, std::size_t count) {
   node_ = &node;
   count_ = count;
   std::vector<std::jthread> threads;
-  for (std::size_t i = 0; i < count; ++i) threads.emplace_back([this] { step(); });
+  threads.emplace_back([this] { step(); });
+  for (std::size_t i = 1; i < count; ++i) threads.push_back(try_thread([this] { step(); }));
   stand_by();
 }
 

@@ -262,6 +262,7 @@ std::vector<job::Activity> Tracing::activities() const {
   for (const auto& [id, run] : runs_) {
     activities.push_back(run.traversal ? run.traversal->activity() : job::Activity());
     activities.back().job = id;
+    if (run.traversal) run.traversal->program().look_at_idle();
     if (run.failure) activities.back().trouble = run.failure;
     if (platform_.clock.now() - run.printed_at < printed_news_time) activities.back().printed = run.printed;
     activities.back().counts.messages = platform_.network.frames_sent() - run.frames_before;

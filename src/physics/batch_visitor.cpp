@@ -178,10 +178,7 @@ class BatchVisitor final : public Visitor {
                                                                          : Ending::not_yet;
     endings_[lane] = ending;
     if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(LaneMask{1} << lane));
-    if (ending != Ending::not_yet) {
-      clear_padding(lane);
-      leave(lane, Destination::home());
-    }
+    if (ending != Ending::not_yet) leave(lane, Destination::home());
     return ending == Ending::not_yet;
   }
 
@@ -212,7 +209,6 @@ class BatchVisitor final : public Visitor {
           goes_on && may_have_left ? stage_.bricks.containing(lane_of(bunch_.position, lane)) : visit_.brick;
       if (goes_on && bricks[lane] == visit_.brick && in_window) continue;
       leaving |= LaneMask{1} << lane;
-      clear_padding(lane);
     }
     for (const int lane : EachLane(leaving)) {
       const std::uint32_t window = visit_.window + (bunch_.step[lane] < window_end_ ? 0 : 1);
@@ -294,10 +290,7 @@ class BatchVisitor final : public Visitor {
 
   void put_off_the_rest() {
     const Destination here{visit_.window, visit_.brick};
-    for (int lane = 0; lane < bunch_.size; ++lane) {
-      clear_padding(lane);
-      leave(lane, here);
-    }
+    for (int lane = 0; lane < bunch_.size; ++lane) leave(lane, here);
     bunch_.size = 0;
     while (!waiting_.empty()) pass_on(waiting_.take(), here);
   }
@@ -336,11 +329,7 @@ class BatchVisitor final : public Visitor {
                 tickets_[lane].journey | (step == tickets_[lane].release ? ParticleHeader::at_release : 0))};
   }
 
-  void clear_padding(int lane) {
-    if (bunch_.state_size() > 0) runner_.clear_padding(bunch_, lane);
-  }
-
-  // Writes the particle's travelling form. Its padding has been cleared.
+  // Writes the particle's travelling form.
   [[gnu::always_inline]] void pack(const ParticleHeader& header, int lane, std::byte* place) {
     // Field by field: a copy of the whole would be put together on the stack first, and stall.
     const auto put = [&](std::size_t offset, auto value) {

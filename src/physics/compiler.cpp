@@ -5,7 +5,6 @@
 #include <spawn.h>
 #include <sys/wait.h>
 #include <unistd.h>
-#include <xxhash.h>
 
 #include <boost/algorithm/string.hpp>
 #include <filesystem>
@@ -15,6 +14,7 @@
 #include <sstream>
 
 #include "base/c_strings.hpp"
+#include "physics/compile_cache.hpp"
 #include "physics/kit.hpp"
 
 namespace tidewright::physics {
@@ -35,11 +35,6 @@ bool write_file(const fs::path& path, std::string_view contents) {
   std::error_code ignored;
   fs::create_directories(path.parent_path(), ignored);
   return (std::ofstream(path, std::ios::binary) << contents << std::flush).good();
-}
-
-std::string hash_of(std::string_view text) {
-  const XXH128_hash_t hash = XXH3_128bits(text.data(), text.size());
-  return fmt::format("{:016x}{:016x}", hash.high64, hash.low64);
 }
 
 Result<fs::path> find_compiler() {
@@ -118,9 +113,7 @@ std::optional<pid_t> spawn(const std::vector<std::string>& command, const fs::pa
 
 bool succeeds(pid_t child) {
   int status = 0;
-  while (waitpid(child, &status, 0) < 0 && errno == EINTR) {
-  }
-  return status == 0;
+  return TEMP_FAILURE_RETRY(waitpid(child, &status, 0)) == child && status == 0;
 }
 
 // The errors themselves, without the compiler's account of how it came to them.
@@ -168,24 +161,14 @@ std::string recipe() {
 }
 
 // It is named after the preprocessor's output, so after every header too, wherever that was found.
-std::optional<fs::path> cache_entry(const fs::path& compiler, const std::string& source,
-                                    const std::string& preprocessed) {
-  const char *cache = std::getenv("XDG_CACHE_HOME"), *home = std::getenv("HOME");
-  const bool has_cache = cache && cache[0] == '/';
-  const bool assembler_reads_files = preprocessed.find(".incbin") != preprocessed.npos;
-  if ((!has_cache && !home) || assembler_reads_files) return std::nullopt;
+std::optional<std::string> entry_for(const fs::path& compiler, const std::string& preprocessed) {
+  const bool assembler_reads_files =
+      preprocessed.find(".incbin") != preprocessed.npos || preprocessed.find(".include") != preprocessed.npos;
+  if (assembler_reads_files) return std::nullopt;
   std::error_code ignored;
-  const std::string all = fmt::format("{} {} {}{}{}", fs::canonical(compiler, ignored).string(),
-                                      fs::last_write_time(compiler, ignored).time_since_epoch().count(),
-                                      recipe(), hash_of(source), hash_of(preprocessed));
-  return (has_cache ? fs::path(cache) : fs::path(home) / ".cache") / "tidewright" / hash_of(all);
-}
-
-// An entry is a library's hash and then the library, so that a torn one is not believed.
-std::optional<std::string> recall(const fs::path& entry) {
-  const std::string contents = read_file(entry);
-  const std::string library = contents.substr(std::min(contents.size(), hash_of("").size()));
-  return contents.starts_with(hash_of(library)) ? std::optional(library) : std::nullopt;
+  return hash_of(fmt::format("{} {} {}{}", fs::canonical(compiler, ignored).string(),
+                             fs::last_write_time(compiler, ignored).time_since_epoch().count(), recipe(),
+                             hash_of(preprocessed)));
 }
 
 Bytes bytes_in(std::string_view text) {
@@ -199,7 +182,7 @@ struct Compilation::Run {
   fs::path compiler;
   std::string path;
   ScratchFolder scratch;
-  std::optional<fs::path> entry;
+  std::optional<std::string> entry;
   pid_t child = 0;
 
   // What the compiler says is left in the folder, as log.
@@ -207,7 +190,6 @@ struct Compilation::Run {
     const fs::path& folder = scratch.path();
     std::vector<std::string> command = {compiler, "-I", folder, "-iquote", fs::absolute(path).parent_path()};
     std::ranges::copy(compiling_options(), std::back_inserter(command));
-    command.push_back(folder / "physics.cpp");
     std::ranges::copy(arguments, std::back_inserter(command));
     const std::optional<pid_t> started = spawn(command, folder / "log");
     if (!started) return failure(fmt::format("cannot start {}; check that it runs", compiler.string()));
@@ -221,17 +203,29 @@ struct Compilation::Run {
                                  summary_of(read_file(scratch.path() / "log"), scratch.path())));
   }
 
-  Result<std::string> preprocess() {
-    const fs::path output = scratch.path() / "physics.ii";
-    TW_TRY(start({"-E", "-P", "-o", output}));
-    return finish().map([&] { return read_file(output); });
+  Result<std::string> take(const char* output) const {
+    TW_TRY(finish());
+    std::string contents = read_file(scratch.path() / output);
+    if (contents.empty())
+      return unavailable("cannot read what the compiler wrote; see `ulimit -n` and TMPDIR");
+    return contents;
   }
 
-  // It leaves physics.so in the folder.
+  // Without the name of the folder, which differs each time.
+  Result<std::string> preprocess() {
+    const fs::path& folder = scratch.path();
+    TW_TRY(start({folder / "physics.cpp", "-E", "-o", folder / "physics.ii"}));
+    return take("physics.ii").map([&](const std::string& text) {
+      return boost::erase_all_copy(text, folder.string());
+    });
+  }
+
+  // It leaves physics.so in the folder. The headers are not read again, since one may have been saved since.
   Result<> start_compiling() {
     const fs::path& folder = scratch.path();
-    std::vector<std::string> arguments = {folder / "random.o",   folder / "maths.o",     "-o",
-                                          folder / "physics.so", "-Wl,--version-script", folder / "exports"};
+    std::vector<std::string> arguments = {
+        folder / "physics.ii", folder / "random.o",    folder / "maths.o", "-o",
+        folder / "physics.so", "-Wl,--version-script", folder / "exports"};
     std::ranges::copy(linking_options(), std::back_inserter(arguments));
     return start(arguments);
   }
@@ -247,8 +241,8 @@ Compilation::Compilation(const std::string& source, const std::string& path) {
       return failure("cannot write to the temporary folder; free some space, or set TMPDIR");
     const Result<std::string> preprocessed = run->preprocess();
     TW_TRY(preprocessed);
-    run->entry = cache_entry(compiler, source, *preprocessed);
-    if (const std::optional<std::string> library = run->entry ? recall(*run->entry) : std::nullopt) {
+    run->entry = entry_for(compiler, *preprocessed);
+    if (const std::optional<std::string> library = run->entry ? recall_library(*run->entry) : std::nullopt) {
       library_ = bytes_in(*library);
       return {};
     }
@@ -263,11 +257,9 @@ Compilation::~Compilation() { library(); }
 const Result<Bytes>& Compilation::library() {
   const std::unique_ptr<Run> run = std::move(run_);
   if (!run) return library_;
-  const fs::path& folder = run->scratch.path();
-  if (const Result<> finished = run->finish(); !finished) return library_ = tl::unexpected(finished.error());
-  const std::string library = read_file(folder / "physics.so");
-  if (run->entry) write_file(*run->entry, hash_of(library) + library);
-  return library_ = bytes_in(library);
+  const Result<std::string> library = run->take("physics.so");
+  if (library && run->entry) keep_library(*run->entry, *library);
+  return library_ = library.map(bytes_in);
 }
 
 }  // namespace tidewright::physics

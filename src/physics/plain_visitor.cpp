@@ -39,7 +39,6 @@ class PlainVisitor final : public Visitor {
       TW_TRY(destination);
       visited.steps += particle.step;
 
-      runner_.clear_padding(one_, 0);
       std::memcpy(place, &particle, sizeof particle);
       std::memcpy(place + sizeof particle, one_.state(0), one_.state_size());
       outcomes.destinations[number_] = *destination;

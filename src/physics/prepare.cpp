@@ -62,6 +62,14 @@ Result<worker::Done> ask_worker(job::Job job, Confinement confinement, const wor
   return used.map([&] { return std::move(done); });
 }
 
+// They become part of the job, which nodes and clients believe.
+Result<Findings> findings_in(const worker::Done& done) {
+  std::optional<Findings> found = wire::decode<Findings>(done.findings);
+  if (!found || found->state_bytes > 64 * KiB || found->state_bytes % 8 != 0 || !are_sound(found->columns))
+    return tl::unexpected(worker::nonsense().value().error);
+  return std::move(*found);
+}
+
 // Nothing, if the physics fails in it: the job itself will show that.
 Bytes trial_of(const job::Submission& submission, Confinement confinement, const field::Bricks& bricks,
                field::BrickProvider& source) {
@@ -83,7 +91,7 @@ Result<Findings> probe(const job::Submission& submission, Confinement confinemen
     const std::optional<job::Seed> row = row_of(submission, trajectory);
     if (is_native(job.physics)) {
       return ask_worker(job, confinement, worker::ProbeRecord{trajectory, row}, source, trajectory == 0)
-          .map([](const worker::Done& done) { return done.findings; });
+          .and_then(findings_in);
     }
     const Result<std::shared_ptr<const detail::Entry>> entry = own_entry(job, field::best_instruction_set());
     TW_TRY(entry);

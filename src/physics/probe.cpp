@@ -39,6 +39,7 @@ Result<std::uint64_t> Probe::step(const std::optional<job::Seed>& row) {
   TW_TRY(seed(0, row));
   const Result<LaneMask> missing = has_ended_ ? 1 : runner_.step(one_);
   TW_TRY(missing);
+  if (!has_ended_ && *missing != 0) return failure("after a fill value a step may do anything");
   Vec position = lane_of(one_.position, 0);
   if (!is_finite(position)) return failure("a NaN has no fixed bits");
   if (*missing == 0) {

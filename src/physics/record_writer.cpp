@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <limits>
+#include <set>
 
 #include "physics/same_name.hpp"
 
@@ -25,6 +26,15 @@ bool is_good_name(std::string_view name) {
 }
 
 }  // namespace
+
+bool are_sound(std::span<const job::Column> columns) {
+  std::set<std::string_view> names = {"time", "trajectory"};
+  return !columns.empty() && columns.size() <= columns_max &&
+         std::ranges::all_of(columns, [&](const job::Column& column) {
+           return column.type <= job::Column::Type::i32 && is_good_name(column.name) &&
+                  names.insert(column.name).second;
+         });
+}
 
 RecordWriter::RecordWriter(const job::Job& job, Complaint& complaint)
     : field_(job.field),

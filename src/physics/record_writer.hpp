@@ -8,6 +8,9 @@
 
 namespace tidewright::physics {
 
+// Whether a RecordWriter could have defined these.
+bool are_sound(std::span<const job::Column> columns);
+
 class RecordWriter final : public Recorder {
  public:
   // If the job has no columns yet, the first record defines them.

@@ -2,8 +2,8 @@
 
 #include <condition_variable>
 #include <map>
-#include <thread>
 
+#include "base/threads.hpp"
 #include "job/windows.hpp"
 #include "physics/local_bricks.hpp"
 
@@ -47,7 +47,7 @@ class Cohort final : public Outlet {
     {
       std::vector<std::jthread> others;
       for (const auto& each : steppers.subspan(1))
-        others.emplace_back([&] { work(*each, provider, windows); });
+        others.push_back(try_thread([&] { work(*each, provider, windows); }));
       work(*steppers[0], provider, windows);
     }
     return outcome_;

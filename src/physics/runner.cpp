@@ -34,7 +34,6 @@ Runner::Runner(const job::Job& job, const field::Bricks& bricks, const detail::E
     : job_(job),
       entry_(entry),
       set_(set),
-      step_(set == field::InstructionSet::plain ? entry.step : entry.step_with_avx2),
       trusted_(of_worker == nullptr),
       progress_(of_worker ? *of_worker : own_progress_),
       complaint_(of_worker),
@@ -138,10 +137,9 @@ Result<> Runner::read(const std::function<void(field::Sampler&)>& code) {
   return {};
 }
 
-// A State with a union has bytes that mean nothing. A difference in the rest shows in a later record.
-bool Runner::same_outcome(Bunch& bunch, int lane) {
-  clear_padding(bunch, lane);
-  clear_padding(alone_, 0);
+// A State with padding or a union has bytes that mean nothing. A difference in the rest shows in a later
+// record.
+bool Runner::same_outcome(const Bunch& bunch, int lane) const {
   return std::ranges::equal(lane_of(bunch.position, lane), lane_of(alone_.position, 0), same_bits) &&
          same_bits(bunch.time[lane], alone_.time[0]) && bunch.stopped[lane] == alone_.stopped[0] &&
          (!entry_.state_is_plain || std::memcmp(bunch.state(lane), alone_.state(0), entry_.state_size) == 0);
@@ -199,9 +197,9 @@ Result<ByteView> Runner::record(const Bunch& bunch, LaneMask lanes) {
 Result<> Runner::pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick> picks, bool with_position) {
   field_.for_records(bunch, lanes);
   const auto pick_all = [&] {
-    if (!with_position) return entry_.pick(physics_, bunch, lanes, progress_, field_, picks);
+    if (!with_position && entry_.pick) return entry_.pick(physics_, bunch, lanes, progress_, field_, picks);
     using enum detail::Picker::Position;
-    detail::Picker out(picks, job_.field.radius > 0 ? on_sphere : flat);
+    detail::Picker out(picks, !with_position ? unwanted : job_.field.radius > 0 ? on_sphere : flat);
     for (LaneMask rest = lanes; rest != 0; rest &= rest - 1) {
       progress_.move_to(std::countr_zero(rest));
       out.move_to(progress_.lane);
@@ -239,7 +237,7 @@ std::optional<Runner::Trouble> Runner::try_step(Bunch& bunch) {
   bunch.has_randoms = false;
   announce(Function::step, bunch, entry_.takes_batches && bunch.size > 1 ? Progress::whole_batch : 0);
   entry_.takes_batches ? field_.for_batch_steps(bunch) : field_.for_single_steps(bunch, dt);
-  while (auto trouble = call([&] { step_(physics_, bunch, progress_, field_, dt); })) {
+  while (auto trouble = call([&] { entry_.step(physics_, bunch, progress_, field_, dt); })) {
     if (!trouble->is_the_physics || progress_.lane == Progress::whole_batch || !progress_.met_fill_value())
       return trouble;
     if (progress_.lane + 1 == bunch.size) break;

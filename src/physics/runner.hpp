@@ -52,7 +52,6 @@ class Runner {
   Result<ByteView> record(const Bunch& bunch, LaneMask lanes);
   // Calls record() for the picked variables alone. Fails if a lane's record lacks one.
   Result<> pick(const Bunch& bunch, LaneMask lanes, std::span<detail::Pick> picks, bool with_position);
-  void clear_padding(Bunch& bunch, int lane) const { entry_.clear_padding(bunch.state(lane)); }
   std::size_t state_size() const { return entry_.state_size; }
 
   Error blame(const Bunch& bunch, int lane, Function function, std::string_view what) const;
@@ -88,12 +87,11 @@ class Runner {
   Result<LaneMask> step_together(Bunch& bunch);
   Result<> check_step(Bunch& bunch, int lane);
   Result<> check_missing(const Bunch& bunch, LaneMask missing);
-  bool same_outcome(Bunch& bunch, int lane);
+  bool same_outcome(const Bunch& bunch, int lane) const;
 
   const job::Job& job_;
   const detail::Entry& entry_;
   const field::InstructionSet set_;
-  const detail::Entry::Step step_;
   const bool trusted_;
   Progress own_progress_{};
   Progress& progress_;

@@ -118,7 +118,6 @@ Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> row
     header =
         stop.stop_requested() ? unavailable("the job has stopped") : seed(range.first + i, row_of(i), one);
     if (!header) break;
-    runner_.clear_padding(one, 0);
     std::byte* const place = particles + i * job_.particle_bytes();
     std::memcpy(place, &*header, sizeof *header);
     copy_small({one.state(0), one.state_size()}, place + sizeof *header);

@@ -105,6 +105,8 @@ class Program {
   // One that is waiting in its provider ends when that returns. A Python physics finishes its particle's
   // seed, or its task of steps.
   virtual void interrupt() const {}
+  // Call it every so often. It ends idle workers that have grown beyond their memory.
+  virtual void look_at_idle() const {}
   // A few KiB of what the physics has printed: the beginning, and what came just before a fault.
   virtual std::string printed() const { return {}; }
 };

@@ -224,7 +224,7 @@ const char* Balancer::reason_to_cut(const membership::View& view, std::span<cons
              : nullptr;
 }
 
-const char* Balancer::review(const membership::View& view) {
+const char* Balancer::review(const membership::View& view, bool only_present) {
   ++reviews_since_cut_;
   reviews_uncut_ = lacks_a_member(view) ? reviews_uncut_ + 1 : 0;
   has_settled_ |= cut_.version > 0 && ((is_settled(view) && everyone_has_cut(view)) ||
@@ -236,6 +236,8 @@ const char* Balancer::review(const membership::View& view) {
   learn_lags(view, mean_left_s(nodes, wanted), wanted);
   const char* reason =
       version_seen_ > cut_.version ? "the coordinator has changed" : reason_to_cut(view, nodes, wanted);
+  if (reason == nullptr && only_present && !std::ranges::equal(nodes, cut_among_, {}, &Share::node))
+    reason = "some nodes cannot step it";
   if (reason == nullptr) return nullptr;
 
   const auto before = std::exchange(cut_.trees, {});

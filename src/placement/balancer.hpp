@@ -18,7 +18,8 @@ class Balancer {
   // Whether some member has work and no blocks, and the nodes have said enough to cut it.
   bool owes_first_cut(const membership::View& view) const;
   // Call it once for each survey of the nodes, and when a first cut is owed. Returns why it cut, if it did.
-  const char* review(const membership::View& view);
+  // With `only_present`, slow nodes lose their blocks whatever that costs.
+  const char* review(const membership::View& view, bool only_present = false);
 
   const job::Cut& cut() const { return cut_; }
   // The particles that the cut moved have arrived, or should have.

@@ -128,6 +128,7 @@ Result<field::BrickValues> Provider::get(field::BrickKey key) {
     const Result<> got =
         shelf.await_loop ? await_fetch(shelf_, key, slot) : read_directly(shelf, key, slot->values.get());
     time_loading_ += shelf.clock.now() - began;
+    has_failed_ |= !got;
     TW_TRY(got);
     slot->fetched = true;
   }

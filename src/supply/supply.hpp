@@ -53,6 +53,7 @@ class Provider final : public field::BrickProvider {
   // task can be tried again once JobSupply::trouble() is over.
   Result<field::BrickValues> get(field::BrickKey key) override;
 
+  bool has_failed() const { return has_failed_; }
   platform::Duration time_loading() const { return time_loading_; }  // generating, or waiting
   std::uint64_t bytes_generated() const { return bytes_generated_; }
   // The first few hundred bricks of a dataset that it was asked for.
@@ -62,6 +63,7 @@ class Provider final : public field::BrickProvider {
   std::shared_ptr<Shelf> shelf_;
   platform::Duration time_loading_{};
   std::uint64_t bytes_generated_ = 0;
+  bool has_failed_ = false;
   std::vector<field::BrickKey> bricks_read_;
 };
 

@@ -272,6 +272,17 @@ void Dispatcher::take_steal(NodeId from, ByteView message) {
   exchange_.send(from, exchange::Topic::stealing, bytes_of(Steal{kit_.id, 0, 1}), {});
 }
 
+void Dispatcher::pass_on(bool is_home) {
+  scheduler_.queues().take_if(
+      [&](QueueKey key) {
+        const std::span<const NodeId> nodes = router_.nodes_of(key.member);
+        return !nodes.empty() && std::ranges::count(nodes, self_) == 0 && !(key.stays_home && is_home);
+      },
+      [&](QueueKey key, Pile particles) {
+        if (!key.stays_home) displaced_.adopt(key, std::move(particles));
+      });
+}
+
 void Dispatcher::drop(const std::function<bool(std::uint32_t)>& is_wanted) {
   for (Queues* pool : {&displaced_, &early_, &scheduler_.queues()})
     pool->take_if([&](QueueKey key) { return is_wanted(key.member); }, [](QueueKey, const Pile&) {});

@@ -29,6 +29,9 @@ class Dispatcher {
   void place();
   // Follows a survey.
   void steal();
+  // For a node that cannot step: gives up the particles of members whose blocks are all elsewhere. Those that
+  // may not leave are forgotten, unless it `is_home` to any.
+  void pass_on(bool is_home);
   // Forgets the particles of every member that is wanted, wherever they wait.
   void drop(const std::function<bool(std::uint32_t member)>& is_wanted);
   // Forgets at least this many bytes of the particles that have run furthest ahead, if it has them.

@@ -119,7 +119,7 @@ void Traversal::prepare(std::size_t particle_memory_bytes) {
   while (!sum_outbox_.is_empty() && !around_.exchange.crowded() && sum_outbox_.send_next(oldest_legs())) {
   }
   scheduler_.survey();
-  if (!supply_->trouble()) dispatcher_.steal();
+  if (!supply_->trouble() && !fitness_.is_known_unfit(around_.platform.clock.now())) dispatcher_.steal();
 }
 
 bool Traversal::has_news() {
@@ -162,10 +162,22 @@ std::unique_ptr<Work> Traversal::next_work() {
   return work;
 }
 
+// After a task that called the physics.
+void Traversal::note_fitness(const std::optional<Error>& error) {
+  spdlog::logger& log = around_.platform.log;
+  if (!error && fitness_.note_success()) log.info("job {:016x}: this node can step it again", kit_->id);
+  if (!error || error->kind != Error::Kind::unavailable) return;
+  if (fitness_.note_failure(error->message, around_.platform.clock.now()))
+    log.warn("job {:016x}: this node cannot step it: {}", kit_->id, error->message);
+  if (fitness_.is_unfit()) dispatcher_.pass_on(!ledger_.shards().empty());
+}
+
 void Traversal::finish(Work& work, platform::Duration took) {
   scheduler_.finish(work, took);
   Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
   if (work.errand) work.errand->finish(!work.error);
+  if ((work.seeding || !work.visits.empty() || work.error) && !work.bricks.has_failed())
+    note_fitness(work.error);
   if (work.error) {
     resting_until_ = around_.platform.clock.now() + rest;
     if (work.error->kind != Error::Kind::unavailable && !failure_) failure_ = work.error;
@@ -229,6 +241,7 @@ job::Activity Traversal::activity() const {
   activity.counts.source_bytes_read = supplied.source_bytes_read;
   activity.workload.settled &= !ledger_.is_starting();
   activity.trouble = failure_ ? failure_ : ledger_.failure() ? ledger_.failure() : supply_->trouble();
+  activity.unfit = fitness_.report(around_.platform.clock.now());
   std::map<std::uint32_t, std::uint32_t> pending;
   sum_outbox_.lower(pending);
   recounter_.lower(pending);

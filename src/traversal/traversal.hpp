@@ -3,6 +3,7 @@
 #pragma once
 
 #include "traversal/dispatcher.hpp"
+#include "traversal/fitness.hpp"
 #include "traversal/recounter.hpp"
 #include "traversal/sum_homes.hpp"
 
@@ -30,6 +31,7 @@ class Traversal {
   void hear(const job::Pulse& pulse);
   void trace(ledger::TraceOrder order);
   void abandon(std::uint32_t shard);
+  const physics::Program& program() const { return *kit_->program; }
   const Scheduler& scheduler() const { return scheduler_; }
 
   // Its use of the particle memory.
@@ -59,6 +61,7 @@ class Traversal {
  private:
   bool may_release() const;
   bool is_stepping() const;
+  void note_fitness(const std::optional<Error>& error);
   std::map<std::uint32_t, std::uint32_t> oldest_legs() const;
   void send_sums(NodeId home, std::uint32_t member, std::uint32_t leg, const ledger::SumMessage& message);
   void drop_orphans(const job::LegLimits& limits);
@@ -82,6 +85,7 @@ class Traversal {
   bool homes_changed_ = false;
   std::tuple<bool, job::LegLimits, job::LegLimits> news_;
   platform::Instant resting_until_{}, visits_began_at_{};
+  Fitness fitness_;
   std::optional<Error> failure_;
 };
 

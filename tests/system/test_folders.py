@@ -30,6 +30,11 @@ def folder(stopped, tmp_path):
     tidewright("down", "--dir", copy)
 
 
+def test_no_other_user_can_open_a_folder_to_take_its_lock(stopped):
+    for locked in (stopped, *stopped.glob("nodes/*/data"), *stopped.glob("etcd/*")):
+        assert locked.stat().st_mode & 0o066 == 0, locked
+
+
 def contents(folder):
     return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
 

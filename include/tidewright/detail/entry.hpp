@@ -10,7 +10,7 @@ struct Pick {
   LaneMask found;
 };
 
-// Keeps only those. Where it is inlined, the rest of a record is hardly more than the test of a name.
+// Keeps only those.
 class Picker final : public Recorder {
  public:
   enum class Position { unwanted, flat, on_sphere };
@@ -56,18 +56,17 @@ struct Entry {
   using Step = void (*)(const void* physics, Bunch&, Cursor&, const Field&, double dt);
 
   std::uint32_t state_size;  // sizeof(State), or 0 if it is empty
-  bool state_is_plain;       // every byte but its padding has a meaning
+  bool state_is_plain;       // every bit of it has a meaning
   bool takes_batches;
   bool seeds_with_field, seeds_with_start;
   std::size_t size, alignment;  // of the physics
   void (*create)(void* physics, const Parameters&, const void* shared);
   void (*destroy)(void* physics);
   void (*seed)(const void* physics, Bunch&, int lane, const Field&, const Parameters& start);
-  Step step, step_with_avx2;
+  Step step;
   void (*record)(const void* physics, const Bunch&, int lane, const Field&, Recorder&);
-  // Calls record() for these lanes, with a Picker that does not want the position.
+  // Optional: as record() for these lanes, with a Picker that does not want the position.
   void (*pick)(const void* physics, const Bunch&, LaneMask, Cursor&, const Field&, std::span<Pick>);
-  void (*clear_padding)(void* state);
   const void* shared = nullptr;  // for create(), in an entry that is made at run time
 };
 
@@ -79,11 +78,11 @@ template <class P>
 requires requires { typename P::State; }
 struct StateOf<P> : std::type_identity<typename P::State> {};
 
-// The compiler refuses this cast of a type that holds a union, as std::optional does, or a pointer.
-template <class State>
+// The compiler refuses these casts of a type that holds a pointer, a union as std::optional does, or padding.
+template <class State, class Raw = std::array<signed char, sizeof(State)>>
 constexpr bool is_plain = requires {
-  typename std::bool_constant<(
-      static_cast<void>(__builtin_bit_cast(State, std::array<unsigned char, sizeof(State)>{})), true)>;
+  typename std::bool_constant<(static_cast<void>(__builtin_bit_cast(Raw, __builtin_bit_cast(State, Raw{}))),
+                               true)>;
 };
 
 // A name that a physics has too is ambiguous here, whatever its signature.
@@ -93,6 +92,42 @@ struct OptionalNames {
 template <class P>
 struct WithOptionalNames : std::conditional_t<std::is_final_v<P>, NoState, P>, OptionalNames {};
 
+// A final type has no such test. So it is called with anything, provided that the first is no mere number.
+struct Anything {
+  template <class T>
+  operator T&() const;
+};
+struct AnyObject {
+  template <class T, class = std::enable_if_t<std::is_class_v<T>>>
+  operator T&() const;
+};
+template <class P, class... Arguments>
+constexpr bool can_call_seed() {
+  if constexpr (requires(P & p, Arguments & ... arguments) { p.seed(arguments...); })
+    return true;
+  else if constexpr (sizeof...(Arguments) < 6)
+    return can_call_seed<P, Arguments..., Anything>();
+  return false;
+}
+template <class P, class... Arguments>
+constexpr bool can_call_record() {
+  if constexpr (requires(P & p, Arguments & ... arguments) { p.record(arguments...); })
+    return true;
+  else if constexpr (sizeof...(Arguments) < 6)
+    return can_call_record<P, Arguments..., Anything>();
+  return false;
+}
+
+// The processor's rounding mode and flush-to-zero.
+inline std::uint64_t float_mode() {
+  std::uint32_t sse;
+  std::uint16_t x87;
+  asm volatile("stmxcsr %0; fnstcw %1" : "=m"(sse), "=m"(x87));
+  return std::uint64_t{x87} << 32 | sse >> 6;
+}
+
+// Each function of a physics is called from one place. A second copy of it could have other bits, since what
+// the compiler works out for itself depends on what it has inlined.
 template <class P, class State = typename StateOf<P>::type>
 struct Adapter {
   using One = Particle<State>;
@@ -118,6 +153,16 @@ struct Adapter {
   static constexpr bool names_seed = !requires { &WithOptionalNames<P>::seed; }
   &&!requires(const P& p) { +p.seed; };  // a number may be
   static constexpr bool names_record = !requires { &WithOptionalNames<P>::record; };
+  static constexpr bool has_wrong_seed() {
+    if constexpr (!seeds && std::is_final_v<P>)
+      return can_call_seed<P, One>() || can_call_seed<P, AnyObject>();
+    return !seeds && names_seed;
+  }
+  static constexpr bool has_wrong_record() {
+    if constexpr (!records && std::is_final_v<P>)
+      return can_call_record<P, One>() || can_call_record<P, AnyObject>();
+    return !records && names_record;
+  }
   // Taken by value, the particle would be changed in vain.
   static constexpr bool steps_a_copy =
       requires(void(P::*by_value)(One, const Field&, double, Random&) const) {
@@ -173,6 +218,7 @@ struct Adapter {
       static_cast<const P*>(physics)->step(batch, field, dt);
     } else if constexpr (steps_one) {
       Cue& cue = Engine::cue_of(field);
+      const std::uint64_t mode = float_mode();
       for (int i = cursor.lane; i < bunch.size; ++i) {
         cursor.move_to(i);
         cue.next = cue.first;
@@ -186,14 +232,9 @@ struct Adapter {
           static_cast<const P*>(physics)->step(one, field, dt, bunch.random(i, promise));
         }
         if ((cursor.missing >> i & 1) == 0) put_back(one, bunch, i);
+        if (float_mode() != mode) return;  // the engine deals with this particle before the next
       }
     }
-  }
-  // Wider loops and the same bits, since this target has no fused multiply-add.
-  [[gnu::target("avx2"), gnu::flatten]] static void step_with_avx2(const void* physics, Bunch& bunch,
-                                                                   Cursor& cursor, const Field& field,
-                                                                   double dt) {
-    step(physics, bunch, cursor, field, dt);
   }
 
   static void record(const void* physics, const Bunch& bunch, int i, const Field& field, Recorder& out) {
@@ -203,23 +244,6 @@ struct Adapter {
     } else {
       out.position(one);
     }
-  }
-
-  [[gnu::flatten]] static void pick(const void* physics, const Bunch& bunch, LaneMask lanes, Cursor& cursor,
-                                    const Field& field, std::span<Pick> picks) {
-    for (; lanes != 0; lanes &= lanes - 1) {
-      const int i = __builtin_ctz(lanes);
-      cursor.move_to(i);
-      Picker out(picks);
-      out.move_to(i);
-      record(physics, bunch, i, field, out);
-    }
-  }
-
-  static void clear_padding([[maybe_unused]] void* state) {
-#if __has_builtin(__builtin_clear_padding)  // the compiler has it; a linter may not
-    __builtin_clear_padding(static_cast<State*>(state));
-#endif
   }
 };
 
@@ -237,11 +261,11 @@ constexpr Entry entry_of() {
   static_assert((A::steps_one && !A::steps_a_copy) || A::steps_batch,
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
-  static_assert(A::seeds || !A::names_seed,
+  static_assert(!A::has_wrong_seed(),
                 "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and may also take a "
                 "`const tw::Field&` before the Random, and a `const tw::Parameters&` after it");
   static_assert(
-      A::records || !A::names_record,
+      !A::has_wrong_record(),
       "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const`");
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
           is_plain<State>,
@@ -254,10 +278,8 @@ constexpr Entry entry_of() {
           A::destroy,
           A::seed,
           A::step,
-          A::step_with_avx2,
           A::record,
-          A::pick,
-          A::clear_padding};
+          nullptr};
 }
 
 }  // namespace tidewright::detail

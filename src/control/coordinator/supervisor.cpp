@@ -54,6 +54,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   nodes_[node] = {activity->counts,      activity->occupancy,       activity->leg_limits,
                   activity->sum_limits,  activity->waits_for_homes, activity->lacks_room,
                   activity->is_stepping, std::move(trouble)};
+  unfit_.report(node, activity->unfit);
   balancer_.report(node, activity->workload);
   homes_.report(node, activity->shards, census);
   homes_.set_stocked(node, activity->has_rows_enough);
@@ -61,6 +62,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
 }
 
 void Supervisor::retire(NodeId node) {
+  unfit_.report(node, std::nullopt);
   balancer_.forget(node);
   homes_.set_stocked(node, false);
   recounts_.report(node, {});
@@ -199,11 +201,12 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
     reason_ = "earlier jobs are being traced";
   }
   if (!leave.informed || !traced_) return;
-  if (leave.may_move_homes) place_homes(census, seeds, orders);
+  if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
   retrace_stuck_shards(census, leave);
   if (reason_.empty() && copies_.is_overdue(census)) reason_ = hard_to_copy;
+  if (reason_.empty()) reason_ = unfit_.reason(census.view);
   if (reason_.empty()) reason_ = reason_for_standstill(census);
 }
 
@@ -232,7 +235,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   }
   if (missing > 0 && !holed_at_) holed_at_ = census.now;
   if (holed_at_ && census.now - *holed_at_ > repair_grace) recomputing_ = true;
-  if (leave.may_move_homes) place_homes(census, seeds, orders);
+  if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
   copies_.mend(catalog_, homes_, census, false, orders);
   recomputing_ |= retrace_stuck_shards(census, leave);
 }
@@ -322,7 +325,7 @@ job::Pulse Supervisor::pulse(const Census& census) {
     survey_began_at_ = census.now;
   }
   if (surveyed || balancer_.owes_first_cut(census.view)) {
-    if (const char* reason = balancer_.review(census.view))
+    if (const char* reason = balancer_.review(unfit_.apply_to(census).view, unfit_.is_any(census.view)))
       log_.info("job {}: cut {}, since {}", job_id_text(recorded_.id), balancer_.cut().version, reason);
   }
 

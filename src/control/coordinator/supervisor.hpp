@@ -7,6 +7,7 @@
 #include "control/coordinator/headway.hpp"
 #include "control/coordinator/job_book.hpp"
 #include "control/coordinator/recounts.hpp"
+#include "control/coordinator/unfit.hpp"
 #include "placement/balancer.hpp"
 
 namespace tidewright::control {
@@ -101,6 +102,7 @@ class Supervisor {
   Recounts recounts_{recorded_.id, outline_, log_};
   Copies copies_;
   Crashes crashes_;
+  Unfit unfit_;
   Headway headway_;
   Duration set_aside_at_{};
   std::string set_aside_for_;

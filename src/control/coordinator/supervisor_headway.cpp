@@ -25,7 +25,7 @@ std::string Supervisor::hindrance(const Census& census) const {
     if (!node.trouble || !census.view.alive(id)) continue;
     return fmt::format("node {} ({}): {}", id, census.view.members[id].address, node.trouble->message);
   }
-  return "";
+  return unfit_.is_every(census.view) ? unfit_.reason(census.view) : "";
 }
 
 void Supervisor::set_aside(const Census& census) {

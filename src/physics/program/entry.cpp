@@ -45,13 +45,11 @@ class Instance {
             .seed = [](const void* self, detail::Bunch& bunch, int lane, const Field& field,
                        const Parameters&) { at(self).seed(bunch, lane, field); },
             .step = step,
-            .step_with_avx2 = step,
             .record = [](const void* self, const detail::Bunch& bunch, int lane, const Field& field,
                          Recorder& out) { at(self).record(bunch, lane, field, out); },
             .pick = [](const void* self, const detail::Bunch& bunch, LaneMask lanes, detail::Cursor& cursor,
                        const Field& field,
                        std::span<detail::Pick> picks) { at(self).pick(bunch, lanes, cursor, field, picks); },
-            .clear_padding = [](void*) {},
             .shared = &loaded};
   }
 

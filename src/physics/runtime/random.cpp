@@ -81,7 +81,7 @@ struct Product {
 
 [[gnu::noinline]] void Random::refill() {
   if (bunch_)
-    *this = bunch_->random(lane_);
+    *this = bunch_->random(static_cast<int>(lane_));
   else
     make_words();
 }

@@ -58,11 +58,6 @@ void on_refused_call(int call, std::span<greg_t> registers) {
     registers[REG_RAX] = std::exchange(file_to_open, -1);
     return;
   }
-  // The C library asks about an open file by a call that could also ask about any path.
-  if (call == SYS_newfstatat && *std::bit_cast<const char*>(registers[REG_RSI]) == '\0') {
-    registers[REG_RAX] = syscall(SYS_fstat, registers[REG_RDI], registers[REG_RDX]) == 0 ? 0 : -errno;
-    return;
-  }
   if (!attempt_of(call).empty()) progress->give_up(attempt_of(call));
   char number[16];
   progress->give_up("made a system call that a physics may not: number ",
@@ -179,6 +174,7 @@ Result<> confine(int library) {
     filter.allow(call);
   filter.allow(SYS_sendto, {{4, 0}, {5, 0}});  // to no other address
   filter.fail(SYS_ioctl, ENOTTY);
+  filter.fail(SYS_dup, EMFILE);  // perror() tries it, and does without
 
   // RLIMIT_DATA does not count memory that is anonymous and shared, or that grows like a stack.
   filter.allow(SYS_mmap, {{3, 0, MAP_SHARED | MAP_GROWSDOWN | MAP_HUGETLB}});
@@ -194,7 +190,10 @@ Result<> confine(int library) {
         SYS_gettid, SYS_sysinfo,       SYS_rt_sigprocmask, SYS_rt_sigreturn,    SYS_sigaltstack,
         SYS_exit,   SYS_exit_group})
     filter.allow(call);
-  filter.allow(SYS_access, {{1, F_OK}});  // a physics may hold back until some file exists
+  // A physics may hold back until some file exists. std::filesystem asks that by stat().
+  for (const int call :
+       {SYS_access, SYS_faccessat, SYS_faccessat2, SYS_stat, SYS_lstat, SYS_newfstatat, SYS_statx})
+    filter.allow(call);
   // As abort() does. No other signal, since a worker that is killed or stopped is taken to be innocent.
   filter.allow(SYS_tgkill, {{0, static_cast<std::uint32_t>(getpid())}, {2, SIGABRT}});
 #ifdef TIDEWRIGHT_SANITIZED

@@ -13,6 +13,9 @@ namespace {
 
 // Then the error is `unavailable`, and the node tries again later.
 constexpr int losses_from_outside_max = 20;
+// So too after fewer, if they have taken this long: other nodes may do better.
+constexpr int slow_losses_max = 3;
+constexpr std::chrono::seconds slow_losses_time{10};
 constexpr std::size_t first_printed_bytes_max = 3 * KiB;
 
 // It is in memory, so that a full or noexec disk does not matter. No worker can change it for the others.
@@ -32,7 +35,8 @@ Start start_for(const job::Job& job, const Manner& manner) {
 }
 
 tl::unexpected<Loss> cannot_share() {
-  return verdict(unavailable("no memory can be shared with the physics' worker").value());
+  return verdict(
+      unavailable("no memory can be shared with the physics' worker; see `ulimit -n` and `-f`").value());
 }
 
 std::string printable(std::string_view text) { return quotable(text, 8 * KiB); }
@@ -72,8 +76,12 @@ Served<Done> Worker::carry_out(const Request& request, field::BrickProvider* bri
                                const RecordSink& records) {
   for (Served<Answer> answer = process_->ask(request);;) {
     TW_TRY(answer);
-    if (const auto* failed = std::get_if<Failed>(&*answer))
-      return verdict({.message = printable(failed->message)});
+    if (const auto* failed = std::get_if<Failed>(&*answer)) {
+      // A physics that forges this only keeps its own job from starting.
+      const bool may_pass = failed->is_the_machines && std::holds_alternative<Start>(request);
+      return verdict(
+          {may_pass ? Error::Kind::unavailable : Error::Kind::failure, printable(failed->message)});
+    }
     if (auto* done = std::get_if<Done>(&*answer)) {
       held_.assign(loans_max_, nullptr);
       process_->forget_regions_if_many();
@@ -99,10 +107,9 @@ Served<Done> Worker::carry_out(const Request& request, field::BrickProvider* bri
 Pool::Pool(job::SharedJob job, Manner manner)
     : stage_{std::move(job), manner},
       start_(start_for(*stage_.job, manner)),
-      library_(file_of(stage_.job->physics.library)),
-      interrupt_(eventfd(0, EFD_CLOEXEC)),
-      setting_{library_.get(), interrupt_.get(), manner.confinement == Confinement::strict,
-               stage_.job->physics.step_seconds_max, [this](std::string_view text) { keep_printed(text); }} {}
+      setting_{.confined = manner.confinement == Confinement::strict,
+               .step_seconds_max = stage_.job->physics.step_seconds_max,
+               .print = [this](std::string_view text) { keep_printed(text); }} {}
 
 void Pool::keep_printed(std::string_view text) {
   if (!setting_.confined) {
@@ -126,39 +133,85 @@ void Pool::interrupt() {
   interrupted_ = true;
   eventfd_write(interrupt_.get(), 1);
   std::swap(ended, idle_);
+  given_back_.notify_all();
 }
 
-Served<std::unique_ptr<Worker>> Pool::take_worker() {
-  if (const std::lock_guard lock(mutex_); interrupted_) {
-    return verdict(unavailable("the job has stopped").value());
-  } else if (!idle_.empty()) {
-    // The thread's own last worker is likeliest to be on its core.
-    auto chosen = std::ranges::find(idle_, std::this_thread::get_id(), &decltype(idle_)::value_type::first);
-    if (chosen == idle_.end()) --chosen;
-    std::unique_ptr<Worker> worker = std::move(chosen->second);
-    idle_.erase(chosen);
-    return worker;
+// A physics that has forged its answer goes on running.
+void Pool::look_at_idle() {
+  decltype(idle_) ended;  // outlives the lock
+  const std::lock_guard lock(mutex_);
+  for (auto& each : idle_)
+    if (each.second->holds_too_much()) ended.push_back(std::move(each));
+  std::erase_if(idle_, [](const auto& each) { return !each.second; });
+}
+
+// The caller counts as busy, whether or not it gets one. If it `waits`, then for as long as others are.
+std::unique_ptr<Worker> Pool::take_idle(bool waits) {
+  std::unique_lock lock(mutex_);
+  if (waits) {
+    --busy_;
+    given_back_.wait(lock, [&] { return !idle_.empty() || busy_ == 0 || interrupted_; });
   }
-  Served<std::unique_ptr<Process>> process = Process::spawn(setting_);
-  TW_TRY(process);
+  ++busy_;
+  if (idle_.empty()) return nullptr;
+  // The thread's own last worker is likeliest to be on its core.
+  auto chosen = std::ranges::find(idle_, std::this_thread::get_id(), &decltype(idle_)::value_type::first);
+  if (chosen == idle_.end()) --chosen;
+  std::unique_ptr<Worker> worker = std::move(chosen->second);
+  idle_.erase(chosen);
+  return worker;
+}
+
+// Makes whatever workers need and the pool lacks, since there may have been no descriptors the last time.
+Served<> Pool::equip() {
+  std::shared_ptr<const SharedMemory> tables = stage_.bricks.grid().tables();
+  const std::lock_guard lock(mutex_);
+  if (interrupted_) return verdict(unavailable("the job has stopped").value());
+  if (setting_.library >= 0) return {};
+  if (tables && tables->file() < 0) {
+    const auto copy = SharedMemory::create(tables->size());
+    if (copy->file() < 0) return cannot_share();
+    std::memcpy(copy->data(), tables->data(), tables->size());
+    tables = copy;
+  }
+  library_ = file_of(stage_.job->physics.library);
+  interrupt_ = Descriptor(eventfd(0, EFD_CLOEXEC));
+  if (library_.get() < 0 || interrupt_.get() < 0) return cannot_share();
+  tables_ = std::move(tables);
+  setting_.library = library_.get();
+  setting_.interrupt = interrupt_.get();
+  return {};
+}
+
+Served<std::unique_ptr<Worker>> Pool::start(std::unique_ptr<Process> process) {
   Start start = start_;
-  if (const auto tables = stage_.bricks.grid().tables()) {
-    if (tables->file() < 0) return cannot_share();
-    start.grid_tables = (*process)->share(*tables, tables->data()).region;
-  }
-  auto worker = std::make_unique<Worker>(stage_, std::move(*process));
+  if (tables_) start.grid_tables = process->share(*tables_, tables_->data()).region;
+  auto worker = std::make_unique<Worker>(stage_, std::move(process));
   TW_TRY(worker->carry_out(start));
   return worker;
 }
 
-Served<> Pool::try_once(const Attempt& attempt, const Precautions& precautions) {
-  Served<std::unique_ptr<Worker>> worker = take_worker();
-  TW_TRY(worker);
-  const Served<> served = attempt(**worker, precautions);
+// `was_idle` says whether the worker had served before.
+Served<> Pool::try_once(const Attempt& attempt, const Precautions& precautions, bool& was_idle) {
+  std::unique_ptr<Worker> worker = take_idle(false);
+  Served<std::unique_ptr<Process>> process;
+  if (!worker) process = equip().and_then([&] { return Process::spawn(setting_); });
+  if (!process) worker = take_idle(true);  // for want of processes or descriptors, threads take turns
+  was_idle = worker != nullptr;
+
+  Served<> served;
+  if (!worker) {
+    served = std::move(process)
+                 .and_then(std::bind_front(&Pool::start, this))
+                 .map([&](std::unique_ptr<Worker> started) { worker = std::move(started); });
+  }
+  if (served) served = attempt(*worker, precautions);
   const std::lock_guard lock(mutex_);
-  if (served && !interrupted_) idle_.emplace_back(std::this_thread::get_id(), std::move(*worker));
-  if (!served && served.error().error.kind != Error::Kind::unavailable)
-    last_printed_ = (*worker)->last_printed();
+  --busy_;
+  given_back_.notify_all();
+  if (worker && !served && served.error().error.kind != Error::Kind::unavailable)
+    last_printed_ = worker->last_printed();
+  if (served && !interrupted_) idle_.emplace_back(std::this_thread::get_id(), std::move(worker));
   return served;
 }
 
@@ -170,14 +223,19 @@ Result<> Pool::use(const Attempt& attempt) {
     return tl::unexpected(
         loss.progress.blame(*stage_.job, printable(loss.error.message) + std::string(more)));
   };
+  const auto began = std::chrono::steady_clock::now();
   for (int losses_from_outside = 0;;) {
-    const Served<> served = try_once(attempt, precautions);
+    bool was_idle = false;
+    const Served<> served = try_once(attempt, precautions, was_idle);
     if (served) return of_batch ? error_of(*of_batch, only_together) : Result<>();
     const Loss& loss = served.error();
     const Progress& at = loss.progress;
     if (loss.kind == Loss::Kind::verdict) return tl::unexpected(loss.error);
     if (loss.kind == Loss::Kind::outside) {
-      if (++losses_from_outside == losses_from_outside_max) return tl::unexpected(loss.error);
+      if (was_idle) continue;  // it may have ended long ago, with the thread that started it
+      const bool is_slow = setting_.confined && std::chrono::steady_clock::now() - began > slow_losses_time;
+      if (++losses_from_outside >= (is_slow ? slow_losses_max : losses_from_outside_max))
+        return tl::unexpected(loss.error);
     } else if (at.function == Function::step && at.lane == Progress::whole_batch) {
       if (std::exchange(precautions.one_at_a_time, true)) return error_of(loss);
       // A whole batch may be too slow, or trip over a NaN, with no particle at fault.

@@ -1,6 +1,7 @@
 // One job's workers. There are never more than there have been threads asking at once.
 #pragma once
 
+#include <condition_variable>
 #include <mutex>
 #include <thread>
 
@@ -20,6 +21,7 @@ class Worker {
 
   Desk& desk() const { return process_->desk(); }
   const std::string& last_printed() const { return process_->last_printed(); }
+  bool holds_too_much() { return process_->holds_too_much(); }
   // For the next request, which may have two bricks for each of visits_max.
   Served<Location> lend(field::BrickProvider& bricks, field::BrickKey key);
   // Meanwhile it lends any brick of the member that is asked for. Afterwards it holds none.
@@ -47,20 +49,27 @@ class Pool {
   const Stage& stage() const { return stage_; }
   Result<> use(const Attempt& attempt);
   void interrupt();
+  void look_at_idle();
   std::string printed() const;
 
  private:
-  Served<> try_once(const Attempt& attempt, const Precautions& precautions);
-  Served<std::unique_ptr<Worker>> take_worker();
+  Served<> try_once(const Attempt& attempt, const Precautions& precautions, bool& was_idle);
+  std::unique_ptr<Worker> take_idle(bool waits);
+  Served<> equip();
+  Served<std::unique_ptr<Worker>> start(std::unique_ptr<Process> process);
   void keep_printed(std::string_view text);
 
   const Stage stage_;
   const Start start_;
-  const Descriptor library_, interrupt_;
-  const Process::Setting setting_;
 
   mutable std::mutex mutex_;
+  std::condition_variable given_back_;
+  // These three lines stay as they are once there has been a worker.
+  Descriptor library_, interrupt_;
+  std::shared_ptr<const SharedMemory> tables_;  // of the grid
+  Process::Setting setting_;
   bool interrupted_ = false;
+  std::size_t busy_ = 0;
   std::string first_printed_, last_printed_;
   std::size_t printed_bytes_ = 0;
   std::vector<std::pair<std::thread::id, std::unique_ptr<Worker>>>

@@ -14,6 +14,7 @@
 
 #include "base/c_strings.hpp"
 #include "base/wire.hpp"
+#include "physics/worker/confinement.hpp"
 #include "physics/worker/serve.hpp"
 
 namespace tidewright::physics::worker {
@@ -25,6 +26,7 @@ constexpr double tick_s = std::chrono::duration<double>(tick).count();
 constexpr int ticks_stopped_max = 10;
 constexpr double seconds_after_fill_value_max = 0.2;  // the step will be undone, whatever it finds
 constexpr std::size_t regions_max = 64;
+constexpr std::size_t held_bytes_max = memory_bytes_max + 256 * MiB;  // with our own, and page tables
 constexpr std::size_t last_printed_bytes_max = KiB;
 
 // Any program that can start a worker can be one, tests too, with no help from its main().
@@ -92,6 +94,17 @@ char state_of(pid_t process) {
   std::getline(std::ifstream(fmt::format("/proc/{}/stat", process)), line);
   const std::size_t name_end = line.rfind(") ");
   return name_end == line.npos ? '?' : line[name_end + 2];
+}
+
+// That it does not share, whether or not it can still write to it.
+std::size_t bytes_held_by(pid_t process) {
+  std::ifstream status(fmt::format("/proc/{}/status", process));
+  std::size_t bytes = 0;
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("RssAnon:") || line.starts_with("VmSwap:") || line.starts_with("VmPTE:"))
+      bytes += std::strtoull(&line[line.find(':') + 1], nullptr, 10) * KiB;
+  }
+  return bytes;
 }
 
 std::string last_line_of(std::string_view text) {
@@ -183,16 +196,27 @@ Served<Answer> Process::await_answer() {
       watch_.next_look = now + tick;
       TW_TRY(look(files[0].revents == 0));
     }
+    if (holds_too_much())
+      return tl::unexpected(
+          blame(Loss::Kind::crash, "ran out of memory: it holds over 2 GiB; look for a leak"));
     if (files[0].revents == 0) continue;
 
     const std::optional<Notice> notice = receive_notice(socket_.get());
     if (!notice) return tl::unexpected(loss_by_death());
-    if (notice->bytes > desk().message.size()) return nonsense();
+    if (notice->bytes > answer_bytes_max) return nonsense();
     std::optional<Answer> answer =
         wire::decode<Answer>(Bytes(desk().message.begin(), desk().message.begin() + notice->bytes));
     if (!answer) return nonsense();
     return std::move(*answer);
   }
+}
+
+// Its limit on data counts only what is writable and is no stack.
+bool Process::holds_too_much() {
+  const auto now = std::chrono::steady_clock::now();
+  if (!setting_.confined || now < next_weighing_) return false;
+  next_weighing_ = now + tick;
+  return bytes_held_by(pid_) > held_bytes_max;
 }
 
 // An endless loop is judged by processor time, so neither a busy machine nor a slow brick can look like one.

@@ -64,6 +64,8 @@ class Process {
   // Between requests. It keeps its mappings few.
   void forget_regions_if_many();
   Served<Answer> ask(const Request& request);
+  // Of memory. It looks at most once in a tick, and ask() does so too.
+  bool holds_too_much();
   // The end of what it has printed.
   const std::string& last_printed() const { return last_printed_; }
 
@@ -91,6 +93,7 @@ class Process {
   std::shared_ptr<SharedMemory> desk_;
   std::vector<std::uint64_t> regions_;  // that it has mapped
   Watch watch_;
+  std::chrono::steady_clock::time_point next_weighing_;
   std::string last_printed_;
 };
 

@@ -98,6 +98,7 @@ class WorkerStepper final : public Stepper {
     }
 
     records_.clear();
+    const auto began = std::chrono::steady_clock::now();
     const std::uint64_t records_max = inspection_.records_max(task);
     const Served<Done> done =
         worker.carry_out(std::move(advance), &bricks, task.member, [&](TakeRecords taken) {
@@ -122,10 +123,11 @@ class WorkerStepper final : public Stepper {
 
     const auto steps = inspection_.steps_of(task, particles, destinations, records_);
     if (!steps || done->visited.size() != steps->size()) return nonsense();
+    const std::uint64_t took_ns = std::chrono::nanoseconds(std::chrono::steady_clock::now() - began).count();
     for (std::size_t i = 0; i < steps->size(); ++i) {
       visited[i].steps += (*steps)[i];
       visited[i].strayed |= done->visited[i].strayed;
-      visited[i].worker_ns += done->visited[i].worker_ns;
+      visited[i].worker_ns += std::min(done->visited[i].worker_ns, took_ns);
     }
     return {};
   }
@@ -152,6 +154,7 @@ class WorkerProgram final : public Program {
 
   std::unique_ptr<Stepper> stepper() const override { return std::make_unique<WorkerStepper>(pool_); }
   void interrupt() const override { pool_.interrupt(); }
+  void look_at_idle() const override { pool_.look_at_idle(); }
   std::string printed() const override { return pool_.printed(); }
 
  private:

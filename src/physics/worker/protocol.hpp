@@ -89,14 +89,20 @@ using Request = std::variant<Start, Seed, Advance, ProbeRecord, ProbeStep, Reply
 struct Done {
   std::vector<Visited> visited;
   std::uint32_t records = 0;  // the last of them, on the desk
-  Findings findings;
+  Bytes findings;             // encoded, so that a node never decodes any
   std::uint64_t hash = 0;
   Bytes sums;  // the last of them, as sums::Entry
-  void serialize(auto& archive) { archive(visited, records, findings, hash, sums); }
+  void serialize(auto& archive) {
+    auto visits = static_cast<std::uint8_t>(visited.size());  // so that no answer can claim millions
+    archive(visits, records, findings, hash, sums);
+    visited.resize(visits);
+    for (Visited& each : visited) archive(each);
+  }
 };
 struct Failed {
   std::string message;
-  void serialize(auto& archive) { archive(message); }
+  bool is_the_machines = false;  // fault, and not the physics'
+  void serialize(auto& archive) { archive(message, is_the_machines); }
 };
 struct Borrow {
   field::BrickKey key;
@@ -109,6 +115,7 @@ struct TakeRecords {
   void serialize(auto& archive) { archive(count, are_sums); }
 };
 using Answer = std::variant<Done, Failed, Borrow, TakeRecords>;
+constexpr std::size_t answer_bytes_max = sizeof(Desk::record_values) + 64 * KiB;
 
 // One packet on the socket.
 struct Notice {

@@ -118,19 +118,23 @@ class TrialBricks final : public field::BrickProvider {
   const Trial& trial_;
 };
 
-Result<const detail::Entry*> load_physics(const Manner& manner, Progress& progress) {
+Result<const detail::Entry*> load_physics(const Start& start, Progress& progress) {
   report_faults_to(progress);
   std::setvbuf(stdout, nullptr, _IOLBF, 0);  // so that a crash loses no line
   setenv("TZ", "UTC0", 1);                   // or gmtime() and its like would open a file
   tzset();
   const std::string path = fmt::format("/proc/self/fd/{}", +library_file);
   // The descriptor that it was given shares its offset with the other workers'.
-  if (manner.confinement == Confinement::strict) TW_TRY(confine(open(path.c_str(), O_RDONLY)));
+  if (start.manner.confinement == Confinement::strict) TW_TRY(confine(open(path.c_str(), O_RDONLY)));
 
   progress.function = Function::globals;
   void* const library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   restore_float_mode();
-  if (!library) return failure(fmt::format("cannot load the physics: {}", dlerror()));
+  if (!library) {
+    // If it has columns it was loaded at submission, so this machine lacks something.
+    const std::string message = fmt::format("cannot load the physics: {}", dlerror());
+    return start.job.physics.columns.empty() ? failure(message) : unavailable(message);
+  }
   const auto entry = reinterpret_cast<const detail::Entry* (*)()>(dlsym(library, "tidewright_physics"));
   if (!entry) return failure("the file names no physics; end it with TIDEWRIGHT_PHYSICS(YourType)");
   return entry();
@@ -197,7 +201,7 @@ class Server {
     Loans loans(owner_, stage_.bricks);
     return Probe(job_, stage_.bricks, runner_, loans)
         .record(probe.trajectory, probe.row)
-        .map([](Findings found) { return Done{.findings = std::move(found)}; });
+        .map([](const Findings& found) { return Done{.findings = wire::encode(found)}; });
   }
 
   Result<Done> operator()(const ProbeStep& probe) {
@@ -248,7 +252,7 @@ class Server {
 
 // After a failure the owner kills it, so no destructor of the physics ever runs.
 [[noreturn]] void fail(Owner& owner, const Error& error) {
-  owner.tell(Failed{error.message});
+  owner.tell(Failed{error.message.substr(0, 8 * KiB), error.kind == Error::Kind::unavailable});
   _exit(1);
 }
 
@@ -266,7 +270,7 @@ void serve() {
   if (getppid() != start.owner) _exit(1);  // it died too early for the signal
   if (start.grid_tables) field::Grid::of(start.job.field)->use_tables(owner.keep(*start.grid_tables));
 
-  const Result<const detail::Entry*> entry = load_physics(start.manner, desk->progress);
+  const Result<const detail::Entry*> entry = load_physics(start, desk->progress);
   if (!entry) fail(owner, entry.error());
   // It is kept off the stack, where the overrun of a local array would reach it first.
   const auto server = std::make_unique<Server>(*desk, owner, std::move(start), **entry);

@@ -63,7 +63,8 @@ Result<> create_folder(const fs::path& folder) {
   if (fs::is_directory(folder, ignored)) return {};
   const fs::path parent = fs::absolute(folder).parent_path();
   TW_TRY(create_folder(parent));
-  if (::mkdir(folder.c_str(), 0777) != 0 && (errno != EEXIST || !fs::is_directory(folder, ignored))) {
+  // Whoever can list a folder can take its lock.
+  if (::mkdir(folder.c_str(), 0711) != 0 && (errno != EEXIST || !fs::is_directory(folder, ignored))) {
     return system_failure("create the folder", folder);
   }
   return sync_folder(parent);

@@ -35,12 +35,16 @@ void resolve(boost::asio::io_context& io, const Address& address, Done done) {
     return;
   }
   const auto resolver = std::make_shared<Tcp::resolver>(io);
-  resolver->async_resolve(
-      address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
-      [resolver, done = std::move(done)](boost::system::error_code error,
-                                         const Tcp::resolver::results_type& found) mutable {
-        done(error ? std::nullopt : std::optional(preferred_endpoint(found)));
-      });
+  const auto shared = std::make_shared<Done>(std::move(done));
+  try {
+    resolver->async_resolve(
+        address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
+        [resolver, shared](boost::system::error_code error, const Tcp::resolver::results_type& found) {
+          (*shared)(error ? std::nullopt : std::optional(preferred_endpoint(found)));
+        });
+  } catch (const boost::system::system_error&) {  // it has no thread
+    boost::asio::post(io, [shared] { (*shared)(std::optional<Tcp::endpoint>()); });
+  }
 }
 
 }  // namespace tidewright::platform

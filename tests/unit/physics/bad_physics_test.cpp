@@ -177,6 +177,47 @@ TEST(Submission, RefusesMistakesInFewWords) {
       mentions(refusal_of(step, "int global = (std::abort(), 1);"), {"globals were initialised", "aborted"}));
 }
 
+TEST(Submission, RefusesTheSameMistakesInAFinalType) {
+  const auto verdict_on = [](const std::string& members) {
+    Case test = synthetic("jet");
+    test.use_physics(members + "void step(tw::Batch<>&, const tw::Field&, double) const {}");
+    std::string& source = test.job().physics.source;
+    source.insert(source.find("Mine {") + 4, " final");
+    const Result<> prepared = prepare(test.submission);
+    return prepared ? "accepted" : prepared.error().message;
+  };
+  for (const char* seed :
+       {"void seed(tw::Particle<>&, tw::Random&) {}", "void seed(auto& p) const { p.time = 0; }",
+        "void seed(tw::Random&, tw::Particle<>&) const {}",
+        "void seed(tw::Particle<int>&, tw::Random&) const {}",
+        "void seed(tw::Particle<>&, double) const {} void seed(tw::Batch<>&, double) const {}"})
+    EXPECT_TRUE(mentions(verdict_on(seed), {"seed must be"})) << seed;
+  EXPECT_TRUE(
+      mentions(verdict_on("void record(const tw::Particle<>&, tw::Recorder&) const {}"), {"record must be"}));
+  for (const char* sound : {"", "int seed = 3, record = 4;", "int seed(int id) const { return id; }",
+                            "auto seed(auto& p, tw::Random&) const { p.time = 0; }"})
+    EXPECT_EQ(verdict_on(sound), "accepted") << sound;
+}
+
+TEST(Submission, RefusesColumnsThatNoRecordCouldHave) {
+  // It knows where a RecordWriter keeps its columns.
+  const auto forging = [](const std::string& change) {
+    return refusal_of(R"(
+      void step(tw::Batch<>&, const tw::Field&, double) const {}
+      void record(const tw::Particle<>&, const tw::Field&, tw::Recorder& out) const {
+        struct Column { std::string name; char type; };
+        Column* volatile& first = reinterpret_cast<Column* volatile*>(&out)[3];
+        if (first) *first = {"a", 1};
+        out("a", 1.0f);
+        Column& column = *first;
+        assert(column.name == "a");
+        )" + change + "; }");
+  };
+  EXPECT_EQ(forging(""), "accepted");
+  for (const char* change : {"column.type = 7", "column.name = \"../a\"", "column.name = \"time\""})
+    EXPECT_TRUE(mentions(forging(change), {"damaged its worker's memory"})) << change;
+}
+
 TEST(Submission, AllowsAParameterCalledSeed) {
   EXPECT_EQ(refusal_of("int seed = 3; void step(tw::Batch<>&, const tw::Field&, double) const {}"),
             "accepted");

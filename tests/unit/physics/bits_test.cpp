@@ -2,9 +2,11 @@
 #include <fmt/format.h>
 
 #include <cmath>
+#include <latch>
 
 #include "physics/prepare.hpp"
 #include "physics/reference.hpp"
+#include "physics/worker/pool.hpp"
 #include "unit/physics/harness.hpp"
 
 namespace tidewright::physics::test {
@@ -245,6 +247,71 @@ TEST(Bits, OfAStepThatReadsAndMovesFar) {
     tw::midpoint(p, field, -3 * dt);
   })");
   expect_same_bits_however_traced(test);
+}
+
+// Only where it has inlined the function does the compiler see the constants, and fold them to other bits.
+TEST(Bits, DoNotDependOnWhatTheCompilerInlines) {
+  Case test = synthetic("jet", {"field.members=1"});
+  test.use_physics(R"(
+    struct State { float size; };
+    static float fall(float size, float factor, float exponent, float density) {
+      const float knudsen = 0.13f / size, slip = 1 + knudsen * (1.257f + 0.4f * std::exp(-1.1f / knudsen));
+      return factor * std::pow(size, exponent) * slip * std::sqrt(1.2f / density);
+    }
+    void seed(tw::Particle<State>& p, tw::Random& random) const { p.state.size = 1 + 30 * random.uniform(); }
+    void step(tw::Particle<State>& p, const tw::Field&, double dt, tw::Random&) const {
+      const float size = p.state.size *= 1.001f, density = 1.2 - 0.5 * p.position[1];
+      p.position[1] -= dt * (size < 40 ? fall(size, 3e-5, 2, density) : fall(size, 8e-3, 0.5, density));
+    })");
+  expect_same_bits_however_traced(test);
+}
+
+TEST(Bits, OfWideVectorsThatArePassedToAFunction) {
+  Case test = synthetic("jet", {"field.members=1", "particles.count=40"});
+  test.use_physics(R"(
+    typedef double Four __attribute__((vector_size(32)));
+    [[gnu::noinline]] static Four twice(Four x) { return x + x; }
+    void step(tw::Particle<>& p, const tw::Field&, double dt, tw::Random&) const {
+      p.position[0] += dt * twice(Four{1, p.position[1], 3, 4})[1];
+    })");
+  expect_same_bits_however_traced(test);
+}
+
+TEST(Bits, OfAZeroAtTheStartOfAnUnevenAxis) {
+  Case test = gridded({field::Axis{{0, 1, 4, 9}}, even_axis(0, 1, 4), even_axis(0, 1, 4)}, {0, 10},
+                      {0, 1, 2, 1}, [](const Vec& p, double t) {
+                        return std::array<double, 4>{t > 0 || p[1] + p[2] > 0 ? -1 : p[0] == 0 ? -0.0 : 1};
+                      });
+  test.start_at({{1, 0, 0}});
+  test.use_physics(R"(
+    void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {}
+    void record(const tw::Particle<>& p, const tw::Field& field, tw::Recorder& out) const {
+      for (const double x : {0.0, -0.0}) out(std::signbit(x) ? "minus" : "plus", field.wind({x, 0, 0}, 0)[0]);
+    })");
+  expect_same_bits_however_traced(test);
+}
+
+TEST(Reference, LosesNothingWithTheWorkersOfThreadsThatHaveEnded) {
+  Case test = synthetic("jet", {"field.members=1", "particles.count=2"});
+  test.use_physics("void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {}");
+  ASSERT_TRUE(prepare(test.submission));
+  worker::Pool pool(std::make_shared<job::Job>(test.job()), {});
+  constexpr int count = 30;
+  std::latch all_have_one(count);
+  {
+    std::vector<std::jthread> threads;
+    for (int i = 0; i < count; ++i) {
+      threads.emplace_back([&] {
+        EXPECT_TRUE(pool.use([&](worker::Worker&, const Precautions&) {
+          all_have_one.arrive_and_wait();
+          return worker::Served<>();
+        }));
+      });
+    }
+  }
+  EXPECT_TRUE(pool.use([](worker::Worker& worker, const Precautions&) {
+    return worker.carry_out(worker::Seed{{0, 2}}).map([](const worker::Done&) {});
+  }));
 }
 
 TEST(Reference, GivesAnyRangeTheSameTracks) {

@@ -1,11 +1,15 @@
 // A physics behaves as it would in a plain program, and what befalls its worker costs time only.
 #include <fmt/format.h>
 
+#include <sys/resource.h>
+
 #include <csignal>
 #include <filesystem>
 #include <fstream>
 #include <thread>
 
+#include "physics/prepare.hpp"
+#include "physics/worker/pool.hpp"
 #include "unit/physics/harness.hpp"
 
 namespace tidewright::physics::test {
@@ -36,6 +40,8 @@ Case stepping(const std::string& members, const std::string& code,
     #include <xmmintrin.h>
     #include <cstdio>
     #include <ctime>
+    #include <cstring>
+    #include <filesystem>
     #include <map>
     #include <iostream>
     #include <thread>
@@ -138,6 +144,58 @@ TEST(Guest, WhatAStepDoesWithAFillValueIsNotItsFault) {
       out("state", p.state.x);
     })");
   EXPECT_TRUE(trace(batch) == expected);
+}
+
+TEST(Guest, AModeThatIsLeftOnAfterAFillValueReachesNoOtherParticle) {
+  Case coast = by_a_coast();
+  coast.start_at({{1, 5, 5}, {90, 5, 5}, {2, 5, 5}, {31, 5, 5}, {3, 5, 5}, {91, 5, 5}});
+  const std::string sum = "volatile double tiny = 1e-310; p.state.x += tiny * 0.5 * 1e300;";
+  const std::string read = "if (std::isnan(field.wind(p.position, p.time)[0])) ";
+  EXPECT_TRUE(trace(stepping("", sum + read + "_mm_setcsr(_mm_getcsr() | 0x8000)", coast)) ==
+              trace(stepping("", sum + read + "{}", coast)));
+  // Nor does a later particle's fill value excuse it.
+  EXPECT_TRUE(mentions(error_of(stepping("", "if (p.id == 2) _mm_setcsr(_mm_getcsr() | 0x8000)", coast)),
+                       {"particle 2, step 0", "flush-to-zero"}));
+}
+
+TEST(Guest, MayAskWhetherAFileExistsAndPrintAnError) {
+  const Case test = stepping("", R"(
+    namespace fs = std::filesystem;
+    p.state.x = fs::exists("/") + 2 * fs::is_directory("/") + 4 * fs::exists("/none/such") + 8 * !access("/", R_OK);
+    if (p.time == 0) std::perror("hello"))",
+                             synthetic("jet", {"particles.count=1"}));
+  EXPECT_EQ(trace(test).last(0)[3], 11);
+}
+
+TEST(Guest, CannotHoldMoreMemoryByMakingItReadOnly) {
+  Case test = stepping("", R"(
+    for (int held = 0; p.id == 1 && p.time == 0 && held < 10; ++held) {
+      void* room = mmap(nullptr, 1 << 28, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+      madvise(room, 1 << 28, MADV_HUGEPAGE);
+      mprotect(std::memset(room, 1, 1 << 28), 1 << 28, PROT_READ);
+    }
+    if (p.id == 1) sleep(20), std::abort())",
+                       synthetic("jet", {"field.members=1", "particles.count=2"}));
+  test.job().physics.step_seconds_max = 600;
+  EXPECT_TRUE(mentions(error_of(test), {"particle 1, step 0", "out of memory"}));
+}
+
+TEST(Guest, ALackOfDescriptorsPasses) {
+  Case test = stepping("", "");
+  ASSERT_TRUE(prepare(test.submission));
+  const auto job = std::make_shared<job::Job>(test.job());
+  const auto nothing = [](worker::Worker&, const Precautions&) { return worker::Served<>(); };
+  ASSERT_TRUE(
+      worker::Pool(job, {}).use(nothing));  // a sanitizer needs a pipe for each type that it first meets
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit none{0, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &none);
+  worker::Pool pool(job, {});
+  const Result<> without = pool.use(nothing);
+  setrlimit(RLIMIT_NOFILE, &usual);
+  EXPECT_TRUE(!without && without.error().kind == Error::Kind::unavailable);
+  EXPECT_TRUE(pool.use(nothing));
 }
 
 TEST(Guest, IsConfined) {

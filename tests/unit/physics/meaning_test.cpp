@@ -164,16 +164,6 @@ TEST(Random, DependsOnSeedTrajectoryAndStepAlone) {
   EXPECT_NE(trace(test).last(0), outcome.last(0));
 }
 
-TEST(State, TravelsWithItsPaddingCleared) {
-  Case test = synthetic("jet", {"particles.count=3"});
-  test.use_physics(R"(
-    struct State { char small; int large; char last; };
-    void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const { __builtin_memset(&p.state, 1, 12); })");
-  const Bytes form = trace(test).last_forms[0];
-  const std::uint8_t expected[] = {1, 0, 0, 0, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0};
-  EXPECT_TRUE(std::ranges::equal(ByteView(form).subspan(sizeof(job::ParticleHeader)), bytes_of(expected)));
-}
-
 // musl is an ulp from the correctly rounded value for some of these, and the compiler never is.
 TEST(Maths, IsNeitherFoldedNorTheSystemLibrarys) {
   Case test = box(steady(0, 0, 0));

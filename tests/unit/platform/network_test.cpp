@@ -1,3 +1,6 @@
+#include <spdlog/sinks/ostream_sink.h>
+#include <sys/resource.h>
+
 #include <random>
 
 #include "platform/real/network/frames.hpp"
@@ -44,7 +47,11 @@ struct Party : Network::Receiver {
     frames.emplace_back(frame.begin(), frame.end());
     last_sender = from;
   }
-  void on_readers_frame(Peer, ByteView) override { ++readers_frames; }
+  void on_readers_frame(Peer from, ByteView frame) override {
+    ++readers_frames;
+    readers_bytes += frame.size();
+    last_sender = from;
+  }
   void on_broken(Peer peer) override { broken.push_back(peer); }
   Peer peer(const Party& other) { return network->peer(other.address); }
   bool send(const Party& to, Bytes frame, Channel channel = Channel::exchange) {
@@ -66,7 +73,7 @@ struct Party : Network::Receiver {
   std::vector<Bytes> frames;
   std::vector<Peer> broken;
   Peer last_sender = 0;
-  std::size_t readers_frames = 0;
+  std::size_t readers_frames = 0, readers_bytes = 0;
 };
 
 struct RealNetwork : testing::Test {
@@ -115,6 +122,50 @@ TEST_F(RealNetwork, AReadersFramesAreKeptApartAndItCannotPoseAsANode) {
   ASSERT_TRUE(a.hears_of_a_break());
   EXPECT_TRUE(b.frames.empty() && impostor.frames.empty());
   EXPECT_EQ(b.readers_frames, 1U);
+}
+
+TEST_F(RealNetwork, AReadersLongFrameIsCutShort) {
+  Party reader(loop, "", {}, our_credentials().for_readers());
+  for (const std::size_t size : {frame_bytes_max, std::size_t{5}, 4 * KiB + 1, 4 * KiB, std::size_t{7}})
+    ASSERT_TRUE(reader.send(b, noise(size, 1), Channel::store));
+  ASSERT_TRUE(run_until(loop, [&] { return b.readers_frames == 5; }));
+  EXPECT_EQ(b.readers_bytes, 3 * 4 * KiB + 12);
+}
+
+TEST_F(RealNetwork, AReadersHelloCannotForgeALog) {
+  std::ostringstream lines;
+  spdlog::logger log("", std::make_shared<spdlog::sinks::ostream_sink_st>(lines));
+  b.network.reset();
+  b.network = make_tcp_network(loop, b.credentials, b.address, &log, {}).value();
+  Party reader(loop, "", {.version = "1\nforged" + std::string(3000, 'x')}, our_credentials().for_readers());
+  reader.send(b, bytes("status"));
+  ASSERT_TRUE(run_until(loop, [&] { return !lines.str().empty(); }));
+  EXPECT_EQ(std::ranges::count(lines.str(), '\n'), 1);
+  EXPECT_LT(lines.str().size(), 300U);
+  b.network.reset();
+}
+
+TEST_F(RealNetwork, ReadersGetAQuarterOfTheDescriptorsAndLittleMemory) {
+  std::list<Party> readers;
+  for (int i = 0; i < 70; ++i)
+    readers.emplace_back(loop, "", NetworkSettings{}, our_credentials().for_readers());
+  rlimit usual{};
+  getrlimit(RLIMIT_NOFILE, &usual);
+  const rlimit few{256, usual.rlim_max};
+  setrlimit(RLIMIT_NOFILE, &few);
+  std::vector<Peer> peers;
+  for (Party& reader : readers) {
+    reader.send(b, bytes("status"));
+    EXPECT_TRUE(run_until(loop, [&] { return b.readers_frames > peers.size(); }));
+    peers.push_back(b.last_sender);
+  }
+  setrlimit(RLIMIT_NOFILE, &usual);
+  const auto takes = [&](std::size_t size) {
+    return std::ranges::count_if(peers,
+                                 [&](Peer to) { return b.network->send(to, Channel::store, Bytes(size)); });
+  };
+  EXPECT_EQ(takes(1), 64);
+  EXPECT_EQ(takes(MiB), 32);
 }
 
 TEST_F(RealNetwork, PartOfAFrameIsHeard) {

@@ -112,7 +112,8 @@ bool Connection::take_in(ByteView received) {
       heard = true;
     }
     const auto deliver = [this](FrameKind kind, ByteView body) { return on_frame(kind, body); };
-    if (!reader_.feed(ByteView(plain).first(*size), deliver)) return false;
+    const std::size_t kept_bytes_max = peer_may_only_read() ? readers_frame_bytes_max : frame_bytes_max;
+    if (!reader_.feed(ByteView(plain).first(*size), deliver, kept_bytes_max)) return false;
     if (*size < plain.size()) return true;
   }
 }

@@ -19,16 +19,20 @@ std::size_t extent_of(ByteView start) {
 
 }  // namespace
 
-bool FrameReader::feed(ByteView bytes, const Deliver& deliver) {
+bool FrameReader::feed(ByteView bytes, const Deliver& deliver, std::size_t kept_bytes_max) {
   while (true) {
+    const std::size_t skipped = std::min(skipping_, bytes.size());
+    skipping_ -= skipped;
+    bytes = bytes.subspan(skipped);
     // Frames that lie whole in `bytes` are delivered from there, without a copy.
     const ByteView start = partial_.empty() ? bytes : ByteView(partial_);
-    const std::size_t extent = extent_of(start);
+    const std::size_t whole = extent_of(start), extent = std::min(whole, header_bytes + kept_bytes_max);
     if (extent == 0) return false;
     if (start.size() >= extent) {
       if (!deliver(kind_of(start), start.subspan(header_bytes, extent - header_bytes))) return false;
       if (partial_.empty()) bytes = bytes.subspan(extent);
       partial_ = Bytes();
+      skipping_ = whole - extent;
       continue;
     }
     if (bytes.empty()) return true;

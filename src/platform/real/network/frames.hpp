@@ -39,10 +39,13 @@ class FrameReader {
   using Deliver = std::function<bool(FrameKind, ByteView)>;
 
   // False, for good, if a header is impossible or `deliver` returns false.
-  bool feed(ByteView bytes, const Deliver& deliver);
+  // Of a longer frame only `kept_bytes_max` are delivered, as soon as they have come, and the rest is
+  // skipped.
+  bool feed(ByteView bytes, const Deliver& deliver, std::size_t kept_bytes_max = frame_bytes_max);
 
  private:
   Bytes partial_;
+  std::size_t skipping_ = 0;
 };
 
 // The frames that wait for one peer. Each channel has its own bound, so none can crowd out another.

@@ -1,5 +1,7 @@
 #include "platform/real/network/tcp_network.hpp"
 
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <map>
 #include <unordered_map>
@@ -24,6 +26,23 @@ constexpr unsigned dialled_quiet_ticks_max = 45, accepted_quiet_ticks_max = 60;
 // With more connections than this, the quietest are closed much sooner.
 constexpr std::size_t connections_wanted_max = 150;
 constexpr unsigned crowded_node_ticks = 2, crowded_client_ticks = 10;
+// For all readers together. Beyond the first, each of them seems to have a long queue, and is told to wait.
+constexpr std::size_t readers_bytes_wanted_max = 16 * MiB, readers_bytes_max = 32 * MiB;
+
+// Most of a node's descriptors are left for its files, workers and peers.
+std::size_t readers_max() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  return std::clamp<std::size_t>(limit.rlim_cur / 4, 1, 512);
+}
+
+// A peer's words, for one line of a log.
+std::string printable(const std::string& text) {
+  std::string shown = text.substr(0, 100);
+  std::ranges::replace_if(
+      shown, [](unsigned char c) { return c < ' ' || c > '~'; }, '?');
+  return shown;
+}
 
 // All that concerns one peer.
 struct Link {
@@ -39,6 +58,11 @@ struct Link {
     const auto found = std::find_if(connections.rbegin(), connections.rend(),
                                     [](const Connection* each) { return each->stage() == Stage::open; });
     return found == connections.rend() ? nullptr : *found;
+  }
+  std::size_t queued_bytes() const {
+    std::size_t bytes = outbox.bytes();
+    for (const Connection* connection : connections) bytes += connection->unsent_bytes();
+    return bytes;
   }
   bool open_or_opening() const {
     return std::ranges::any_of(connections,
@@ -80,6 +104,7 @@ class TcpNetwork final : public Network, Connection::Owner {
     if (found == links_.end()) return false;
     Link& link = found->second;
     if (link.connections.empty() && clock_->now() < link.refused_until) return false;
+    if (readers_.contains(to) && queued_for_readers() >= readers_bytes_max) return false;
     if (!link.outbox.push(channel, std::move(frame))) return false;
     flush_soon(to, link);
     return true;
@@ -88,9 +113,8 @@ class TcpNetwork final : public Network, Connection::Owner {
   std::size_t queued_bytes(Peer to) const override {
     const auto found = links_.find(to);
     if (found == links_.end()) return 0;
-    std::size_t bytes = found->second.outbox.bytes();
-    for (const Connection* connection : found->second.connections) bytes += connection->unsent_bytes();
-    return bytes;
+    const std::size_t shared = readers_.contains(to) ? queued_for_readers() : 0;
+    return shared >= readers_bytes_wanted_max ? shared : found->second.queued_bytes();
   }
 
   std::size_t queued_on(Peer to, Channel channel) const override {
@@ -171,7 +195,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   bool on_hello(Connection& connection, const Hello& hello) override {
     const Hello& own = commons_.hello;
     if (hello.version != own.version) {
-      return refuse(hello, "it speaks version " + hello.version + ", and we " + own.version);
+      return refuse(hello, "it speaks version " + printable(hello.version) + ", and we " + own.version);
     }
     if (connection.dialled()) {
       const std::string& dialled = links_.at(connection.peer).address;
@@ -182,6 +206,7 @@ class TcpNetwork final : public Network, Connection::Owner {
       if (hello.address == own.address) return refuse(hello, "that is our own address");
       connection.peer = hello.address.empty() ? ++last_peer_ : peer(hello.address);
       links_[connection.peer].connections.push_back(&connection);
+      if (connection.peer_may_only_read()) admit_reader(connection);
     }
     Link& link = links_.at(connection.peer);
     link.backoff = {};
@@ -191,9 +216,23 @@ class TcpNetwork final : public Network, Connection::Owner {
     return true;
   }
 
+  // The quietest makes room, and dials again when it has more to ask.
+  void admit_reader(Connection& connection) {
+    const auto quiet_ticks = [](const auto& reader) { return reader.second->quiet_ticks; };
+    while (readers_.size() >= readers_max())
+      std::ranges::max_element(readers_, {}, quiet_ticks)->second->close();
+    readers_[connection.peer] = &connection;
+  }
+
+  std::size_t queued_for_readers() const {
+    std::size_t bytes = 0;
+    for (const auto& [reader, connection] : readers_) bytes += links_.at(reader).queued_bytes();
+    return bytes;
+  }
+
   bool refuse(const Hello& hello, const std::string& reason) {
     if (log_ && clock_->now() >= next_complaint_) {
-      log_->warn("refused {}: {}", hello.address.empty() ? "a client" : hello.address, reason);
+      log_->warn("refused {}: {}", hello.address.empty() ? "a client" : printable(hello.address), reason);
       next_complaint_ = clock_->now() + 10s;
     }
     return false;
@@ -223,6 +262,7 @@ class TcpNetwork final : public Network, Connection::Owner {
     Link& link = links_.at(connection.peer);
     std::erase(link.connections, &connection);
     if (link.address.empty()) {
+      readers_.erase(connection.peer);
       links_.erase(connection.peer);
       report_broken(connection.peer);
     } else if (ending == Ending::clean || link.open_or_opening()) {
@@ -293,6 +333,7 @@ class TcpNetwork final : public Network, Connection::Owner {
   std::unordered_set<std::shared_ptr<Connection>> connections_;
   std::unordered_map<Peer, Link> links_;
   std::map<std::string, Peer, std::less<>> nodes_;
+  std::map<Peer, Connection*> readers_;
   Peer last_peer_ = 0;
   Peer self_;  // 0 in a client
   std::vector<Peer> flush_due_;

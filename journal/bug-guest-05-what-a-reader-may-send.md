@@ -1,0 +1,15 @@
+# guest-05: a reader can grow a node by gigabytes, and forge its log
+
+- Class: security
+- State: fixed
+- Test: `tests/unit/platform/network_test.cpp::RealNetwork.AReadersLongFrameIsCutShort`, `tests/unit/platform/network_test.cpp::RealNetwork.AReadersHelloCannotForgeALog`, `tests/unit/platform/network_test.cpp::RealNetwork.ReadersGetAQuarterOfTheDescriptorsAndLittleMemory`
+
+**How it showed.** 48 frames with long names left a node 721 MiB larger. A long version went into the log whole. A reader could also take
+all of a node's descriptors (as in guest-15).
+
+**Cause.** A reader was allowed the frames, connections and queues of a node.
+
+**Fix.** Only the first 4 KiB of a reader's frame are kept, which is enough to refuse a `submit` by its kind. What a peer says of itself is
+logged short and printable. Readers get 512 connections at most, and a quarter of the descriptors, and 32 MiB for all their waiting answers.
+
+**Cost.** Beyond those bounds, readers must dial or ask again.

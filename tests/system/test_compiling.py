@@ -1,0 +1,136 @@
+"""A job runs the code of its own files, compiled once, whatever is in the cache."""
+
+import math
+import os
+import shutil
+import signal
+import subprocess
+
+import pytest
+import xarray as xr
+from harness import BINARY, tidewright, write_job
+
+RATED = """
+#include <tidewright/physics.hpp>
+#include "rate.hpp"
+namespace tw = tidewright;
+struct Rated {
+  void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {}
+  void record(const tw::Particle<>&, const tw::Field&, tw::Recorder& out) const { out("rate", rate); }
+};
+TIDEWRIGHT_PHYSICS(Rated)
+"""
+
+
+class Bench:
+    """A cache of its own, and a g++ that counts its calls and then runs the script `after`."""
+
+    def __init__(self, folder):
+        self.job, self.header = write_job(folder, code=RATED, particles={"count": 1}), folder / "rate.hpp"
+        self.cache, self.after, self._calls = folder / "cache/tidewright", folder / "after", folder / "calls"
+        (folder / "bin").mkdir()
+        compiler = folder / "bin/g++"
+        compiler.write_text(f'#!/bin/sh\n{shutil.which("g++")} "$@" || exit\necho >>{self._calls}\n. {self.after}\n')
+        compiler.chmod(0o755)
+        self.after.touch()
+        self.env = {"XDG_CACHE_HOME": str(self.cache.parent), "PATH": f"{compiler.parent}:{os.environ['PATH']}"}
+
+    def trace(self, rate):
+        """The rate that is recorded, and whether its code came from the cache."""
+        self.header.write_text(f"constexpr int rate = {rate};")
+        self._calls.write_text("")
+        recorded = int(tidewright("reference", self.job, env=self.env).stdout.rpartition(",")[2])
+        return recorded, self._calls.read_text() == "\n"
+
+
+@pytest.fixture
+def bench(tmp_path):
+    return Bench(tmp_path)
+
+
+def test_a_header_that_is_saved_meanwhile_does_not_reach_the_cache(bench):
+    bench.after.write_text(f"echo 'constexpr int rate = 4;' >{bench.header}")
+    assert bench.trace(3) == (3, False)
+    bench.after.write_text("")
+    assert [bench.trace(rate) for rate in (3, 4, 4)] == [(3, True), (4, False), (4, True)]
+
+
+def give_away(path):
+    if os.geteuid() != 0:
+        pytest.skip("only root can give a file to another user")
+    os.chown(path, 61001, 61001)
+
+
+HARMS = {
+    "folder-of-another": lambda entry: give_away(entry.parent),
+    "entry-of-another": give_away,
+    "open-folder": lambda entry: entry.parent.chmod(0o777),
+    "open-entry": lambda entry: entry.chmod(0o660),
+}
+
+
+@pytest.mark.parametrize("harm", HARMS)
+def test_what_another_user_could_have_written_is_not_used(bench, harm):
+    assert [bench.trace(1), bench.trace(1)] == [(1, False), (1, True)]
+    HARMS[harm](*bench.cache.iterdir())
+    assert bench.trace(1) == (1, False)
+
+
+def test_the_cache_is_private_and_an_entry_is_of_no_use_under_another_name(bench):
+    bench.trace(1)
+    (first,) = bench.cache.iterdir()
+    bench.trace(2)
+    (second,) = set(bench.cache.iterdir()) - {first}
+    assert not any(path.stat().st_mode & 0o077 for path in (bench.cache, first))
+    second.rename(first)
+    assert bench.trace(1) == (1, False)
+
+
+def test_a_caller_that_ignores_its_children_hears_of_a_mistake(bench):
+    bench.header.write_text("constexpr int rate = nonesuch;")
+    done = subprocess.run(
+        [BINARY, "reference", bench.job],
+        env=os.environ | bench.env,
+        preexec_fn=lambda: signal.signal(signal.SIGCHLD, signal.SIG_IGN),
+        capture_output=True,
+        text=True,
+        check=False,
+    )
+    assert done.returncode == 2 and "rate.hpp:1" in done.stderr and "nonesuch" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, reason="guest-22: a private member of a final type cannot be seen")
+def test_a_private_seed_of_a_final_type_is_refused(bench):
+    bench.header.write_text("constexpr int rate = 1;")
+    private = "class Rated final { void seed(tw::Particle<>& p, tw::Random&) const { p.stop(); } public:"
+    job = write_job(bench.job.parent, code=RATED.replace("struct Rated {", private), particles={"count": 1})
+    assert "seed must be" in tidewright("reference", job, expect=2).stderr
+
+
+FALLING = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+static float fall(float size, float factor, float exponent, float density) {
+  const float knudsen = 0.13f / size, slip = 1 + knudsen * (1.257f + 0.4f * std::exp(-1.1f / knudsen));
+  return factor * std::pow(size, exponent) * slip * std::sqrt(1.2f / density);
+}
+struct Falling {
+  void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {}
+  void record(const tw::Particle<>& p, const tw::Field&, tw::Recorder& out) const {
+    const float size = 1 + 30 * p.position[0], density = 1.2 - 0.5 * p.position[1];
+    out("speed", size < 90 ? fall(size, 3e-5, 2, density) : fall(size, 8e-3, 0.5, density));
+  }
+};
+TIDEWRIGHT_PHYSICS(Falling)
+"""
+
+
+def test_a_grid_sums_the_very_values_that_are_recorded(tmp_path):
+    one_step = {"end": 1.0, "step": 1.0, "record_every": 1.0}
+    job = write_job(tmp_path, code=FALLING, time=one_step, field={"interval": 1.0}, particles={"count": 50000})
+    grid = '[[grid]]\nname = "all"\nweight = "speed"\nx = [-1, 3, 1]\ny = [-1, 3, 1]\nevery = 1.0\n'
+    job.write_text(job.read_text() + grid)
+    tidewright("reference", job, "--fast", "-o", tmp_path / "records.nc")
+    tidewright("reference", job, "--fast", "--grid", "all", "-o", tmp_path / "grid.nc")
+    speeds = xr.open_dataset(tmp_path / "records.nc").speed.values[:, 1]
+    assert xr.open_dataset(tmp_path / "grid.nc")["all"].item() == math.fsum(speeds.tolist())
