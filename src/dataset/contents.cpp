@@ -6,6 +6,7 @@
 #include "dataset/buffered.hpp"
 #include "dataset/formats.hpp"
 #include "dataset/layout.hpp"
+#include "dataset/zarr/range.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -70,6 +71,8 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
     TW_TRY(found);
     Needed needed = records_needed(*found, request);
     needed.pin_bytes_max = pin_bytes_max / files / names.size();
+    if (request.format == field::Format::zarr)
+      TW_TRY(zarr::check_range({objects, pages}, **container, *array, needed, path));
     Result<Bytes> pin = (*container)->pin(objects, *array, needed);
     TW_TRY(pin);
     if (!pin->empty()) contents.file.pins[name] = std::move(*pin);

@@ -135,11 +135,12 @@ class Describer {
     if (numbers.empty()) numbers.emplace();
     if (field_.files.members.size() + numbers.size() > members_max)
       return bad_input(fmt::format("{} makes over {} members; split the job", shown(pattern), members_max));
-    for (const std::optional<double> number : numbers) TW_TRY(add_member(pattern, number, records));
+    for (const std::optional<double> number : numbers)
+      TW_TRY(add_member(pattern, number, numbers.contains(0.0), records));
     return {};
   }
 
-  Result<> add_member(const std::string& pattern, std::optional<double> number,
+  Result<> add_member(const std::string& pattern, std::optional<double> number, bool has_control,
                       const std::vector<Records>& all) {
     field_.files.members.emplace_back(names_.size());
     // Those with times come first, since they say how many snapshots the steady ones must fill.
@@ -148,9 +149,10 @@ class Describer {
     std::ranges::stable_partition(order, [&](std::size_t v) { return !firsts_[v]->steady; });
     dated_ = order[0];
     for (const std::size_t v : order) {
-      // A scalar that has one number throughout, such as the control's, serves all members.
+      // The control's scalar serves all members, unless the control is one of them and so theirs are missing.
       const bool is_ground = v == field_.vertical.surface_pressure;
-      const bool is_shared = all[v].size() == 1 && v >= request_.wind.size() && !is_ground;
+      const bool is_shared = v >= request_.wind.size() && !is_ground && all[v].size() == 1 &&
+                             all[v].contains(0.0) && (firsts_[v]->steady || !has_control);
       std::vector<Record> records;
       for (const auto& [its_number, some] : all[v])
         if (its_number == number || !its_number || !number || is_shared)

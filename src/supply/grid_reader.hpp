@@ -16,13 +16,16 @@ class GridReader {
 
  private:
   void begin();
+  void watch();
 
   platform::Platform platform_;
   dataset::KnownGrids& known_;
   const std::shared_ptr<Shelf> shelf_;
   const std::unique_ptr<platform::Alarm> retry_ = platform_.clock.alarm([this] { begin(); });
+  const std::unique_ptr<platform::Alarm> watcher_ = platform_.clock.alarm([this] { watch(); });
+  const std::shared_ptr<Headway> headway_ = std::make_shared<Headway>();
   const std::shared_ptr<char> alive_ = std::make_shared<char>();
-  int failures_ = 0;
+  int failures_ = 0, silent_ticks_ = 0;
   std::optional<Error> trouble_;
 };
 

@@ -14,8 +14,8 @@ constexpr std::size_t bricks_noted_max = 256;
 // For one read of a shelf, on any of its threads.
 class CountingObjects final : public platform::Objects {
  public:
-  CountingObjects(Shelf& shelf, platform::Pulse::Count& pulse)
-      : shelf_(shelf), objects_(shelf.objects), pulse_(pulse) {}
+  CountingObjects(Shelf& shelf, Headway& headway)
+      : shelf_(shelf), objects_(shelf.objects), headway_(headway) {}
 
   Result<std::optional<platform::Object>> stat(const std::string& path) override {
     return watched([&] { return objects_.stat(path); });
@@ -50,15 +50,17 @@ class CountingObjects final : public platform::Objects {
  private:
   template <class Call>
   std::invoke_result_t<Call> watched(const Call& call) {
-    const platform::Pulse pulse(pulse_);
+    const platform::Pulse pulse(headway_.pulse);
+    ++headway_.calls;
     auto result = call();
+    --headway_.calls;
     if (result) platform::Pulse::beat();
     return result;
   }
 
   Shelf& shelf_;
   platform::Objects& objects_;
-  platform::Pulse::Count& pulse_;
+  Headway& headway_;
   std::mutex mutex_;
   std::map<std::string, platform::Object> used_;
   bool has_used_cache_ = false;
@@ -71,8 +73,8 @@ Result<> read_directly(Shelf& shelf, field::BrickKey key, float* values) {
   std::ranges::sort(keys);
   keys.erase(std::unique(keys.begin(), keys.end()), keys.end());
   dataset::Pages pages;
-  platform::Pulse::Count pulse;
-  const auto slabs = shelf.read(keys, pages, pulse);
+  Headway headway;
+  const auto slabs = shelf.read(keys, pages, headway);
   TW_TRY(slabs);
   for (const field::Part& part : parts) {
     const field::Slab& slab = *(*slabs)[std::ranges::lower_bound(keys, part.slab) - keys.begin()];
@@ -92,19 +94,18 @@ Result<> await_fetch(const std::shared_ptr<Shelf>& shelf, field::BrickKey key,
 }  // namespace
 
 Result<std::vector<field::SharedSlab>> Shelf::read(std::span<const field::SlabKey> slabs,
-                                                   dataset::Pages& pages, platform::Pulse::Count& pulse) {
+                                                   dataset::Pages& pages, Headway& headway) {
   const AtWork at_work(id);
-  CountingObjects counting(*this, pulse);
+  CountingObjects counting(*this, headway);
   auto read = counting.without_cached_damage([&] { return dataset->read(counting, slabs, pages); });
   TW_TRY(read);
   for (const field::SharedSlab& slab : *read) bytes_loaded += slab->bytes;
   return read;
 }
 
-Result<dataset::GridTables> Shelf::read_grid_tables() {
+Result<dataset::GridTables> Shelf::read_grid_tables(Headway& headway) {
   const AtWork at_work(id);
-  platform::Pulse::Count pulse;
-  CountingObjects counting(*this, pulse);
+  CountingObjects counting(*this, headway);
   return counting.without_cached_damage([&] { return dataset::read_grid_tables(counting, field()); });
 }
 

@@ -20,6 +20,12 @@ struct Waiter {
   }
 };
 
+// How one read is getting on with its store.
+struct Headway {
+  platform::Pulse::Count pulse;
+  std::atomic<int> calls;  // that have not returned
+};
+
 class Shelf {
  public:
   Shelf(JobId job_id, job::SharedJob definition, platform::Platform platform)
@@ -33,8 +39,8 @@ class Shelf {
   }
   // Blocks, and counts what it reads.
   Result<std::vector<field::SharedSlab>> read(std::span<const field::SlabKey> slabs, dataset::Pages& pages,
-                                              platform::Pulse::Count& pulse);
-  Result<dataset::GridTables> read_grid_tables();  // likewise
+                                              Headway& headway);
+  Result<dataset::GridTables> read_grid_tables(Headway& headway);  // likewise
 
   const JobId id;
   const job::SharedJob job;

@@ -133,7 +133,7 @@ bool SlabLoader::begin_read(Queue& queue) {
   reads_.push_back(read);
   if (!ticker_->is_set()) ticker_->set(tick);
   platform_.background.run(
-      [read, pages = pages_] { read->slabs = read->shelf->read(read->keys, *pages, read->pulse); },
+      [read, pages = pages_] { read->slabs = read->shelf->read(read->keys, *pages, read->headway); },
       [this, read, alive = std::weak_ptr(alive_)] {
         if (!alive.expired()) finish_read(read);
       });
@@ -233,7 +233,7 @@ void SlabLoader::report_hung(const Shelf& shelf, field::SlabKey key, const SlabI
 void SlabLoader::on_tick() {
   for (auto& [id, queue] : queues_) ++queue.ticks_since_progress;
   for (const std::shared_ptr<Read>& read : reads_) {
-    if (read->pulse.exchange(0) == 0) continue;
+    if (read->headway.pulse.exchange(0) == 0) continue;
     read->ticks = 0;
     set_hung(*read, false);
     if (Queue* queue = queue_of(*read)) queue->ticks_since_progress = 0;

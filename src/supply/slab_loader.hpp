@@ -45,7 +45,7 @@ class SlabLoader {
     std::vector<field::SlabKey> keys;
     std::vector<SlabId> ids;
     std::size_t bytes = 0;  // with the scratch
-    platform::Pulse::Count pulse;
+    Headway headway;
     int ticks = 0;  // since its store last gave it anything
     bool hung = false;
     Result<std::vector<field::SharedSlab>> slabs;

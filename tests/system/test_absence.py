@@ -137,3 +137,17 @@ def test_a_folder_that_braces_name_must_be_in_the_bucket(winds):
 def test_a_buckets_name_cannot_lead_to_another_host(winds, bucket):
     env = stores.NO_AWS | {"https_proxy": "http://127.0.0.1:1"}
     assert "bucket's name" in run(winds[1], f"s3://{bucket}/w.nc", env=env, expect=2).stderr
+
+
+@pytest.mark.parametrize("kind", ["text/plain", "application/json"])
+def test_an_excuse_with_an_etag_is_not_a_changed_object(winds, kind):
+    folder, job, digest = winds
+    asked = collections.Counter()
+
+    def intercept(request):
+        asked[request.path] += "Range" in request.headers
+        return asked[request.path] == 1 and request.reply(200, b"busy", Content_Type=kind, ETag='"excuse"')
+
+    with stores.unreliable(folder) as server:
+        server.intercept = intercept
+        assert digest in run(job, f"{server.url}/days/{{0,1,2,3}}/w.nc").stderr

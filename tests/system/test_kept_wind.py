@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import threading
 import time
 
 import netCDF4
@@ -132,8 +133,8 @@ def test_a_slow_link_is_not_a_store_that_hangs(start_cluster, tmp_path):
         assert cluster.status(job_id)["digest"] == Reference(job).digest
 
 
-def write_steady(folder, lengths, order, chunks):
-    """A job of two hours on a wind of 10 m/s, in one compressed file."""
+def write_steady(folder, lengths, order, chunks, end_h=2):
+    """A job on a wind of 10 m/s, in one compressed file."""
     axes = {
         "time": (np.arange(lengths["time"]), "hours since 2020-02-28"),
         "level": (np.linspace(200, 1000, lengths["level"]), "hPa"),
@@ -149,7 +150,7 @@ def write_steady(folder, lengths, order, chunks):
             sizes = [chunks[each] for each in order]
             file.createVariable(name, "f4", order, zlib=True, complevel=1, chunksizes=sizes).units = "m/s"
             file[name][:] = np.full(file[name].shape, 10, "f4")
-    return write_job(folder, globe_winds(), end_h=2, wind=["u", "v"])
+    return write_job(folder, globe_winds(), end_h=end_h, wind=["u", "v"])
 
 
 def test_a_file_that_is_chunked_for_time_series_stays_within_the_memory(start_cluster, tmp_path):
@@ -158,3 +159,51 @@ def test_a_file_that_is_chunked_for_time_series_stays_within_the_memory(start_cl
     cluster = start_cluster(2, field_memory="64MiB", particle_memory="16MiB")
     assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
     assert max(map(peak_mib, cluster.pids())) < 64 + 16 + 96 + 32 + 12 + 32
+
+
+def test_so_does_a_large_chunk_with_time_last(start_cluster, tmp_path):
+    lengths = {"level": 10, "lat": 181, "lon": 360, "time": 24}
+    job = write_steady(tmp_path, lengths, list(lengths), lengths, end_h=20)
+    cluster = start_cluster(2, field_memory="128MiB", particle_memory="16MiB")
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+    assert max(map(peak_mib, cluster.pids())) < 128 + 16 + 96 + 32 + 24 + 32
+
+
+def start_on_a_mesh(start_cluster, folder, server):
+    """Returns a cluster, whose nodes alone send a password, and a job whose mesh and wind are in a Zarr store."""
+    data = as_dataset(exact_winds()).isel(lon=slice(2, 20), lat=slice(3, 16)).rename(lon="i", lat="j")
+    lat, lon = np.meshgrid(data.j, data.i, indexing="ij")
+    data = data.drop_vars(["i", "j", "w"]).assign_coords(
+        lon=(("j", "i"), lon + lat / 10, {"units": "degrees_east"}), lat=(("j", "i"), lat + lon / 50, {"units": "degrees_north"})
+    )
+    data.u.attrs["standard_name"], data.v.attrs["standard_name"] = "eastward_wind", "northward_wind"
+    write_zarr(folder / "w.zarr", data, version=2)
+    (folder / ".netrc").write_text("machine 127.0.0.1 login node password secret\n")
+    seeds = exact_winds(region=((80, 120), (-20, 20), (300, 900)))
+    job = write_job(folder, seeds, source="zarr", files=[f"{server.url}/w.zarr"], wind=["u", "v"])
+    return start_cluster(2, env={"HOME": str(folder)}), job
+
+
+@pytest.mark.parametrize("key", ["u/.zattrs", "u/.zarray", "lon/.zattrs", "lon/0.0"])
+def test_a_zarr_store_that_is_being_put_back_pauses_the_job(start_cluster, tmp_path, key):
+    missing = [f"/w.zarr/{key}"]
+    with stores.unreliable(tmp_path) as server:
+        cluster, job = start_on_a_mesh(start_cluster, tmp_path, server)
+        server.intercept = lambda request: "Authorization" in request.headers and request.path in missing and request.reply(404)
+        job_id = cluster.submit(job)
+        assert until(lambda: {cluster.status(job_id)["state"]} & {"paused", "failed", "done"}, "it stops") == {"paused"}
+        missing.clear()
+        assert cluster.wait(job_id)["digest"] == Reference(job).digest
+
+
+def test_a_mesh_whose_store_hangs_pauses_the_job(start_cluster, tmp_path):
+    is_back = threading.Event()
+    with stores.unreliable(tmp_path) as server:
+        cluster, job = start_on_a_mesh(start_cluster, tmp_path, server)
+        server.intercept = lambda request: "Authorization" in request.headers and not is_back.wait()
+        job_id = cluster.submit(job)
+        try:
+            until(lambda: "store does not answer" in cluster.status(job_id)["reason"], "it says why it waits", 120)
+        finally:
+            is_back.set()
+        assert cluster.wait(job_id)["digest"] == Reference(job).digest

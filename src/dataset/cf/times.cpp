@@ -101,6 +101,24 @@ Result<std::vector<double>> seconds_in(const Variable& variable, const Array& co
   return values;
 }
 
+// GRIB gives dates and steps, which its reader has counted in the Gregorian calendar.
+Result<> count_again(const Variable& variable, const Array& coordinate, Calendar calendar,
+                     std::vector<double>& times) {
+  const std::vector<double> least = coordinate.numbers("GRIB_step_min"),
+                            most = coordinate.numbers("GRIB_step_max");
+  for (std::size_t t = 0; t < std::min({times.size(), least.size(), most.size()}); ++t) {
+    const auto start = [&](double step) { return date_at(times[t] - step, Calendar::proleptic_gregorian); };
+    const auto first = seconds_since_1970(start(most[t]), calendar),
+               last = seconds_since_1970(start(least[t]), calendar);
+    if (!first || !last || *first + most[t] != *last + least[t])
+      return variable.refuse(
+          fmt::format("its messages of {} do not fit the {} calendar; correct [field] calendar",
+                      to_string(start(first ? least[t] : most[t])), name_of(calendar)));
+    times[t] = *first + most[t];
+  }
+  return {};
+}
+
 Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
   const std::string& given = variable.request().calendar;
   const std::string name = given.empty() ? coordinate.text("calendar") : given;
@@ -126,6 +144,8 @@ Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
         values_in(coordinate.shape()) == 1 ? ", or set [field] steady = true" : ""));
   Result<std::vector<double>> seconds = seconds_in(variable, coordinate, *unit_s, *epoch);
   TW_TRY(seconds);
+  if (variable.request().format == field::Format::grib && units == coordinate.text("units"))
+    TW_TRY(count_again(variable, coordinate, *calendar, *seconds));
   return Times{*calendar, std::move(*seconds)};
 }
 

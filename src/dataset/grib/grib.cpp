@@ -53,6 +53,7 @@ struct Entry {
   double member, time, level;
   std::uint32_t file = 0;
   std::vector<Range> ranges;
+  double step = 0;  // of the forecast, which is part of `time`
 };
 
 // The fields of one parameter on one kind of level.
@@ -84,6 +85,22 @@ std::optional<std::map<std::string, Attribute>> level_attributes(const std::stri
   if (kind == "theta") return level("air_potential_temperature", "K", "up");
   if (kind == "hybrid") return level("atmosphere_hybrid_sigma_pressure_coordinate", "1", "down");
   return many ? std::optional(level("", "1", "")) : std::nullopt;
+}
+
+// With the steps, the times can be counted again in another calendar.
+std::map<std::string, Attribute> time_attributes(const std::vector<Entry>& entries,
+                                                 const std::vector<double>& times) {
+  auto attributes = texts({{"standard_name", "time"},
+                           {"units", "seconds since 1970-01-01"},
+                           {"calendar", "proleptic_gregorian"}});
+  std::vector<double> least(times.size(), INFINITY), most(times.size(), -INFINITY);
+  for (const Entry& entry : entries) {
+    const std::size_t t = std::ranges::lower_bound(times, entry.time) - times.begin();
+    least[t] = std::min(least[t], entry.step), most[t] = std::max(most[t], entry.step);
+  }
+  attributes["GRIB_step_min"] = {{}, std::move(least), Type::f64};
+  attributes["GRIB_step_max"] = {{}, std::move(most), Type::f64};
+  return attributes;
 }
 
 bool is_among(const std::vector<std::string>& variables, const Label& label) {
@@ -170,7 +187,7 @@ class Messages final : public Container {
 
   Result<> sort_in(std::uint32_t file, Field field, const Label& label, Group& group, Grids& grids) const {
     group.entries.push_back({label.member.value_or(0), field.reference_time + label.step, label.level, file,
-                             std::move(field.ranges)});
+                             std::move(field.ranges), label.step});
     if (label.member) group.label.member = label.member;
     const auto [grid, is_new] = grids.try_emplace({field.grid_hash, label.coefficients_hash});
     group.grids.insert(grid->first);
@@ -262,11 +279,7 @@ class Messages final : public Container {
                               {"GRIB_typeOfLevel", label.level_kind}});
     if (label.member || members.size() > 1)
       add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
-    add_dimension(array, "time", times,
-                  texts({{"standard_name", "time"},
-                         {"units", "seconds since 1970-01-01"},
-                         {"calendar", "proleptic_gregorian"}}),
-                  false);
+    add_dimension(array, "time", times, time_attributes(group.entries, times), false);
     if (auto attributes = level_attributes(label.level_kind, levels.size() > 1)) {
       if (label.level_kind == "hybrid") (*attributes)["GRIB_pv"] = {{}, grid.coefficients, Type::f64};
       add_dimension(array, label.level_kind, levels, std::move(*attributes), false);

@@ -53,8 +53,13 @@ Result<> SheetFiles::read_into(Sheet& sheet, const Found& found) const {
   const std::vector<Dimension>& along = found.array->dimensions;
   const bool is_transposed = along.size() >= 2 && (along.end()[-2].name == wind_.dimension_names[0] ||
                                                    along.back().name == wind_.dimension_names[1]);
+  // So that nodes can tell a store that is being put back from one that has changed.
+  field::File file = found.in->file;
+  Result<Bytes> pin = found.in->container->pin(objects_, *found.array, {.pin_bytes_max = 16 * KiB});
+  TW_TRY(pin);
+  if (!pin->empty()) file.pins[found.array->name] = std::move(*pin);
   return add_array(sheet, objects_, *found.in->container,
-                   {found.in->file, found.in->format, found.array->name, is_transposed});
+                   {std::move(file), found.in->format, found.array->name, is_transposed});
 }
 
 Result<Sheet> SheetFiles::read_axes(const Found& x, const Found& y) const {

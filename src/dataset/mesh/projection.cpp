@@ -4,6 +4,8 @@
 
 #include <algorithm>
 #include <boost/algorithm/string.hpp>
+#include <cstdio>
+#include <filesystem>
 
 #include "dataset/helper.hpp"
 #include "field/grids/quad.hpp"
@@ -31,17 +33,50 @@ struct Answer {
 
 #define TW_PROJ(name) reinterpret_cast<decltype(&(name))>(helper::find_symbol(TIDEWRIGHT_PROJ_SONAME, #name))
 
+// Lets PROJ open only what lies beside its database, whatever a projection names.
+void confine(PJ_CONTEXT* context, std::filesystem::path& folder) {
+  const char* database = TW_PROJ(proj_context_get_database_path)(context);
+  folder = std::filesystem::path(database != nullptr ? database : "").parent_path();
+  static constexpr auto stream = [](PROJ_FILE_HANDLE* file) { return reinterpret_cast<std::FILE*>(file); };
+  PROJ_FILE_API files{.version = 1};
+  files.open_cbk = [](auto*, const char* name, PROJ_OPEN_ACCESS, void* own) {
+    const auto& allowed = *static_cast<std::filesystem::path*>(own);
+    const bool is_own = !allowed.empty() && std::filesystem::path(name).parent_path() == allowed;
+    return reinterpret_cast<PROJ_FILE_HANDLE*>(is_own ? std::fopen(name, "rbe") : nullptr);
+  };
+  files.read_cbk = [](auto*, auto* file, void* to, std::size_t bytes, void*) {
+    return std::fread(to, 1, bytes, stream(file));
+  };
+  files.seek_cbk = [](auto*, auto* file, long long offset, int whence, void*) -> int {
+    return std::fseek(stream(file), offset, whence) == 0;
+  };
+  files.tell_cbk = [](auto*, auto* file, void*) -> unsigned long long { return std::ftell(stream(file)); };
+  files.close_cbk = [](auto*, auto* file, void*) { std::fclose(stream(file)); };
+  files.write_cbk = [](auto...) -> std::size_t { return 0; };
+  files.exists_cbk = [](auto...) { return 0; };
+  files.mkdir_cbk = [](auto...) { return 0; };
+  files.unlink_cbk = [](auto...) { return 0; };
+  files.rename_cbk = [](auto...) { return 0; };
+  TW_PROJ(proj_context_set_enable_network)(context, 0);
+  if (TW_PROJ(proj_context_set_fileapi)(context, &files, &folder) == 0)
+    throw std::runtime_error("PROJ cannot be kept from other files");
+}
+
 // In a helper. It needs no database of PROJ's, and shifts no datum.
 Answer invert(Question question) {
   using Object = std::unique_ptr<PJ, decltype(&proj_destroy)>;
-  const auto create = [](const std::string& text) {
-    return Object(TW_PROJ(proj_create)(nullptr, text.c_str()), TW_PROJ(proj_destroy));
+  std::filesystem::path folder;
+  const std::unique_ptr<PJ_CONTEXT, decltype(&proj_context_destroy)> context(TW_PROJ(proj_context_create)(),
+                                                                             TW_PROJ(proj_context_destroy));
+  confine(context.get(), folder);
+  const auto create = [&](const std::string& text) {
+    return Object(TW_PROJ(proj_create)(context.get(), text.c_str()), TW_PROJ(proj_destroy));
   };
   if (question.projection.find("proj=") == std::string::npos ||
       question.projection.find('[') != std::string::npos) {
     const Object system = create(question.projection);
     const char* text =
-        system ? TW_PROJ(proj_as_proj_string)(nullptr, system.get(), PJ_PROJ_4, nullptr) : nullptr;
+        system ? TW_PROJ(proj_as_proj_string)(context.get(), system.get(), PJ_PROJ_4, nullptr) : nullptr;
     question.projection = text != nullptr ? text : "";
   }
   std::vector<std::string> words;

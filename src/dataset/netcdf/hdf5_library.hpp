@@ -19,6 +19,8 @@ TW_DEFER(find_in_hdf5, H5Aiterate2);
 TW_DEFER(find_in_hdf5, H5Aopen);
 TW_DEFER(find_in_hdf5, H5Aread);
 TW_DEFER(find_in_hdf5, H5Dcreate_anon);
+TW_DEFER(find_in_hdf5, H5Dget_chunk_index_type);
+TW_DEFER(find_in_hdf5, H5Dget_chunk_info);
 TW_DEFER(find_in_hdf5, H5Dget_chunk_info_by_coord);
 TW_DEFER(find_in_hdf5, H5Dget_create_plist);
 TW_DEFER(find_in_hdf5, H5Dget_num_chunks);

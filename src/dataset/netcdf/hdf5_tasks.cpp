@@ -150,6 +150,7 @@ class Variable {
     const std::uint64_t end = std::min(values_in(places), (number + 1) * page_chunks);
     Page chunks;
     for (std::uint64_t chunk = number * page_chunks; chunk < end; ++chunk) chunks.push_back(locate(chunk));
+    if (layout_ == H5D_CHUNKED) check_absences(number * page_chunks, chunks);
     return chunks;
   }
 
@@ -249,23 +250,55 @@ class Variable {
 
   Chunk locate(std::uint64_t number) const {
     if (layout_ != H5D_CHUNKED) return {H5Dget_offset(id_), H5Dget_storage_size(id_)};
-    const std::vector<hsize_t> corner = corner_of(number);
-    if (const std::optional<Chunk> chunk = look_up_chunk(id_, corner.data())) return *chunk;
-    // It was never written, unless a walk of the index finds it, or finds as many chunks as there can be.
+    return look_up_chunk(id_, corner_of(number).data()).value_or(Chunk{});
+  }
+
+  // A chunk that a search misses was never written, unless a walk of the index finds it, or finds as many
+  // chunks as there can be. Each walk may pass millions of chunks, so a page gets only a few.
+  void check_absences(std::uint64_t first, const Page& page) const {
+    constexpr std::size_t walks_max = 8;
+    constexpr char nonsense[] = "its index of chunks makes no sense";
+    std::vector<std::uint64_t> absent;
+    for (std::size_t c = 0; c < page.size(); ++c)
+      if (page[c].bytes == 0) absent.push_back(first + c);
+    if (absent.empty()) return;
+    const Id space(H5Dget_space(id_));
+    hsize_t written = 0, bytes = 0;
     haddr_t offset = HADDR_UNDEF;
-    hsize_t bytes = 0, written = 0;
     unsigned skipped = 0;
-    checked(H5Dget_chunk_info_by_coord(id_, corner.data(), &skipped, &offset, &bytes));
-    if (!std::exchange(counted_, true)) checked(H5Dget_num_chunks(id_, Id(H5Dget_space(id_)), &written));
-    demand(offset == HADDR_UNDEF && written < values_in(places_of(array)),
-           "its index of chunks makes no sense");
-    return {};
+    checked(H5Dget_num_chunks(id_, space, &written));
+    demand(written < values_in(places_of(array)), nonsense);
+    H5D_chunk_index_t kind{};
+    checked(H5Dget_chunk_index_type(id_, &kind));
+    // The other kinds have checksums, which counting has tried.
+    if (written == 0 || kind != H5D_CHUNK_IDX_BTREE) return;
+    if (absent.size() <= walks_max) {
+      for (const std::uint64_t number : absent) {
+        checked(H5Dget_chunk_info_by_coord(id_, corner_of(number).data(), &skipped, &offset, &bytes));
+        demand(offset == HADDR_UNDEF, nonsense);
+      }
+      return;
+    }
+    // A walk meets the chunks in order. Those of the page must be just as many as were found.
+    const auto corner_at = [&](hsize_t place) {
+      std::vector<hsize_t> corner(array.piece.size());
+      checked(H5Dget_chunk_info(id_, space, place, corner.data(), &skipped, &offset, &bytes));
+      return corner;
+    };
+    const std::uint64_t unwritten = values_in(places_of(array)) - written;
+    hsize_t low = first - std::min(first, unwritten), high = std::min<hsize_t>(first, written);
+    while (low < high) {
+      const hsize_t middle = low + (high - low) / 2;
+      corner_at(middle) < corner_of(first) ? low = middle + 1 : high = middle;
+    }
+    const hsize_t next = low + page.size() - absent.size();
+    demand(next == written || (next < written && corner_at(next) > corner_of(first + page.size() - 1)),
+           nonsense);
   }
 
   hid_t id_;
   Id creation_, type_;
   H5D_layout_t layout_;
-  mutable bool counted_ = false;
 };
 
 // The address of each name in the root group. A link that is not a plain one has none.

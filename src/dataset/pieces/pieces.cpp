@@ -69,7 +69,7 @@ class PieceReader {
       TW_TRY(piece);
       TW_TRY(take({std::move(*piece), std::move(place), std::move(touching)}));
     }
-    TW_TRY(read_plain());
+    TW_TRY(plain_.finish());
     return read_compressed();
   }
 
@@ -80,41 +80,7 @@ class PieceReader {
     Touching selections;
   };
 
-  void for_each_run(const Wanted& wanted, const auto& visit) const {
-    const std::size_t rank = array_.piece.size();
-    for (const Selection* selection : wanted.selections) {
-      Shape origin(rank), first(rank), end(rank);
-      for (std::size_t d = 0; d < rank; ++d) {
-        origin[d] = wanted.place[d] * array_.piece[d];
-        first[d] = std::max(origin[d], selection->start[d]);
-        end[d] = std::min(origin[d] + array_.piece[d], selection->start[d] + selection->count[d]);
-      }
-      // A run spans the last dimension, and the one before each that is whole on both sides.
-      std::size_t outer = rank, values = 1;
-      for (bool whole = true; outer > 0 && whole;) {
-        const std::uint64_t size = end[outer - 1] - first[outer - 1];
-        values *= size;
-        --outer;
-        whole = size == array_.piece[outer] && size == selection->count[outer];
-      }
-      Shape at = first;
-      do {
-        std::uint64_t from = 0, to = 0;
-        for (std::size_t d = 0; d < rank; ++d) {
-          from = from * array_.piece[d] + (at[d] - origin[d]);
-          to = to * selection->count[d] + (at[d] - selection->start[d]);
-        }
-        visit(Run{from * value_bytes_, values * value_bytes_, selection->to + to * value_bytes_});
-      } while (advance(at, first, end, outer));
-    }
-  }
-
-  std::vector<Run> runs_of(const Wanted& wanted) const {
-    std::vector<Run> runs;
-    for_each_run(wanted, [&](Run run) { runs.push_back(run); });
-    std::ranges::sort(runs, {}, &Run::first);
-    return runs;
-  }
+  Runs runs_of(const Wanted& wanted) const { return {array_, wanted.place, wanted.selections}; }
 
   tl::unexpected<Error> bad(const Wanted& wanted, const std::string& what) const {
     return damaged(wanted.piece.object.path, fmt::format("a piece of \"{}\" {}", array_.name, what));
@@ -125,7 +91,7 @@ class PieceReader {
     const Piece& piece = wanted.piece;
     if (piece.fill) {
       const Bytes value = value_of(*piece.fill, array_.type, order_);
-      for_each_run(wanted, [&](Run run) {
+      runs_of(wanted).for_each([&](Run run) {
         for (std::size_t at = 0; at < run.bytes; at += value_bytes_) std::ranges::copy(value, run.to + at);
       });
       return {};
@@ -134,10 +100,7 @@ class PieceReader {
       return bad(wanted, "lies beyond its end, so it may be truncated");
     if (piece.codecs.empty() && !piece.decoded) {
       if (piece.bytes != piece_bytes_) return bad(wanted, "has the wrong size");
-      if (piece.object != plain_object_) TW_TRY(read_plain());
-      plain_object_ = piece.object;
-      for_each_run(wanted, [&](Run run) { plain_.push_back({piece.offset + run.first, run.bytes, run.to}); });
-      return {};
+      return plain_.add(piece.object, piece.offset, piece_bytes_, runs_of(wanted));
     }
     const bool too_large = piece.bytes + piece_bytes_ > means_.scratch_bytes_max;
     if (access_with(piece.codecs) == Access::blocks && (too_large || piece_bytes_ > 8 * MiB))
@@ -154,11 +117,6 @@ class PieceReader {
     const Result<Bytes> decoded = piece.decoded();
     TW_TRY(decoded);
     return decode_and_copy(wanted, *decoded);
-  }
-
-  Result<> read_plain() {
-    std::ranges::sort(plain_, {}, &Run::first);
-    return read_plain_runs(means_, plain_object_, std::exchange(plain_, {}));
   }
 
   Result<> read_compressed() {
@@ -191,7 +149,7 @@ class PieceReader {
     const Result<ByteView> bytes =
         decode(codecs.subspan(shuffled), stored, piece_bytes_, value_bytes_, means_.pages, room);
     if (!bytes) return bad(wanted, bytes.error().message);
-    for_each_run(wanted, [&](Run run) {
+    runs_of(wanted).for_each([&](Run run) {
       if (shuffled)
         unshuffle(bytes->data() + run.first / value_bytes_, piece_bytes_ / value_bytes_, value_bytes_,
                   run.bytes / value_bytes_, run.to);
@@ -206,8 +164,7 @@ class PieceReader {
   const std::endian order_;
   const std::size_t value_bytes_;
   const std::uint64_t piece_bytes_;
-  platform::Object plain_object_;
-  std::vector<Run> plain_;
+  PlainReader plain_{means_};
   std::vector<Wanted> compressed_;
 };
 

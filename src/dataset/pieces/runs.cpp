@@ -13,6 +13,7 @@ namespace {
 
 constexpr std::uint64_t request_bytes_max = 4 * MiB;
 constexpr std::uint64_t gap_bytes_max = 1 * KiB;  // cheaper to read than to skip
+constexpr std::uint64_t listed_runs_max = 16'384;
 
 // Undoes zlib, gzip or zstd, a window at a time.
 class Stream {
@@ -58,15 +59,11 @@ class Stream {
 
 // As scatter(), for a window of the bytes that are number `plane` of each value. `first` counts values.
 void scatter_plane(ByteView window, std::uint64_t first, std::size_t plane, std::size_t value_bytes,
-                   Runs& runs) {
-  const std::uint64_t end = first + window.size();
-  for (const Run& run : runs) {
-    const std::uint64_t run_first = run.first / value_bytes, stop = std::min(run.end() / value_bytes, end);
-    if (run_first >= end) break;
-    for (std::uint64_t value = std::max(run_first, first); value < stop; ++value)
-      run.to[(value - run_first) * value_bytes + plane] = window[value - first];
-  }
-  while (!runs.empty() && runs.front().end() <= end * value_bytes) runs = runs.subspan(1);
+                   const Runs& runs) {
+  runs.within(first * value_bytes, (first + window.size()) * value_bytes, [&](Run run) {
+    const std::byte* from = &window[run.first / value_bytes - first];
+    for (std::uint64_t at = plane; at < run.bytes; at += value_bytes) run.to[at] = *from++;
+  });
 }
 
 struct BloscHeader {
@@ -80,15 +77,16 @@ class BloscBlocks {
   BloscBlocks(Means means, const Piece& piece, BloscHeader header)
       : means_(means), piece_(piece), header_(header) {}
 
-  Result<> read(ByteView head, Runs runs) {
+  Result<> read(ByteView head, const Runs& runs) {
     TW_TRY(read_offsets(head));
     std::vector<std::uint32_t> wanted;
-    for (const Run& run : runs) {
-      longest_run_ = std::max(longest_run_, run.bytes);
-      const std::uint64_t next = wanted.empty() ? 0 : wanted.back() + 1;
-      for (auto block = std::max(run.first / header_.block_bytes, next); first_of(block) < run.end(); ++block)
-        wanted.push_back(static_cast<std::uint32_t>(block));
-    }
+    std::vector<bool> is_wanted(offsets_.size());
+    runs.for_each([&](Run run) {
+      for (std::uint64_t block = run.first / header_.block_bytes; first_of(block) < run.end(); ++block)
+        is_wanted[block] = true;
+    });
+    for (std::uint32_t block = 0; block < is_wanted.size(); ++block)
+      if (is_wanted[block]) wanted.push_back(block);
     std::ranges::sort(wanted, {}, [&](std::uint32_t block) { return offsets_[block]; });
     for (auto block = wanted.begin(); block != wanted.end();) {
       const std::uint32_t first = offsets_[*block];
@@ -131,7 +129,7 @@ class BloscBlocks {
   }
 
   // The library is given a piece that has only this block.
-  Result<> decode_block(std::uint32_t block, ByteView stored, Runs runs) {
+  Result<> decode_block(std::uint32_t block, ByteView stored, const Runs& runs) {
     constexpr std::uint32_t offset = sizeof(BloscHeader) + sizeof(std::uint32_t);
     BloscHeader alone = header_;
     alone.decoded_bytes =
@@ -143,9 +141,7 @@ class BloscBlocks {
     const int made = blosc_decompress_ctx(frame_.data(), decoded.bytes().data(), header_.block_bytes, 1);
     if (std::cmp_not_equal(made, alone.decoded_bytes))
       return damaged(piece_.object.path, "a chunk will not decompress");
-    const auto ends_before = [&](const Run& run) { return run.first + longest_run_ <= first_of(block); };
-    runs = {std::ranges::partition_point(runs, ends_before), runs.end()};
-    scatter(decoded.bytes().first(made), first_of(block), runs);
+    runs.scatter(decoded.bytes().first(made), first_of(block));
     return {};
   }
 
@@ -153,24 +149,72 @@ class BloscBlocks {
   const Piece& piece_;
   const BloscHeader header_;
   std::vector<std::uint32_t> offsets_, ends_;
-  std::uint64_t longest_run_ = 0;
   Bytes frame_;
 };
 
 }  // namespace
 
-void scatter(ByteView window, std::uint64_t first, Runs& runs) {
-  const std::uint64_t end = first + window.size();
-  for (const Run& run : runs) {
-    if (run.first >= end) break;
-    const std::uint64_t from = std::max(run.first, first), to = std::min(run.end(), end);
-    if (from < to) std::memcpy(run.to + (from - run.first), &window[from - first], to - from);
+Runs::Runs(const Array& array, const Shape& place, std::span<const Selection* const> selections) {
+  for (const Selection* selection : selections) {
+    std::uint64_t from_stride = size_of(array.type), to_stride = from_stride, extent = from_stride;
+    Box box{{0, from_stride, selection->to}};
+    for (std::size_t d = array.piece.size(); d-- > 0;) {
+      const std::uint64_t origin = place[d] * array.piece[d], first = std::max(origin, selection->start[d]);
+      const std::uint64_t count =
+          std::min(origin + array.piece[d], selection->start[d] + selection->count[d]) - first;
+      box.corner.first += (first - origin) * from_stride;
+      box.corner.to += (first - selection->start[d]) * to_stride;
+      // A run goes on for as long as there is no gap on either side.
+      if (box.corner.bytes == from_stride && box.corner.bytes == to_stride)
+        box.corner.bytes *= count;
+      else if (count > 1)
+        box.repeats.insert(box.repeats.begin(), {count, from_stride, to_stride, extent});
+      extent += (count - 1) * from_stride;
+      from_stride *= array.piece[d], to_stride *= selection->count[d];
+    }
+    boxes_.push_back(std::move(box));
   }
-  while (!runs.empty() && runs.front().end() <= end) runs = runs.subspan(1);
 }
 
-Result<> read_plain_runs(Means means, const platform::Object& object, Runs runs) {
-  while (!runs.empty()) {
+std::uint64_t Runs::count() const {
+  std::uint64_t all = 0;
+  for (const Box& box : boxes_) {
+    std::uint64_t each = 1;
+    for (const Repeat& repeat : box.repeats) each *= repeat.count;
+    all += each;
+  }
+  return all;
+}
+
+void Runs::scatter(ByteView window, std::uint64_t first) const {
+  within(first, first + window.size(),
+         [&](Run run) { std::memcpy(run.to, &window[run.first - first], run.bytes); });
+}
+
+Result<> PlainReader::add(const platform::Object& object, std::uint64_t offset, std::uint64_t bytes,
+                          const Runs& runs) {
+  if (object != object_ || listed_.size() + runs.count() > listed_runs_max) TW_TRY(finish());
+  object_ = object;
+  if (runs.count() <= listed_runs_max) {
+    runs.for_each([&](Run run) { listed_.push_back({offset + run.first, run.bytes, run.to}); });
+    return {};
+  }
+  for (std::uint64_t at = 0; at < bytes; at += request_bytes_max) {
+    std::uint64_t first = UINT64_MAX, end = 0;
+    runs.within(at, at + request_bytes_max,
+                [&](Run run) { first = std::min(first, run.first), end = std::max(end, run.end()); });
+    if (end == 0) continue;
+    const Scratch window(means_.pages, end - first);
+    TW_TRY(means_.objects.read(object, offset + first, window.bytes()));
+    runs.scatter(window.bytes(), first);
+  }
+  return {};
+}
+
+Result<> PlainReader::finish() {
+  std::vector<Run> all = std::exchange(listed_, {});
+  std::ranges::sort(all, {}, &Run::first);
+  for (std::span<const Run> runs = all; !runs.empty();) {
     const Run& first = runs.front();
     std::uint64_t end = first.end();
     std::size_t count = 1;
@@ -178,20 +222,20 @@ Result<> read_plain_runs(Means means, const platform::Object& object, Runs runs)
            runs[count].end() - first.first <= request_bytes_max;
          ++count)
       end = std::max(end, runs[count].end());
-    Runs together = runs.first(count);
+    const std::span together = runs.first(count);
     runs = runs.subspan(count);
     if (count == 1) {
-      TW_TRY(means.objects.read(object, first.first, {first.to, first.bytes}));
+      TW_TRY(means_.objects.read(object_, first.first, {first.to, first.bytes}));
       continue;
     }
-    const Scratch window(means.pages, end - first.first);
-    TW_TRY(means.objects.read(object, first.first, window.bytes()));
-    scatter(window.bytes(), first.first, together);
+    const Scratch window(means_.pages, end - first.first);
+    TW_TRY(means_.objects.read(object_, first.first, window.bytes()));
+    for (const Run& run : together) std::memcpy(run.to, &window.bytes()[run.first - first.first], run.bytes);
   }
   return {};
 }
 
-Result<> read_blosc_runs(Means means, const Piece& piece, std::uint64_t decoded_bytes, Runs runs) {
+Result<> read_blosc_runs(Means means, const Piece& piece, std::uint64_t decoded_bytes, const Runs& runs) {
   Bytes head(std::min<std::uint64_t>(piece.bytes, 8 * KiB));
   if (head.size() < sizeof(BloscHeader)) return damaged(piece.object.path, "a chunk is too short");
   TW_TRY(means.objects.read(piece.object, piece.offset, head));
@@ -202,9 +246,9 @@ Result<> read_blosc_runs(Means means, const Piece& piece, std::uint64_t decoded_
       (is_plain && piece.bytes != sizeof header + decoded_bytes))
     return damaged(piece.object.path, "a chunk has the wrong size");
   if (!is_plain) return BloscBlocks(means, piece, header).read(head, runs);
-  std::vector<Run> in_object(runs.begin(), runs.end());
-  for (Run& run : in_object) run.first += piece.offset + sizeof header;
-  return read_plain_runs(means, piece.object, in_object);
+  PlainReader plain(means);
+  TW_TRY(plain.add(piece.object, piece.offset + sizeof header, decoded_bytes, runs));
+  return plain.finish();
 }
 
 bool can_stream(const Codecs& codecs) {
@@ -214,13 +258,12 @@ bool can_stream(const Codecs& codecs) {
 }
 
 Result<> read_streamed_runs(Means means, const Piece& piece, std::uint64_t decoded_bytes,
-                            std::size_t value_bytes, Runs runs) {
+                            std::size_t value_bytes, const Runs& runs) {
   const bool shuffled = piece.codecs.front() == Codec::shuffle;
   const std::uint64_t plane_bytes = shuffled ? decoded_bytes / value_bytes : decoded_bytes;
   const Scratch stored(means.pages, std::min(request_bytes_max, piece.bytes)), window(means.pages, 256 * KiB);
   Stream stream(piece.codecs.back());
   ByteView unused;
-  Runs ahead;
   std::uint64_t fetched = 0, made = 0;
   while (!stream.ended() || made < decoded_bytes) {
     if (unused.empty() && fetched < piece.bytes) {
@@ -230,15 +273,14 @@ Result<> read_streamed_runs(Means means, const Piece& piece, std::uint64_t decod
       unused = next;
     }
     const std::uint64_t first = made % plane_bytes;
-    if (first == 0) ahead = runs;
     const auto size =
         stream.step(unused, window.bytes().first(std::min(window.bytes().size(), plane_bytes - first)));
     if (!size || (*size == 0 && stream.ended() && made < decoded_bytes) || made + *size > decoded_bytes)
       return damaged(piece.object.path, "a chunk will not decompress");
     if (shuffled)
-      scatter_plane(window.bytes().first(*size), first, made / plane_bytes, value_bytes, ahead);
+      scatter_plane(window.bytes().first(*size), first, made / plane_bytes, value_bytes, runs);
     else
-      scatter(window.bytes().first(*size), first, ahead);
+      runs.scatter(window.bytes().first(*size), first);
     made += *size;
   }
   return {};

@@ -161,6 +161,23 @@ void decode_fill_attribute(Array& array) {
     array.attributes["_FillValue"] = {{}, {load<double>(reinterpret_cast<std::byte*>(bytes))}, Type::f64};
 }
 
+// JSON does not tell 160 from 160.0, nor a float from a double, so netCDF-C notes its attributes' types.
+void apply_noted_types(const Json& attributes, Array& array) {
+  for (const char* note : {"_NCZARR_ATTR", "_nczarr_attr"}) {
+    const Json::json_pointer types(fmt::format("/{}/types", note));
+    if (!attributes.contains(types)) continue;
+    for (const auto& [name, code] : attributes[types].items()) {
+      const auto found = array.attributes.find(name);
+      const Type type =
+          code.is_string() && code != "" ? type_named(code.get<std::string>().substr(1)) : Type::other;
+      if (found == array.attributes.end() || type == Type::other) continue;
+      found->second.type = type;
+      if (type == Type::f32)
+        for (double& number : found->second.numbers) number = static_cast<float>(number);
+    }
+  }
+}
+
 // `read_storage` is given the chunk's shape, and may change it.
 Metadata assemble(const std::string& name, Type type, const Json& lengths, Shape chunk, const Json& names,
                   const Json& attributes, const auto& read_storage) {
@@ -192,6 +209,7 @@ Metadata assemble(const std::string& name, Type type, const Json& lengths, Shape
   demand(attributes.is_object(), "its attributes have no names");
   for (const auto& [key, value] : attributes.items())
     if (!value.is_null()) array.attributes[key] = attribute_of(value);
+  apply_noted_types(attributes, array);
   array.access = access_with(storage.codecs);
   return metadata;
 }

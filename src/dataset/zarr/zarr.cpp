@@ -38,9 +38,18 @@ class Store final : public Container {
     const auto root = objects.stat(path_ + "/zarr.json");
     TW_TRY(root);
     is_version_3_ = root->has_value();
-    for (const std::string& name : purpose.variables) TW_TRY(add_array(objects, name));
-    if (purpose.with_others) TW_TRY(add_others(objects));
-    if (purpose.with_attributes) TW_TRY(add_attributes(objects));
+    Result<> added;
+    for (const std::string& name : purpose.variables)
+      if (added) added = add_array(objects, name);
+    // A mesh's array is named by the wind's documents, which may be away.
+    for (const auto& [name, bytes] : file.pins)
+      if (added && purpose.with_others && schema::decode<Pin>(bytes).value_or(Pin()).metadata_hash() != 0)
+        added = add_array(objects, name);
+    if (added && purpose.with_others) added = add_others(objects);
+    if (added && purpose.with_attributes) added = add_attributes(objects);
+    // A store that has been pinned had sound documents. One that is being put back is short for a while.
+    if (!added && !file.pins.empty()) return unavailable(added.error().message);
+    TW_TRY(added);
     for (const auto& [name, bytes] : file.pins) TW_TRY(hold_to_pin(name, bytes, purpose));
     return {};
   }
@@ -122,6 +131,7 @@ class Store final : public Container {
     if (!*text) return {};
     const auto more = is_version_3_ ? std::nullopt : read_document(objects, name + "/.zattrs");
     TW_TRY(more);
+    if (!is_version_3_ && !*more) without_attributes_.insert(name);
     Json attributes;
     TW_TRY(interpreting(name + "/.zattrs", [&] { attributes = parse_json(more->value_or("{}")); }));
     const std::string both = **text + more->value_or("");
@@ -185,14 +195,18 @@ class Store final : public Container {
   }
 
   Result<> hold_to_pin(const std::string& name, const Bytes& bytes, const Purpose& purpose) {
-    if (std::ranges::count(purpose.variables, name) == 0) return {};
+    if (std::ranges::count(purpose.variables, name) == 0 && !purpose.with_others) return {};
     Result<Pin> pin = schema::decode<Pin>(bytes);
     TW_TRY(pin);
     const Array* array = find(name);
     if (array == nullptr)
       return unavailable(fmt::format("{}/{} cannot be read: its metadata has gone", path_, name));
     Stored& stored = stored_[index_of(*array)];
-    if (pin->metadata_hash() != stored.metadata_hash)
+    // An array that is known only from the consolidated copy has no hash.
+    const bool differs = pin->metadata_hash() != stored.metadata_hash && pin->metadata_hash() != 0;
+    if (differs && without_attributes_.contains(name))
+      return unavailable(fmt::format("{}/{} cannot be read: its attributes have gone", path_, name));
+    if (differs)
       return failure(
           fmt::format("{}/{} has changed since the job was submitted (its metadata differs); submit again "
                       "once it is final",
@@ -264,7 +278,7 @@ class Store final : public Container {
 
   const std::string path_;
   bool is_version_3_ = false;
-  std::set<std::string> tried_;
+  std::set<std::string> tried_, without_attributes_;
   std::vector<Stored> stored_;
   std::size_t pin_bytes_ = 0;
   mutable Recent<std::pair<std::size_t, Shape>, Shard> shards_{shards_bytes_max};

@@ -121,6 +121,13 @@ TEST(Pieces, APieceThatManyWindowsSpanIsReadOnceForAllItsBoxes) {
   }
 }
 
+TEST(Pieces, EachValueMayBeARunOfItsOwn) {
+  for (const Codecs& codecs : every_pipeline) {
+    Stored stored({300, 400, 10}, {300, 400, 10}, codecs);
+    EXPECT_TRUE(stored.read_and_check({{{0, 0, 3}, {300, 400, 1}}, {{7, 9, 4}, {290, 300, 2}}}, 0));
+  }
+}
+
 TEST(Pieces, OnlyTheWantedBlocksOfALargeBloscPieceAreRead) {
   Stored stored({40, 100, 200}, {40, 100, 200}, {blosc});
   EXPECT_TRUE(stored.read_and_check({{{17, 0, 0}, {1, 100, 200}}}, 0));

@@ -101,6 +101,16 @@ TEST_F(Zarr, ChangedMetadataFailsTheJob) {
   EXPECT_EQ(first_u_at(1).error().kind, Error::Kind::failure);
 }
 
+TEST_F(Zarr, ADocumentThatIsOnItsWayBackIsAway) {
+  fs::copy_file(folder_ / "u/zarr.json", folder_ / "kept");
+  for (const char* part : {"", R"({"node_type": "arr)"}) {
+    put("u/zarr.json", part);
+    EXPECT_EQ(first_u_at(1).error().kind, Error::Kind::unavailable);
+  }
+  fs::rename(folder_ / "kept", folder_ / "u/zarr.json");
+  EXPECT_EQ(first_u_at(1), 1);
+}
+
 TEST_F(Zarr, ADanglingLinkIsNotAnAbsentChunk) {
   fs::create_directory_symlink(folder_ / "unmounted", folder_ / "u/c/2");
   EXPECT_FALSE(

@@ -1,0 +1,13 @@
+# files-12: packed winds that `nccopy` made into Zarr are all taken for missing
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_files_meaning.py::test_a_range_of_unpacked_values_is_not_mistaken_in_zarr`
+
+**How it showed.** Shorts with `valid_range = -125.f, 160.f`, copied to Zarr, left every particle where it started.
+
+**Cause.** An attribute's type was taken from its spelling, and netCDF-C spells 160.0 as 160. A range of integers is one of stored values.
+
+**Fix.** The types that netCDF-C notes are used, so floats are also rounded as in the NetCDF file. Without them, `submit` samples the array, and refuses it if most values are valid only by the other reading.
+
+**Cost.** Such a copy with a `scale_factor` that is a float now has the bits of its original. `submit` reads up to three more chunks of a packed array with a range in whole numbers.

@@ -1,0 +1,143 @@
+"""What a file's dates, numbers, ranges and projections mean is got right, or refused."""
+
+import re
+import subprocess
+from dataclasses import replace
+
+import eccodes
+import netCDF4
+import numpy as np
+import pytest
+import xarray
+from harness import Reference, tidewright
+from other_formats import as_dataset, exact_winds, grib_messages
+from wind_files import write, write_job
+
+WINDS = exact_winds()
+
+
+@pytest.mark.parametrize("calendar", ["noleap", "360_day", "all_leap", "julian"])
+@pytest.mark.parametrize("forecast", [False, True])
+def test_gribs_dates_and_steps_are_counted_in_the_jobs_calendar(tmp_path, calendar, forecast):
+    """The forecast runs on from 28 February 2020, into a day that differs from calendar to calendar."""
+    hours = np.array([0, 12, 24, 48] if forecast else [0, 3, 6, 8])
+    winds = replace(WINDS, axes=WINDS.axes | {"time": 3600.0 * hours}, calendar=calendar)
+    write(tmp_path / "w.nc", winds)
+    (tmp_path / "w.grib").write_bytes(b"".join(grib_messages(winds, forecast=forecast)))
+    truth = Reference(write_job(tmp_path, winds, end_h=int(hours[-1]))).digest
+    job = write_job(tmp_path, winds, end_h=int(hours[-1]), source="grib", files=["w.grib"], calendar=calendar)
+    assert Reference(job).digest == truth
+
+
+def test_a_message_of_a_day_that_the_calendar_lacks_is_refused(tmp_path):
+    messages = grib_messages(WINDS) + grib_messages(replace(WINDS, epoch="2020-02-29"))
+    (tmp_path / "w.grib").write_bytes(b"".join(messages))
+    job = write_job(tmp_path, WINDS, source="grib", files=["w.grib"], calendar="noleap")
+    assert "2020-02-29" in tidewright("reference", job, expect=2).stderr
+
+
+def test_one_centres_name_for_a_parameter_is_not_given_to_anothers(tmp_path):
+    messages = grib_messages(WINDS, edition=1)
+    foreign = eccodes.codes_new_from_message(messages[0])
+    for key, value in {"centre": 86, "table2Version": 203, "indicatorOfParameter": 131}.items():
+        eccodes.codes_set(foreign, key, value)
+    (tmp_path / "a.grib").write_bytes(b"".join(messages))
+    (tmp_path / "b.grib").write_bytes(b"".join([eccodes.codes_get_message(foreign), *messages]))
+    first, second = (Reference(write_job(tmp_path, WINDS, source="grib", files=[name])) for name in ("a.grib", "b.grib"))
+    assert first.digest == second.digest
+
+
+@pytest.mark.parametrize(
+    ("members", "owner", "steady", "is_sound"),
+    [((1, 2), 1, False, False), ((1, 2), 2, True, False), ((0, 1), 0, False, False), ((1, 2), 0, False, True), ((0, 1), 0, True, True)],
+)
+def test_only_the_controls_scalar_serves_other_members(tmp_path, members, owner, steady, is_sound):
+    def numbered(data, number):
+        return data.assign_coords(number=((), number, {"standard_name": "realization"}))
+
+    for member in members:
+        numbered(as_dataset(WINDS), member).to_netcdf(tmp_path / f"wind{member}.nc")
+    scalar = as_dataset(WINDS).u.rename("t")
+    numbered(scalar.isel(time=0, drop=True) if steady else scalar, owner).to_netcdf(tmp_path / "t.nc")
+    done = tidewright("reference", write_job(tmp_path, WINDS, scalars=["t"]), expect=0 if is_sound else 2)
+    assert is_sound or "lacks the member" in done.stderr
+
+
+def write_packed(folder, valid_range, scale, offset):
+    data = as_dataset(WINDS).drop_vars("w")
+    for name in "uv":
+        data[name].attrs["valid_range"] = valid_range
+    packing = {"dtype": "i2", "scale_factor": np.float32(scale), "add_offset": np.float32(offset), "_FillValue": 32766}
+    data.to_netcdf(folder / "w.nc", encoding={name: dict(packing) for name in "uv"})
+    subprocess.run(["nccopy", folder / "w.nc", f"file://{folder}/w.zarr#mode=nczarr,file"], check=True)
+    truth = Reference(write_job(folder, WINDS, wind=["u", "v"])).digest
+    return truth, write_job(folder, WINDS, wind=["u", "v"], source="zarr", files=["w.zarr"])
+
+
+def forget_types(store):
+    for path in store.glob("*/.zattrs"):
+        path.write_text(re.sub("(?i)_nczarr_attr", "notes", path.read_text()))
+
+
+@pytest.mark.parametrize("offset", [200, 0])
+def test_a_range_of_unpacked_values_is_not_mistaken_in_zarr(tmp_path, offset):
+    truth, job = write_packed(tmp_path, np.float32([-125, 160]), 0.01, offset)
+    assert Reference(job).digest == truth
+    forget_types(tmp_path / "w.zarr")
+    assert "valid_range" in tidewright("reference", job, expect=2).stderr
+
+
+def test_a_range_of_stored_values_needs_no_types(tmp_path):
+    truth, job = write_packed(tmp_path, np.int16([-3000, 3800]), 1 / 64, 0)
+    forget_types(tmp_path / "w.zarr")
+    assert Reference(job).digest == truth
+
+
+def test_a_files_projection_cannot_name_another_file(tmp_path):
+    def describe(text, expect):
+        wind = lambda name: (("time", "y", "x"), np.ones((2, 5, 5), "f4"), {"units": "m/s", "standard_name": name, "grid_mapping": "crs"})
+        axes = {name: (name, 5e4 * np.arange(5), {"units": "m", "standard_name": f"projection_{name}_coordinate"}) for name in "xy"}
+        axes["time"] = ("time", [0.0, 8.0], {"units": "hours since 2020-02-28"})
+        xarray.Dataset({"u": wind("x_wind"), "v": wind("y_wind"), "crs": ((), 0, {"proj4": text})}, axes).to_netcdf(tmp_path / "w.nc")
+        job = write_job(tmp_path, replace(WINDS, seeds=np.array([[1, 1, 0]])), wind=["u", "v"])
+        tidewright("describe", job, expect=expect, cwd=tmp_path)
+
+    (tmp_path / "private").write_text("<1> +proj=merc +R=6371229 <>\n")
+    for sound in ("+proj=merc +R=6371229", "EPSG:3857"):
+        describe(sound, 0)
+    for path in (tmp_path / "private", "./private", f"../../../../..{tmp_path}/private"):
+        describe(f"+init={path}:1", 2)
+
+
+def write_sparse(folder, times):
+    """u has a chunk for every four points, and those in the east were never written."""
+    axes = {"time": np.arange(times), "level": np.linspace(200, 1000, 20), "lat": np.arange(4) - 1, "lon": np.arange(8)}
+    with netCDF4.Dataset(folder / "w.nc", "w") as file:
+        for name, points in axes.items():
+            file.createDimension(name, len(points))
+            file.createVariable(name, "f8", (name,)).units = WINDS.units.get(name, f"hours since {WINDS.epoch}")
+            file[name][:] = points
+        for name, chunks in (("u", (1, 1, 2, 2)), ("v", (1, 20, 4, 8))):
+            file.createVariable(name, "f4", list(axes), chunksizes=chunks, fill_value=-999).units = "m/s"
+            for first in range(0, times, 50):
+                file[name][first : first + 50, :, :, :2] = 0.1
+    seeds = np.array([[0.5, lat, level] for lat in (-0.5, 1.5) for level in axes["level"]])
+    return replace(WINDS, seeds=seeds)
+
+
+def test_a_large_netcdf4_file_with_many_chunks_unwritten_is_read(tmp_path):
+    winds = write_sparse(tmp_path, 8000)
+    rows = Reference(write_job(tmp_path, winds, 4000, 4002, wind=["u", "v"])).csv.splitlines()[1:]
+    assert len(rows) == 3 * len(winds.seeds)
+
+
+def test_a_chunk_that_a_damaged_index_hides_is_not_taken_for_unwritten(tmp_path):
+    job = write_job(tmp_path, write_sparse(tmp_path, 50), 0, 49, wind=["u", "v"])
+    sound = (tmp_path / "w.nc").read_bytes()
+    # An inner node of u's B-tree has 24 bytes, and then keys of 48 with a child's address after each.
+    inner = [found.start() for found in re.finditer(b"TREE\x01\x01", sound)]
+    for child in (3, 10, 20):
+        damaged = bytearray(sound)
+        damaged[inner[0] + 24 + 56 * child + 8] += 1  # the time of the child's first chunk
+        (tmp_path / "w.nc").write_bytes(damaged)
+        assert "index of chunks" in tidewright("reference", job, expect=None).stderr
