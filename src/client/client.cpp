@@ -119,6 +119,13 @@ Result<JobStatus> Client::status(JobId id) {
 
 Result<control::ClusterStatus> Client::cluster_status() {
   Result<control::ClusterStatus> cluster = cluster_as_told();
+  while (cluster && cluster->more_from) {
+    Result<control::ClusterStatus> page = cluster_as_told(*cluster->more_from);
+    TW_TRY(page);
+    page->jobs.insert(page->jobs.begin(), cluster->jobs.begin(), cluster->jobs.end());
+    std::ranges::stable_sort(page->jobs, {}, &JobStatus::submitted_at);
+    cluster = std::move(page);
+  }
   if (cluster && cluster->view.coordinator == no_node) recount(cluster->jobs, addresses_in(cluster->view));
   return cluster;
 }
@@ -139,8 +146,8 @@ void Client::recount(std::span<JobStatus> jobs, std::vector<std::string> address
   }
 }
 
-Result<control::ClusterStatus> Client::cluster_as_told() {
-  auto outcome = enquirer_->ask(ask::Cluster{});
+Result<control::ClusterStatus> Client::cluster_as_told(JobId first_job) {
+  auto outcome = enquirer_->ask(ask::Cluster{first_job});
   const bool orphaned = outcome && !outcome->from_coordinator;
   auto cluster = answer_in<control::ClusterStatus>(std::move(outcome));
   if (!cluster) return cluster;
@@ -154,7 +161,15 @@ Result<control::ClusterStatus> Client::cluster_as_told() {
 }
 
 Result<job::Job> Client::definition(JobId id) {
-  return answer_in<job::Job>(enquirer_->ask(ask::Definition{id}));
+  auto known = answer_in<job::Job>(enquirer_->ask(ask::Definition{id}));
+  if (known || known.error().kind != Error::Kind::unavailable || !enquirer_->has_heard()) return known;
+
+  // With no coordinator to fetch it, it is asked of the nodes that have the job's first chunks.
+  const auto addresses = node_addresses();
+  if (!addresses) return known;
+  RollCall roll_call(*enquirer_, *addresses);
+  std::optional<job::Job> kept = roll_call.definition(id, roll_call.locate(id, 0, 1));
+  return kept ? std::move(*kept) : std::move(known);
 }
 
 Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
@@ -172,7 +187,7 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
 }
 
 Result<std::vector<std::string>> Client::node_addresses() {
-  return cluster_as_told().map(
+  return cluster_as_told(~JobId{0}).map(
       [](const control::ClusterStatus& cluster) { return addresses_in(cluster.view); });
 }
 
@@ -223,13 +238,13 @@ void Client::canvass(Snapshot& snapshot) {
   }
 
   const job::Job& job = snapshot.job;
-  std::size_t witnesses = 0;
+  std::size_t witnesses = addresses->size();
   std::set<std::uint32_t> finished_shards;
-  for (const auto& answer : enquirer_->ask_each(*addresses, ask::Locate{id, 0, job.shards(), true})) {
-    const auto* own = std::get_if<control::Locations>(&answer);
-    if (own == nullptr) continue;
-    ++witnesses;
-    for (const control::Locations::Copy& copy : own->copies) {
+  for (std::uint32_t first = 0; first < job.shards(); first += ask::Locate::shards_max) {
+    const control::Locations held =
+        RollCall(*enquirer_, *addresses).locate(id, first, first + ask::Locate::shards_max);
+    witnesses = std::min(witnesses, held.nodes.size());
+    for (const control::Locations::Copy& copy : held.copies) {
       if (copy.end_leg == job.legs()) finished_shards.insert(copy.shard);
     }
   }

@@ -51,7 +51,7 @@ class Client {
   Result<> report(const job::Crash& crash);
 
  private:
-  Result<control::ClusterStatus> cluster_as_told();
+  Result<control::ClusterStatus> cluster_as_told(JobId first_job = 0);
   void recount(std::span<control::JobStatus> jobs, std::vector<std::string> addresses);
   Result<std::vector<std::string>> node_addresses();
   std::optional<control::JobStatus> recorded_status(JobId id);

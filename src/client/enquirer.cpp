@@ -170,6 +170,8 @@ Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& 
   sent_.clear();
   replies_.clear();
   auto outcome = Enquiry(*this, std::move(question)).run(go_on);
+  // The epoch that it knows may be void, if etcd is new or has gone back in time.
+  if (!outcome || !outcome->confirmed) epoch_ = 0;
   if (const auto* cluster = outcome ? std::get_if<control::ClusterStatus>(&outcome->answer) : nullptr) {
     learn_contacts(cluster->view);
     connection_.network().reachability().set_nodes(contacts_);

@@ -1,7 +1,6 @@
 #include "client/roll_call.hpp"
 
 #include <algorithm>
-#include <limits>
 #include <ranges>
 
 #include "store/holders.hpp"
@@ -52,10 +51,16 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
   return all;
 }
 
-// One at a time, since it may be megabytes. A node forgets it when it restarts.
-std::optional<job::Job> RollCall::definition(JobId id) {
+// One at a time, since it may be megabytes.
+std::optional<job::Job> RollCall::definition(JobId id, const control::Locations& held) {
   constexpr std::size_t asked_max = 16;
-  for (const std::string& address : addresses_ | std::views::take(asked_max)) {
+  std::vector<std::string> addresses = addresses_;
+  std::ranges::stable_partition(addresses, [&](const std::string& address) {
+    return std::ranges::any_of(held.copies, [&](const Copy& copy) {
+      return held.nodes.contains(copy.node) && held.nodes.at(copy.node).address == address;
+    });
+  });
+  for (const std::string& address : addresses | std::views::take(asked_max)) {
     for (control::Answer& answer : enquirer_.ask_each({address}, control::ask::Definition{id})) {
       if (auto* job = std::get_if<job::Job>(&answer)) return std::move(*job);
     }
@@ -64,13 +69,19 @@ std::optional<job::Job> RollCall::definition(JobId id) {
 }
 
 std::optional<bool> RollCall::is_stored_twice(JobId id) {
-  control::Locations held = locate(id, 0, std::numeric_limits<std::uint32_t>::max());
-  const std::optional<job::Job> job = definition(id);
+  constexpr std::uint32_t at_once = control::ask::Locate::shards_max;
+  control::Locations held = locate(id, 0, at_once);
+  const std::optional<job::Job> job = definition(id, held);
   if (!job) return std::nullopt;
-  const membership::View view = view_of(held);
-  const bool several_hosts = store::several_hosts_alive(view);
-  std::ranges::sort(held.copies, {}, &Copy::shard);
+  membership::View view;
+  bool several_hosts = false;
   for (std::uint32_t shard = 0; shard < job->shards(); ++shard) {
+    if (shard % at_once == 0) {
+      if (shard > 0) held = locate(id, shard, shard + at_once);
+      view = view_of(held);
+      several_hosts = store::several_hosts_alive(view);
+      std::ranges::sort(held.copies, {}, &Copy::shard);
+    }
     const std::span<const Copy> copies = std::ranges::equal_range(held.copies, shard, {}, &Copy::shard);
     if (!covers_twice(copies, job->legs(), view, several_hosts)) return false;
   }

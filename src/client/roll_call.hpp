@@ -16,10 +16,10 @@ class RollCall {
   // Whether those that answer hold every leg twice, by the rule for "done". Nothing if none of those that
   // are asked knows how the job is cut.
   std::optional<bool> is_stored_twice(JobId id);
+  // Those that `held` names as holders are asked first.
+  std::optional<job::Job> definition(JobId id, const control::Locations& held);
 
  private:
-  std::optional<job::Job> definition(JobId id);
-
   Enquirer& enquirer_;
   std::vector<std::string> addresses_;
 };

@@ -3,7 +3,7 @@
 namespace tidewright::control {
 
 News News::since(std::uint64_t later_base) const {
-  News news{later_base, version, view_version, coordinator, nodes, {}, {}};
+  News news{later_base, version, view_version, coordinator, nodes, {}, {}, more};
   if (later_base < view_version) {
     for (const auto& entry : members) {
       if (entry.second.changed_in > later_base) news.members.insert(news.members.end(), entry);
@@ -34,12 +34,42 @@ void Editor::post(NodeId node, membership::Member member) {
   view_.members[node] = std::move(member);
 }
 
-void Editor::post(const JobStatus& status) { all_.jobs[status.id] = {++all_.version, status}; }
+void Editor::post(const JobStatus& status) {
+  jobs_.erase(std::exchange(changed_in_[status.id], ++all_.version));
+  (jobs_[all_.version] = status).printed.clear();
+}
 
 bool Editor::has_posted(JobId job, JobState state, const std::string& reason) const {
-  const auto entry = all_.jobs.find(job);
-  return entry != all_.jobs.end() && entry->second.value.state == state &&
-         entry->second.value.reason == reason;
+  const auto version = changed_in_.find(job);
+  if (version == changed_in_.end()) return false;
+  const JobStatus& posted = jobs_.at(version->second);
+  return posted.state == state && posted.reason == reason;
+}
+
+std::uint64_t Editor::page_end(std::uint64_t base) const {
+  constexpr std::size_t page_bytes = MiB;
+  std::size_t bytes = 0;
+  for (auto job = jobs_.upper_bound(base); job != jobs_.end(); ++job) {
+    if ((bytes += job->second.bytes()) > page_bytes) return job->first;
+  }
+  return all_.version;
+}
+
+News Editor::since(std::uint64_t base) const {
+  News news = all_.since(base);
+  news.version = page_end(base);
+  news.more = news.version < all_.version;
+  for (auto job = jobs_.upper_bound(base); job != jobs_.end() && job->first <= news.version; ++job)
+    news.jobs[job->second.id] = {job->first, job->second};
+  return news;
+}
+
+bool Bulletin::contradicts(const News& news) const {
+  if (news.view_version <= view_->version) return false;
+  return news.nodes < view_->members.size() || std::ranges::any_of(news.members, [this](const auto& entry) {
+           return entry.first < view_->members.size() &&
+                  view_->members[entry.first].address != entry.second.value.address;
+         });
 }
 
 void Bulletin::apply(const News& news) {
@@ -60,7 +90,15 @@ void Bulletin::apply(const News& news) {
     }
     view_ = std::move(view);
   }
-  for (const auto& [job, entry] : news.jobs) jobs_[job] = entry.value;
+  if (epoch_of(news.version) != epoch_of(version_)) {
+    deleted_.clear();
+    whole_ = false;
+  }
+  for (const auto& [job, entry] : news.jobs) {
+    jobs_[job] = entry.value;
+    if (entry.value.state == JobState::deleted) deleted_.insert(job);
+  }
+  whole_ |= !news.more;
   version_ = news.version;
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "control/status.hpp"
 
@@ -31,9 +32,12 @@ struct News {
   NodeId nodes = 0;
   std::map<NodeId, Entry<membership::Member>> members;
   std::map<JobId, Entry<JobStatus>> jobs;
+  bool more = false;  // later jobs did not fit, and follow from `version`
 
   News since(std::uint64_t later_base) const;
-  void serialize(auto& archive) { archive(base, version, view_version, coordinator, nodes, members, jobs); }
+  void serialize(auto& archive) {
+    archive(base, version, view_version, coordinator, nodes, members, jobs, more);
+  }
 };
 
 class Editor {
@@ -47,10 +51,14 @@ class Editor {
   void post(const JobStatus& status);
   // Only a new state or reason is worth posting: counts go with the beat.
   bool has_posted(JobId job, JobState state, const std::string& reason) const;
-  News since(std::uint64_t base) const { return all_.since(base); }
+  // News goes in pages. This is the version to which one takes a reader from `base`.
+  std::uint64_t page_end(std::uint64_t base) const;
+  News since(std::uint64_t base) const;
 
  private:
-  News all_;
+  News all_;                                 // but for the jobs
+  std::map<std::uint64_t, JobStatus> jobs_;  // by the version that last changed each
+  std::map<JobId, std::uint64_t> changed_in_;
   membership::View view_;
 };
 
@@ -59,6 +67,8 @@ class Bulletin {
  public:
   // Ignores news that is old, malformed, or follows a version that this node missed.
   void apply(const News& news);
+  // Whether it gives an id to another address, or has fewer. Then the registry is not the one that it was.
+  bool contradicts(const News& news) const;
   // Fresher counts for a job that is being traced.
   void refresh(const JobStatus& status);
 
@@ -66,11 +76,16 @@ class Bulletin {
   const std::shared_ptr<const membership::View>& view() const { return view_; }  // never null
   const std::map<JobId, JobStatus>& jobs() const { return jobs_; }
   bool is_deleted(JobId job) const;
+  // By the word of the present coordinator; and whether that has once told all that it knew.
+  const std::set<JobId>& deleted() const { return deleted_; }
+  bool is_whole() const { return whole_; }
 
  private:
   std::uint64_t version_ = 0;
   std::shared_ptr<const membership::View> view_ = std::make_shared<membership::View>();
   std::map<JobId, JobStatus> jobs_;
+  std::set<JobId> deleted_;
+  bool whole_ = false;
 };
 
 }  // namespace tidewright::control

@@ -11,13 +11,14 @@ namespace tidewright::control {
 class Control::Parts final : public platform::Network::Receiver {
  public:
   Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-        EtcdFault etcd_fault, std::vector<job::Crash> crashes)
+        EtcdFault etcd_fault, std::vector<job::Crash> crashes, std::function<void()> start_anew)
       : platform_(platform),
         self_(std::move(self)),
         store_(store),
         tracer_(tracer),
         etcd_fault_(std::move(etcd_fault)),
         crashes_(std::move(crashes)),
+        start_anew_(std::move(start_anew)),
         watch_(platform.clock),
         links_(platform.network),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
@@ -45,6 +46,14 @@ class Control::Parts final : public platform::Network::Receiver {
       if (coordinator_) coordinator_->on_bundle(std::move(*bundle));
     } else if (auto* request = std::get_if<Request>(&*message)) {
       on_request(from, std::move(*request));
+    } else if (auto* filing = std::get_if<Filing>(&*message)) {
+      on_filing(std::move(*filing));
+    } else if (const auto* fetch = std::get_if<FetchDeed>(&*message)) {
+      store_.read_deed(fetch->job, [this, from, job = fetch->job](store::Deed deed) {
+        links_.reply(from, FetchedDeed{job, std::move(deed)});
+      });
+    } else if (auto* fetched = std::get_if<FetchedDeed>(&*message)) {
+      if (coordinator_) coordinator_->on_deed(std::move(*fetched));
     }
   }
 
@@ -65,8 +74,9 @@ class Control::Parts final : public platform::Network::Receiver {
     if (worker_.on_store_change()) report_soon();
     if (election_ || !store_.disk()) return;
     self_.disk = *store_.disk();
-    election_.emplace(platform_, watch_, self_,
-                      [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); });
+    election_.emplace(
+        platform_, watch_, self_, [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); },
+        [this] { start_anew(); });
     election_->tick(true, beat_.pace);
   }
 
@@ -95,6 +105,7 @@ class Control::Parts final : public platform::Network::Receiver {
 
     const bool unheard = now - acknowledged_at_ > pace.detour();
     if (!unheard) route_.straighten(now);
+    election_->check_roster(bulletin_.view(), acknowledged_at_);
     if ((unheard && now - rerouted_at_ > pace.detour()) || relay_refuses()) {
       fail_over();
     } else if (!was_slow && lateness_.read().stalled > stalled_max) {
@@ -152,9 +163,17 @@ class Control::Parts final : public platform::Network::Receiver {
     strain_.note_verdict();
     lead_address_ = address;
     lead_epoch_ = epoch;
+    election_->note_epoch(epoch);
+  }
+
+  void start_anew() {
+    if (!start_anew_) return;
+    platform_.log.warn("etcd is new, or has gone back in time: this node begins again, and keeps its data");
+    std::exchange(start_anew_, nullptr)();
   }
 
   void retire_if_deposed() {
+    if (coordinator_ && coordinator_->registry_went_back()) start_anew();
     if (coordinator_ && coordinator_->deposed()) {
       platform_.log.info("no longer coordinator: another node has taken over");
       coordinator_.reset();
@@ -164,6 +183,7 @@ class Control::Parts final : public platform::Network::Receiver {
 
   void on_pulse(platform::Peer from, const Pulse& pulse) {
     if (pulse.beat.epoch < beat_.epoch) return;
+    if (bulletin_.contradicts(pulse.news)) return election_->check_roster(bulletin_.view(), {});
     const auto own = std::ranges::find_if(pulse.directives, [&](const Directive& directive) {
       const auto entry = pulse.news.members.find(directive.node);
       return pulse.relayed || directive.node == id_ || directive.incarnation == self_.incarnation ||
@@ -181,6 +201,7 @@ class Control::Parts final : public platform::Network::Receiver {
       acknowledged_serial_ = recognised_ ? own->serial : 0;
     }
     beat_ = pulse.beat;
+    election_->note_epoch(beat_.epoch);
     // A coordinator that has not heard this node says nothing of its side.
     if (view().alive(id_) && recognised_ && own->serial > 0) election_->set_reached(beat_.reached);
     pulse_sender_ = from;
@@ -259,6 +280,9 @@ class Control::Parts final : public platform::Network::Receiver {
     report.control_messages = links_.messages();
     if (etcd_fault_) report.etcd_fault = etcd_fault_();
     report.activities = tracer_.activities();
+    for (job::Activity& activity : report.activities) {
+      if (activity.trouble) activity.trouble->message = abridged(std::move(activity.trouble->message));
+    }
     if (route_.relay() == id_) {
       relay_.gather(std::move(report), beat_.pace);
     } else {
@@ -269,15 +293,31 @@ class Control::Parts final : public platform::Network::Receiver {
   void send_up(std::vector<Report> reports) {
     // A coordinator that missed its own first pulse is not yet introduced, and must hear of that.
     if (id_ == no_node || lead_address_.empty()) return;
-    links_.send(lead_address_, Bundle{id_, std::move(reports)});
+    links_.send_in_parts(lead_address_, {id_, std::move(reports)});
+  }
+
+  void on_filing(Filing filing) {
+    const std::vector<NodeId> nodes = std::exchange(filing.nodes, {});
+    for (const NodeId node : nodes) {
+      if (node != id_ && node < view().members.size()) links_.send(view().members[node].address, filing);
+    }
+    if (nodes.empty() || std::ranges::count(nodes, id_) > 0) store_.file(filing.job, std::move(filing.deed));
   }
 
   void on_request(platform::Peer from, Request request) {
     const auto* locate = std::get_if<ask::Locate>(&request.question);
+    const auto* definition = std::get_if<ask::Definition>(&request.question);
+    if (definition != nullptr && !worker_.remembers(definition->job) &&
+        store_.deeds().contains(definition->job) && store_.deeds().at(definition->job).defined) {
+      return store_.read_deed(definition->job, [this, from, request](const store::Deed& deed) {
+        const job::SharedJob job = decode_definition(deed.definition);
+        links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
+                                 job ? Answer(*job) : Error{Error::Kind::unavailable, ""}});
+      });
+    }
     if (coordinator_ && !(locate != nullptr && locate->own)) {
       // A definition never changes, and this node's copy serves even if etcd does not.
-      const bool held = std::holds_alternative<ask::Definition>(request.question) &&
-                        std::holds_alternative<job::Job>(worker_.answer(request.question, id_));
+      const bool held = definition != nullptr && worker_.remembers(definition->job);
       if (!held) return coordinator_->on_request(from, std::move(request));
     }
     links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
@@ -290,6 +330,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Tracer& tracer_;
   EtcdFault etcd_fault_;
   std::vector<job::Crash> crashes_;
+  std::function<void()> start_anew_;
 
   Watch watch_;
   LatenessMeter lateness_;
@@ -320,9 +361,9 @@ class Control::Parts final : public platform::Network::Receiver {
 };
 
 Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-                 EtcdFault etcd_fault, std::vector<job::Crash> crashes)
+                 EtcdFault etcd_fault, std::vector<job::Crash> crashes, std::function<void()> start_anew)
     : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer, std::move(etcd_fault),
-                                     std::move(crashes))) {}
+                                     std::move(crashes), std::move(start_anew))) {}
 
 Control::~Control() = default;
 

@@ -20,8 +20,11 @@ class Control {
   using EtcdFault = std::function<std::string()>;
 
   // Fills in the disk, incarnation and standing of `self`. Calls nothing of the tracer's before it returns.
+  // `start_anew` is called if the registry turns out to be a new one, or to have gone back in time. Then the
+  // epochs and ids that this node knows are void, and its owner should replace it, with its store and tracer.
   Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-          EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {});
+          EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {},
+          std::function<void()> start_anew = {});
   ~Control();
 
  private:

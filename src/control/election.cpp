@@ -10,8 +10,12 @@ using platform::Registry;
 constexpr Duration left_out_after = 30s;  // longer than a large cluster takes to form
 
 Election::Election(platform::Platform platform, Watch& watch, membership::Member self,
-                   std::function<void(const Lead&, Epoch)> on_lead)
-    : platform_(platform), watch_(watch), self_(std::move(self)), on_lead_(std::move(on_lead)) {}
+                   std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse)
+    : platform_(platform),
+      watch_(watch),
+      self_(std::move(self)),
+      on_lead_(std::move(on_lead)),
+      on_lapse_(std::move(on_lapse)) {}
 
 // Each look may cost etcd a handshake, and a slow etcd is one reason to look. If nodes did not take turns,
 // they would keep it slow for good. This way a cluster of any size looks some twenty times a second.
@@ -51,6 +55,21 @@ void Election::tick(bool discontented, const Pace& pace, Duration own_strain) {
   }
 }
 
+void Election::check_roster(std::shared_ptr<const membership::View> view, Duration heard_at) {
+  const Duration now = watch_.now();
+  const Duration interval = 3s + pace_.slack + 250ms * place_.value_or(0);
+  if (view->members.empty() || now - std::max(heard_at, roster_checked_at_) < interval) return;
+  roster_checked_at_ = now;
+  platform_.registry.get(keys::roster, [this, view = std::move(view)](const auto& entries) {
+    if (!entries) return;
+    std::vector<std::string> addresses;
+    if (!entries->empty())
+      addresses = wire::decode<decltype(addresses)>(entries->front().value).value_or(addresses);
+    addresses.resize(view->members.size());
+    if (!std::ranges::equal(addresses, view->members, {}, {}, &membership::Member::address)) on_lapse_();
+  });
+}
+
 void Election::ask_to_join() {
   waiting_ = true;
   platform_.registry.commit({.put = {{keys::join(self_.address), wire::encode(self_)}}},
@@ -63,14 +82,18 @@ void Election::ask_to_join() {
 
 void Election::look() {
   waiting_ = true;
-  platform_.registry.get(keys::leadership, [this](Result<std::vector<Registry::Entry>> entries) {
-    rest();
-    if (entries) {
-      consider(*entries);
-    } else {
-      vigil_seen_ = 0;  // the coordinator could not have written either
-    }
-  });
+  platform_.registry.get(keys::leadership,
+                         [this, known = epoch_](Result<std::vector<Registry::Entry>> entries) {
+                           rest();
+                           if (entries) {
+                             const auto lead = std::ranges::find(*entries, keys::lead, &Registry::Entry::key);
+                             if (lead != entries->end() && std::cmp_less(lead->revision, known))
+                               return on_lapse_();
+                             consider(*entries);
+                           } else {
+                             vigil_seen_ = 0;  // the coordinator could not have written either
+                           }
+                         });
 }
 
 void Election::rest() {
@@ -137,14 +160,16 @@ void Election::take_lead(Registry::Revision lead, Registry::Revision vigil, cons
   Registry::Transaction claim{.expect = {{keys::lead, lead}}, .put = {{keys::lead, wire::encode(own)}}};
   if (vigil != 0) claim.expect.emplace_back(keys::vigil, vigil);
   waiting_ = true;
-  platform_.registry.commit(std::move(claim), [this, own, reason](Result<Registry::Revision> revision) {
-    waiting_ = false;
-    if (!revision) look_at_ = {};  // it may have worked, and the next look will tell
-    if (!revision || *revision == 0) return;
-    led_at_ = watch_.now();
-    platform_.log.info("taking over as coordinator, in epoch {}: {}", *revision, reason);
-    on_lead_(own, static_cast<Epoch>(*revision));
-  });
+  platform_.registry.commit(
+      std::move(claim), [this, own, reason, known = epoch_](Result<Registry::Revision> revision) {
+        waiting_ = false;
+        if (!revision) look_at_ = {};  // it may have worked, and the next look will tell
+        if (!revision || *revision == 0) return;
+        if (std::cmp_less_equal(*revision, known)) return on_lapse_();
+        led_at_ = watch_.now();
+        platform_.log.info("taking over as coordinator, in epoch {}: {}", *revision, reason);
+        on_lead_(own, static_cast<Epoch>(*revision));
+      });
 }
 
 }  // namespace tidewright::control

@@ -12,13 +12,18 @@ namespace tidewright::control {
 class Election {
  public:
   // `on_lead` is told who holds the lead whenever that is learned. It may be this node.
+  // `on_lapse` is called if the registry no longer has an epoch or an id that it once gave.
   Election(platform::Platform platform, Watch& watch, membership::Member self,
-           std::function<void(const Lead&, Epoch)> on_lead);
+           std::function<void(const Lead&, Epoch)> on_lead, std::function<void()> on_lapse);
 
   // The view fixes the order of succession, in which nodes wait their turn to look.
   void set_view(const membership::View& view, NodeId self);
   // The strength of this node's side, from a coordinator that counts it in.
   void set_reached(std::uint32_t reached) { reached_ = reached; }
+  void note_epoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
+  // A node that has long gone unanswered, or is told of other ids, may be one that the registry has
+  // forgotten.
+  void check_roster(std::shared_ptr<const membership::View> view, Duration heard_at);
   // Called several times a beat.
   void tick(bool discontented, const Pace& pace, Duration own_strain = {});
 
@@ -40,8 +45,11 @@ class Election {
   Watch& watch_;
   membership::Member self_;
   std::function<void(const Lead&, Epoch)> on_lead_;
+  std::function<void()> on_lapse_;
   Pace pace_;
   Duration strain_{};  // its own or the cluster's
+  Epoch epoch_ = 0;  // the highest that it has heard of
+  Duration roster_checked_at_{};
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
   std::uint32_t reached_ = 0;

@@ -4,6 +4,20 @@
 
 namespace tidewright::control {
 
+store::Holding as_holding(JobId job, const store::Filed& filed) {
+  return {.job = job,
+          .shard = deed_shard,
+          .first_leg = static_cast<std::uint32_t>(filed.stamp.rank),
+          .end_leg = filed.defined ? 1U : 0U,
+          .tally = {.digest = {filed.stamp.results}}};
+}
+
+store::Filed filed_in(const std::vector<store::Holding>& holdings) {
+  if (holdings.empty() || holdings[0].first_leg > static_cast<std::uint32_t>(store::Rank::deleted)) return {};
+  return {holdings[0].end_leg > 0,
+          {static_cast<store::Rank>(holdings[0].first_leg), holdings[0].tally.digest.low}};
+}
+
 void InventoryFeed::set(InventoryDelta::Key key, Shard& shard, std::vector<store::Holding> holdings) {
   if (shard.holdings == holdings) return;
   by_change_.erase(shard.change);
@@ -36,13 +50,14 @@ void InventoryFeed::acknowledge(std::uint64_t change) {
 
 InventoryDelta InventoryFeed::delta() const {
   InventoryDelta delta{.base = acknowledged_, .next = changes_};
+  std::size_t holdings = 0;
   for (auto next = by_change_.upper_bound(acknowledged_); next != by_change_.end(); ++next) {
-    if (delta.shards.size() == shards_per_delta_max) {
+    if (delta.shards.size() == shards_per_delta_max || holdings >= holdings_per_delta_max) {
       delta.next = next->first - 1;
       delta.complete = false;
       break;
     }
-    delta.shards[next->second] = shards_.at(next->second).holdings;
+    holdings += (delta.shards[next->second] = shards_.at(next->second).holdings).size();
   }
   return delta;
 }

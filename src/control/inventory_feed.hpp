@@ -6,8 +6,14 @@
 #include <vector>
 
 #include "store/holding.hpp"
+#include "store/paper.hpp"
 
 namespace tidewright::control {
+
+// A job's deed is reported as one more shard, which no job has.
+constexpr std::uint32_t deed_shard = ~0U;
+store::Holding as_holding(JobId job, const store::Filed& filed);
+store::Filed filed_in(const std::vector<store::Holding>& holdings);
 
 struct InventoryDelta {
   using Key = std::pair<JobId, std::uint32_t>;  // job and shard
@@ -23,7 +29,7 @@ struct InventoryDelta {
 
 class InventoryFeed {
  public:
-  static constexpr std::size_t shards_per_delta_max = 1024;
+  static constexpr std::size_t shards_per_delta_max = 1024, holdings_per_delta_max = 2048;
 
   void update(const std::vector<store::Holding>& inventory);
   // The reader has every change up to this one. A new reader starts again from 0.

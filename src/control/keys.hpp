@@ -32,6 +32,8 @@ struct JobRecord {
   std::uint32_t seed_pieces = 0;
   std::uint64_t place = 0;  // in the order of submission
   job::Job outline;         // the engine, and what cuts the job into shards and legs
+  // Its state is `deleted`, but only for an upload that seemed unfinished. No node erases anything for that.
+  bool dropped = false;
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -40,6 +42,18 @@ struct JobRecord {
     visit(3, seed_pieces);
     visit(4, place);
     visit(5, outline);
+    visit(100, dropped);
+  }
+};
+
+// What nodes keep as the record in a job's deed.
+struct KeptRecord {
+  JobRecord record;
+  Bytes outcomes;  // of a done job, as Catalog::outcomes() gives them
+
+  void fields(auto& visit) {
+    visit(1, record);
+    visit(2, outcomes);
   }
 };
 
@@ -58,7 +72,9 @@ inline std::string data(JobId id) { return "data/" + job_id_text(id) + "/"; }
 inline std::string definition(JobId id) { return data(id) + "job/"; }
 // Numbers are of one width, so that pieces sort in order and no key is a prefix of another.
 inline std::string definition(JobId id, std::uint32_t piece) { return definition(id) + job_id_text(piece); }
-inline std::string seeds(JobId id, std::uint32_t piece) { return data(id) + "seeds/" + job_id_text(piece); }
+inline std::string outcomes(JobId id) { return data(id) + "outcomes"; }
+inline std::string seeds(JobId id) { return data(id) + "seeds/"; }
+inline std::string seeds(JobId id, std::uint32_t piece) { return seeds(id) + job_id_text(piece); }
 
 }  // namespace keys
 }  // namespace tidewright::control

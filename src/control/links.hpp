@@ -16,6 +16,19 @@ class Links {
     network_.send(to, platform::Channel::control, encode(message));
   }
 
+  // One that is too large for a frame goes as several.
+  void send_in_parts(const std::string& address, Bundle bundle) {
+    Message whole = std::move(bundle);
+    Bytes frame = encode(whole);
+    Bundle& all = std::get<Bundle>(whole);
+    if (frame.size() > platform::frame_bytes_max / 2) {
+      for (Report& report : all.reports) send(address, Bundle{all.relay, {std::move(report)}});
+      return;
+    }
+    ++messages_;
+    network_.send(network_.peer(address), platform::Channel::control, std::move(frame));
+  }
+
   void on_frame() { ++messages_; }
   std::uint64_t messages() const { return messages_; }  // sent and received
 

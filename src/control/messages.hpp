@@ -106,7 +106,30 @@ struct Pulse {
   void serialize(auto& archive) { archive(beat, relayed, news, definitions, directives); }
 };
 
-using Message = std::variant<Request, Reply, Report, Bundle, Pulse>;
+// From the coordinator to a relay, and then to each node named: keep this beside the job's chunks.
+struct Filing {
+  JobId job = 0;
+  store::Deed deed;
+  std::vector<NodeId> nodes;  // none, once it has been relayed
+
+  void serialize(auto& archive) { archive(job, deed, nodes); }
+};
+
+// From the coordinator, for what the registry lacks.
+struct FetchDeed {
+  JobId job = 0;
+
+  void serialize(auto& archive) { archive(job); }
+};
+
+struct FetchedDeed {
+  JobId job = 0;
+  store::Deed deed;
+
+  void serialize(auto& archive) { archive(job, deed); }
+};
+
+using Message = std::variant<Request, Reply, Report, Bundle, Pulse, Filing, FetchDeed, FetchedDeed>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(ByteView frame);

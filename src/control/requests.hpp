@@ -52,7 +52,9 @@ struct Status {
 };
 // Answer: ClusterStatus.
 struct Cluster {
-  void serialize(auto&) {}
+  JobId first_job = 0;
+
+  void serialize(auto& archive) { archive(first_job); }
 };
 // Answer: LoadHistory.
 struct Load {
@@ -66,13 +68,15 @@ struct Definition {
 };
 // Answer: Locations. A node that is not the coordinator lists its own copies, and only if `own`.
 struct Locate {
+  static constexpr std::uint32_t shards_max = 32768;  // to ask for at once
+
   JobId job = 0;
   std::uint32_t first_shard = 0, end_shard = 0;
   bool own = false;
 
   void serialize(auto& archive) { archive(job, first_shard, end_shard, own); }
 };
-// Answer: Accepted.
+// Answer: Accepted, once two nodes have it in their deeds or have had a few seconds to.
 struct Cancel {
   JobId job = 0;
 

@@ -19,6 +19,10 @@ std::string_view name_of(JobState state);
 // Whether there is nothing more to wait for.
 inline bool has_ended(JobState state) { return state == JobState::done || state >= JobState::failed; }
 
+// A reason goes into every pulse, into etcd and to every node. A long one loses its middle.
+constexpr std::size_t reason_bytes_max = 8 * KiB;
+std::string abridged(std::string text);
+
 // Sixteen hex digits.
 std::string job_id_text(JobId id);
 std::optional<JobId> parse_job_id(std::string_view text);
@@ -43,6 +47,8 @@ struct JobStatus {
   std::string calendar;               // of `stored_until`; empty for a synthetic field
   std::string printed;                // by the physics on a few nodes; left out of a ClusterStatus
 
+  // In a message, roughly.
+  std::size_t bytes() const { return 256 + name.size() + reason.size() + printed.size(); }
   void fields(auto& visit) {
     visit(1, id);
     visit(2, name);
@@ -79,11 +85,13 @@ struct NodeStatus {
 
 struct ClusterStatus {
   membership::View view;
-  std::vector<NodeStatus> nodes;  // by NodeId
-  std::vector<JobStatus> jobs;    // oldest first
-  std::string trouble;            // why no job can be taken or finished just now; empty if all is well
+  std::vector<NodeStatus> nodes;   // by NodeId
+  std::vector<JobStatus> jobs;     // oldest first
+  std::string trouble;             // why no job can be taken or finished just now; empty if all is well
+  std::optional<JobId> more_from;  // jobs from this id on did not fit
 
-  void serialize(auto& archive) { archive(view, nodes, jobs, trouble); }
+  static constexpr std::size_t page_bytes = 2 * MiB;
+  void serialize(auto& archive) { archive(view, nodes, jobs, trouble, more_from); }
 };
 
 // How busy each node was while jobs ran: the latest few hundred samples by the present coordinator.

@@ -13,6 +13,9 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
   }
   start_and_stop(pulse.beat.traced);
   if (std::exchange(erased_as_of_, bulletin_.version()) != bulletin_.version()) erase_deleted();
+  if (std::exchange(buried_as_of_, bulletin_.version()) != bulletin_.version()) {
+    for (const JobId job : bulletin_.deleted()) store_.bury(job);
+  }
 
   const std::size_t nodes = bulletin_.view()->members.size();
   for (const auto& [job, shard] : directive.orders.abandon) {
@@ -23,6 +26,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
     if (job != started_.end() && order.shard < job->second->shards() && order.first_leg < order.end_leg &&
         order.end_leg <= job->second->legs()) {
       const AtWork at_work(order.job);
+      if (order.outcome) store_.expect({order.job, order.shard, order.end_leg - 1}, *order.outcome);
       tracer_.trace(order);
     }
   }
@@ -75,29 +79,55 @@ void Worker::erase_deleted() {
   std::erase_if(remembered_, [&](const Remembered& known) { return bulletin_.is_deleted(known.id); });
 }
 
+std::vector<store::Holding> Worker::inventory() {
+  const std::pair as_of{bulletin_.version(), store_.buried().size()};
+  if (std::exchange(untold_as_of_, as_of) != as_of) {
+    untold_.clear();
+    if (bulletin_.is_whole())
+      std::ranges::set_difference(store_.buried(), bulletin_.deleted(), std::back_inserter(untold_));
+  }
+  std::vector<store::Holding> all = store_.readable();
+  for (const JobId job : untold_) all.push_back(as_holding(job, {.stamp = {store::Rank::deleted}}));
+  for (const auto& [job, filed] : store_.deeds()) all.push_back(as_holding(job, filed));
+  return all;
+}
+
 bool Worker::on_store_change() {
   erased_as_of_ = 0;
-  const std::vector<store::Holding> inventory = store_.readable();
-  feed_.update(inventory);
+  const std::vector<store::Holding> all = inventory();
+  feed_.update(all);
   const auto is_last = [&](const store::Holding& holding) {
     const auto job = started_.find(holding.job);
-    return job != started_.end() && holding.end_leg == job->second->legs();
+    return job != started_.end() && holding.shard != deed_shard && holding.end_leg == job->second->legs();
   };
-  const auto held = static_cast<std::size_t>(std::ranges::count_if(inventory, is_last));
-  return std::exchange(last_legs_held_, held) != held && held > 0;
+  const auto is_finished = [&](const auto& job) {
+    const auto filed = store_.deeds().find(job.first);
+    return filed != store_.deeds().end() && filed->second.defined &&
+           filed->second.stamp.rank == store::Rank::finished;
+  };
+  const auto held = static_cast<std::size_t>(std::ranges::count_if(all, is_last));
+  const auto filed = static_cast<std::size_t>(std::ranges::count_if(started_, is_finished));
+  const bool more_filed = std::exchange(endings_filed_, filed) < filed;
+  return (std::exchange(last_legs_held_, held) != held && held > 0) || more_filed;
 }
 
 void Worker::describe_store(Report& report) {
   // The store tells of a change a moment late, and "done" must not rest on what it no longer has.
-  feed_.update(store_.readable());
+  const std::pair as_of{bulletin_.version(), store_.changes()};
+  if (std::exchange(fed_as_of_, as_of) != as_of) feed_.update(inventory());
   report.inventory = feed_.delta();
+  // Until it has all the news, it cannot tell which deletions are news to the coordinator.
+  const bool has_all_news = bulletin_.is_whole() && epoch_of(bulletin_.version()) == report.epoch;
+  report.inventory.complete &= has_all_news || store_.buried().empty();
   report.disk = store_.health();
   report.store_troubles = store_.troubles();
+  for (auto& [job, trouble] : report.store_troubles) trouble.message = abridged(std::move(trouble.message));
 }
 
 Answer Worker::answer(const Question& question, NodeId self) const {
   if (const auto* status = std::get_if<ask::Status>(&question)) {
     const auto known = bulletin_.jobs().find(status->job);
+    if (store_.buried().contains(status->job)) return no_such_job(status->job);
     if (known != bulletin_.jobs().end()) {
       if (known->second.state == JobState::deleted) return no_such_job(status->job);
       return known->second;
@@ -106,12 +136,19 @@ Answer Worker::answer(const Question& question, NodeId self) const {
     const auto known = std::ranges::find(remembered_, definition->job, &Remembered::id);
     if (known != remembered_.end()) return *known->job;
   } else if (const auto* where = std::get_if<ask::Locate>(&question); where != nullptr && where->own) {
-    if (self < bulletin_.view()->members.size()) return locate(*where, self);
-  } else if (std::holds_alternative<ask::Cluster>(question) && bulletin_.version() != 0) {
+    // One that is still checking its disk would seem to witness that a job has got no further.
+    if (self < bulletin_.view()->members.size() && store_.health().checked) return locate(*where, self);
+  } else if (const auto* page = std::get_if<ask::Cluster>(&question); page && bulletin_.version() != 0) {
     ClusterStatus cluster{.view = *bulletin_.view()};
     cluster.nodes.resize(cluster.view.members.size());
+    std::size_t bytes = 0;
     for (const auto& [id, job] : bulletin_.jobs()) {
-      if (job.state != JobState::deleted) cluster.jobs.push_back(job);
+      if (id < page->first_job || job.state == JobState::deleted) continue;
+      if (bytes >= ClusterStatus::page_bytes) {
+        cluster.more_from = id;
+        break;
+      }
+      bytes += cluster.jobs.emplace_back(job).bytes();
     }
     std::ranges::stable_sort(cluster.jobs, {}, &JobStatus::submitted_at);
     return cluster;

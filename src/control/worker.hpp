@@ -18,10 +18,12 @@ class Worker {
   // For a pulse whose news is in the bulletin, once the store and the tracer have its view.
   void obey(const Pulse& pulse, const Directive& directive);
   void acknowledge_inventory(std::uint64_t change) { feed_.acknowledge(change); }
-  // Returns whether the coordinator should hear at once, because a shard's last leg has arrived.
+  // Returns whether the coordinator should hear at once, because a shard's last leg or a job's end has
+  // arrived.
   bool on_store_change();
   void describe_store(Report& report);
 
+  bool remembers(JobId job) const { return std::ranges::count(remembered_, job, &Remembered::id) > 0; }
   // What this node can tell a client by itself.
   Answer answer(const Question& question, NodeId self) const;
 
@@ -29,6 +31,7 @@ class Worker {
   void remember(JobId id, ByteView definition);
   void start_and_stop(const std::vector<Traced>& traced);
   void erase_deleted();
+  std::vector<store::Holding> inventory();
   Answer locate(const ask::Locate& question, NodeId self) const;
 
   spdlog::logger& log_;
@@ -46,8 +49,13 @@ class Worker {
   std::deque<Remembered> remembered_;  // oldest first
 
   InventoryFeed feed_;
-  std::size_t last_legs_held_ = 0;  // of started jobs
-  std::uint64_t erased_as_of_ = 0;  // the bulletin's version
+  std::pair<std::uint64_t, std::uint64_t> fed_as_of_;  // a version of the bulletin, and the store's changes
+  std::size_t last_legs_held_ = 0;                     // of started jobs
+  std::size_t endings_filed_ = 0;                      // likewise
+  std::uint64_t erased_as_of_ = 0, buried_as_of_ = 0;  // versions of the bulletin
+  // Deleted jobs that the coordinator does not know of, as of a version and of a number of burials.
+  std::vector<JobId> untold_;
+  std::pair<std::uint64_t, std::size_t> untold_as_of_;
 };
 
 }  // namespace tidewright::control

@@ -14,9 +14,12 @@ struct TraceOrder {
   // If this is a job::Recount's serial, the node is to be no home, but to release copies for first_leg alone.
   std::uint32_t recount = 0;
   bool stays_home = false;  // and to step those itself
+  // If the job has been done: the store::outcome_of() that the shard must come to. `end_leg` is then the
+  // job's.
+  std::optional<std::uint64_t> outcome;
 
   void serialize(auto& archive) {
-    archive(job, shard, first_leg, end_leg, holders, seeds, recount, stays_home);
+    archive(job, shard, first_leg, end_leg, holders, seeds, recount, stays_home, outcome);
   }
 };
 

@@ -7,7 +7,7 @@ namespace tidewright::node {
 
 struct Node::Parts {
   Parts(platform::Platform platform, const Settings& settings)
-      : store(platform),
+      : store(platform, settings.cluster_id),
         tracing(platform, settings, store),
         control(platform,
                 {.address = settings.address,
@@ -15,7 +15,7 @@ struct Node::Parts {
                  .threads = settings.threads,
                  .field_memory_bytes = settings.field_memory_bytes,
                  .particle_memory_bytes = settings.particle_memory_bytes},
-                store, tracing, settings.etcd_fault, settings.crashes) {}
+                store, tracing, settings.etcd_fault, settings.crashes, settings.start_anew) {}
 
   store::Store store;
   Tracing tracing;

@@ -17,6 +17,7 @@ namespace tidewright::node {
 struct Settings {
   std::string address;  // "host:port"
   std::string host;
+  std::uint64_t cluster_id = 0;
   std::uint16_t threads = 1;
   std::uint64_t field_memory_bytes = 256 * MiB;
   std::uint64_t particle_memory_bytes = 256 * MiB;  // for homes, and particles that wait
@@ -25,6 +26,7 @@ struct Settings {
   std::uint32_t cores = 0;                  // of the machine, which other nodes may share; 0 if unknown
   std::function<std::string()> etcd_fault;  // if it runs a member of etcd: why that has no vote, or nothing
   std::vector<job::Crash> crashes;          // of its earlier runs
+  std::function<void()> start_anew;         // see control::Control
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
   supply::AwaitLoop await_loop;                             // the simulator has none

@@ -34,17 +34,9 @@ std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& dat
                                   files_margin});
 }
 
-}  // namespace
-
-Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data, Settings settings,
-               const Lodger& lodger) {
-  // Parcels and chunks come and go all the time. Handing each back to the kernel would cost a page
-  // fault for every 4 KiB of the next. But the buffers in which wind is inflated are too large to keep.
-  mallopt(M_MMAP_THRESHOLD, 4 * MiB);
-  mallopt(M_TRIM_THRESHOLD, 16 * MiB);
-  // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
-  mallopt(M_ARENA_MAX, 1);
-
+// Returns whether the node should begin again.
+Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesystem::path& data,
+                        Settings settings, const Lodger& lodger) {
   spdlog::logger& log = *spdlog::default_logger_raw();
   platform::EventLoop loop;
   loop.stop_on_signals();
@@ -60,6 +52,12 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   std::seed_seq seed{device(), device(), device(), device()};
   std::mt19937_64 random(seed);
 
+  bool anew = false;
+  settings.start_anew = [&] {
+    anew |= !loop.stopped();
+    loop.stop();
+  };
+  settings.cluster_id = cluster.credentials.cluster_id();
   settings.cores = std::thread::hardware_concurrency();
   settings.visit_time_max = std::chrono::milliseconds(10);
   platform::Overlay overlay(*clock, **network, settings.address, 0);
@@ -69,7 +67,25 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   Node node({*clock, overlay, **disk, *registry, *background, *objects, random, log}, settings);
   const std::shared_ptr<void> lodging = lodger(overlay);
   threads.run(node, settings.threads);
-  return {};
+  return anew;
+}
+
+}  // namespace
+
+Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data,
+               const Settings& settings, const Lodger& lodger) {
+  // Parcels and chunks come and go all the time. Handing each back to the kernel would cost a page
+  // fault for every 4 KiB of the next. But the buffers in which wind is inflated are too large to keep.
+  mallopt(M_MMAP_THRESHOLD, 4 * MiB);
+  mallopt(M_TRIM_THRESHOLD, 16 * MiB);
+  // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
+  mallopt(M_ARENA_MAX, 1);
+
+  while (true) {
+    const Result<bool> anew = serve_once(cluster, data, settings, lodger);
+    TW_TRY(anew);
+    if (!*anew) return {};
+  }
 }
 
 }  // namespace tidewright::node

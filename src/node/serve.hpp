@@ -12,7 +12,7 @@ namespace tidewright::node {
 using Lodger = std::function<std::shared_ptr<void>(platform::Network&)>;
 
 // Returns on SIGTERM or SIGINT, or at once if it cannot start. Logs to spdlog's default logger.
-Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data, Settings settings,
-               const Lodger& lodger);
+Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path& data,
+               const Settings& settings, const Lodger& lodger);
 
 }  // namespace tidewright::node

@@ -253,6 +253,8 @@ SharedBytes ChunkBuilder::seal(const Tally& tally) && {
   return finished(header_, std::move(chunk_), offsets_, tally);
 }
 
+std::uint64_t outcome_of(std::uint32_t shard, const Tally& tally) { return hash(bytes_of(tally), shard); }
+
 SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally) {
   const auto slices = static_cast<std::uint32_t>(contents.size());
   const ChunkHeader header{

@@ -22,7 +22,7 @@ struct ChunkKey {
 
 // A shard's totals from the start of the run to the end of a leg, so the last leg speaks for all.
 struct Tally {
-  job::Digest digest;
+  job::Digest digest;  // of the records; or of a sum shard's slices, which is no part of the job's
   std::uint64_t steps = 0;
   std::uint64_t finished = 0;                              // trajectories that have ended
   std::array<std::uint32_t, job::ending_count> endings{};  // the same ones, by job::index_of their ending
@@ -31,6 +31,9 @@ struct Tally {
   bool operator==(const Tally&) const = default;
   void serialize(auto& archive) { archive(digest, steps, finished, endings, bytes); }
 };
+
+// Of a shard's last tally: it stands for all of the shard's results.
+std::uint64_t outcome_of(std::uint32_t shard, const Tally& tally);
 
 // All that a home needs to begin the next leg.
 struct Checkpoint {

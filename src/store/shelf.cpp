@@ -193,6 +193,7 @@ void Shelf::erase(JobId job) {
   inventory_.remove(job);
   unsynced_.remove(job);
   log_.erase(job);
+  changed_();
 }
 
 void Shelf::read(ChunkKey key, std::function<void(std::optional<Bytes>)> done) {

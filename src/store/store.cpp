@@ -1,6 +1,8 @@
 #include "store/store.hpp"
 
 #include "store/checkpoint_finder.hpp"
+#include "store/papers.hpp"
+#include "store/remakes.hpp"
 #include "store/repairer.hpp"
 #include "store/replicator.hpp"
 #include "store/scrubber.hpp"
@@ -9,7 +11,7 @@
 namespace tidewright::store {
 
 struct Store::Parts final : platform::Network::Receiver {
-  explicit Parts(platform::Platform given)
+  Parts(platform::Platform given, ClusterId cluster)
       : platform(given),
         announcement(given.clock.alarm([this] { announce(); })),
         shelf(given, [this] { changed(); }),
@@ -19,7 +21,13 @@ struct Store::Parts final : platform::Network::Receiver {
         replicator(given.clock, courier, [this] { changed(); }),
         repairer(given.clock, shelf, courier),
         finder(given, shelf),
-        server(given.network, shelf) {
+        server(given.network, shelf),
+        papers(given, shelf, cluster, [this] { changed(); }),
+        remakes(given, shelf.log(), std::bind_front(&Parts::keep, this), [this] { changed(); }) {
+    shelf.on_listing([this](const Log::Listing& listing) {
+      papers.on_listing(listing);
+      remakes.on_listing(listing);
+    });
     given.network.listen(platform::Channel::store, *this);
   }
 
@@ -49,7 +57,10 @@ struct Store::Parts final : platform::Network::Receiver {
   void handle(platform::Peer from, const Fetch& request) { server.serve(from, request); }
   void handle(platform::Peer, const Fetched& fetched) { finder.on_fetched(fetched); }
   void handle(platform::Peer from, const ReadSlices& request) { server.serve(from, request); }
-  void handle(platform::Peer from, const Verify& request) { server.serve(from, request); }
+  void handle(platform::Peer from, const Verify& request) {
+    if (request.from == ChunkKey{request.from.job}) papers.check(request.from.job);
+    server.serve(from, request);
+  }
   void handle(platform::Peer, const auto& /*for_a_client*/) {}
 
   void answer(platform::Peer to, const Ticket& ticket, Verdict verdict) {
@@ -62,6 +73,17 @@ struct Store::Parts final : platform::Network::Receiver {
     replicator.on_verdict(ticket, verdict);
   }
 
+  void keep(SharedBytes chunk, std::function<void()> done) {
+    const auto header = load<ChunkHeader>(chunk->data());
+    if (const SharedBytes other = replicator.pending(header.key);
+        other && load<ChunkHeader>(other->data()).fingerprint != header.fingerprint) {
+      note_difference(header.key.job, describe_difference(*other, *chunk));
+    }
+    if (differences.contains(header.key.job)) return;
+    repairer.note_new_chunk();
+    replicator.keep(std::move(chunk), std::move(done));
+  }
+
   void note_difference(JobId job, const std::string& where) {
     replicator.stop(job);
     const std::string message = "the physics is not deterministic: two runs gave different results for " +
@@ -72,6 +94,7 @@ struct Store::Parts final : platform::Network::Receiver {
   }
 
   void changed() {
+    ++changes;
     if (!announcement->is_set()) announcement->set({});
   }
   void announce() const {
@@ -80,6 +103,7 @@ struct Store::Parts final : platform::Network::Receiver {
 
   platform::Platform platform;
   std::function<void()> listener;
+  std::uint64_t changes = 0;
   std::unique_ptr<platform::Alarm> announcement;
   std::shared_ptr<const membership::View> view;
   NodeId self = no_node;
@@ -92,9 +116,12 @@ struct Store::Parts final : platform::Network::Receiver {
   Repairer repairer;
   CheckpointFinder finder;
   Server server;
+  Papers papers;
+  Remakes remakes;
 };
 
-Store::Store(platform::Platform platform) : parts_(std::make_unique<Parts>(platform)) {}
+Store::Store(platform::Platform platform, ClusterId cluster)
+    : parts_(std::make_unique<Parts>(platform, cluster)) {}
 Store::~Store() = default;
 
 std::optional<DiskId> Store::disk() const { return parts_->shelf.log().disk(); }
@@ -103,6 +130,8 @@ void Store::on_change(std::function<void()> changed) {
   parts_->listener = std::move(changed);
   parts_->changed();
 }
+
+std::uint64_t Store::changes() const { return parts_->changes; }
 
 void Store::set_view(std::shared_ptr<const membership::View> view, NodeId self) {
   parts_->view = view;
@@ -115,18 +144,16 @@ void Store::set_view(std::shared_ptr<const membership::View> view, NodeId self) 
 void Store::keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) {
   const std::optional<ChunkHeader> header = read_header(*chunk);
   TW_CHECK(header && header->key == key && header->bytes == chunk->size());
-  if (const SharedBytes other = parts_->replicator.pending(key);
-      other && load<ChunkHeader>(other->data()).fingerprint != header->fingerprint) {
-    parts_->note_difference(key.job, describe_difference(*other, *chunk));
-  }
-  if (parts_->differences.contains(key.job)) return;
-  parts_->repairer.note_new_chunk();
-  parts_->replicator.keep(std::move(chunk), std::move(done));
+  if (parts_->remakes.expects(key)) return parts_->remakes.keep(key, std::move(chunk), std::move(done));
+  parts_->keep(std::move(chunk), std::move(done));
 }
+
+void Store::expect(ChunkKey last, std::uint64_t outcome) { parts_->remakes.expect(last, outcome); }
 
 void Store::fetch_checkpoint(ChunkKey key, std::vector<NodeId> holders,
                              std::function<void(Result<Checkpoint>)> done) {
   TW_CHECK(parts_->view);
+  parts_->remakes.break_off(key.job, key.shard);
   const membership::View& view = *parts_->view;
   std::ranges::stable_partition(holders, [&](NodeId node) { return view.present(node); });
   std::vector<platform::Peer> peers;
@@ -140,6 +167,7 @@ void Store::fetch_checkpoint(ChunkKey key, std::vector<NodeId> holders,
 void Store::stop(JobId job) {
   parts_->replicator.stop(job);
   parts_->finder.stop(job);
+  parts_->remakes.stop(job);
 }
 
 void Store::erase(JobId job) {
@@ -149,6 +177,18 @@ void Store::erase(JobId job) {
 }
 
 void Store::copy(const CopyOrder& order) { parts_->repairer.copy(order); }
+
+void Store::file(JobId job, Deed deed) { parts_->papers.file(job, std::move(deed)); }
+
+void Store::read_deed(JobId job, std::function<void(Deed)> done) {
+  parts_->papers.read(job, std::move(done));
+}
+
+void Store::bury(JobId job) { parts_->papers.bury(job); }
+
+const std::map<JobId, Filed>& Store::deeds() const { return parts_->papers.filed(); }
+
+const std::set<JobId>& Store::buried() const { return parts_->papers.buried(); }
 
 std::vector<JobId> Store::jobs() const {
   std::set<JobId> jobs;
@@ -168,12 +208,12 @@ DiskHealth Store::health() const {
   const Shelf& shelf = parts_->shelf;
   return {.free_bytes = parts_->platform.disk.free_bytes(),
           .held_bytes = shelf.inventory().bytes(),
-          .checked = shelf.checked(),
+          .checked = shelf.checked() && parts_->papers.loaded(),
           .fault = shelf.fault()};
 }
 
 std::map<JobId, Error> Store::troubles() const {
-  std::map<JobId, Error> troubles;
+  std::map<JobId, Error> troubles = parts_->remakes.troubles();
   for (const auto& [job, reason] : parts_->replicator.blocked())
     troubles[job] = {Error::Kind::unavailable, reason};
   for (const auto& [job, message] : parts_->differences) troubles[job] = {Error::Kind::failure, message};

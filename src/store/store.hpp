@@ -5,11 +5,13 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "membership/view.hpp"
 #include "platform/platform.hpp"
 #include "store/holding.hpp"
 #include "store/keeper.hpp"
+#include "store/paper.hpp"
 
 namespace tidewright::store {
 
@@ -38,20 +40,24 @@ struct CopyOrder {
 
 class Store final : public Keeper {
  public:
-  explicit Store(platform::Platform platform);
+  explicit Store(platform::Platform platform, ClusterId cluster = 0);
   ~Store() override;
 
   // Nothing until the data folder has been listed, which takes a moment. Then it never changes.
   std::optional<DiskId> disk() const;
-  // Called from the event loop soon after disk(), holdings(), jobs(), troubles(), or the health's
-  // `checked` or `fault` have changed. One call may stand for many changes.
+  // Called from the event loop soon after disk(), holdings(), jobs(), deeds(), troubles(), or the
+  // health's `checked` or `fault` have changed. One call may stand for many changes.
   void on_change(std::function<void()> changed);
+  std::uint64_t changes() const;  // rises at once with each
   // Comes before any keep, fetch or copy.
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
 
   void keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) override;
   void fetch_checkpoint(ChunkKey key, std::vector<NodeId> holders,
                         std::function<void(Result<Checkpoint>)> done) override;
+  // The job was done, and a shard is to be traced again as far as `last`. Until the job is stopped, the
+  // shard's chunks are stored only once they have led to this outcome_of().
+  void expect(ChunkKey last, std::uint64_t outcome);
   // The job is no longer traced: its keeps and fetches are dropped, and never call back.
   // Nothing need be said when a job starts. Any job's chunks are taken unless it was just erased.
   void stop(JobId job);
@@ -62,7 +68,16 @@ class Store final : public Keeper {
   // queue full, is forgotten. It has worked when the other node's holdings say so.
   void copy(const CopyOrder& order);
 
-  // All that have files here, in order.
+  // Best effort: it has worked when deeds() says so.
+  void file(JobId job, Deed deed);
+  // Gives whatever is intact. It may never call back.
+  void read_deed(JobId job, std::function<void(Deed)> done);
+  // Keeps a note for good that the job was deleted, and then removes its deed.
+  void bury(JobId job);
+  const std::map<JobId, Filed>& deeds() const;
+  const std::set<JobId>& buried() const;
+
+  // All that have files of chunks here, in order.
   std::vector<JobId> jobs() const;
   // In order. A copy that is found damaged or missing leaves them.
   std::vector<Holding> holdings() const;
@@ -70,7 +85,7 @@ class Store final : public Keeper {
   std::vector<Holding> readable() const;
   DiskHealth health() const;
   // `unavailable` while one of a job's chunks can find no two disks; `failure`, for good, once two
-  // different chunks were seen under one key.
+  // different chunks were seen under one key; and until it is stopped, once a shard was not as expected.
   std::map<JobId, Error> troubles() const;
 
  private:

@@ -7,6 +7,8 @@
 namespace tidewright::control {
 namespace {
 
+constexpr std::size_t outcome_sums_max = 65536;  // they go into one write to the registry
+
 std::uint32_t count_copies(const std::vector<NodeId>& holders, const membership::View& view,
                            bool several_hosts) {
   if (!store::stored_twice(view, holders, several_hosts)) return 1;
@@ -37,6 +39,7 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
     copies.push_back({node, holding.first_leg, holding.end_leg, holding.tally, holding.synced});
   }
   if (copies.size() > others) {
+    holder_changes_ += has_holdings(node) ? 0 : 1;
     shards_of_[node].insert(shard);
   } else if (const auto held = shards_of_.find(node); held != shards_of_.end()) {
     held->second.erase(shard);
@@ -58,6 +61,53 @@ void Catalog::on_hosts_change() {
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) touch(shard);
 }
 
+void Catalog::set_done() {
+  if (!std::exchange(done_, true) && conflict_) on_hosts_change();
+}
+
+std::size_t Catalog::outcome_sums() const { return std::min(shards_.size(), outcome_sums_max); }
+
+void Catalog::confirm(ByteView outcomes) {
+  if (outcomes.size() != outcome_sums() * sizeof(std::uint64_t)) return;
+  confirmed_.resize(outcome_sums());
+  std::ranges::copy(outcomes, std::as_writable_bytes(std::span(confirmed_)).begin());
+  on_hosts_change();
+}
+
+Bytes Catalog::outcomes() const {
+  std::vector<std::uint64_t> sums(outcome_sums());
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard)
+    sums[shard % sums.size()] += store::outcome_of(shard, cover(shard).tally);
+  const ByteView bytes = std::as_bytes(std::span(sums));
+  return {bytes.begin(), bytes.end()};
+}
+
+std::optional<std::uint64_t> Catalog::outcome(std::uint32_t shard) const {
+  if (confirmed_.empty()) return std::nullopt;
+  std::uint64_t outcome = confirmed_[shard % confirmed_.size()];
+  for (std::uint32_t other = shard % confirmed_.size(); other < shards_.size(); other += confirmed_.size()) {
+    if (other == shard) continue;
+    if (cover(other).reached < legs_) return std::nullopt;
+    outcome -= store::outcome_of(other, cover(other).tally);
+  }
+  return outcome;
+}
+
+bool Catalog::counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const {
+  if (!view.alive(copy.node)) return false;
+  if (copy.end_leg == legs_ && confirmed_.size() == shards_.size())
+    return store::outcome_of(shard, copy.tally) == confirmed_[shard];
+  return !done_ || !conflict_ || std::ranges::none_of(shards_[shard].copies, [&](const Copy& other) {
+    return other.end_leg == copy.end_leg && other.tally != copy.tally;
+  });
+}
+
+std::vector<NodeId> Catalog::holders() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, shards] : shards_of_) nodes.push_back(node);
+  return nodes;
+}
+
 void Catalog::touch(std::uint32_t shard) {
   if (!std::exchange(shards_[shard].stale, true)) stale_.push_back(shard);
 }
@@ -75,12 +125,14 @@ void Catalog::count(const Cover& cover, int sign) {
   if ((totals_.shards_by_legs_stored[legs_stored] += sign) == 0)
     totals_.shards_by_legs_stored.erase(legs_stored);
 
+  if (cover.first_single < legs_) shards_with_single_ += sign;
   if (cover.first_missing < legs_) shortfall_[0] += sign;
   if (std::min(cover.first_missing, cover.first_single) < legs_) shortfall_[1] += sign;
   if (std::min({cover.first_missing, cover.first_single, cover.first_double}) < legs_) shortfall_[2] += sign;
 }
 
-void Catalog::refresh(const membership::View& view, bool several_hosts) {
+bool Catalog::refresh(const membership::View& view, bool several_hosts) {
+  const bool was_stale = !stale_.empty();
   for (const std::uint32_t index : std::exchange(stale_, {})) {
     Shard& shard = shards_[index];
     std::array<std::uint32_t, 4> first_with{legs_, legs_, legs_, legs_};
@@ -92,7 +144,7 @@ void Catalog::refresh(const membership::View& view, bool several_hosts) {
     std::tie(cover.first_missing, cover.first_single, cover.first_double) =
         std::tie(first_with[0], first_with[1], first_with[2]);
     for (const Copy& copy : shard.copies) {
-      if (!view.alive(copy.node) || copy.end_leg <= cover.reached) continue;
+      if (!counts(index, copy, view) || copy.end_leg <= cover.reached) continue;
       cover.reached = copy.end_leg;
       cover.tally = copy.tally;
     }
@@ -101,6 +153,7 @@ void Catalog::refresh(const membership::View& view, bool several_hosts) {
     shard.cover = cover;
     shard.stale = false;
   }
+  return was_stale;
 }
 
 std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const membership::View& view,
@@ -110,7 +163,7 @@ std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const memb
     Stretch stretch{.first_leg = leg, .end_leg = legs_};
     std::vector<NodeId> synced;
     for (const Copy& copy : shards_[shard].copies) {
-      if (!view.alive(copy.node) || copy.end_leg <= leg) continue;
+      if (copy.end_leg <= leg || !counts(shard, copy, view)) continue;
       const bool holds = copy.first_leg <= leg;
       if (holds) stretch.holders.push_back(copy.node);
       if (holds && copy.synced) synced.push_back(copy.node);
@@ -136,7 +189,7 @@ Locations Catalog::locate(std::uint32_t first_shard, std::uint32_t end_shard,
   Locations locations{.several_hosts = store::several_hosts_alive(view)};
   for (std::uint32_t shard = first_shard; shard < std::min<std::size_t>(end_shard, shards_.size()); ++shard) {
     for (const Copy& copy : shards_[shard].copies) {
-      if (!view.alive(copy.node)) continue;
+      if (!counts(shard, copy, view)) continue;
       locations.copies.push_back({shard, copy.first_leg, copy.end_leg, copy.node, copy.synced});
       locations.nodes.try_emplace(copy.node, view.members[copy.node]);
     }

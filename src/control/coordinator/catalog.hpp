@@ -47,18 +47,32 @@ class Catalog {
   void forget(NodeId node);
   void on_standing_change(NodeId node);
   void on_hosts_change();
-  // Brings cover(), shortfall() and totals() up to date.
-  void refresh(const membership::View& view, bool several_hosts);
+  // The job has been done. From now on a copy that another contradicts is neither counted nor located.
+  void set_done();
+  // What outcomes() were when it was done. They say which of two last legs is the true one.
+  void confirm(ByteView outcomes);
+  // Brings cover(), shortfall() and totals() up to date. Returns whether there was anything to do.
+  bool refresh(const membership::View& view, bool several_hosts);
 
   const Cover& cover(std::uint32_t shard) const { return shards_[shard].cover; }
   const Shortfall& shortfall() const { return shortfall_; }
+  bool has_single_copies() const { return shards_with_single_ > 0; }
   const Totals& totals() const { return totals_; }
   // Together they make up the whole run.
   std::vector<Stretch> stretches(std::uint32_t shard, const membership::View& view, bool several_hosts) const;
   std::uint32_t reach_of(NodeId node, std::uint32_t shard) const;
   bool has_holdings(NodeId node) const { return shards_of_.contains(node); }
+  std::vector<NodeId> holders() const;  // living or not
+  std::uint64_t holder_changes() const { return holder_changes_; }
   bool is_empty() const { return shards_of_.empty(); }
   Locations locate(std::uint32_t first_shard, std::uint32_t end_shard, const membership::View& view) const;
+
+  // Once no leg is missing: store::outcome_of() each shard. In a large job several shards share a sum.
+  Bytes outcomes() const;
+  bool is_done() const { return done_; }
+  bool is_confirmed() const { return !confirmed_.empty(); }
+  // What a done job's shard must come to if it is traced again. Nothing if that cannot be told.
+  std::optional<std::uint64_t> outcome(std::uint32_t shard) const;
 
   // A shard and a leg for which two nodes, living or not, have given different tallies.
   std::optional<std::pair<std::uint32_t, std::uint32_t>> conflict() const { return conflict_; }
@@ -75,6 +89,8 @@ class Catalog {
     Cover cover;
     bool stale = false;
   };
+  bool counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const;
+  std::size_t outcome_sums() const;
   void touch(std::uint32_t shard);
   void count(const Cover& cover, int sign);
 
@@ -84,6 +100,10 @@ class Catalog {
   std::vector<std::uint32_t> stale_;
   Shortfall shortfall_;
   Totals totals_;
+  std::uint32_t shards_with_single_ = 0;
+  std::uint64_t holder_changes_ = 0;
+  bool done_ = false;
+  std::vector<std::uint64_t> confirmed_;
   std::optional<std::pair<std::uint32_t, std::uint32_t>> conflict_;
 };
 

@@ -26,7 +26,7 @@ Coordinator::Coordinator(platform::Platform platform, Watch& watch, Links& links
       epoch_(epoch),
       inherited_(std::move(inherited)),
       inherited_strain_(inherited_strain),
-      tenure_(platform, watch, epoch),
+      tenure_(platform, watch, epoch, self_.incarnation),
       roster_(tenure_, watch, self_, [this](Roster::Joined joined) { on_join(std::move(joined)); }),
       book_(
           platform, tenure_, watch, [this](const JobRecord& record) { on_record(record); },
@@ -41,7 +41,8 @@ void Coordinator::on_join(Roster::Joined joined) {
     nodes_.emplace(platform_, watch_, links_, static_cast<Listener&>(*this), epoch_, roster_.addresses(),
                    self_.address, std::exchange(inherited_, {}));
     nodes_->presume_strain(inherited_strain_);
-    desk_.emplace(platform_, links_, tenure_, book_, *nodes_, supervisors_, outlook_);
+    deeds_.emplace(platform_.log, links_, book_, *nodes_);
+    desk_.emplace(platform_, links_, tenure_, book_, *nodes_, *deeds_, supervisors_, outlook_);
     began_at_ = busy_at_ = watch_.now();
     book_.tick();
   }
@@ -56,6 +57,7 @@ void Coordinator::on_join(Roster::Joined joined) {
 
 void Coordinator::on_record(const JobRecord& record) {
   const JobId id = record.status.id;
+  if (record.dropped) return;
   if (const auto known = supervisors_.find(id); known != supervisors_.end()) {
     known->second.set_record(record);
   } else if (record.status.state != JobState::deleted) {
@@ -63,6 +65,9 @@ void Coordinator::on_record(const JobRecord& record) {
     const auto age = std::chrono::duration<double>(std::clamp(age_s, 0.0, 1e9));
     supervisors_.try_emplace(id, record, std::chrono::duration_cast<Duration>(age), platform_.clock,
                              platform_.log);
+    if (const auto held = unclaimed_.extract(id)) {
+      for (const auto& [key, holdings] : held.mapped()) on_holdings(key.first, {id, key.second}, holdings);
+    }
   }
   if (!record.is_open()) announce(record.status);
   pulse_soon();
@@ -85,19 +90,35 @@ void Coordinator::on_report(const Report& report, NodeId relay) {
   for (const job::Crash& crash : report.crashes) on_crash(crash);
   if (!nodes_->on_report(report, relay)) return;
   if (nodes_->on_inventory(report)) {
-    for (const auto& [key, holdings] : report.inventory.shards) {
-      const auto supervisor = supervisors_.find(key.first);
-      if (supervisor != supervisors_.end())
-        supervisor->second.catalog().replace(report.node, key.second, holdings);
-    }
+    for (const auto& [key, holdings] : report.inventory.shards) on_holdings(report.node, key, holdings);
   }
+  // Most jobs ended long ago, and a report says nothing of those.
+  for (const job::Activity& activity : report.activities) started_.insert(activity.job);
+  std::erase_if(started_, [this](JobId id) { return !supervisors_.contains(id); });
   const Census census = nodes_->census();
-  for (auto& [id, supervisor] : supervisors_) {
+  for (const JobId id : started_) {
     const auto activity = std::ranges::find(report.activities, id, &job::Activity::job);
     const auto trouble = report.store_troubles.find(id);
-    supervisor.report(report.node, activity == report.activities.end() ? nullptr : &*activity,
-                      trouble == report.store_troubles.end() ? nullptr : &trouble->second, census);
+    supervisors_.at(id).report(report.node, activity == report.activities.end() ? nullptr : &*activity,
+                               trouble == report.store_troubles.end() ? nullptr : &trouble->second, census);
   }
+  std::erase_if(started_, [this](JobId id) { return !supervisors_.at(id).has_any_started(); });
+}
+
+void Coordinator::on_holdings(NodeId node, InventoryDelta::Key key,
+                              const std::vector<store::Holding>& holdings) {
+  const auto [id, shard] = key;
+  if (shard == deed_shard) return deeds_->report(node, id, filed_in(holdings));
+  if (const auto supervisor = supervisors_.find(id); supervisor != supervisors_.end())
+    return supervisor->second.catalog().replace(node, shard, holdings);
+  auto& held = unclaimed_[id];
+  held[{node, shard}] = holdings;
+  if (holdings.empty()) held.erase({node, shard});
+  if (held.empty()) unclaimed_.erase(id);
+}
+
+void Coordinator::on_deed(FetchedDeed fetched) {
+  if (deeds_) deeds_->on_fetched(std::move(fetched));
 }
 
 void Coordinator::on_crash(const job::Crash& crash) {
@@ -119,6 +140,9 @@ void Coordinator::on_request(platform::Peer from, Request request) {
 
 void Coordinator::on_new_incarnation(NodeId node) {
   for (auto& [id, supervisor] : supervisors_) supervisor.forget(node);
+  for (auto& [id, held] : unclaimed_)
+    held.erase(held.lower_bound({node, 0}), held.lower_bound({node + 1, 0}));
+  deeds_->forget(node);
 }
 
 void Coordinator::on_standing_change(NodeId node) {
@@ -156,6 +180,7 @@ void Coordinator::pulse() {
   hurrying_ = true;  // this pulse carries whatever is decided on the way
   nodes_->judge();
   look_around();
+  deeds_->restore(outlook_.gathering);
   take_stock();
   OrdersByNode orders = reconcile();
 
@@ -189,6 +214,8 @@ void Coordinator::look_around() {
     if (informed_) platform_.log.info("{} of {} nodes have reported", nodes_->alive(), census.nodes.size());
   }
   outlook_.forming = !informed_ && tenure < forming_max;
+  outlook_.gathering =
+      !informed_ || nodes_->any_checking() || census.now - nodes_->last_join_at() < stragglers_within;
   outlook_.registry_lost = tenure_.unanswered_for() > registry_lost_after + census.pace.slack;
   std::string trouble = outlook_.registry_lost ? no_quorum : nodes_->trouble();
   if (trouble != outlook_.trouble) platform_.log.warn(trouble.empty() ? "jobs can run again" : trouble);
@@ -200,8 +227,34 @@ void Coordinator::take_stock() {
   for (auto& [id, supervisor] : supervisors_) {
     if (supervisor.take_stock(census)) pulse_soon();
     if (book_.is_busy(id)) continue;
-    if (const auto ending = supervisor.ending(census)) book_.end(*ending, [](Result<>) {});
+    const auto ending = supervisor.ending(census);
+    if (!ending) continue;
+    if (ending->state != JobState::done) {
+      book_.end(*ending, [](Result<>) {});
+    } else if (deeds_->spread_ending(supervisor, *ending)) {
+      book_.end(
+          *ending, [](Result<>) {}, supervisor.catalog().outcomes());
+    }
   }
+}
+
+// What a job needs from the registry, and must have on the nodes.
+void Coordinator::provide_for(Supervisor& job) {
+  const JobId id = job.id();
+  if (informed_) deeds_->spread(job);
+  if (job.needs_outcomes()) {
+    if (const SharedBytes outcomes = book_.outcomes(id)) job.catalog().confirm(*outcomes);
+  }
+  const char* lost = !job.wants_tracing()                                         ? nullptr
+                     : book_.has_lost(keys::seeds(id))                            ? "seed file"
+                     : book_.has_lost(keys::definition(id))                       ? "definition"
+                     : job.needs_outcomes() && book_.has_lost(keys::outcomes(id)) ? "checksums"
+                                                                                  : nullptr;
+  job.set_loss(lost == nullptr
+                   ? ""
+                   : fmt::format("etcd has lost the job's {}, so what no living node has stored cannot "
+                                 "be traced: start the nodes that are away, or submit it again",
+                                 lost));
 }
 
 // Of the open jobs, or of the repairs. One that is under way goes on, since to stop it would lose its legs.
@@ -239,8 +292,8 @@ OrdersByNode Coordinator::reconcile() {
   // In a crowd it may be long in hearing of a successor, and would take the nodes that follow that one for
   // lost.
   leave.may_move_homes = census.pace.strain == 0s || tenure_.unanswered_for() < census.pace.strain / 2;
-  std::map<std::uint64_t, JobId> by_place;
-  for (const auto& [id, supervisor] : supervisors_) by_place[supervisor.place()] = id;
+  std::multimap<std::uint64_t, JobId> by_place;  // restored jobs may share one
+  for (const auto& [id, supervisor] : supervisors_) by_place.emplace(supervisor.place(), id);
 
   OrdersByNode orders;
   std::set<JobId> traced = choose_traced(true, census);
@@ -249,7 +302,9 @@ OrdersByNode Coordinator::reconcile() {
   busy_ = false;
   for (const auto& [place, id] : by_place) {
     Supervisor& supervisor = supervisors_.at(id);
+    provide_for(supervisor);
     leave.may_trace = traced.contains(id);
+    leave.deed_is_safe = supervisor.catalog().is_done() && deeds_->is_safe(id);
     const JobId job = id;
     supervisor.reconcile(
         census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);

@@ -13,6 +13,8 @@ class Coordinator final : private Nodes::Listener {
 
   void on_bundle(Bundle bundle);
   void on_request(platform::Peer from, Request request);
+  void on_deed(FetchedDeed fetched);
+  bool registry_went_back() const { return tenure_.went_back(); }
   // Its owner should then destroy it. Until then it can do no harm.
   bool deposed() const { return tenure_.deposed(); }
 
@@ -21,6 +23,7 @@ class Coordinator final : private Nodes::Listener {
   void on_record(const JobRecord& record);
   void on_crash(const job::Crash& crash);
   void on_report(const Report& report, NodeId relay);
+  void on_holdings(NodeId node, InventoryDelta::Key key, const std::vector<store::Holding>& holdings);
   void on_new_incarnation(NodeId node) override;
   void on_standing_change(NodeId node) override;
   void on_hosts_change() override;
@@ -30,6 +33,7 @@ class Coordinator final : private Nodes::Listener {
   void look_around();
   void take_stock();
   std::set<JobId> choose_traced(bool open, const Census& census);
+  void provide_for(Supervisor& job);
   OrdersByNode reconcile();
   std::optional<std::vector<job::Seed>> seeds_of(JobId id, std::uint32_t shard, std::size_t& sent);
   void announce(const JobStatus& status);
@@ -46,9 +50,13 @@ class Coordinator final : private Nodes::Listener {
   Tenure tenure_;
   Roster roster_;
   JobBook book_;
-  std::optional<Nodes> nodes_;  // these two, once the roster is known
+  std::optional<Nodes> nodes_;  // these three, once the roster is known
+  std::optional<Deeds> deeds_;
   std::optional<Desk> desk_;
   Supervisors supervisors_;
+  std::set<JobId> started_;  // by some node, now or earlier, and not since seen to be stopped on all
+  // What nodes hold of jobs that the registry lacks, by node and shard. Those jobs may yet be restored.
+  std::map<JobId, std::map<std::pair<NodeId, std::uint32_t>, std::vector<store::Holding>>> unclaimed_;
 
   Desk::Outlook outlook_;
   bool informed_ = false, told_ready_ = false, busy_ = false;

@@ -10,6 +10,7 @@ namespace {
 constexpr Duration repeat_after = 1s;
 constexpr Duration other_target_after = 5s;  // the link to the first may be cut
 constexpr std::size_t targets_max = 8;
+constexpr std::size_t orders_max = 1024;  // for one node in one pulse: it would queue no more
 constexpr Duration stuck_after = other_target_after * (targets_max + 1);
 
 }  // namespace
@@ -49,7 +50,7 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
         if (next == no_node) break;
         targets.push_back(next);
       }
-      if (targets.empty()) continue;
+      if (targets.empty() || orders[source].copy.size() >= orders_max) continue;
       const NodeId target = targets[choice % targets.size()];
       orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target});
     }

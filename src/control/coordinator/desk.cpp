@@ -26,12 +26,13 @@ Error not_now(std::string why) { return {Error::Kind::unavailable, std::move(why
 }  // namespace
 
 Desk::Desk(platform::Platform platform, Links& links, Tenure& tenure, JobBook& book, Nodes& nodes,
-           const Supervisors& supervisors, const Outlook& outlook)
+           const Deeds& deeds, const Supervisors& supervisors, const Outlook& outlook)
     : platform_(platform),
       links_(links),
       tenure_(tenure),
       book_(book),
       nodes_(nodes),
+      deeds_(deeds),
       supervisors_(supervisors),
       outlook_(outlook) {}
 
@@ -42,9 +43,11 @@ void Desk::on_request(platform::Peer from, Request request) {
   const auto* deletion = std::get_if<ask::Delete>(&question);
   if (std::holds_alternative<ask::UploadSeeds>(question) || std::holds_alternative<ask::Submit>(question)) {
     change(ticket, question);
-  } else if (cancellation != nullptr && supervisors_.contains(cancellation->job)) {
+  } else if (cancellation != nullptr && supervisors_.contains(cancellation->job) &&
+             !deeds_.is_returning(cancellation->job)) {
     cancel(ticket, cancellation->job);
-  } else if (deletion != nullptr && book_.find(deletion->job) != nullptr) {
+  } else if (deletion != nullptr && (book_.find(deletion->job) != nullptr ||
+                                     book_.is_damaged(deletion->job) || deeds_.is_returning(deletion->job))) {
     erase(ticket, *deletion);
   } else if (!try_to_answer(ticket, question)) {
     wait(ticket, std::move(question));
@@ -65,7 +68,7 @@ void Desk::change(const Ticket& ticket, const Question& question) {
 void Desk::cancel(const Ticket& ticket, JobId id) {
   const JobState state = book_.find(id)->status.state;
   if (state == JobState::deleted) return reply(ticket, no_such_job(id));
-  if (state == JobState::cancelled) return reply(ticket, Accepted{});
+  if (state == JobState::cancelled) return wait(ticket, ask::Cancel{id});
   if (state != JobState::queued) {
     const auto text = fmt::format("job {} has already ended as {}: `delete` frees its storage",
                                   job_id_text(id), name_of(state));
@@ -74,12 +77,16 @@ void Desk::cancel(const Ticket& ticket, JobId id) {
   JobStatus status = supervisors_.at(id).status();
   status.state = JobState::cancelled;
   status.reason = "a client cancelled it";
-  book_.end(status, acknowledgement(ticket));
+  book_.end(status, [this, ticket, id](Result<> written) {
+    written ? wait(ticket, ask::Cancel{id}) : reply(ticket, written.error());
+  });
 }
 
 void Desk::erase(const Ticket& ticket, const ask::Delete& question) {
   const ask::Delete awaited{question.job, true};
-  if (book_.find(question.job)->status.state == JobState::deleted) {
+  const JobRecord* record = book_.find(question.job);
+  if (record != nullptr && record->status.state == JobState::deleted &&
+      !(record->dropped && deeds_.is_returning(question.job))) {
     return question.repeated ? wait(ticket, awaited) : reply(ticket, no_such_job(question.job));
   }
   book_.end({.id = question.job, .state = JobState::deleted}, [this, ticket, awaited](Result<> written) {
@@ -99,6 +106,24 @@ bool Desk::try_to_answer(const Ticket& ticket, const Question& question) {
 
   const std::optional<JobId> id = job_in(question);
   const JobRecord* record = id ? book_.find(*id) : nullptr;
+  const bool is_unknown = id && (record == nullptr || record->dropped);
+  if (id && (deeds_.is_returning(*id) || (is_unknown && outlook_.gathering))) {
+    if (waited < fresh_for) return false;
+    reply(ticket,
+          not_now(outlook_.registry_lost ? outlook_.trouble
+                                         : "the nodes are still telling which jobs they hold"),
+          false);
+    return true;
+  }
+  if (std::holds_alternative<ask::Cluster>(question) && deeds_.is_any_returning() && waited < linger_max * 10)
+    return false;
+  if (id && book_.is_damaged(*id)) {
+    reply(ticket, Error{Error::Kind::failure,
+                        fmt::format("the record of job {} is damaged in etcd, and no living node has it: "
+                                    "start the nodes that hold its results, or delete it",
+                                    job_id_text(*id))});
+    return true;
+  }
   if (id && record == nullptr) {
     // A successor might have taken it, so only a write made since the question came can rule that out.
     if (tenure_.held_at() > ticket.came_at) {
@@ -129,7 +154,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   if (std::holds_alternative<ask::Shape>(question)) {
     return outlook_.trouble.empty() ? Answer(shape()) : not_now(outlook_.trouble);
   }
-  if (std::holds_alternative<ask::Cluster>(question)) return cluster();
+  if (const auto* page = std::get_if<ask::Cluster>(&question)) return cluster(page->first_job);
   if (std::holds_alternative<ask::Load>(question)) return nodes_.load_history();
 
   const JobId id = *job_in(question);
@@ -144,7 +169,12 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     if (status->linger && waited < linger_max && !has_ended(supervisor.state())) return std::nullopt;
     return supervisor.status();
   }
+  if (std::holds_alternative<ask::Cancel>(question) && supervisor.state() == JobState::cancelled) {
+    const bool is_kept = deeds_.is_safe(id) || waited > erasure_max || !outlook_.trouble.empty();
+    return is_kept ? std::optional<Answer>(Accepted{}) : std::nullopt;
+  }
   if (const auto* where = std::get_if<ask::Locate>(&question)) {
+    if (supervisor.differs()) return Locations();
     return supervisor.catalog().locate(where->first_shard, where->end_shard, nodes_.view());
   }
   if (std::holds_alternative<ask::Definition>(question)) {
@@ -157,6 +187,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
 }
 
 bool Desk::is_erased(JobId id) const {
+  if (deeds_.is_on_a_living_node(id)) return false;
   const Census census = nodes_.census();
   const auto supervisor = supervisors_.find(id);
   if (supervisor == supervisors_.end()) return true;
@@ -181,16 +212,23 @@ job::ClusterShape Desk::shape() const {
   return shape;
 }
 
-ClusterStatus Desk::cluster() const {
+ClusterStatus Desk::cluster(JobId first_job) const {
   ClusterStatus status{.view = nodes_.view(), .trouble = outlook_.trouble};
   const Census census = nodes_.census();
   for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);
-  std::map<std::uint64_t, const Supervisor*> by_place;
-  for (const auto& [id, supervisor] : supervisors_) by_place[supervisor.place()] = &supervisor;
-  for (const auto& [place, supervisor] : by_place) {
-    if (supervisor->state() != JobState::deleted)
-      status.jobs.emplace_back(supervisor->status()).printed.clear();
+  std::multimap<std::uint64_t, JobStatus> by_place;
+  std::size_t bytes = 0;
+  for (auto each = supervisors_.lower_bound(first_job); each != supervisors_.end(); ++each) {
+    if (each->second.state() == JobState::deleted) continue;
+    if (bytes >= ClusterStatus::page_bytes) {
+      status.more_from = each->first;
+      break;
+    }
+    JobStatus& job = by_place.emplace(each->second.place(), each->second.status())->second;
+    job.printed.clear();
+    bytes += job.bytes();
   }
+  for (auto& [place, job] : by_place) status.jobs.push_back(std::move(job));
   return status;
 }
 

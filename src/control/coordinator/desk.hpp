@@ -2,8 +2,7 @@
 // write in this epoch, so a coordinator that was replaced while it slept or was cut off misleads nobody.
 #pragma once
 
-#include "control/coordinator/nodes.hpp"
-#include "control/coordinator/supervisor.hpp"
+#include "control/coordinator/deeds.hpp"
 
 namespace tidewright::control {
 
@@ -13,13 +12,14 @@ class Desk {
  public:
   // What the coordinator knew at its last pulse.
   struct Outlook {
-    bool forming = true;  // it has just begun, and its first reports are still coming in
+    bool forming = true;    // it has just begun, and its first reports are still coming in
+    bool gathering = true;  // some node may yet tell of a job that the registry has lost
     bool registry_lost = false;
     std::string trouble;
   };
 
   Desk(platform::Platform platform, Links& links, Tenure& tenure, JobBook& book, Nodes& nodes,
-       const Supervisors& supervisors, const Outlook& outlook);
+       const Deeds& deeds, const Supervisors& supervisors, const Outlook& outlook);
 
   void on_request(platform::Peer from, Request request);
   // Looks again at the requests that are waiting.
@@ -41,7 +41,7 @@ class Desk {
   std::optional<Answer> look_up(const Question& question, Duration waited);
   bool is_erased(JobId id) const;
   job::ClusterShape shape() const;
-  ClusterStatus cluster() const;
+  ClusterStatus cluster(JobId first_job) const;
 
   void wait(const Ticket& ticket, Question question);
   void reply(const Ticket& ticket, Answer answer, bool confirmed = true);
@@ -51,6 +51,7 @@ class Desk {
   Tenure& tenure_;
   JobBook& book_;
   Nodes& nodes_;
+  const Deeds& deeds_;
   const Supervisors& supervisors_;
   const Outlook& outlook_;
   std::vector<std::pair<Ticket, Question>> waiting_;

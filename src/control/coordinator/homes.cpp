@@ -235,10 +235,25 @@ std::vector<bool> Homes::members_that_wait(const Catalog& catalog) const {
   return waits;
 }
 
-// Traces the shard's first run of missing legs. Nothing if its seeds cannot be had just now.
+// A done job's particles are stored only when their shard ends, so they must not be held to the pace of sums
+// that wait for them to be stored. The sums are counted again afterwards.
+std::vector<bool> Homes::members_whose_sums_wait(const Catalog& catalog) const {
+  std::vector<bool> waits(outline_.field.members);
+  if (!catalog.is_done() || outline_.plan.sum_parts == 0) return waits;
+  for (std::uint32_t index = 0; index < outline_.particle_shards(); ++index)
+    if (catalog.cover(index).first_missing < outline_.legs()) waits[outline_.member_of_shard(index)] = true;
+  return waits;
+}
+
+// Traces the shard's first run of missing legs, or a done job's to the end. Nothing if its seeds cannot be
+// had just now.
 std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Catalog& catalog,
                                                    const Census& census, const SeedSource& seeds) const {
   ledger::TraceOrder order{.job = id_, .shard = index, .first_leg = first_to_trace(index, catalog)};
+  if (catalog.is_done()) {
+    order.outcome = catalog.outcome(index);
+    if (!order.outcome) return std::nullopt;
+  }
   if (outline_.seeding.listed && index < outline_.particle_shards()) {
     auto rows = seeds(index);
     if (!rows) return std::nullopt;
@@ -248,7 +263,7 @@ std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Ca
     if (stretch.end_leg == order.first_leg) order.holders = std::move(stretch.holders);
     if (stretch.first_leg == order.first_leg) order.end_leg = stretch.end_leg;
   }
-  if (shards_[index].afresh) order.end_leg = outline_.legs();
+  if (shards_[index].afresh || order.outcome) order.end_leg = outline_.legs();
   return order;
 }
 
@@ -258,7 +273,7 @@ void Homes::recall_to_hole(std::uint32_t index, const Catalog& catalog, const Ce
                            const SeedSource& seeds, OrdersByNode& orders) {
   Shard& shard = shards_[index];
   const Catalog::Cover& cover = catalog.cover(index);
-  if (cover.first_missing >= cover.reached) return shard.holed_at.reset();
+  if (cover.first_missing >= cover.reached || catalog.is_done()) return shard.holed_at.reset();
   if (!shard.holed_at) shard.holed_at = census.now;
   const Duration grace = repair_grace + census.pace.slack;
   if (census.now - *shard.holed_at < grace) return;
@@ -278,7 +293,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
       std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
   const bool spread = cluster_has_grown(present, census.now);
   const std::uint32_t legs = outline_.legs();
-  const std::vector<bool> waits = members_that_wait(catalog);
+  const std::vector<bool> waits = members_that_wait(catalog), sums_wait = members_whose_sums_wait(catalog);
   std::optional<Chooser> chooser;
   std::size_t placed = 0;
   has_holes_ = lacks_room_ = false;
@@ -286,6 +301,10 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     recall_to_hole(index, catalog, census, seeds, orders);
     abandon_extra_homes(index, catalog, census, orders);
     Shard& shard = shards_[index];
+    if (index >= outline_.particle_shards() && sums_wait[outline_.member_of_shard(index)]) {
+      for (const NodeId home : shard.homes) orders[home].abandon.emplace_back(id_, index);
+      continue;
+    }
     if (catalog.cover(index).first_single == legs) shard.afresh = false;
     const std::uint32_t first_leg = first_to_trace(index, catalog);
     if (first_leg == legs || (first_leg == 0 && waits[outline_.member_of_shard(index)])) continue;

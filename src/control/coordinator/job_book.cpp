@@ -14,6 +14,7 @@ constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
 constexpr Duration upload_given_up_after = 10min;
+constexpr Duration lacking_after = 500ms, sought_again_after = 2s, miss_forgotten_after = 5s;
 
 bool is_well_formed(const std::vector<job::Seed>& piece) {
   const std::size_t values = piece.empty() ? 0 : piece.front().values.size();
@@ -64,13 +65,15 @@ JobBook::JobBook(platform::Platform platform, Tenure& tenure, Watch& watch,
 
 void JobBook::tick() {
   if (!loaded_) return load_records();
+  const Duration now = watch_.now();
+  std::erase_if(misses_, [&](const auto& miss) { return now - miss.second.asked_at > miss_forgotten_after; });
   for (auto& [id, entry] : entries_) {
     if (entry.busy) continue;
     if (entry.doubtful) {
       read_again(id);
-    } else if (entry.record.uploading && watch_.now() - entry.written_at > upload_given_up_after) {
+    } else if (entry.record.uploading && !entry.damaged && now - entry.written_at > upload_given_up_after) {
       platform_.log.info("job {}: dropping an upload that its client never finished", job_id_text(id));
-      write({.status = {.id = id, .state = JobState::deleted}, .uploading = false},
+      write({.status = {.id = id, .state = JobState::deleted}, .uploading = false, .dropped = true},
             {.erase_prefixes = {keys::data(id)}}, [](Result<>) {});
     }
   }
@@ -88,10 +91,20 @@ void JobBook::load_records() {
 }
 
 void JobBook::take(const platform::Registry::Entry& stored) {
-  auto record = stored::decode<JobRecord>(stored.value);
-  if (!record) return platform_.log.error("ignoring {} in etcd: {}", stored.key, record.error().message);
-  Entry& entry = entries_[record->status.id];
+  const std::optional<JobId> id = parse_job_id(std::string_view(stored.key).substr(keys::jobs.size()));
+  if (!id || stored.key != keys::record(*id)) return platform_.log.error("ignoring a damaged key in etcd");
+  Entry& entry = entries_[*id];
   if (entry.revision == stored.revision) return;
+  auto record = stored::decode<JobRecord>(stored.value);
+  if (!record || record->status.id != *id) {
+    platform_.log.error("job {}: its record in etcd is damaged, so it is sought on the nodes",
+                        job_id_text(*id));
+    // One that was read before still stands.
+    entry.damaged = entry.record.uploading;
+    entry.revision = stored.revision;
+    return;
+  }
+  record->status.reason = abridged(std::move(record->status.reason));
   entry = {.record = std::move(*record), .revision = stored.revision, .written_at = watch_.now()};
   last_place_ = std::max(last_place_, entry.record.place);
   if (!entry.record.uploading) on_change_(entry.record);
@@ -104,6 +117,7 @@ void JobBook::read_again(JobId id) {
     entry.busy = false;
     entry.doubtful = !stored;
     if (!stored) return;
+    if (stored->empty()) entry.revision = 0;
     if (stored->empty() || stored->front().revision == entry.revision) return shut_out_late_write(id);
     take(stored->front());
   });
@@ -197,43 +211,85 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
                    .calendar = job.field.calendar};
   record.place = ++last_place_;
   record.outline = outline_of(job);
-  write_definition(record, std::move(definition), 0, std::move(done));
+  write_definition({record}, std::move(definition), 0, std::move(done));
 }
 
-void JobBook::write_definition(const JobRecord& record, SharedBytes definition, std::uint32_t piece,
+// A job that is uploading ceases to be so with the last piece.
+void JobBook::write_definition(const KeptRecord& kept, SharedBytes definition, std::uint32_t piece,
                                Done done) {
   const ByteView rest = ByteView(*definition).subspan(piece * piece_bytes);
   const ByteView part = rest.first(std::min(rest.size(), piece_bytes));
-  const JobId id = record.status.id;
-  JobRecord next = record;
-  next.uploading = part.size() < rest.size();
-  if (!next.uploading) cache(keys::definition(id), definition);
+  const JobId id = kept.record.status.id;
+  const bool is_last = part.size() == rest.size() && kept.outcomes.empty();
+  JobRecord next = kept.record;
+  next.uploading &= !is_last;
+  if (part.size() == rest.size()) cache(keys::definition(id), definition);
   write(next, {.put = {{keys::definition(id, piece), Bytes(part.begin(), part.end())}}},
-        [this, next, definition, piece, done](Result<> written) {
-          if (!written || !next.uploading) return done(written);
-          write_definition(next, definition, piece + 1, done);
+        [this, kept, definition, piece, is_last, done](Result<> written) {
+          if (!written || is_last) return done(written);
+          if ((piece + 1) * piece_bytes >= definition->size()) return write_with_outcomes(kept, {}, done);
+          write_definition(kept, definition, piece + 1, done);
         });
 }
 
-void JobBook::end(const JobStatus& status, Done done) {
-  JobRecord record = *find(status.id);
-  record.status = status;
-  Transaction transaction;
-  if (status.state == JobState::deleted) {
-    record = {.status = {.id = status.id, .state = JobState::deleted}, .uploading = false};
-    transaction.erase_prefixes.push_back(keys::data(status.id));
-  }
+void JobBook::write_with_outcomes(const KeptRecord& kept, Transaction transaction, Done done) {
+  JobRecord record = kept.record;
+  record.uploading = false;
+  if (!kept.outcomes.empty()) transaction.put.emplace_back(keys::outcomes(record.status.id), kept.outcomes);
   write(record, std::move(transaction), std::move(done));
 }
 
-SharedBytes JobBook::definition(JobId id) { return fetch(keys::definition(id)); }
+void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
+  if (status.state == JobState::deleted) {
+    return write({.status = {.id = status.id, .state = JobState::deleted}, .uploading = false},
+                 {.erase_prefixes = {keys::data(status.id)}}, std::move(done));
+  }
+  JobRecord record = *find(status.id);
+  record.status = status;
+  write_with_outcomes({record, outcomes}, {}, std::move(done));
+}
+
+void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done) {
+  if (definition == nullptr) return write_with_outcomes(kept, {}, std::move(done));
+  const JobId id = kept.record.status.id;
+  KeptRecord whole = kept;
+  whole.record.uploading = find(id) == nullptr || was_dropped(id);
+  write_definition(whole, std::move(definition), 0, std::move(done));
+}
+
+SharedBytes JobBook::definition(JobId id) { return fetch(id, keys::definition(id)); }
+
+SharedBytes JobBook::outcomes(JobId id) { return fetch(id, keys::outcomes(id)); }
+
+std::set<JobId> JobBook::lacking() const {
+  std::set<JobId> jobs;
+  for (const auto& [prefix, miss] : misses_) {
+    if (!prefix.starts_with(keys::seeds(miss.job)) &&
+        (miss.lost_at || miss.asked_at - miss.since > lacking_after))
+      jobs.insert(miss.job);
+  }
+  return jobs;
+}
+
+void JobBook::supply(JobId id, SharedBytes definition, const Bytes& outcomes) {
+  if (definition) cache(keys::definition(id), std::move(definition));
+  if (!outcomes.empty()) cache(keys::outcomes(id), std::make_shared<const Bytes>(outcomes));
+  on_data_();
+}
+
+bool JobBook::has_lost(const std::string& prefix) const {
+  for (auto miss = misses_.lower_bound(prefix); miss != misses_.end() && miss->first.starts_with(prefix);
+       ++miss)
+    if (miss->second.lost_at) return true;
+  return false;
+}
 
 std::optional<std::vector<job::Seed>> JobBook::seeds(JobId id, std::uint64_t first, std::uint64_t count,
                                                      std::size_t values) {
   const std::size_t per_piece = seeds_per_piece(values);
   std::vector<SharedBytes> pieces;
   for (std::uint64_t piece = first / per_piece; piece * per_piece < first + count; ++piece) {
-    pieces.push_back(fetch(keys::seeds(id, static_cast<std::uint32_t>(piece))));
+    pieces.push_back(fetch(id, keys::seeds(id, static_cast<std::uint32_t>(piece))));
   }
   if (std::ranges::count(pieces, SharedBytes{}) > 0) return std::nullopt;
 
@@ -252,16 +308,25 @@ std::optional<std::vector<job::Seed>> JobBook::seeds(JobId id, std::uint64_t fir
 }
 
 // The values of all keys with the prefix, joined.
-SharedBytes JobBook::fetch(const std::string& prefix) {
+SharedBytes JobBook::fetch(JobId id, const std::string& prefix) {
   for (const auto& [key, bytes] : cache_) {
     if (key == prefix) return bytes;
   }
+  const Duration now = watch_.now();
+  Miss& miss = misses_.try_emplace(prefix, Miss{id, now}).first->second;
+  miss.asked_at = now;
+  if (miss.lost_at && now - *miss.lost_at < sought_again_after) return nullptr;
   if (fetching_.size() >= fetches_max || !fetching_.insert(prefix).second) return nullptr;
-  tenure_.get(prefix, [this, prefix](const Result<Tenure::Entries>& pieces) {
+  tenure_.get(prefix, [this, id, prefix](const Result<Tenure::Entries>& pieces) {
     fetching_.erase(prefix);
-    if (!pieces || pieces->empty()) return;
+    if (!pieces) return;
     auto bytes = std::make_shared<Bytes>();
     for (const auto& piece : *pieces) append(*bytes, piece.value);
+    if (bytes->empty() || (prefix == keys::definition(id) && !stored::unwrap(*bytes))) {
+      if (misses_.contains(prefix) && !std::exchange(misses_.at(prefix).lost_at, watch_.now()))
+        platform_.log.warn("job {}: {} is damaged or absent in etcd", job_id_text(id), prefix);
+      return;
+    }
     cache(prefix, std::move(bytes));
     on_data_();
   });
@@ -269,6 +334,7 @@ SharedBytes JobBook::fetch(const std::string& prefix) {
 }
 
 void JobBook::cache(const std::string& prefix, SharedBytes bytes) {
+  misses_.erase(prefix);
   std::erase_if(cache_, [&](const auto& each) { return each.first == prefix; });
   cache_.emplace_back(prefix, std::move(bytes));
   std::size_t total = 0;

@@ -21,18 +21,30 @@ class JobBook {
 
   void tick();
   bool loaded() const { return loaded_; }
-  const JobRecord* find(JobId id) const;  // null while it is uploading
+  const JobRecord* find(JobId id) const;  // null while it is uploading, or if its record is damaged
+  bool is_damaged(JobId id) const { return entries_.contains(id) && entries_.at(id).damaged; }
+  bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
   bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
 
   // Each of these is `unavailable` while another write to the same job is under way.
   void upload(const ask::UploadSeeds& piece, Done done);
   void submit(JobId id, const job::Job& job, Done done);
-  void end(const JobStatus& status, Done done);
+  // With the outcomes, if it is done. Any job can be deleted, even one that the registry lacks.
+  void end(const JobStatus& status, Done done, const Bytes& outcomes = {});
+  // Writes what nodes have kept. The definition may be null if the registry has the job.
+  void restore(const KeptRecord& kept, SharedBytes definition, Done done);
 
   // These return nothing at first, and fetch it.
   SharedBytes definition(JobId id);
+  SharedBytes outcomes(JobId id);
   std::optional<std::vector<job::Seed>> seeds(JobId id, std::uint64_t first, std::uint64_t count,
                                               std::size_t values);
+
+  // Jobs whose definition or outcomes are being asked for in vain; and a way to give those from elsewhere.
+  std::set<JobId> lacking() const;
+  void supply(JobId id, SharedBytes definition, const Bytes& outcomes);
+  // Whether something under this prefix was lately asked for, and is damaged or absent in the registry.
+  bool has_lost(const std::string& prefix) const;
 
  private:
   struct Entry {
@@ -41,6 +53,12 @@ class JobBook {
     bool busy = false;      // being written or read
     bool doubtful = false;  // a write failed, so the registry may differ
     Duration written_at{};
+    bool damaged = false;
+  };
+  struct Miss {
+    JobId job = 0;
+    Duration since{}, asked_at{};
+    std::optional<Duration> lost_at;
   };
   using Transaction = platform::Registry::Transaction;
 
@@ -49,8 +67,9 @@ class JobBook {
   void read_again(JobId id);
   void shut_out_late_write(JobId id);
   void write(const JobRecord& record, Transaction transaction, Done done);
-  void write_definition(const JobRecord& record, SharedBytes definition, std::uint32_t piece, Done done);
-  SharedBytes fetch(const std::string& prefix);
+  void write_definition(const KeptRecord& kept, SharedBytes definition, std::uint32_t piece, Done done);
+  void write_with_outcomes(const KeptRecord& kept, Transaction transaction, Done done);
+  SharedBytes fetch(JobId id, const std::string& prefix);
   void cache(const std::string& prefix, SharedBytes bytes);
 
   platform::Platform platform_;
@@ -65,6 +84,7 @@ class JobBook {
 
   std::deque<std::pair<std::string, SharedBytes>> cache_;  // oldest first
   std::set<std::string> fetching_;
+  std::map<std::string, Miss> misses_;  // by prefix, while it is being asked for
 };
 
 }  // namespace tidewright::control

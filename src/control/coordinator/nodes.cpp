@@ -96,7 +96,9 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
   line.round = report.round;
   if (report.round >= line.version_sent_in) line.version_sent = report.version;
   detector_.heard(node, relay, report.round, report.lateness, now, pace_);
-  detector_.stranded(node, !report.store_troubles.empty() && trouble().empty(), now);
+  const bool cannot_store = std::ranges::any_of(
+      report.store_troubles, [](const auto& each) { return each.second.kind == Error::Kind::unavailable; });
+  detector_.stranded(node, cannot_store && trouble().empty(), now);
   for (const auto& [other, accusation] : report.accused) {
     if (!view().alive(other) || view().members[other].incarnation != accusation.incarnation) continue;
     const bool is_first = detector_.accused(other, node, accusation.refuses, now);
@@ -105,7 +107,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
       platform_.network.check(platform_.network.peer(view().members[other].address));
   }
 
-  facts_[node].cannot_store = !report.store_troubles.empty();
+  facts_[node].cannot_store = cannot_store;
   NodeStatus& status = facts_[node].status;
   status.time_spent = report.time_spent;
   status.control_messages = report.control_messages;
@@ -150,12 +152,15 @@ NodeId Nodes::relay_for(NodeId node, NodeId gatherer, Duration now) const {
   return gatherer == no_node ? node : gatherer;
 }
 
-Directive Nodes::directive_for(NodeId node, Duration round) {
+std::uint64_t Nodes::base_of(NodeId node) const {
+  return epoch_of(lines_[node].version_sent) == epoch_ ? lines_[node].version_sent : 0;
+}
+
+Directive Nodes::directive_for(NodeId node, Duration round, std::uint64_t page_end) {
   Line& line = lines_[node];
-  Directive directive{node, view().members[node].incarnation, line.serial, line.inventory};
-  directive.base = epoch_of(line.version_sent) == epoch_ ? line.version_sent : 0;
-  if (line.version_sent != editor_.version()) {
-    line.version_sent = editor_.version();
+  Directive directive{node, view().members[node].incarnation, line.serial, line.inventory, base_of(node)};
+  if (line.version_sent != page_end) {
+    line.version_sent = page_end;
     line.version_sent_in = round;
   }
   return directive;
@@ -197,7 +202,9 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
     ++calls_;
   }
 
-  std::map<NodeId, std::vector<Directive>> by_relay;
+  // Nodes that are pages behind get pulses of their own, and hold up no others.
+  std::map<std::pair<NodeId, std::uint64_t>, std::vector<Directive>> by_relay;
+  std::map<std::uint64_t, std::uint64_t> page_ends;
   const membership::Groups groups(lines_.size());
   for (std::size_t group = 0; group < groups.count(); ++group) {
     const NodeId gatherer = relays_of_group(view(), group)[0];
@@ -209,18 +216,30 @@ void Nodes::send_pulses(Beat beat, const std::vector<Definition>& definitions, O
     }
     if (call && !silent.empty()) addressed.push_back(silent[calls_ % silent.size()]);
     for (const NodeId node : addressed) {
-      Directive directive = directive_for(node, now);
+      const auto [page, is_new] = page_ends.try_emplace(base_of(node));
+      if (is_new) page->second = editor_.page_end(page->first);
+      Directive directive = directive_for(node, now, page->second);
       if (const auto found = orders.find(node); found != orders.end())
         directive.orders = std::move(found->second);
-      by_relay[relay_for(node, gatherer, now)].push_back(std::move(directive));
+      by_relay[{relay_for(node, gatherer, now), page->second}].push_back(std::move(directive));
     }
   }
 
-  for (auto& [relay, directives] : by_relay) {
+  for (auto& [way, directives] : by_relay) {
     const std::uint64_t base = std::ranges::min_element(directives, {}, &Directive::base)->base;
     Pulse pulse{.beat = beat, .news = editor_.since(base), .directives = std::move(directives)};
     add_definitions(pulse, definitions);
-    links_.send(view().members[relay].address, std::move(pulse));
+    links_.send(view().members[way.first].address, std::move(pulse));
+  }
+}
+
+void Nodes::send(Filing filing) {
+  const Duration now = watch_.now();
+  std::map<NodeId, std::vector<NodeId>> by_relay;
+  for (const NodeId node : filing.nodes) by_relay[relay_for(node, no_node, now)].push_back(node);
+  for (auto& [relay, nodes] : by_relay) {
+    filing.nodes = std::move(nodes);
+    links_.send(view().members[relay].address, filing);
   }
 }
 

@@ -52,6 +52,9 @@ class Nodes {
   // Sends a pulse to every node that is alive or has just spoken, and now and then to those that are not.
   void send_pulses(Beat beat, const std::vector<Definition>& definitions, OrdersByNode orders, bool busy);
 
+  // By way of their relays.
+  void send(Filing filing);
+
   // Whether every living node has told all that it holds.
   bool all_ready() const;
   // Whether one that joined lately has not.
@@ -77,7 +80,8 @@ class Nodes {
   void post(NodeId node, membership::Member member);
   void recount();
   NodeId relay_for(NodeId node, NodeId gatherer, Duration now) const;
-  Directive directive_for(NodeId node, Duration round);
+  std::uint64_t base_of(NodeId node) const;
+  Directive directive_for(NodeId node, Duration round, std::uint64_t page_end);
   void add_definitions(Pulse& pulse, const std::vector<Definition>& definitions);
 
   platform::Platform platform_;

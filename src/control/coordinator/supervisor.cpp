@@ -5,7 +5,9 @@
 namespace tidewright::control {
 namespace {
 
-constexpr std::size_t printing_nodes_max = 3;  // and two more on which the job has failed
+constexpr std::size_t printing_nodes_max = 3;        // and two more on which the job has failed
+constexpr std::size_t printed_bytes_max = 32 * KiB;  // of each; a sound node sends far less
+constexpr const char* checking_disks = "nodes are checking their disks";
 constexpr const char* being_traced_again = "some results have no living copy, and are being traced again";
 constexpr const char* hard_to_copy =
     "some results have only one copy, and a second is slow in coming: look for cut links or slow disks";
@@ -26,13 +28,26 @@ Supervisor::Supervisor(const JobRecord& record, Duration age, platform::Clock& c
       copies_(recorded_.id, outline_.shards(), outline_.legs()),
       balancer_(outline_.plan.grid),
       state_(recorded_.state),
-      reason_(recorded_.reason) {}
+      reason_(recorded_.reason) {
+  if (recorded_.state == JobState::done) note_done();
+}
+
+// A job that comes from the registry, or is restored to it, is not shown as done until its copies are
+// counted.
+void Supervisor::note_done() {
+  catalog_.set_done();
+  if (covered_at_) return;
+  state_ = JobState::repairing;
+  reason_ = checking_disks;
+}
 
 void Supervisor::set_record(const JobRecord& record) {
+  if (record.status.state == recorded_.state) return;
   recorded_ = record.status;
   state_ = recorded_.state;
   reason_ = recorded_.reason;
   recomputing_ = false;
+  if (recorded_.state == JobState::done) note_done();
 }
 
 void Supervisor::report(NodeId node, const job::Activity* activity, const Error* store_trouble,
@@ -45,12 +60,13 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   std::optional<Error> trouble = activity->trouble;
   if (!activity->printed.empty() &&
       (printed_.contains(node) || printed_.size() < printing_nodes_max + (trouble ? 2 : 0)))
-    printed_[node] = activity->printed;
+    printed_[node] = activity->printed.substr(0, printed_bytes_max);
   // Chunks that a node cannot store hold nobody up once its shards have other homes.
   if (store_trouble != nullptr && store_trouble->kind == Error::Kind::unavailable && activity->shards.empty())
     store_trouble = nullptr;
   if (store_trouble != nullptr && (!trouble || trouble->kind == Error::Kind::unavailable))
     trouble = *store_trouble;
+  if (trouble) trouble->message = abridged(std::move(trouble->message));
   nodes_[node] = {activity->counts,      activity->occupancy,       activity->leg_limits,
                   activity->sum_limits,  activity->waits_for_homes, activity->lacks_room,
                   activity->is_stepping, std::move(trouble)};
@@ -81,29 +97,27 @@ void Supervisor::note_crash(const job::Crash& crash) {
 }
 
 bool Supervisor::take_stock(const Census& census) {
-  catalog_.refresh(census.view, census.several_hosts);
+  if (catalog_.refresh(census.view, census.several_hosts))
+    differs_ = recorded_.digest && catalog_.shortfall()[0] == 0 && *recorded_.digest != digest();
   if (catalog_.shortfall()[1] > 0) covered_at_.reset();
   if (catalog_.shortfall()[1] > 0)
     return traced_ && (balancer_.owes_first_cut(census.view) || owes_limits(census.view));
   if (covered_at_) return false;
   covered_at_ = census.now;
-  if (recorded_.digest && *recorded_.digest != digest()) recomputed_differently_ = true;
   return is_open() || state_ == JobState::repairing;
 }
 
 job::Digest Supervisor::digest() const {
   job::Digest sum;
-  for (std::uint32_t shard = 0; shard < outline_.shards(); ++shard) sum += catalog_.cover(shard).tally.digest;
+  for (std::uint32_t shard = 0; shard < outline_.particle_shards(); ++shard)
+    sum += catalog_.cover(shard).tally.digest;
   return sum;
 }
 
 std::optional<std::string> Supervisor::reason_to_fail() const {
-  // A done job outlives trouble with a repair: the nodes that hold its copies may yet come back.
-  if (is_open()) {
-    if (crashes_.verdict()) return crashes_.verdict();
-    for (const auto& [id, node] : nodes_) {
-      if (node.trouble && node.trouble->kind != Error::Kind::unavailable) return node.trouble->message;
-    }
+  if (crashes_.verdict()) return crashes_.verdict();
+  for (const auto& [id, node] : nodes_) {
+    if (node.trouble && node.trouble->kind != Error::Kind::unavailable) return node.trouble->message;
   }
   if (const auto conflict = catalog_.conflict()) {
     const job::TrajectoryRange range = outline_.trajectories_of(conflict->first);
@@ -111,12 +125,17 @@ std::optional<std::string> Supervisor::reason_to_fail() const {
     return fmt::format("two runs of particles {} to {} differ by step {}: {}", range.first, range.end - 1,
                        outline_.leg_end(conflict->second), not_deterministic);
   }
-  if (recomputed_differently_) return fmt::format("a repair gave other results: {}", not_deterministic);
   return std::nullopt;
 }
 
+bool Supervisor::needs_outcomes() const {
+  return catalog_.is_done() && !catalog_.is_confirmed() && recorded_.state == JobState::done &&
+         (recomputing_ || differs_ || catalog_.conflict());
+}
+
+// Done is never taken back: whatever goes wrong with a repair, the nodes that hold the results may return.
 std::optional<JobStatus> Supervisor::ending(const Census& census) const {
-  if (!is_open() && recorded_.state != JobState::done) return std::nullopt;
+  if (!is_open()) return std::nullopt;
   const auto end_as = [&](JobState state, std::string reason) {
     JobStatus ended = status();
     ended.state = state;
@@ -125,7 +144,7 @@ std::optional<JobStatus> Supervisor::ending(const Census& census) const {
     return ended;
   };
   if (auto reason = reason_to_fail()) return end_as(JobState::failed, std::move(*reason));
-  if (!is_open() || !covered_at_) return std::nullopt;
+  if (!covered_at_) return std::nullopt;
 
   // A holder may have died, or been wiped, since it made its claim. So each must speak again, after
   // the last claim came in. That brings in the final counts as well.
@@ -149,7 +168,16 @@ void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedS
     reconcile_open(census, leave, seeds, orders);
   } else if (recorded_.state == JobState::done) {
     reconcile_done(census, leave, seeds, orders);
+  } else if (recorded_.state != JobState::deleted) {
+    mend_copies(census, leave, orders);
   }
+}
+
+// For a job that is not being traced: what it has stored stays stored twice.
+void Supervisor::mend_copies(const Census& census, const Leave& leave, OrdersByNode& orders) {
+  const bool was_mending = std::exchange(mending_, catalog_.has_single_copies());
+  if (leave.informed && !leave.checking && (mending_ || was_mending))
+    copies_.mend(catalog_, homes_, census, false, orders);
 }
 
 std::string Supervisor::reason_to_pause(const Census& census, const Leave& leave) const {
@@ -200,7 +228,7 @@ void Supervisor::reconcile_open(const Census& census, const Leave& leave, const 
     state_ = JobState::queued;
     reason_ = "earlier jobs are being traced";
   }
-  if (!leave.informed || !traced_) return;
+  if (!leave.informed || !traced_) return mend_copies(census, leave, orders);
   if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
   if (reason_.empty() && homes_.has_holes()) reason_ = being_traced_again;
   copies_.mend(catalog_, homes_, census, catalog_.shortfall()[0] == 0, orders);
@@ -214,6 +242,15 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
                                 OrdersByNode& orders) {
   const auto [missing, short_of_two, short_of_three] = catalog_.shortfall();
   if (missing == 0 || !leave.informed) holed_at_.reset();
+  if (short_of_two == 0 && (differs_ || !leave.deed_is_safe)) {
+    traced_ = recomputing_ = false;
+    state_ = JobState::repairing;
+    reason_ = differs_ ? "the nodes hold other results than those that were confirmed: bring back those that "
+                         "held the job when it was done"
+              : leave.trouble.empty() ? "its record is not yet on two nodes' disks"
+                                      : leave.trouble;
+    return;
+  }
   if (short_of_two == 0) {
     if (state_ == JobState::repairing) copies_ = Copies(recorded_.id, outline_.shards(), outline_.legs());
     traced_ = recomputing_ = false;
@@ -225,7 +262,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
 
   state_ = JobState::repairing;
   if (!leave.informed || (leave.checking && !recomputing_)) {
-    reason_ = "nodes are checking their disks";
+    reason_ = checking_disks;
     return;
   }
   reason_ = reason_to_pause(census, leave);
@@ -238,6 +275,11 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
   if (leave.may_move_homes) place_homes(unfit_.apply_to(census), seeds, orders);
   copies_.mend(catalog_, homes_, census, false, orders);
   recomputing_ |= retrace_stuck_shards(census, leave);
+}
+
+double Supervisor::stored_until() const {
+  const std::uint32_t legs = catalog_.totals().shards_by_legs_stored.begin()->first;
+  return outline_.timeline.time_at(legs == 0 ? 0 : outline_.leg_end(legs - 1));
 }
 
 JobStatus Supervisor::progress() const {
@@ -255,7 +297,7 @@ JobStatus Supervisor::progress() const {
     const std::uint64_t trajectories = std::min(reach.shards * outline_.plan.shard_size, status.trajectories);
     steps_left_at_most += (trajectories - reach.finished) * (outline_.timeline.steps - step_at(reached));
   }
-  status.stored_until = outline_.timeline.time_at(step_at(totals.shards_by_legs_stored.begin()->first));
+  status.stored_until = stored_until();
   status.share_done = static_cast<double>(totals.legs_traced) / shards / legs;
   status.elapsed_s = platform::seconds(clock_.now() - submitted_at_);
 
@@ -271,6 +313,13 @@ JobStatus Supervisor::progress() const {
 
 JobStatus Supervisor::status() const {
   const bool repairing = recorded_.state == JobState::done && state_ == JobState::repairing;
+  if (recorded_.state == JobState::failed || recorded_.state == JobState::cancelled) {
+    JobStatus status = recorded_;
+    const double start = outline_.timeline.start;
+    if (std::abs(stored_until() - start) < std::abs(status.stored_until - start))
+      status.stored_until = stored_until();
+    return status;
+  }
   if (!is_open() && !repairing) return recorded_;
   JobStatus status = progress();
   if (repairing) {

@@ -21,13 +21,18 @@ class Supervisor {
     bool checking = false;   // some node is still checking its disk
     bool spare_time = false;
     bool may_move_homes = true;
-    std::string trouble;  // of the cluster, which pauses any job
+    bool deed_is_safe = false;  // two disks have the job's end in its deed
+    std::string trouble;        // of the cluster, which pauses any job
   };
 
   // `age` is how long ago the job was submitted.
   Supervisor(const JobRecord& record, Duration age, platform::Clock& clock, spdlog::logger& log);
   void set_record(const JobRecord& record);
 
+  // The registry has lost something without which the job cannot be traced; or else `what` is empty.
+  void set_loss(std::string what) { loss_ = std::move(what); }
+
+  JobId id() const { return recorded_.id; }
   Catalog& catalog() { return catalog_; }
   const Catalog& catalog() const { return catalog_; }
   // `activity` is null if the node has not started the job.
@@ -42,6 +47,12 @@ class Supervisor {
   std::optional<JobStatus> ending(const Census& census) const;
 
   bool is_open() const { return recorded_.state == JobState::queued; }
+  bool is_covered() const { return covered_at_.has_value(); }  // everything is stored twice
+  // For a done job: whether every leg has a copy, and together they have its digest; or have another.
+  bool is_as_confirmed() const { return catalog_.shortfall()[0] == 0 && !differs_; }
+  bool differs() const { return differs_; }
+  // The catalog should be told the outcomes with which the job was done.
+  bool needs_outcomes() const;
   bool wants_tracing() const { return is_open() || recomputing_; }
   // It wants that, and this version of the nodes can do it without crashing.
   bool can_be_traced() const;
@@ -52,6 +63,7 @@ class Supervisor {
   Duration set_aside_at() const { return set_aside_at_; }
   bool is_traced() const { return traced_; }
   bool has_started(NodeId node) const { return nodes_.contains(node); }
+  bool has_any_started() const { return !nodes_.empty(); }
   bool have_all_started(const membership::View& view) const;  // that are alive
   std::uint64_t place() const { return place_; }
   const job::Job& outline() const { return outline_; }
@@ -71,11 +83,13 @@ class Supervisor {
     bool waits_for_homes = false, lacks_room = false, is_stepping = false;
     std::optional<Error> trouble;
   };
+  void note_done();
   void retire(NodeId node);
   void reconcile_open(const Census& census, const Leave& leave, const SeedSource& seeds,
                       OrdersByNode& orders);
   void reconcile_done(const Census& census, const Leave& leave, const SeedSource& seeds,
                       OrdersByNode& orders);
+  void mend_copies(const Census& census, const Leave& leave, OrdersByNode& orders);
   bool retrace_stuck_shards(const Census& census, const Leave& leave);
   void place_homes(const Census& census, const SeedSource& seeds, OrdersByNode& orders);
   job::Occupancy occupancy(const membership::View& view) const;
@@ -88,6 +102,7 @@ class Supervisor {
   std::string reason_for_standstill(const Census& census) const;
   std::optional<std::string> reason_to_fail() const;
   JobStatus progress() const;
+  double stored_until() const;
   job::Digest digest() const;
 
   JobStatus recorded_;
@@ -116,7 +131,8 @@ class Supervisor {
 
   std::optional<Duration> covered_at_;  // since when everything has been stored twice
   std::optional<Duration> holed_at_;    // since when a done job has lacked a leg altogether
-  bool traced_ = false, recomputing_ = false, recomputed_differently_ = false;
+  bool traced_ = false, recomputing_ = false, differs_ = false, mending_ = false;
+  std::string loss_;
   JobState state_;
   std::string reason_;
 };

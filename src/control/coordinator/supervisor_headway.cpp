@@ -21,6 +21,7 @@ bool Supervisor::have_all_started(const membership::View& view) const {
 }
 
 std::string Supervisor::hindrance(const Census& census) const {
+  if (!loss_.empty()) return loss_;
   for (const auto& [id, node] : nodes_) {
     if (!node.trouble || !census.view.alive(id)) continue;
     return fmt::format("node {} ({}): {}", id, census.view.members[id].address, node.trouble->message);

@@ -10,10 +10,12 @@ namespace tidewright::control {
 // A check costs etcd's members milliseconds, and one serves all who asked before it began.
 constexpr Duration between_checks_min = 40ms;
 
-Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch)
+Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch, std::uint64_t incarnation)
     : platform_(platform),
       watch_(watch),
       epoch_(epoch),
+      incarnation_(incarnation),
+      latest_(static_cast<Revision>(epoch)),
       answered_at_(watch.now()),
       held_at_(platform.clock.now() - 1h),
       vigil_due_(platform.clock.now()) {}
@@ -28,12 +30,18 @@ void Tenure::commit(platform::Registry::Transaction transaction, std::function<v
   const bool fence_alone = transaction.expect.empty();
   transaction.expect.emplace_back(keys::lead, static_cast<Revision>(epoch_));
   auto answered = [this, self = std::weak_ptr(self_), began = platform_.clock.now(), fence_alone,
-                   done = std::move(done)](Result<Revision> revision) {
+                   before = latest_, done = std::move(done)](Result<Revision> revision) {
     if (self.expired()) return;
     if (revision && *revision == 0) {
       deposed_ |= fence_alone;
       revision = unavailable("the coordinator is changing");
+    } else if (revision && *revision < before) {
+      deposed_ = went_back_ = true;
+      revision = unavailable("the coordinator is changing");
     } else if (revision) {
+      // In so long a silence another registry may have been founded, whose lead has the same revision.
+      if (platform_.clock.now() - held_at_ > 3s && latest_ > static_cast<Revision>(epoch_)) read_lead([] {});
+      latest_ = std::max(latest_, *revision);
       held_at_ = std::max(held_at_, began);
       answered_at_ = watch_.now();
     }
@@ -55,7 +63,8 @@ void Tenure::read_lead(std::function<void()> done) {
     checking_ = false;
     if (!entries) return;
     const auto lead = std::ranges::find(*entries, keys::lead, &platform::Registry::Entry::key);
-    if (lead != entries->end() && lead->revision == static_cast<Revision>(epoch_)) {
+    if (lead != entries->end() && lead->revision == static_cast<Revision>(epoch_) &&
+        wire::decode<Lead>(lead->value).value_or(Lead()).incarnation == incarnation_) {
       checked_at_ = began;
     } else {
       deposed_ = true;

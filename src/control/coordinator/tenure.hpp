@@ -13,7 +13,7 @@ class Tenure {
   using Entries = std::vector<platform::Registry::Entry>;
   using Revision = platform::Registry::Revision;
 
-  Tenure(platform::Platform platform, Watch& watch, Epoch epoch);
+  Tenure(platform::Platform platform, Watch& watch, Epoch epoch, std::uint64_t incarnation);
 
   void get(const std::string& prefix, std::function<void(const Result<Entries>&)> done);
   // An unmet expectation is an error too. After any error the commit may or may not have happened.
@@ -26,6 +26,8 @@ class Tenure {
   void check(std::function<void()> done);
 
   bool deposed() const { return deposed_; }
+  // The registry is not the one that made this coordinator, or has lost some of its writes.
+  bool went_back() const { return went_back_; }
   // How long the registry has gone without taking a write.
   Duration unanswered_for() { return watch_.now() - answered_at_; }
   // It was still the coordinator at this moment, or later.
@@ -39,9 +41,11 @@ class Tenure {
   platform::Platform platform_;
   Watch& watch_;
   Epoch epoch_;
+  std::uint64_t incarnation_;
+  Revision latest_;
   std::shared_ptr<Tenure*> self_ = std::make_shared<Tenure*>(this);
 
-  bool deposed_ = false, writing_vigil_ = false, checking_ = false;
+  bool deposed_ = false, went_back_ = false, writing_vigil_ = false, checking_ = false;
   Duration answered_at_;
   platform::Instant held_at_, checked_at_ = held_at_, check_due_ = held_at_, vigil_due_;
   std::unique_ptr<platform::Alarm> check_alarm_;

@@ -64,6 +64,13 @@ Certificate self_signed(EVP_PKEY* key, const std::vector<std::string>& hosts) {
   return certificate;
 }
 
+Credentials::Key derive(const Credentials::Key& key, std::string_view purpose) {
+  Credentials::Key derived;
+  TW_CHECK(HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const unsigned char*>(purpose.data()),
+                purpose.size(), derived.data(), nullptr) != nullptr);
+  return derived;
+}
+
 }  // namespace
 
 Credentials Credentials::draw(const std::vector<std::string>& etcd_hosts) {
@@ -81,12 +88,15 @@ Credentials Credentials::draw(const std::vector<std::string>& etcd_hosts) {
 
 Credentials Credentials::for_readers() const {
   if (read_only) return *this;
-  constexpr std::string_view purpose = "tidewright reader";
-  const Key own = key_bytes().value();
-  Key derived;
-  TW_CHECK(HMAC(EVP_sha256(), own.data(), own.size(), reinterpret_cast<const unsigned char*>(purpose.data()),
-                purpose.size(), derived.data(), nullptr) != nullptr);
+  const Key derived = derive(key_bytes().value(), "tidewright reader");
   return {.key = fmt::format("{:02x}", fmt::join(derived, "")), .read_only = true};
+}
+
+std::uint64_t Credentials::cluster_id() const {
+  const Key derived = derive(key_bytes().value(), "tidewright cluster");
+  std::uint64_t id = 0;
+  std::memcpy(&id, derived.data(), sizeof id);
+  return id;
 }
 
 std::optional<Credentials::Key> Credentials::key_bytes() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <cstdint>
 #include <optional>
 #include <string>
 #include <vector>
@@ -20,6 +21,8 @@ struct Credentials {
 
   // What may only read. Its key is derived from ours, and does not reveal it.
   Credentials for_readers() const;
+  // Tells this cluster's data from another's, and does not reveal the key.
+  std::uint64_t cluster_id() const;
   std::optional<Key> key_bytes() const;
   bool certificate_fits_private_key() const;
 };

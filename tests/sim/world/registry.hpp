@@ -1,5 +1,5 @@
-// The registry, as one linearizable map that never forgets. Its members and their votes are not
-// simulated: a lost quorum is an outage, and a minority is a machine that cannot reach it.
+// The registry, as one linearizable map that forgets only if a test says so. Its members and their votes are
+// not simulated: a lost quorum is an outage, and a minority is a machine that cannot reach it.
 #pragma once
 
 #include <map>
@@ -24,6 +24,15 @@ class RegistryService {
   std::vector<Entry> peek(const std::string& prefix) const;  // for onlookers: it adds no load
   std::vector<Entry> get(const std::string& prefix);
   Result<Revision> commit(const Transaction& transaction);
+  // An empty one stands for a new founding.
+  struct Backup {
+    std::map<std::string, Entry> entries;
+    Revision revision = 0;
+  };
+  Backup backup() const { return {entries_, revision_}; }
+  void go_back_to(Backup backup) {
+    std::tie(entries_, revision_) = std::tie(backup.entries, backup.revision);
+  }
   bool serves(std::size_t machine) const { return !down && !cut_off.contains(machine); }
   const Load& load() const { return load_; }
 

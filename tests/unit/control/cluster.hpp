@@ -58,6 +58,7 @@ class PretendTracer final : public Tracer {
   Duration nap{}, worked{};
   std::vector<ledger::TraceOrder> orders;
   std::optional<Error> trouble;
+  std::uint64_t skew = 0;           // gives other results, as if the wind had changed
   std::map<JobId, Error> troubles;  // of single jobs
 
  private:
@@ -74,7 +75,7 @@ class PretendTracer final : public Tracer {
     const store::ChunkKey key{order.job, order.shard, leg};
     const std::uint64_t size = job.trajectories_of(key.shard).size();
     store::Checkpoint checkpoint = store::sample::checkpoint(job, key);
-    checkpoint.tally.digest = {key.shard + 1U, leg};
+    checkpoint.tally.digest = {key.shard + 1U + skew, leg};
     checkpoint.tally.finished = leg + 1 == job.legs() ? size : 0;
     work.steps += size * job.plan.leg_steps;
     store_.keep(key, store::sample::without_records(job, key, checkpoint), [this, key, end = order.end_leg] {
@@ -95,6 +96,7 @@ class Cluster final : private platform::Network::Receiver {
     sim::Machine* machine = nullptr;
     store::Store* store = nullptr;
     PretendTracer* tracer = nullptr;
+    store::ClusterId cluster_id = 1;
 
     sim::Process& process() const { return *machine->running(); }
   };
@@ -114,11 +116,17 @@ class Cluster final : private platform::Network::Receiver {
   void start(std::size_t index) {
     Node& node = nodes[index];
     sim::Process& process = node.machine->start();
-    node.store = &process.host<store::Store>(process.platform());
+    node.store = &process.host<store::Store>(process.platform(), node.cluster_id);
     node.tracer = &process.host<PretendTracer>(process.clock, *node.store);
     const std::string host = "host" + std::to_string(index / nodes_per_host_);
     process.host<Control>(process.platform(), membership::Member{node.machine->address, host}, *node.store,
-                          *node.tracer);
+                          *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(), [this, index] {
+                            world.after(0s, [this, index] {
+                              if (nodes[index].machine->running() == nullptr) return;
+                              nodes[index].machine->kill();
+                              start(index);
+                            });
+                          });
   }
 
   bool await(const std::function<bool()>& condition, Duration limit) {

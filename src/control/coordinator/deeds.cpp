@@ -1,0 +1,286 @@
+#include "control/coordinator/deeds.hpp"
+
+#include "base/stored.hpp"
+#include "store/holders.hpp"
+
+namespace tidewright::control {
+namespace {
+
+using store::Rank;
+using store::Stamp;
+
+constexpr std::size_t jobs_per_pulse_max = 32, bytes_per_pulse_max = 2 * MiB;
+constexpr std::size_t fetches_max = 8, burials_per_pulse_max = 64;
+constexpr std::size_t spare_keepers_max = 8;
+constexpr Duration another_keeper_after = 1s;
+constexpr Duration fetch_again_after = 2s;
+constexpr Duration gathering_max = 10s;
+constexpr std::size_t slow_link_bytes_each_second = MiB;
+
+Stamp stamp_of(const JobStatus& status) {
+  switch (status.state) {
+    case JobState::deleted: return {Rank::deleted};
+    case JobState::done: return {Rank::done, status.digest.value_or(job::Digest()).low};
+    case JobState::failed:
+    case JobState::cancelled: return {Rank::stopped};
+    default: return {Rank::open};
+  }
+}
+
+bool has(const store::Filed& filed, Stamp stamp) { return filed.defined && !stamp.replaces(filed.stamp); }
+
+}  // namespace
+
+void Deeds::report(NodeId node, JobId id, const store::Filed& filed) {
+  Kept& kept = jobs_[id];
+  kept.filed[node] = filed;
+  if (filed == store::Filed()) kept.filed.erase(node);
+  if (kept.sent.contains(node) && has(filed, kept.sent.at(node).stamp)) kept.sent.erase(node);
+  kept.settled.reset();
+  unjudged_.insert(id);
+}
+
+void Deeds::forget(NodeId node) {
+  for (auto& [id, kept] : jobs_) {
+    kept.filed.erase(node);
+    kept.sent.erase(node);
+  }
+}
+
+const JobRecord* Deeds::recorded(JobId id) const { return book_.was_dropped(id) ? nullptr : book_.find(id); }
+
+// A deletion counts even if the node that told of it has gone since.
+Stamp Deeds::best(JobId id) const {
+  Stamp best;
+  if (!jobs_.contains(id)) return best;
+  bool defined = recorded(id) != nullptr;
+  for (const auto& [node, filed] : jobs_.at(id).filed) {
+    if (filed.stamp.rank == Rank::deleted) return filed.stamp;
+    if (!nodes_.view().alive(node)) continue;
+    defined |= filed.defined;
+    if (filed.stamp.rank > best.rank) best = filed.stamp;
+  }
+  return defined ? best : Stamp();
+}
+
+// While the registry has a job, it alone decides whether a finished one is done.
+bool Deeds::is_returning(JobId id) const {
+  const Rank kept = best(id).rank;
+  const JobRecord* record = recorded(id);
+  if (record == nullptr) return kept != Rank::none;
+  return kept > Rank::finished && kept > stamp_of(record->status).rank;
+}
+
+bool Deeds::is_twice(JobId id, Stamp stamp) const {
+  if (!jobs_.contains(id)) return false;
+  const Census census = nodes_.census();
+  std::vector<NodeId> nodes;
+  for (const auto& [node, filed] : jobs_.at(id).filed) {
+    // A cancelled job's deed has a higher rank than a finished one's, but does not say as much.
+    const bool says_less = stamp.rank == Rank::finished && filed.stamp.rank == Rank::stopped;
+    if (!census.view.alive(node) || !has(filed, stamp) || says_less) continue;
+    if (!nodes.empty() && store::stored_twice(census.view, std::array{nodes[0], node}, census.several_hosts))
+      return true;
+    nodes.push_back(node);
+  }
+  return store::stored_twice(census.view, nodes, census.several_hosts);
+}
+
+bool Deeds::is_safe(JobId id) const {
+  Stamp stamp = stamp_of(book_.find(id)->status);
+  if (stamp.rank == Rank::done) stamp.rank = Rank::finished;
+  return is_twice(id, stamp);
+}
+
+bool Deeds::is_on_a_living_node(JobId id) const {
+  return jobs_.contains(id) && std::ranges::any_of(jobs_.at(id).filed, [this](const auto& each) {
+           return nodes_.view().alive(each.first) && each.second.stamp.rank != Rank::deleted;
+         });
+}
+
+// Those that have chunks or an earlier deed. If they are too few or too slow, others stand in.
+std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stamp) {
+  const Census census = nodes_.census();
+  std::set<NodeId> involved;
+  for (const NodeId node : job.catalog().holders()) involved.insert(node);
+  for (const auto& [node, filed] : kept.filed) involved.insert(node);
+  std::erase_if(involved, [&](NodeId node) { return !census.view.alive(node); });
+  std::vector<NodeId> nodes(involved.begin(), involved.end());
+  if (std::exchange(kept.short_of, stamp) != stamp) kept.short_since.reset();
+  if (is_twice(job.id(), stamp)) {
+    kept.short_since.reset();
+    return nodes;
+  }
+
+  if (!kept.short_since) kept.short_since = census.now;
+  auto spares = std::min<std::size_t>(
+      (census.now - *kept.short_since) / (another_keeper_after + census.pace.slack), spare_keepers_max);
+  const auto usable = [&](NodeId node) {
+    return census.nodes[node].status.disk.fault.empty() && !involved.contains(node);
+  };
+  const auto anchor = static_cast<NodeId>(job.id() % census.view.members.size());
+  for (bool enough = store::stored_twice(census.view, nodes, census.several_hosts);
+       !enough || spares-- > 0;) {
+    NodeId next = store::next_holder(census.view, anchor, nodes, usable);
+    if (next == no_node) next = store::next_holder(census.view, anchor, {}, usable);
+    if (next == no_node) break;
+    involved.insert(nodes.emplace_back(next));
+    enough = enough || store::stored_twice(census.view, nodes, census.several_hosts);
+  }
+  return nodes;
+}
+
+// Returns whether there was nothing to send, nor to wait for.
+bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
+  const JobId id = job.id();
+  const Census census = nodes_.census();
+  Kept& kept = jobs_[id];
+  Filing whole{id, {.stamp = stamp}}, part = whole;
+  bool settled = true;
+  for (const NodeId node : keepers(kept, job, stamp)) {
+    const store::Filed filed = kept.filed.contains(node) ? kept.filed.at(node) : store::Filed();
+    if (has(filed, stamp)) continue;
+    settled = false;
+    const bool on_its_way = kept.sent.contains(node) && census.now < kept.sent.at(node).until;
+    if (on_its_way && !stamp.replaces(kept.sent.at(node).stamp)) continue;
+    (filed.defined || on_its_way ? part : whole).nodes.push_back(node);
+  }
+  if (whole.nodes.empty() && part.nodes.empty()) return settled && !kept.short_since;
+
+  const SharedBytes definition = whole.nodes.empty() ? nullptr : book_.definition(id);
+  if (!whole.nodes.empty() && !book_.has_lost(keys::definition(id))) ++jobs_sent_;  // or being fetched
+  if (!definition) whole.nodes.clear();
+  if (!definition && part.nodes.empty()) return false;
+  if (definition) whole.deed.definition = *definition;
+
+  KeptRecord content{record};
+  if (stamp.rank == Rank::finished || (stamp.rank == Rank::done && job.is_as_confirmed())) {
+    content.outcomes = job.catalog().outcomes();
+  } else if (stamp.rank == Rank::done) {
+    const SharedBytes outcomes = book_.outcomes(id);
+    if (!outcomes && !book_.has_lost(keys::outcomes(id))) return false;
+    if (outcomes) content.outcomes = *outcomes;
+  }
+  whole.deed.record = part.deed.record = stored::encode(content);
+  for (Filing* filing : {&whole, &part}) {
+    if (filing->nodes.empty()) continue;
+    jobs_sent_ += filing == &part ? 1 : 0;
+    bytes_sent_ += filing->deed.bytes();
+    const Duration travel =
+        census.pace.patience() + 1s * (filing->deed.bytes() / slow_link_bytes_each_second);
+    for (const NodeId node : filing->nodes) {
+      Sent& sent = kept.sent[node];
+      const std::uint32_t tries = sent.stamp == stamp ? sent.tries : 0;
+      sent = {stamp, std::max(sent.until, census.now + travel * (1 << std::min(tries / 2, 5U))), tries + 1};
+    }
+    nodes_.send(std::move(*filing));
+  }
+  return false;
+}
+
+void Deeds::spread(const Supervisor& job) {
+  const JobRecord* record = recorded(job.id());
+  if (record == nullptr || record->status.state == JobState::deleted || returning_.contains(job.id())) return;
+  const Stamp stamp = stamp_of(record->status);
+  const std::tuple state{stamp, nodes_.view().version, job.catalog().holder_changes()};
+  const Kept& kept = jobs_[job.id()];
+  if (jobs_sent_ >= jobs_per_pulse_max || bytes_sent_ >= bytes_per_pulse_max) return;
+  if (kept.settled == state || (stamp.rank == Rank::open && job.is_covered())) return;
+  if (send(job, *record, stamp)) jobs_[job.id()].settled = state;
+}
+
+bool Deeds::spread_ending(const Supervisor& job, const JobStatus& ending) {
+  if (is_returning(job.id())) return false;
+  JobRecord record = *book_.find(job.id());
+  record.status = ending;
+  const Stamp stamp{Rank::finished, stamp_of(ending).results};
+  send(job, record, stamp);
+  return is_twice(job.id(), stamp);
+}
+
+void Deeds::restore(bool gathering) {
+  const Duration now = nodes_.census().now;
+  jobs_sent_ = bytes_sent_ = 0;
+  if (std::exchange(judged_view_, nodes_.view().version) != nodes_.view().version) {
+    for (const auto& [id, kept] : jobs_) unjudged_.insert(id);
+  }
+  for (const JobId id : std::exchange(unjudged_, {})) {
+    if (is_returning(id)) returning_.try_emplace(id, now);
+    const JobRecord* record = recorded(id);
+    if (jobs_.at(id).filed.empty() && (record == nullptr || record->status.state == JobState::deleted))
+      jobs_.erase(id);
+  }
+  std::erase_if(returning_, [this](const auto& each) { return !is_returning(each.first); });
+  const std::set<JobId> lacking = book_.lacking();
+  std::erase_if(fetches_, [&](const auto& each) {
+    const bool is_stuck = each.second.turn > 3 && now > each.second.due && fetches_.size() >= fetches_max;
+    return is_stuck || (!returning_.contains(each.first) && !lacking.contains(each.first));
+  });
+
+  for (const JobId id : lacking) fetch(id);
+  std::size_t burials = 0;
+  for (const auto& [id, since] : returning_) {
+    if (best(id).rank != Rank::deleted) {
+      if (!gathering || recorded(id) != nullptr || now - since > gathering_max) fetch(id);
+    } else if (burials++ < burials_per_pulse_max) {
+      book_.end({.id = id, .state = JobState::deleted}, [](Result<>) {});
+    }
+  }
+}
+
+// From one keeper after another, since the definition and the latest record may be intact on different ones.
+void Deeds::fetch(JobId id) {
+  if (!jobs_.contains(id) || (!fetches_.contains(id) && fetches_.size() >= fetches_max)) return;
+  const Census census = nodes_.census();
+  const Rank rank = best(id).rank;
+  const bool has_record = fetches_.contains(id) && fetches_.at(id).stamp.rank >= rank;
+  std::vector<NodeId> sources;
+  for (const auto& [node, filed] : jobs_.at(id).filed) {
+    if (census.view.alive(node) && (has_record ? filed.defined : filed.stamp.rank == rank))
+      sources.push_back(node);
+  }
+  if (sources.empty()) return;
+  Fetch& fetch = fetches_[id];
+  if (census.now < fetch.due) return;
+  fetch.due = census.now + fetch_again_after + census.pace.slack;
+  const NodeId source = sources[(census.now / 1ms + fetch.turn++) % sources.size()];
+  links_.send(census.view.members[source].address, FetchDeed{id});
+}
+
+void Deeds::on_fetched(FetchedDeed fetched) {
+  const auto found = fetches_.find(fetched.job);
+  if (found == fetches_.end()) return;
+  Fetch& got = found->second;
+  if (stored::unwrap(fetched.deed.definition))
+    got.definition = std::make_shared<const Bytes>(std::move(fetched.deed.definition));
+  auto kept = stored::decode<KeptRecord>(fetched.deed.record);
+  if (kept && kept->record.status.id == fetched.job && fetched.deed.stamp.replaces(got.stamp)) {
+    got.kept = std::move(*kept);
+    got.stamp = fetched.deed.stamp;
+  }
+  take(fetched.job, got);
+}
+
+void Deeds::take(JobId id, const Fetch& got) {
+  const JobRecord* record = recorded(id);
+  if (is_returning(id)) {
+    if (!got.kept || got.stamp.rank < best(id).rank || (record == nullptr && !got.definition)) return;
+    book_.restore(
+        *got.kept, record == nullptr ? got.definition : nullptr, [this, id](const Result<>& written) {
+          if (!written) return;
+          log_.warn("job {}: etcd had lost it, or its end, and has it back from the nodes", job_id_text(id));
+          fetches_.erase(id);
+        });
+    return;
+  }
+  if (record == nullptr || record->status.state == JobState::deleted) return;
+  const bool is_done = record->status.state == JobState::done && got.kept &&
+                       got.stamp.results == stamp_of(record->status).results;
+  const KeptRecord kept{*record, is_done ? got.kept->outcomes : Bytes()};
+  const SharedBytes lost_definition = book_.has_lost(keys::definition(id)) ? got.definition : nullptr;
+  if (lost_definition || (book_.has_lost(keys::outcomes(id)) && !kept.outcomes.empty()))
+    book_.restore(kept, lost_definition, [](Result<>) {});
+  book_.supply(id, got.definition, kept.outcomes);
+}
+
+}  // namespace tidewright::control

@@ -1,0 +1,76 @@
+// Sees that each job's deed lies beside its chunks, and on two disks at least; and gives the registry back
+// whatever the nodes have and it lacks: a job, its end, or its deletion.
+#pragma once
+
+#include "control/coordinator/nodes.hpp"
+#include "control/coordinator/supervisor.hpp"
+
+namespace tidewright::control {
+
+class Deeds {
+ public:
+  Deeds(spdlog::logger& log, Links& links, JobBook& book, Nodes& nodes)
+      : log_(log), links_(links), book_(book), nodes_(nodes) {}
+
+  void report(NodeId node, JobId id, const store::Filed& filed);
+  void forget(NodeId node);
+  void on_fetched(FetchedDeed fetched);
+
+  // Once a pulse. While nodes are still `gathering`, one may yet bring word that a lost job was deleted.
+  void restore(bool gathering);
+  // Once a pulse for each job, after restore().
+  void spread(const Supervisor& job);
+  // For a job that is about to be recorded as done. Returns whether two disks have that in its deed.
+  bool spread_ending(const Supervisor& job, const JobStatus& ending);
+
+  // Whether two disks have its end, as the registry has it.
+  bool is_safe(JobId id) const;
+  bool is_on_a_living_node(JobId id) const;
+  // Whether nodes know better than the registry, which is about to be put right.
+  bool is_returning(JobId id) const;
+  bool is_any_returning() const { return !returning_.empty(); }
+
+ private:
+  struct Sent {
+    store::Stamp stamp;
+    Duration until{};  // when it counts as lost
+    std::uint32_t tries = 0;
+  };
+  struct Kept {
+    std::map<NodeId, store::Filed> filed;
+    std::map<NodeId, Sent> sent;
+    std::optional<Duration> short_since;  // of two copies, at `short_of`
+    store::Stamp short_of;
+    // All was as it should be at this stamp, version of the view and count of changes of holders.
+    std::optional<std::tuple<store::Stamp, std::uint64_t, std::uint64_t>> settled;
+  };
+  struct Fetch {
+    Duration due{};
+    std::size_t turn = 0;
+    SharedBytes definition;
+    std::optional<KeptRecord> kept;
+    store::Stamp stamp;
+  };
+
+  const JobRecord* recorded(JobId id) const;
+  store::Stamp best(JobId id) const;
+  bool is_twice(JobId id, store::Stamp stamp) const;
+  std::vector<NodeId> keepers(Kept& kept, const Supervisor& job, store::Stamp stamp);
+  bool send(const Supervisor& job, const JobRecord& record, store::Stamp stamp);
+  void fetch(JobId id);
+  void take(JobId id, const Fetch& got);
+
+  spdlog::logger& log_;
+  Links& links_;
+  JobBook& book_;
+  Nodes& nodes_;
+
+  std::map<JobId, Kept> jobs_;
+  std::set<JobId> unjudged_;  // reported since the last pulse
+  std::uint64_t judged_view_ = 0;
+  std::map<JobId, Duration> returning_;  // since when
+  std::map<JobId, Fetch> fetches_;
+  std::size_t jobs_sent_ = 0, bytes_sent_ = 0;  // in this pulse
+};
+
+}  // namespace tidewright::control

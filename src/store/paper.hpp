@@ -1,0 +1,61 @@
+// A job's deed, as a store sees it: two strings of bytes, and how far the job had come.
+#pragma once
+
+#include "base/bytes.hpp"
+#include "base/ids.hpp"
+
+namespace tidewright::store {
+
+// The same for every founding of a cluster's registry, and for no other cluster.
+using ClusterId = std::uint64_t;
+
+// Of two records of one job, the one with the higher rank holds.
+enum class Rank : std::uint8_t {
+  none,
+  open,
+  finished,  // all was stored twice, and the registry was about to be told
+  stopped,   // cancelled or failed
+  done,
+  deleted,
+};
+
+struct Stamp {
+  Rank rank = Rank::none;
+  std::uint64_t results = 0;  // part of their digest, once there is one
+
+  bool operator==(const Stamp&) const = default;
+  // Until the registry has it, a job may finish again, and with other results.
+  bool replaces(const Stamp& other) const {
+    return rank > other.rank || (rank == Rank::finished && other.rank == rank && results != other.results);
+  }
+  void fields(auto& visit) {
+    visit(1, rank);
+    visit(2, results);
+  }
+  void serialize(auto& archive) { archive(rank, results); }
+};
+
+// Either part may be empty.
+struct Deed {
+  Bytes definition;
+  Bytes record;
+  Stamp stamp;  // of the record
+
+  std::size_t bytes() const { return definition.size() + record.size(); }
+  void fields(auto& visit) {
+    visit(1, definition);
+    visit(2, record);
+    visit(3, stamp);
+  }
+  void serialize(auto& archive) { archive(definition, record, stamp); }
+};
+
+// How much of a deed is synced on a disk.
+struct Filed {
+  bool defined = false;
+  Stamp stamp;
+
+  bool operator==(const Filed&) const = default;
+};
+
+}  // namespace tidewright::store

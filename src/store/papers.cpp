@@ -1,0 +1,314 @@
+#include "store/papers.hpp"
+
+#include <fmt/format.h>
+#include <xxhash.h>
+
+#include <charconv>
+
+#include "base/stored.hpp"
+
+namespace tidewright::store {
+namespace {
+
+constexpr std::uint64_t file_bytes_max = 64 * MiB;  // a sound one has a tenth of that at most
+constexpr std::size_t unwritten_bytes_max = 16 * MiB;
+constexpr std::size_t reads_max = 8;
+// Papers may use the room that chunks leave free, but not the last of it.
+constexpr std::uint64_t room_left_bytes = 16 * KiB;
+
+const std::string burials_name = "deleted.jobs";
+constexpr std::size_t burial_bytes = 33;
+
+std::string name_of(JobId job) { return fmt::format("{:016x}.job", job); }
+
+JobId id_in(std::string_view text) {
+  JobId job = 0;
+  std::from_chars(text.data(), text.data() + std::min<std::size_t>(text.size(), 16), job, 16);
+  return job;
+}
+
+// Each line checks itself, so damage costs only the lines that it touches.
+std::string burial_of(JobId job, ClusterId cluster) {
+  return fmt::format("{:016x}{:016x}\n", job, XXH3_64bits_withSeed(&job, sizeof job, cluster));
+}
+
+std::set<JobId> burials_in(ByteView bytes, ClusterId cluster) {
+  const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  std::set<JobId> jobs;
+  for (std::size_t at = 0; at + burial_bytes <= text.size(); ++at) {
+    if (text[at + burial_bytes - 1] != '\n') continue;
+    const std::string_view line = text.substr(at, burial_bytes);
+    if (line == burial_of(id_in(line), cluster)) jobs.insert(id_in(line));
+  }
+  return jobs;
+}
+
+// A job's file is a run of these, each behind a Head. After damage the next Head is searched for.
+struct Page {
+  ClusterId cluster = 0;
+  JobId job = 0;
+  Deed part;
+
+  void fields(auto& visit) {
+    visit(1, cluster);
+    visit(2, job);
+    visit(3, part);
+  }
+};
+
+struct Head {
+  static constexpr std::uint64_t signature = 0x3172657061507754;  // "TwPaper1"
+
+  std::uint64_t magic = signature;
+  std::uint64_t bytes = 0;
+};
+
+void add_page(Bytes& to, const Page& page) {
+  const Bytes bytes = stored::encode(page);
+  append(to, bytes_of(Head{.bytes = bytes.size()}));
+  append(to, bytes);
+}
+
+void merge(Deed& deed, Deed part) {
+  if (!part.definition.empty()) deed.definition = std::move(part.definition);
+  if (part.record.empty() || !part.stamp.replaces(deed.stamp)) return;
+  deed.record = std::move(part.record);
+  deed.stamp = part.stamp;
+}
+
+struct Contents {
+  Deed deed;
+  bool foreign = false;
+};
+
+Contents contents_of(ByteView rest, JobId job, ClusterId cluster) {
+  Contents contents;
+  const ByteView signature = bytes_of(Head::signature);
+  while ((rest = {std::ranges::search(rest, signature).begin(), rest.end()}).size() >= sizeof(Head)) {
+    const std::uint64_t bytes = load<Head>(rest.data()).bytes;
+    auto page = stored::decode<Page>(
+        rest.subspan(sizeof(Head), std::min<std::uint64_t>(bytes, rest.size() - sizeof(Head))));
+    rest = rest.subspan(page ? std::min<std::uint64_t>(sizeof(Head) + bytes, rest.size()) : 1);
+    if (!page || page->job != job) continue;
+    contents.foreign |= page->cluster != cluster;
+    if (page->cluster == cluster) merge(contents.deed, std::move(page->part));
+  }
+  return contents;
+}
+
+}  // namespace
+
+Papers::Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, std::function<void()> changed)
+    : platform_(platform),
+      shelf_(shelf),
+      cluster_(cluster),
+      changed_(std::move(changed)),
+      later_(platform.clock) {}
+
+void Papers::on_listing(const Log::Listing& listing) {
+  std::set<JobId> there;
+  burials_listed_size_ = 0;
+  for (const auto& [name, size] : listing) {
+    const JobId job = id_in(name);
+    if (name == burials_name) burials_listed_size_ = size;
+    if (!name.ends_with(".job") || name != name_of(job)) continue;
+    there.insert(job);
+    const auto known = sizes_.find(job);
+    if (known == sizes_.end() || known->second != size || buried_.contains(job)) unread_.insert(job);
+  }
+  std::erase_if(sizes_, [&](const auto& file) { return !there.contains(file.first); });
+  if (std::erase_if(filed_, [&](const auto& file) { return !there.contains(file.first); }) > 0) changed_();
+  burials_unread_ |= burials_size_ != burials_listed_size_;
+  burials_due_ = true;
+
+  // One file is read again each time, so that damage is found and mended.
+  if (std::exchange(listed_, true)) {
+    const auto turn = there.upper_bound(scrubbed_);
+    scrubbed_ = turn == there.end() ? 0 : *turn;
+    if (turn == there.end()) burials_unread_ = true;
+    if (turn != there.end()) check(*turn);
+  }
+  next();
+}
+
+void Papers::check(JobId job) {
+  const auto file = sizes_.find(job);
+  if (file == sizes_.end()) return;
+  platform_.disk.uncache(name_of(job), 0, file->second);
+  unread_.insert(job);
+  next();
+}
+
+void Papers::file(JobId job, Deed deed) {
+  std::size_t bytes = deed.bytes();
+  for (const auto& [other, waiting] : unwritten_) bytes += other == job ? 0 : waiting.bytes();
+  if (bytes > unwritten_bytes_max || deed.stamp.rank >= Rank::deleted) return;
+  merge(unwritten_[job], std::move(deed));
+  next();
+}
+
+void Papers::bury(JobId job) {
+  if (!buried_.insert(job).second) return;
+  unrecorded_.insert(job);
+  if (sizes_.contains(job)) unwanted_.insert(job);
+  // Many come at once, and share a sync.
+  if (!std::exchange(burials_due_, true)) later_([this] { next(); });
+}
+
+void Papers::next() {
+  while (!busy_ && listed_) {
+    if (std::exchange(burials_unread_, false)) {
+      load_burials();
+    } else if (std::exchange(burials_due_, false)) {
+      write_burials();
+    } else if (!unwanted_.empty()) {
+      remove(unwanted_.extract(unwanted_.begin()).value());
+    } else if (!unwritten_.empty() && loaded_) {
+      auto waiting = unwritten_.extract(unwritten_.begin());
+      write(waiting.key(), std::move(waiting.mapped()));
+    } else if (!unread_.empty()) {
+      load(unread_.extract(unread_.begin()).value());
+    } else if (!std::exchange(loaded_, true)) {
+      changed_();
+    } else {
+      return;
+    }
+  }
+}
+
+void Papers::finish() {
+  busy_ = false;
+  next();
+}
+
+void Papers::load_burials() {
+  const auto take = [this](ByteView bytes) {
+    std::set<JobId> found = burials_in(bytes, cluster_);
+    burials_size_ = bytes.size();
+    unrecorded_.clear();
+    std::ranges::set_difference(buried_, found, std::inserter(unrecorded_, unrecorded_.end()));
+    burials_due_ = true;
+    const std::size_t before = buried_.size();
+    buried_.merge(found);
+    if (buried_.size() > before) changed_();
+  };
+  if (burials_listed_size_ == 0 && burials_size_.value_or(0) == 0) return take({});
+  busy_ = true;
+  platform_.disk.read(burials_name, 0, file_bytes_max, [this, take](Result<Bytes> bytes) {
+    if (bytes || burials_listed_size_ == 0) {
+      take(bytes ? ByteView(*bytes) : ByteView());
+    } else {
+      burials_size_.reset();
+    }
+    finish();
+  });
+}
+
+// If this fails, the next listing has it tried again. Deleting goes on regardless, since that makes room.
+void Papers::write_burials() {
+  if (unrecorded_.empty() || !has_room(unrecorded_.size() * burial_bytes)) return;
+  Bytes lines;
+  for (const JobId job : unrecorded_) {
+    const std::string line = burial_of(job, cluster_);
+    tidewright::append(lines, std::as_bytes(std::span(line)));
+  }
+  const std::size_t bytes = lines.size();
+  append(burials_name, std::move(lines), [this, bytes, jobs = unrecorded_](bool synced) {
+    if (burials_size_) *burials_size_ += bytes;
+    if (synced) std::erase_if(unrecorded_, [&](JobId job) { return jobs.contains(job); });
+  });
+}
+
+void Papers::load(JobId job) {
+  if (buried_.contains(job)) return remove(job);
+  busy_ = true;
+  const auto take = [this, job](Result<Bytes> bytes) {
+    const Contents contents = bytes ? contents_of(*bytes, job, cluster_) : Contents();
+    if (contents.foreign && !sizes_.contains(job))
+      platform_.log.warn("store: job {:016x} is another cluster's, and its files are left alone", job);
+    if (bytes) {
+      sizes_[job] = bytes->size();
+    } else {
+      sizes_.erase(job);  // so the next listing has it read again
+    }
+    const Filed found{!contents.deed.definition.empty(), contents.deed.stamp};
+    const bool is_news = !filed_.contains(job) || filed_.at(job) != found;
+    set(job, is_news && unsure_.contains(job) ? Filed() : found);
+    finish();
+  };
+  const auto read = [this, job, take](const Result<>&) {
+    platform_.disk.read(name_of(job), 0, file_bytes_max, take);
+  };
+  if (sizes_.contains(job)) return read({});
+  platform_.disk.sync(name_of(job), read);  // it may be a copy that someone has just put back
+}
+
+void Papers::write(JobId job, Deed deed) {
+  if (buried_.contains(job)) return;
+  Filed filed = filed_.contains(job) ? filed_.at(job) : Filed();
+  Bytes pages;
+  if (!deed.definition.empty() && !std::exchange(filed.defined, true))
+    add_page(pages, {cluster_, job, {.definition = std::move(deed.definition)}});
+  if (!deed.record.empty() && deed.stamp.replaces(filed.stamp)) {
+    filed.stamp = deed.stamp;
+    add_page(pages, {cluster_, job, {.record = std::move(deed.record), .stamp = deed.stamp}});
+  }
+  const std::uint64_t size = pages.size() + (sizes_.contains(job) ? sizes_.at(job) : 0);
+  if (pages.empty() || size > file_bytes_max || !has_room(pages.size())) return;
+  append(name_of(job), std::move(pages), [this, job, filed, size](bool synced) {
+    sizes_[job] = size;
+    if (!synced) return void(unsure_.insert(job));
+    unsure_.erase(job);
+    set(job, filed);
+  });
+}
+
+void Papers::remove(JobId job) {
+  busy_ = true;
+  platform_.disk.remove(name_of(job), [this, job](const Result<>&) {
+    sizes_.erase(job);
+    unsure_.erase(job);
+    set(job, {});
+    finish();
+  });
+}
+
+void Papers::append(const std::string& name, Bytes bytes, std::function<void(bool)> done) {
+  busy_ = true;
+  const auto end = [this, done = std::move(done)](const Result<>& result) {
+    done(result.has_value());
+    if (!result) shelf_.note_failed_write(result.error());
+    finish();
+  };
+  platform_.disk.append(name, std::make_shared<const Bytes>(std::move(bytes)),
+                        [this, name, end](const Result<>& appended) {
+                          appended ? platform_.disk.sync(name, end) : end(appended);
+                        });
+}
+
+void Papers::set(JobId job, Filed filed) {
+  if (buried_.contains(job) && sizes_.contains(job)) unwanted_.insert(job);
+  if (filed == (filed_.contains(job) ? filed_.at(job) : Filed())) return;
+  filed_[job] = filed;
+  if (filed == Filed()) filed_.erase(job);
+  changed_();
+}
+
+bool Papers::has_room(std::size_t bytes) const {
+  return !shelf_.log().failing() && platform_.disk.free_bytes() >= bytes + room_left_bytes;
+}
+
+void Papers::read(JobId job, std::function<void(Deed)> done) {
+  if (!filed_.contains(job) || buried_.contains(job)) return later_([done = std::move(done)] { done({}); });
+  if (reads_ >= reads_max) return;
+  ++reads_;
+  platform_.disk.read(
+      name_of(job), 0, file_bytes_max, [this, job, done = std::move(done)](Result<Bytes> bytes) {
+        --reads_;
+        Deed deed = bytes ? contents_of(*bytes, job, cluster_).deed : Deed();
+        if (filed_.contains(job) && filed_.at(job) != Filed{!deed.definition.empty(), deed.stamp}) check(job);
+        done(std::move(deed));
+      });
+}
+
+}  // namespace tidewright::store

@@ -1,0 +1,67 @@
+// What a node keeps beside the chunks, so that a job outlives the registry: each job's definition and record,
+// which together are its deed, and the ids of the jobs that were deleted. docs/storage.md has the formats.
+#pragma once
+
+#include <set>
+
+#include "store/paper.hpp"
+#include "store/shelf.hpp"
+
+namespace tidewright::store {
+
+class Papers {
+ public:
+  // Papers of another cluster are left alone, and count for nothing.
+  Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, std::function<void()> changed);
+
+  // Until then, more may be on the disk than filed() and buried() say.
+  bool loaded() const { return loaded_; }
+  const std::map<JobId, Filed>& filed() const { return filed_; }
+  const std::set<JobId>& buried() const { return buried_; }
+
+  // Best effort: it has worked when filed() says so. A record never replaces one of a higher rank.
+  void file(JobId job, Deed deed);
+  // Gives whatever is intact. If too many are waiting it does not call back.
+  void read(JobId job, std::function<void(Deed)> done);
+  // Reads the job's file again, from the device.
+  void check(JobId job);
+  // Notes for good that the job was deleted, and then removes its deed.
+  void bury(JobId job);
+  // Finds the files that are new, changed or gone.
+  void on_listing(const Log::Listing& listing);
+
+ private:
+  void next();
+  void finish();
+  void load_burials();
+  void write_burials();
+  void load(JobId job);
+  void write(JobId job, Deed deed);
+  void remove(JobId job);
+  void append(const std::string& name, Bytes bytes, std::function<void(bool)> done);
+  void set(JobId job, Filed filed);
+  bool has_room(std::size_t bytes) const;
+
+  platform::Platform platform_;
+  Shelf& shelf_;
+  const ClusterId cluster_;
+  std::function<void()> changed_;
+  Later later_;
+
+  // One thing is done at a time, reads for others apart.
+  bool listed_ = false, loaded_ = false, busy_ = false;
+  std::map<JobId, Filed> filed_;
+  std::map<JobId, std::uint64_t> sizes_;  // of the files, as last read or written
+  std::set<JobId> unread_, unwanted_;
+  std::set<JobId> unsure_;  // a write failed, so what can be read of these may yet not be durable
+  std::map<JobId, Deed> unwritten_;
+  JobId scrubbed_ = 0;
+  std::size_t reads_ = 0;
+
+  std::set<JobId> buried_, unrecorded_;  // the latter are not yet on the disk
+  std::optional<std::uint64_t> burials_size_;
+  std::uint64_t burials_listed_size_ = 0;
+  bool burials_unread_ = false, burials_due_ = false;
+};
+
+}  // namespace tidewright::store

@@ -1,0 +1,357 @@
+// What was stored stands on the nodes' own disks, whatever becomes of the registry.
+#include "base/stored.hpp"
+#include "control/keys.hpp"
+#include "unit/control/cluster.hpp"
+
+namespace tidewright::control {
+namespace {
+
+using Backup = sim::RegistryService::Backup;
+
+constexpr std::uint32_t shards = 3, legs = 3;
+
+job::Digest finish(Cluster& cluster, JobId id) {
+  cluster.submit(id, shards, legs);
+  EXPECT_TRUE(cluster.await(id, JobState::done, 20s));
+  return cluster.status(id).digest.value();
+}
+
+void cut_power(Cluster& cluster) {
+  for (const Cluster::Node& node : cluster.nodes)
+    if (node.machine->running() != nullptr) node.machine->lose_power();
+}
+
+void start_the_stopped(Cluster& cluster) {
+  for (std::size_t node = 0; node < cluster.nodes.size(); ++node)
+    if (cluster.nodes[node].machine->running() == nullptr) cluster.start(node);
+}
+
+// Nodes that begin again may be numbered anew, so the coordinator is found by asking each.
+Answer ask_all(Cluster& cluster, const Question& question) {
+  for (NodeId attempt = 0; attempt < 400; ++attempt, cluster.world.run_for(50ms)) {
+    const NodeId node = attempt % cluster.nodes.size();
+    if (cluster.nodes[node].machine->running() == nullptr) continue;
+    const std::optional<Reply> reply = cluster.ask(node, question);
+    const auto* error = reply ? std::get_if<Error>(&reply->answer) : nullptr;
+    if (error != nullptr && error->kind == Error::Kind::unavailable) continue;
+    if (reply && (reply->confirmed || std::holds_alternative<job::Job>(reply->answer))) return reply->answer;
+  }
+  return Error{Error::Kind::unavailable, "no answer"};
+}
+
+bool is_denied(const Answer& answer) {
+  return std::holds_alternative<Error>(answer) && std::get<Error>(answer).kind == Error::Kind::bad_input;
+}
+
+// It may be `repairing` for a while, but never anything else.
+void expect_done(Cluster& cluster, JobId id, job::Digest digest) {
+  const auto is_done = [&] {
+    const Answer answer = ask_all(cluster, ask::Status{id});
+    const auto* status = std::get_if<JobStatus>(&answer);
+    EXPECT_TRUE(status != nullptr && status->digest == digest) << "job " << id;
+    return status == nullptr || status->state != JobState::repairing;
+  };
+  EXPECT_TRUE(cluster.await(is_done, 60s));
+  EXPECT_TRUE(std::holds_alternative<job::Job>(ask_all(cluster, ask::Definition{id})));
+  EXPECT_GE(cluster.least_copies(id, shards, legs), 2);
+}
+
+void damage(Cluster& cluster, const std::string& prefix) {
+  Backup backup = cluster.world.registry.backup();
+  for (auto& [key, entry] : backup.entries) {
+    if (key.starts_with(prefix)) entry = {key, {}, entry.revision, true};
+  }
+  cluster.world.registry.go_back_to(backup);
+}
+
+void remove_files(Cluster::Node& node, std::string_view suffix) {
+  sim::Drive::Files files = node.machine->drive.files();
+  std::erase_if(files, [&](const auto& file) { return file.first.ends_with(suffix); });
+  node.machine->drive.replace_with(files);
+}
+
+TEST(Deeds, AJobIsDoneOnItsOwnDisksBeforeTheRegistryIsTold) {
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Cluster cluster(4, seed);
+    std::optional<job::Digest> digest;
+    cluster.world.registry.on_commit = [&](const auto& transaction) {
+      for (const auto& [key, value] : transaction.put)
+        if (key == keys::record(1) && !digest) digest = stored::decode<JobRecord>(value)->status.digest;
+    };
+    cluster.submit(1, shards, legs);
+    ASSERT_TRUE(cluster.world.run_until([&] { return digest.has_value(); }, 10s));
+    cut_power(cluster);
+    cluster.world.registry.go_back_to({});
+    start_the_stopped(cluster);
+    cluster.world.run_for(1s);
+    expect_done(cluster, 1, *digest);
+  }
+}
+
+TEST(Deeds, NodesThatStayUpGiveANewOrOlderRegistryAllThatItLacks) {
+  for (const int kept : {0, 1, 2}) {
+    Cluster cluster(4);
+    std::vector<Backup> backups = {{}, cluster.world.registry.backup()};
+    cluster.submit(1, shards, legs);
+    cluster.submit(2, shards, 1000);
+    finish(cluster, 3);
+    cluster.submit(4, shards, legs);
+    backups.push_back(cluster.world.registry.backup());
+    ASSERT_TRUE(cluster.await(4, JobState::done, 10s));
+    const job::Digest digest = cluster.status(4).digest.value();
+    ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(ask::Cancel{2})));
+    ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(ask::Delete{3})));
+    if (kept == 1) {  // so that the epoch goes back too
+      const NodeId coordinator = cluster.view().coordinator;
+      cluster.nodes[coordinator].machine->kill();
+      cluster.start(coordinator);
+    }
+    cluster.world.run_for(10s);
+
+    cluster.world.registry.go_back_to(backups[kept]);
+    cluster.world.run_for(15s);
+    expect_done(cluster, 1, digest);
+    expect_done(cluster, 4, digest);
+    EXPECT_EQ(std::get<JobStatus>(ask_all(cluster, ask::Status{2})).state, JobState::cancelled);
+    EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{3})));
+    const auto all = std::get<ClusterStatus>(ask_all(cluster, ask::Cluster{}));
+    EXPECT_EQ(all.jobs.size(), 3U);
+    EXPECT_EQ(std::ranges::count(all.nodes, true, &NodeStatus::ready), 4);
+  }
+}
+
+TEST(Deeds, AnOldDiskDoesNotBringBackADeletedJob) {
+  Cluster cluster(3);
+  finish(cluster, 1);
+  cluster.world.run_for(10s);
+  const sim::Drive::Files old = cluster.nodes[0].machine->drive.files();
+  ASSERT_TRUE(std::holds_alternative<Accepted>(cluster.ask(ask::Delete{1})));
+  cut_power(cluster);
+  cluster.world.registry.go_back_to({});
+  cluster.nodes[0].machine->drive.replace_with(old);
+  cluster.nodes[1].machine->drive.replace_with({});
+  start_the_stopped(cluster);
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  cluster.world.run_for(10s);
+  for (const Cluster::Node& node : cluster.nodes) {
+    EXPECT_TRUE(node.store->jobs().empty() && node.store->deeds().empty());
+    EXPECT_TRUE(node.store->buried().contains(1));
+  }
+}
+
+TEST(Deeds, AnotherClustersJobIsNeitherTakenNorRemoved) {
+  Cluster cluster(2);
+  finish(cluster, 1);
+  cluster.world.run_for(1s);
+  cut_power(cluster);
+  cluster.world.registry.go_back_to({});
+  for (Cluster::Node& node : cluster.nodes) node.cluster_id = 2;
+  start_the_stopped(cluster);
+  cluster.world.run_for(30s);
+  EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  EXPECT_EQ(cluster.least_copies(1, shards, legs), 2);
+  EXPECT_TRUE(cluster.nodes[0].machine->drive.files().contains("0000000000000001.job"));
+}
+
+TEST(Deeds, WhateverIsDamagedInTheRegistryIsWrittenAgain) {
+  for (const std::string& prefix : {keys::record(1), keys::data(1), keys::roster, std::string()}) {
+    Cluster cluster(3);
+    const job::Digest digest = finish(cluster, 1);
+    finish(cluster, 2);
+    cut_power(cluster);
+    damage(cluster, prefix);
+    for (Cluster::Node& node : cluster.nodes) remove_files(node, ".chunks");
+    start_the_stopped(cluster);
+    cluster.world.run_for(1s);
+    for (const JobId id : {1, 2}) expect_done(cluster, id, digest);
+    EXPECT_EQ(std::ranges::count(cluster.world.registry.peek(""), true, &platform::Registry::Entry::damaged),
+              0);
+  }
+}
+
+TEST(Deeds, ARecordThatIsLostEverywhereCostsOnlyItsOwnJob) {
+  Cluster cluster(2);
+  const job::Digest digest = finish(cluster, 1);
+  finish(cluster, 2);
+  cut_power(cluster);
+  damage(cluster, keys::record(2));
+  for (Cluster::Node& node : cluster.nodes) remove_files(node, "2.job");
+  start_the_stopped(cluster);
+  cluster.world.run_for(11min);
+  expect_done(cluster, 1, digest);
+  EXPECT_NE(std::get<Error>(ask_all(cluster, ask::Status{2})).message.find("damaged"), std::string::npos);
+  EXPECT_EQ(cluster.least_copies(2, shards, legs), 2);
+  EXPECT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{2, true})));
+  cluster.world.run_for(1s);
+  EXPECT_EQ(cluster.least_copies(2, shards, legs), 0);
+}
+
+// As for the jobs that 0.4.0 stored, which have none.
+TEST(Deeds, OnesThatAreMissingOrDamagedAreMadeAgain) {
+  Cluster cluster(2);
+  const job::Digest digest = finish(cluster, 1);
+  cluster.world.run_for(1s);
+  remove_files(cluster.nodes[0], ".job");
+  sim::Drive::Files files = cluster.nodes[1].machine->drive.files();
+  files.at("0000000000000001.job").bytes.at(100) ^= std::byte{1};
+  cluster.nodes[1].machine->drive.replace_with(files);
+  cluster.world.run_for(20s);
+  for (const NodeId lost : {0, 1}) {
+    cut_power(cluster);
+    cluster.world.registry.go_back_to({});
+    remove_files(cluster.nodes[lost], ".job");
+    start_the_stopped(cluster);
+    cluster.world.run_for(1s);
+    expect_done(cluster, 1, digest);
+  }
+}
+
+TEST(Deeds, ADefinitionIsServedWithoutTheRegistryAfterARestart) {
+  Cluster cluster(6);
+  cluster.submit(1, 1, 1);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 10s));
+  cut_power(cluster);
+  start_the_stopped(cluster);
+  cluster.world.run_for(5s);
+  cluster.world.registry.down = true;
+  const NodeId coordinator = cluster.view().coordinator;
+  const auto is_served = [&] {
+    return cluster.ask(coordinator, ask::Definition{1}) &&
+           std::holds_alternative<job::Job>(cluster.reply->answer);
+  };
+  EXPECT_TRUE(cluster.await(is_served, 8s));
+}
+
+TEST(Deeds, EveryJobThatWasDoneOutlastsRandomLosses) {
+  for (std::uint64_t seed = 1; seed <= 40; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    Cluster cluster(3 + random() % 3, seed);
+    std::map<JobId, job::Digest> done;
+    std::set<JobId> deleted;
+    std::vector<Backup> backups(1);
+    std::vector<std::vector<sim::Drive::Files>> disks(cluster.nodes.size(), {{}});
+    for (JobId id = 1; id <= 6; ++id) {
+      ASSERT_TRUE(std::holds_alternative<Accepted>(
+          ask_all(cluster, ask::Submit{id, Cluster::make_job(shards, legs)})));
+      backups.push_back(cluster.world.registry.backup());
+      for (std::size_t node = 0; node < disks.size(); ++node)
+        disks[node].push_back(cluster.nodes[node].machine->drive.files());
+      const auto status = [&] { return std::get<JobStatus>(ask_all(cluster, ask::Status{id})); };
+      ASSERT_TRUE(cluster.await([&] { return status().state == JobState::done; }, 60s));
+      done[id] = status().digest.value();
+      if (const JobId victim = 1 + random() % 12; done.erase(victim) > 0) {
+        ASSERT_TRUE(std::holds_alternative<Accepted>(ask_all(cluster, ask::Delete{victim, true})));
+        deleted.insert(victim);
+      }
+
+      const std::size_t node = random() % disks.size();
+      random() % 2 == 0 ? cut_power(cluster) : cluster.nodes[node].machine->lose_power();
+      cluster.nodes[node].machine->drive.replace_with(disks[node][random() % disks[node].size()]);
+      if (random() % 4 == 0) damage(cluster, keys::record(1 + random() % id));
+      if (random() % 3 != 0) cluster.world.registry.go_back_to(backups[random() % backups.size()]);
+      start_the_stopped(cluster);
+      cluster.world.run_for(15s);
+      for (const auto& [each, digest] : done) expect_done(cluster, each, digest);
+      for (const JobId each : deleted) EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{each})));
+    }
+  }
+}
+
+TEST(Repair, ResultsThatComeOutDifferentlyAreNeverStoredAndDoneStands) {
+  Cluster cluster(5);
+  cluster.submit(1, 1, legs);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 10s));
+  const job::Digest digest = cluster.status(1).digest.value();
+  std::vector<Cluster::Node*> holders, others;
+  for (Cluster::Node& node : cluster.nodes)
+    (node.store->holdings().empty() ? others : holders).push_back(&node);
+  for (Cluster::Node* node : holders) node->machine->kill();
+  for (Cluster::Node* node : others) node->tracer->skew = 1;
+  for (int second = 0; second < 100; ++second, cluster.world.run_for(1s))
+    for (Cluster::Node* node : others) ASSERT_TRUE(node->store->readable().empty());
+  JobStatus status = cluster.status(1);
+  EXPECT_EQ(status.state, JobState::repairing);
+  EXPECT_EQ(status.digest, digest);
+  EXPECT_NE(status.reason.find("differ from those that were confirmed"), std::string::npos) << status.reason;
+
+  for (Cluster::Node* node : others) node->tracer->skew = 0;
+  EXPECT_TRUE(cluster.await(1, JobState::done, 100s));
+  EXPECT_EQ(cluster.status(1).digest, digest);
+  cluster.world.run_for(10s);
+  for (Cluster::Node* node : others)
+    for (const auto& [name, file] : node->machine->drive.files()) EXPECT_FALSE(name.ends_with(".remade"));
+}
+
+TEST(Repair, AJobThatIsNotBeingTracedKeepsTwoCopiesOfWhatItStored) {
+  for (const JobState state : {JobState::cancelled, JobState::failed, JobState::paused}) {
+    Cluster cluster(4);
+    cluster.submit(1, shards, 1000);
+    ASSERT_TRUE(cluster.await([&] { return cluster.status(1).stored_until >= 30 * legs; }, 10s));
+    if (state == JobState::cancelled) cluster.ask(ask::Cancel{1});
+    if (state == JobState::failed) cluster.nodes[0].tracer->trouble = Error{Error::Kind::failure, "it threw"};
+    if (state == JobState::paused) {  // as another version's job is
+      cut_power(cluster);
+      Backup backup = cluster.world.registry.backup();
+      Bytes& value = backup.entries.at(keys::record(1)).value;
+      JobRecord record = stored::decode<JobRecord>(value).value();
+      record.outline.engine = "0.4.0";
+      value = stored::encode(record);
+      cluster.world.registry.go_back_to(backup);
+      start_the_stopped(cluster);
+    }
+    ASSERT_TRUE(cluster.await(1, state, 10s));
+    cluster.world.run_for(10s);
+    const double stored_until = cluster.status(1).stored_until;
+    EXPECT_GE(stored_until, 30 * legs);
+    for (std::size_t node = 0; node < 4; ++node) {
+      cluster.nodes[node].machine->kill();
+      cluster.nodes[node].machine->drive.replace_with({});
+      cluster.start(node);
+      cluster.world.run_for(15s);
+      EXPECT_EQ(cluster.status(1).stored_until, stored_until);
+    }
+    cut_power(cluster);
+    for (Cluster::Node& node : cluster.nodes) remove_files(node, ".chunks");
+    start_the_stopped(cluster);
+    EXPECT_EQ(cluster.status(1).stored_until, 0);
+  }
+}
+
+// The simulated network stops the test at a frame that a real one would refuse.
+TEST(History, NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting) {
+  constexpr JobId jobs = 2500;
+  Cluster cluster(3);
+  cluster.submit(1, 1, 1000);
+  cluster.nodes[0].tracer->trouble = Error{Error::Kind::failure, std::string(20 * MiB, 'x')};
+  ASSERT_TRUE(cluster.await(1, JobState::failed, 10s));
+  EXPECT_LE(cluster.status(1).reason.size(), reason_bytes_max);
+  cut_power(cluster);
+
+  Backup backup = cluster.world.registry.backup();
+  JobRecord record = stored::decode<JobRecord>(backup.entries.at(keys::record(1)).value).value();
+  const Bytes definition = backup.entries.at(keys::definition(1, 0)).value;
+  for (JobId id = 2; id <= jobs; ++id) {
+    record.status.id = record.place = id;
+    record.status.printed.assign(9 * KiB, 'p');
+    record.status.reason.assign(id < 30 ? 900 * KiB : 7 * KiB, 'r');
+    backup.entries[keys::record(id)] = {keys::record(id), stored::encode(record), 1};
+    backup.entries[keys::definition(id, 0)] = {keys::definition(id, 0), definition, 1};
+  }
+  cluster.world.registry.go_back_to(backup);
+  start_the_stopped(cluster);
+  finish(cluster, jobs + 1);
+  cluster.world.run_for(4s);
+  for (NodeId node = 0; node < 3; ++node) {
+    std::set<JobId> listed;
+    for (std::optional<JobId> from = 0; from;) {
+      const auto page = std::get<ClusterStatus>(cluster.ask(node, ask::Cluster{*from}).value().answer);
+      for (const JobStatus& job : page.jobs) listed.insert(job.id);
+      from = page.more_from;
+    }
+    EXPECT_EQ(listed.size(), jobs + 1);
+  }
+}
+
+}  // namespace
+}  // namespace tidewright::control
