@@ -48,7 +48,7 @@ class Election {
   std::function<void()> on_lapse_;
   Pace pace_;
   Duration strain_{};  // its own or the cluster's
-  Epoch epoch_ = 0;  // the highest that it has heard of
+  Epoch epoch_ = 0;    // the highest that it has heard of
   Duration roster_checked_at_{};
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined

@@ -121,6 +121,12 @@ TEST_F(Planted, AForgottenJob) {
   const auto forget = [](const Stage& stage) {
     stage.world.after(1500ms, [stage] {
       std::ignore = stage.world.registry.commit({.erase_prefixes = {control::keys::jobs}});
+      // Its deeds too, or the nodes would give it back.
+      for (std::size_t node = 0; node < stage.cluster.size(); ++node) {
+        Drive::Files files = stage.cluster.machine(node).drive.files();
+        std::erase_if(files, [](const auto& file) { return file.first.ends_with(".job"); });
+        stage.cluster.machine(node).drive.replace_with(std::move(files));
+      }
       stage.cluster.machine(0).kill();
     });
   };
