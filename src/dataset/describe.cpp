@@ -216,6 +216,11 @@ class Describer {
       const Survey& found = contents.variables[v]->survey;
       const Result<std::uint32_t> layout = admit(v, found, contents.variables[v]->layout);
       TW_TRY(layout);
+      if (v < request_.wind.size()) {
+        const auto [alike, is_new] = directions_[v].try_emplace(found.toward);
+        if (is_new) alike->second.first = found;
+        alike->second.files.insert(file);
+      }
       for (std::uint32_t m = 0; m < std::max<std::size_t>(found.members.size(), 1); ++m)
         for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
           records[v][found.members.empty() ? std::nullopt : std::optional(found.members[m])].push_back(
@@ -338,7 +343,7 @@ class Describer {
                                                 firsts_[v]->axes[2].points.size() == 1 &&
                                                 firsts_[request_.wind.size() - 1]->axes[2].points.size() > 1,
                                   .steady = firsts_[v]->steady});
-    TW_TRY(needs_mesh(request_, firsts_) ? describe_mesh(objects_, request_, firsts_, field_)
+    TW_TRY(needs_mesh(request_, firsts_) ? describe_mesh(objects_, request_, firsts_, directions_, field_)
                                          : cf::describe_grid(*firsts_[0], request_.radius, field_));
     TW_TRY(describe_land(request_, *firsts_[0], field_));
     field_.calendar = name_of(calendar());
@@ -394,6 +399,7 @@ class Describer {
   std::optional<Survey> first_;                // the first of them with times, which sets the calendar
   std::size_t dated_ = 0;                      // the first variable with times, if any has
   std::set<std::string> given_units_;          // the names in [field.units] that some file has
+  Directions directions_;
   field::Description field_;
 };
 

@@ -16,5 +16,5 @@ set_source_files_properties(kernels/avx512.cpp PROPERTIES COMPILE_OPTIONS
   "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-tree-slp-vectorize;-mavx512f;-mavx512dq;-mavx512vl;-mfma;-mbmi;-mbmi2;-Wno-uninitialized;-Wno-maybe-uninitialized")
 
 # So that loops with square roots and choices are vectorised. Neither option changes a result.
-set_source_files_properties(grids/a_grid.cpp grids/c_grid.cpp grids/curvilinear.cpp grids/locator.cpp
-                            grids/locator_tables.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")
+set_source_files_properties(grids/a_grid.cpp grids/c_grid.cpp grids/c_kernels.cpp grids/c_step.cpp grids/curvilinear.cpp
+                            grids/locator.cpp grids/locator_tables.cpp PROPERTIES COMPILE_OPTIONS "${TIDEWRIGHT_OPTIMISE_FULLY};-fno-math-errno;-fno-trapping-math")

@@ -61,6 +61,7 @@ std::size_t Bricks::floats_max() const {
     const std::int32_t cells = shape_.cells[a] + 2 * shape_.halo[a];
     points[a] = (rulers_[a].periodic ? cells : std::min(cells, rulers_[a].cells)) + 1;
   }
+  if (field_->mesh && field_->mesh->source.closed_fold) ++points[1];  // for Part::is_other_copy
   return points[0] * points[1] * field_->values_in_column(points[2]) + slack;
 }
 

@@ -33,6 +33,18 @@ struct MeshArray {
   }
 };
 
+// A tripolar fold that the rows reach: point i of the last row is point column_sum - i of an earlier one, or
+// itself.
+struct ClosedFold {
+  std::int32_t column_sum = 0;
+  std::int32_t rows_back = 0;  // 0 or 1
+
+  void fields(auto& visit) {
+    visit(1, column_sum);
+    visit(2, rows_back);
+  }
+};
+
 // Where the points come from, and what is done to them, in this order.
 struct MeshSource {
   std::vector<MeshArray> arrays;            // x and y; or if there are none,
@@ -42,10 +54,13 @@ struct MeshSource {
   std::vector<std::array<double, 3>> map;
   bool are_centres = false;       // the corners lie between them
   std::optional<MeshArray> mask;  // of the centres: 0 on land
+  // So that a seam lies between the last column and the first, and a fold at the last row.
+  bool swaps_axes = false, reverses_rows = false;
   std::int32_t first_column = 0;  // that is kept
   // If the rows stop short of a tripolar fold, one is added across it. Its point i is point fold - i of the
   // last.
   std::optional<std::int32_t> fold;
+  std::optional<ClosedFold> closed_fold;
 
   void fields(auto& visit) {
     visit(1, arrays);
@@ -56,6 +71,9 @@ struct MeshSource {
     visit(6, mask);
     visit(7, first_column);
     visit(8, fold);
+    visit(9, swaps_axes);
+    visit(10, reverses_rows);
+    visit(11, closed_fold);
   }
 };
 

@@ -280,8 +280,7 @@ float Sampler::raw(std::size_t variable, const Index& point, std::uint32_t snaps
   return values_of(spot.brick, snapshot)[spot.offset + (is_wind ? variable : 0)];
 }
 
-Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double dt) {
-  if (const std::optional<Vec> own = grid_.advect(*this, scheme, from, time, dt)) return *own;
+Vec Sampler::follow(const Scheme& scheme, const Vec& from, double time, double dt, const auto& wind) const {
   bool northern = false;
   const std::optional<Vec> plain = take_stages(scheme, from, time, dt, [&](const Vec& at, double when) {
     northern = at[1] > 0;
@@ -297,6 +296,16 @@ Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double d
     return std::optional(plane.slope(point, wind(plane.to_sphere(point), when)));
   };
   return plane.to_sphere(*take_stages(scheme, plane.from_sphere(from), time, dt, slope_at));
+}
+
+Vec Sampler::advect(const Scheme& scheme, const Vec& from, double time, double dt) {
+  if (const std::optional<Vec> own = grid_.advect(*this, scheme, from, time, dt)) return *own;
+  return follow(scheme, from, time, dt, [&](const Vec& at, double when) { return wind(at, when); });
+}
+
+Vec Sampler::advect_along(const std::function<Vec(const Vec&, double)>& wind, const Scheme& scheme,
+                          const Vec& from, double time, double dt) const {
+  return follow(scheme, from, time, dt, wind);
 }
 
 // As advect(), for the lanes that begin near a pole. One step is a long chain of arctangents and samples,

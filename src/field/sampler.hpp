@@ -112,6 +112,9 @@ class Sampler {
   }
   Vec blend(std::size_t variable, const Corners& corners) const;
   Vec sample_on_axes(std::size_t variable, const Vec& position, double time);
+  // The step that advect() takes if the grid has none of its own, but along this wind.
+  Vec advect_along(const std::function<Vec(const Vec&, double)>& wind, const Scheme& scheme, const Vec& from,
+                   double time, double dt) const;
 
  private:
   struct Held {
@@ -138,6 +141,7 @@ class Sampler {
   Vec sample_grid(std::size_t variable, const Vec& position, Place level, double time);
   Vec blend_above_ground(std::size_t variable, const Index& cell, std::array<std::uint32_t, 2> snapshots,
                          Corners corners);
+  Vec follow(const Scheme& scheme, const Vec& from, double time, double dt, const auto& wind) const;
   LaneMask advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs& positions,
                              const Lanes<double>& times, double dt);
   Vec moved_near_pole(double x, double y, double z, double east, double north, double up) const;

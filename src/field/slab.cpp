@@ -26,7 +26,8 @@ std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int
   const Offsets offsets = field.variables[variable].offsets.value_or(Offsets{});
   const auto n = static_cast<std::int32_t>(axis.points.size());
   const std::int32_t begin = a == 0 ? offsets.first_column : 0, own_length = length(field, variable, a);
-  const std::int32_t end = axis.period > 0 ? begin + n : own_length;
+  const bool has_added_row = a == 1 && field.mesh && field.mesh->source.fold;
+  const std::int32_t end = axis.period > 0 ? begin + n : has_added_row ? n - 1 : own_length;
   std::vector<Span> spans;
   for (std::int32_t place = 0; place < box.size[a]; place += spans.back().size) {
     const std::int32_t shifted = box.first[a] + place + offsets.shifts[a];
@@ -56,6 +57,51 @@ std::vector<Span> spans_across_fold(const Description& field, std::uint32_t vari
     spans.back().place = place;
   }
   return spans;
+}
+
+// A row of a brick whose values the files hold twice, on either side of a fold. They may leave one copy
+// empty.
+struct Twice {
+  std::int32_t place;  // along y in the brick
+  Box other;           // the other copy, which runs backward
+  float sign;
+};
+
+std::optional<Twice> held_twice(const Description& field, std::uint32_t variable, const Box& box) {
+  if (!field.mesh || !field.mesh->source.closed_fold) return std::nullopt;
+  const auto [column_sum, rows_back] = *field.mesh->source.closed_fold;
+  const auto is_centred = [&](std::uint32_t a) {
+    return field.mesh->winds == Mesh::Winds::through_faces && variable != a ? 1 : 0;
+  };
+  const std::int32_t last = field.axes[1].cells(), place = last - is_centred(1) - box.first[1];
+  if (is_centred(1) > rows_back || place < 0 || place >= box.size[1]) return std::nullopt;
+  const bool is_turned = variable < 2 && field.mesh->winds != Mesh::Winds::east_and_north;
+  return Twice{
+      place,
+      {{column_sum - is_centred(0) - (box.first[0] + box.size[0] - 1), last - rows_back}, {box.size[0], 1}},
+      is_turned ? -1.0f : 1.0f};
+}
+
+// Where a variable's other copies wait, after the brick's own values.
+std::size_t start_of_copies(const Bricks& bricks, std::size_t variable, const Box& box) {
+  return bricks.start_of(bricks.field().variables.size(), box) +
+         bricks.start_of(variable, {{}, {box.size[0], 1, box.size[2]}});
+}
+
+void fill_empty_copies(const Bricks& bricks, BrickIndex brick, std::uint32_t variable, float* values) {
+  const Box box = bricks.box(brick);
+  const std::optional<Twice> twice = held_twice(bricks.field(), variable, box);
+  if (!twice) return;
+  const auto is_empty = [](float value) { return std::isnan(value) || value == 0; };
+  const Destination row =
+      destination_of(bricks, brick, {{.variable = variable}, {}, {0, twice->place}}, values);
+  const float* others = values + start_of_copies(bricks, variable, box);
+  for (std::int32_t z = 0; z < (bricks.field().variables[variable].on_surface ? 1 : box.size[2]); ++z)
+    for (std::int32_t x = 0; x < box.size[0]; ++x) {
+      float& own = reinterpret_cast<float*>(row.at(0, z))[x];
+      const float other = others[(z + 1) * box.size[0] - 1 - x];
+      if (is_empty(own) && (std::isnan(own) || !is_empty(other))) own = twice->sign * other;
+    }
 }
 
 template <std::size_t components>
@@ -212,6 +258,16 @@ std::vector<Part> parts_of(const Bricks& bricks, BrickKey key) {
           parts.push_back({{key.member, key.snapshot, variable, slabs.at({x.slab, y.slab, z.slab})},
                            {{x.first, y.first, z.first}, {x.size, y.size, z.size}},
                            {x.place, y.place, z.place}});
+    const std::optional<Twice> twice = held_twice(field, variable, box);
+    if (!twice) continue;
+    const Span y = spans_of(field, variable, 1, twice->other, slabs.layout().slab[1], 1)[0];
+    const std::int32_t longest = std::ranges::max(spans[0], {}, &Span::size).size;
+    for (const Span& x : spans_of(field, variable, 0, twice->other, slabs.layout().slab[0], longest))
+      for (const Span& z : spans[2])
+        parts.push_back({{key.member, key.snapshot, variable, slabs.at({x.slab, y.slab, z.slab})},
+                         {{x.first, y.first, z.first}, {x.size, 1, z.size}},
+                         {x.place, 0, z.place},
+                         true});
   }
   return parts;
 }
@@ -220,6 +276,10 @@ Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& p
   const Box whole = bricks.box(brick);
   const std::size_t level = std::size_t{1} * whole.size[0] * whole.size[1];
   const std::size_t components = bricks.field().wind_components, variable = part.slab.variable;
+  if (part.is_other_copy) {
+    values += start_of_copies(bricks, variable, whole) + std::size_t{1} * part.place[2] * whole.size[0];
+    return {reinterpret_cast<std::byte*>(values + part.place[0]), 0, whole.size[0] * sizeof(float)};
+  }
   const bool is_wind = variable < components;
   values += (is_wind ? variable * level : bricks.start_of(variable, whole)) + part.place[0];
   Destination target{reinterpret_cast<std::byte*>(values), whole.size[0] * sizeof(float),
@@ -246,7 +306,10 @@ void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values) {
   const Box box = bricks.box(brick);
   const std::size_t points = std::size_t{1} * box.size[0] * box.size[1];
-  for (std::size_t v = 0; v < bricks.field().variables.size(); ++v) undo_logarithm(bricks, brick, v, values);
+  for (std::uint32_t v = 0; v < bricks.field().variables.size(); ++v) {
+    fill_empty_copies(bricks, brick, v, values);
+    undo_logarithm(bricks, brick, v, values);
+  }
   const bool is_turned_round =  // across a fold, x and y point the other way
       row_across_fold(bricks.field(), box) >= 0 && bricks.field().mesh->winds == Mesh::Winds::along_the_grid;
   std::vector<float> apart(bricks.field().wind_components * points);

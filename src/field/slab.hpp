@@ -75,8 +75,9 @@ using SharedSlab = std::shared_ptr<const Slab>;
 // What a brick takes from one slab.
 struct Part {
   SlabKey slab;
-  Box box;        // among the variable's own points, never wrapping
-  Index place{};  // of box.first in the brick's own box
+  Box box;                     // among the variable's own points, never wrapping
+  Index place{};               // of box.first in the brick's own box
+  bool is_other_copy = false;  // of a row at a fold. It is kept apart, for wherever the row itself is empty
 
   std::size_t bytes() const { return box.points() * sizeof(float); }
 };
@@ -91,8 +92,8 @@ Destination destination_of(const Bricks& bricks, BrickIndex brick, const Part& p
 void paste(const Box& part, const std::byte* from, Destination target);
 // For one scalar, if the files hold its logarithm.
 void undo_logarithm(const Bricks& bricks, BrickIndex brick, std::size_t variable, float* values);
-// Once all parts are in place, brings each point's wind together, as Bricks says, undoes logarithms,
-// and stills the land.
+// Once all parts are in place, brings each point's wind together, as Bricks says, fills empty copies, undoes
+// logarithms, and stills the land.
 void interleave_wind(const Bricks& bricks, BrickIndex brick, float* values);
 
 }  // namespace tidewright::field

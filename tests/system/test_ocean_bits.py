@@ -1,11 +1,13 @@
 """On a mesh, batches and clusters have the bits of the definition; and each node reads the mesh for itself."""
 
+import fcntl
 import os
+import signal
 
 import numpy as np
 import pytest
 import xarray as xr
-from harness import Reference
+from harness import Reference, until
 from ocean_files import (
     DAYS,
     RADIUS,
@@ -15,6 +17,7 @@ from ocean_files import (
     current,
     degrees,
     displaced,
+    lon_lat,
     mitgcm,
     patch,
     saved,
@@ -50,6 +53,45 @@ def test_where_cells_overlap_the_past_does_not_matter(tmp_path):
     sea.u.values *= 1 + np.arange(100) / 50
     job = write_job(tmp_path, saved(tmp_path, sea), np.stack(degrees(at(spiral, 98, 12, 0.5, 0.5).reshape(-1, 3)), -1))
     assert Reference(job, "--fast").digest == Reference(job).digest
+
+
+def on_polar_map(x, y):
+    return vectors(np.degrees(np.arctan2(y, x)) + 45, 90 - 2 * np.degrees(np.arctan(np.hypot(x, y) / 2 / RADIUS)))
+
+
+@pytest.mark.parametrize("case", ["an edge that clips 85 N", "a leap over the pole"])
+def test_the_same_bits_where_a_polar_position_is_in_a_plain_cell(tmp_path, start_cluster, case):
+    (tmp_path / "leap.py").write_text("import tidewright as tw\n@tw.physics\ndef leap(p, field, dt):\n    p.lat += 7.0\n")
+    sea = a_grid(lambda i, j: on_polar_map((i - 20) * 111e3, (j - 19.5) * 111e3), 41, 41, False)
+    for name in "uv":
+        sea[name].values *= 0.02
+    field = saved(tmp_path, sea)
+    if "edge" in case:
+        seeds = np.stack(degrees(on_polar_map(*np.random.default_rng(1).uniform([5.5e5, -5e4], [5.6e5, 5e4], (300, 2)).T)), -1)
+        job = write_job(tmp_path, field, seeds)
+    else:
+        job = write_job(tmp_path, field, np.c_[np.linspace(-170, 170, 50), np.linspace(81.1, 82.9, 50)], "1d", physics={"source": "leap.py"})
+    digest, cluster = Reference(job).digest, start_cluster(2)
+    assert Reference(job, "--fast").digest == digest
+    assert cluster.wait(cluster.submit(job))["digest"] == digest
+
+
+@pytest.mark.parametrize("first_seed", range(0, 90, 30))
+def test_the_same_bits_on_meshes_of_vast_cells(tmp_path, first_seed):
+    """They go over the poles, and round the globe onto each other. Some are twisted."""
+    for seed in range(first_seed, first_seed + 30):
+        random = np.random.default_rng(seed)
+        (width, height), by = random.uniform([2, 2], [100, 50]), random.normal(size=3)
+        columns, rows = random.integers([3, 2], [4 + 500 // width, 3 + 160 // height])
+        i, j = np.meshgrid(np.arange(columns), np.arange(rows) - (rows - 1) / 2)
+        points = turned(vectors(i * width, j * height), by)
+        points += seed % 2 * random.normal(size=points.shape) * np.radians(min(width, height)) / 8
+        winds = {name: current(("y", "x"), random.normal(10, 10, (rows, columns))) for name in "uv"}
+        field = saved(tmp_path, xr.Dataset(winds | lon_lat("lon lat", ("y", "x"), points))) | {"coordinates": ["lon", "lat"]}
+        field |= {"staggering": "nemo"} if seed % 4 > 1 else {"staggering": "none", "wind_along": "east and north"}
+        seeds = np.stack(degrees(turned(vectors(*random.uniform([0, -height], [columns * width, height], (200, 2)).T), by)), -1)
+        job = write_job(tmp_path, field, seeds, "4h", particles={"file": "seeds.csv", "outside": "drop"}, tuning={"brick": [3, 2]})
+        assert Reference(job, "--fast").digest == Reference(job).digest, seed
 
 
 EVERY_READ = """import tidewright as tw
@@ -114,6 +156,45 @@ def test_a_mesh_that_changes_fails_the_job(tmp_path, start_cluster):
     gate.touch()
     cluster.up()
     assert "has changed since the job was submitted" in cluster("wait", job_id, expect=1).stderr
+
+
+def stopped_under_a_job(folder, start_cluster, field):
+    """A cluster that is down, with a job that it has yet to finish; and the digest which that must have."""
+    gate = folder / "gate"
+    waits = f'if (p.time > 86400) while (access("{gate}", F_OK) != 0) usleep(1000);\n    const tw::Vec wind'
+    (folder / "waits.cpp").write_text("#include <unistd.h>\n" + BY_HAND.replace("const tw::Vec wind", waits))
+    cluster = start_cluster(2)
+    job_id = cluster.submit(job := write_job(folder, field, IN_PATCH, physics={"source": "waits.cpp", "step_seconds_max": 1000}))
+    cluster.down()
+    gate.touch()
+    return cluster, job_id, Reference(job).digest
+
+
+@pytest.mark.parametrize("away", ["mesh.zarr/glamf/1.1", "mesh.zarr"])
+def test_a_zarr_mesh_that_is_away_pauses_the_job(tmp_path, start_cluster, away):
+    write_nemo(tmp_path, patch, 80, 70)
+    for file in tmp_path.glob("*.nc"):
+        sea = xr.load_dataset(file).drop_encoding()
+        sea.to_zarr(file.with_suffix(".zarr"), zarr_format=2, encoding={name: {"chunks": (20, 20)} for name in sea})
+    cluster, job_id, digest = stopped_under_a_job(tmp_path, start_cluster, {"source": "zarr", "files": ["grid_*.zarr"], "mesh": "mesh.zarr"})
+    (tmp_path / away).rename(tmp_path / "away")
+    cluster.up()
+    until(lambda: "glamf" in cluster.status(job_id)["reason"], "it says why")
+    assert cluster.status(job_id)["state"] == "paused"
+    (tmp_path / "away").rename(tmp_path / away)
+    assert cluster.wait(job_id)["digest"] == digest
+
+
+def test_a_filesystem_that_hangs_under_the_mesh_pauses_the_job(tmp_path, start_cluster):
+    cluster, job_id, digest = stopped_under_a_job(tmp_path, start_cluster, write_nemo(tmp_path, patch, 80, 70))
+    ignored = signal.signal(signal.SIGIO, signal.SIG_IGN)
+    with (tmp_path / "mesh.nc").open("r+b") as file:
+        fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)  # others' open() now waits, for up to 45 s
+        cluster.up()
+        until(lambda: "mesh.nc) cannot be read: its filesystem or store does not answer" in cluster.status(job_id)["reason"], "it says why")
+        assert cluster.status(job_id)["state"] == "paused"
+    signal.signal(signal.SIGIO, ignored)
+    assert cluster.wait(job_id)["digest"] == digest
 
 
 def test_a_cluster_has_the_same_bits_over_the_seam_and_the_fold(tmp_path, start_cluster):

@@ -39,17 +39,30 @@ std::string find_mapping(const Variable& variable) {
   return {};
 }
 
-// Ocean models label a curved grid with nominal longitudes, and give the true ones as `coordinates`.
+bool is_named_longitude(const Array& axis) { return boost::istarts_with(axis.name, "lon"); }
+bool is_called_longitude(const Array& axis) { return axis.text("standard_name") == "longitude"; }
+
+// Ocean models label a curved grid with nominal longitudes, and give the true ones as `coordinates`. Tools
+// often lose that attribute.
 bool has_other_longitudes(const Variable& variable) {
   const Array* along_x = variable.coordinate(x);
-  return along_x && std::ranges::any_of(variable.attached(), [&](const Array* other) {
-           if (other->dimensions.size() != 2 || !spans(*other, variable.dimension(x)) ||
-               !spans(*other, variable.dimension(y)) || variable.role_of(*other) != x)
+  return along_x && std::ranges::any_of(variable.container().arrays(), [&](const Array& other) {
+           if (other.dimensions.size() != 2 || !spans(other, variable.dimension(x)) ||
+               !spans(other, variable.dimension(y)))
              return false;
-           const auto nominal = variable.values_of(*along_x), own = variable.values_of(*other);
-           if (!nominal || !own || nominal->empty()) return true;
+           const bool is_true_longitude = has_any_of(variable.units_of(other), {"deg"}) &&
+                                          !has_any_of(other.text("standard_name"), {"grid_"}) &&
+                                          (has_any_of(other.name, {"lon"}) || is_called_longitude(other));
+           if (std::ranges::count(variable.attached(), &other) > 0
+                   ? variable.role_of(other) != x
+                   : !is_true_longitude || (is_named_longitude(*along_x) && is_called_longitude(*along_x)))
+             return false;
+           const auto nominal = variable.values_of(*along_x), own = variable.values_of(other);
+           if (!nominal || nominal->empty()) return true;
+           if (!own)
+             return std::ranges::count(variable.attached(), &other) > 0 || !is_named_longitude(*along_x);
            const std::size_t stride =
-               other->dimensions[1] == *variable.dimension(x) ? 1 : other->dimensions[1].length;
+               other.dimensions[1] == *variable.dimension(x) ? 1 : other.dimensions[1].length;
            for (std::size_t i = 0; i < own->size(); ++i)
              if (std::abs(std::remainder((*own)[i] - (*nominal)[i / stride % nominal->size()], 360)) > 1e-3)
                return true;
@@ -57,33 +70,116 @@ bool has_other_longitudes(const Variable& variable) {
          });
 }
 
-// The array that gives this coordinate for each of the variable's points: one that it names, or the only one.
-const Array* find_sheet(const Variable& variable, Role role) {
+// The same, if the true ones are in another file. But a name also stays in `coordinates` when its axis is
+// renamed, or the variable is regridded.
+Result<> refuse_nominal_axes(const Variable& variable) {
+  const Array *along_x = variable.coordinate(x), *along_y = variable.coordinate(y);
+  if (!along_x || !along_y || !has_any_of(variable.units_of(*along_x), {"deg"})) return {};
+  if (is_any_of(along_y->name, {"yu_ocean", "yt_ocean"})) {
+    constexpr double cap_latitude = 65;  // where MOM5's grid begins to bend
+    const Result<std::vector<double>> rows = variable.values_of(*along_y);
+    if (rows && std::ranges::all_of(*rows, [](double row) { return row <= cap_latitude; })) return {};
+  }
+  std::vector<std::string> names;
+  boost::split(names, variable.array().text("coordinates"), boost::is_any_of(" \t\n,"));
+  for (const std::string& name : names) {
+    if (!has_any_of(name, {"lon"}) || is_any_of(name, {"lon", "lons", "long", "longitude"}) ||
+        variable.container().find(name) != nullptr)
+      continue;
+    if (is_named_longitude(*along_x) && (is_called_longitude(*along_x) || !has_any_of(name, {"geolon"})))
+      continue;
+    return variable.refuse(fmt::format(
+        R"(its coordinate "{}" is not in the file, so "{}" may be nominal; name the true points in [field] )"
+        R"(coordinates, and their file in [field] mesh, or if the axes are true, set projection = "ignore")",
+        name, along_x->name));
+  }
+  return {};
+}
+
+// The arrays that may give this coordinate for each of the variable's points: those that it names, or the
+// only one.
+std::vector<const Array*> find_sheets(const Variable& variable, Role role) {
   const auto fits = [&](const Array& other) {
     const bool is_named = has_any_of(other.name, {role == x ? "lon" : "lat"});
     const std::string units = variable.units_of(other);
+    if (has_any_of(other.text("standard_name"), {"grid_l"})) return false;  // round a rotated pole
     return other.type != Type::other && other.refusal.empty() && spans(other, variable.dimension(x)) &&
            spans(other, variable.dimension(y)) &&
            values_in(other.shape()) == variable.dimension(x)->length * variable.dimension(y)->length &&
            (has_any_of(units, {"deg"}) ? is_named || variable.role_of(other) == role
                                        : is_named && units.empty());
   };
+  std::vector<const Array*> found;
   for (const Array* other : variable.attached())
-    if (fits(*other)) return other;
+    if (fits(*other)) found.push_back(other);
   const std::vector<Array>& all = variable.container().arrays();
-  return std::ranges::count_if(all, fits) == 1 ? &*std::ranges::find_if(all, fits) : nullptr;
+  if (found.empty() && std::ranges::count_if(all, fits) == 1)
+    found.push_back(&*std::ranges::find_if(all, fits));
+  return found;
 }
 
+bool is_same_angle(double a, double b) {
+  constexpr double float_slack = 4e-5;  // one file may have floats where another has doubles
+  return std::abs(std::remainder(a - b, 360)) <= float_slack || (std::isnan(a) && std::isnan(b));
+}
+
+// Adds the samples of the first, and notes any other that differs.
+Result<> add_sheets(const Variable& variable, const std::vector<const Array*>& sheets, Curved& curved) {
+  std::vector<double> first;
+  TW_TRY(variable.add_samples(*sheets[0], first));
+  curved.samples.insert(curved.samples.end(), first.begin(), first.end());
+  for (const Array* other : std::span(sheets).subspan(1)) {
+    std::vector<double> samples;
+    TW_TRY(variable.add_samples(*other, samples));
+    if (!std::ranges::equal(first, samples, is_same_angle)) curved.rival = other->name;
+  }
+  return {};
+}
+
+// Empty unless there is just one that may be the variable's.
 std::vector<double> find_pole(const Variable& variable) {
   const std::string own = variable.array().text("grid_mapping");
+  std::vector<double> found;
   for (const Array& other : variable.container().arrays()) {
     const auto east = other.numbers("grid_north_pole_longitude"),
                north = other.numbers("grid_north_pole_latitude");
     const auto turn = other.numbers("north_pole_grid_longitude");
-    if ((own.empty() || other.name == own) && east.size() == 1 && north.size() == 1)
-      return {east[0], north[0], turn.empty() ? 0 : turn[0]};
+    if ((!own.empty() && other.name != own) || east.size() != 1 || north.size() != 1) continue;
+    const std::vector pole = {east[0], north[0], turn.empty() ? 0 : turn[0]};
+    if (!found.empty() && pole != found) return {};
+    found = pole;
   }
-  return {};
+  return found;
+}
+
+bool is_called_rotated(const Array& axis) {
+  return axis.text("standard_name") == "grid_longitude" ||
+         has_any_of(axis.name + axis.text("long_name"), {"rlon", "rotated"});
+}
+
+// Regridding leaves a rotated pole in the file, and often its name on the variables. Says whether the axes
+// are true longitudes and latitudes all the same.
+Result<bool> has_stale_pole(const Variable& variable, const std::string& units, const Curved& curved) {
+  const Array* along_x = variable.coordinate(x);
+  if (!along_x || curved.is_map || (curved.pole.empty() && !has_any_of(curved.mapping, {"rotated"})))
+    return false;
+  const bool is_rotated = is_called_rotated(*along_x), is_called_true = is_called_longitude(*along_x);
+  if (is_rotated && (!is_called_true || !is_named_longitude(*along_x))) return false;
+  const auto names_mapping = [&](const Array& other) {
+    return spans(other, variable.dimension(x)) && !other.text("grid_mapping").empty();
+  };
+  const bool is_named = is_called_true ? names_mapping(variable.array())
+                                       : std::ranges::any_of(variable.container().arrays(), names_mapping);
+  if (is_called_true && !is_named && !is_rotated) return true;
+  // Some models give rotated axes the units or the name of true ones, so those are no proof.
+  const bool is_east = is_longitude_unit(units), is_lon = is_named_longitude(*along_x);
+  if (!is_called_true && !(is_named ? is_east && is_lon : is_east || is_lon)) return false;
+  if (variable.request().ignore_projection) return true;
+  if (!variable.request().coordinates.empty() || !find_sheets(variable, x).empty()) return false;
+  return variable.refuse(fmt::format(
+      R"(the file has a rotated pole, but "{}" seems to be a true longitude; if it is, set [field] projection = )"
+      R"("ignore", and if not, give it the standard_name "grid_longitude")",
+      along_x->name));
 }
 
 // The error says what the file's mapping lacks.
@@ -121,12 +217,11 @@ bool needs_sgrid(const Variable& variable, const Curved& curved, const std::stri
 
 bool is_curved_in_degrees(const Variable& variable, const std::string& units, const std::string& mapping) {
   const Array *along_x = variable.coordinate(x), *longitudes = find_longitudes(variable);
-  const std::string meaning = along_x ? along_x->text("standard_name") : "";
-  const bool rotated =
-      meaning == "grid_longitude" || has_any_of(mapping, {"rotated"}) ||
-      (along_x && has_any_of(along_x->name + along_x->text("long_name"), {"rlon", "rotated"}));
-  const bool is_longitude = is_longitude_unit(units) || meaning == "longitude" ||
-                            (along_x && boost::istarts_with(along_x->name, "lon"));
+  const bool rotated = has_any_of(mapping, {"rotated"}) ||
+                       (along_x && is_called_rotated(*along_x) &&
+                        !(is_called_longitude(*along_x) && variable.request().ignore_projection));
+  const bool is_longitude = is_longitude_unit(units) ||
+                            (along_x && (is_called_longitude(*along_x) || is_named_longitude(*along_x)));
   const bool mapped = (longitudes && longitudes->dimensions.size() >= 2) ||
                       (!units.empty() && !mapping.empty() && mapping != "latitude_longitude");
   return rotated || (is_longitude ? has_other_longitudes(variable) : mapped);
@@ -135,15 +230,12 @@ bool is_curved_in_degrees(const Variable& variable, const std::string& units, co
 }  // namespace
 
 bool Curved::has_the_points_of(const Curved& other) const {
-  constexpr double float_slack = 4e-5;  // one file may have floats where another has doubles
   const auto is_centred = [](const Curved& curved) {
     return std::array{curved.sgrid->padding[0].has_value(), curved.sgrid->padding[1].has_value()};
   };
   if (sgrid && other.sgrid && is_centred(*this) != is_centred(other)) return false;
   return pole == other.pole && (!samples.empty() || projection == other.projection) &&
-         std::ranges::equal(samples, other.samples, [](double a, double b) {
-           return std::abs(std::remainder(a - b, 360)) <= float_slack || (std::isnan(a) && std::isnan(b));
-         });
+         std::ranges::equal(samples, other.samples, is_same_angle);
 }
 
 Result<std::optional<Curved>> find_curved(const Variable& variable) {
@@ -154,6 +246,9 @@ Result<std::optional<Curved>> find_curved(const Variable& variable) {
                 .pole = find_pole(variable),
                 .is_map = conversion(units, "m").has_value(),
                 .sgrid = find_sgrid(variable)};
+  const Result<bool> is_stale = has_stale_pole(variable, units, curved);
+  TW_TRY(is_stale);
+  if (*is_stale) curved = {.sgrid = curved.sgrid};
   const bool is_told = !request.mesh.empty() || !request.coordinates.empty() || !request.projection.empty() ||
                        needs_sgrid(variable, curved, units);
   const bool seems_so =
@@ -164,15 +259,18 @@ Result<std::optional<Curved>> find_curved(const Variable& variable) {
   const Array* corners = variable.container().find("XG");
   const bool is_of_mitgcm =
       !curved.is_map && !has_any_of(units, {"deg"}) && corners && corners->dimensions.size() == 2;
-  if (!is_told && !seems_so && !is_of_roms && !is_of_mitgcm) return std::nullopt;
+  if (!is_told && !seems_so && !is_of_roms && !is_of_mitgcm) {
+    if (!request.ignore_projection) TW_TRY(refuse_nominal_axes(variable));
+    return std::nullopt;
+  }
 
   const Result<std::string> projection = find_projection(variable, units);
   curved.projection = projection.value_or("");
-  const Array *longitudes = find_sheet(variable, x), *latitudes = find_sheet(variable, y);
-  if (longitudes && latitudes && longitudes != latitudes) {
-    curved.longitudes = longitudes->name;
-    curved.latitudes = latitudes->name;
-    for (const Array* sheet : {longitudes, latitudes}) TW_TRY(variable.add_samples(*sheet, curved.samples));
+  const std::vector<const Array*> longitudes = find_sheets(variable, x), latitudes = find_sheets(variable, y);
+  if (!longitudes.empty() && !latitudes.empty() && longitudes[0] != latitudes[0]) {
+    curved.longitudes = longitudes[0]->name;
+    curved.latitudes = latitudes[0]->name;
+    for (const auto* sheets : {&longitudes, &latitudes}) TW_TRY(add_sheets(variable, *sheets, curved));
   } else if (curved.is_map && !is_told && !projection) {
     // On a map, east is not along x, and a metre of x is not a metre of the Earth.
     return variable.refuse(fmt::format(

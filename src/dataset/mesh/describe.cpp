@@ -7,7 +7,9 @@
 
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/mesh/agreement.hpp"
 #include "dataset/mesh/points.hpp"
+#include "dataset/mesh/seams.hpp"
 #include "field/grids/locator.hpp"
 
 namespace tidewright::dataset {
@@ -25,9 +27,12 @@ bool is_geographic(const Survey& wind) {
 
 class MeshFinder {
  public:
-  MeshFinder(platform::Objects& objects, const Request& request, Surveys surveys, field::Description& field)
-      : request_(request),
+  MeshFinder(platform::Objects& objects, const Request& request, Surveys surveys,
+             const Directions& directions, field::Description& field)
+      : objects_(objects),
+        request_(request),
         surveys_(surveys),
+        directions_(directions),
         u_(*surveys[0]),
         v_(*surveys[1]),
         field_(field),
@@ -47,10 +52,12 @@ class MeshFinder {
     TW_TRY(sheet);
     const Result<Winds> winds = find_winds();
     TW_TRY(winds);
+    TW_TRY(check_directions(*winds));
     if (sheet->columns < 2 || sheet->rows < 2)
       return u_.refuse("its grid has too few points, or too many for a mesh; supply another region");
     TW_TRY(staggering_ == Staggering::none ? place_on_points(*sheet) : place_on_faces(*sheet));
-    if (staggering_ == Staggering::roms && files_.has("mask_rho")) TW_TRY(apply_mask(*sheet));
+    if (staggering_ == Staggering::roms && files_.has(roms_mask)) TW_TRY(apply_mask(*sheet));
+    TW_TRY(check_other_files(objects_, request_, u_, files_, field_.files));
     TW_TRY(make_grid(*sheet, *winds));
     return check_cells(*sheet);
   }
@@ -103,6 +110,19 @@ class MeshFinder {
         u_.curved->is_map ? R"(, or projection = "ignore" to take the map as flat)" : ""));
   }
 
+  // The first file said which way the winds point.
+  Result<> check_directions(Winds winds) const {
+    if (!u_.curved || request_.along_grid) return {};
+    for (int a = 0; a < 2; ++a)
+      for (const auto& [toward, some] : directions_[a])
+        if (winds == Winds::east_and_north ? cf::is_any_of(toward, {"x", "y"}) : is_geographic(some.first))
+          return some.first.refuse(fmt::format(
+              "it points east or north in only one of this file and {}; turn them all one way, or if they "
+              "are mislabelled, set [field] wind_along",
+              surveys_[a]->path));
+    return {};
+  }
+
   tl::unexpected<Error> refuse_shape(const Survey& survey, const Sheet& sheet) const {
     return survey.refuse(fmt::format(
         "its {} by {} points do not fit the {} by {} of {}; correct [field] mesh, coordinates or staggering",
@@ -150,12 +170,15 @@ class MeshFinder {
         if (spare < 0 || spare > (may_have_spare ? 1 : 0)) return refuse_shape(survey, corners);
       }
       if (n > 1) TW_TRY(check_centred(survey));
-      if (!is_w && !field_.variables[n].on_surface && !cf::same_points(u_.axes[2], survey.axes[2]))
+      const bool is_at_any_level = n >= field_.wind_components && length(survey, 2) == 1;
+      if (!is_w && !is_at_any_level && !cf::same_points(u_.axes[2], survey.axes[2]))
         return survey.refuse(
             fmt::format("it is not on the levels of \"{}\"; supply it in the same layers", u_.name));
       field_.variables[n].offsets = offsets;
     }
-    return check_mesh_fits(corners);
+    for (const std::optional<Survey>& survey : surveys_)
+      TW_TRY(check_labels(objects_, request_, *survey, corners, shifts));
+    return {};
   }
 
   Result<> check_centred(const Survey& other) const {
@@ -168,30 +191,6 @@ class MeshFinder {
         cf::same_points(u_.axes[1], other.axes[1]) && shares_points_with(u_) == shares_points_with(v_))
       return {};
     return other.refuse("it is not at the centres of the C-grid's cells; interpolate it to them");
-  }
-
-  // A mesh of the right shape may still be another region's, or cut out a column further on.
-  Result<> check_mesh_fits(const Sheet& corners) const {
-    if (!u_.curved || u_.curved->longitudes.empty() || !corners.units.empty()) return {};
-    Result<Sheet> own = files_.without_mesh().read(u_.curved->longitudes, u_.curved->latitudes);
-    TW_TRY(own);
-    forget_placeholders(*own);
-    const auto shift = static_cast<std::size_t>(field_.variables[0].offsets->shifts[1]);
-    std::int64_t balance = 0;
-    for (std::size_t j = 0; j + 1 < corners.rows && j + shift < own->rows; j += corners.rows / 32 + 1)
-      for (std::size_t i = 1; i < std::min(corners.columns, own->columns); i += corners.columns / 32 + 1) {
-        const field::MeshPoint &point = own->at(i, j + shift), &from = corners.at(i, j),
-                               &to = corners.at(i, j + 1);
-        // It is on its face, or else labelled with the centre beside it.
-        const double apart = corners.distance(point, from) + corners.distance(point, to);
-        const double room =
-            1.02 * std::hypot(corners.distance(from, to), corners.distance(from, corners.at(i - 1, j)));
-        balance += apart <= room ? 1 : apart > room ? -1 : 0;
-      }
-    if (balance >= 0) return {};
-    return u_.refuse(
-        fmt::format("its \"{}\" is not on the faces between {}; correct [field] mesh or staggering",
-                    u_.curved->longitudes, corners.origin));
   }
 
   // With a vertical velocity, z is cut at its levels, and the other variables are in the layers between.
@@ -208,18 +207,38 @@ class MeshFinder {
           fmt::format("its levels are not the tops and bottoms of the layers of \"{}\"; supply the model's "
                       "own, or leave it out of [field] wind",
                       u_.name));
-    if (w.toward.empty() && faces.positive == "down" && cf::conversion(faces.units, "m")) {
-      if (staggering_ != Staggering::nemo)
-        return w.refuse(
-            R"(it may be upward or downward; give it the standard_name "upward_sea_water_velocity")");
-      field_.variables[2].to_grid_units *= -1;
-    }
+    if (faces.positive == "down" && cf::conversion(faces.units, "m")) TW_TRY(turn_unnamed_w());
     return *shift;
+  }
+
+  // A w that does not say which way it points has been taken to run along its axis. But NEMO's is upward.
+  Result<> turn_unnamed_w() {
+    const auto unnamed = directions_[2].find("");
+    if (unnamed == directions_[2].end()) return {};
+    Survey upward = unnamed->second.first;
+    if (staggering_ != Staggering::nemo)
+      return upward.refuse(
+          R"(it may be upward or downward; give it the standard_name "upward_sea_water_velocity")");
+    upward.toward = "up";
+    TW_TRY(cf::direction_of(upward, 2));
+    // All files are brought to the direction of the first.
+    const bool is_first_unnamed = surveys_[2]->toward.empty();
+    if (is_first_unnamed) field_.variables[2].to_grid_units *= -1;
+    std::vector<field::Layout>& layouts = field_.files.layouts;
+    for (field::Files::Member& member : field_.files.members)
+      for (field::Stretch& stretch : member[2]) {
+        if (unnamed->second.files.contains(stretch.file) == is_first_unnamed) continue;
+        field::Layout turned = layouts[stretch.layout];
+        turned.to_common_units *= -1;
+        stretch.layout = static_cast<std::uint32_t>(std::ranges::find(layouts, turned) - layouts.begin());
+        if (stretch.layout == layouts.size()) layouts.push_back(turned);
+      }
+    return {};
   }
 
   // Packed ROMS files have no fill value on land, and what is there unpacks to a current.
   Result<> apply_mask(Sheet& corners) const {
-    const Result<Sheet> mask = files_.read_mask("mask_rho");
+    const Result<Sheet> mask = files_.read_mask(roms_mask);
     TW_TRY(mask);
     if (std::cmp_not_equal(mask->columns, length(v_, 0)) || std::cmp_not_equal(mask->rows, length(u_, 1)))
       return refuse_shape(u_, *mask);
@@ -227,17 +246,48 @@ class MeshFinder {
     return {};
   }
 
+  // Says whether it is periodic. Axes may come in any order, so an A-grid is turned as far as its winds
+  // allow.
+  Result<bool> close_seam_and_fold(Sheet& sheet, Winds winds) const {
+    if (!trim_seam(sheet)) {
+      const std::optional<bool> is_closed = find_seam_along_y(sheet);
+      if (!is_closed || (*is_closed && winds != Winds::east_and_north)) return false;
+      if (winds != Winds::east_and_north)
+        return u_.refuse(fmt::format(
+            R"(its grid goes round along "{}", so it is in doubt which dimension is x; put them in the )"
+            R"(model's own order, or give their coordinates the `axis` "X" and "Y")",
+            u_.dimension_names[1]));
+      swap_axes(sheet);
+      if (!trim_seam(sheet)) return false;
+    }
+    Fold fold = trim_fold(sheet);
+    const Fold first = fold == Fold::none ? fold_at_first_row(sheet) : Fold::none;
+    if (first != Fold::none && staggering_ == Staggering::none) {
+      reverse_rows(sheet);
+      fold = trim_fold(sheet);
+    } else if (first == Fold::open) {
+      fold = first;
+    }
+    if (fold == Fold::open && staggering_ == Staggering::none) sheet.source.fold = find_fold(sheet);
+    if (fold == Fold::open && !sheet.source.fold)
+      return u_.refuse(
+          "its grid is tripolar, but does not close along the fold; add the row across the fold, or "
+          "correct [field] coordinates or staggering");
+    join_fold(sheet);
+    return true;
+  }
+
   Result<> make_grid(Sheet& sheet, Winds winds) {
     forget_placeholders(sheet);
     const bool on_sphere = sheet.units.empty();
-    const bool is_periodic = trim_seam(sheet);
-    if (is_periodic && !trim_fold(sheet)) {
-      const auto fold = staggering_ == Staggering::none ? find_fold(sheet) : std::nullopt;
-      if (!fold)
-        return u_.refuse(
-            "its grid is tripolar, but does not close along the fold; add the row across the fold, or "
-            "correct [field] coordinates or staggering");
-      add_row_across(sheet, *fold);
+    const Result<bool> closed = close_seam_and_fold(sheet, winds);
+    TW_TRY(closed);
+    const bool is_periodic = *closed;
+    for (field::Layout& layout : field_.files.layouts) {
+      if (!sheet.source.swaps_axes) break;
+      std::swap(layout.dimension[0], layout.dimension[1]);
+      std::swap(layout.slab[0], layout.slab[1]);
+      std::swap(layout.piece_slabs[0], layout.piece_slabs[1]);
     }
     Survey indexed = staggering_ != Staggering::none && field_.wind_components == 3 ? *surveys_[2] : u_;
     for (int a = 0; a < 2; ++a) {
@@ -249,8 +299,10 @@ class MeshFinder {
     field_.axes[0].units = on_sphere ? "degrees_east" : sheet.units;
     field_.axes[1].units = on_sphere ? "degrees_north" : sheet.units;
     field_.axes[0].period = is_periodic ? static_cast<double>(sheet.columns) : 0;
+    field_.axes[1].reversed = sheet.source.reverses_rows;
     for (std::size_t n = 0; n < surveys_.size(); ++n) {
       field::Offsets& offsets = *field_.variables[n].offsets;
+      if (sheet.source.swaps_axes) std::swap(offsets.lengths[0], offsets.lengths[1]);
       offsets.first_column = sheet.source.first_column;
       if (is_periodic && std::cmp_less(offsets.lengths[0] - sheet.source.first_column, sheet.columns))
         return refuse_shape(*surveys_[n], sheet);
@@ -272,17 +324,20 @@ class MeshFinder {
     // A wind along a map's axis runs the way that axis rises, however the file is sorted.
     bool is_right_handed = locator.handedness() > 0;
     for (int a = 0; a < 2 && staggering_ == Staggering::none; ++a) {
-      if (u_.axes[a].points.front() < u_.axes[a].points.back()) continue;
+      if ((u_.axes[a].points.front() < u_.axes[a].points.back()) != field_.axes[a].reversed) continue;
       field_.variables[a].to_grid_units *= -1;
       is_right_handed = !is_right_handed;
     }
     if (is_right_handed) return {};
     return u_.refuse(
-        "its grid is mirrored, so the sign of a wind along it is in doubt; reverse the files along x or y");
+        "its grid is mirrored, so the sign of a wind along it is in doubt; put the files' columns and rows "
+        "back in the model's own order");
   }
 
+  platform::Objects& objects_;
   const Request& request_;
   const Surveys surveys_;
+  const Directions& directions_;
   const Survey &u_, &v_;
   field::Description& field_;
   SheetFiles files_;
@@ -299,8 +354,8 @@ bool needs_mesh(const Request& request, Surveys surveys) {
 }
 
 Result<> describe_mesh(platform::Objects& objects, const Request& request, Surveys surveys,
-                       field::Description& field) {
-  return MeshFinder(objects, request, surveys, field).run();
+                       const Directions& directions, field::Description& field) {
+  return MeshFinder(objects, request, surveys, directions, field).run();
 }
 
 Result<> describe_land(const Request& request, const Survey& wind, field::Description& field) {

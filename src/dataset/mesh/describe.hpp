@@ -1,6 +1,7 @@
 // Curvilinear grids, maps and C-grids: which kind the files are on, and where its points are.
 #pragma once
 
+#include <set>
 #include <span>
 
 #include "dataset/cf/survey.hpp"
@@ -11,12 +12,20 @@ namespace tidewright::dataset {
 // Each variable as its first file has it: the wind, then the scalars.
 using Surveys = std::span<const std::optional<cf::Survey>>;
 
+// For each of the wind's components, and each Survey::toward that it has: the files in which it has that.
+struct SaidAlike {
+  cf::Survey first;
+  std::set<std::uint32_t> files;
+};
+using Directions = std::array<std::map<std::string, SaidAlike>, 3>;
+
 bool needs_mesh(const Request& request, Surveys surveys);
 
 // Sets the axes, the radius, z_positive and the mesh. Of the variables, which are there already, it sets the
-// offsets, and the signs of to_grid_units. It refuses whatever the files and the request leave in doubt.
+// offsets, and the signs of to_grid_units, and it may turn their layouts. It refuses whatever the files and
+// the request leave in doubt.
 Result<> describe_mesh(platform::Objects& objects, const Request& request, Surveys surveys,
-                       field::Description& field);
+                       const Directions& directions, field::Description& field);
 
 // Sets what each variable's fill values mean, once the grid is known.
 Result<> describe_land(const Request& request, const cf::Survey& wind, field::Description& field);

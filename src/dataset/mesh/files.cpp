@@ -8,9 +8,15 @@
 
 namespace tidewright::dataset {
 
-Result<> SheetFiles::open() {
+bool is_transposed(const Array& array, const cf::Survey& wind) {
+  const std::vector<Dimension>& along = array.dimensions;
+  return along.size() >= 2 &&
+         (along.end()[-2].name == wind.dimension_names[0] || along.back().name == wind.dimension_names[1]);
+}
+
+Result<> SheetFiles::open(bool with_mesh) {
   std::vector<std::string> paths;
-  if (!request_.mesh.empty()) {
+  if (with_mesh && !request_.mesh.empty()) {
     Result<std::vector<std::string>> found = expand(objects_, request_, request_.mesh);
     TW_TRY(found);
     if (found->size() != 1)
@@ -33,12 +39,6 @@ Result<> SheetFiles::open() {
   return {};
 }
 
-SheetFiles SheetFiles::without_mesh() const {
-  SheetFiles own = *this;
-  own.files_ = {files_.back()};
-  return own;
-}
-
 bool SheetFiles::has(const std::string& name) const { return find(name).has_value(); }
 
 Result<SheetFiles::Found> SheetFiles::find(const std::string& name) const {
@@ -49,30 +49,46 @@ Result<SheetFiles::Found> SheetFiles::find(const std::string& name) const {
   return wind_.refuse(fmt::format("its grid needs \"{}\"; name the file that has it in [field] mesh", name));
 }
 
+void SheetFiles::note_read(const Found& found) const {
+  if (found.in == &files_.back()) names_read_from_wind_.insert(found.array->name);
+}
+
 Result<> SheetFiles::read_into(Sheet& sheet, const Found& found) const {
-  const std::vector<Dimension>& along = found.array->dimensions;
-  const bool is_transposed = along.size() >= 2 && (along.end()[-2].name == wind_.dimension_names[0] ||
-                                                   along.back().name == wind_.dimension_names[1]);
-  // So that nodes can tell a store that is being put back from one that has changed.
-  field::File file = found.in->file;
-  Result<Bytes> pin = found.in->container->pin(objects_, *found.array, {.pin_bytes_max = 16 * KiB});
-  TW_TRY(pin);
-  if (!pin->empty()) file.pins[found.array->name] = std::move(*pin);
-  return add_array(sheet, objects_, *found.in->container,
-                   {std::move(file), found.in->format, found.array->name, is_transposed});
+  constexpr std::size_t pin_bytes_max = 128 * KiB;
+  note_read(found);
+  field::MeshArray where{found.in->file, found.in->format, found.array->name,
+                         is_transposed(*found.array, wind_)};
+  if (where.format != field::Format::zarr || !found.array->refusal.empty() ||
+      found.array->type == Type::other)
+    return add_array(sheet, objects_, *found.in->container, std::move(where));
+
+  // Without a pin, a node would take a chunk that is out of reach for fill values.
+  Buffered buffered(objects_);
+  const OpenContainer own = open_container(buffered, where.format, where.file, {{where.name}});
+  TW_TRY(own);
+  if (const Array* array = (*own)->find(where.name); array != nullptr && array->refusal.empty()) {
+    Result<Bytes> pin = (*own)->pin(objects_, *array, {.pin_bytes_max = pin_bytes_max});
+    TW_TRY(pin);
+    where.file.pins[where.name] = std::move(*pin);
+  }
+  return add_array(sheet, objects_, **own, std::move(where));
 }
 
 Result<Sheet> SheetFiles::read_axes(const Found& x, const Found& y) const {
   std::array<cf::Coordinate, 2> axes;
   Pages pages;
   for (int a = 0; const Found* found : {&x, &y}) {
+    note_read(*found);
     const cf::Variable variable({objects_, pages}, *found->in->container, *found->array,
                                 found->in->file.object.path, request_);
     Result<std::vector<double>> points = variable.values_of(*found->array);
     TW_TRY(points);
     axes[a++].points = std::move(*points);
   }
-  return sheet_of_axes(axes[0], axes[1]);
+  Sheet sheet = sheet_of_axes(axes[0], axes[1]);
+  if (sheet.points.empty())
+    return wind_.refuse("its grid has too few points, or too many for a mesh; supply another region");
+  return sheet;
 }
 
 Result<Sheet> SheetFiles::read_mask(const std::string& name) const {

@@ -1,21 +1,27 @@
 // The arrays of the request's mesh file, and else those of the wind's own.
 #pragma once
 
+#include <set>
+
 #include "dataset/mesh/sheet.hpp"
 
 namespace tidewright::dataset {
+
+constexpr const char* roms_mask = "mask_rho";
+
+bool is_transposed(const Array& array, const cf::Survey& wind);  // for MeshArray
 
 class SheetFiles {
  public:
   SheetFiles(platform::Objects& objects, const Request& request, const cf::Survey& wind)
       : objects_(objects), request_(request), wind_(wind) {}
-  Result<> open();
+  Result<> open(bool with_mesh = true);
 
-  SheetFiles without_mesh() const;
   bool has(const std::string& name) const;
   // Two arrays with a number for each point, or two axes.
   Result<Sheet> read(const std::string& x, const std::string& y) const;
-  Result<Sheet> read_mask(const std::string& name) const;  // into x
+  Result<Sheet> read_mask(const std::string& name) const;                                      // into x
+  const std::set<std::string>& names_read_from_wind() const { return names_read_from_wind_; }  // so far
 
  private:
   struct Opened {
@@ -30,6 +36,7 @@ class SheetFiles {
   };
 
   Result<Found> find(const std::string& name) const;
+  void note_read(const Found& found) const;
   Result<> read_into(Sheet& sheet, const Found& found) const;
   Result<Sheet> read_axes(const Found& x, const Found& y) const;
 
@@ -37,6 +44,7 @@ class SheetFiles {
   const Request& request_;
   const cf::Survey& wind_;
   std::vector<Opened> files_;
+  mutable std::set<std::string> names_read_from_wind_;
 };
 
 }  // namespace tidewright::dataset

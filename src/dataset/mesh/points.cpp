@@ -46,8 +46,13 @@ std::optional<std::array<std::int32_t, 2>> PointFinder::sgrid_shifts() const {
 Result<Sheet> PointFinder::read_points() const {
   if (!request_.coordinates.empty()) return files_.read(request_.coordinates[0], request_.coordinates[1]);
   const cf::Curved& curved = *u_.curved;
-  if (!curved.longitudes.empty() && request_.projection.empty())
-    return files_.read(curved.longitudes, curved.latitudes);
+  if (!curved.longitudes.empty() && request_.projection.empty()) {
+    if (curved.rival.empty()) return files_.read(curved.longitudes, curved.latitudes);
+    return u_.refuse(fmt::format(
+        R"(it names more than one pair of longitudes and latitudes, among them "{}", "{}" and "{}"; name its )"
+        "own in [field] coordinates",
+        curved.longitudes, curved.latitudes, curved.rival));
+  }
   if (has_mapping()) return on_earth(sheet_of_axes(u_.axes[0], u_.axes[1]));
   if (const auto& sgrid = curved.sgrid;
       sgrid && sgrid->padding[0].has_value() == sgrid->padding[1].has_value())
@@ -99,7 +104,7 @@ Result<Sheet> PointFinder::read_sgrid_corners() const {
   const std::vector<std::string>& names = has_nodes ? nodes : centres;
   return files_.read(names[0], names[1])
       .and_then([&](Sheet sheet) { return on_earth(std::move(sheet)); })
-      .map([&](Sheet sheet) { return has_nodes ? std::move(sheet) : corners_between(sheet); });
+      .map([&](Sheet sheet) { return has_nodes ? std::move(sheet) : corners_between(std::move(sheet)); });
 }
 
 Result<Sheet> PointFinder::read_corners(Staggering staggering) const {

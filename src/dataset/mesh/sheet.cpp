@@ -9,7 +9,7 @@
 #include "dataset/cf/packing.hpp"
 #include "dataset/formats.hpp"
 #include "field/description.hpp"
-#include "field/maths.hpp"
+#include "field/grids/quad.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -18,33 +18,36 @@ namespace maths = field::maths;
 using field::MeshPoint, field::Vec;
 
 constexpr std::uint64_t points_max = 32'000'000;  // a node holds about 30 bytes for each
-constexpr double same_point = 0.02;               // of a cell
 
-// From a point of the last row to the nearest in some row that is not a neighbour by its number.
-constexpr std::size_t probes = 16;
-struct Across {
-  std::size_t from, to = 0;
-  double distance = NAN;
-};
-Across look_across(const Sheet& sheet, std::size_t probe, std::size_t row) {
-  Across nearest{(2 * probe + 1) * sheet.columns / (2 * probes)};
-  for (std::size_t apart = sheet.columns / probes; apart <= sheet.columns - sheet.columns / probes; ++apart) {
-    const std::size_t to = (nearest.from + apart) % sheet.columns;
-    const double distance = sheet.distance(sheet.at(nearest.from, sheet.rows - 1), sheet.at(to, row));
-    if (distance < nearest.distance || std::isnan(nearest.distance)) nearest = {nearest.from, to, distance};
-  }
-  return nearest;
+bool is_same(const MeshPoint& a, const MeshPoint& b) { return a.x == b.x && a.y == b.y; }
+
+// Of a point, by its place in the sheet. Beyond an edge it is its own.
+std::array<std::size_t, 4> neighbours_of(const Sheet& sheet, std::size_t at) {
+  const std::size_t i = at % sheet.columns, j = at / sheet.columns;
+  return {i > 0 ? at - 1 : at, i + 1 < sheet.columns ? at + 1 : at, j > 0 ? at - sheet.columns : at,
+          j + 1 < sheet.rows ? at + sheet.columns : at};
 }
 
-// Whether most of the ratios that are numbers are below the limit.
-bool mostly_below(double limit, std::size_t count, auto ratio_at) {
-  std::size_t below = 0, above = 0;
-  for (std::size_t n = 0; n < count; ++n) {
-    const double ratio = ratio_at(n);
-    below += ratio < limit ? 1 : 0;
-    above += ratio >= limit ? 1 : 0;
+// It is many times further from each neighbour than that is from any of its own.
+bool is_stray(const Sheet& sheet, std::size_t at) {
+  constexpr double ratio_min = 4;
+  const MeshPoint& point = sheet.points[at];
+  const auto apart = [&](const MeshPoint& a, const MeshPoint& b) {
+    return field::rough_distance({a.x, a.y}, {b.x, b.y}, sheet.units.empty());
+  };
+  bool is_far = false;
+  for (const std::size_t next : neighbours_of(sheet, at)) {
+    const MeshPoint& neighbour = sheet.points[next];
+    const double leap = apart(point, neighbour);
+    if (!(leap > 0)) continue;
+    for (const std::size_t further : neighbours_of(sheet, next)) {
+      const double step = apart(neighbour, sheet.points[further]);
+      if (is_same(sheet.points[further], point) || !(step > 0)) continue;
+      if (leap <= ratio_min * step) return false;
+      is_far = true;
+    }
   }
-  return below > 3 * above;
+  return is_far;
 }
 
 }  // namespace
@@ -79,9 +82,9 @@ std::uint64_t hash_of(const Sheet& sheet, const field::Description& field) {
   for (std::size_t j = 0; j < sheet.rows; ++j, row.clear()) {
     for (std::size_t i = 0; i < sheet.columns; ++i) {
       const auto [x, y, u_closed, v_closed] = sheet.at(i, j);
-      const bool is_missing = std::isnan(x + y);
+      const bool is_known = !is_missing(sheet.at(i, j));
       row.insert(row.end(),
-                 {is_missing ? 1e300 : x, is_missing ? 0 : y, (u_closed ? 1.0 : 0) + (v_closed ? 2 : 0)});
+                 {is_known ? x : 1e300, is_known ? y : 0, (u_closed ? 1.0 : 0) + (v_closed ? 2 : 0)});
     }
     hash = XXH3_64bits_withSeed(row.data(), row.size() * sizeof(double), hash);
   }
@@ -135,7 +138,9 @@ Result<Sheet> read_sheet(platform::Objects& objects, std::span<const field::Mesh
   Sheet sheet;
   for (const field::MeshArray& where : arrays) {
     Buffered buffered(objects);
-    const OpenContainer container = open_container(buffered, where.format, where.file, {{wind}, true});
+    const Purpose purpose =
+        where.format == field::Format::zarr ? Purpose{{where.name}} : Purpose{{wind}, true};
+    const OpenContainer container = open_container(buffered, where.format, where.file, purpose);
     TW_TRY(container);
     TW_TRY(add_array(sheet, objects, **container, where));
   }
@@ -168,7 +173,9 @@ void unrotate(Sheet& sheet, const std::vector<double>& pole) {
   sheet.origin += fmt::format(", about a pole at {}, {}", pole_longitude, pole_latitude);
 }
 
-Sheet corners_between(const Sheet& centres) {
+Sheet corners_between(Sheet centres) {
+  if (centres.points.empty()) return centres;
+  forget_placeholders(centres);
   Sheet corners{centres.columns - 1, centres.rows - 1, {}, centres.units, "midway between " + centres.origin,
                 centres.source};
   corners.source.are_centres = true;
@@ -209,69 +216,23 @@ void forget_placeholders(Sheet& sheet) {
       if ((repeats(i - 1, j) || repeats(i + 1, j)) && (repeats(i, j - 1) || repeats(i, j + 1)))
         placeholders.push_back(&point);
     }
+  // A stray that is repeated along a line may pass close to its true place, so its repeats go with it.
+  std::vector<std::size_t> strays;
+  std::vector<bool> is_listed(sheet.points.size());
+  const auto list = [&](std::size_t at) {
+    is_listed[at] = true;
+    strays.push_back(at);
+    placeholders.push_back(&sheet.points[at]);
+  };
+  for (std::size_t at = 0; at < sheet.points.size(); ++at)
+    if (is_stray(sheet, at)) list(at);
+  while (!strays.empty()) {
+    const std::size_t at = strays.back();
+    strays.pop_back();
+    for (const std::size_t next : neighbours_of(sheet, at))
+      if (!is_listed[next] && is_same(sheet.points[next], sheet.points[at])) list(next);
+  }
   for (MeshPoint* point : placeholders) point->x = point->y = NAN;
-}
-
-bool trim_seam(Sheet& sheet) {
-  constexpr std::size_t columns_min = 8, repeats_max = 4;
-  if (sheet.columns < columns_min) return false;
-  // From the first column to another, in cells.
-  const auto is_within = [&](double cells, std::size_t column) {
-    return mostly_below(cells, sheet.rows, [&](std::size_t j) {
-      return sheet.distance(sheet.at(0, j), sheet.at(column, j)) /
-             std::max(sheet.distance(sheet.at(0, j), sheet.at(1, j)),
-                      sheet.distance(sheet.at(column - 1, j), sheet.at(column, j)));
-    });
-  };
-  for (std::size_t repeats = 1; repeats <= repeats_max; ++repeats) {
-    const std::size_t columns = sheet.columns - repeats, first = repeats / 2;
-    if (!is_within(same_point, columns)) continue;
-    // NEMO computes the inner columns, and the outer ones are copies that some files leave empty.
-    sheet.keep(first, columns, sheet.rows);
-    sheet.source.first_column = static_cast<std::int32_t>(first);
-    return true;
-  }
-  return is_within(1.5, sheet.columns - 1);
-}
-
-bool trim_fold(Sheet& sheet) {
-  constexpr std::size_t rows_back_max = 3;
-  if (sheet.rows < rows_back_max + 2 || sheet.columns < 2 * probes) return true;
-  const std::size_t last = sheet.rows - 1;
-  const auto is_within = [&](double cells, std::size_t rows_back) {
-    return mostly_below(cells, probes, [&](std::size_t probe) {
-      const Across across = look_across(sheet, probe, last - rows_back);
-      return across.distance / sheet.distance(sheet.at(across.from, last), sheet.at(across.from, last - 1));
-    });
-  };
-  for (std::size_t rows_back = 0; rows_back <= rows_back_max; ++rows_back) {
-    if (!is_within(same_point, rows_back)) continue;
-    sheet.keep(0, sheet.columns, sheet.rows - rows_back / 2);
-    return true;
-  }
-  // A last row that rings a pole is near itself too, but only where its cells are much narrower than tall.
-  const bool is_ring = mostly_below(0.25, sheet.columns - 1, [&](std::size_t i) {
-    return sheet.distance(sheet.at(i, last), sheet.at(i + 1, last)) /
-           sheet.distance(sheet.at(i, last), sheet.at(i, last - 1));
-  });
-  return is_ring || !is_within(1.5, 0);
-}
-
-std::optional<std::int32_t> find_fold(const Sheet& sheet) {
-  std::map<std::size_t, std::size_t> votes;
-  for (std::size_t probe = 0; probe < probes; ++probe) {
-    const Across across = look_across(sheet, probe, sheet.rows - 1);
-    const std::size_t fold = (across.from + across.to) % sheet.columns;
-    if (!std::isnan(across.distance) && ++votes[fold] > probes / 2) return fold;
-  }
-  return std::nullopt;
-}
-
-void add_row_across(Sheet& sheet, std::int32_t fold) {
-  sheet.points.resize(++sheet.rows * sheet.columns);
-  for (std::size_t i = 0; i < sheet.columns; ++i)
-    sheet.at(i, sheet.rows - 1) = sheet.at((fold + sheet.columns - i) % sheet.columns, sheet.rows - 2);
-  sheet.source.fold = fold;
 }
 
 }  // namespace tidewright::dataset

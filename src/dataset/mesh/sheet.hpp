@@ -1,6 +1,8 @@
 // The points of a mesh as files give them, and what is done to them before they are a grid.
 #pragma once
 
+#include <cmath>
+
 #include "dataset/cf/survey.hpp"
 #include "field/description.hpp"
 
@@ -20,6 +22,7 @@ struct Sheet {
   void keep(std::size_t first_column, std::size_t new_columns, std::size_t new_rows);
 };
 
+inline bool is_missing(const field::MeshPoint& point) { return std::isnan(point.x + point.y); }
 field::Vec in_space(const field::MeshPoint& point);  // the unit vector
 field::MeshPoint on_sphere(const field::Vec& vector);
 // With all else of the field that its Locator depends on.
@@ -34,20 +37,11 @@ Result<Sheet> read_sheet(platform::Objects& objects, std::span<const field::Mesh
 Sheet sheet_of_axes(const cf::Coordinate& x, const cf::Coordinate& y);
 // From rotated longitudes and latitudes to true ones. `pole` is as in MeshSource.
 void unrotate(Sheet& sheet, const std::vector<double>& pole);
-// The corners between each four centres.
-Sheet corners_between(const Sheet& centres);
+// The corners between each four centres that are not placeholders.
+Sheet corners_between(Sheet centres);
 // Closes the faces beside each dry centre. The first centre lies before the first corner.
 void close_faces(Sheet& corners, const Sheet& mask);
-// Models write one number all over the land that they left out. Such points become missing.
+// Models write one number on the land that they left out, or at single points of it. These become missing.
 void forget_placeholders(Sheet& sheet);
-
-// Says whether the last column meets the first, and drops the columns that repeat others.
-bool trim_seam(Sheet& sheet);
-// For a periodic sheet. Drops a last row whose cells only repeat those across a tripolar fold. False if there
-// is a fold, but the rows stop short of it.
-bool trim_fold(Sheet& sheet);
-// For such a sheet: MeshSource::fold, unless the two halves of the last row do not match.
-std::optional<std::int32_t> find_fold(const Sheet& sheet);
-void add_row_across(Sheet& sheet, std::int32_t fold);
 
 }  // namespace tidewright::dataset

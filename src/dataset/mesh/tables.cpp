@@ -1,6 +1,7 @@
 #include "dataset/mesh/tables.hpp"
 
 #include "dataset/mesh/projection.hpp"
+#include "dataset/mesh/seams.hpp"
 #include "field/grids/locator.hpp"
 
 namespace tidewright::dataset {
@@ -26,19 +27,21 @@ Result<GridTables> read_grid_tables(platform::Objects& objects, const field::Des
   sheet->units = field.radius > 0 ? "" : field.axes[0].units;
   if (source.pole.size() == 3) unrotate(*sheet, source.pole);
   if (!source.map.empty()) unproject(*sheet);
-  if (source.are_centres) *sheet = corners_between(*sheet);
+  if (source.are_centres) *sheet = corners_between(std::move(*sheet));
   if (source.mask) {
     const Result<Sheet> mask = read({&*source.mask, 1});
     TW_TRY(mask);
     close_faces(*sheet, *mask);
   }
   forget_placeholders(*sheet);
+  if (source.swaps_axes) swap_axes(*sheet);
+  if (source.reverses_rows) reverse_rows(*sheet);
   const std::size_t columns = field.axes[0].points.size(),
                     rows = field.axes[1].points.size() - (source.fold ? 1 : 0);
   if (source.first_column < 0 || source.first_column + columns > sheet->columns || rows > sheet->rows)
     return changed();
   sheet->keep(source.first_column, columns, rows);
-  if (source.fold) add_row_across(*sheet, *source.fold);
+  join_fold(*sheet);
   if (hash_of(*sheet, field) != field.mesh->hash) return changed();
   return std::make_shared<field::Locator>(field, sheet->points);
 }

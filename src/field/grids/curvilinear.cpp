@@ -55,6 +55,7 @@ Layer Layer::at(const Ruler& levels, double z) {
     low[lane] = found.low;
     high[lane] = found.high;
     start[lane] = found.start;
+    stop[lane] = focus.rulers[2].point(std::min(found.cell + 1, focus.rulers[2].cells));
     per_thickness[lane] = found.per_thickness;
   }
   cell[0] = column;
@@ -93,7 +94,10 @@ LaneMask MeshCells::find(const Focus& focus, int count, const Vecs& at) {
     const int lane = std::countr_zero(rest);
     const double x = at[0][lane], y = at[1][lane], z = at[2][lane];
     auto [i, j, layer] = cells[lane];
-    if (!are_finite(x, y, z) || !locator->move_to(x, y, i, j) || !enter(focus, lane, i, j, x, z))
+    // Near a pole even a plain cell is seen on the tangent plane, and many turns away its corners are
+    // rounded.
+    const bool is_plain = are_finite(x, y, z) && !locator->is_polar(y) && (radius == 0 || std::abs(x) < 720);
+    if (!is_plain || !locator->move_to(x, y, i, j) || !enter(focus, lane, i, j, x, z))
       lost |= LaneMask{1} << lane;
   }
   return lost;

@@ -65,12 +65,12 @@ struct alignas(64) MeshCells {
 
   // Puts a lane in a cell, whose column may be counted on round a periodic mesh. False unless it is plain.
   bool enter(const Focus& focus, int lane, std::int32_t i, std::int32_t j, double x, double z);
-  // Brings the lanes to their cells. Returns those that are in no plain one.
+  // Brings the lanes to their cells. Returns those that are in no plain one, or are near a pole.
   LaneMask find(const Focus& focus, int count, const Vecs& at);
 
   std::array<Lanes<double>, 8> corners{};  // x and y of each
   std::array<Lanes<double>, 2> origins{};  // i and j
-  Lanes<double> low{}, high{}, start{}, per_thickness{};
+  Lanes<double> low{}, high{}, start{}, stop{}, per_thickness{};
   std::array<Lanes<double>, 16> values{};  // for the grid's own use
   Lanes<Index> cells{}, in_brick{};
   LaneMask entered = 0;  // since the focus changed

@@ -91,8 +91,13 @@ bool Locator::find(const Pair& position, std::int32_t& i, std::int32_t& j) const
     const Quad quad = seen_from(position, column, row);
     const Quad::Clearances room = quad.clearances(head_.handedness);
     const double slack = part_slack * (room.west + room.east + room.south + room.north);
-    if (!room.are_inside() && (found || !(room.west >= -slack && room.east >= -slack &&
-                                          room.south >= -slack && room.north >= -slack)))
+    const auto is_near = [&](double clearance, const Pair& side) {  // as it was before its ends were rounded
+      const double moved = head_.radius > 0 ? degrees_quantum : 0;
+      return clearance >= -slack - moved * (std::abs(side[0]) + std::abs(side[1]));
+    };
+    if (!room.are_inside() &&
+        (found || !(is_near(room.west, quad.c - quad.a) && is_near(room.east, quad.d - quad.b) &&
+                    is_near(room.south, quad.b - quad.a) && is_near(room.north, quad.d - quad.c))))
       return false;
     i = column;
     j = row;
@@ -103,7 +108,7 @@ bool Locator::find(const Pair& position, std::int32_t& i, std::int32_t& j) const
 }
 
 bool Locator::move_to(double x, double y, std::int32_t& i, std::int32_t& j) const {
-  return (!is_polar(y) && walk({x, y}, i, j, short_stride) && is_sure(i, j)) || find({x, y}, i, j);
+  return (walk({x, y}, i, j, short_stride) && is_sure(i, j)) || find({x, y}, i, j);
 }
 
 Location Locator::locate(double x, double y) const {
@@ -116,6 +121,39 @@ Location Locator::locate(double x, double y) const {
   found.along_x = quad.along_x(found.parts[1]);
   found.along_y = quad.along_y(found.parts[0]);
   return found;
+}
+
+Pair Locator::position_at(std::int32_t i, std::int32_t j, const Pair& parts, bool is_tangent,
+                          double x) const {
+  const auto [s, t] = parts;
+  if (!is_tangent) return corners(i, j, x).at(s, t);
+  const Vec a = in_space(i, j), b = in_space(i + 1, j), c = in_space(i, j + 1), d = in_space(i + 1, j + 1);
+  Vec v;
+  for (int k = 0; k < 3; ++k) v[k] = (1 - t) * (a[k] + s * (b[k] - a[k])) + t * (c[k] + s * (d[k] - c[k]));
+  return {maths::atan2(v[1], v[0]) / maths::degree,
+          maths::atan2(v[2], maths::hypot(v[0], v[1])) / maths::degree};
+}
+
+std::optional<Locator::Across> Locator::across(std::int32_t i, std::int32_t j, int axis,
+                                               bool is_onward) const {
+  Pair beyond = {0.5, 0.5};
+  beyond[axis] = is_onward ? 1.1 : -0.1;
+  Across other{};
+  if (!find(position_at(i, j, beyond, !is_plain(i, j), point(i, j)[0]), other.i, other.j))
+    return std::nullopt;
+  const auto ends_of_face = [&](std::int32_t column, std::int32_t row, bool is_far) {
+    (axis == 0 ? column : row) += is_far ? 1 : 0;
+    return std::array{in_space(column, row), in_space(column + axis, row + 1 - axis)};
+  };
+  const auto [first, last] = ends_of_face(i, j, is_onward);
+  for (const bool is_turned : {false, true}) {
+    const auto ends = ends_of_face(other.i, other.j, is_onward == is_turned);
+    other.is_turned = is_turned;
+    if (distance(first, ends[is_turned ? 1 : 0]) + distance(last, ends[is_turned ? 0 : 1]) <
+        0.2 * distance(first, last))
+      return other;
+  }
+  return std::nullopt;
 }
 
 bool Locator::Bounds::meets(const Bounds& other) const {

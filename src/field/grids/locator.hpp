@@ -39,12 +39,16 @@ class Locator {
   Location locate(double x, double y) const;
   // Only its cell. False if it is in none.
   bool find(const Pair& position, std::int32_t& i, std::int32_t& j) const;
-  // The same, but sooner if it is near the cell that (i, j) is already.
+  // The same, but sooner if it is near the cell that (i, j) is already. It must not be polar.
   bool move_to(double x, double y, std::int32_t& i, std::int32_t& j) const;
 
   std::int32_t wrapped(std::int32_t i) const {  // round a periodic mesh
     const std::int32_t columns = head_.cells[0];
     return head_.periodic && (i < 0 || i >= columns) ? (i % columns + columns) % columns : i;
+  }
+  bool is_polar(double y) const { return head_.radius > 0 && std::abs(y) > tangent_latitude; }
+  bool is_usable(std::int32_t i, std::int32_t j) const {
+    return exists(i, j) && flags_[index_of(i, j)] & usable;
   }
   // There is such a cell, it is usable, and it is not near a pole.
   bool is_plain(std::int32_t i, std::int32_t j) const {
@@ -53,6 +57,16 @@ class Locator {
   // It is plain, and overlaps no other. So it is the answer for any position that is inside it.
   bool is_sure(std::int32_t i, std::int32_t j) const { return flags_[index_of(i, j)] == usable; }
   Quad corners(std::int32_t i, std::int32_t j, double x) const;  // within half a turn of the longitude x
+  Vec in_space(std::int32_t i, std::int32_t j) const;  // a point's unit vector, or as the flat grid has it
+  // What locate() undoes, if `is_tangent` is is_polar() of the answer. The parts may lie beyond the cell.
+  Pair position_at(std::int32_t i, std::int32_t j, const Pair& parts, bool is_tangent, double x) const;
+
+  // The cell that has the same face, where the mesh's edge meets another part of it, as at a fold.
+  struct Across {
+    std::int32_t i, j;
+    bool is_turned;  // its x and y point the other way
+  };
+  std::optional<Across> across(std::int32_t i, std::int32_t j, int axis, bool is_onward) const;
 
   // Brings the cells round this one into the processor's cache. Forced inline, or GCC takes it for nothing.
   [[gnu::always_inline]] void warm_round(std::int32_t i, std::int32_t j) const {
@@ -79,6 +93,8 @@ class Locator {
  private:
   // Cells change shape a little here, so it is north of every coast.
   static constexpr double tangent_latitude = 85;
+  // Floats beyond half a degree are kept exactly, and so is a longitude that is moved by whole turns.
+  static constexpr double degrees_quantum = 0x1p-24;
   static constexpr std::int32_t block_cells = 4;
   static constexpr std::uint8_t usable = 1, polar = 2, shared = 4;
 
@@ -107,10 +123,7 @@ class Locator {
   bool exists(std::int32_t i, std::int32_t j) const {
     return i >= 0 && i < head_.cells[0] && j >= 0 && j < head_.cells[1];
   }
-  bool is_usable(std::int32_t i, std::int32_t j) const { return flags_[index_of(i, j)] & usable; }
-  bool is_polar(double y) const { return head_.radius > 0 && std::abs(y) > tangent_latitude; }
   Vec in_space(const Pair& point) const;
-  Vec in_space(std::int32_t i, std::int32_t j) const;
   Quad seen_from(const Pair& position, std::int32_t i, std::int32_t j) const;
   Quad seen_from_near_pole(const Pair& position, std::int32_t i, std::int32_t j) const;
   bool walk(const Pair& position, std::int32_t& i, std::int32_t& j, std::int32_t stride_max) const;
@@ -136,7 +149,10 @@ class Locator {
   void find_extent();
   void fill_bins();
   void bound_blocks();
-  bool overlaps_another(std::int32_t i, std::int32_t j) const;
+  void for_each_overlap(std::int32_t i, std::int32_t j, auto visit) const;
+  bool is_all_polar(std::int32_t i, std::int32_t j) const;
+  double side_from(std::int32_t i, std::int32_t j, int axis) const;
+  void drop_long_cells();
   void find_shared_cells();
 
   std::shared_ptr<SharedMemory> memory_;  // null if the tables are another's

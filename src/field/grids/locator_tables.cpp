@@ -2,14 +2,12 @@
 #include <algorithm>
 
 #include "field/grids/locator.hpp"
-#include "field/maths.hpp"
+#include "field/sphere.hpp"
 
 namespace tidewright::field {
 namespace {
 
 constexpr double bins_per_cell = 16, bins_max = 1 << 22;
-// Floats beyond half a degree are kept exactly, and so is a longitude that is moved by whole turns.
-constexpr double degrees_quantum = 0x1p-24;
 constexpr double nearly_polar_latitude = 84;
 
 // Whether all of `other` is beyond one of the cell's edges, or at most `slack` within it.
@@ -24,6 +22,13 @@ bool is_cut_off(const Quad& cell, const Quad& other, double handedness, double s
       return true;
   }
   return false;
+}
+
+bool is_vast(const Quad& cell) {
+  constexpr double degrees_max = 45;
+  return std::ranges::any_of(
+      std::array{cell.b - cell.a, cell.c - cell.a, cell.d - cell.a},
+      [](const Pair& apart) { return std::max(std::abs(apart[0]), std::abs(apart[1])) > degrees_max; });
 }
 
 bool comes_near_pole(std::span<const MeshPoint> row) {
@@ -48,10 +53,11 @@ Locator::Locator(const Description& field, std::span<const MeshPoint> points)
 
   place_points(points, columns);
   find_usable_cells();
+  bound_blocks();
+  drop_long_cells();
   measure_faces(points, columns);
   find_extent();
   fill_bins();
-  bound_blocks();
   find_shared_cells();
   std::memcpy(memory_->data(), &head_, sizeof head_);
 }
@@ -210,7 +216,8 @@ void Locator::bound_blocks() {
     for (std::int32_t i = 0; i <= head_.cells[0]; ++i) above[i] = in_space(i, j + 1);
     for (std::int32_t i = 0; i < head_.cells[0] && j >= 0; ++i) {
       if (!is_usable(i, j)) continue;
-      const double bulge = distance(below[i], above[i + 1]) / 4;  // more than any side has
+      const double bulge =  // more than any side has
+          std::max(distance(below[i], above[i + 1]), distance(below[i + 1], above[i])) / 4;
       for (const Vec& corner : {below[i], below[i + 1], above[i], above[i + 1]})
         tiers_[0].at(i / block_cells, j / block_cells).include(corner, bulge);
     }
@@ -225,25 +232,76 @@ void Locator::bound_blocks() {
       }
 }
 
-// Cells that only touch count too, unless they are neighbours.
-bool Locator::overlaps_another(std::int32_t i, std::int32_t j) const {
-  const Quad own = seen_from(point(i, j), i, j);
+// Calls visit(column, row) for each cell that this one overlaps, as positions away from the poles see them.
+// Those that it only touches count too, unless they are neighbours.
+void Locator::for_each_overlap(std::int32_t i, std::int32_t j, auto visit) const {
+  const auto seen = [&](std::int32_t column, std::int32_t row) {
+    return corners(column, row, point(i, j)[0]).seen_from(point(i, j));
+  };
+  const Quad own = seen(i, j);
   const double area = std::abs(cross(own.d - own.a, own.c - own.b));
   Bounds box;
   for (int k = 0; k < 4; ++k) box.include(in_space(i + k % 2, j + k / 2), 0);
-  return any_cell_near(box, tiers_.size() - 1, 0, 0, [&](std::int32_t column, std::int32_t row) {
-    if (column == i && row == j) return false;
+  any_cell_near(box, tiers_.size() - 1, 0, 0, [&](std::int32_t column, std::int32_t row) {
+    if ((column == i && row == j) || is_all_polar(column, row)) return false;
     const bool is_neighbour =
         std::abs(row - j) <= 1 && (column == i || column == wrapped(i - 1) || column == wrapped(i + 1));
     const double slack = (is_neighbour ? 1e-12 : -1e-6) * area;
-    const Quad other = seen_from(point(i, j), column, row);
-    return !is_cut_off(own, other, head_.handedness, slack) &&
-           !is_cut_off(other, own, head_.handedness, slack);
+    const Quad other = seen(column, row);
+    if (!is_cut_off(own, other, head_.handedness, slack) && !is_cut_off(other, own, head_.handedness, slack))
+      visit(column, row);
+    return false;
   });
 }
 
+bool Locator::is_all_polar(std::int32_t i, std::int32_t j) const {
+  return is_polar(point(i, j)[1]) && is_polar(point(i + 1, j)[1]) && is_polar(point(i, j + 1)[1]) &&
+         is_polar(point(i + 1, j + 1)[1]);
+}
+
+// From a point to the next along an axis, roughly, in degrees of arc or as the flat grid has it. NaN if there
+// is none.
+double Locator::side_from(std::int32_t i, std::int32_t j, int axis) const {
+  i = axis == 0 ? wrapped(i) : i;
+  if (i < 0 || j < 0 || i + 1 - axis > head_.cells[0] || j + axis > head_.cells[1]) return NAN;
+  return rough_distance(point(i, j), point(i + 1 - axis, j + axis), head_.radius > 0);
+}
+
+// A cell that is many times longer than the next in line may only join two parts of a mesh that lie far
+// apart. It is no cell if it spans a wide gap, or if it lies over much smaller ones.
+void Locator::drop_long_cells() {
+  constexpr double gap_degrees_min = 20, gap_ratio_min = 10, ratio_min = 4;
+  const auto size_of = [&](std::int32_t i, std::int32_t j) {
+    return std::max({side_from(i, j, 0), side_from(i, j + 1, 0), side_from(i, j, 1), side_from(i + 1, j, 1)});
+  };
+  std::vector<std::size_t> dropped;
+  for (std::int32_t j = 0; j < head_.cells[1]; ++j)
+    for (std::int32_t i = 0; i < head_.cells[0]; ++i) {
+      bool is_long = false, is_none = false;
+      for (int k = 0; k < 4 && is_usable(i, j); ++k) {
+        const int axis = k / 2;
+        const std::int32_t column = i + axis * (k % 2), row = j + (1 - axis) * (k % 2);
+        const double side = side_from(column, row, axis);
+        for (const int way : {-1, 1}) {
+          const double next = side_from(column + way * (1 - axis), row + way * axis, axis);
+          is_long |= next > 0 && side > ratio_min * next;
+          is_none |= next > 0 && side > gap_ratio_min * next && head_.radius > 0 && side > gap_degrees_min;
+        }
+      }
+      if (is_long && !is_none)
+        for_each_overlap(i, j, [&](std::int32_t column, std::int32_t row) {
+          is_none |= size_of(i, j) > ratio_min * size_of(column, row);
+        });
+      if (is_none) dropped.push_back(index_of(i, j));
+    }
+  for (const std::size_t at : dropped) flags_[at] &= ~usable;
+  head_.usable_cells -= dropped.size();
+}
+
 // Convex cells that face one way cannot fold back. So a region that is covered twice is bounded by edges of
-// the mesh, and all of it is reached by spreading from there.
+// the mesh, and all of it is reached by spreading from there, through the cells both above and below.
+//
+// That holds for cells that are small beside the globe. If one is not, no cell is taken to be sure.
 void Locator::find_shared_cells() {
   std::vector<bool> seen(points_.size());
   std::vector<std::array<std::int32_t, 2>> waiting;
@@ -251,21 +309,31 @@ void Locator::find_shared_cells() {
     return std::array{std::array{wrapped(i - 1), j}, std::array{wrapped(i + 1), j}, std::array{i, j - 1},
                       std::array{i, j + 1}};
   };
+  const auto counts = [&](std::int32_t i, std::int32_t j) { return is_usable(i, j) && !is_all_polar(i, j); };
   const auto suspect = [&](std::int32_t i, std::int32_t j) {
-    if (!is_plain(i, j) || seen[index_of(i, j)]) return;
+    if (!counts(i, j) || seen[index_of(i, j)]) return;
     seen[index_of(i, j)] = true;
     waiting.push_back({i, j});
   };
   for (std::int32_t j = 0; j < head_.cells[1]; ++j)
-    for (std::int32_t i = 0; i < head_.cells[0]; ++i)
+    for (std::int32_t i = 0; i < head_.cells[0]; ++i) {
+      if (!counts(i, j)) continue;
+      if (head_.radius > 0 && is_vast(corners(i, j, point(i, j)[0]))) {
+        for (std::uint8_t& flags : flags_) flags |= shared;
+        return;
+      }
       for (const auto [column, row] : neighbours(i, j))
         if (!is_plain(column, row)) suspect(i, j);
+    }
   while (!waiting.empty()) {
     const auto [i, j] = waiting.back();
     waiting.pop_back();
-    if (!overlaps_another(i, j)) continue;
-    flags_[index_of(i, j)] |= shared;
-    for (const auto [column, row] : neighbours(i, j)) suspect(column, row);
+    for_each_overlap(i, j, [&, i = i, j = j](std::int32_t other_i, std::int32_t other_j) {
+      flags_[index_of(i, j)] |= shared;
+      flags_[index_of(other_i, other_j)] |= shared;
+      suspect(other_i, other_j);
+      for (const auto [column, row] : neighbours(i, j)) suspect(column, row);
+    });
   }
 }
 

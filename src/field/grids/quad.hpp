@@ -5,6 +5,7 @@
 #include <cmath>
 
 #include "field/ruler.hpp"
+#include "field/sphere.hpp"
 
 namespace tidewright::field {
 
@@ -26,6 +27,13 @@ inline double within_half_a_turn(double degrees) { return degrees - whole_turns_
 inline double distance(const Vec& a, const Vec& b) {
   const Vec apart = {a[0] - b[0], a[1] - b[1], a[2] - b[2]};
   return std::sqrt(dot(apart, apart));
+}
+
+// On a sphere it is in degrees of arc, and may be over by half. It is quick.
+inline double rough_distance(const Pair& a, const Pair& b, bool is_on_sphere) {
+  Pair apart = a - b;
+  if (is_on_sphere) apart[0] = within_half_a_turn(apart[0]) * cosine_of((a[1] + b[1]) / 2);
+  return std::sqrt(apart[0] * apart[0] + apart[1] * apart[1]);
 }
 
 // The bilinear image of the unit square. Its corners are (0, 0), (1, 0), (0, 1) and (1, 1).

@@ -1,0 +1,16 @@
+# ocean-03: particles are rounded into the sea floor
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_ocean_coasts.py::test_sliding_along_the_sea_floor`
+
+**How it showed.** With w dt / dz over 0.5, particles went 4 to 8 km instead of 86.4, and ended at the floor's z. In cells of half a metre they stuck
+on coasts too.
+
+**Cause.** Nothing kept z inside its layer, and the floor itself belongs to the rock. A billionth of a very small cell is less than a longitude can
+tell.
+
+**Fix.** The walk of ocean-01 covers z, which never comes to rest on a closed face from either side, nor passes a closed top or bottom of the grid.
+The margin of x and y grows where the cell's coordinates need it.
+
+**Cost.** That of ocean-01. Bits change in cells under about 100 m on a sphere, for steps that end within the margin.

@@ -1,0 +1,14 @@
+# ocean-06: on a C-grid, v and the scalars may be of another region
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_ocean_files.py::test_each_variable_is_held_to_the_mesh`
+
+**How it showed.** A V file cut one column off gave 3.7 km of error with exit 0. With wide cells, even u passed when the mesh was a row off.
+
+**Cause.** Only u was held to the mesh, and by a distance that mixed a cell's two widths.
+
+**Fix.** Each variable's own longitudes and latitudes are measured in cells along each axis. They must be at the centre, a face or the corner with the
+same index, which is how merged files label them. A whole cell's offset is never one of those.
+
+**Cost.** `submit` reads the coordinates of each variable once. It was not measured.

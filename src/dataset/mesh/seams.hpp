@@ -1,0 +1,26 @@
+// Where a mesh meets itself: at a periodic seam, and along a tripolar fold.
+#pragma once
+
+#include "dataset/mesh/sheet.hpp"
+
+namespace tidewright::dataset {
+
+// Says whether the last column meets the first, and drops the columns that repeat others.
+bool trim_seam(Sheet& sheet);
+// Nothing unless the last row meets the first. Otherwise, whether they overlap, so that no cell is lacking.
+std::optional<bool> find_seam_along_y(const Sheet& sheet);
+void swap_axes(Sheet& sheet);
+void reverse_rows(Sheet& sheet);
+
+// The rest are for a periodic sheet.
+
+enum class Fold { none, closed, open };  // it is open if the rows stop short of it
+Fold fold_at_first_row(const Sheet& sheet);
+// At the last row. Drops rows that are missing, or whose cells only repeat those across the fold.
+Fold trim_fold(Sheet& sheet);
+// For an open one: MeshSource::fold, unless the two halves of the last row do not match.
+std::optional<std::int32_t> find_fold(const Sheet& sheet, std::size_t rows_back = 0);
+// As its source says: adds the row across an open fold, or makes the halves of a closed one meet exactly.
+void join_fold(Sheet& sheet);
+
+}  // namespace tidewright::dataset
