@@ -254,14 +254,16 @@ TEST(Bits, DoNotDependOnWhatTheCompilerInlines) {
   Case test = synthetic("jet", {"field.members=1"});
   test.use_physics(R"(
     struct State { float size; };
-    static float fall(float size, float factor, float exponent, float density) {
-      const float knudsen = 0.13f / size, slip = 1 + knudsen * (1.257f + 0.4f * std::exp(-1.1f / knudsen));
-      return factor * std::pow(size, exponent) * slip * std::sqrt(1.2f / density);
-    }
     void seed(tw::Particle<State>& p, tw::Random& random) const { p.state.size = 1 + 30 * random.uniform(); }
     void step(tw::Particle<State>& p, const tw::Field&, double dt, tw::Random&) const {
       const float size = p.state.size *= 1.001f, density = 1.2 - 0.5 * p.position[1];
       p.position[1] -= dt * (size < 40 ? fall(size, 3e-5, 2, density) : fall(size, 8e-3, 0.5, density));
+    })");
+  std::string& source = test.job().physics.source;
+  source.insert(source.find("struct Mine"), R"(
+    static float fall(float size, float factor, float exponent, float density) {
+      const float knudsen = 0.13f / size, slip = 1 + knudsen * (1.257f + 0.4f * std::exp(-1.1f / knudsen));
+      return factor * std::pow(size, exponent) * slip * std::sqrt(1.2f / density);
     })");
   expect_same_bits_however_traced(test);
 }
