@@ -10,6 +10,6 @@
 
 **Fix.** The coordinator measures how long the whole job has stood still: no step, no wind loaded, no leg stored, and no task of dear steps in hand. Only that counts as silence, and the wait doubles without a practical limit.
 A home that is slow is also left its shard for as long as a leg really takes, where that was bounded by a minute.
-As a net under this, a `running` job that shows no progress for 30 s gets a reason, and the simulator's judge demands it.
+As a net under this, a `running` job that shows no progress for 30 s gets a reason, and the judges of the simulator and of the fault suite demand it.
 
 **Cost.** Pulses and reports have new fields. Particles on a node that is heard but cannot step are released again only once the others have run out of work.

@@ -19,6 +19,9 @@ from product import tidewright, tracks
 UNFINISHED = ("queued", "running", "paused")
 # Nobody can count a copy at the instant it is destroyed. A count this soon after may find one fewer.
 DESTRUCTION_UNNOTICED_S = 10
+# A status shows only what is stored, moved or loaded, so this must outlast a leg.
+STANDSTILL_UNEXPLAINED_S = 300
+PROGRESS = ("share_done", "steps", "steps_repeated", "hops", "field_bytes_loaded", "source_bytes_read")
 
 
 class Truth:
@@ -89,6 +92,20 @@ def broken_by_status(status, truth):
         yield f"wrong digest: {status['digest']}, not {truth.digest}"
 
 
+def standstills(events):
+    """The statuses that show a job `running`, with no reason, as it was long before and at every look since."""
+    shown = since = None
+    for event in events:
+        if event["kind"] != "status" or event["exit"] != 0:
+            continue
+        status = event["status"]
+        progress = [status[key] for key in PROGRESS] if status["state"] == "running" and not status["reason"] else None
+        if progress is None or progress != shown:
+            shown, since = progress, event["ended"]
+        elif event["began"] - since > STANDSTILL_UNEXPLAINED_S:
+            yield event
+
+
 def says_done(event):
     if event["kind"] == "status":
         return event["status"].get("state") in ("done", "repairing")
@@ -130,6 +147,8 @@ def broken_by_job(events, faults, truth):
     for event in events:
         if complaint := next(complaints(event), None):
             yield event, complaint
+    if event := next(standstills(events), None):
+        yield event, "no reason: the job is running, and has long made no progress"
     if done_at == ended_at == math.inf:
         yield events[-1], "never done"
 

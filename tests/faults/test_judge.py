@@ -138,6 +138,17 @@ def test_a_wrong_status(sound, change, name):
     assert names(sound.judged_with("status", status=status | change)) == [name]
 
 
+@pytest.mark.parametrize("change, complaints", [({}, ["no reason"]), ({"reason": "a disk is slow"}, []), ({"hops": -1}, [])])
+def test_a_job_that_stands_still(sound, change, complaints):
+    first = next(event for event in sound.events if event["kind"] == "status")
+    running = first["status"] | {"state": "running"}
+    later = [
+        first | {"status": status, "began": first["ended"] + delay, "ended": first["ended"] + delay}
+        for delay, status in [(1, running), (400, running | change)]
+    ]
+    assert names(Verdict([*sound.events, *later], lambda _: sound.truth).broken) == complaints
+
+
 def test_a_wrong_grid(sound):
     assert names(sound.judged_with("grid", digest="0" * 32)) == ["wrong grid"]
 
