@@ -1,5 +1,6 @@
 """Faults drawn at random, for the soak. Each method does one harm, holds it for a while, and undoes it."""
 
+import contextlib
 import random
 import shutil
 import signal
@@ -178,6 +179,47 @@ class OfMachines(OfProcesses):
         with self.fault(f"kill the etcd members of {nodes}"):
             kill(set(self.rig.pids(nodes)) - set(map(self.rig.pid, nodes)))
         self.hold()
+
+
+class OfFiles(OfProcesses):
+    """Adds files that are out of sight, or cannot be read, for a while. Each of those is drawn at least once."""
+
+    def __init__(self, rig, clients, seed):
+        super().__init__(rig, clients, seed)
+        self.untried = [self.hide_files, self.fail_opens, self.fail_reads]
+
+    def harms(self):
+        if self.untried:
+            return [self.untried.pop(self.dice.randrange(len(self.untried)))]
+        return [self.hide_files, self.fail_opens, self.fail_reads, self.crash, self.pause, self.fail_syncs]
+
+    def some_or_all(self):
+        return self.dice.choice([self.some(), self.rig.nodes])
+
+    def hide_files(self):
+        nodes, away = self.some_or_all(), self.rig.folder / "away"
+        away.mkdir(exist_ok=True)
+        with self.clients.disks_in_place, self.fault(f"hide the files of {nodes}"):
+            files = [file for node in nodes for kind in ("*.chunks", "*.job") for file in self.rig.data(node).glob(kind)]
+            for number, file in enumerate(files):
+                with contextlib.suppress(FileNotFoundError):  # its job was deleted
+                    file.rename(away / str(number))
+            time.sleep(self.dice.uniform(2, 8))
+            for file in away.iterdir():
+                file.rename(files[int(file.name)])
+
+    def fail_calls(self, call):
+        nodes = self.some_or_all()
+        with self.fault(f"fail each {call} of results on {nodes}"):
+            self.rig.tamper(nodes, call)
+            time.sleep(self.dice.uniform(2, 8))
+            self.rig.tamper(nodes, call, None)
+
+    def fail_opens(self):
+        self.fail_calls("open")
+
+    def fail_reads(self):
+        self.fail_calls("read")
 
 
 class OfNetwork(Nemesis):

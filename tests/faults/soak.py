@@ -181,6 +181,24 @@ def soak_members(folder, scratch, members, minutes, seed):
         rig.close()
 
 
+def soak_files(folder, scratch, nodes, minutes, seed):
+    """The same for files that come and go."""
+    rig = LocalRig(scratch, nodes)
+    try:
+        rig.up()
+        clients = Clients(rig.command, History(folder))
+        harmer = nemesis.OfFiles(rig, clients, seed)
+        record(clients, Load(clients, nodes, rig.all_data(), "even"), [harmer], minutes, seed, lambda: not harmer.untried)
+        assert not rig.stopped_by_themselves(), f"nodes {rig.stopped_by_themselves()} crashed"
+        assert rig.count_in_logs("count again").total() > 0, "no node found any chunks again"
+    except AssertionError:
+        print(rig.call("status").stdout, judge(folder))
+        raise
+    finally:
+        rig.save_logs(folder)
+        rig.close()
+
+
 def passes(verdict):
     return not verdict.broken and len(verdict.missed) <= verdict.counts["fault"] / 2 and verdict.counts["wait"] > 0
 
@@ -198,6 +216,7 @@ def main():
         parser.add_argument(f"--{mix}", dest="mix", action="store_const", const=mix, default="even", help=what)
     parser.add_argument("--cluster", help="an existing cluster's file; its nodes must see the folder's .nc file")
     parser.add_argument("--members", type=int, choices=(3, 5), help="harm so many members of etcd instead; needs root")
+    parser.add_argument("--files", action="store_true", help="hide files of results, and fail reads of them, instead")
     options = parser.parse_args()
     folder = options.folder.resolve()
     folder.mkdir(parents=True, exist_ok=bool(options.cluster))
@@ -208,6 +227,9 @@ def main():
 
         clients = Clients(command, History(folder))
         record(clients, Load(clients, options.nodes, [], options.mix), [], options.minutes, options.seed)
+    elif options.files:
+        with tempfile.TemporaryDirectory() as scratch:
+            soak_files(folder, Path(scratch), options.nodes, options.minutes, options.seed)
     elif options.members:
         with tempfile.TemporaryDirectory() as scratch:
             soak_members(folder, Path(scratch), options.members, options.minutes, options.seed)

@@ -2,13 +2,17 @@
 //   <pid>.fail    fsync and fdatasync fail with EIO
 //   <pid>.lie     they do nothing, and succeed
 //   <pid>.clock   holds seconds to add to the wall clock
+//   <pid>.open    files of results cannot be opened for reading, with EMFILE
+//   <pid>.read    they can, but every read of them fails
 // <pid>.hit appears once any of these has had an effect.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/syscall.h>
 #include <sys/time.h>
 #include <time.h>
@@ -41,6 +45,19 @@ static int sync_by(long call, int file) {
 
 int fsync(int file) { return sync_by(SYS_fsync, file); }
 int fdatasync(int file) { return sync_by(SYS_fdatasync, file); }
+
+int open(const char* path, int flags, ...) {
+  va_list more;
+  va_start(more, flags);
+  const int mode = va_arg(more, int);
+  va_end(more);
+  const char* suffix = strrchr(path, '.');
+  if ((flags & O_ACCMODE) == O_RDONLY && suffix && (!strcmp(suffix, ".chunks") || !strcmp(suffix, ".job"))) {
+    if (ordered("open", NULL)) return errno = EMFILE, -1;
+    if (ordered("read", NULL)) flags |= O_WRONLY;
+  }
+  return (int)syscall(SYS_openat, AT_FDCWD, path, flags, mode);
+}
 
 int clock_gettime(clockid_t clock, struct timespec* now) {
   static int (*real)(clockid_t, struct timespec*);
