@@ -9,6 +9,7 @@
 **Cause.** Only u was held to the mesh, and by a distance that mixed a cell's two widths.
 
 **Fix.** Each variable's own longitudes and latitudes are measured in cells along each axis. They must be at the centre, a face or the corner with the
-same index, which is how merged files label them. A whole cell's offset is never one of those.
+same index, which is how merged files label them. A whole cell's offset is never one of those. An A-grid's own are held to a `mesh` from another file
+too.
 
 **Cost.** `submit` reads the coordinates of each variable once. It was not measured.

@@ -137,6 +137,14 @@ def test_each_variable_is_held_to_the_mesh(tmp_path, shape):
         tidewright("describe", write_job(tmp_path, labelled(u=place, v=place, t=place), IN_PATCH))
 
 
+def test_an_a_grid_is_held_to_a_mesh_from_another_file(tmp_path):
+    field = saved(tmp_path, a_grid(patch, 80, 70, False)) | {"mesh": "mesh.nc"}
+    xr.Dataset(lon_lat("lon lat", YX, at(patch, 80, 70, 0.5, 0.5))).to_netcdf(tmp_path / "mesh.nc")
+    tidewright("describe", write_job(tmp_path, field, IN_PATCH))  # as if the currents had the centres' labels
+    xr.Dataset(lon_lat("lon lat", YX, at(patch, 80, 70, 0, 1))).to_netcdf(tmp_path / "mesh.nc")
+    refused(tmp_path, field, "sea.nc", "not at the points", "[field] mesh")
+
+
 @pytest.mark.parametrize("last_row", [-0.5, 0])
 @pytest.mark.parametrize("order", ["from the north", "transposed", "both", "from the north, along the grid"])
 def test_a_seam_and_a_fold_in_any_order(tmp_path, start_cluster, order, last_row):
@@ -147,6 +155,7 @@ def test_a_seam_and_a_fold_in_any_order(tmp_path, start_cluster, order, last_row
         sea = sea.isel(j=slice(None, None, -1))
     if "north" not in order:
         sea = sea.transpose("i", "j")
+    sea.u.encoding = {"chunksizes": (17, 29), "zlib": True}
     assert error_km(tmp_path, saved(tmp_path, sea), OVER_FOLD) < 5 * A_GRID_KM
     if order == "both":
         cluster, job = start_cluster(2), tmp_path / "job.toml"

@@ -77,7 +77,7 @@ Result<Prints> prints_of(platform::Objects& objects, const Request& request, con
 }  // namespace
 
 Result<> check_labels(platform::Objects& objects, const Request& request, const cf::Survey& variable,
-                      const Sheet& corners, std::array<std::int32_t, 2> shifts) {
+                      const Sheet& corners, std::optional<std::array<std::int32_t, 2>> of_centres) {
   const std::optional<cf::Curved>& curved = variable.curved;
   if (!curved || !curved->rival.empty() || !corners.units.empty()) return {};
   const bool has_own = !curved->longitudes.empty();
@@ -90,20 +90,23 @@ Result<> check_labels(platform::Objects& objects, const Request& request, const 
   TW_TRY(own);
   if (!own->units.empty()) return {};
   forget_placeholders(*own);
+  const std::array shifts = of_centres.value_or(std::array{0, 0});
   std::int64_t balance = 0;
   for (std::size_t j = 0; j + 1 < corners.rows && j + shifts[1] < own->rows; j += corners.rows / 32 + 1)
     for (std::size_t i = 0; i + 1 < corners.columns && i + shifts[0] < own->columns;
          i += corners.columns / 32 + 1) {
       // Merged files label all variables alike: by the centre, a face or the corner that has the same index.
       const field::Pair cells = cells_to(own->at(i + shifts[0], j + shifts[1]), corners, i, j);
-      const auto is_near = [&](int a) { return std::abs(cells[a] - (shifts[a] > 0 ? 0.25 : -0.25)) < 0.5; };
+      const auto is_near = [&](int a) {
+        return of_centres ? std::abs(cells[a] - (shifts[a] > 0 ? 0.25 : -0.25)) < 0.5
+                          : std::abs(cells[a] + 0.5) < 0.75;
+      };
       if (!std::isnan(cells[0]) && !std::isnan(cells[1])) balance += is_near(0) && is_near(1) ? 1 : -1;
     }
   if (balance >= 0) return {};
-  return variable.refuse(
-      fmt::format("its \"{}\" is not on the faces or at the centres between {}; cut all files to the same "
-                  "columns and rows, or correct [field] mesh or staggering",
-                  x, corners.origin));
+  return variable.refuse(fmt::format(
+      R"(its "{}" is not {} {}; cut all files to the same columns and rows, or correct [field] mesh or staggering)",
+      x, of_centres ? "on the faces or at the centres between" : "at the points of", corners.origin));
 }
 
 Result<> check_other_files(platform::Objects& objects, const Request& request, const cf::Survey& wind,

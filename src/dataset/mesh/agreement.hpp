@@ -5,10 +5,10 @@
 
 namespace tidewright::dataset {
 
-// A C-grid's mesh of the right shape may still be another region's, or cut out a column further on. This
-// holds a variable's own longitudes and latitudes to it, if it has any. `shifts` are those of the centres.
+// A mesh of the right shape may still be another region's, or cut out a column further on. This holds a
+// variable's own longitudes and latitudes to it, if it has any. A C-grid gives the shifts of its centres.
 Result<> check_labels(platform::Objects& objects, const Request& request, const cf::Survey& variable,
-                      const Sheet& corners, std::array<std::int32_t, 2> shifts);
+                      const Sheet& corners, std::optional<std::array<std::int32_t, 2>> of_centres);
 
 // Holds each file to the first that has them in the arrays that say where the grid is, and in its mask.
 Result<> check_other_files(platform::Objects& objects, const Request& request, const cf::Survey& wind,

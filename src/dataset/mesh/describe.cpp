@@ -136,6 +136,8 @@ class MeshFinder {
       TW_TRY(cf::check_same_grid(u_, *surveys_[n], n >= field_.wind_components));
       field_.variables[n].offsets = {.lengths = {length(u_, 0), length(u_, 1), length(u_, 2)}};
     }
+    if (!request_.mesh.empty() && request_.projection.empty())
+      return check_labels(objects_, request_, u_, sheet, {});
     return {};
   }
 
