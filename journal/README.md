@@ -74,6 +74,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Bugs that the simulator found](bugs-the-simulator-found.md)
 - [A judge that shares nothing with the engine](the-differential-test.md)
 - [The promise check](the-promise-check.md)
+- [The promise checks of 0.5.0](promise-checks-of-0.5.0.md)
 - [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
 
@@ -87,3 +88,145 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Python physics is data that the engine interprets](python-physics.md)
 - [One call and one install](one-call-and-one-install.md)
 - [Python and plots go through the program](python-and-plots.md)
+
+## The bugs of 0.4.0, and those found while mending them
+
+Worst class first. Each entry names its test in full.
+
+| Bug | What happened | Class | Tested in | State |
+|---|---|---|---|---|
+| [durable-01](bug-durable-01-files-that-were-away.md) | a node deletes intact chunk files that were out of sight | lost data | `unit/store/recovery_test.cpp` | fixed |
+| [durable-05](bug-durable-05-one-member-one-empty-disk.md) | with one member of etcd, one empty disk forgets every job | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [durable-10](bug-durable-10-passing-read-errors.md) | a passing read error makes nodes forget a done job | lost data | `unit/store/recovery_test.cpp` | fixed |
+| [durable-11](bug-durable-11-old-jobs-outgrow-a-frame.md) | about 1,800 jobs that print crash every coordinator | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [durable-17](bug-durable-17-node-deletes-a-users-cache.md) | a node deletes a user's own folder named `cache` | lost data | `system/test_kept_wind.py` | fixed |
+| [durable-27](bug-durable-27-a-repair-that-differs.md) | a repair that differs is served, and fails a done job | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [durable-28](bug-durable-28-a-done-job-needs-etcd.md) | a done job is gone if etcd's disks are | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [promises-06](bug-promises-06-cancelled-jobs-are-not-repaired.md) | a cancelled or failed job's results are never repaired | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
+| [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
+| [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
+| [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
+| [files-02](bug-files-02-redirect-taken-for-absence.md) | a redirect makes Zarr chunks count as absent | wrong answer | `system/test_absence.py` | fixed |
+| [files-03](bug-files-03-listing-leaves-out-chunks.md) | a Zarr store on S3 with `//` in its URL is read as all fill values | wrong answer | `system/test_absence.py` | fixed |
+| [files-05](bug-files-05-pattern-passes-over-a-folder.md) | a pattern passes over a folder that it cannot list | wrong answer | `system/test_absence.py` | fixed |
+| [files-09](bug-files-09-grib-dates-and-calendar.md) | `calendar` moves GRIB's dates by days | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-10](bug-files-10-member-takes-anothers-scalar.md) | a member whose scalar is missing takes another's | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-12](bug-files-12-zarr-range-without-type.md) | packed winds that `nccopy` made into Zarr are all taken for missing | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-15](bug-files-15-grib-names-by-centre.md) | one centre's name for a GRIB parameter is given to another's | wrong answer | `system/test_files_meaning.py` | fixed |
+| [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
+| [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
+| [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-16](bug-guest-16-the-sign-of-a-zero.md) | the kernels and the sampler differ in the sign of a zero | wrong answer | `unit/physics/bits_test.cpp` | fixed |
+| [guest-19](bug-guest-19-a-final-physics.md) | a `final` physics' `seed` is never called | wrong answer | `unit/physics/bad_physics_test.cpp` | fixed |
+| [guest-22](bug-guest-22-a-private-seed-of-a-final-type.md) | a private `seed` or `record` of a `final` physics is never called | wrong answer | `system/test_compiling.py` | open |
+| [ocean-01](bug-ocean-01-steps-cut-a-corner-of-land.md) | steps on a C-grid cut across a corner of land | wrong answer | `system/test_ocean_coasts.py` | fixed |
+| [ocean-02](bug-ocean-02-stranded-at-fold-and-pole.md) | particles on a coast are stranded at a fold and near a pole | wrong answer | `system/test_ocean_coasts.py` | fixed |
+| [ocean-03](bug-ocean-03-rounded-into-the-sea-floor.md) | particles are rounded into the sea floor | wrong answer | `system/test_ocean_coasts.py` | fixed |
+| [ocean-04](bug-ocean-04-other-bits-near-a-pole.md) | on a mesh, a cluster's bits are not the single machine's | wrong answer | `system/test_ocean_bits.py` | fixed |
+| [ocean-05](bug-ocean-05-first-of-two-coordinate-pairs.md) | of two pairs of coordinates, the first is taken | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-06](bug-ocean-06-variables-of-another-region.md) | on a C-grid, v and the scalars may be of another region | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-07](bug-ocean-07-nominal-axes-of-mom.md) | MOM5's tripolar output is traced on its nominal axes | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-08](bug-ocean-08-placeholders-cover-the-sea.md) | placeholder coordinates on land trap particles in open sea | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-09](bug-ocean-09-fold-or-seam-in-another-order.md) | a fold in the first row, or a seam along y, is a slit | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-10](bug-ocean-10-empty-copy-at-the-fold.md) | an empty copy in the fold's row is a wall | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-11](bug-ocean-11-stray-rotated-pole.md) | true longitudes are rotated by a pole that nothing refers to | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-12](bug-ocean-12-nemo-w-changes-sign.md) | NEMO's w changes sign between files | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-13](bug-ocean-13-later-files-taken-on-trust.md) | what a mesh's first file says is applied to all | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-15](bug-ocean-15-gap-is-one-vast-cell.md) | a gap in a C-grid's longitudes is one vast cell | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-16](bug-ocean-16-negative-depths-with-nemo-w.md) | negative depths turn NEMO's w round | wrong answer | `system/test_ocean_files.py` | fixed |
+| [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
+| [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-05](bug-python-05-vertical-wind.md) | the vertical wind is left out | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-06](bug-python-06-another-folders-module.md) | a physics file gets another folder's module | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-07](bug-python-07-other-records.md) | `Job.dataset` returns other records than were asked for | wrong answer | `system/test_python_results.py` | fixed |
+| [python-08](bug-python-08-times-beyond-2262.md) | times after 2262 or before 1678 become NaT | wrong answer | `system/test_python_results.py` | fixed |
+| [python-09](bug-python-09-radius-of-the-earth.md) | a particle's `radius=` becomes the Earth's | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-10](bug-python-10-variable-hidden-by-a-method.md) | `field.air_temperature` ignores a variable of that name | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-11](bug-python-11-seeds-lose-their-dimensions.md) | seeds given as xarray objects get each other's values | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-13](bug-python-13-ignored-seed-columns.md) | `submit` and `reference` ignore seed columns that `trace` passes on | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-14](bug-python-14-order-of-evaluation.md) | two orders of evaluation are not Python's | wrong answer | `system/test_python_language.py` | fixed |
+| [python-15](bug-python-15-second-lambda.md) | the second lambda on a line is compiled as the first | wrong answer | `system/test_python_language.py` | fixed |
+| [python-16](bug-python-16-going-on-from-a-cut-result.md) | going on from a result cut in time ends living particles | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-21](bug-python-21-errors-in-math.md) | errors in `math` give NaN in a done job | wrong answer | `system/test_python_language.py` | fixed |
+| [python-30](bug-python-30-ice-taken-for-the-current.md) | the drift of ice or waves is taken for a current of unknown name | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-31](bug-python-31-corners-of-the-language.md) | some integers are rounded, a list's own indexing is lost, and deep code has no clear refusal | wrong answer | `system/test_python_language.py` | fixed |
+| [python-32](bug-python-32-rounded-parameter.md) | a job file's whole parameter above 2^53 is rounded | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
+| [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
+| [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
+| [science-02](bug-science-02-seed-runs-again-when-going-on.md) | going on seeds the old particles again (also python-03) | wrong answer | `system/test_going_on.py` | fixed |
+| [science-03](bug-science-03-renamed-variables-lost-when-going-on.md) | going on from an export loses the variables that it renamed (also python-12) | wrong answer | `system/test_going_on.py` | fixed |
+| [science-04](bug-science-04-seeds-above-the-top-hybrid-level.md) | a seed above the top hybrid level is accepted, and moved | wrong answer | `system/test_going_on.py` | fixed |
+| [science-05](bug-science-05-height-above-the-top-level.md) | a `height` above the top level is accepted, and the particle is mirrored | wrong answer | `system/test_going_on.py` | fixed |
+| [science-06](bug-science-06-diffusion-drifts-to-the-poles.md) | horizontal diffusion drifts to the poles | wrong answer | `system/test_well_mixed.py` | fixed |
+| [science-07](bug-science-07-diffusion-pumps-air-onto-mountains.md) | horizontal diffusion pumps air out of valleys and onto mountains | wrong answer | `system/test_well_mixed.py` | fixed |
+| [science-08](bug-science-08-mixing-above-the-top-level.md) | convection mixes up to a cloud top that lies above the top level | wrong answer | `system/test_well_mixed.py` | fixed |
+| [science-09](bug-science-09-export-borrows-wrong-units.md) | an export labels a recorded wind with the wrong units | wrong answer | `system/test_export_safety.py` | fixed |
+| [science-10](bug-science-10-plot-adds-up-concentrations.md) | `plot` adds up the times and layers of a grid named "concentration" | wrong answer | `system/test_plot.py` | fixed |
+| [science-11](bug-science-11-naming-a-physics-drops-parameters.md) | `--set physics.name` drops the parameters (also python-28) | wrong answer | `system/test_nothing_ignored.py` | fixed |
+| [science-12](bug-science-12-keys-that-name-nothing.md) | keys that name nothing, and bad values, are ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
+| [science-13](bug-science-13-parts-take-kilometres-for-metres.md) | `tw.atmosphere` takes kilometres for metres | wrong answer | `system/test_well_mixed.py` | fixed |
+| [science-14](bug-science-14-seed-rows-taken-for-comments.md) | a seed row whose first cell begins with `#` is skipped | wrong answer | `system/test_nothing_ignored.py` | fixed |
+| [science-18](bug-science-18-going-on-from-a-part-renumbers.md) | going on from an export made with `--ids` renumbers the particles | wrong answer | `system/test_going_on.py` | fixed |
+| [science-19](bug-science-19-large-integers-rounded-when-going-on.md) | whole numbers above 2^53 are rounded when a job goes on | wrong answer | `system/test_going_on.py` | fixed |
+| [science-24](bug-science-24-set-false-is-true.md) | `--set physics.parameters.decays=False` switches it on | wrong answer | `system/test_nothing_ignored.py` | fixed |
+| [science-25](bug-science-25-python-rounds-integers.md) | Python rounds large whole numbers (also python-17) | wrong answer | `system/test_python_results.py` | fixed |
+| [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
+| [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
+| [guest-05](bug-guest-05-what-a-reader-may-send.md) | a reader can grow a node by gigabytes, and forge its log | security | `unit/platform/network_test.cpp` | fixed |
+| [guest-06](bug-guest-06-read-only-memory.md) | a confined physics can hold any amount of memory | security | `unit/physics/guest_test.cpp` | fixed |
+| [guest-08](bug-guest-08-another-users-cache.md) | the compile cache is believed whoever owns it | security | `system/test_compiling.py` | fixed |
+| [guest-11](bug-guest-11-one-message-takes-a-gigabyte.md) | one message from a reader or a physics fills a gigabyte | security | `system/test_workers.py` | fixed |
+| [guest-12](bug-guest-12-bucket-name-picks-the-host.md) | a bucket's name sends the AWS key id and token to any host | security | `system/test_absence.py` | fixed |
+| [guest-21](bug-guest-21-any-user-can-hold-a-lock.md) | any local user can hold a cluster's locks | security | `system/test_folders.py` | fixed |
+| [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
+| [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
+| [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
+| [core-05](bug-core-05-grid-with-many-shards.md) | a job with a grid deadlocks at 1,024 shards a node | hang or crash | `sim/stories/headway_test.cpp` | fixed |
+| [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
+| [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
+| [guest-03](bug-guest-03-workers-of-ended-threads.md) | `tw.trace` fails a sound physics on a machine with many cores | hang or crash | `unit/physics/bits_test.cpp` | fixed |
+| [guest-13](bug-guest-13-a-node-without-workers.md) | one node that cannot keep a worker stops the job, with no reason | hang or crash | `system/test_workers.py` | fixed |
+| [guest-17](bug-guest-17-forged-columns.md) | a forged column makes `export` abort | hang or crash | `unit/physics/bad_physics_test.cpp` | fixed |
+| [ocean-18](bug-ocean-18-large-mesh-of-axes.md) | a very large mesh crashes the command | hang or crash | `system/test_ocean_files.py` | fixed |
+| [python-18](bug-python-18-seeding-outlives-delete.md) | a Python `seed` keeps every thread after `delete` | hang or crash | `system/test_python_processes.py` | fixed |
+| [python-19](bug-python-19-trace-from-threads.md) | `tw.trace` from several threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
+| [python-20](bug-python-20-dataset-in-threads.md) | a job's dataset in dask's threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
+| [races-02](bug-races-02-hung-reads-stop-all-jobs.md) | hung reads of a few jobs stop all reading on a node | hang or crash | `unit/supply/sharing_test.cpp` | fixed |
+| [races-03](bug-races-03-a-limit-on-threads.md) | one job aborts every node that has a limit on threads | hang or crash | `system/test_workers.py` | fixed |
+| [scale-01](bug-scale-01-crowded-machine.md) | with many nodes to a core, coordinators depose each other and the job all but stops | hang or crash | `unit/control/crowd_test.cpp` | fixed |
+| [science-16](bug-science-16-values-naming-a-coordinate-crash.md) | `particles.values` that names a coordinate crashes the client | hang or crash | `system/test_nothing_ignored.py` | fixed |
+| [science-17](bug-science-17-full-disk-crashes-a-netcdf-export.md) | a NetCDF export onto a full disk ends in SIGSEGV | hang or crash | `system/test_export_safety.py` | fixed |
+| [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
+| [core-06](bug-core-06-recount-memory.md) | a recount ignores `--particle-memory` | other promise | `sim/stories/headway_test.cpp` | fixed |
+| [core-07](bug-core-07-many-legs.md) | nothing bounds the number of legs | other promise | `unit/job/job_file_test.cpp` | fixed |
+| [core-08](bug-core-08-sum-shard-memory.md) | sum shards take several times their stated memory | other promise | `system/test_memory.py` | fixed |
+| [core-09](bug-core-09-waiting-seed-rows.md) | shards that wait for room keep their seed rows in memory | other promise | `system/test_memory.py` | fixed |
+| [core-10](bug-core-10-spread-overflows.md) | the spread overflows or vanishes for legal weights | other promise | `system/test_grids.py` | fixed |
+| [core-11](bug-core-11-hung-mesh-gives-no-reason.md) | a filesystem that hangs under a mesh gives no reason | other promise | `system/test_ocean_bits.py` | fixed |
+| [core-12](bug-core-12-long-pause.md) | a long pause releases particles again and again | other promise | `sim/stories/headway_test.cpp` | fixed |
+| [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
+| [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
+| [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |
+| [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
+| [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
+| [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |
+| [files-13](bug-files-13-sparse-netcdf4-called-damaged.md) | a sound, sparse NetCDF-4 file is called damaged | other promise | `system/test_files_meaning.py` | fixed |
+| [files-14](bug-files-14-excuse-taken-for-a-change.md) | an excuse that is not a web page fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
+| [files-16](bug-files-16-hung-mesh-gives-no-reason.md) | a job whose mesh lies on a store that hangs gives no reason | other promise | `system/test_kept_wind.py` | fixed |
+| [guest-07](bug-guest-07-exists-and-perror.md) | `std::filesystem::exists` and `perror` fail a job | other promise | `unit/physics/guest_test.cpp` | fixed |
+| [guest-14](bug-guest-14-a-node-without-seccomp.md) | a node without seccomp fails the job | other promise | `system/test_workers.py` | fixed |
+| [guest-18](bug-guest-18-a-mode-left-on.md) | a float mode left on after a fill value fails another particle | other promise | `unit/physics/guest_test.cpp` | fixed |
+| [guest-20](bug-guest-20-a-trial-that-meets-a-fill-value.md) | a first step that meets a fill value is not forgiven | other promise | `system/test_workers.py` | fixed |
+| [ocean-14](bug-ocean-14-zarr-mesh-away.md) | a Zarr mesh that is out of reach fails its job | other promise | `system/test_ocean_bits.py` | fixed |
+| [ocean-17](bug-ocean-17-sound-jobs-refused.md) | three sound jobs on meshes are refused | other promise | `system/test_ocean_files.py` | fixed |
+| [python-22](bug-python-22-named-temperature.md) | a Dataset's named temperature is dropped | other promise | `system/test_trace_arguments.py` | fixed |
+| [python-23](bug-python-23-wait-outlives-python.md) | `wait` outlives a killed Python | other promise | `system/test_python_processes.py` | fixed |
+| [python-24](bug-python-24-false-warning.md) | parameters that are used draw a warning that they are not | other promise | `system/test_trace_arguments.py` | fixed |
+| [python-26](bug-python-26-untaken-branches.md) | branches that are not taken count against the limit on work | other promise | `unit/physics/program_test.cpp` | fixed |
+| [python-27](bug-python-27-dropped-seeds.md) | the list of dropped seeds is lost | other promise | `system/test_trace_arguments.py` | fixed |
+| [python-29](bug-python-29-interrupted-submit.md) | an interrupt during `tw.trace`'s submit leaves the job running | other promise | `system/test_python_processes.py` | fixed |
+| [races-05](bug-races-05-cache-takes-the-last-inodes.md) | the disk cache takes the last inodes | other promise | `system/test_kept_wind.py` | fixed |
+| [science-21](bug-science-21-many-releases-cannot-be-submitted.md) | a job with 14,000 releases cannot be submitted | other promise | `system/test_going_on.py` | fixed |
