@@ -11,3 +11,5 @@
 **Fix.** `mix_below` stops at the top level, for the boundary layer too. Vertical diffusion reflects at both walls, unless particles leave there.
 
 **Cost.** Other bits where particles met those walls.
+
+**Review.** An independent review tried tops at 1 and 200 hPa, with and without a ground. The air stayed even with vertical jumps of 400 m. Jumps of 1.3 km put 6% too much into the top tenth under 1 hPa, and jumps of 4 km doubled it: that is the error of too long a step.

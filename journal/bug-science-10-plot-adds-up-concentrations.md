@@ -11,3 +11,5 @@
 **Fix.** The variable's `cell_methods` and `long_name` decide, which exports of 0.4.0 have too.
 
 **Cost.** None.
+
+**Review.** An independent review tried four names with each quantity, whole and as a summary; no picture depended on the name.

@@ -11,3 +11,5 @@
 **Fix.** Only the parameters of the physics that is replaced go, with `--set` and with Python's `changes`.
 
 **Cost.** None.
+
+**Review.** An independent review tried naming one physics and then the first again, and a parameter followed by a physics that takes none, which is refused.

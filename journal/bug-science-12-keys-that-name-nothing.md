@@ -11,3 +11,5 @@
 **Fix.** Units for a name that no wind file or mesh has are refused. So are those three keys without a seed file, unless they ask for nothing (`test_keys_of_a_seed_file_need_one`).
 
 **Cost.** None.
+
+**Review.** An independent review tried units for unused, scalar and coordinate arrays, in both kinds of NetCDF and four kinds of Zarr; none was refused. `outside` and `dropped` now have a use with `from` (science-04).

@@ -11,3 +11,5 @@
 **Fix.** An export or Dataset whose trajectories are not 0, 1, 2 and so on is refused. A job's ids have no gaps, so they could not be kept.
 
 **Cost.** To go on from a selection, a user must number it anew.
+
+**Review.** An independent review tried the same ids from each of two members, which is refused, since the second member's trajectory numbers would change.

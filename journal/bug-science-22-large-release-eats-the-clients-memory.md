@@ -11,3 +11,5 @@
 **Fix.** The client keeps only the old particles' rows, and makes the empty ones a piece at a time. `submit` refuses, with exit 2 and before any upload, a job with more rows than a cluster takes. On a cluster the empty rows still count towards that limit.
 
 **Cost.** None.
+
+**Review.** An independent review tried the limit on a cluster, by arithmetic: with the three values of `"atmosphere"` a row counts twice, so 33 million trajectories can go on. That is the room in etcd, more are refused before any upload, and docs/limits.md now says so.

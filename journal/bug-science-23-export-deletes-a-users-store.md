@@ -11,3 +11,5 @@
 **Fix.** `is_as_exported` demands a `.zmetadata` laid out as only we write it, and that it account for every entry in the folder, with the metadata unchanged. A marker file would not have noticed additions, nor known the stores of 0.4.0. Remains of killed exports are known by their whole name, and no longer by a prefix. Values that a user overwrites in place, with no other change, cannot be told. The unit test `Export.ReplacesAnEarlierExportOnlyOnSuccess` demanded that a foreign file be deleted; it now leaves a stale chunk there, with the same assertions.
 
 **Cost.** The old store is listed twice before it is replaced; not measured.
+
+**Review.** An independent review tried replacing 0.4.0's stores of trajectories, grids and summaries, also after xarray had read them; all were replaced. It judged the changed unit test as strict as before.

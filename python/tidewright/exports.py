@@ -96,17 +96,17 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
     last.attrs = {key: value for key, value in last.attrs.items() if key != "tidewright_end"}  # or it would seem cut
     for name in [name for name, each in dataset.data_vars.items() if each.dims == dataset["time"].dims]:
         last[name] = last[name].expand_dims("obs", axis=1)
-    # What was decoded into dates goes back into the units in which it was recorded.
+    # What was decoded into dates or durations goes back into the units in which it was recorded.
     dates = {
         name: {key: dataset[name].encoding[key] for key in ("units", "calendar") if key in dataset[name].encoding}
         for name, each in last.data_vars.items()
-        if each.dtype.kind in "MO" and "obs" in each.dims
+        if each.dtype.kind in "MOm" and "obs" in each.dims
     }
     for name, encoding in dates.items():
         if name == "time":
             encoding["units"] = "seconds since 1970-01-01"
-        elif "units" not in encoding and last[name].dtype.kind == "M":
-            raise BadInput(f"continue_from: the dates in `{name}` have lost their units; give the export instead")
+        elif "units" not in encoding and last[name].dtype.kind in "Mm":
+            raise BadInput(f"continue_from: the times in `{name}` have lost their units; give the export instead")
     write(last, path, {str(name): each | {"dtype": "f8"} for name, each in dates.items() if "units" in each})
 
 

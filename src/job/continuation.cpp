@@ -306,19 +306,40 @@ void check_exact(const Origin& earlier, LastRecords::Variable& variable, const P
   std::ranges::fill(variable.values, Seed::too_long);  // so that the first particle shows it
 }
 
-void check_in_the_air(const Origin& earlier, const Job& job, std::span<const Seed> seeds) {
+// Returns those that it stops.
+std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const Job& job, bool drops,
+                                                  std::span<Seed> seeds) {
+  std::vector<std::size_t> stopped;
+  const auto leave_out = [&](std::size_t row, const std::string& why) {
+    if (!drops)
+      earlier.refuse(fmt::format(
+          R"(trajectory {}{}; use winds that cover it, or set particles.outside = "drop")", row, why));
+    seeds[row].release = Seed::ended;
+    stopped.push_back(row);
+  };
+  for (std::size_t row = 0; row < seeds.size(); ++row) {
+    const Seed& seed = seeds[row];
+    for (int a = 0; a < 3 && seed.release != Seed::ended; ++a) {
+      if (const double x = seed.position[a]; !covers(job.field, a, {x, x}))
+        leave_out(row, fmt::format(" ends at {}, outside {}", x, extent_text(job.field, a)));
+    }
+    if (seed.release == Seed::ended) continue;
+    const auto [x, y, z] = seed.position;
+    if (const std::string why = why_off_grid(job.field, {x, x}, {y, y}); !why.empty())
+      leave_out(row, ": " + why);
+  }
   const Result<std::vector<Buried>> buried = find_buried(job, seeds, packing_slack);
   if (!buried) earlier.refuse(buried.error().message);
-  if (buried->empty()) return;
-  const Buried& first = buried->front();
-  earlier.refuse(fmt::format("trajectory {}: {}; use winds that cover it", first.row,
-                             why_buried(job, seeds[first.row], first)));
+  for (const Buried& one : *buried) leave_out(one.row, ": " + why_buried(job, seeds[one.row], one));
+  std::ranges::sort(stopped);
+  return stopped;
 }
 
 }  // namespace
 
-void read_continuation(const Section& particles, const std::filesystem::path& folder,
-                       const JobReader& read_job, bool has_releases, Submission& submission) {
+std::vector<std::size_t> read_continuation(const Section& particles, const std::filesystem::path& folder,
+                                           const JobReader& read_job, bool has_releases, bool drops,
+                                           Submission& submission) {
   Job& job = submission.job;
   Seeding& seeding = job.seeding;
   const std::string from = particles.text("from", "\"january.nc\"");
@@ -353,16 +374,8 @@ void read_continuation(const Section& particles, const std::filesystem::path& fo
     if (std::abs(times[row] - job.timeline.start) >
         1e-6 * std::abs(job.timeline.dt) + rounding_slack(job.timeline))
       earlier.refuse(fmt::format("it ends at {}; make that time.start", moment_text(times[row], job.field)));
-    for (int a = 0; a < 3; ++a) {
-      if (const double x = seed.position[a]; !covers(job.field, a, {x, x}))
-        earlier.refuse(fmt::format("trajectory {} ends at {}, outside {}; use winds that cover it", row, x,
-                                   extent_text(job.field, a)));
-    }
-    const auto [x, y, z] = seed.position;
-    if (const std::string why = why_off_grid(job.field, {x, x}, {y, y}); !why.empty())
-      earlier.refuse(fmt::format("trajectory {}: {}; use winds that cover it", row, why));
   }
-  check_in_the_air(earlier, job, seeds);
+  return refuse_or_stop_outsiders(earlier, job, drops, seeds);
 }
 
 }  // namespace tidewright::job

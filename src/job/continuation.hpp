@@ -9,8 +9,9 @@
 namespace tidewright::job {
 
 // Makes a seed of each trajectory's last record in an export, or in a job on a cluster. The job has its
-// field, timeline and physics.
-void read_continuation(const Section& particles, const std::filesystem::path& folder,
-                       const JobReader& read_job, bool has_releases, Submission& submission);
+// field, timeline and physics. If it `drops`, those outside the grid stop at once, and it returns them.
+std::vector<std::size_t> read_continuation(const Section& particles, const std::filesystem::path& folder,
+                                           const JobReader& read_job, bool has_releases, bool drops,
+                                           Submission& submission);
 
 }  // namespace tidewright::job

@@ -20,9 +20,12 @@ using Endings = std::array<std::uint64_t, ending_count>;
 
 // Followed by the physics' State, as the physics left it. Its padding may hold anything.
 struct ParticleHeader {
-  static constexpr std::uint8_t unrecorded = 1;       // the record at its release is still to be made
+  // Two bits, which are not both 0 while the record at its release is still to be made.
+  static constexpr std::uint8_t unrecorded = 5;
+  static constexpr std::uint8_t sets_out = 1;         // after that record it takes steps,
+  static constexpr std::uint8_t stopped_by_seed = 5;  // or ends as `stopped`,
+  static constexpr std::uint8_t placeless = 4;        // or as `missing_data`, since a gap hid its height
   static constexpr std::uint8_t at_release = 2;       // it has taken no step yet
-  static constexpr std::uint8_t stopped_by_seed = 4;  // it ends once that record is made
   // For one journey only, and no part of any result.
   static constexpr std::uint8_t stays_home = 8;  // its home steps it all the way
   static constexpr std::uint8_t audit = 16;      // a second copy, traced to compare with the first
@@ -37,6 +40,13 @@ struct ParticleHeader {
   NodeId home = no_node;  // where its results go; no part of any result
   Ending ending = Ending::not_yet;
   std::uint8_t flags = 0;
+
+  Ending ending_at_release() const {
+    const int how = flags & unrecorded;
+    return how == stopped_by_seed ? Ending::stopped
+           : how == placeless     ? Ending::missing_data
+                                  : Ending::not_yet;
+  }
 };
 static_assert(sizeof(ParticleHeader) == 40);
 

@@ -45,6 +45,11 @@ bool SeedTable::next_row() {
     const bool is_marked = text_[0] == '#', is_closed = split();
     if (is_marked && (!is_closed || is_comment())) continue;
     if (!is_closed) refuse("a quote is not closed");
+    if (is_marked)
+      throw Malformed{
+          fmt::format("{}, line {}: it begins with #, but has the cells of a row; put its first cell in "
+                      "quotes if it is one, or else remove it",
+                      path_, line())};
     if (cells_.size() != names_.size())
       refuse(fmt::format("too {} columns", cells_.size() < names_.size() ? "few" : "many"));
     return true;
@@ -78,7 +83,7 @@ bool SeedTable::split() try {
   return false;
 }
 
-// A name such as #2 may begin a row, and so may a spreadsheet's #N/A, which must be refused.
+// Not if it may be a row that begins with a name such as #2, or with a spreadsheet's #N/A.
 bool SeedTable::is_comment() const {
   if (cells_.size() != names_.size()) return true;
   const std::string_view first = cells_[0];

@@ -10,6 +10,7 @@
 namespace tidewright::job {
 
 // Empty lines are skipped, and so are comments: lines that begin with '#', and cannot be rows.
+// One that could be either is refused.
 class SeedTable {
  public:
   struct Malformed {

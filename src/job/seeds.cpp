@@ -191,7 +191,10 @@ void read_sources(const Section& root, const std::filesystem::path& folder, cons
     if (particles.has(key))
       particles.refuse(key, "particles.from or a [[release]] places them; remove one or the other");
   const bool has_releases = !root.sections("release").empty();
-  if (particles.has("from")) read_continuation(particles, folder, read_job, has_releases, submission);
+  if (particles.has("from"))
+    report_dropped(
+        particles, folder,
+        read_continuation(particles, folder, read_job, has_releases, drops_outsiders(particles), submission));
   if (has_releases) {
     read_releases(root, particles, submission.job);
   } else if (particles.has("count") &&
@@ -219,7 +222,7 @@ void read_particles(const Section& root, const std::filesystem::path& folder, co
   Seeding& seeding = job.seeding;
   if (particles.has("seed"))
     seeding.seed = particles.whole("seed", 0, std::numeric_limits<std::int64_t>::max());
-  if (!particles.has("file")) refuse_keys_of_a_file(particles);
+  if (!particles.has("file") && !particles.has("from")) refuse_keys_of_a_file(particles);
   if (particles.has("from") || !root.sections("release").empty())
     return read_sources(root, folder, read_job, submission);
   if (particles.has("release")) seeding.release = period_in(particles, "release", job);

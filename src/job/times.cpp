@@ -4,6 +4,7 @@
 
 #include <charconv>
 #include <cmath>
+#include <limits>
 
 namespace tidewright::job {
 namespace {
@@ -70,9 +71,11 @@ double moment_in(const Section& time, std::string_view key, const field::Descrip
                                     : "must be a finite number, such as 0.0");
 }
 
-std::optional<Step> whole_steps(double duration, double step) {
+// The duration may be wrong by `rounding`.
+std::optional<Step> whole_steps(double duration, double step, double rounding = 0) {
   const double exact = std::abs(duration / step), steps = std::round(exact);
-  if (steps < 1 || steps > steps_max || std::abs(exact - steps) > 1e-6) return std::nullopt;
+  const double slack = 1e-6 + std::min(rounding / std::abs(step), 0.01);
+  if (steps < 1 || steps > steps_max || std::abs(exact - steps) > slack) return std::nullopt;
   return static_cast<Step>(steps);
 }
 
@@ -138,7 +141,9 @@ Timeline timeline_in(const Section& time, const field::Description& field) {
   if (!(std::abs((end - start) / step) <= steps_max)) {
     time.refuse("step", fmt::format("makes more than {} steps; use a longer one", steps_max));
   }
-  const std::optional<Step> steps = whole_steps(end - start, step);
+  // As seconds since 1970, today's dates are good to a quarter of a microsecond.
+  const double rounding = std::numeric_limits<double>::epsilon() * std::max(std::abs(start), std::abs(end));
+  const std::optional<Step> steps = whole_steps(end - start, step, rounding);
   if (!steps) {
     time.refuse("step", fmt::format("the run is {:.10g} steps long; change time.{} or time.step to make "
                                     "that a whole number",

@@ -173,9 +173,8 @@ class BatchVisitor final : public Visitor {
                       .next_record = last_stops_.next_record};
     plan_ahead(lane);
 
-    const Ending ending = header.flags & ParticleHeader::stopped_by_seed ? Ending::stopped
-                          : header.step == timeline.steps                ? Ending::reached_end
-                                                                         : Ending::not_yet;
+    Ending ending = header.ending_at_release();
+    if (ending == Ending::not_yet && header.step == timeline.steps) ending = Ending::reached_end;
     endings_[lane] = ending;
     if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(LaneMask{1} << lane));
     if (ending != Ending::not_yet) leave(lane, Destination::home());

@@ -91,8 +91,8 @@ bool Placer::needs_ground(std::uint64_t id) const {
          (!seeding.listed || (!firsts_.empty() && id >= seeding.continued));
 }
 
-// Where the field has a gap, the particle is left as it was placed, and its first step ends it.
-bool Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) const {
+// Where the field has a gap, the particle is left as it was placed.
+Placer::Fit Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) const {
   const job::Release& release = release_of(id);
   const double time = job_.timeline.time_at(seed.release);
   double& z = seed.position[2];
@@ -103,25 +103,26 @@ bool Placer::fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) con
     const double part = fraction(id, 2, 0);
     const double found = release.uniform == Uniform::air_mass ? between({z_at(low), z_at(high)}, part)
                                                               : z_at(between({low, high}, part));
-    if (!std::isfinite(found)) return true;
+    if (!std::isfinite(found)) return Fit::gap;
     z = found;
-    return !job::is_above_top(z, sampler.ground(seed.position, time), sampler.levels());
+    return job::is_above_top(z, sampler.ground(seed.position, time), sampler.levels()) ? Fit::no_air
+                                                                                       : Fit::in_the_air;
   }
   for (std::uint64_t attempt = 1; attempt < attempts_max; ++attempt) {
     const double ground = sampler.ground(seed.position, time);
     const field::Walls walls = sampler.levels().walls(ground);
-    if (std::isnan(ground) || (z >= walls.low && z <= walls.high)) return true;
+    if (std::isnan(ground) || (z >= walls.low && z <= walls.high)) return Fit::in_the_air;
     // By air mass, a column with less air gets fewer. Otherwise each keeps its share, if it has any air at
     // all.
     const job::Span air = {std::max(release.region[2][0], walls.low),
                            std::min(release.region[2][1], walls.high)};
     if (release.uniform != Uniform::air_mass && air[0] <= air[1]) {
       z = std::min(between(air, fraction(id, 2, attempt)), air[1]);
-      return true;
+      return Fit::in_the_air;
     }
     seed.position = draw(release, id, attempt);
   }
-  return false;
+  return Fit::no_air;
 }
 
 }  // namespace tidewright::physics

@@ -15,8 +15,9 @@ class Placer {
   job::Seed place(std::uint64_t id, const job::Seed* row) const;
   // Whether that is not its final place.
   bool needs_ground(std::uint64_t id) const;
-  // Moves it into the air. False if it finds none in the region.
-  bool fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) const;
+  // Moves it into the air. With a gap in the ground or the temperature, its height cannot be found.
+  enum class Fit { in_the_air, no_air, gap };
+  Fit fit(std::uint64_t id, job::Seed& seed, field::Sampler& sampler) const;
 
  private:
   const job::Release& release_of(std::uint64_t id) const;

@@ -56,8 +56,9 @@ class PlainVisitor final : public Visitor {
     while (stage_.windows.containing(particle.step) == window_) {
       if (particle.flags & ParticleHeader::unrecorded) {
         TW_TRY(record(particle));
-        if (particle.step == timeline.steps) particle.ending = Ending::reached_end;
-        if (particle.flags & ParticleHeader::stopped_by_seed) particle.ending = Ending::stopped;
+        particle.ending = particle.ending_at_release();
+        if (particle.ending == Ending::not_yet && particle.step == timeline.steps)
+          particle.ending = Ending::reached_end;
         particle.flags &= ParticleHeader::journey | ParticleHeader::at_release;
       }
       if (particle.ending == Ending::not_yet) TW_TRY(step(particle));

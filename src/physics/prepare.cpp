@@ -5,19 +5,17 @@
 #include "base/wire.hpp"
 #include "job/grids.hpp"
 #include "job/job_file.hpp"
-#include "job/windows.hpp"
 #include "physics/builtin.hpp"
 #include "physics/compiler.hpp"
 #include "physics/local_bricks.hpp"
-#include "physics/placing.hpp"
 #include "physics/program/python.hpp"
+#include "physics/release_check.hpp"
 #include "physics/worker/pool.hpp"
 
 namespace tidewright::physics {
 namespace {
 
-constexpr std::uint64_t tries_max = 3;           // a fault of one particle is left for the job to report
-constexpr std::size_t bricks_checked_max = 500;  // for the places of releases
+constexpr std::uint64_t tries_max = 3;  // a fault of one particle is left for the job to report
 // A physics that needs more goes without a trial.
 constexpr double trial_seconds_max = 0.5;
 constexpr std::size_t trial_bytes_max = 512 * KiB;
@@ -105,43 +103,6 @@ Result<Findings> probe(const job::Submission& submission, Confinement confinemen
     if (Result<Findings> findings = record(next)) return findings;
   }
   return first;
-}
-
-// Places the first particle of each release, or of [particles], at the top of its heights. Any other that is
-// not in the air fails the job.
-Result<> check_releases(const job::Job& job, const field::Bricks& bricks, field::BrickProvider& source) try {
-  if (!job.field.vertical.surface_pressure) return {};
-  std::set<field::BrickKey> keys;
-  field::Sampler sampler(bricks, field::best_instruction_set(), [&](field::BrickKey key) {
-    keys.insert(key);
-    Result<field::BrickValues> values = source.get(key);
-    if (!values) throw values.error();
-    return std::move(*values);
-  });
-  job::Job highest{.field = job.field, .timeline = job.timeline, .seeding = job.seeding};
-  const auto lift = [](std::optional<job::Span>& height) {
-    if (height) height->front() = height->back();
-  };
-  lift(highest.seeding.height);
-  for (job::Release& release : highest.seeding.releases) lift(release.height);
-  const Placer placer(highest);
-  const job::Windows windows(job);
-  const auto check = [&](std::uint64_t id, const std::string& who) -> Result<> {
-    if (keys.size() >= bricks_checked_max) return {};
-    job::Seed seed = placer.place(id, nullptr);
-    sampler.focus_on(0, bricks.containing(seed.position),
-                     windows.snapshots(windows.containing(seed.release)));
-    if (placer.fit(id, seed, sampler)) return {};
-    return bad_input(who +
-                     ": its place, region or height is under the ground, or above the top level; move it, "
-                     "or give a height that is between them");
-  };
-  if (job.seeding.height) TW_TRY(check(0, "particles.height"));
-  for (std::uint64_t id = job.seeding.continued; const job::Release& release : job.seeding.releases)
-    TW_TRY(check(std::exchange(id, id + release.count), fmt::format("release \"{}\"", release.name)));
-  return {};
-} catch (const Error& error) {
-  return tl::unexpected(error);
 }
 
 // None, unless it is C++.

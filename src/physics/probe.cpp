@@ -12,7 +12,7 @@ Result<> Probe::seed(Trajectory trajectory, const std::optional<job::Seed>& row)
   const Result<job::ParticleHeader> particle =
       Seeder(job_, bricks_, runner_, provider_).seed(trajectory, row ? &*row : nullptr, one_);
   TW_TRY(particle);
-  has_ended_ = one_.stopped[0] || particle->step == job_.timeline.steps;
+  has_ended_ = particle->ending_at_release() != job::Ending::not_yet || particle->step == job_.timeline.steps;
   one_.step[0] = particle->step;
   one_.time[0] = job_.timeline.time_at(particle->step);
   set_lane(one_.position, 0, particle->position);

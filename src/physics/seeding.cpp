@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "job/buried.hpp"
+#include "job/places.hpp"
 
 namespace tidewright::physics {
 
@@ -22,11 +23,12 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   job::Seed seed = placer_.place(id, row);
   const bool has_ended = seed.release == job::Seed::ended;
   if (has_ended) seed.release = 0;
+  Placer::Fit fit = Placer::Fit::in_the_air;
   if (const bool fits = placer_.needs_ground(id); fits || runner_.seeds_with_field()) {
-    bool found = true;
-    TW_TRY(read_at(place_of(trajectory, seed.position, seed.release),
-                   [&](field::Sampler& sampler) { found = !fits || placer_.fit(id, seed, sampler); }));
-    if (!found) {
+    TW_TRY(read_at(place_of(trajectory, seed.position, seed.release), [&](field::Sampler& sampler) {
+      if (fits) fit = placer_.fit(id, seed, sampler);
+    }));
+    if (fit == Placer::Fit::no_air) {
       return failure(fmt::format(
           "particle {} cannot start: its place, region or height is under the ground, or above the top "
           "level; move it, or give a height that is between them",
@@ -62,11 +64,21 @@ Result<job::ParticleHeader> Seeder::seed(Trajectory trajectory, const job::Seed*
   }
   edges_.wrap(header.position);
   header.step = *release;
-  header.flags = job::ParticleHeader::unrecorded | job::ParticleHeader::at_release |
-                 (bunch.stopped[0] ? job::ParticleHeader::stopped_by_seed : 0);
-  if (job_.field.vertical.surface_pressure && !bunch.stopped[0] &&
-      (header.position != seed.position || header.step != seed.release))
-    TW_TRY(keep_above_ground(header, bunch, header.position != seed.position));
+  const double z = header.position[2];
+  const std::uint8_t fate = bunch.stopped[0] ? job::ParticleHeader::stopped_by_seed
+                            : fit == Placer::Fit::gap && z == seed.position[2]
+                                ? job::ParticleHeader::placeless
+                                : job::ParticleHeader::sets_out;
+  header.flags = job::ParticleHeader::at_release | fate;
+  if (fate != job::ParticleHeader::sets_out) return header;
+  if (job_.field.vertical.surface_pressure) {
+    if (header.position != seed.position || header.step != seed.release)
+      TW_TRY(keep_above_ground(header, bunch, header.position != seed.position));
+  } else if (z != seed.position[2] && !job::covers(job_.field, 2, {z, z})) {
+    return tl::unexpected(runner_.blame(bunch, 0, Function::seed,
+                                        fmt::format("put it at z = {}, outside {}; start it within that", z,
+                                                    job::extent_text(job_.field, 2))));
+  }
   return header;
 }
 

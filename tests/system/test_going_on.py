@@ -142,6 +142,18 @@ def test_keywords_come_back_from_a_dataset(folder):
     xr.testing.assert_equal(second.isel(obs=0), first.isel(obs=-1))
 
 
+def test_a_keyword_that_xarray_made_a_duration_comes_back_in_its_units(folder):
+    @tw.physics(age=(0.0, "days"))
+    def older(p, field, dt):
+        p.age += 0.25
+
+    run = {"runtime": "1h", "step": "30min", "progress": False}
+    tw.trace(older, folder / "a.nc", lon=[3, 4], lat=42, z=50e3, out=folder / "0.nc", **run)
+    first = xr.load_dataset(folder / "0.nc", decode_timedelta=True)
+    second = tw.trace(older, folder / "a.nc", continue_from=first, start="2020-01-01T01:00", **run)
+    assert second.age.values.tolist() == [[0.5, 1]] * 2
+
+
 def test_a_part_of_a_job_is_not_renumbered(folder):
     tidewright("reference", hour_job(folder, 0), "--ids", "3:6", "-o", folder / "middle.nc")
     tidewright("reference", hour_job(folder, 0), "--ids", "0:3", "-o", folder / "front.nc")
@@ -191,6 +203,21 @@ def test_old_particles_must_be_in_the_new_winds_air(folder, z, words):
     assert "trajectory 1" in message and words in message
 
 
+def test_old_particles_outside_the_new_winds_stop_if_asked(folder, cluster):
+    flat = {name: 0 * model.VALUES[name] for name in "uvw"} | {"ps": 0 * model.VALUES["ps"] + 1e5}
+    model.write_cf(folder / "a.nc", values=flat)
+    seeds = [(10, 47, 30e3), (10, 47, 65e3), (10, 47, 95e3), (10, 47, 5e3), (3, 42, 80e3)]
+    tidewright("reference", hour_job(folder, 0, seeds=seeds, physics=STILL), "-o", folder / "0.nc")
+    write_lower_levels(folder)
+    particles = NO_FILE | {"from": "0.nc", "outside": "drop", "dropped": "dropped.txt"}
+    job = hour_job(folder, 1, particles=particles, physics=STILL, release=releases("new"))
+    cluster("export", cluster.trace(job), "-o", folder / "1.nc")
+    run = xr.load_dataset(folder / "1.nc")
+    assert (folder / "dropped.txt").read_text().split() == ["0", "2", "3"]
+    assert run.status.values.tolist() == [2, 1, 2, 2, 1, 1, 1]
+    assert run.z[:5, 0].values.tolist() == [z for *_, z in seeds]
+
+
 @pytest.mark.parametrize("height", [8000, [0, 8000]])
 def test_a_height_above_the_top_level(folder, height):
     write_lower_levels(folder)
@@ -199,6 +226,48 @@ def test_a_height_above_the_top_level(folder, height):
     assert "volcano" in message and "above the top level" in message
     job = write_job(folder, particles=NO_FILE | {"count": 100, "height": height})
     assert "above the top level" in tidewright("reference", job, expect=2).stderr
+
+
+def test_a_height_that_only_later_particles_overshoot(folder, cluster):
+    """Over the mountain, 6 km up is above 400 hPa."""
+    model.write(folder / "a.nc", model.NOMINAL_HPA, levels=slice(3, None), units="hPa")
+    particles = NO_FILE | {"count": 300, "height": 6000}
+    job = write_job(folder, field={"surface_pressure": "ps"}, particles=particles)
+    tidewright("reference", job, "--set", "particles.count=1")
+    assert "above the top level" in cluster("submit", job, expect=2).stderr
+
+
+@pytest.mark.parametrize("physics", [{"name": "rk4"}, {"source": "carry.py"}])
+def test_a_height_that_a_gap_hides_ends_the_particle(folder, cluster, physics):
+    temperature = model.VALUES["t"].copy()
+    temperature[:, 5, :, 10:] = np.nan
+    model.write_cf(folder / "a.nc", names=list(model.VALUES), values={"t": temperature})
+    (folder / "carry.py").write_text("import tidewright as tw\n@tw.physics()\ndef carry(p, field, dt):\n    p.move(1, 0)\n")
+    period = ["2020-01-01T00:00:00Z", "2020-01-01T06:00:00Z"]
+    sources = [{"name": str(x), "place": [x, 42], "height": 5000, "count": 40, "period": period} for x in (3, 12)]
+    sections = {"field": FIELD | {"temperature": "t"}, "particles": NO_FILE, "tuning": {"leg_steps": 5}}
+    job = write_job(folder, physics=physics, release=sources, **sections)
+    cluster("export", done := cluster.trace(job), "-o", folder / "out.nc")
+    run = xr.load_dataset(folder / "out.nc")
+    assert run.status.values.tolist() == [1] * 40 + [4] * 40
+    assert run.time[40:, 1].isnull().all()
+    assert cluster.status(done)["digest"] == Reference(job).digest
+
+
+@pytest.mark.parametrize("z", [10.0, 1100.0])
+def test_a_seed_function_cannot_start_beyond_levels_that_have_no_ground(folder, z):
+    model.write(folder / "a.nc", model.NOMINAL_HPA, names="uvw", units="hPa")
+
+    @tw.physics()
+    def beyond(p, field, dt):
+        pass
+
+    @beyond.seed
+    def _(p, field):
+        p.z = z
+
+    with pytest.raises(tw.BadInput, match="outside the grid"):
+        tw.trace(beyond, folder / "a.nc", lon=[3], lat=42, z=500, runtime="1h", step="1h", progress=False)
 
 
 def test_a_seed_function_cannot_start_above_the_top_level(folder):

@@ -47,7 +47,9 @@ def test_units_must_be_those_of_something(folder):
 @pytest.mark.parametrize(
     ("text", "expected"),
     [
-        ("sonde,x,y,z\nA,1,45,5e4\n#2,2,45,5e4\nC,3,45,5e4", [1, 2, 3]),
+        ('sonde,x,y,z\nA,1,45,5e4\n"#2",2,45,5e4\n# east\nC,3,45,5e4', [1, 2, 3]),
+        ("sonde,x,y,z\nA,1,45,5e4\n#2,2,45,5e4\nC,3,45,5e4", "line 3"),
+        ("sonde,x,y,z\nA,1,45,5e4\n# B,2,45,5e4\nC,3,45,5e4", "line 3"),
         ('# by me, today\nx,y,z\n1,45,5e4\n# a 5" one\n# east, north, up\n#2,45,5e4\n# 2,45,5e4\n3,45,5e4', [1, 3]),
         ("x,y,z\n1,45,5e4\n#N/A,45,5e4\n3,45,5e4", "line 3"),
         ("sonde,x,y,z\n#1,#N/A,#N/A,#N/A\nC,3,45,5e4", "line 2"),
@@ -80,9 +82,25 @@ def test_a_coordinate_may_be_a_starting_value_too(folder):
     assert "make it a number" in tidewright("reference", job, "--set", 'particles.values=["time"]', expect=2).stderr
 
 
-@pytest.mark.parametrize(("argument", "text"), [("decays=True", "False"), ("decays=True", "no"), ("decays=1.0", ".0"), ("decays", "False")])
+@pytest.mark.parametrize(("argument", "text"), [("decays=True", "False"), ("decays=True", "no"), ("decays=1.0", ".0"), ("decays", "False"), ("decays=None", "None"), ("decays=()", "()")])
 def test_a_text_does_not_pass_for_true(folder, argument, text):
     (folder / "decay.py").write_text(SWITCH.format(argument))
     job = write_job(folder, physics={"source": "decay.py"})
     assert records(job, "--set", "physics.parameters.decays=false").mass.iloc[-1] == 1
     assert "`decays`" in tidewright("reference", job, "--set", f"physics.parameters.decays={text}", expect=2).stderr
+
+
+def test_a_text_that_the_function_expects_is_taken(folder):
+    (folder / "decay.py").write_text(SWITCH.format("decays=1.0").replace("if decays", 'if decays in ("fast", "slow")'))
+    job = write_job(folder, physics={"source": "decay.py", "parameters": {"decays": "fast"}})
+    assert records(job).mass.iloc[-1] == 0.5
+
+
+@pytest.mark.parametrize("start", ["2020-01-01T00:00:00Z", "2020-01-01T01:00:00.3Z"])
+def test_a_short_run_on_dated_files_has_whole_steps(folder, start):
+    def job(**keys):
+        return write_job(folder, [(5, 45, 5e4)], time={"start": start, "end": None, "step": 0.01, "record_every": 0.01} | keys)
+
+    assert len(records(job(runtime=0.1))) == 11
+    assert len(records(job(end=start[:19] + ".4Z"))) == (11 if ".3" in start else 41)
+    assert "steps long" in tidewright("reference", job(runtime=0.10001), expect=2).stderr

@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
+import numpy as np
+
 from ..command import BadInput
 from .api import ALIASES, IDENTITY, POSITION, Field, Particle
 from .neighbours import importing_from
@@ -117,21 +119,24 @@ def parameters_for(function: Function, given: Mapping[str, Any], skip: int) -> d
         if parameter.name in given:
             value = given[parameter.name]
             if isinstance(value, str):
-                _check_text(parameter, value)
+                _check_text(function, parameter, value)
             # A job file's numbers all arrive as floats.
             is_whole = type(parameter.default) is int and isinstance(value, float) and value.is_integer()
             taken[parameter.name] = int(value) if is_whole else value
     return taken
 
 
-def _check_text(parameter: inspect.Parameter, text: str) -> None:
-    """--set makes text of whatever is not TOML, such as False or .5, and any text counts as true."""
-    if isinstance(parameter.default, str):
+def _check_text(function: Function, parameter: inspect.Parameter, text: str) -> None:
+    """--set makes text of whatever is not TOML, such as False, .5 or (1, 2). Any text is true, and has a length."""
+    constants = getattr(getattr(function, "__code__", None), "co_consts", ())
+    expected = [each for group in constants for each in (group if isinstance(group, tuple | frozenset) else [group])]
+    if isinstance(parameter.default, str) or text in expected:  # as in `depth == "auto"`
         return
-    if isinstance(parameter.default, numbers.Real) or text.lower() in ("true", "false"):
+    takes_numbers = isinstance(parameter.default, numbers.Real | np.bool_ | list | tuple | np.ndarray)
+    if takes_numbers or text.lower() in ("true", "false") or text == "None":
         raise BadInput(
-            f"the parameter `{parameter.name}` is given the text {text!r}; give a number such as 0.5, or true or "
-            "false (in a job file or --set, without capitals or quotes), or make its default a text"
+            f"the parameter `{parameter.name}` is given the text {text!r}; give a number such as 0.5, a list such as "
+            "[1, 2], or true or false (in a job file or --set, without capitals or quotes), or make its default a text"
         )
 
 

@@ -6,12 +6,12 @@ using job::Ending;
 using job::ParticleHeader;
 
 bool Inspection::are_seeds(Trajectory first, ByteView particles) const {
-  constexpr std::uint8_t fresh = ParticleHeader::unrecorded | ParticleHeader::at_release;
   for (std::size_t at = 0; at < particles.size(); at += job_.particle_bytes()) {
     const auto seed = load<ParticleHeader>(&particles[at]);
     if (seed.trajectory != first++ || !is_finite(seed.position) || seed.step > job_.timeline.steps ||
         seed.home != no_node || seed.ending != Ending::not_yet ||
-        (seed.flags & ~ParticleHeader::stopped_by_seed) != fresh)
+        (seed.flags & ParticleHeader::unrecorded) == 0 ||
+        (seed.flags & ~ParticleHeader::unrecorded) != ParticleHeader::at_release)
       return false;
   }
   return true;
