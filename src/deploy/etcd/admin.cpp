@@ -78,7 +78,7 @@ Result<EtcdAdmin::Status> EtcdAdmin::status(std::size_t member) {
   TW_TRY(reply);
   const auto number = EtcdGateway::number;
   const Json header = reply->value("header", Json::object());
-  return Status{number(header, "cluster_id"), number(header, "member_id"), number(*reply, "leader"),
+  return Status{number(header, "cluster_id"), number(*reply, "raftTerm"), number(*reply, "leader"),
                 number(*reply, "dbSize"), number(*reply, "dbSizeInUse")};
 }
 

@@ -11,7 +11,7 @@ class EtcdAdmin {
   using Json = platform::EtcdGateway::Json;
 
   struct Status {
-    std::uint64_t founding = 0, seat = 0, leader = 0;
+    std::uint64_t founding = 0, term = 0, leader = 0;
     std::uint64_t database_bytes = 0, used_bytes = 0;
   };
 

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "platform/real/etcd/entries.hpp"
+#include "deploy/etcd/salvage.hpp"
 
 namespace tidewright::deploy {
 namespace {
@@ -16,7 +16,7 @@ using platform::EtcdGateway;
 // Definitions and seeds come in pieces of up to a mebibyte, and their keys sort before this one.
 constexpr std::string_view first_small_key = "e";
 constexpr int large_entries_per_page = 8, small_entries_per_page = 200;
-constexpr std::size_t flaws_max = 1000;
+constexpr std::size_t flaws_max = 1000, salvages_max = 16;
 
 // What one member was found to hold.
 struct Contents {
@@ -86,29 +86,57 @@ Result<std::vector<Contents>> read_all(EtcdAdmin& admin, const std::vector<std::
 // Whether `other` can take the place of `one`: its seals are better, or as good and most members agree.
 bool outranks(const Contents& other, const Contents& one, const std::vector<Contents>& all) {
   if (other.digest == one.digest || !std::ranges::includes(one.flaws, other.flaws)) return false;
-  if (other.flaws.size() < one.flaws.size()) return true;
+  if (other.flaws.size() < one.flaws.size())  // unless it has lost sound entries along with the flawed
+    return other.entries - other.flaws.size() >= one.entries - one.flaws.size();
   const auto standing = [&](const Contents& each) {
     return std::pair(std::ranges::count(all, each.digest, &Contents::digest), each.entries);
   };
   return standing(other) > standing(one);
 }
 
+// With revision 0 if there is none.
+Result<EtcdEntry> read_one(EtcdAdmin& admin, std::size_t member, const std::string& key) {
+  auto reply = admin.ask(member, "/v3/kv/range", {{"key", platform::to_base64(key)}});
+  TW_TRY(reply);
+  const std::vector<EtcdEntry> found = platform::etcd_entries_in(*reply);
+  return found.empty() ? EtcdEntry{key} : found.front();
+}
+
+// Unless it has been written since. Each member judges that for itself, so it must stand alike in all.
+Result<> replace(EtcdAdmin& admin, std::size_t member, const EtcdEntry& flawed, const EtcdEntry& sound) {
+  Json compare = Json::array({platform::etcd_expectation(flawed.key, flawed.revision)});
+  const Json put{{"key", platform::to_base64(sound.key)}, {"value", platform::to_base64(sound.stored)}};
+  Json success = Json::array({{{"request_put", put}}});
+  if (sound.key != flawed.key) {
+    const auto present = read_one(admin, member, sound.key);
+    TW_TRY(present);
+    if (present->revision != 0) success.clear();  // a later one stands
+    compare.push_back(platform::etcd_expectation(sound.key, present->revision));
+    success.push_back({{"request_delete_range", {{"key", platform::to_base64(flawed.key)}}}});
+  }
+  TW_TRY(admin.ask(member, "/v3/kv/txn", {{"compare", compare}, {"success", success}}));
+  return {};
+}
+
 Result<> write_again(EtcdAdmin& admin, const std::vector<std::size_t>& members, const std::string& key) {
   std::set<std::uint64_t> revisions;
   std::optional<EtcdEntry> sound;
   for (const std::size_t member : members) {
-    auto reply = admin.ask(member, "/v3/kv/range", {{"key", platform::to_base64(key)}});
-    TW_TRY(reply);
-    const std::vector<EtcdEntry> found = platform::etcd_entries_in(*reply);
-    revisions.insert(found.empty() ? 0 : found.front().revision);
-    if (!found.empty() && found.front().value()) sound = found.front();
+    const auto found = read_one(admin, member, key);
+    TW_TRY(found);
+    revisions.insert(found->revision);
+    if (found->value()) sound = *found;
   }
-  // Each member judges the comparison for itself, and they must all judge alike.
-  if (!sound || revisions.size() > 1) return {};
-  const Json put{{"key", platform::to_base64(key)}, {"value", platform::to_base64(sound->stored)}};
-  TW_TRY(admin.ask(members.front(), "/v3/kv/txn",
-                   {{"compare", Json::array({platform::etcd_expectation(key, sound->revision)})},
-                    {"success", Json::array({{{"request_put", put}}})}}));
+  return sound && revisions.size() == 1 ? replace(admin, members.front(), *sound, *sound) : Result<>();
+}
+
+Result<> salvage(EtcdAdmin& admin, std::size_t member, const std::string& key,
+                 const std::filesystem::path& old_data) {
+  const auto flawed = read_one(admin, member, key);
+  TW_TRY(flawed);
+  for (const EtcdEntry& sound : salvage_entries(old_data, flawed->revision)) {
+    if (sound.key == key || sound.stored == flawed->stored) return replace(admin, member, *flawed, sound);
+  }
   return {};
 }
 
@@ -141,8 +169,16 @@ Result<Audit> audit_members(EtcdAdmin& admin) {
   return audit;
 }
 
-Result<bool> holds_only_sound_entries(EtcdAdmin& admin, std::size_t member) {
-  const auto contents = read_all(admin, {member});
+Result<bool> check_against_old_data(EtcdAdmin& admin, std::size_t member, const std::filesystem::path& old_data) {
+  auto contents = read_all(admin, {member});
+  TW_TRY(contents);
+  if (contents->front().flaws.empty()) return true;
+  std::size_t left = salvages_max;
+  for (const std::string& key : contents->front().flaws) {
+    if (left-- == 0) break;
+    TW_TRY(salvage(admin, member, key, old_data));
+  }
+  contents = read_all(admin, {member});
   TW_TRY(contents);
   return contents->front().flaws.empty();
 }

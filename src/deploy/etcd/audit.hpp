@@ -17,7 +17,8 @@ struct Audit {
 // sound, each damaged entry is written again from a member that has it intact.
 Result<Audit> audit_members(EtcdAdmin& admin);
 
-// Reads every entry of one member, and says whether all their seals hold.
-Result<bool> holds_only_sound_entries(EtcdAdmin& admin, std::size_t member);
+// For members that agree. Reads every entry of one, and says whether all their seals hold. Those that do not
+// are first written again from `old_data`, as far as it has them.
+Result<bool> check_against_old_data(EtcdAdmin& admin, std::size_t member, const std::filesystem::path& old_data);
 
 }  // namespace tidewright::deploy

@@ -74,9 +74,9 @@ Result<> write_label(const fs::path& data, const Label& label) {
 DataFolder DataFolder::read(const fs::path& data) {
   const Label label = read_label(data).value_or(std::nullopt).value_or(Label());
   DataFolder found{read_log_end(data), read_log_owner(data), label.token};
-  if (found.owner.founding != 0) return found;
-  if (label.founding != 0 || found.log != LogEnd()) found.log.reset();
-  found.owner.founding = label.founding;
+  const bool cut_short = label.founding != 0 && !found.has_history();
+  if (cut_short || (found.owner.founding == 0 && found.log != LogEnd())) found.log.reset();
+  if (found.owner.founding == 0) found.owner.founding = label.founding;
   return found;
 }
 

@@ -171,6 +171,12 @@ Result<> EtcdMember::check_founding(std::uint64_t founding) const {
   return {};
 }
 
+Result<> EtcdMember::check_term(std::uint64_t term) const {
+  if (is_failing() || read_label(process_.data()).value_or(std::nullopt)) return {};
+  if (read_log_end(process_.data()).value_or(LogEnd()).term <= term) return {};
+  return refusal(process_.data(), "another founding of this cluster than other members do");
+}
+
 // Having no pid for it proves nothing.
 Result<> EtcdMember::check_stopped() {
   if (process_.running()) return unavailable("an etcd member is still running");

@@ -37,6 +37,9 @@ class EtcdMember {
   Result<> check_folder() const;
   // The same, and also if it is of another founding than this one.
   Result<> check_founding(std::uint64_t founding) const;
+  // All foundings by 0.4.0 on the same addresses have one id. But no member's log can be of a later term than its
+  // own cluster has reached.
+  Result<> check_term(std::uint64_t term) const;
   // All that must hold before it gives up its seat or its data: those checks, that no process has its ports
   // or its files, and that there is room for a database of this size.
   Result<> prepare_to_copy(std::uint64_t founding, std::uint64_t database_bytes);
@@ -58,6 +61,7 @@ class EtcdMember {
   void make_way() { ++passes_; }
   void note_quorum(bool in_it);
 
+  std::filesystem::path old_data() const { return process_.folder() / "data.old"; }
   bool has_old_data() const;
   // To be called once the new data has been read and checked.
   Result<> drop_old_data();
@@ -66,7 +70,6 @@ class EtcdMember {
  private:
   enum class Known : std::uint8_t { nothing, learner, damaged };
 
-  std::filesystem::path old_data() const { return process_.folder() / "data.old"; }
   std::filesystem::path reserve() const { return process_.folder() / "reserve"; }
   Label own_label() const;
   bool is_failing() const;

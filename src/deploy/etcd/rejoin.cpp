@@ -23,6 +23,7 @@ std::size_t voters_beside(std::size_t member, const std::vector<Seat>& seats) {
 Result<> Rejoiner::rejoin(EtcdMember& ward, std::size_t through) {
   const auto status = admin_.status(through);
   TW_TRY(status);
+  TW_TRY(ward.check_term(status->term));
   TW_TRY(ward.prepare_to_copy(status->founding, status->database_bytes));
   auto seats = admin_.seats(through);
   TW_TRY(seats);

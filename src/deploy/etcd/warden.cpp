@@ -127,7 +127,7 @@ Result<> Warden::replace_if_damaged(EtcdMember& ward, const Audit& audit) {
 
 Result<> Warden::tidy(EtcdMember& ward, const Audit& audit) {
   if (ward.has_old_data() && audit.agreed) {
-    const auto sound = holds_only_sound_entries(admin_, ward.index());
+    const auto sound = check_against_old_data(admin_, ward.index(), ward.old_data());
     TW_TRY(sound);
     const Result<> dropped =
         *sound ? ward.drop_old_data() : failure("the copy that was to replace it has damaged entries");

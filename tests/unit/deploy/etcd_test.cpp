@@ -76,11 +76,15 @@ struct Etcd : testing::Test {
       run_for(loop, 50ms);
     }
   }
-  // One bit of the last character, wherever the text stands in that member's database.
-  void flip(std::size_t i, const std::string& text) {
+  // Puts all that the member has into its database.
+  void flush(std::size_t i) {
     await_vote(i);
     ASSERT_TRUE(
         EtcdAdmin(loop, cluster).ask(i, "/v3/maintenance/defragment", EtcdAdmin::Json::object(), GiB));
+  }
+  // One bit of the last character, wherever the text stands in that member's database.
+  void flip(std::size_t i, const std::string& text) {
+    flush(i);
     kill({i});
     const std::string content = read_text(data(i) / "member/snap/db").value();
     ASSERT_NE(content.find(text), std::string::npos);
@@ -276,17 +280,49 @@ TEST_F(Etcd, MembersThatAreEachDamagedElsewhereMendEachOther) {
   for (std::size_t i = 0; i < 3; ++i) EXPECT_EQ(keys_at(i, "").size(), 3u);
 }
 
-TEST_F(Etcd, OldDataOutlastsACopyThatIsDamaged) {
-  commit({.put = {{"key", bytes("a value")}}});
+TEST_F(Etcd, OldDataMendsACopyThatIsDamagedAndOutlastsIt) {
+  commit({.put = {{"key", bytes("a value")}, {"moved", bytes("another")}}});
+  flush(2);
   kill({2});
-  fs::copy(data(2), folder.path / "2/data.old", fs::copy_options::recursive);
+  fs::copy(data(2), members[2].old_data(), fs::copy_options::recursive);
   start_unchecked(2);
-  for (std::size_t i = 0; i < 3; ++i) flip(i, "a value");
+  commit({.put = {{"late", bytes("too new")}}});
+  for (std::size_t i = 0; i < 3; ++i) {
+    for (const char* text : {"a value", "moved", "too new"}) flip(i, text);
+  }
   up();
+  EXPECT_EQ(keys_at(0, ""), (std::vector<std::string>{"key", "moved"}));
   EXPECT_TRUE(members[2].has_old_data());
-  put("key");
+  put("late");
   up();
   EXPECT_FALSE(members[2].has_old_data());
+}
+
+TEST_F(Etcd, AFolderOf040FromAnotherFoundingIsKeptIfItsTermShowsIt) {
+  const auto found_as_0_4_0_did = [&] {
+    kill({0, 1, 2});
+    for (EtcdMember& member : members) fs::remove_all(member.process().data());
+    for (EtcdMember& member : members) ASSERT_TRUE(member.start_new_cluster(0));
+    up();
+  };
+  found_as_0_4_0_did();
+  while (members[0].sighting().log.term < 12) {
+    EtcdAdmin admin(loop, cluster);
+    for (const Seat& to : admin.seats(0).value_or(std::vector<Seat>())) {
+      for (std::size_t i = 0; i < 3; ++i) std::ignore = admin.move_lead(i, to);
+    }
+  }
+  kill({0});
+  fs::remove(data(0) / "label");
+  fs::rename(data(0), folder.path / "true");
+  found_as_0_4_0_did();
+  kill({0});
+  fs::remove_all(data(0));
+  fs::rename(folder.path / "true", data(0));
+  const auto started = start_local_etcd(cluster, members, log);
+  ASSERT_FALSE(started);
+  EXPECT_EQ(started.error().kind, Error::Kind::bad_input);
+  EXPECT_GE(members[0].sighting().log.term, 12u);
 }
 
 TEST_F(Etcd, ACopyThatWasCutShortDoesNotHideTheOldData) {
