@@ -34,6 +34,7 @@ struct JobRecord {
   job::Job outline;         // the engine, and what cuts the job into shards and legs
   // Its state is `deleted`, but only for an upload that seemed unfinished. No node erases anything for that.
   bool dropped = false;
+  std::uint64_t definition_bytes = 0;  // 0.4.0 did not count them
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -54,6 +55,7 @@ struct KeptRecord {
   void fields(auto& visit) {
     visit(1, record);
     visit(2, outcomes);
+    visit(101, definition_bytes);
   }
 };
 

@@ -13,6 +13,7 @@ constexpr std::size_t piece_bytes = 512 * KiB;
 constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
+constexpr std::uint64_t all_definitions_bytes_max = 5 * GiB;  // with the seeds, well within etcd's quota
 constexpr Duration upload_given_up_after = 10min;
 constexpr Duration lacking_after = 500ms, sought_again_after = 2s, miss_forgotten_after = 5s;
 
@@ -201,6 +202,13 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
   if (definition->size() > definition_bytes_max) {
     return done(tl::unexpected(definition_too_large()));
   }
+  std::uint64_t total_bytes = definition->size();
+  for (const auto& [other, each] : entries_) total_bytes += other == id ? 0 : each.record.definition_bytes;
+  if (total_bytes > all_definitions_bytes_max) {
+    return done(failure(fmt::format("all jobs, with their physics, may take {} GiB together: delete some",
+                                    all_definitions_bytes_max / GiB)));
+  }
+  record.definition_bytes = definition->size();
 
   record.status = {.id = id,
                    .name = job.name.substr(0, 200),

@@ -1,4 +1,5 @@
 // Reconciliation, from submission to deletion, on virtual time.
+#include "base/stored.hpp"
 #include "unit/control/cluster.hpp"
 
 namespace tidewright::control {
@@ -122,6 +123,20 @@ TEST(Jobs, SeedsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
   EXPECT_FALSE(upload(2, 4095));
   ASSERT_TRUE(accepted(cluster.ask(ask::Delete{1})));
   EXPECT_TRUE(upload(2, 4095));
+}
+
+TEST(Jobs, DefinitionsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
+  Cluster cluster(3);
+  cluster.submit(1, 1, 1);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 30s));
+  auto record = stored::decode<JobRecord>(cluster.world.registry.peek(keys::record(1)).at(0).value).value();
+  EXPECT_EQ(record.definition_bytes, cluster.world.registry.peek(keys::definition(1)).at(0).value.size());
+  record.definition_bytes = 5 * GiB;
+  cluster.nodes[cluster.view().coordinator].machine->kill();
+  ASSERT_TRUE(cluster.world.registry.commit({.put = {{keys::record(1), stored::encode(record)}}}));
+  EXPECT_FALSE(accepted(cluster.ask(ask::Submit{2, Cluster::make_job(1, 1)})));
+  ASSERT_TRUE(accepted(cluster.ask(ask::Delete{1})));
+  cluster.submit(2, 1, 1);
 }
 
 TEST(Jobs, AHomeThatWakesGivesUpItsShards) {
