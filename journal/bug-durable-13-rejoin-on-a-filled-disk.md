@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/faults/test_etcd_members.py::test_a_member_rejoins_on_a_disk_that_another_program_has_nearly_filled`
+- Test: `tests/faults/test_harmed_members.py::test_a_member_rejoins_on_a_disk_that_another_program_has_nearly_filled`
 
 **How it showed.** With 50 MiB free a member voted, but after a restart it had neither a seat nor room for a copy.
 

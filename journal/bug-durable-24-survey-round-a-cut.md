@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/faults/test_etcd_members.py::test_logs_are_compared_round_a_cut_link`
+- Test: `tests/faults/test_harmed_members.py::test_logs_are_compared_round_a_cut_link`
 
 **How it showed.** All nodes were up, and two waited for each other for good.
 
