@@ -44,6 +44,7 @@ struct JobRecord {
     visit(4, place);
     visit(5, outline);
     visit(100, dropped);
+    visit(101, definition_bytes);
   }
 };
 
@@ -55,7 +56,6 @@ struct KeptRecord {
   void fields(auto& visit) {
     visit(1, record);
     visit(2, outcomes);
-    visit(101, definition_bytes);
   }
 };
 

@@ -9,6 +9,8 @@ from nemesis import OfProcesses
 from product import PATIENCE_S, Cluster, until
 from rig import frozen, kill
 
+STARTS = r"etcd member \d (rejoins|starts)"
+
 
 def swap(one, other):
     aside = shutil.move(one, one.with_name("aside"))
@@ -144,9 +146,10 @@ class OfMembers(OfProcesses):
         stopped, emptied = self.dice.choice([[node], [other], [node, other], self.nodes]), self.dice.random() < 0.5
         with self.fault(f"kill {stopped} while {node} rejoins" + f", and empty the member of {stopped[-1]}" * emptied):
             kill(self.rig.pids([node]))
-            told = self.rig.count_in_logs("as a learner")[node]
+            until(lambda: self.rig.etcd(self.nodes.index(other), "get", "anything"), "the others have a quorum")
+            told = self.rig.count_in_logs(STARTS)[node]
             self.restart([node])
-            until(lambda: self.rig.count_in_logs("as a learner")[node] > told, "it is rejoining")
+            until(lambda: self.rig.count_in_logs(STARTS)[node] > told, "it is rejoining")
             with self.clients.disks_in_place:
                 self.rig.cut_power(stopped)
             if emptied:

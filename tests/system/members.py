@@ -15,6 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 from harness import BINARY, Cluster, command_line, tidewright, until
 from ports import free_ports
 
+KILLED = "the node was killed"
 # It holds a member back for as long as there is a file `gate` beside its data, or pauses it once for `pause`.
 WRAPPER = """#!/bin/sh
 while [ -e "$2/../gate" ]; do sleep 0.05; done
@@ -135,7 +136,7 @@ class Members(Cluster):
         self.start(node for node in self.all if node not in self.processes)
         self.etcd.await_votes()
         for node in self.all:
-            until(lambda node=node: self.last_news(node).endswith("votes in a quorum"), "its node has seen it vote")
+            until(lambda node=node: "votes in a quorum" in self.log_since_start(node), "its node has seen it vote")
         return self
 
     def member_pid(self, node):
@@ -151,19 +152,26 @@ class Members(Cluster):
             process.wait()
             until(lambda node=node: not self.member_pid(node), "etcd has ended with its node")
             with open(self.node_folder(node) / "log", "a") as log:
-                print("the node and its etcd member were killed", file=log)
+                print(KILLED, file=log)
 
     def log(self, node):
         return (self.node_folder(node) / "log").read_text()
 
-    def last_news(self, node):
-        return ["", *(line for line in self.log(node).splitlines() if "etcd member" in line)][-1]
+    def log_since_start(self, node):
+        return self.log(node).rpartition(KILLED)[2]
 
-    def restart_as_learner(self, node, through):
-        """Returns once it has a learner's seat. Put a file `gate` or `pause` in its folder to keep it there."""
-        self.kill([node])
-        self.start([node])
-        until(lambda: self.etcd.learners(through) == [node] and self.member_pid(node), "it is a learner")
+    def restart_as_learner(self, node, through, held_by):
+        """Returns once it has a learner's seat. `held_by` is "gate" or "pause": see WRAPPER."""
+
+        def attempt():
+            self.kill([node])
+            self.etcd.await_votes([through])
+            (self.etcd_folder(node) / held_by).touch()
+            self.start([node])
+            until(lambda: self.member_pid(node), "its member is started")
+            return self.etcd.learners(through) == [node]  # not if its node took the quorum for lost
+
+        until(attempt, "it is a learner")
 
     def traced(self, job_file):
         """A done job's id and its records."""

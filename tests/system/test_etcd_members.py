@@ -1,6 +1,7 @@
 """No sound member of etcd loses its seat or its data to a wrong folder, a second fault or a flipped bit."""
 
 import os
+import re
 import shutil
 import signal
 import subprocess
@@ -144,8 +145,7 @@ def test_members_on_each_others_folders_say_so(members, job, labelled):
 
 def test_of_five_one_that_is_lost_while_it_rejoins_keeps_no_other_out(members, job):
     cluster = members(5).start_all()
-    (cluster.etcd_folder(4) / "gate").touch()
-    cluster.restart_as_learner(4, through=0)
+    cluster.restart_as_learner(4, through=0, held_by="gate")
     cluster.kill([4])
     for node in (3, 2):
         cluster.kill([node])
@@ -158,10 +158,9 @@ def test_of_five_one_that_is_lost_while_it_rejoins_keeps_no_other_out(members, j
 def test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own(members, job):
     cluster = members(3).start_all()
     done, etcd = cluster.traced(job), cluster.etcd
-    (gate := cluster.etcd_folder(2) / "gate").touch()
-    cluster.restart_as_learner(2, through=0)
+    cluster.restart_as_learner(2, through=0, held_by="gate")
     cluster.processes[2].send_signal(signal.SIGSTOP)  # so that it is never promoted
-    gate.unlink()
+    (cluster.etcd_folder(2) / "gate").unlink()
     until(lambda: etcd.value(2, f"jobs/{done[0]}".encode()), "the learner has caught up")
     leader = etcd.leader()
     os.kill(cluster.member_pid(1 - leader), signal.SIGSTOP)
@@ -171,15 +170,14 @@ def test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own(me
     shutil.rmtree(cluster.etcd_folder(2) / "data.old")
     cluster.start(cluster.all)
     until(lambda: all(map(etcd.votes, cluster.all)), "all vote", 120)
-    assert "starts blank" not in cluster.log(1 - leader)
+    assert "starts blank" not in cluster.log_since_start(1 - leader)
     assert cluster.reads(done[0]) == done
 
 
 def test_a_member_that_is_paused_while_it_rejoins_is_promoted_later(members):
     cluster = members(3).start_all()
-    (cluster.etcd_folder(2) / "pause").touch()
-    cluster.restart_as_learner(2, through=0)
-    until(lambda: "is paused" in cluster.log(2) or cluster.log(2).count("votes in a quorum") > 1, "its node notices")
+    cluster.restart_as_learner(2, through=0, held_by="pause")
+    until(lambda: re.search("is paused|votes in a quorum", cluster.log_since_start(2)), "its node notices")
     os.kill(cluster.member_pid(2), signal.SIGCONT)
     until(lambda: cluster.etcd.votes(2), "it votes", 120)
 

@@ -169,7 +169,8 @@ Result<Audit> audit_members(EtcdAdmin& admin) {
   return audit;
 }
 
-Result<bool> check_against_old_data(EtcdAdmin& admin, std::size_t member, const std::filesystem::path& old_data) {
+Result<bool> check_against_old_data(EtcdAdmin& admin, std::size_t member,
+                                    const std::filesystem::path& old_data) {
   auto contents = read_all(admin, {member});
   TW_TRY(contents);
   if (contents->front().flaws.empty()) return true;

@@ -19,6 +19,7 @@ Result<Audit> audit_members(EtcdAdmin& admin);
 
 // For members that agree. Reads every entry of one, and says whether all their seals hold. Those that do not
 // are first written again from `old_data`, as far as it has them.
-Result<bool> check_against_old_data(EtcdAdmin& admin, std::size_t member, const std::filesystem::path& old_data);
+Result<bool> check_against_old_data(EtcdAdmin& admin, std::size_t member,
+                                    const std::filesystem::path& old_data);
 
 }  // namespace tidewright::deploy

@@ -110,6 +110,7 @@ Sighting EtcdMember::sighting() {
           .damaged = as_known && (!data.log || is_failing()),
           .log = data.log.value_or(LogEnd()),
           .founding = data.owner.founding,
+          .seat = data.owner.seat,
           .token = running || data.log != LogEnd() ? data.token : drawn_token_,
           .learner = as_known && known_as_ == Known::learner,
           .refused = !check_folder(),

@@ -37,8 +37,8 @@ class EtcdMember {
   Result<> check_folder() const;
   // The same, and also if it is of another founding than this one.
   Result<> check_founding(std::uint64_t founding) const;
-  // All foundings by 0.4.0 on the same addresses have one id. But no member's log can be of a later term than its
-  // own cluster has reached.
+  // All foundings by 0.4.0 on the same addresses have one id. But no member's log can be of a later term than
+  // its own cluster has reached.
   Result<> check_term(std::uint64_t term) const;
   // All that must hold before it gives up its seat or its data: those checks, that no process has its ports
   // or its files, and that there is room for a database of this size.

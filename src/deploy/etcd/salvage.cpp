@@ -10,8 +10,8 @@ namespace {
 
 using platform::EtcdEntry;
 
-// From etcd's mvcc package. In the file an entry is its revision, big-endian, an underscore and its place in the
-// transaction; and then a protocol buffer of its key, three numbers and its value.
+// From etcd's mvcc package. In the file an entry is its revision, big-endian, an underscore and its place in
+// the transaction; and then a protocol buffer of its key, three numbers and its value.
 constexpr std::size_t head_bytes = 17;
 constexpr std::size_t entry_bytes_max = 2 * platform::Registry::transaction_bytes_max, stride_bytes = 4 * MiB;
 
@@ -46,7 +46,8 @@ std::vector<EtcdEntry> salvage_entries(const std::filesystem::path& etcd_data, s
     file.clear();
     for (std::size_t at = piece.find(mark); at < stride_bytes; at = piece.find(mark, at + 1)) {
       auto entry = entry_at(piece.substr(std::min(at + head_bytes, piece.size())), revision);
-      if (entry && std::ranges::count(found, entry->key, &EtcdEntry::key) == 0) found.push_back(std::move(*entry));
+      if (entry && std::ranges::count(found, entry->key, &EtcdEntry::key) == 0)
+        found.push_back(std::move(*entry));
     }
   }
   return found;

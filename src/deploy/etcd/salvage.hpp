@@ -8,6 +8,7 @@
 namespace tidewright::deploy {
 
 // Those that were written at this revision, and whose seals hold.
-std::vector<platform::EtcdEntry> salvage_entries(const std::filesystem::path& etcd_data, std::uint64_t revision);
+std::vector<platform::EtcdEntry> salvage_entries(const std::filesystem::path& etcd_data,
+                                                 std::uint64_t revision);
 
 }  // namespace tidewright::deploy

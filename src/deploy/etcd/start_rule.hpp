@@ -21,6 +21,7 @@ struct Sighting {
       false;  // its log cannot be read, its entries are wrong, or etcd keeps failing to start on it
   LogEnd log;
   std::uint64_t founding = 0;  // that its data belongs to; 0 if it has none
+  std::uint64_t seat = 0;      // likewise
   std::uint64_t token = 0;     // with which it has begun to found a cluster, or would
   bool learner = false;        // by its own log
   bool refused = false;        // its folder is not its own, so its true log may be anywhere
@@ -28,7 +29,7 @@ struct Sighting {
   std::uint32_t passes = 0;    // how often it has made way for another since it last saw a quorum
 
   void serialize(auto& archive) {
-    archive(running, damaged, log, founding, token, learner, refused, in_quorum, passes);
+    archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes);
   }
 };
 

@@ -247,8 +247,8 @@ std::vector<Seat> Warden::settled_seats(const std::vector<Sighting>& members) {
     out_of_reach = !seats;
     if (!seats) continue;
     if (!since) since = SteadyClock::now();
-    const auto own = std::ranges::find(*seats, i, &Seat::member);
-    if (own != seats->end() && own->learner) continue;
+    const auto own = std::ranges::find(*seats, members[i].seat, &Seat::id);
+    if (own != seats->end() && (own->learner || own->member != i)) continue;  // it is about to be stopped
     return SteadyClock::now() - *since < settling_time ? std::vector<Seat>() : *seats;
   }
   since.reset();

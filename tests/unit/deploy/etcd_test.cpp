@@ -319,9 +319,15 @@ TEST_F(Etcd, AFolderOf040FromAnotherFoundingIsKeptIfItsTermShowsIt) {
   kill({0});
   fs::remove_all(data(0));
   fs::rename(folder.path / "true", data(0));
-  const auto started = start_local_etcd(cluster, members, log);
-  ASSERT_FALSE(started);
-  EXPECT_EQ(started.error().kind, Error::Kind::bad_input);
+  Warden warden(
+      loop, cluster, members, [] { return unavailable("only with a quorum"); }, log);
+  Result<> tended = warden.tend();
+  for (int tries = 0; !tended && tended.error().kind == Error::Kind::unavailable; tended = warden.tend()) {
+    ASSERT_LT(++tries, 2000);
+    run_for(loop, 50ms);
+  }
+  ASSERT_FALSE(tended);
+  EXPECT_EQ(tended.error().kind, Error::Kind::bad_input);
   EXPECT_GE(members[0].sighting().log.term, 12u);
 }
 
