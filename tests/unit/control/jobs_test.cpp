@@ -1,5 +1,6 @@
 // Reconciliation, from submission to deletion, on virtual time.
 #include "base/stored.hpp"
+#include "control/keys.hpp"
 #include "unit/control/cluster.hpp"
 
 namespace tidewright::control {
