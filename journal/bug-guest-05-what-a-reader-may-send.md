@@ -13,3 +13,5 @@ all of a node's descriptors (as in guest-15).
 logged short and printable. Readers get 512 connections at most, and a quarter of the descriptors, and 32 MiB for all their waiting answers.
 
 **Cost.** Beyond those bounds, readers must dial or ask again.
+
+**Review.** An independent review tried 60 honest readers at once on two nodes, half of them stalled for 20 s. All read every record.

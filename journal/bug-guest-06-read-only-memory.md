@@ -2,7 +2,7 @@
 
 - Class: security
 - State: fixed
-- Test: `tests/unit/physics/guest_test.cpp::Guest.CannotHoldMoreMemoryByMakingItReadOnly`
+- Test: `tests/unit/physics/guest_test.cpp::Guest.CannotHoldMoreMemoryByMakingItReadOnly`, `tests/unit/physics/guest_test.cpp::Guest.IsWeighedWhileItSeemsIdle`
 
 **How it showed.** A physics filled 256 MiB, made it read-only, and went on like that past 3 GiB.
 
@@ -13,3 +13,5 @@ while it is idle. Beyond 2.25 GiB the worker is ended, and a call in progress fa
 two looks.
 
 **Cost.** One read of `/proc` for each worker and look. It was not measured.
+
+**Review.** An independent review tried a worker that forges its answer and then grows while it seems idle. It was ended.

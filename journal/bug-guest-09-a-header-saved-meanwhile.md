@@ -13,3 +13,6 @@ compilation counted as a success.
 resets SIGCHLD.
 
 **Cost.** The same file under another path is compiled again.
+
+**Review.** An independent review tried sound files with pragmas, raw strings, `__LINE__`, names in UTF-8 and odd paths, now that the
+preprocessed text is compiled. They gave the records of 0.4.0.

@@ -13,3 +13,6 @@ bytes and at most 255 visits. The processor time that it claims is held to the t
 which guest-04 removed, so its physics no longer compiles; the test forges the same answer, and demands that it arrives.
 
 **Cost.** The protocol between a node and its workers changes.
+
+**Review.** An independent review tried the test on 0.4.0, where a node reached 1,202 MiB. Any stray answer would also have been called
+damaged, so it added a forged message that must arrive word for word.

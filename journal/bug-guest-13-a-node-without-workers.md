@@ -16,3 +16,6 @@ succeeds makes it fit. A pool that had no descriptors when it was made now gets 
 client could is unfit too.
 
 **Cost.** A node's report has one more field. The job stands still for some seconds, and the legs in hand on that node are traced again.
+
+**Review.** An independent review tried unfit nodes with one long leg and with short ones, an ensemble and grids, the coordinator's death, the
+repair of a done job, and the fit and unfit nodes changing places. Every job got done, with the right results.

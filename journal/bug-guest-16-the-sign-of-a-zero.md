@@ -11,3 +11,6 @@
 **Fix.** The sampler keeps it too.
 
 **Cost.** That zero's sign changes in `reference`.
+
+**Review.** An independent review tried zeros of both signs in each coordinate and in time, at the start, middle and end of each axis. The
+kernels and the sampler agreed.

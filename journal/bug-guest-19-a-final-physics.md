@@ -8,7 +8,10 @@
 
 **Cause.** The test for the name derives from the type, which `final` forbids.
 
-**Fix.** A final type is refused if its `seed` or `record` has a wrong signature, and can be called with a particle or any other object
-first. What remains is guest-22: C++ gives no way to see a private member of a final type.
+**Fix.** A final type is refused if its `seed` or `record` has a wrong signature, and its first or second argument can be a State or one
+of the engine's types. A private one is guest-22.
 
-**Cost.** None.
+**Cost.** See guest-22.
+
+**Review.** An independent review tried sound final types with helpers and members of those names. The first fix refused a helper that took
+any object, such as `seed(std::mt19937&)`, which 0.4.0 traced rightly; that is mended.

@@ -13,3 +13,6 @@ without work, so that workers and other nodes can have their places. Describing 
 looking up a name likewise go on with what they have. A command that cannot start at all exits 1.
 
 **Cost.** None.
+
+**Review.** An independent review tried a real `ulimit -u` on an ordinary user's nodes, below and just above what they had. No node
+ended; the jobs paused with the reason, and got done rightly once it was lifted. Under a limit of one, `read` and `export` worked.

@@ -258,8 +258,13 @@ class Recorder {
 #include "detail/bunch.hpp"
 #include "detail/entry.hpp"
 
+// g++ does not check access in the arguments of an explicit instantiation, so there a private member shows.
 #define TIDEWRIGHT_PHYSICS(...)                                                                       \
   extern "C" [[gnu::visibility("default")]] const ::tidewright::detail::Entry* tidewright_physics() { \
     static constexpr auto entry = ::tidewright::detail::entry_of<__VA_ARGS__>();                      \
     return &entry;                                                                                    \
-  }
+  }                                                                                                   \
+  template <bool seed, bool record>                                                                   \
+  struct TidewrightCheck : ::tidewright::detail::OptionalFunctions<seed, record> {};                  \
+  template struct TidewrightCheck<::tidewright::detail::Adapter<__VA_ARGS__>::hides_seed(),           \
+                                  ::tidewright::detail::Adapter<__VA_ARGS__>::hides_record()>;

@@ -137,12 +137,12 @@ Result<> Runner::read(const std::function<void(field::Sampler&)>& code) {
   return {};
 }
 
-// A State with padding or a union has bytes that mean nothing. A difference in the rest shows in a later
-// record.
 bool Runner::same_outcome(const Bunch& bunch, int lane) const {
+  const std::byte *first = bunch.state(lane), *second = alone_.state(0);
+  for (std::size_t i = 0; i < entry_.state_size; ++i)
+    if (first[i] != second[i] && (!entry_.compared || entry_.compared[i])) return false;
   return std::ranges::equal(lane_of(bunch.position, lane), lane_of(alone_.position, 0), same_bits) &&
-         same_bits(bunch.time[lane], alone_.time[0]) && bunch.stopped[lane] == alone_.stopped[0] &&
-         (!entry_.state_is_plain || std::memcmp(bunch.state(lane), alone_.state(0), entry_.state_size) == 0);
+         same_bits(bunch.time[lane], alone_.time[0]) && bunch.stopped[lane] == alone_.stopped[0];
 }
 
 Result<> Runner::seed(Bunch& bunch) {

@@ -99,7 +99,6 @@ def test_a_caller_that_ignores_its_children_hears_of_a_mistake(bench):
     assert done.returncode == 2 and "rate.hpp:1" in done.stderr and "nonesuch" in done.stderr
 
 
-@pytest.mark.xfail(strict=True, reason="guest-22: a private member of a final type cannot be seen")
 def test_a_private_seed_of_a_final_type_is_refused(bench):
     bench.header.write_text("constexpr int rate = 1;")
     private = "class Rated final { void seed(tw::Particle<>& p, tw::Random&) const { p.stop(); } public:"

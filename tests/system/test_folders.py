@@ -35,6 +35,16 @@ def test_no_other_user_can_open_a_folder_to_take_its_lock(stopped):
         assert locked.stat().st_mode & 0o066 == 0, locked
 
 
+def test_a_folder_that_the_user_made_is_closed_too(start_cluster):
+    cluster = start_cluster(2)
+    cluster.down()
+    locked = (cluster.folder, *cluster.folder.glob("nodes/*/data"))
+    for each in locked:
+        each.chmod(0o755)
+    cluster.up()
+    assert [each.stat().st_mode & 0o777 for each in locked] == [0o711] * 3
+
+
 def contents(folder):
     return {path: path.is_file() and path.read_bytes() for path in folder.rglob("*")}
 

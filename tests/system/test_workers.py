@@ -171,6 +171,9 @@ extern "C" [[gnu::visibility("default")]] const tw::detail::Entry* tidewright_ph
 
 def test_a_forged_answer_takes_little_of_a_nodes_memory(start_cluster, tmp_path):
     cluster = start_cluster(2, field_memory="16MiB", particle_memory="16MiB")
+    word = int.from_bytes(b"mine", "little")
+    arrives = FORGER.replace("WORDS", f"1, 4, {word}, 0").replace("BYTES", "13")  # a Failed
+    assert "mine" in cluster("wait", cluster.submit(write_job(tmp_path, code=arrives)), expect=1).stderr
     for size in (1 << 20, 16 << 20):
         for words in ([0, size - 100], [0, 0, 0, 0, size - 100]):  # a Done that claims millions of elements
             code = FORGER.replace("WORDS", str(words)[1:-1]).replace("BYTES", str(size))

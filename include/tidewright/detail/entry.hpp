@@ -56,7 +56,7 @@ struct Entry {
   using Step = void (*)(const void* physics, Bunch&, Cursor&, const Field&, double dt);
 
   std::uint32_t state_size;  // sizeof(State), or 0 if it is empty
-  bool state_is_plain;       // every bit of it has a meaning
+  const bool* compared;      // for each of its bytes, whether that surely has a meaning; null if all do
   bool takes_batches;
   bool seeds_with_field, seeds_with_start;
   std::size_t size, alignment;  // of the physics
@@ -78,12 +78,36 @@ template <class P>
 requires requires { typename P::State; }
 struct StateOf<P> : std::type_identity<typename P::State> {};
 
-// The compiler refuses these casts of a type that holds a pointer, a union as std::optional does, or padding.
-template <class State, class Raw = std::array<signed char, sizeof(State)>>
-constexpr bool is_plain = requires {
-  typename std::bool_constant<(static_cast<void>(__builtin_bit_cast(Raw, __builtin_bit_cast(State, Raw{}))),
-                               true)>;
+// Puts 1 into the first few of every 16 bytes, and sees which of those come back from being a State. Padding
+// does not. (__builtin_clear_padding would tell, but g++ 12 has it wrong for arrays.)
+template <class State>
+constexpr std::array<bool, sizeof(State)> bytes_kept(std::size_t few) {
+  struct Raw {
+    unsigned char bytes[sizeof(State)];
+  } given{};
+  for (std::size_t i = 0; i < sizeof(State); ++i) given.bytes[i] = i % 16 < few;
+  const Raw back = __builtin_bit_cast(Raw, __builtin_bit_cast(State, given));
+  std::array<bool, sizeof(State)> kept{};
+  for (std::size_t i = 0; i < sizeof(State); ++i)
+    kept[i] = __builtin_constant_p(back.bytes[i] + 0) && back.bytes[i] == 1;
+  return kept;
+}
+template <class State, std::size_t few>
+concept can_try = requires {
+  typename std::bool_constant<bytes_kept<State>(few)[0]>;
 };
+
+// The compiler refuses those casts of a type that holds a pointer, or a union as std::optional does. It also
+// refuses a long double with ones beyond its first 7 bytes.
+template <class State>
+constexpr std::array<bool, sizeof(State)> compared_bytes() {
+  if constexpr (can_try<State, 16>)
+    return bytes_kept<State>(16);
+  else if constexpr (can_try<State, 7>)
+    return bytes_kept<State>(7);
+  else
+    return {};
+}
 
 // A name that a physics has too is ambiguous here, whatever its signature.
 struct OptionalNames {
@@ -92,13 +116,24 @@ struct OptionalNames {
 template <class P>
 struct WithOptionalNames : std::conditional_t<std::is_final_v<P>, NoState, P>, OptionalNames {};
 
-// A final type has no such test. So it is called with anything, provided that the first is no mere number.
+// A final type has no such test. So it is called with anything, provided that the first or the second is of
+// one of our types. Otherwise it is some helper of that name.
 struct Anything {
   template <class T>
   operator T&() const;
 };
-struct AnyObject {
-  template <class T, class = std::enable_if_t<std::is_class_v<T>>>
+template <class T, class... Others>
+constexpr bool is_among = (std::is_same_v<T, Others> || ...);
+template <class T>
+constexpr bool is_ours = is_among<T, Vec, Field, Random, Recorder, Parameters>;
+template <class State>
+constexpr bool is_ours<Particle<State>> = true;
+template <class State>
+constexpr bool is_ours<Batch<State>> = true;
+template <class State>
+struct AnyOfOurs {
+  template <class T, class Bare = std::remove_cv_t<T>,
+            class = std::enable_if_t<is_ours<Bare> || std::is_same_v<Bare, State>>>
   operator T&() const;
 };
 template <class P, class... Arguments>
@@ -117,6 +152,16 @@ constexpr bool can_call_record() {
     return can_call_record<P, Arguments..., Anything>();
   return false;
 }
+
+template <bool seed_is_wrong, bool record_is_wrong>
+struct OptionalFunctions {
+  static_assert(!seed_is_wrong,
+                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and public. It may also "
+                "take a `const tw::Field&` before the Random, and a `const tw::Parameters&` after it");
+  static_assert(!record_is_wrong,
+                "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) "
+                "const`, and public");
+};
 
 // The processor's rounding mode and flush-to-zero.
 inline std::uint64_t float_mode() {
@@ -153,16 +198,22 @@ struct Adapter {
   static constexpr bool names_seed = !requires { &WithOptionalNames<P>::seed; }
   &&!requires(const P& p) { +p.seed; };  // a number may be
   static constexpr bool names_record = !requires { &WithOptionalNames<P>::record; };
-  static constexpr bool has_wrong_seed() {
-    if constexpr (!seeds && std::is_final_v<P>)
-      return can_call_seed<P, One>() || can_call_seed<P, AnyObject>();
-    return !seeds && names_seed;
+  // Only TIDEWRIGHT_PHYSICS may ask these two, since the compiler remembers its first answer.
+  static constexpr bool hides_seed() {
+    if constexpr (!seeds && std::is_final_v<P>) {
+      return can_call_seed<P, One>() || can_call_seed<P, AnyOfOurs<State>>() ||
+             can_call_seed<P, Anything, AnyOfOurs<State>>();
+    }
+    return false;
   }
-  static constexpr bool has_wrong_record() {
-    if constexpr (!records && std::is_final_v<P>)
-      return can_call_record<P, One>() || can_call_record<P, AnyObject>();
-    return !records && names_record;
+  static constexpr bool hides_record() {
+    if constexpr (!records && std::is_final_v<P>) {
+      return can_call_record<P, One>() || can_call_record<P, AnyOfOurs<State>>() ||
+             can_call_record<P, Anything, AnyOfOurs<State>>();
+    }
+    return false;
   }
+  static constexpr std::array<bool, sizeof(State)> compared = compared_bytes<State>();
   // Taken by value, the particle would be changed in vain.
   static constexpr bool steps_a_copy =
       requires(void(P::*by_value)(One, const Field&, double, Random&) const) {
@@ -261,14 +312,10 @@ constexpr Entry entry_of() {
   static_assert((A::steps_one && !A::steps_a_copy) || A::steps_batch,
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
-  static_assert(!A::has_wrong_seed(),
-                "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and may also take a "
-                "`const tw::Field&` before the Random, and a `const tw::Parameters&` after it");
-  static_assert(
-      !A::has_wrong_record(),
-      "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) const`");
+  constexpr bool wrong_seed = !A::seeds && A::names_seed, wrong_record = !A::records && A::names_record;
+  static_cast<void>(OptionalFunctions<wrong_seed, wrong_record>());
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
-          is_plain<State>,
+          A::compared.data(),
           A::steps_batch,
           A::seeds_with_field,
           A::seeds_with_start,

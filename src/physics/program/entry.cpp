@@ -33,7 +33,7 @@ class Instance {
       at(self).run({.routine = Routine::step, .bunch = &bunch, .field = &field}, bunch.size);
     };
     return {.state_size = static_cast<std::uint32_t>(state_words * sizeof(Word)),
-            .state_is_plain = true,
+            .compared = nullptr,
             .takes_batches = true,
             .seeds_with_field = loaded.job.physics.converses || samples_in(loaded.program, Routine::seed),
             .seeds_with_start = true,

@@ -80,6 +80,10 @@ Result<Descriptor> lock_folder(const fs::path& folder, std::chrono::seconds pati
   TW_TRY(create_folder(folder));
   Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   if (!lock) return system_failure("open", folder);
+  // The user, or an earlier version, may have made it. One that is sticky is meant to be open to all.
+  struct stat status {};
+  if (::fstat(lock.get(), &status) == 0 && status.st_uid == ::geteuid() && (status.st_mode & S_ISVTX) == 0)
+    ::fchmod(lock.get(), status.st_mode & ~(S_IRGRP | S_IROTH));
   const auto deadline = std::chrono::steady_clock::now() + patience;
   while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
     if (errno != EWOULDBLOCK) return system_failure("lock", folder);

@@ -189,13 +189,20 @@ TEST(Submission, RefusesTheSameMistakesInAFinalType) {
   for (const char* seed :
        {"void seed(tw::Particle<>&, tw::Random&) {}", "void seed(auto& p) const { p.time = 0; }",
         "void seed(tw::Random&, tw::Particle<>&) const {}",
-        "void seed(tw::Particle<int>&, tw::Random&) const {}",
+        "void seed(tw::Particle<int>&, tw::Random&) const {}", "void seed(double*, tw::Random&) const {}",
+        "private: void seed(tw::Particle<>&, tw::Random&) const {} public:",
+        "protected: void seed(auto&, const tw::Field&, tw::Random&) const {} public:",
         "void seed(tw::Particle<>&, double) const {} void seed(tw::Batch<>&, double) const {}"})
     EXPECT_TRUE(mentions(verdict_on(seed), {"seed must be"})) << seed;
-  EXPECT_TRUE(
-      mentions(verdict_on("void record(const tw::Particle<>&, tw::Recorder&) const {}"), {"record must be"}));
-  for (const char* sound : {"", "int seed = 3, record = 4;", "int seed(int id) const { return id; }",
-                            "auto seed(auto& p, tw::Random&) const { p.time = 0; }"})
+  for (const char* record :
+       {"void record(const tw::Particle<>&, tw::Recorder&) const {}",
+        "private: void record(const tw::Particle<>&, const tw::Field&, tw::Recorder&) const {} public:"})
+    EXPECT_TRUE(mentions(verdict_on(record), {"record must be"})) << record;
+  for (const char* sound :
+       {"", "int seed = 3, record = 4;", "int seed(int id) const { return id; }",
+        "private: int seed = 3, final = 4; void record(std::string_view) const {} public:",
+        "struct Dice {}; static void seed(Dice&, int) {}",
+        "auto seed(auto& p, tw::Random&) const { p.time = 0; }"})
     EXPECT_EQ(verdict_on(sound), "accepted") << sound;
 }
 

@@ -8,6 +8,8 @@
 #include <fstream>
 #include <thread>
 
+#include "base/wire.hpp"
+#include "physics/local_bricks.hpp"
 #include "physics/prepare.hpp"
 #include "physics/worker/pool.hpp"
 #include "unit/physics/harness.hpp"
@@ -178,6 +180,51 @@ TEST(Guest, CannotHoldMoreMemoryByMakingItReadOnly) {
                        synthetic("jet", {"field.members=1", "particles.count=2"}));
   test.job().physics.step_seconds_max = 600;
   EXPECT_TRUE(mentions(error_of(test), {"particle 1, step 0", "out of memory"}));
+}
+
+// It forges an empty Done, and goes on running.
+TEST(Guest, IsWeighedWhileItSeemsIdle) {
+  const std::string gate = fmt::format("{}idle-{}", testing::TempDir(), getpid());
+  const std::size_t bytes = wire::encode(worker::Answer(worker::Done{})).size();
+  Case test = stepping("", "");
+  std::string& source = test.job().physics.source;
+  source.erase(source.find("TIDEWRIGHT_PHYSICS"));
+  source += fmt::format(R"(
+    static void forge(const void*, tw::detail::Bunch&, tw::detail::Cursor& desk, const tw::Field&, double) {{
+      std::memset(reinterpret_cast<char*>(&desk) + {}, 0, {});
+      const std::uint64_t notice[] = {{0, {}, 0}};
+      sendto(3, notice, sizeof notice, 0, nullptr, 0);
+      while (access("{}", F_OK) != 0) usleep(10000);
+      for (int held = 0; held < 10; ++held) {{
+        void* room = mmap(nullptr, 1 << 28, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+        madvise(room, 1 << 28, MADV_HUGEPAGE);
+        mprotect(std::memset(room, 1, 1 << 28), 1 << 28, PROT_READ);
+      }}
+      for (;;) pause();
+    }}
+    extern "C" [[gnu::visibility("default")]] const tw::detail::Entry* tidewright_physics() {{
+      static auto entry = tw::detail::entry_of<Mine>();
+      entry.step = forge;
+      return &entry;
+    }})",
+                        64 * divide_up(sizeof(Progress), 64), bytes, bytes, gate);
+  ASSERT_TRUE(prepare(test.submission));
+  test.job().physics.trial.clear();
+  test.job().plan.bricks = probe_bricks;
+  worker::Pool pool(std::make_shared<job::Job>(test.job()), {});
+  LocalBricks bricks(pool.stage().bricks, 16 * MiB);
+  ASSERT_TRUE(pool.use([&](worker::Worker& worker, const Precautions&) {
+    return worker.carry_out(worker::ProbeStep{}, &bricks).map([](const worker::Done&) {});
+  }));
+  pool.look_at_idle();
+  ASSERT_EQ(workers_of(getpid()).size(), 1U);
+  std::ofstream(gate).close();
+  for (int looks = 0; looks < 3000 && !workers_of(getpid()).empty(); ++looks) {
+    std::this_thread::sleep_for(100ms);
+    pool.look_at_idle();
+  }
+  EXPECT_TRUE(workers_of(getpid()).empty());
+  std::filesystem::remove(gate);
 }
 
 TEST(Guest, ALackOfDescriptorsPasses) {

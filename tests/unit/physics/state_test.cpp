@@ -66,6 +66,31 @@ TEST(State, OfAnyLayoutKeepsEveryNumber) {
   }
 }
 
+Result<Outcome> trace_changing(const std::string& members, const std::string& change) {
+  Case test = synthetic("jet", {"field.members=1", "particles.count=40"});
+  test.use_physics(fmt::format(R"(
+    struct State {{ {} }};
+    void step(tw::Batch<State>& batch, const tw::Field&, double) const {{
+      static int calls;
+      for (State& s : std::span(batch.state, batch.size)) {};
+    }})",
+                               members, change));
+  return try_trace(test);
+}
+
+TEST(State, ThatDiffersBetweenRunsIsNoticedWhateverItsPadding) {
+  for (const char* members : {"double x; int n;", "struct { double m; int n; } bins[8]; bool wet; float x;",
+                              "char c; long double x;", "char c; int x : 20;"}) {
+    const Result<Outcome> outcome = trace_changing(members, "s.x = ++calls + 0.1L");
+    EXPECT_TRUE(mentions(outcome ? "done" : outcome.error().message, {"not deterministic"})) << members;
+  }
+}
+
+TEST(State, MayHaveAnythingInTheSpareBytesOfALongDouble) {
+  for (const char* members : {"long double x;", "long double x[2]; double y, z;"})
+    EXPECT_TRUE(trace_changing(members, "__builtin_memset((char*)&s + 10, ++calls, 6)")) << members;
+}
+
 TEST(State, TravelsAsThePhysicsLeftIt) {
   Case test = synthetic("jet", {"particles.count=3"});
   test.use_physics(R"(
