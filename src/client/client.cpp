@@ -27,6 +27,8 @@ std::vector<std::string> addresses_in(const membership::View& view) {
 }
 
 const char* why_orphaned(const Enquirer& enquirer) {
+  if (enquirer.is_crowded())
+    return "the machines are crowded and the coordinator answers late: this is what a node last heard";
   if (enquirer.registry_answered()) {
     return "no coordinator can be reached: one is being chosen, or nodes are down or cut off; "
            "if this lasts, restart them or mend the network";
@@ -48,8 +50,8 @@ Result<> acceptance_in(Result<Enquirer::Outcome> outcome) {
 
 // What a node last heard of a job under way no longer holds, if it has no coordinator.
 void mark_orphaned(JobStatus& status, const Enquirer& enquirer) {
-  if (control::has_ended(status.state)) return;
-  if (status.state != JobState::repairing) status.state = JobState::paused;
+  if (control::has_ended(status.state) || (enquirer.is_crowded() && !status.reason.empty())) return;
+  if (status.state != JobState::repairing && !enquirer.is_crowded()) status.state = JobState::paused;
   status.reason = why_orphaned(enquirer);
 }
 

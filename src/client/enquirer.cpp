@@ -53,6 +53,7 @@ class Enquirer::Enquiry {
       const Duration waited = now() - began_;
       if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
         owner_.fell_back_at_ = now();
+        owner_.is_crowded_ = fallback_ && fallback_->crowded;
         if (fallback_) return outcome({std::move(fallback_->answer), fallback_from_coordinator_, false});
         break;
       }
@@ -169,6 +170,7 @@ Enquirer::Enquirer(Connection& connection)
 Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& go_on) {
   sent_.clear();
   replies_.clear();
+  is_crowded_ = false;
   auto outcome = Enquiry(*this, std::move(question)).run(go_on);
   // The epoch that it knows may be void, if etcd is new or has gone back in time.
   if (!outcome || !outcome->confirmed) epoch_ = 0;

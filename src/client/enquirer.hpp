@@ -27,6 +27,8 @@ class Enquirer final : private platform::Network::Receiver {
   bool has_heard() const { return has_heard_; }  // from any node, ever
   // Whether etcd answered when it was last asked who coordinates, which precedes any unconfirmed outcome.
   bool registry_answered() const { return registry_answered_; }
+  // Whether the last outcome came from a node that has its coordinator still, but in a crowd.
+  bool is_crowded() const { return is_crowded_; }
 
  private:
   struct Sent {
@@ -53,7 +55,7 @@ class Enquirer final : private platform::Network::Receiver {
   std::map<std::uint64_t, Sent> sent_;  // for the present question
   std::vector<std::pair<Sent, control::Reply>> replies_;
   std::vector<platform::Peer> broken_;
-  bool looking_up_ = false, registry_answered_ = false;
+  bool looking_up_ = false, registry_answered_ = false, is_crowded_ = false;
   std::optional<std::pair<std::string, control::Epoch>> looked_up_;
 };
 

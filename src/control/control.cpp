@@ -93,9 +93,9 @@ class Control::Parts final : public platform::Network::Receiver {
     const bool stalled = lateness_.add(late, tracer_.longest_nap(), worked_ - worked_before);
     tracer_.note_lateness(late - tracer_.longest_nap(), beat_.pace.strain);
     const Duration now = watch_.now();
-    strain_.note_lateness(lateness_.recurring(), platform_.clock.now());
-    Pace pace = beat_.pace;
-    pace.slack = std::max(pace.slack, strain_.value());
+    strain_.note_lateness(lateness_.recurring(), platform_.clock.now(),
+                          std::max(view().members.size(), election_ ? election_->nodes_seen() : 0));
+    Pace pace = own_pace();
     watch_.set_stride(pace.beat());
     reachability().set_patience(pace.detour());
     // After a stall it soon looks again, so that a slow node is found as quickly in a large cluster.
@@ -113,8 +113,22 @@ class Control::Parts final : public platform::Network::Receiver {
     } else if (now - reported_at_ > pace.beat() * 3 / 2) {
       report(false);
     }
+    // No crowd explains a coordinator that is silent and refuses connections too.
+    const bool is_dead = refuses(lead_address_) && now - acknowledged_at_ > 5 * pace.beat();
+    if (is_dead) pace = {pace.nodes, pace.busy, std::min(pace.slack, slack_max)};
     election_->tick(!coordinator_ && (unheard || beat_.yielding || refuses(lead_address_)), pace,
-                    strain_.value());
+                    is_dead ? 0s : strain_.value());
+  }
+
+  Pace own_pace() const {
+    Pace pace = beat_.pace;
+    pace.slack = std::max(pace.slack, strain_.value());
+    return pace;
+  }
+
+  bool is_led_in_a_crowd() {
+    return std::max(beat_.pace.strain, strain_.value()) > 0s && !refuses(lead_address_) &&
+           watch_.now() - acknowledged_at_ <= own_pace().detour();
   }
 
   void fail_over() {
@@ -321,7 +335,7 @@ class Control::Parts final : public platform::Network::Receiver {
       if (!held) return coordinator_->on_request(from, std::move(request));
     }
     links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
-                             worker_.answer(request.question, id_)});
+                             worker_.answer(request.question, id_), is_led_in_a_crowd()});
   }
 
   platform::Platform platform_;

@@ -121,6 +121,7 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
     }
   }
   const Duration now = watch_.now();
+  nodes_seen_ = std::max(nodes_seen_, vigil.nodes);
   if (std::exchange(lead_seen_, lead_revision) != lead_revision) lead_since_ = now;
   const Registry::Revision latest = std::max(lead_revision, vigil_revision);
   // It takes a second look to see whether the vigil has stopped, and that need not wait for another turn.

@@ -26,6 +26,8 @@ class Election {
   void check_roster(std::shared_ptr<const membership::View> view, Duration heard_at);
   // Called several times a beat.
   void tick(bool discontented, const Pace& pace, Duration own_strain = {});
+  // As the registry last had it. A node that has not joined has no other way to know.
+  std::size_t nodes_seen() const { return nodes_seen_; }
 
  private:
   void ask_to_join();
@@ -52,7 +54,7 @@ class Election {
   Duration roster_checked_at_{};
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
-  std::uint32_t reached_ = 0;
+  std::uint32_t reached_ = 0, nodes_seen_ = 0;
   bool punctual_ = true;
 
   std::optional<Duration> discontented_since_;

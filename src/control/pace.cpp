@@ -50,17 +50,23 @@ Duration LatenessMeter::recurring() const {
   return sorted[sorted.size() - 3];
 }
 
-// The fair share of a crowded processor is the same for the busiest process as for any other. So the
-// coordinator and etcd may be dozens of times later than a node that has little to do.
-void Strain::note_lateness(Duration recurring, platform::Instant now) {
-  constexpr Duration felt_from = 120ms;  // a cgroup stops a process for a tenth of a second at most
+Duration Strain::faded(Duration strain, Duration after) {
   constexpr Duration half_life = 20s, least = 1s;
-  constexpr int factor = 60;
-  const double halvings =
-      platform::seconds(now - std::exchange(noted_at_, now)) / platform::seconds(half_life);
-  value_ = std::chrono::duration_cast<Duration>(value_ * std::exp2(-std::max(halvings, 0.0)));
-  if (value_ < least) value_ = 0s;
-  if (recurring > felt_from) value_ = std::max(value_, std::min(factor * recurring, most));
+  const double halvings = std::max(platform::seconds(after) / platform::seconds(half_life), 0.0);
+  strain = std::chrono::duration_cast<Duration>(strain * std::exp2(-halvings));
+  return strain < least ? 0s : strain;
+}
+
+// The fair share of a crowded processor is the same for the busiest process as for any other. So the
+// coordinator and etcd may be dozens of times later than a node that has little to do. In a small cluster
+// they have no more to do than the rest, and the slack is enough.
+void Strain::note_lateness(Duration recurring, platform::Instant now, std::size_t nodes) {
+  constexpr Duration felt_from = 120ms;  // a cgroup stops a process for a tenth of a second at most
+  constexpr int factor = 60, few_nodes = 16;
+  limit_ = std::clamp<Duration>(2s * (static_cast<int>(nodes) - few_nodes), 0s, most);
+  value_ = faded(value_, now - std::exchange(noted_at_, now));
+  if (recurring > felt_from) value_ = std::max(value_, factor * recurring);
+  value_ = std::min(value_, limit_);
 }
 
 }  // namespace tidewright::control

@@ -50,6 +50,7 @@ class Watch {
 };
 
 constexpr Duration stalled_max = 30ms;  // in a healthy node
+constexpr Duration slack_max = 10s;     // but for strain
 
 // How late a node's last few alarms rang.
 struct Lateness {
@@ -83,14 +84,16 @@ class Strain {
  public:
   static constexpr Duration most = 5min;
 
-  void note_lateness(Duration recurring, platform::Instant now);
+  static Duration faded(Duration strain, Duration after);
+
+  void note_lateness(Duration recurring, platform::Instant now, std::size_t nodes);
   // The node was called absent, or a coordinator replaced. Under strain, that was probably for lack of
   // patience.
-  void note_verdict() { value_ = std::min(2 * value_, most); }
+  void note_verdict() { value_ = std::min(2 * value_, limit_); }
   Duration value() const { return value_; }
 
  private:
-  Duration value_{};
+  Duration value_{}, limit_{};
   platform::Instant noted_at_{};
 };
 

@@ -122,8 +122,9 @@ struct Reply {
   std::uint64_t version = 0;  // of two unconfirmed answers, the one with the higher version is newer
   std::string coordinator;    // its address, as far as this node knows; or empty
   Answer answer;
+  bool crowded = false;  // this node still hears the coordinator, which is too crowded to answer in time
 
-  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer); }
+  void serialize(auto& archive) { archive(number, confirmed, version, coordinator, answer, crowded); }
 };
 
 constexpr const char* no_quorum =

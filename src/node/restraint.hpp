@@ -12,7 +12,10 @@ namespace tidewright::node {
 class Restraint {
  public:
   // A few nodes cannot crowd a machine, and would only give way to other programs.
-  void set_threads_on_machine(double threads) { share_max_ = threads < threads_min ? 1 : threads; }
+  void set_threads_on_machine(double threads) {
+    share_max_ = threads < threads_min ? 1 : threads;
+    shared_by_ = std::min(shared_by_, share_max_);
+  }
   bool may_be_crowded() const { return share_max_ > 1; }
 
   void note_lateness(platform::Duration late) {

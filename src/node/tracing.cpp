@@ -107,7 +107,7 @@ void Tracing::set_pace() {
 }
 
 void Tracing::note_lateness(Duration late, Duration strain) {
-  if (!restraint_.may_be_crowded()) return;
+  if (!restraint_.may_be_crowded()) strain = 0s;
   restraint_.note_lateness(late);
   if (std::exchange(strain_, strain) != strain) set_pace();
 }

@@ -8,7 +8,6 @@ namespace {
 
 using membership::Standing;
 
-constexpr Duration slack_max = 10s;
 constexpr std::size_t outliers_min = 8;  // strained nodes that are just slow, and no sign of a crowd
 constexpr int slow_lateness_factor = 6;
 constexpr Duration stranded_max = 3s;
@@ -79,7 +78,7 @@ Detector::Climate Detector::survey(NodeId self, Duration now, const Pace& pace) 
   std::size_t quiet = 0, slow = 0;
   for (const Node& node : nodes_) {
     if (node.standing == Standing::absent) continue;
-    strains.push_back(node.lateness.strain);
+    strains.push_back(Strain::faded(node.lateness.strain, now - node.heard_at));
     usual.push_back(node.lateness.usual);
     worst.push_back(node.lateness.worst);
     stalled.push_back(node.lateness.stalled);

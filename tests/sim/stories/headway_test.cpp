@@ -136,5 +136,67 @@ TEST(Headway, ARecountIsOrderedInWavesThatFitTheParticleMemory) {
     EXPECT_LE(shards, 2U);  // an eighth of each living node's memory
 }
 
+TEST(Headway, WavesOfRecountsOutliveTheirCoordinatorWhateverTheMembers) {
+  for (const int members : {1, 3, 7}) {
+    for (const int wave : {1, 2, 5}) {
+      std::string text = job_text(400, 25, 2, 8) + std::string(grid);
+      text.replace(text.find("interval"), 0, fmt::format("members = {}, ", members));
+      Scenario scenario = scenario_of({"a", "b", "c", "d"}, sample_job(text), 6s);
+      for (auto& node : scenario.nodes) node.settings.particle_memory_bytes = 16 * KiB;
+      scenario.costs.task_max = 10ms;
+      scenario.extra_time = 5min;
+      int waves = 0;
+      const Findings findings = tell(scenario, [&](const Stage& stage) {
+        stage.world.after(1500ms, [stage] { stage.cluster.machine(3).kill(); });
+        watch_pulses(stage, [&, stage](const control::Pulse& pulse) {
+          for (const control::Directive& directive : pulse.directives) {
+            if (directive.orders.trace.empty() || directive.orders.trace.back().recount == 0) continue;
+            if (++waves == wave) stage.world.after(20ms, [stage] { stage.cluster.machine(0).kill(); });
+          }
+        });
+      });
+      EXPECT_SOUND(findings) << members << " " << wave;
+      EXPECT_GE(waves, wave) << members;
+    }
+  }
+}
+
+// Every node runs late. Then a client asks, while the coordinator is kept waiting for seconds.
+control::JobStatus status_in_a_crowd(bool coordinator_is_killed) {
+  Scenario scenario = plain_scenario(std::vector<std::string>(24, "a"));
+  scenario.costs.step_ns *= 3;
+  control::JobStatus status;
+  const Findings findings = tell(scenario, [&](const Stage& stage) {
+    const auto hold = [stage](std::size_t node, Duration from, Duration length) {
+      stage.world.after(from, [=] { stage.cluster.machine(node).running()->loop.pause(); });
+      stage.world.after(from + length, [=] { stage.cluster.machine(node).running()->loop.resume(); });
+    };
+    for (std::size_t node = 0; node < stage.cluster.size(); ++node)
+      for (int turn = 0; turn < 16; ++turn) hold(node, 2s + turn * 500ms + node * 10ms, 490ms);
+    if (coordinator_is_killed) {
+      stage.world.after(11s, [stage] {
+        stage.world.registry.down = true;
+        stage.cluster.machine(0).kill();
+      });
+      stage.world.after(20s, [stage] { stage.world.registry.down = false; });
+    } else {
+      hold(0, 11s, 4s);
+    }
+    stage.world.after(11s, [&, stage] {
+      const auto ask = [&](client::Client& client) { status = client.cluster_status().value().jobs.at(0); };
+      stage.users.emplace_back(stage.world, stage.cluster, "asker", ask).start();
+    });
+  });
+  EXPECT_SOUND(findings);
+  return status;
+}
+
+TEST(Headway, AJobIsNotCalledPausedBecauseACrowdedCoordinatorAnswersLate) {
+  const control::JobStatus status = status_in_a_crowd(false);
+  EXPECT_EQ(status.state, control::JobState::running) << status.reason;
+  EXPECT_NE(status.reason.find("crowded"), std::string::npos) << status.reason;
+  EXPECT_EQ(status_in_a_crowd(true).state, control::JobState::paused);
+}
+
 }  // namespace
 }  // namespace tidewright::sim
