@@ -96,16 +96,24 @@ Worst class first. Each entry names its test in full.
 | Bug | What happened | Class | Tested in | State |
 |---|---|---|---|---|
 | [durable-01](bug-durable-01-files-that-were-away.md) | a node deletes intact chunk files that were out of sight | lost data | `unit/store/recovery_test.cpp` | fixed |
+| [durable-02](bug-durable-02-earlier-clusters-disk.md) | one disk from an earlier cluster makes both sound members delete their data | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-03](bug-durable-03-flipped-bit-spreads.md) | one flipped bit in etcd's leader is copied to every member | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-04](bug-durable-04-up-removes-living-members.md) | `up` without its pid files removes every living member of etcd | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-05](bug-durable-05-one-member-one-empty-disk.md) | with one member of etcd, one empty disk forgets every job | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [durable-08](bug-durable-08-one-dead-learner.md) | with five members, one dead learner costs each later restart its vote | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-10](bug-durable-10-passing-read-errors.md) | a passing read error makes nodes forget a done job | lost data | `unit/store/recovery_test.cpp` | fixed |
 | [durable-11](bug-durable-11-old-jobs-outgrow-a-frame.md) | about 1,800 jobs that print crash every coordinator | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [durable-14](bug-durable-14-learner-has-greatest-log.md) | a learner's log counts as the greatest, and the last voter is blanked | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-17](bug-durable-17-node-deletes-a-users-cache.md) | a node deletes a user's own folder named `cache` | lost data | `system/test_kept_wind.py` | fixed |
+| [durable-18](bug-durable-18-flipped-key.md) | one flipped bit in a key makes the cluster deny a done job | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-26](bug-durable-26-true-disks-wiped.md) | after one start on empty folders, each true disk is wiped as it returns | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-27](bug-durable-27-a-repair-that-differs.md) | a repair that differs is served, and fails a done job | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [durable-28](bug-durable-28-a-done-job-needs-etcd.md) | a done job is gone if etcd's disks are | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [promises-06](bug-promises-06-cancelled-jobs-are-not-repaired.md) | a cancelled or failed job's results are never repaired | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
+| [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
 | [files-02](bug-files-02-redirect-taken-for-absence.md) | a redirect makes Zarr chunks count as absent | wrong answer | `system/test_absence.py` | fixed |
 | [files-03](bug-files-03-listing-leaves-out-chunks.md) | a Zarr store on S3 with `//` in its URL is read as all fill values | wrong answer | `system/test_absence.py` | fixed |
@@ -119,7 +127,7 @@ Worst class first. Each entry names its test in full.
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-16](bug-guest-16-the-sign-of-a-zero.md) | the kernels and the sampler differ in the sign of a zero | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-19](bug-guest-19-a-final-physics.md) | a `final` physics' `seed` is never called | wrong answer | `unit/physics/bad_physics_test.cpp` | fixed |
-| [guest-22](bug-guest-22-a-private-seed-of-a-final-type.md) | a private `seed` or `record` of a `final` physics is never called | wrong answer | `system/test_compiling.py` | open |
+| [guest-22](bug-guest-22-a-private-seed-of-a-final-type.md) | a private `seed` or `record` of a `final` physics is never called | wrong answer | `system/test_compiling.py` | fixed |
 | [ocean-01](bug-ocean-01-steps-cut-a-corner-of-land.md) | steps on a C-grid cut across a corner of land | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-02](bug-ocean-02-stranded-at-fold-and-pole.md) | particles on a coast are stranded at a fold and near a pole | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-03](bug-ocean-03-rounded-into-the-sea-floor.md) | particles are rounded into the sea floor | wrong answer | `system/test_ocean_coasts.py` | fixed |
@@ -156,8 +164,8 @@ Worst class first. Each entry names its test in full.
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
-| [science-02](bug-science-02-seed-runs-again-when-going-on.md) | going on seeds the old particles again (also python-03) | wrong answer | `system/test_going_on.py` | fixed |
-| [science-03](bug-science-03-renamed-variables-lost-when-going-on.md) | going on from an export loses the variables that it renamed (also python-12) | wrong answer | `system/test_going_on.py` | fixed |
+| [science-02](bug-science-02-seed-runs-again-when-going-on.md) | going on seeds the old particles again, also python-03 | wrong answer | `system/test_going_on.py` | fixed |
+| [science-03](bug-science-03-renamed-variables-lost-when-going-on.md) | going on from an export loses the variables that it renamed, also python-12 | wrong answer | `system/test_going_on.py` | fixed |
 | [science-04](bug-science-04-seeds-above-the-top-hybrid-level.md) | a seed above the top hybrid level is accepted, and moved | wrong answer | `system/test_going_on.py` | fixed |
 | [science-05](bug-science-05-height-above-the-top-level.md) | a `height` above the top level is accepted, and the particle is mirrored | wrong answer | `system/test_going_on.py` | fixed |
 | [science-06](bug-science-06-diffusion-drifts-to-the-poles.md) | horizontal diffusion drifts to the poles | wrong answer | `system/test_well_mixed.py` | fixed |
@@ -165,14 +173,15 @@ Worst class first. Each entry names its test in full.
 | [science-08](bug-science-08-mixing-above-the-top-level.md) | convection mixes up to a cloud top that lies above the top level | wrong answer | `system/test_well_mixed.py` | fixed |
 | [science-09](bug-science-09-export-borrows-wrong-units.md) | an export labels a recorded wind with the wrong units | wrong answer | `system/test_export_safety.py` | fixed |
 | [science-10](bug-science-10-plot-adds-up-concentrations.md) | `plot` adds up the times and layers of a grid named "concentration" | wrong answer | `system/test_plot.py` | fixed |
-| [science-11](bug-science-11-naming-a-physics-drops-parameters.md) | `--set physics.name` drops the parameters (also python-28) | wrong answer | `system/test_nothing_ignored.py` | fixed |
+| [science-11](bug-science-11-naming-a-physics-drops-parameters.md) | `--set physics.name` drops the parameters, also python-28 | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [science-12](bug-science-12-keys-that-name-nothing.md) | keys that name nothing, and bad values, are ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [science-13](bug-science-13-parts-take-kilometres-for-metres.md) | `tw.atmosphere` takes kilometres for metres | wrong answer | `system/test_well_mixed.py` | fixed |
 | [science-14](bug-science-14-seed-rows-taken-for-comments.md) | a seed row whose first cell begins with `#` is skipped | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [science-18](bug-science-18-going-on-from-a-part-renumbers.md) | going on from an export made with `--ids` renumbers the particles | wrong answer | `system/test_going_on.py` | fixed |
 | [science-19](bug-science-19-large-integers-rounded-when-going-on.md) | whole numbers above 2^53 are rounded when a job goes on | wrong answer | `system/test_going_on.py` | fixed |
 | [science-24](bug-science-24-set-false-is-true.md) | `--set physics.parameters.decays=False` switches it on | wrong answer | `system/test_nothing_ignored.py` | fixed |
-| [science-25](bug-science-25-python-rounds-integers.md) | Python rounds large whole numbers (also python-17) | wrong answer | `system/test_python_results.py` | fixed |
+| [science-25](bug-science-25-python-rounds-integers.md) | Python rounds large whole numbers, also python-17 | wrong answer | `system/test_python_results.py` | fixed |
+| [science-26](bug-science-26-gap-hides-a-height.md) | a release whose height a gap hides starts at a random level | wrong answer | `system/test_going_on.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
 | [guest-05](bug-guest-05-what-a-reader-may-send.md) | a reader can grow a node by gigabytes, and forge its log | security | `unit/platform/network_test.cpp` | fixed |
@@ -186,6 +195,14 @@ Worst class first. Each entry names its test in full.
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
 | [core-05](bug-core-05-grid-with-many-shards.md) | a job with a grid deadlocks at 1,024 shards a node | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
+| [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
+| [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
+| [durable-13](bug-durable-13-rejoin-on-a-filled-disk.md) | a restart on a nearly full disk costs a sound member its vote | hang or crash | `faults/test_harmed_members.py` | fixed |
+| [durable-21](bug-durable-21-each-others-folders.md) | members on each other's folders never form a quorum | hang or crash | `system/test_etcd_members.py` | fixed |
+| [durable-22](bug-durable-22-paused-learner.md) | a member that is paused while it rejoins is never promoted | hang or crash | `system/test_etcd_members.py` | fixed |
+| [durable-23](bug-durable-23-full-etcd.md) | a full etcd never recovers | hang or crash | `system/test_etcd_members.py` | fixed |
+| [durable-24](bug-durable-24-survey-round-a-cut.md) | with one cut link the cluster does not come back from a power cut | hang or crash | `faults/test_harmed_members.py` | fixed |
+| [durable-25](bug-durable-25-name-server-away.md) | a name server that is away at start ends the node for good | hang or crash | `system/test_etcd_members.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [guest-03](bug-guest-03-workers-of-ended-threads.md) | `tw.trace` fails a sound physics on a machine with many cores | hang or crash | `unit/physics/bits_test.cpp` | fixed |
 | [guest-13](bug-guest-13-a-node-without-workers.md) | one node that cannot keep a worker stops the job, with no reason | hang or crash | `system/test_workers.py` | fixed |
@@ -230,3 +247,4 @@ Worst class first. Each entry names its test in full.
 | [python-29](bug-python-29-interrupted-submit.md) | an interrupt during `tw.trace`'s submit leaves the job running | other promise | `system/test_python_processes.py` | fixed |
 | [races-05](bug-races-05-cache-takes-the-last-inodes.md) | the disk cache takes the last inodes | other promise | `system/test_kept_wind.py` | fixed |
 | [science-21](bug-science-21-many-releases-cannot-be-submitted.md) | a job with 14,000 releases cannot be submitted | other promise | `system/test_going_on.py` | fixed |
+| [science-27](bug-science-27-short-runs-on-dated-files.md) | a short run on dated files is refused as no whole number of steps | other promise | `system/test_nothing_ignored.py` | fixed |

@@ -2,6 +2,7 @@
 #include <spdlog/sinks/rotating_file_sink.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include "cli/arguments.hpp"
@@ -21,6 +22,13 @@ namespace {
 
 namespace fs = std::filesystem;
 using platform::ClusterFile;
+
+bool share_a_disk(const fs::path& one, const fs::path& other) {
+  using Status = struct stat;
+  Status first{}, second{};
+  return ::stat(one.c_str(), &first) == 0 && ::stat(other.c_str(), &second) == 0 &&
+         first.st_dev == second.st_dev;
+}
 
 constexpr std::size_t log_bytes_max = 4 * MiB;  // and as much again in the file before it
 
@@ -96,8 +104,9 @@ Result<> run_node(NodeOptions options) {
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
   }
-  if (cluster->etcd.front().node.empty()) {
-    // The members that `up` starts share the disk of all nodes. A small one has little left beside them.
+  if (cluster->etcd.front().node.empty() &&
+      share_a_disk(*data, fs::path(options.cluster_file).replace_filename("etcd"))) {
+    // The members that `up` starts lie beside the cluster file. A small disk has little left beside them.
     std::error_code ignored;
     options.settings.spared_disk_bytes = std::clamp<std::uint64_t>(
         fs::space(*data, ignored).capacity / 16, 16 * MiB, deploy::EtcdSupervisor::rejoining_bytes);
