@@ -197,6 +197,23 @@ def test_a_damaged_leader_is_not_copied_but_replaced(members, job):
     until(lambda: not list(cluster.folder.glob("nodes/*/data/etcd/data.old")), "the old data has gone")
 
 
+def test_damage_that_is_copied_without_a_quorum_is_mended_from_the_old_data(members, job):
+    cluster = members(3).start_all()
+    done, etcd = cluster.traced(job), cluster.etcd
+    etcd.age()
+    key, leader = f"jobs/{done[0]}".encode(), etcd.leader()
+    for node in set(cluster.all) - {leader}:
+        os.kill(cluster.member_pid(node), signal.SIGSTOP)
+    etcd.call(leader, "/v3/kv/deleterange", {"key": encoded(b"nothing")})  # so that its log is the greatest
+    cluster.kill(cluster.all)
+    flip(cluster.database(leader), key)
+    cluster.start_all()
+    until(lambda: not list(cluster.folder.glob("nodes/*/data/etcd/data.old")), "the copies have been checked")
+    until(lambda: all(etcd.value(member, key) for member in cluster.all), "all have the record")
+    until(lambda: not any(etcd.value(member, b"k" + key[1:]) for member in cluster.all), "the damage has gone")
+    assert cluster.reads(done[0]) == done
+
+
 def test_up_replaces_a_member_that_has_a_damaged_key(start_cluster, job):
     cluster = start_cluster(2)
     job_id, etcd = cluster.trace(job), Etcd(cluster.file)

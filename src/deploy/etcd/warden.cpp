@@ -229,7 +229,8 @@ Result<> Warden::explain_wait(const std::vector<Sighting>& members) {
       return unavailable(ward.check_founding(*founding).error().message);
     if (!own.damaged) continue;
     return unavailable("etcd has no quorum, and cannot start on " + ward.process().data().string() +
-                       "; see " + ward.process().log().string());
+                       "; see " + ward.process().log().string() +
+                       ", and move the folder away if it is past mending");
   }
   if (!founding || std::ranges::any_of(members, &Sighting::refused))
     return unavailable(
