@@ -11,3 +11,5 @@
 **Fix.** In a pinned store, a document that is missing or cannot be parsed pauses the job. Only a whole one that differs fails it. A mesh's arrays are pinned as the wind's are.
 
 **Cost.** A document that stays damaged pauses the job, with the reason, where it failed it. A mesh's pins add up to 16 KiB for each array to a job.
+
+**Review.** An independent review tried excuses in JSON in place of the documents; see files-14.

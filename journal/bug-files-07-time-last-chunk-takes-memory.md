@@ -11,3 +11,5 @@
 **Fix.** Runs are worked out from strides, a window at a time. Only those of plain pieces are listed, and at most 16,384.
 
 **Cost.** None known; not measured.
+
+**Review.** An independent review tried 40 random orders, chunks and codecs against 0.4.0's reading of the plain file, alone and on nodes of 40 MiB, and saw the test fail on 0.4.0.

@@ -11,3 +11,5 @@
 **Fix.** Neighbouring pieces are joined until a slab has about 256 values. Only slabs of the run's times come along, and of small ones a few hundred. At most about 16,384 are being read, and the cache counts 512 bytes for each beyond 4,096. A piece's range of times is found by arithmetic.
 
 **Cost.** A piece of many times and few points is decoded again every 256 snapshots or so. No bits change.
+
+**Review.** An independent review tried random chunks of up to 700 times, with runs in their middle, on nodes of 40 MiB, and saw the test fail on 0.4.0.

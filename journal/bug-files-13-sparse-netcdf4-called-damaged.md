@@ -11,3 +11,5 @@
 **Fix.** A page of 2,048 chunks is checked at once: a binary search finds where it begins in the walk's order, and the walk must have as many chunks there as were found.
 
 **Cost.** None.
+
+**Review.** An independent review tried 19 random sparse files, with dimensions in any order, against 0.4.0.

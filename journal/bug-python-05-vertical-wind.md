@@ -12,6 +12,5 @@ not expand were passed over.
 
 **Fix.** Every file of every member is looked at, with braces and escapes as the program has them. If no vertical wind is found and an entry
 could not be looked into, `wind` must be given. A vertical speed with another model's usual name, such as `wo` beside `u`, is found too.
-The review's `{w,omega}.nc`, where only `w.nc` exists, is now refused by the fix of files-05.
 
 **Cost.** Without `wind=`, each file is opened once more; not measured.

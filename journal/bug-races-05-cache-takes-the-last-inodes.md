@@ -11,3 +11,5 @@
 **Fix.** It leaves a quarter of the inodes, or 16,384. A quota shows in neither count, so when a write of its own, or a trial of 4 MiB each second, is refused for room, it gives back a quarter for ten minutes. No test has a real quota.
 
 **Cost.** One empty trial file a second, while the cache holds anything.
+
+**Review.** An independent review saw the test fail on 0.4.0, whose job stayed paused.

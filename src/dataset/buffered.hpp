@@ -19,7 +19,7 @@ class Buffered final : public platform::Objects {
   Result<std::vector<platform::Object>> list(const std::string& prefix) override {
     return store_.list(prefix);
   }
-  Result<std::vector<std::string>> glob(const std::string& pattern) override { return store_.glob(pattern); }
+  Result<platform::Globbed> glob(const std::string& pattern) override { return store_.glob(pattern); }
 
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override;
 

@@ -54,7 +54,7 @@ class Describer {
 
   Result<field::Description> run(const Matches& matches) {
     std::vector<std::size_t> ends;  // of each pattern's paths
-    for (const std::vector<Paths>& files : matches) {
+    for (const auto& [files, missing] : matches) {
       paths_.insert(paths_.end(), files.begin(), files.end());
       ends.push_back(paths_.size());
     }
@@ -64,7 +64,8 @@ class Describer {
     field_.vertical.temperature = add_name(request_.temperature);
     field_.vertical.surface_pressure = add_name(*ground);
     firsts_.resize(names_.size());
-    for (std::size_t p = 0; p < ends.size(); ++p) TW_TRY(add_pattern(request_.patterns[p], ends[p]));
+    for (std::size_t p = 0; p < ends.size(); ++p)
+      TW_TRY(add_pattern(request_.patterns[p], ends[p], matches[p].missing));
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
     merge_editions(field_.files.files);
     TW_TRY(check_units_named());
@@ -111,7 +112,8 @@ class Describer {
     return std::move(looked_into_[file % files_at_once]);
   }
 
-  Result<> add_pattern(const std::string& pattern, std::size_t end_file) {
+  Result<> add_pattern(const std::string& pattern, std::size_t end_file,
+                       const std::vector<std::string>& missing) {
     const auto first_file = static_cast<std::uint32_t>(field_.files.files.size());
     std::vector<Records> records(names_.size());
     std::vector<std::string> others;
@@ -137,7 +139,7 @@ class Describer {
       return bad_input(fmt::format("{} makes over {} members; split the job", shown(pattern), members_max));
     for (const std::optional<double> number : numbers)
       TW_TRY(add_member(pattern, number, numbers.contains(0.0), records));
-    return {};
+    return check_missing(field_, missing, numbers.rbegin()->has_value());
   }
 
   Result<> add_member(const std::string& pattern, std::optional<double> number, bool has_control,

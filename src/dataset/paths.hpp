@@ -2,18 +2,25 @@
 #pragma once
 
 #include "dataset/cf/request.hpp"
+#include "field/description.hpp"
 #include "platform/objects.hpp"
 
 namespace tidewright::dataset {
 
 // Of one file or store, or of several GRIB files that are read as one.
 using Paths = std::vector<std::string>;
+struct Match {
+  std::vector<Paths> files;
+  std::vector<std::string> missing;  // as in platform::Globbed
+
+  bool operator==(const Match&) const = default;
+};
 // For each entry of [field] files.
-using Matches = std::vector<std::vector<Paths>>;
+using Matches = std::vector<Match>;
 
 // The paths that match one pattern.
-Result<std::vector<std::string>> expand(platform::Objects& objects, const Request& request,
-                                        const std::string& pattern);
+Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
+                                 const std::string& pattern);
 
 // Each file stands alone. `bad_input` if a pattern matches nothing.
 Result<Matches> match_patterns(platform::Objects& objects, const Request& request);
@@ -21,6 +28,11 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
 // Puts GRIB files together that hold other levels of the same parameter, member and time. It reads the
 // headers of all. Nothing if there are no such files, or some cannot be read.
 std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone);
+
+// Braces may offer a choice, as in "{w,omega}.nc". `bad_input` unless the files of the field's last member
+// show that the `missing` ones would have added no times, nor members if those are `numbered`.
+Result<> check_missing(const field::Description& field, const std::vector<std::string>& missing,
+                       bool numbered);
 
 // As in a message.
 std::string shown(const Request& request, const std::string& pattern);

@@ -34,6 +34,12 @@ struct Object {
   }
 };
 
+struct Globbed {
+  std::vector<std::string> paths;
+  std::vector<std::string>
+      missing;  // the files and folders that the pattern names in full, but are not there
+};
+
 inline bool is_url(std::string_view path) {
   return path.starts_with("http://") || path.starts_with("https://") || path.starts_with("s3://");
 }
@@ -51,8 +57,8 @@ class Objects {
   }
   // The paths of the objects and folders that match a shell pattern, with *, ?, [] and {}, sorted.
   // A URL with no wildcard is returned as it is, whether it exists or not. It is an error if a folder on the
-  // way cannot be looked into, or if braces name a file or folder in full that is missing.
-  virtual Result<std::vector<std::string>> glob(const std::string& pattern) = 0;
+  // way cannot be looked into.
+  virtual Result<Globbed> glob(const std::string& pattern) = 0;
   // Fills all of `to` with the pinned object's bytes from `offset`, or fails. A range that ends beyond
   // object.bytes is a `failure`. After an error `to` holds anything.
   virtual Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) = 0;

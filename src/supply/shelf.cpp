@@ -23,7 +23,7 @@ class CountingObjects final : public platform::Objects {
   Result<std::vector<platform::Object>> list(const std::string& prefix) override {
     return watched([&] { return objects_.list(prefix); });
   }
-  Result<std::vector<std::string>> glob(const std::string& pattern) override {
+  Result<platform::Globbed> glob(const std::string& pattern) override {
     return watched([&] { return objects_.glob(pattern); });
   }
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {

@@ -2,8 +2,10 @@
 
 import collections
 import shutil
+from dataclasses import replace
 from urllib.parse import parse_qs, urlsplit
 
+import numpy as np
 import pytest
 import stores
 from harness import Reference, tidewright
@@ -64,7 +66,10 @@ def index_page(request):
     return request.reply(200, f"<html>{links}</html>".encode(), Content_Type="text/html")
 
 
-@pytest.mark.parametrize("excuse", [EXCUSE, b"Back soon", b"", "redirect"])
+WORDLESS = [b'<html><img src="/busy.png"></html>', b'<meta http-equiv="refresh" content="5">', b'<script src="/wait.js"></script>']
+
+
+@pytest.mark.parametrize("excuse", [EXCUSE, b"Back soon", b"", "redirect", b'We are busy. See our <a href="status">status</a>.', *WORDLESS])
 @pytest.mark.parametrize("times", [2, 1000])
 def test_a_page_of_excuses_is_not_an_empty_folder(winds, excuse, times):
     folder, job, digest = winds
@@ -84,6 +89,46 @@ def test_a_page_of_excuses_is_not_an_empty_folder(winds, excuse, times):
 def test_an_empty_folder_on_a_web_server_is_passed_over(winds, tmp_path):
     with stores.nginx(winds[0], tmp_path) as url:
         assert winds[2] in run(winds[1], f"{url}/days/*/*.nc").stderr
+
+
+@pytest.mark.parametrize("page", [b"<pre>\n</pre>", b"<title>/days/empty/</title><script>sort()</script><th>Name</th><th>Size</th>"])
+def test_so_is_one_whose_index_does_not_call_itself_that(winds, page):
+    with stores.unreliable(winds[0]) as server:
+        server.intercept = lambda request: request.reply(200, page) if request.path == "/days/empty/" else index_page(request)
+        assert winds[2] in run(winds[1], f"{server.url}/days/*/*.nc").stderr
+
+
+@pytest.fixture(scope="module")
+def choices(tmp_path_factory):
+    """Evenly spaced wind, split in several ways."""
+    folder, values = tmp_path_factory.mktemp("choices"), exact_winds()
+    values = replace(values, axes=values.axes | {"time": 3 * 3600.0 * np.arange(4)})
+    data = as_dataset(values)
+    numbered = data.assign_coords(number=((), 0, {"standard_name": "realization"}))
+    files = {"all": data, "control": numbered, "00z": data.isel(time=[0, 3]), "early": data.isel(time=[0, 1]), "late": data.isel(time=[2, 3])}
+    files |= {name: numbered[[name]] for name in "uvw"}
+    for t, month in enumerate(["jan", "feb", "mar", "apr"]):
+        files |= {month: data.isel(time=[t])} | {f"{month}/{name}": data[[name]].isel(time=[t]) for name in "uvw"}
+        files |= {f"{name}/{t}": data[[name]].isel(time=[t]) for name in "uvw"}
+    for name, part in files.items():
+        (folder / name).parent.mkdir(exist_ok=True)
+        part.to_netcdf(folder / f"{name}.nc")
+    job = write_job(folder, values, files=["all.nc"])
+    return job, Reference(job).digest
+
+
+@pytest.mark.parametrize(
+    "pattern", ["all.{nc,nc4}", "{u,v,w,omega}.nc", "{u,v,w,t}/*.nc", "{early,late,later}.nc", "{jan,feb,mar,apr,may}.nc", "{jan,feb,mar,apr,may}/*.nc"]
+)
+def test_braces_may_name_what_would_add_no_time_and_no_member(choices, pattern):
+    assert choices[1] in run(choices[0], pattern).stderr
+
+
+@pytest.mark.parametrize(
+    "pattern", ["{jan,gone,mar,apr}.nc", "{jan,gone,apr}.nc", "{jan,gone,apr}/*.nc", "{early,gone,apr}.nc", "{control,gone}.nc", "{00,12}z.nc"]
+)
+def test_but_not_what_might(choices, pattern):
+    assert "is missing, and may hold" in run(choices[0], pattern, expect=2).stderr
 
 
 def test_a_folder_that_is_away_is_not_passed_over(winds, tmp_path):

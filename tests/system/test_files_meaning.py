@@ -10,7 +10,7 @@ import numpy as np
 import pytest
 import xarray
 from harness import Reference, tidewright
-from other_formats import as_dataset, exact_winds, grib_messages
+from other_formats import as_dataset, exact_winds, grib_messages, write_zarr
 from wind_files import write, write_job
 
 WINDS = exact_winds()
@@ -91,6 +91,30 @@ def test_a_range_of_stored_values_needs_no_types(tmp_path):
     truth, job = write_packed(tmp_path, np.int16([-3000, 3800]), 1 / 64, 0)
     forget_types(tmp_path / "w.zarr")
     assert Reference(job).digest == truth
+
+
+def write_whole_range(folder, stored, scale, valid_range):
+    data = as_dataset(WINDS).drop_vars("w")
+    for name in "uv":
+        data[name] = data[name].copy(data=stored.astype("i2")).assign_attrs(scale_factor=scale, valid_range=valid_range)
+    write_zarr(folder / "w.zarr", data, chunks=(1, 5, 19, 36))
+    return write_job(folder, WINDS, wind=["u", "v"], source="zarr", files=["w.zarr"])
+
+
+@pytest.mark.parametrize("windy", [0, 1, 2])
+def test_nor_is_it_mistaken_where_the_wind_is_mostly_calm(tmp_path, windy):
+    stored = np.full(as_dataset(WINDS).u.shape, 50)
+    stored[windy, :, 5:12] = 300
+    done = tidewright("reference", write_whole_range(tmp_path, stored, 0.1, [-125, 160]), expect=None)
+    assert done.returncode != 0 and "valid_range" in done.stderr
+
+
+def test_a_range_of_stored_values_may_leave_out_a_mark(tmp_path):
+    stored = np.full(as_dataset(WINDS).u.shape, 50)
+    stored[:, :, 5:12] = -9999
+    marked = Reference(write_whole_range(tmp_path, stored, 0.1, [-1000, 1000])).digest
+    stored[stored < 0] = -32767  # which is missing by default
+    assert marked == Reference(write_whole_range(tmp_path, stored, 0.1, [-1000, 1000])).digest
 
 
 def test_a_files_projection_cannot_name_another_file(tmp_path):

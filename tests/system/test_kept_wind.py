@@ -196,6 +196,23 @@ def test_a_zarr_store_that_is_being_put_back_pauses_the_job(start_cluster, tmp_p
         assert cluster.wait(job_id)["digest"] == Reference(job).digest
 
 
+@pytest.mark.parametrize("key", ["u/.zattrs", "u/.zarray", "lon/.zattrs"])
+def test_so_does_an_excuse_in_json_for_one_of_its_documents(start_cluster, tmp_path, key):
+    busy = [f"/w.zarr/{key}"]
+
+    def intercept(request):
+        is_busy = "Authorization" in request.headers and request.path in busy
+        return is_busy and request.reply(200, b'{"error": "busy"}', Content_Type="application/json")
+
+    with stores.unreliable(tmp_path) as server:
+        cluster, job = start_on_a_mesh(start_cluster, tmp_path, server)
+        server.intercept = intercept
+        job_id = cluster.submit(job)
+        assert until(lambda: {cluster.status(job_id)["state"]} & {"paused", "failed", "done"}, "it stops") == {"paused"}
+        busy.clear()
+        assert cluster.wait(job_id)["digest"] == Reference(job).digest
+
+
 def test_a_mesh_whose_store_hangs_pauses_the_job(start_cluster, tmp_path):
     is_back = threading.Event()
     with stores.unreliable(tmp_path) as server:

@@ -143,6 +143,12 @@ Result<> Packing::read_range(const Array& array) {
   return {};
 }
 
+bool Packing::range_suits_type() const {
+  const double span = std::ldexp(1, 8 * static_cast<int>(size_of(type_)));
+  const auto suits = [&](double bound) { return std::isinf(bound) || std::abs(bound) <= span; };
+  return suits(valid_min_) && suits(valid_max_);
+}
+
 double Packing::unpack(double stored) const {
   const double value = in_own_type(stored);
   // The range of a coordinate is often its own ends, rounded.

@@ -15,6 +15,8 @@ class Packing {
   void unpack(const std::byte* raw, std::size_t count, float* to) const;
   // For a coordinate, which needs doubles. `stored` is as the array's own type has it.
   double unpack(double stored) const;
+  // Whether the stored type can about hold the valid range.
+  bool range_suits_type() const;
 
  private:
   Result<> read_sign(const Array& array);

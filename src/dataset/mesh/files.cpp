@@ -17,12 +17,12 @@ bool is_transposed(const Array& array, const cf::Survey& wind) {
 Result<> SheetFiles::open(bool with_mesh) {
   std::vector<std::string> paths;
   if (with_mesh && !request_.mesh.empty()) {
-    Result<std::vector<std::string>> found = expand(objects_, request_, request_.mesh);
+    Result<platform::Globbed> found = expand(objects_, request_, request_.mesh);
     TW_TRY(found);
-    if (found->size() != 1)
+    if (found->paths.size() != 1)
       return bad_input(
-          fmt::format("{} files match \"{}\"; name one in [field] mesh", found->size(), request_.mesh));
-    paths = std::move(*found);
+          fmt::format("{} files match \"{}\"; name one in [field] mesh", found->paths.size(), request_.mesh));
+    paths = std::move(found->paths);
   }
   paths.push_back(wind_.path);
   for (const std::string& path : paths) {

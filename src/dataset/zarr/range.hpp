@@ -11,4 +11,8 @@ namespace tidewright::dataset::zarr {
 Result<> check_range(Means means, const Container& store, const Array& array, const Needed& needed,
                      const std::string& path);
 
+// A sample may be of a calm. So if the range would suit the packing as one of unpacked values, any value that
+// was `read`, and is valid only so, is a `failure`, unless it looks like a mark.
+Result<> check_values(const Array& array, std::span<const Selection> read, const std::string& path);
+
 }  // namespace tidewright::dataset::zarr

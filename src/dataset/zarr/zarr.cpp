@@ -12,6 +12,7 @@
 #include "dataset/pieces/pieces.hpp"
 #include "dataset/recent.hpp"
 #include "dataset/zarr/pin.hpp"
+#include "dataset/zarr/range.hpp"
 
 namespace tidewright::dataset::zarr {
 namespace {
@@ -66,8 +67,9 @@ class Store final : public Container {
   Result<> read(Means means, const Array& array, std::span<const Selection> selections) const override {
     const auto locate = [&](const Shape& place) { return locate_chunk(means, array, place); };
     const Storage& storage = stored_[index_of(array)].storage;
-    return read_pieces(means, array, storage.byte_order, locate, selections,
-                       platform::is_url(path_) && !storage.sharded);
+    TW_TRY(read_pieces(means, array, storage.byte_order, locate, selections,
+                       platform::is_url(path_) && !storage.sharded));
+    return check_values(array, selections, path_);
   }
 
   std::size_t memory_bytes() const override {
@@ -131,9 +133,10 @@ class Store final : public Container {
     if (!*text) return {};
     const auto more = is_version_3_ ? std::nullopt : read_document(objects, name + "/.zattrs");
     TW_TRY(more);
-    if (!is_version_3_ && !*more) without_attributes_.insert(name);
     Json attributes;
     TW_TRY(interpreting(name + "/.zattrs", [&] { attributes = parse_json(more->value_or("{}")); }));
+    // What does not name the dimensions may be a server's excuse in JSON.
+    if (!is_version_3_ && !attributes.contains("_ARRAY_DIMENSIONS")) without_attributes_.insert(name);
     const std::string both = **text + more->value_or("");
     const std::uint64_t hash = XXH3_64bits(both.data(), both.size());
     return interpreting(key, [&] {
@@ -176,11 +179,11 @@ class Store final : public Container {
 
   Result<> add_by_listing(platform::Objects& objects) {
     if (path_.find_first_of("*?[]{}\\") != path_.npos) return {};
-    const Result<std::vector<std::string>> paths = objects.glob(path_ + "/*");
+    const Result<platform::Globbed> found = objects.glob(path_ + "/*");
     // A web server need not have index pages, nor a folder let itself be listed.
-    if (!paths && !path_.starts_with("s3://")) return {};
-    TW_TRY(paths);
-    for (const std::string& path : *paths) TW_TRY(add_array(objects, path.substr(path.rfind('/') + 1)));
+    if (!found && !path_.starts_with("s3://")) return {};
+    TW_TRY(found);
+    for (const std::string& path : found->paths) TW_TRY(add_array(objects, path.substr(path.rfind('/') + 1)));
     return {};
   }
 

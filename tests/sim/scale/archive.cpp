@@ -33,7 +33,7 @@ class Archive::Mount final : public platform::Objects {
       : archive_(archive), machine_(machine), room_(cache_bytes) {}
 
   Result<std::optional<platform::Object>> stat(const std::string&) override { return std::nullopt; }
-  Result<std::vector<std::string>> glob(const std::string&) override { return {}; }
+  Result<platform::Globbed> glob(const std::string&) override { return {}; }
 
   Result<> read(const platform::Object& slab, std::uint64_t, std::span<std::byte>) override {
     World& world = archive_.world_;

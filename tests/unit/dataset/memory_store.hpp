@@ -21,7 +21,7 @@ class MemoryStore final : public platform::Objects {
     if (found == contents_.end()) return std::nullopt;
     return platform::Object{path, found->second.size()};
   }
-  Result<std::vector<std::string>> glob(const std::string& pattern) override { return std::vector{pattern}; }
+  Result<platform::Globbed> glob(const std::string& pattern) override { return platform::Globbed{{pattern}}; }
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     const Bytes& bytes = contents_.at(object.path);
     if (offset > bytes.size() || to.size() > bytes.size() - offset)

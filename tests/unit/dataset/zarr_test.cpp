@@ -152,7 +152,7 @@ struct Bucket : platform::Objects {
     requests += 1 + all.size() / 1000;
     return all;
   }
-  Result<std::vector<std::string>> glob(const std::string&) override { return {}; }
+  Result<platform::Globbed> glob(const std::string&) override { return {}; }
   Result<> read(const platform::Object&, std::uint64_t, std::span<std::byte>) override { return {}; }
 
   bool lists = false;

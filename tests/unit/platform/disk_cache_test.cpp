@@ -17,7 +17,7 @@ std::byte byte_at(const Object& object, std::uint64_t offset) {
 
 struct MadeUp final : Objects {
   Result<std::optional<Object>> stat(const std::string&) override { return std::nullopt; }
-  Result<std::vector<std::string>> glob(const std::string&) override { return {}; }
+  Result<Globbed> glob(const std::string&) override { return {}; }
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     for (std::byte& byte : to) byte = byte_at(object, offset++);
     return {};

@@ -32,7 +32,7 @@ TEST_F(FileStore, FindsAndReads) {
   EXPECT_EQ(read(pin(a), 7, 4).error().kind, Error::Kind::failure);
   EXPECT_EQ(objects->stat(a + "x").value(), std::nullopt);
   EXPECT_EQ(objects->stat(folder.path).value(), std::nullopt);
-  EXPECT_EQ(objects->glob(folder.path / "w/{*.nc,*/?.nc}").value(), std::vector({a, b}));
+  EXPECT_EQ(objects->glob(folder.path / "w/{*.nc,*/?.nc}").value().paths, std::vector({a, b}));
 }
 
 TEST_F(FileStore, APatternPassesOverNothingThatMayBeThere) {
@@ -41,11 +41,16 @@ TEST_F(FileStore, APatternPassesOverNothingThatMayBeThere) {
   write("empty/.hidden.nc", "");
   const auto glob = [&](const char* pattern) { return objects->glob(folder.path / pattern); };
   for (const char* pattern : {"*/w.nc", "?/w.*", "{0,2}/w*.{nc,nc4}", "{0,{2,empty}}/[vw].nc", "*/{v,w}.nc"})
-    EXPECT_EQ(glob(pattern).value(), std::vector({a, b})) << pattern;
-  EXPECT_EQ(glob(R"(2/\{a,b\}\[1\].nc)").value(), std::vector({odd}));
-  EXPECT_EQ(glob("[0R]*/").value(), std::vector<std::string>({folder.path / "0/"}));
-  for (const char* pattern : {"{0,1,2}/w.nc", "{0,1,2}/*.nc", "0/{v,w}.nc"})
-    EXPECT_FALSE(glob(pattern)) << pattern;
+    EXPECT_EQ(glob(pattern).value().paths, std::vector({a, b})) << pattern;
+  EXPECT_EQ(glob(R"(2/\{a,b\}\[1\].nc)").value().paths, std::vector({odd}));
+  EXPECT_EQ(glob("[0R]*/").value().paths, std::vector<std::string>({folder.path / "0/"}));
+  for (const auto& [pattern, name] :
+       {std::pair{"{0,1,2}/w.nc", "1/w.nc"}, {"{0,1,2}/*.nc", "1/"}, {"0/{v,w}.nc", "0/v.nc"}})
+    EXPECT_EQ(glob(pattern).value().missing, std::vector<std::string>({folder.path / name}));
+  EXPECT_TRUE(glob("{0,2}/w*.{nc,nc4}").value().missing.empty());
+  std::string nested = "{{0,2}";
+  for (int more = 0; more < 24; ++more) nested += ",{0,2}";
+  EXPECT_EQ(glob((nested + "}/w.nc").c_str()).value().paths, std::vector({a, b}));
 
   // A folder on a disk that is away, and one that cannot be opened, even by root.
   for (const char* target : {"unmounted/1", "1"}) {

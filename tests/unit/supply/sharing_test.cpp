@@ -93,7 +93,7 @@ struct Hanging final : platform::Objects {
   Hanging(sim::World& its_world, std::string path) : world(its_world), hangs(std::move(path)) {}
 
   Result<std::optional<platform::Object>> stat(const std::string& path) override { return real->stat(path); }
-  Result<std::vector<std::string>> glob(const std::string& pattern) override { return real->glob(pattern); }
+  Result<platform::Globbed> glob(const std::string& pattern) override { return real->glob(pattern); }
   Result<> read(const platform::Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     if (object.path.starts_with(hangs)) world.background_wait = 24h;
     return real->read(object, offset, to);

@@ -37,9 +37,7 @@ class DiskCache final : public Objects {
 
   Result<std::optional<Object>> stat(const std::string& path) override { return source_->stat(path); }
   Result<std::vector<Object>> list(const std::string& prefix) override { return source_->list(prefix); }
-  Result<std::vector<std::string>> glob(const std::string& pattern) override {
-    return source_->glob(pattern);
-  }
+  Result<Globbed> glob(const std::string& pattern) override { return source_->glob(pattern); }
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     return source_->read(object, offset, to);
   }

@@ -126,20 +126,18 @@ Result<std::optional<Object>> FileStore::stat(const std::string& path) {
   return object_of(path, status);
 }
 
-Result<std::vector<std::string>> FileStore::glob(const std::string& pattern) {
+Result<Globbed> FileStore::glob(const std::string& pattern) {
   const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
   TW_TRY(alternatives);
-  std::set<std::string> paths;
-  std::optional<std::string> missing;
+  std::set<std::string> paths, missing;
   for (const std::string& alternative : *alternatives) {
     const Result<Matches> found = match(alternative);
     TW_TRY(found);
     paths.insert(found->paths.begin(), found->paths.end());
     if (found->paths.empty() && !found->stem.empty() && ::access(found->stem.c_str(), F_OK) != 0)
-      missing = found->stem;
+      missing.insert(found->stem);
   }
-  if (missing && !paths.empty()) return missing_alternative(*missing, pattern);
-  return std::vector(paths.begin(), paths.end());
+  return Globbed{{paths.begin(), paths.end()}, {missing.begin(), missing.end()}};
 }
 
 Result<> FileStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {

@@ -13,7 +13,7 @@ class FileStore final : public Objects {
   explicit FileStore(RestorePatience patience) : patience_(patience) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override;
-  Result<std::vector<std::string>> glob(const std::string& pattern) override;
+  Result<Globbed> glob(const std::string& pattern) override;
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
   Result<Object> as_it_is_here(const Object& object) override;
 

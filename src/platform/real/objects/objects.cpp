@@ -14,9 +14,7 @@ class AllStores final : public Objects {
   Result<std::vector<Object>> list(const std::string& prefix) override {
     return store_of(prefix).list(prefix);
   }
-  Result<std::vector<std::string>> glob(const std::string& pattern) override {
-    return store_of(pattern).glob(pattern);
-  }
+  Result<Globbed> glob(const std::string& pattern) override { return store_of(pattern).glob(pattern); }
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override {
     return store_of(object.path).read(object, offset, to);
   }

@@ -1,23 +1,24 @@
 #include "platform/real/objects/patterns.hpp"
 
-#include <fmt/format.h>
-
 namespace tidewright::platform {
 namespace {
 
 constexpr std::size_t alternatives_max = 1'000'000;
 
-// Where the first pair of braces that holds no other begins, has its commas, and ends. Empty if there is
-// none.
+// Where the first pair of braces that lies in no other begins, has its own commas, and ends. Empty if there
+// is none.
 std::vector<std::size_t> marks_of_braces(const std::string& pattern) {
-  std::vector<std::size_t> marks;
+  std::vector<std::vector<std::size_t>> open;
+  std::vector<std::size_t> outermost;
   for (std::size_t at = 0; at < pattern.size(); at += pattern[at] == '\\' ? 2 : 1) {
-    if (pattern[at] == '{') marks = {at};
-    if (marks.empty() || (pattern[at] != ',' && pattern[at] != '}')) continue;
-    marks.push_back(at);
-    if (pattern[at] == '}') return marks;
+    if (pattern[at] == '{') open.push_back({at});
+    if (open.empty() || (pattern[at] != ',' && pattern[at] != '}')) continue;
+    open.back().push_back(at);
+    if (pattern[at] == ',') continue;
+    if (outermost.empty() || open.back().front() < outermost.front()) outermost = std::move(open.back());
+    open.pop_back();
   }
-  return {};
+  return outermost;
 }
 
 }  // namespace
@@ -36,13 +37,6 @@ Result<std::vector<std::string>> expand_braces(const std::string& pattern) {
                         next.substr(marks.back() + 1));
   }
   return expanded;
-}
-
-tl::unexpected<Error> missing_alternative(const std::string& path, const std::string& pattern) {
-  return bad_input(
-      fmt::format("the wind file {} is missing, though \"{}\" names it; restore it, or take it out of the "
-                  "braces in [field] files",
-                  path, pattern));
 }
 
 }  // namespace tidewright::platform

@@ -3,8 +3,9 @@
 #include <fmt/format.h>
 #include <fnmatch.h>
 
-#include <boost/algorithm/string/predicate.hpp>
+#include <boost/algorithm/string.hpp>
 #include <boost/property_tree/xml_parser.hpp>
+#include <filesystem>
 #include <set>
 
 #include "platform/real/objects/patterns.hpp"
@@ -38,22 +39,32 @@ std::vector<std::string> links_of(const std::string& page, std::string_view fold
   return names;
 }
 
-// Whether a page is a folder's index, and not one of excuses. An index says that it is one, or shows the
-// names that it links to, or has no words at all.
-bool is_index(const std::string& page, const std::vector<std::string>& names) {
-  std::string words;
-  bool is_in_tag = false;
-  for (const char c : page) {
-    if (!is_in_tag && c != '<') words += c;
-    is_in_tag = c == '<' || (is_in_tag && c != '>');
+// Whether a page is the index of a folder with this `title`, and not one of excuses. An index says that it is
+// one, or is headed by the folder's name, or has no words but the names that it links to.
+bool is_index(const std::string& page, const std::string& title, const std::vector<std::string>& names) {
+  const std::set<std::string> linked = [&] {
+    std::set<std::string> all;
+    for (const std::string& name : names) all.insert(percent_decoded(name));
+    return all;
+  }();
+  bool has_other_words = false;
+  std::string tag, text;
+  for (std::size_t at = 0, end = 0; at < page.size(); at = end + 1) {
+    end = std::min(page.find('<', at), page.size());
+    text = boost::trim_copy_if(page.substr(at, end - at), boost::is_any_of(" \t\r\n/"));
+    for (const char* heading : {"Index of", "Directory listing", "Parent Directory"})
+      if (boost::icontains(text, heading)) return true;
+    if ((tag == "title" || tag == "h1") && ("/" + text).ends_with("/" + title)) return true;
+    has_other_words |= !linked.contains(text) && std::ranges::any_of(text, boost::is_alpha());
+    at = end;
+    end = std::min(page.find('>', at), page.size());
+    tag = boost::to_lower_copy(page.substr(at, end - at));
+    // A page may make its excuses by a picture or a script, or just load itself again.
+    has_other_words |= names.empty() && (tag.starts_with("<img") || tag.starts_with("<script") ||
+                                         tag.starts_with("<iframe") || boost::contains(tag, "refresh"));
+    tag = tag.empty() ? tag : tag.substr(1, tag.find(' ') - 1);
   }
-  for (const char* heading : {"Index of", "Directory listing", "Parent Directory"})
-    if (boost::icontains(words, heading)) return true;
-  if (names.empty()) return !page.empty() && words.find_first_not_of(" \t\r\n./") == words.npos;
-  return std::ranges::any_of(names, [&](const std::string& name) {
-    const std::string shown = ">" + percent_decoded(name);
-    return page.find(shown + "<") != page.npos || page.find(shown + "/<") != page.npos;
-  });
+  return !has_other_words && boost::contains(page, "<");
 }
 
 }  // namespace
@@ -111,9 +122,11 @@ Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, c
     return ::fnmatch(part.c_str(), (is_s3(folder) ? name : percent_decoded(name)).c_str(), FNM_PERIOD) != 0;
   };
   if (!is_s3(folder)) {
+    const std::string title =
+        percent_decoded(std::filesystem::path(folder).parent_path().filename().string());
     const Result<std::string> page = get_text(folder, "", [&](const std::string& text, bool is_astray) {
       names = links_of(text, folder);
-      return !std::ranges::all_of(names, differs) || (!is_astray && is_index(text, names));
+      return !std::ranges::all_of(names, differs) || (!is_astray && is_index(text, title, names));
     });
     std::erase_if(names, differs);
     if (page) return names;
@@ -149,12 +162,11 @@ Result<std::vector<std::string>> WebStore::match(const std::string& pattern) {
   return paths;
 }
 
-Result<std::vector<std::string>> WebStore::glob(const std::string& pattern) {
+Result<Globbed> WebStore::glob(const std::string& pattern) {
   TW_TRY(check_for_secrets(pattern));
   const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
   TW_TRY(alternatives);
-  std::set<std::string> paths;
-  std::optional<std::string> missing;
+  std::set<std::string> paths, missing;
   for (const std::string& alternative : *alternatives) {
     const auto found = match(alternative);
     TW_TRY(found);
@@ -164,10 +176,9 @@ Result<std::vector<std::string>> WebStore::glob(const std::string& pattern) {
     const std::string stem = alternative.substr(0, alternative.rfind('/', first_wildcard(alternative)) + 1);
     const Result<Listing> listing = list_bucket(stem, false);
     TW_TRY(listing);
-    if (listing->objects.empty() && listing->folders.empty()) missing = stem;
+    if (listing->objects.empty() && listing->folders.empty()) missing.insert(stem);
   }
-  if (missing && !paths.empty()) return missing_alternative(*missing, pattern);
-  return std::vector(paths.begin(), paths.end());
+  return Globbed{{paths.begin(), paths.end()}, {missing.begin(), missing.end()}};
 }
 
 }  // namespace tidewright::platform

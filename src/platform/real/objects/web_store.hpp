@@ -12,7 +12,7 @@ class WebStore final : public Objects {
  public:
   Result<std::optional<Object>> stat(const std::string& path) override;
   Result<std::vector<Object>> list(const std::string& prefix) override;
-  Result<std::vector<std::string>> glob(const std::string& pattern) override;
+  Result<Globbed> glob(const std::string& pattern) override;
   Result<> read(const Object& object, std::uint64_t offset, std::span<std::byte> to) override;
 
  private:
