@@ -196,3 +196,17 @@ def test_an_excuse_with_an_etag_is_not_a_changed_object(winds, kind):
     with stores.unreliable(folder) as server:
         server.intercept = intercept
         assert digest in run(job, f"{server.url}/days/{{0,1,2,3}}/w.nc").stderr
+
+
+def test_braces_may_offer_a_choice_of_meshes(tmp_path):
+    data = as_dataset(exact_winds()).isel(lon=slice(2, 20), lat=slice(3, 16)).rename(lon="i", lat="j")
+    lat, lon = np.meshgrid(data.j, data.i, indexing="ij")
+    data = data.drop_vars(["i", "j", "w"]).assign_coords(
+        lon=(("j", "i"), lon + lat / 10, {"units": "degrees_east"}), lat=(("j", "i"), lat + lon / 50, {"units": "degrees_north"})
+    )
+    data.u.attrs["standard_name"], data.v.attrs["standard_name"] = "eastward_wind", "northward_wind"
+    for name in ("w.nc", "grid.nc"):
+        data.to_netcdf(tmp_path / name)
+    seeds = exact_winds(region=((80, 120), (-20, 20), (300, 900)))
+    digests = {Reference(write_job(tmp_path, seeds, files=["w.nc"], wind=["u", "v"], mesh=mesh)).digest for mesh in ("grid.nc", "{grid,mesh}.nc")}
+    assert len(digests) == 1
