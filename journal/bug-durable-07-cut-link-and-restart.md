@@ -9,7 +9,7 @@
 **Cause.** The rule counted members that run as members that vote.
 
 **Fix.** If nothing changes for 10 s, one more is started if those that lack the greatest log are still no majority.
-Otherwise one of those is stopped, and goes to the end of the queue. The time doubles with each such stop, so that a
+Otherwise one of those that cannot reach it is stopped, and goes to the end of the queue. The time doubles with each such stop, so that a
 long copy can end.
 
 **Cost.** The quorum is back after some 15 s. The member beyond the cut stays out while it cannot reach the leader.

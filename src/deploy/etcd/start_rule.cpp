@@ -43,8 +43,9 @@ void add_a_voter(std::span<const Sighting> members, std::vector<bool> voters, st
   const auto worth = [&](std::size_t i) {
     return std::tuple(members[i].passes, members[i].damaged, members[i].log);
   };
-  std::size_t voting = 0, behind = 0;
-  std::optional<std::size_t> waiting, lagging;
+  std::size_t voting = 0;
+  std::vector<std::size_t> behind;
+  std::optional<std::size_t> waiting;
   for (std::size_t i = 0; i < members.size(); ++i) {
     if (!voters[i] || is_stranger(members[i], founding)) continue;
     if (!members[i].running && starts[i] == Start::wait) {
@@ -52,16 +53,15 @@ void add_a_voter(std::span<const Sighting> members, std::vector<bool> voters, st
       continue;
     }
     ++voting;
-    if (has_greatest_log(members, i)) continue;
-    ++behind;
-    if (!lagging || worth(i) < worth(*lagging)) lagging = i;
+    if (!has_greatest_log(members, i)) behind.push_back(i);
   }
   const auto is_majority = [&](std::size_t count) {
     return 2 * count > std::size_t(std::ranges::count(voters, true));
   };
   if (!waiting || (is_majority(voting) && !stuck)) return;
-  if (is_majority(behind + 1)) {
-    if (stuck && lagging) starts[*lagging] = Start::stop;
+  if (is_majority(behind.size() + 1)) {
+    // One that does reach it may merely have a slow disk.
+    for (const std::size_t i : behind) starts[i] = stuck && !known ? Start::stop : Start::wait;
     return;
   }
   if (!known) return;

@@ -68,8 +68,8 @@ TEST(StartRule, OneThatIsCutOffFromTheGreatestLogMakesWay) {
   std::vector<Sighting> members{
       {.running = true, .log = {2, 9}}, {.running = true, .log = {2, 5}}, {.log = {2, 8}}};
   EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, wait}));
-  for (const auto& voters : {unknown, all_three})
-    EXPECT_EQ(choose_starts(members, voters, true), (std::vector{wait, stop, wait}));
+  EXPECT_EQ(choose_starts(members, all_three, true), (std::vector{wait, wait, wait}));
+  EXPECT_EQ(choose_starts(members, unknown, true), (std::vector{wait, stop, wait}));
   members[1] = {.log = {2, 5}, .passes = 1};
   EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, blank}));
 }
