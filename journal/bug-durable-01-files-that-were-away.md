@@ -13,3 +13,5 @@ its size is scanned, also on a node that holds nothing. New files are numbered f
 A sync fails if its file has been moved, since what it wrote is then not in the folder.
 
 **Cost.** One `lstat` for each sync. A node lists its folder every 5 s even while it is empty.
+
+**Review.** An independent review read every path that unlinks a file, and tried removing chunk files under running nodes. It found nothing.

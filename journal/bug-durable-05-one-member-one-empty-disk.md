@@ -11,3 +11,5 @@
 **Fix.** The new registry gets the job from the other node's deed (durable-28), once that node has begun again (durable-06). Its lost copies are then made again.
 
 **Cost.** None beyond those two.
+
+**Review.** An independent review tried, in simulation, registries that were founded anew under two to seven nodes, with an empty or old disk besides. What it found is under durable-06 and durable-28.

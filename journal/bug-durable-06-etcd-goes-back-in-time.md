@@ -14,3 +14,7 @@ etcd's list of ids does not begin with its own. It reads that list after 3 s wit
 a relay with void ids had sent another node's pulses astray for good. Clients forget their epoch whenever they get no confirmed answer.
 
 **Cost.** A node that hears no coordinator reads one more key every 3 s, or more seldom in a large cluster. Beginning again loses its open legs.
+
+**Review.** An independent review tried founding etcd anew four times under a running job and two `wait`s, and in simulation while the coordinator could not reach it; the latter found three holes, which are mended and tested in `tests/unit/control/second_faults_test.cpp`.
+That coordinator went on calling, and nodes began again every second for as long as it did. A new coordinator that heard it ignored its own pulses for good. And two coordinators with the same epoch, from two foundings, both stayed.
+A pulse now names its coordinator's incarnation, and a node that begins again ignores the one that it followed. A coordinator that hears of a later one looks in etcd, and every coordinator reads the lead each 3 s. That costs 8 bytes a pulse, and that read.

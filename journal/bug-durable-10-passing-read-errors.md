@@ -13,3 +13,5 @@ read at the start too, and for a damaged one, which someone may put right. Scans
 only found damaged. What a reader may take of a node is bounded with guest-05.
 
 **Cost.** A torn or damaged file is read again a dozen times in its first hours, and then every few hours or more seldom.
+
+**Review.** An independent review tried, in simulation, disks whose reads all fail for a while, among other faults. Every chunk counted again. For bad sectors in deeds, see durable-28.

@@ -13,3 +13,5 @@ reports and a node's orders to copy are paged or bounded too. A reason is cut to
 from etcd, so a cluster of 0.4.0 in this state starts again. The network refuses a frame that is too large. A report is no longer shown to every job that ever ended.
 
 **Cost.** The protocol has changed. A node that joins needs a beat for each 4,000 jobs. Without a coordinator, `status` does not show what an ended job printed.
+
+**Review.** An independent review tried giving 900 jobs, 300 of them deleted, back to a new etcd, and read what each message may hold. It found nothing.

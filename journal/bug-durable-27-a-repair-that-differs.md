@@ -16,3 +16,7 @@ A node that had seen a difference also counted as unable to store, and so as slo
 
 **Cost.** A hole in a done job is traced to the shard's end, and not only across the hole. Its chunks are written twice, are readable only when the shard ends, and are lost with their home or
 coordinator. A member's sums are counted after its particles. etcd keeps 8 bytes a shard, up to 512 KiB a job. Sum shards' chunks have other bytes than in 0.4.0; grids do not.
+
+**Review.** An independent review tried removing, cutting and flipping the chunks of jobs with grids, seed files and ensembles in waves, all of which came back with their bits, and bringing back an old disk with legs from a run that differed.
+Those legs were counted, were completed by a repair, and were then read with exit 0. Now a copy that stops short is compared with one that reaches the confirmed last leg, and takes over its chunks, and `read` checks the digest of a whole job
+(`tests/system/test_deeds.py::test_legs_of_a_run_that_differed_give_way_to_the_confirmed_ones` and `test_a_read_of_a_whole_job_checks_its_digest`). That costs a question for each such leg, and a hash of each record that `read` prints. What is left is durable-29.

@@ -19,3 +19,8 @@ The simulator's planted loss of a job no longer lost it, and now takes the deeds
 
 **Cost.** Two new kinds of file in a data folder, which 0.4.0 ignores, and three new messages. Each holder syncs a job's deed up to three times. Done comes one round trip and one sync later.
 For 1.5 s after a node joins, and while it checks its disk, an unknown id is not yet denied. A seed file is not in the deed, so a restored job that had one cannot be traced further.
+
+**Review.** An independent review tried 3,000 simulated histories of overlapping faults (power cuts, old disks, a registry that is new, older, damaged or cut off, unreadable disks), and real clusters with grids, seed files,
+ensembles in waves, a large physics, folders of 0.4.0, full disks and 900 jobs; it found two holes, which are mended and tested in `tests/unit/control/second_faults_test.cpp`.
+One bad sector made a deed, or all of `deleted.jobs`, unreadable for good: the deed was appended to every 5 s and counted each time, and a deleted job came back. Such a file is now read sector by sector, and a write to it counts only once
+it has been read back. And a deed that was made while both chunks and etcd's hashes were missing lacked the hashes for good, so the job could not be traced again. The keepers are now asked for them first.

@@ -12,3 +12,5 @@
 A cancelled or failed job's `stored_until` falls to what living nodes hold twice.
 
 **Cost.** Those jobs' copies take room and traffic after a loss. Nothing of them is traced again.
+
+**Review.** An independent review tried a job that 0.4.0 had cancelled, and one that it had left running, through the loss of etcd and an old disk. Both kept their records, and the cancelled one its `stored_until`.

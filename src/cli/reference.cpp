@@ -38,24 +38,6 @@ void report(const std::stop_token& stop, const std::atomic<std::uint64_t>& done,
   }
 }
 
-Result<job::Digest> print(const job::Job& job, const job::TrackSource& source, job::TrajectoryRange range) {
-  job::Digest digest;
-  const auto add = [&, bytes = job.record_bytes()](const job::Track& track) {
-    for (std::size_t i = 0; i < track.steps.size(); ++i) {
-      digest.add(track.trajectory, job.timeline.time_at(track.steps[i]),
-                 ByteView(track.values).subspan(i * bytes, bytes));
-    }
-  };
-  const job::TrackSource digesting = [&](job::TrajectoryRange wanted, const job::TrackSink& sink) {
-    return source(wanted, [&](std::span<const job::Track> tracks) {
-      std::ranges::for_each(tracks, add);
-      return sink(tracks);
-    });
-  };
-  TW_TRY(exports::print_csv(job, digesting, range, stdout));
-  return digest;
-}
-
 Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& source, sums::Table& table,
                                const Options& options) {
   exports::GridRequest request = options.grid;
@@ -96,7 +78,7 @@ Result<> reference(const Options& options) {
   TW_TRY(source);
   const Result<job::Digest> digest = is_grid ? write_grid(job, *source, sums, options)
                                      : options.out.empty()
-                                         ? print(job, *source, *range)
+                                         ? exports::print_and_digest_csv(job, *source, *range, stdout)
                                          : exports::write(job, *source, {options.out, *range});
   TW_TRY(digest);
   fmt::print(stderr, "digest {}\n", digest->hex());

@@ -23,7 +23,13 @@ Result<> read(const Options& options, const client::Results& results) {
     fmt::print(stderr, "tidewright: job {} is {}, not done: these are prefixes\n", options.id,
                control::name_of(results.status().state));
   }
-  TW_TRY(exports::print_csv(results.job(), results.source(), *range, stdout));
+  const auto digest = exports::print_and_digest_csv(results.job(), results.source(), *range, stdout);
+  TW_TRY(digest);
+  if (results.complete() && range->size() == results.job().trajectories() &&
+      *digest != *results.status().digest) {
+    return failure(fmt::format("the records read have the digest {}, but the job's is {}; run `verify`",
+                               digest->hex(), results.status().digest->hex()));
+  }
   if (!results.may_be_done()) return {};
   return unavailable(fmt::format(
       "these are prefixes, but job {} may be done: neither etcd nor enough nodes can be reached to tell; "

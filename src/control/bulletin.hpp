@@ -5,12 +5,10 @@
 #include <memory>
 #include <set>
 
+#include "control/reign.hpp"
 #include "control/status.hpp"
 
 namespace tidewright::control {
-
-// The revision of the registry commit that made a coordinator. A later coordinator has a higher one.
-using Epoch = std::uint64_t;
 
 // A version is an epoch and a count, so no two coordinators use the same one.
 constexpr Epoch epoch_of(std::uint64_t version) { return version >> 24; }

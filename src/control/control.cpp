@@ -11,14 +11,14 @@ namespace tidewright::control {
 class Control::Parts final : public platform::Network::Receiver {
  public:
   Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-        EtcdFault etcd_fault, std::vector<job::Crash> crashes, std::function<void()> start_anew)
+        EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal)
       : platform_(platform),
         self_(std::move(self)),
         store_(store),
         tracer_(tracer),
         etcd_fault_(std::move(etcd_fault)),
         crashes_(std::move(crashes)),
-        start_anew_(std::move(start_anew)),
+        renewal_(std::move(renewal)),
         watch_(platform.clock),
         links_(platform.network),
         relay_(platform.clock, links_, [this](std::vector<Report> reports) { send_up(std::move(reports)); }),
@@ -116,8 +116,10 @@ class Control::Parts final : public platform::Network::Receiver {
     // No crowd explains a coordinator that is silent and refuses connections too.
     const bool is_dead = refuses(lead_address_) && now - acknowledged_at_ > 5 * pace.beat();
     if (is_dead) pace = {pace.nodes, pace.busy, std::min(pace.slack, slack_max)};
-    election_->tick(!coordinator_ && (unheard || beat_.yielding || refuses(lead_address_)), pace,
-                    is_dead ? 0s : strain_.value());
+    // A coordinator that has heard of a later one must find out which of them is void.
+    const bool discontented =
+        coordinator_ ? heard_.epoch > lead_epoch_ : unheard || beat_.yielding || refuses(lead_address_);
+    election_->tick(discontented, pace, is_dead ? 0s : strain_.value());
   }
 
   Pace own_pace() const {
@@ -164,6 +166,9 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_lead(const Lead& lead, Epoch epoch) {
+    const Reign reign{epoch, lead.incarnation};
+    if (reign == renewal_.lapsed) renewal_.lapsed = {};
+    election_->note(reign);
     if (epoch <= lead_epoch_) return;
     follow(lead.address, epoch);
     if (lead.incarnation != self_.incarnation) return;
@@ -177,13 +182,12 @@ class Control::Parts final : public platform::Network::Receiver {
     strain_.note_verdict();
     lead_address_ = address;
     lead_epoch_ = epoch;
-    election_->note_epoch(epoch);
   }
 
   void start_anew() {
-    if (!start_anew_) return;
+    if (!renewal_.start_anew) return;
     platform_.log.warn("etcd is new, or has gone back in time: this node begins again, and keeps its data");
-    std::exchange(start_anew_, nullptr)();
+    std::exchange(renewal_.start_anew, nullptr)(heard_);
   }
 
   void retire_if_deposed() {
@@ -196,8 +200,12 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_pulse(platform::Peer from, const Pulse& pulse) {
-    if (pulse.beat.epoch < beat_.epoch) return;
+    const Reign reign{pulse.beat.epoch, pulse.beat.coordinator};
+    if (reign.epoch < beat_.epoch || reign == renewal_.lapsed || reign.clashes_with(election_->reign()))
+      return;
     if (bulletin_.contradicts(pulse.news)) return election_->check_roster(bulletin_.view(), {});
+    if (reign.epoch >= heard_.epoch) heard_ = reign;
+    election_->note(reign);
     const auto own = std::ranges::find_if(pulse.directives, [&](const Directive& directive) {
       const auto entry = pulse.news.members.find(directive.node);
       return pulse.relayed || directive.node == id_ || directive.incarnation == self_.incarnation ||
@@ -215,7 +223,6 @@ class Control::Parts final : public platform::Network::Receiver {
       acknowledged_serial_ = recognised_ ? own->serial : 0;
     }
     beat_ = pulse.beat;
-    election_->note_epoch(beat_.epoch);
     // A coordinator that has not heard this node says nothing of its side.
     if (view().alive(id_) && recognised_ && own->serial > 0) election_->set_reached(beat_.reached);
     pulse_sender_ = from;
@@ -344,7 +351,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Tracer& tracer_;
   EtcdFault etcd_fault_;
   std::vector<job::Crash> crashes_;
-  std::function<void()> start_anew_;
+  Renewal renewal_;
 
   Watch watch_;
   LatenessMeter lateness_;
@@ -363,7 +370,8 @@ class Control::Parts final : public platform::Network::Receiver {
 
   std::string lead_address_;
   Epoch lead_epoch_ = 0;
-  Beat beat_;  // the last one heard
+  Reign heard_;  // the latest of which a pulse was taken in
+  Beat beat_;    // the last one heard
   platform::Peer pulse_sender_ = 0;
 
   std::uint64_t serial_ = 0, acknowledged_serial_ = 0;
@@ -375,9 +383,9 @@ class Control::Parts final : public platform::Network::Receiver {
 };
 
 Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-                 EtcdFault etcd_fault, std::vector<job::Crash> crashes, std::function<void()> start_anew)
+                 EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal)
     : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer, std::move(etcd_fault),
-                                     std::move(crashes), std::move(start_anew))) {}
+                                     std::move(crashes), std::move(renewal))) {}
 
 Control::~Control() = default;
 

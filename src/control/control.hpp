@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "control/reign.hpp"
 #include "control/tracer.hpp"
 #include "job/crash.hpp"
 #include "platform/platform.hpp"
@@ -20,11 +21,8 @@ class Control {
   using EtcdFault = std::function<std::string()>;
 
   // Fills in the disk, incarnation and standing of `self`. Calls nothing of the tracer's before it returns.
-  // `start_anew` is called if the registry turns out to be a new one, or to have gone back in time. Then the
-  // epochs and ids that this node knows are void, and its owner should replace it, with its store and tracer.
   Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-          EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {},
-          std::function<void()> start_anew = {});
+          EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {}, Renewal renewal = {});
   ~Control();
 
  private:

@@ -82,18 +82,19 @@ void Election::ask_to_join() {
 
 void Election::look() {
   waiting_ = true;
-  platform_.registry.get(keys::leadership,
-                         [this, known = epoch_](Result<std::vector<Registry::Entry>> entries) {
-                           rest();
-                           if (entries) {
-                             const auto lead = std::ranges::find(*entries, keys::lead, &Registry::Entry::key);
-                             if (lead != entries->end() && std::cmp_less(lead->revision, known))
-                               return on_lapse_();
-                             consider(*entries);
-                           } else {
-                             vigil_seen_ = 0;  // the coordinator could not have written either
-                           }
-                         });
+  platform_.registry.get(keys::leadership, [this, known = reign_](Result<std::vector<Registry::Entry>> got) {
+    rest();
+    if (!got) {
+      vigil_seen_ = 0;  // the coordinator could not have written either
+      return;
+    }
+    if (const auto lead = std::ranges::find(*got, keys::lead, &Registry::Entry::key); lead != got->end()) {
+      const Reign reign{static_cast<Epoch>(lead->revision),
+                        wire::decode<Lead>(lead->value).value_or(Lead()).incarnation};
+      if (reign.epoch < known.epoch || reign.clashes_with(known)) return on_lapse_();
+    }
+    consider(*got);
+  });
 }
 
 void Election::rest() {
@@ -162,7 +163,7 @@ void Election::take_lead(Registry::Revision lead, Registry::Revision vigil, cons
   if (vigil != 0) claim.expect.emplace_back(keys::vigil, vigil);
   waiting_ = true;
   platform_.registry.commit(
-      std::move(claim), [this, own, reason, known = epoch_](Result<Registry::Revision> revision) {
+      std::move(claim), [this, own, reason, known = reign_.epoch](Result<Registry::Revision> revision) {
         waiting_ = false;
         if (!revision) look_at_ = {};  // it may have worked, and the next look will tell
         if (!revision || *revision == 0) return;

@@ -20,7 +20,11 @@ class Election {
   void set_view(const membership::View& view, NodeId self);
   // The strength of this node's side, from a coordinator that counts it in.
   void set_reached(std::uint32_t reached) { reached_ = reached; }
-  void note_epoch(Epoch epoch) { epoch_ = std::max(epoch_, epoch); }
+  void note(Reign reign) {
+    if (reign.epoch > reign_.epoch || (reign.epoch == reign_.epoch && reign_.incarnation == 0))
+      reign_ = reign;
+  }
+  Reign reign() const { return reign_; }
   // A node that has long gone unanswered, or is told of other ids, may be one that the registry has
   // forgotten.
   void check_roster(std::shared_ptr<const membership::View> view, Duration heard_at);
@@ -50,7 +54,7 @@ class Election {
   std::function<void()> on_lapse_;
   Pace pace_;
   Duration strain_{};  // its own or the cluster's
-  Epoch epoch_ = 0;    // the highest that it has heard of
+  Reign reign_;        // the latest that it has heard of
   Duration roster_checked_at_{};
 
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined

@@ -86,13 +86,14 @@ struct Traced {
 // The part of a pulse that is the same for every node.
 struct Beat {
   Epoch epoch = 0;
-  Duration round{};  // the coordinator's watch when it was sent
+  std::uint64_t coordinator = 0;  // its incarnation
+  Duration round{};               // the coordinator's watch when it was sent
   Pace pace;
   std::uint32_t reached = 0;   // as in the vigil
   bool yielding = false;       // the coordinator would like to be replaced
   std::vector<Traced> traced;  // the jobs that every node should have started
 
-  void serialize(auto& archive) { archive(epoch, round, pace, reached, yielding, traced); }
+  void serialize(auto& archive) { archive(epoch, coordinator, round, pace, reached, yielding, traced); }
 };
 
 // From the coordinator to a relay, with a directive for each node behind it; and then to each of those.

@@ -98,4 +98,23 @@ Result<> print_csv(const job::Job& job, const job::TrackSource& source, job::Tra
   return {};
 }
 
+Result<job::Digest> print_and_digest_csv(const job::Job& job, const job::TrackSource& source,
+                                         job::TrajectoryRange range, std::FILE* out) {
+  job::Digest digest;
+  const auto add = [&, bytes = job.record_bytes()](const job::Track& track) {
+    for (std::size_t i = 0; i < track.steps.size(); ++i) {
+      digest.add(track.trajectory, job.timeline.time_at(track.steps[i]),
+                 ByteView(track.values).subspan(i * bytes, bytes));
+    }
+  };
+  const job::TrackSource digesting = [&](job::TrajectoryRange wanted, const job::TrackSink& sink) {
+    return source(wanted, [&](std::span<const job::Track> tracks) {
+      std::ranges::for_each(tracks, add);
+      return sink(tracks);
+    });
+  };
+  TW_TRY(print_csv(job, digesting, range, out));
+  return digest;
+}
+
 }  // namespace tidewright::exports

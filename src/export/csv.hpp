@@ -3,6 +3,7 @@
 
 #include <cstdio>
 
+#include "job/digest.hpp"
 #include "job/track.hpp"
 
 namespace tidewright::exports {
@@ -10,5 +11,7 @@ namespace tidewright::exports {
 // Calls the source once, and flushes `out`. After an error, what was printed ends with a whole trajectory.
 Result<> print_csv(const job::Job& job, const job::TrackSource& source, job::TrajectoryRange range,
                    std::FILE* out);
+Result<job::Digest> print_and_digest_csv(const job::Job& job, const job::TrackSource& source,
+                                         job::TrajectoryRange range, std::FILE* out);
 
 }  // namespace tidewright::exports

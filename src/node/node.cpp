@@ -15,7 +15,7 @@ struct Node::Parts {
                  .threads = settings.threads,
                  .field_memory_bytes = settings.field_memory_bytes,
                  .particle_memory_bytes = settings.particle_memory_bytes},
-                store, tracing, settings.etcd_fault, settings.crashes, settings.start_anew) {}
+                store, tracing, settings.etcd_fault, settings.crashes, settings.renewal) {}
 
   store::Store store;
   Tracing tracing;

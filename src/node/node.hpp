@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "control/reign.hpp"
 #include "job/activity.hpp"
 #include "job/crash.hpp"
 #include "platform/platform.hpp"
@@ -26,7 +27,7 @@ struct Settings {
   std::uint32_t cores = 0;                  // of the machine, which other nodes may share; 0 if unknown
   std::function<std::string()> etcd_fault;  // if it runs a member of etcd: why that has no vote, or nothing
   std::vector<job::Crash> crashes;          // of its earlier runs
-  std::function<void()> start_anew;         // see control::Control
+  control::Renewal renewal;
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
   supply::AwaitLoop await_loop;                             // the simulator has none

@@ -36,7 +36,7 @@ std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& dat
 
 // Returns whether the node should begin again.
 Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesystem::path& data,
-                        Settings settings, const Lodger& lodger) {
+                        Settings settings, const Lodger& lodger, control::Reign& lapsed) {
   spdlog::logger& log = *spdlog::default_logger_raw();
   platform::EventLoop loop;
   loop.stop_on_signals();
@@ -53,7 +53,9 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   std::mt19937_64 random(seed);
 
   bool anew = false;
-  settings.start_anew = [&] {
+  settings.renewal.lapsed = lapsed;
+  settings.renewal.start_anew = [&](control::Reign reign) {
+    lapsed = reign;
     anew |= !loop.stopped();
     loop.stop();
   };
@@ -81,8 +83,8 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
   mallopt(M_ARENA_MAX, 1);
 
-  while (true) {
-    const Result<bool> anew = serve_once(cluster, data, settings, lodger);
+  for (control::Reign lapsed;;) {
+    const Result<bool> anew = serve_once(cluster, data, settings, lodger, lapsed);
     TW_TRY(anew);
     if (!*anew) return {};
   }

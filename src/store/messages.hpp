@@ -16,8 +16,9 @@ struct Ticket {
   std::uint64_t fingerprint = 0;
   std::uint32_t bytes = 0;
   std::uint32_t attempt = 0;  // how often it has been sent, so that old answers can be told from new
+  bool confirmed = false;     // as in its CopyOrder
 
-  void serialize(auto& archive) { archive(to, key, fingerprint, bytes, attempt); }
+  void serialize(auto& archive) { archive(to, key, fingerprint, bytes, attempt, confirmed); }
 };
 
 // "Sync this chunk."

@@ -13,6 +13,7 @@ namespace {
 constexpr std::uint64_t file_bytes_max = 64 * MiB;  // a sound one has a tenth of that at most
 constexpr std::size_t unwritten_bytes_max = 16 * MiB;
 constexpr std::size_t reads_max = 8;
+constexpr std::size_t sector_bytes = 4 * KiB;
 // Papers may use the room that chunks leave free, but not the last of it.
 constexpr std::uint64_t room_left_bytes = 16 * KiB;
 
@@ -96,6 +97,32 @@ Contents contents_of(ByteView rest, JobId job, ClusterId cluster) {
   return contents;
 }
 
+struct Salvage {
+  Bytes bytes;
+  bool whole = true;
+};
+using Salvaged = std::function<void(Salvage)>;
+
+// Sector by sector, leaving out what cannot be read. Strides grow, so a file that is all bad is soon done
+// with.
+void salvage(platform::Disk& disk, const std::string& name, std::uint64_t offset, std::uint64_t stride,
+             const std::shared_ptr<Bytes>& got, const Salvaged& done) {
+  if (offset >= file_bytes_max) return done({std::move(*got), false});
+  disk.read(name, offset, sector_bytes, [=, &disk](Result<Bytes> sector) {
+    if (!sector) return salvage(disk, name, offset + stride, 2 * stride, got, done);
+    append(*got, *sector);
+    const std::uint64_t next = sector->size() < sector_bytes ? file_bytes_max : offset + sector_bytes;
+    salvage(disk, name, next, sector_bytes, got, done);
+  });
+}
+
+void read_file(platform::Disk& disk, const std::string& name, const Salvaged& done) {
+  disk.read(name, 0, file_bytes_max, [=, &disk](Result<Bytes> bytes) {
+    if (bytes) return done({std::move(*bytes)});
+    salvage(disk, name, 0, sector_bytes, std::make_shared<Bytes>(), done);
+  });
+}
+
 }  // namespace
 
 Papers::Papers(platform::Platform platform, Shelf& shelf, ClusterId cluster, std::function<void()> changed)
@@ -115,8 +142,12 @@ void Papers::on_listing(const Log::Listing& listing) {
     there.insert(job);
     const auto known = sizes_.find(job);
     if (known == sizes_.end() || known->second != size || buried_.contains(job)) unread_.insert(job);
+    if (!flawed_.contains(job)) continue;
+    sizes_[job] = size;
+    unread_.insert(job);
   }
   std::erase_if(sizes_, [&](const auto& file) { return !there.contains(file.first); });
+  std::erase_if(flawed_, [&](JobId job) { return !there.contains(job); });
   if (std::erase_if(filed_, [&](const auto& file) { return !there.contains(file.first); }) > 0) changed_();
   burials_unread_ |= burials_size_ != burials_listed_size_;
   burials_due_ = true;
@@ -194,12 +225,11 @@ void Papers::load_burials() {
   };
   if (burials_listed_size_ == 0 && burials_size_.value_or(0) == 0) return take({});
   busy_ = true;
-  platform_.disk.read(burials_name, 0, file_bytes_max, [this, take](Result<Bytes> bytes) {
-    if (bytes || burials_listed_size_ == 0) {
-      take(bytes ? ByteView(*bytes) : ByteView());
-    } else {
-      burials_size_.reset();
-    }
+  read_file(platform_.disk, burials_name, [this, take](const Salvage& got) {
+    // What cannot be read is noted again, but a file of which nothing can be read does not grow for ever.
+    if (got.whole || !got.bytes.empty() || burials_listed_size_ < 2 * sector_bytes) take(got.bytes);
+    if (!got.whole && burials_listed_size_ > 0)
+      burials_size_.reset();  // so the next listing has it read again
     finish();
   });
 }
@@ -222,24 +252,24 @@ void Papers::write_burials() {
 void Papers::load(JobId job) {
   if (buried_.contains(job)) return remove(job);
   busy_ = true;
-  const auto take = [this, job](Result<Bytes> bytes) {
-    const Contents contents = bytes ? contents_of(*bytes, job, cluster_) : Contents();
+  const auto take = [this, job](const Salvage& got) {
+    const Contents contents = contents_of(got.bytes, job, cluster_);
     if (contents.foreign && !sizes_.contains(job))
       platform_.log.warn("store: job {:016x} is another cluster's, and its files are left alone", job);
-    if (bytes) {
-      sizes_[job] = bytes->size();
+    if (got.whole) {
+      sizes_[job] = got.bytes.size();
+      flawed_.erase(job);
     } else {
-      sizes_.erase(job);  // so the next listing has it read again
+      sizes_.try_emplace(job);
+      flawed_.insert(job);
     }
     const Filed found{!contents.deed.definition.empty(), contents.deed.stamp};
     const bool is_news = !filed_.contains(job) || filed_.at(job) != found;
     set(job, is_news && unsure_.contains(job) ? Filed() : found);
     finish();
   };
-  const auto read = [this, job, take](const Result<>&) {
-    platform_.disk.read(name_of(job), 0, file_bytes_max, take);
-  };
-  if (sizes_.contains(job)) return read({});
+  const auto read = [this, job, take](const Result<>&) { read_file(platform_.disk, name_of(job), take); };
+  if (sizes_.contains(job) && !flawed_.contains(job)) return read({});
   platform_.disk.sync(name_of(job), read);  // it may be a copy that someone has just put back
 }
 
@@ -259,7 +289,7 @@ void Papers::write(JobId job, Deed deed) {
     sizes_[job] = size;
     if (!synced) return void(unsure_.insert(job));
     unsure_.erase(job);
-    set(job, filed);
+    flawed_.contains(job) ? check(job) : set(job, filed);
   });
 }
 
@@ -302,13 +332,12 @@ void Papers::read(JobId job, std::function<void(Deed)> done) {
   if (!filed_.contains(job) || buried_.contains(job)) return later_([done = std::move(done)] { done({}); });
   if (reads_ >= reads_max) return;
   ++reads_;
-  platform_.disk.read(
-      name_of(job), 0, file_bytes_max, [this, job, done = std::move(done)](Result<Bytes> bytes) {
-        --reads_;
-        Deed deed = bytes ? contents_of(*bytes, job, cluster_).deed : Deed();
-        if (filed_.contains(job) && filed_.at(job) != Filed{!deed.definition.empty(), deed.stamp}) check(job);
-        done(std::move(deed));
-      });
+  read_file(platform_.disk, name_of(job), [this, job, done = std::move(done)](const Salvage& got) {
+    --reads_;
+    Deed deed = contents_of(got.bytes, job, cluster_).deed;
+    if (filed_.contains(job) && filed_.at(job) != Filed{!deed.definition.empty(), deed.stamp}) check(job);
+    done(std::move(deed));
+  });
 }
 
 }  // namespace tidewright::store

@@ -54,6 +54,7 @@ class Papers {
   std::map<JobId, std::uint64_t> sizes_;  // of the files, as last read or written
   std::set<JobId> unread_, unwanted_;
   std::set<JobId> unsure_;  // a write failed, so what can be read of these may yet not be durable
+  std::set<JobId> flawed_;  // a read failed, so what is written to these counts only once it is read back
   std::map<JobId, Deed> unwritten_;
   JobId scrubbed_ = 0;
   std::size_t reads_ = 0;

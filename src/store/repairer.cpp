@@ -23,7 +23,7 @@ void Repairer::copy(const CopyOrder& order) {
   std::deque<CopyOrder>& orders = order.spare ? spare_ : urgent_;
   const auto same = std::ranges::find_if(orders, [&](const CopyOrder& other) {
     return other.job == order.job && other.shard == order.shard && other.to == order.to &&
-           other.end_leg == order.end_leg;
+           other.end_leg == order.end_leg && other.confirmed == order.confirmed;
   });
   if (same == orders.end() && orders.size() < orders_max) orders.push_back(order);
   advance();
@@ -61,7 +61,11 @@ bool Repairer::send_next(std::deque<CopyOrder>& orders) {
     order.first_leg = key.leg + 1;
     if (!flights_.try_emplace({order.to, key}, Flight{entry.bytes, order.spare}).second) continue;
     flying_bytes_ += entry.bytes;
-    courier_.deliver({.to = order.to, .key = key, .fingerprint = entry.fingerprint, .bytes = entry.bytes},
+    courier_.deliver({.to = order.to,
+                      .key = key,
+                      .fingerprint = entry.fingerprint,
+                      .bytes = entry.bytes,
+                      .confirmed = order.confirmed},
                      nullptr);
     return true;
   }

@@ -165,6 +165,12 @@ void Shelf::put(SharedBytes chunk, std::function<void(Verdict)> done) {
   write(header.key, chunk);
 }
 
+void Shelf::withdraw(const Ticket& ticket) {
+  const Entry* held = inventory_.find(ticket.key);
+  if (held != nullptr && held->fingerprint != ticket.fingerprint)
+    drop(ticket.key, Place(held->place), "it differs from the results that were confirmed");
+}
+
 void Shelf::write(ChunkKey key, const SharedBytes& chunk) {
   log_.write(key.job, chunk, [this, key, chunk](Result<Place> place) {
     Verdict verdict{Kind::stored};

@@ -49,6 +49,10 @@ struct Store::Parts final : platform::Network::Receiver {
     const std::optional<ChunkHeader> header = check_chunk(*put.chunk);
     if (!header || header->key != put.ticket.key || header->fingerprint != put.ticket.fingerprint) return;
     shelf.put(put.chunk, [this, from, ticket = put.ticket](Verdict verdict) {
+      if (verdict.kind == Verdict::Kind::differs && ticket.confirmed) {
+        shelf.withdraw(ticket);
+        verdict = {Verdict::Kind::wait};  // so it is sent again
+      }
       answer(from, ticket, std::move(verdict));
     });
   }

@@ -32,10 +32,11 @@ struct CopyOrder {
   std::uint32_t shard = 0;
   std::uint32_t first_leg = 0, end_leg = 0;
   NodeId to = no_node;
-  bool spare = false;  // a third copy: it goes slowly, and gives way to everything else
+  bool spare = false;      // a third copy: it goes slowly, and gives way to everything else
+  bool confirmed = false;  // these are a done job's results, and take the place of chunks that differ
 
   auto operator<=>(const CopyOrder&) const = default;
-  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, to, spare); }
+  void serialize(auto& archive) { archive(job, shard, first_leg, end_leg, to, spare, confirmed); }
 };
 
 class Store final : public Keeper {

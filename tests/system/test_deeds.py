@@ -6,8 +6,9 @@ import signal
 
 import golden
 import numpy as np
+import pytest
 import wind_files
-from harness import Reference, tidewright, until, write_job
+from harness import GatedJob, Reference, tidewright, tracks, until, write_job
 from test_grids import smoke_job
 from test_grids_cluster import digest
 
@@ -91,3 +92,56 @@ def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cl
         path.with_suffix(".away").rename(path)
     assert cluster.wait(job_id)["digest"] == truth.digest
     assert cluster.read(job_id) == truth.csv
+
+
+def done_unlike_its_first_leg(start_cluster, tmp_path):
+    """A done job, its records, and two data folders with a first leg from a run that differed."""
+    cluster, job = start_cluster(2), GatedJob(tmp_path)
+    source, sign = tmp_path / "gated.cpp", tmp_path / "differs"
+    step = "tw::rk4(p, field, dt);"
+    source.write_text(source.read_text().replace(step, f'{step} if (p.time > 0.2 && p.time < 0.21 && access("{sign}", F_OK) == 0) tw::rk4(p, field, dt);'))
+    job_id = job.start(cluster)
+    cluster.down()
+    old = [shutil.move(cluster.node_folder(node) / "data", tmp_path / f"old{node}") for node in (0, 1)]
+    sign.touch()
+    job.let_through()
+    cluster.up().wait(job_id)
+    sign.unlink()
+    records = cluster.read(job_id)
+    cluster.down()
+    return cluster, job_id, records, old
+
+
+def test_legs_of_a_run_that_differed_give_way_to_the_confirmed_ones(start_cluster, tmp_path):
+    cluster, job_id, records, old = done_unlike_its_first_leg(start_cluster, tmp_path)
+    shutil.rmtree(cluster.node_folder(0) / "data")
+    shutil.move(old[0], cluster.node_folder(0) / "data")
+    cluster.up().wait(job_id)
+    until(lambda: cluster("verify", job_id, expect=None).returncode == 0, "both copies are the same", 60)
+    cluster.down()
+    shutil.rmtree(cluster.node_folder(1) / "data")
+    cluster.up().wait(job_id)
+    assert cluster.read(job_id) == records
+
+
+def put_the_other_first_leg_everywhere(cluster, old):
+    for node, folder in enumerate(old):
+        for file in folder.glob("*.chunks"):
+            shutil.copy(file, cluster.node_folder(node) / "data" / f"{file.name[:16]}-f0000000000.chunks")
+    cluster.up()
+
+
+def test_a_read_of_a_whole_job_checks_its_digest(start_cluster, tmp_path):
+    cluster, job_id, _, old = done_unlike_its_first_leg(start_cluster, tmp_path)
+    put_the_other_first_leg_everywhere(cluster, old)
+    cluster.wait(job_id)
+    assert "but the job's is" in cluster("read", job_id, expect=1).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="durable-29: only a shard's last leg is held to what was confirmed")
+def test_a_part_of_a_job_is_never_read_from_a_run_that_differed(start_cluster, tmp_path):
+    cluster, job_id, records, old = done_unlike_its_first_leg(start_cluster, tmp_path)
+    put_the_other_first_leg_everywhere(cluster, old)
+    cluster.wait(job_id)
+    got = cluster("read", job_id, "--ids", "0:1", expect=None)
+    assert got.returncode != 0 or tracks(got.stdout)[0] == tracks(records)[0]

@@ -8,6 +8,7 @@ namespace tidewright::control {
 namespace {
 
 constexpr std::size_t outcome_sums_max = 65536;  // they go into one write to the registry
+constexpr std::size_t leftovers_at_once = 256;
 
 std::uint32_t count_copies(const std::vector<NodeId>& holders, const membership::View& view,
                            bool several_hosts) {
@@ -42,6 +43,7 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
     holder_changes_ += has_holdings(node) ? 0 : 1;
     shards_of_[node].insert(shard);
   } else if (const auto held = shards_of_.find(node); held != shards_of_.end()) {
+    std::erase(shards_[shard].compared, node);
     held->second.erase(shard);
     if (held->second.empty()) shards_of_.erase(held);
   }
@@ -62,7 +64,7 @@ void Catalog::on_hosts_change() {
 }
 
 void Catalog::set_done() {
-  if (!std::exchange(done_, true) && conflict_) on_hosts_change();
+  if (!std::exchange(done_, true)) on_hosts_change();
 }
 
 std::size_t Catalog::outcome_sums() const { return std::min(shards_.size(), outcome_sums_max); }
@@ -144,6 +146,7 @@ bool Catalog::refresh(const membership::View& view, bool several_hosts) {
     std::tie(cover.first_missing, cover.first_single, cover.first_double) =
         std::tie(first_with[0], first_with[1], first_with[2]);
     for (const Copy& copy : shard.copies) {
+      if (done_ && copy.end_leg < legs_) uneven_.insert(index);
       if (!counts(index, copy, view) || copy.end_leg <= cover.reached) continue;
       cover.reached = copy.end_leg;
       cover.tally = copy.tally;
@@ -174,6 +177,34 @@ std::vector<Catalog::Stretch> Catalog::stretches(std::uint32_t shard, const memb
     stretches.push_back(std::move(stretch));
   }
   return stretches;
+}
+
+std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& view) {
+  std::vector<Leftover> found;
+  while (!uneven_.empty() && found.size() < leftovers_at_once) {
+    const std::uint32_t index = uneven_.extract(uneven_.begin()).value();
+    Shard& shard = shards_[index];
+    const Copy* longest = nullptr;
+    for (const Copy& copy : shard.copies) {
+      if (copy.end_leg == legs_ && counts(index, copy, view) &&
+          (!longest || copy.first_leg < longest->first_leg))
+        longest = &copy;
+    }
+    if (longest == nullptr) continue;
+    const std::vector<NodeId> before = shard.compared;
+    for (const Copy& copy : shard.copies) {
+      if (copy.end_leg == legs_ || copy.end_leg <= longest->first_leg || !view.alive(copy.node)) continue;
+      if (std::ranges::count(before, copy.node) > 0) continue;
+      found.push_back(
+          {index, std::max(copy.first_leg, longest->first_leg), copy.end_leg, copy.node, longest->node});
+      shard.compared.push_back(copy.node);
+    }
+  }
+  return found;
+}
+
+void Catalog::compare_again(std::uint32_t shard) {
+  if (!std::exchange(shards_[shard].compared, {}).empty()) uneven_.insert(shard);
 }
 
 std::uint32_t Catalog::reach_of(NodeId node, std::uint32_t shard) const {

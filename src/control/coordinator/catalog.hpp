@@ -74,6 +74,15 @@ class Catalog {
   // What a done job's shard must come to if it is traced again. Nothing if that cannot be told.
   std::optional<std::uint64_t> outcome(std::uint32_t shard) const;
 
+  // Of a done job: a copy that stops short may be left from a run that differed, and its tally cannot tell.
+  // Gives each once, as far as a copy that reaches the end overlaps it.
+  struct Leftover {
+    std::uint32_t shard = 0, first_leg = 0, end_leg = 0;
+    NodeId node = no_node, source = no_node;
+  };
+  std::vector<Leftover> take_leftovers(const membership::View& view);
+  void compare_again(std::uint32_t shard);
+
   // A shard and a leg for which two nodes, living or not, have given different tallies.
   std::optional<std::pair<std::uint32_t, std::uint32_t>> conflict() const { return conflict_; }
 
@@ -88,6 +97,7 @@ class Catalog {
     std::vector<Copy> copies;
     Cover cover;
     bool stale = false;
+    std::vector<NodeId> compared;  // whose leftovers have been given
   };
   bool counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const;
   std::size_t outcome_sums() const;
@@ -98,6 +108,7 @@ class Catalog {
   std::vector<Shard> shards_;
   std::map<NodeId, std::set<std::uint32_t>> shards_of_;
   std::vector<std::uint32_t> stale_;
+  std::set<std::uint32_t> uneven_;  // shards that may have leftovers
   Shortfall shortfall_;
   Totals totals_;
   std::uint32_t shards_with_single_ = 0;

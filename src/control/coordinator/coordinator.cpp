@@ -184,7 +184,8 @@ void Coordinator::pulse() {
   take_stock();
   OrdersByNode orders = reconcile();
 
-  Beat beat{.yielding = is_slow() || tenure_.unanswered_for() > yield_after + pace.slack};
+  Beat beat{.coordinator = self_.incarnation,
+            .yielding = is_slow() || tenure_.unanswered_for() > yield_after + pace.slack};
   std::vector<Nodes::Definition> definitions;
   for (auto& [id, supervisor] : supervisors_) {
     if (!supervisor.is_traced()) continue;

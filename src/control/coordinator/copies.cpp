@@ -74,6 +74,22 @@ std::vector<std::uint32_t> Copies::take_stuck(const Census& census) {
   return stuck;
 }
 
+// A spare or a repair would make a leftover look like a whole copy. So this comes first, and again with each
+// order that mend() is about to give.
+void Copies::compare_leftovers(Catalog& catalog, const Census& census, OrdersByNode& orders) {
+  for (std::uint32_t index = 0; catalog.has_single_copies() && index < shards_.size(); ++index) {
+    const Shard& shard = shards_[index];
+    if (shard.leg < legs_ && census.now - shard.since >= repair_grace + census.pace.slack &&
+        census.now - shard.ordered_at >= repeat_after) {
+      catalog.compare_again(index);
+    }
+  }
+  for (const auto& [shard, first_leg, end_leg, node, source] : catalog.take_leftovers(census.view)) {
+    orders[source].copy.push_back({id_, shard, first_leg, end_leg, node, false, true});
+    spares_at_ = census.now;
+  }
+}
+
 void Copies::add_spares(const Catalog& catalog, const Census& census, OrdersByNode& orders) {
   if (census.now - spares_at_ < repeat_after) return;
   spares_at_ = census.now;

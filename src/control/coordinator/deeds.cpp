@@ -12,6 +12,7 @@ using store::Stamp;
 constexpr std::size_t jobs_per_pulse_max = 32, bytes_per_pulse_max = 2 * MiB;
 constexpr std::size_t fetches_max = 8, burials_per_pulse_max = 64;
 constexpr std::size_t spare_keepers_max = 8;
+constexpr std::size_t turns_max = 3;  // of a fetch, before it makes way
 constexpr Duration another_keeper_after = 1s;
 constexpr Duration fetch_again_after = 2s;
 constexpr Duration gathering_max = 10s;
@@ -130,6 +131,11 @@ std::vector<NodeId> Deeds::keepers(Kept& kept, const Supervisor& job, Stamp stam
   return nodes;
 }
 
+// A done deed is never replaced, so one without outcomes is written only once the keepers have been asked.
+bool Deeds::may_yet_fetch_outcomes(JobId id) const {
+  return best(id).rank >= Rank::finished && (!fetches_.contains(id) || fetches_.at(id).turn < turns_max);
+}
+
 // Returns whether there was nothing to send, nor to wait for.
 bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   const JobId id = job.id();
@@ -158,7 +164,7 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
     content.outcomes = job.catalog().outcomes();
   } else if (stamp.rank == Rank::done) {
     const SharedBytes outcomes = book_.outcomes(id);
-    if (!outcomes && !book_.has_lost(keys::outcomes(id))) return false;
+    if (!outcomes && (!book_.has_lost(keys::outcomes(id)) || may_yet_fetch_outcomes(id))) return false;
     if (outcomes) content.outcomes = *outcomes;
   }
   whole.deed.record = part.deed.record = stored::encode(content);
@@ -213,7 +219,8 @@ void Deeds::restore(bool gathering) {
   std::erase_if(returning_, [this](const auto& each) { return !is_returning(each.first); });
   const std::set<JobId> lacking = book_.lacking();
   std::erase_if(fetches_, [&](const auto& each) {
-    const bool is_stuck = each.second.turn > 3 && now > each.second.due && fetches_.size() >= fetches_max;
+    const bool is_stuck =
+        each.second.turn > turns_max && now > each.second.due && fetches_.size() >= fetches_max;
     return is_stuck || (!returning_.contains(each.first) && !lacking.contains(each.first));
   });
 
@@ -254,7 +261,9 @@ void Deeds::on_fetched(FetchedDeed fetched) {
   if (stored::unwrap(fetched.deed.definition))
     got.definition = std::make_shared<const Bytes>(std::move(fetched.deed.definition));
   auto kept = stored::decode<KeptRecord>(fetched.deed.record);
-  if (kept && kept->record.status.id == fetched.job && fetched.deed.stamp.replaces(got.stamp)) {
+  const bool says_more = fetched.deed.stamp.replaces(got.stamp) ||
+                         (got.kept && got.kept->outcomes.empty() && fetched.deed.stamp == got.stamp);
+  if (kept && kept->record.status.id == fetched.job && says_more) {
     got.kept = std::move(*kept);
     got.stamp = fetched.deed.stamp;
   }

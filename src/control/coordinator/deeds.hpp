@@ -56,6 +56,7 @@ class Deeds {
   store::Stamp best(JobId id) const;
   bool is_twice(JobId id, store::Stamp stamp) const;
   std::vector<NodeId> keepers(Kept& kept, const Supervisor& job, store::Stamp stamp);
+  bool may_yet_fetch_outcomes(JobId id) const;
   bool send(const Supervisor& job, const JobRecord& record, store::Stamp stamp);
   void fetch(JobId id);
   void take(JobId id, const Fetch& got);

@@ -8,7 +8,7 @@
 namespace tidewright::control {
 
 // A check costs etcd's members milliseconds, and one serves all who asked before it began.
-constexpr Duration between_checks_min = 40ms;
+constexpr Duration between_checks_min = 40ms, between_checks_max = 3s;
 
 Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch, std::uint64_t incarnation)
     : platform_(platform),
@@ -39,8 +39,8 @@ void Tenure::commit(platform::Registry::Transaction transaction, std::function<v
       deposed_ = went_back_ = true;
       revision = unavailable("the coordinator is changing");
     } else if (revision) {
-      // In so long a silence another registry may have been founded, whose lead has the same revision.
-      if (platform_.clock.now() - held_at_ > 3s && latest_ > static_cast<Revision>(epoch_)) read_lead([] {});
+      // Another registry may have been founded, whose lead has the same revision.
+      if (platform_.clock.now() - check_due_ > between_checks_max) read_lead([] {});
       latest_ = std::max(latest_, *revision);
       held_at_ = std::max(held_at_, began);
       answered_at_ = watch_.now();

@@ -47,7 +47,7 @@ class Tenure {
 
   bool deposed_ = false, went_back_ = false, writing_vigil_ = false, checking_ = false;
   Duration answered_at_;
-  platform::Instant held_at_, checked_at_ = held_at_, check_due_ = held_at_, vigil_due_;
+  platform::Instant held_at_, checked_at_ = held_at_, vigil_due_, check_due_ = vigil_due_;
   std::unique_ptr<platform::Alarm> check_alarm_;
 };
 

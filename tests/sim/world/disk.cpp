@@ -33,7 +33,12 @@ void Disk::read(const std::string& name, std::uint64_t offset, std::size_t size,
     if (drive_.unreadable) return done(failure(name + ": Too many open files"));
     const ByteView all = found->second.bytes;
     const ByteView rest = all.subspan(std::min<std::uint64_t>(offset, all.size()));
-    done(Bytes(rest.begin(), rest.begin() + std::min(size, rest.size())));
+    const std::size_t bytes = std::min(size, rest.size());
+    if (const auto bad = drive_.bad_sectors.find(name); bad != drive_.bad_sectors.end() && bytes > 0) {
+      if (offset / (4 * KiB) <= bad->second && bad->second <= (offset + bytes - 1) / (4 * KiB))
+        return done(failure(name + ": Input/output error"));
+    }
+    done(Bytes(rest.begin(), rest.begin() + bytes));
   });
 }
 

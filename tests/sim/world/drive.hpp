@@ -47,7 +47,9 @@ class Drive {
   bool hides_fullness = false;  // as when another user of the filesystem takes the room at the last moment
   double sync_failure_chance = 0;
   bool unreadable = false;  // every read fails, as when a process is out of descriptors
-  bool sync_lies = false;   // says that it synced, and does not: for showing that a checker can fail
+  // Files with a bad sector, and its number: every read that touches those 4 KiB fails.
+  std::map<std::string, std::uint64_t> bad_sectors;
+  bool sync_lies = false;  // says that it synced, and does not: for showing that a checker can fail
 
  private:
   File* any_file_with_bytes();

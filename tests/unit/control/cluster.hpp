@@ -113,20 +113,22 @@ class Cluster final : private platform::Network::Receiver {
     EXPECT_TRUE(await([&] { return is_whole(); }, 10s));
   }
 
-  void start(std::size_t index) {
+  void start(std::size_t index, Reign lapsed = {}) {
     Node& node = nodes[index];
     sim::Process& process = node.machine->start();
     node.store = &process.host<store::Store>(process.platform(), node.cluster_id);
     node.tracer = &process.host<PretendTracer>(process.clock, *node.store);
     const std::string host = "host" + std::to_string(index / nodes_per_host_);
+    const auto start_anew = [this, index](Reign reign) {
+      world.after(0s, [this, index, reign] {
+        if (nodes[index].machine->running() == nullptr) return;
+        nodes[index].machine->kill();
+        start(index, reign);
+      });
+    };
     process.host<Control>(process.platform(), membership::Member{node.machine->address, host}, *node.store,
-                          *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(), [this, index] {
-                            world.after(0s, [this, index] {
-                              if (nodes[index].machine->running() == nullptr) return;
-                              nodes[index].machine->kill();
-                              start(index);
-                            });
-                          });
+                          *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(),
+                          Renewal{start_anew, lapsed});
   }
 
   bool await(const std::function<bool()>& condition, Duration limit) {
