@@ -17,3 +17,6 @@ every step in three dimensions by numpy alone.
 
 **Cost.** Bits change for particles whose step met a closed face. On a busy machine, a run whose steps rarely change cell took the same time, and one
 with steps of a quarter of a cell about a fifth more.
+
+**Review.** An independent review tried random coasts and thin walls in two and three dimensions, with steps of up to eight cells, and no particle
+went ashore.

@@ -14,3 +14,12 @@ of land, and keeps its bits. If one of its stages or its end is on land, or the 
 `test_random_coasts` covers both kinds of fold and three kinds of pole.
 
 **Cost.** Such a step is worked out both ways: within 2° of the pole a run took a third to a half longer. Bits change beside land there.
+
+The step that follows the wind east and north could still jump a closed face between two wet cells. Now open faces must lead to its end, from the end
+of the step in index space. An end that is a hair beyond one, as on a flow's line of symmetry over the pole, is drawn in. Where a fold runs through
+the centres, the two copies of its last cells could differ by rounding, and a particle beside a wall was found beyond it, so they are made equal. The
+tests are `test_random_walls_at_a_fold_and_near_a_pole` and `test_a_line_of_symmetry_over_the_pole_holds_nothing_up`. The time that this takes was not
+measured.
+
+**Review.** An independent review tried random coasts and walls at both kinds of fold and three kinds of pole, in two and three dimensions, and at the
+folds with coordinates that were floats or up to 0.003° off. It found those two holes.

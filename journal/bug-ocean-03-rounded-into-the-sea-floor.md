@@ -14,3 +14,9 @@ tell.
 The margin of x and y grows where the cell's coordinates need it.
 
 **Cost.** That of ocean-01. Bits change in cells under about 100 m on a sphere, for steps that end within the margin.
+
+With `top_and_bottom = "reflect"`, a step through an open surface was mirrored into the floor of a shallow column. The mirror image now stops at the
+first closed face (`test_an_open_surface_mirrors_no_particle_into_the_sea_floor`).
+
+**Review.** An independent review tried random floors near poles and folds, and the three schemes with a surface that reflects, which showed that
+hole.

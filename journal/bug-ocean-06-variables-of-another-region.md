@@ -13,3 +13,9 @@ same index, which is how merged files label them. A whole cell's offset is never
 too.
 
 **Cost.** `submit` reads the coordinates of each variable once. It was not measured.
+
+Currents that have no longitudes of their own may still number their columns and rows. If those of u and v begin further apart than a face and a
+centre can, the job is refused (`test_currents_that_were_cut_from_other_columns_are_refused`). Numbers with no units that begin at 0 are not compared.
+
+**Review.** An independent review tried a v from elsewhere in NEMO's, ROMS's and MITgcm's layouts, labels that are mostly blank, and currents with
+only numbered columns, which showed that hole.

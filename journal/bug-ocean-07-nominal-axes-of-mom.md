@@ -14,3 +14,12 @@ file count even if nothing names them.
 
 **Cost.** MOM's output on a plain grid north of 65 N needs that key, if it names a `geolon` that it lacks. Nominal axes whose file says nothing of
 other longitudes cannot be told from true ones.
+
+That fix first took any array in degrees with "lon" in its name for the grid's own. So sound files on true axes were refused for an
+`alongshore_angle`, or traced 50 km wrong on a `source_lon`. Now an array that nothing names counts only if it has a name that models give their
+grids, and beside an axis that says it is true, only if it is over a cell away at many points, as a regridded one is not. Other longitudes beside an
+axis that does not say so are refused, and so are axes that reach beyond 65 N and whose `long_name` says "nominal". The tests are
+`test_data_in_degrees_are_not_taken_for_the_grid` and `test_axes_that_the_file_puts_in_doubt_need_a_key`.
+
+**Review.** An independent review tried ten sound files with data in degrees or stale names in `coordinates`, of which the first fix refused four and
+moved three.

@@ -17,3 +17,8 @@ outer columns and last rows are dropped when the seam and the fold are looked fo
 corner, and are now no cell.
 
 **Cost.** Reading a mesh of 1.8 million points took 0.2 to 0.4 s more, on top of 0.5 to 0.8 s.
+
+A placeholder within four cells of its true place survived, and held 7 of 600 particles nearby. A point is now also missing if it lies between its
+neighbours along neither axis (`test_a_placeholder_close_to_its_true_place_holds_no_particle`). This rule was not tried on ORCA's published meshes.
+
+**Review.** An independent review tried placeholders in points, rows and columns, near and far, and sound meshes whose cells grow twelvefold at once.

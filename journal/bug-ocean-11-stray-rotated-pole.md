@@ -13,3 +13,6 @@ units say that it is true, the job is refused, unless the file has longitudes fo
 that nothing names, neither is taken.
 
 **Cost.** Rotated axes that are labelled like true ones need the `standard_name` "grid_longitude".
+
+**Review.** An independent review tried true axes of several names beside a pole, a map or both kinds of mapping. A file whose first mapping is
+`latitude_longitude` was refused, though 0.4.0 traced it rightly; it is accepted again.

@@ -13,3 +13,6 @@ arrays from which the mesh was made, by samples, and in all of `mask_rho`. ROMS'
 
 **Cost.** `submit` opens each file a second time if its mesh or mask is in the wind's files, and is not the wind's own coordinates. It was not
 measured.
+
+**Review.** An independent review tried later files of another region, with longitudes in another range, without their grid, and without
+`standard_name`s. Each was refused or kept its bits, as it should.

@@ -25,6 +25,7 @@ std::uint64_t mixed(std::uint64_t z) {
 
 Placer::Placer(const job::Job& job)
     : job_(job),
+      mesh_(job.field.mesh ? field::Grid::of(job.field) : nullptr),
       whole_{.count = job.seeding.count,
              .region = job.seeding.region,
              .height = job.seeding.height,
@@ -60,6 +61,15 @@ field::Vec Placer::draw(const job::Release& release, std::uint64_t id, std::uint
   return position;
 }
 
+// A mesh may have holes that are too small for the check of a region to find.
+field::Vec Placer::draw_on_grid(const job::Release& release, std::uint64_t id) const {
+  field::Vec position = draw(release, id, 0);
+  for (std::uint64_t attempt = 1;
+       mesh_ && attempt < attempts_max && !mesh_->has_cell_at(position[0], position[1]); ++attempt)
+    position = draw(release, id, attempt);
+  return position;
+}
+
 job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
   const job::Seeding& seeding = job_.seeding;
   const auto step_in = [&](job::Span period, std::uint64_t nth, std::uint64_t count) {
@@ -69,14 +79,14 @@ job::Seed Placer::place(std::uint64_t id, const job::Seed* row) const {
   };
   if (id < seeding.continued) return *row;
   if (firsts_.empty()) {
-    job::Seed seed = row ? *row : job::Seed{draw(whole_, id, 0)};
+    job::Seed seed = row ? *row : job::Seed{draw_on_grid(whole_, id)};
     if (seeding.release) seed.release = step_in(*seeding.release, id, seeding.count);
     return seed;
   }
   const job::Release& release = release_of(id);
   const std::size_t nth = &release - seeding.releases.data();
   const std::size_t source = sources_.empty() ? nth : sources_[nth];
-  job::Seed seed{draw(release, id, 0), step_in(release.period, id - firsts_[nth], release.count)};
+  job::Seed seed{draw_on_grid(release, id), step_in(release.period, id - firsts_[nth], release.count)};
   for (const std::string& column : seeding.columns) {
     seed.values.push_back(column == "mass"     ? release.mass / static_cast<double>(release.count)
                           : column == "source" ? static_cast<double>(source)

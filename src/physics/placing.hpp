@@ -23,11 +23,13 @@ class Placer {
   const job::Release& release_of(std::uint64_t id) const;
   double fraction(std::uint64_t id, int axis, std::uint64_t attempt) const;
   field::Vec draw(const job::Release& release, std::uint64_t id, std::uint64_t attempt) const;
+  field::Vec draw_on_grid(const job::Release& release, std::uint64_t id) const;
 
   const job::Job& job_;
-  job::Release whole_;                 // for a job that has no releases
-  std::vector<std::uint64_t> firsts_;  // each release's first id
-  std::vector<std::size_t> sources_;   // and its number, if an earlier job has given some out
+  std::unique_ptr<const field::Grid> mesh_;  // null if the grid has axes
+  job::Release whole_;                       // for a job that has no releases
+  std::vector<std::uint64_t> firsts_;        // each release's first id
+  std::vector<std::size_t> sources_;         // and its number, if an earlier job has given some out
 };
 
 }  // namespace tidewright::physics

@@ -35,17 +35,21 @@ def noise(points, seed, scale):
     return np.sin(points @ waves + np.arange(12)).sum(-1) / 6
 
 
-def write_sea(folder, shape, columns, rows, cells_a_step):
-    """NEMO's layout. Currents diverge at random, so they press particles onto every coast and into every corner."""
+def write_sea(folder, shape, columns, rows, cells_a_step, has_walls=False):
+    """NEMO's layout. Currents diverge at random, so they press particles onto every coast and into every corner.
+
+    Walls are closed faces between the waters in which `wet` is 1 and 2.
+    """
     corner, centre = at(shape, columns, rows), lambda di=0, dj=0: at(shape, columns, rows, di - 0.5, dj - 0.5)
     width = np.median(np.linalg.norm(centre(0, 1) - centre(), axis=-1))
     is_wet = lambda *to: noise(centre(*to), 1, width / 2) < 0.2
-    fields = {"wet": (YX, 1.0 * is_wet())}
+    body = lambda *to: is_wet(*to) * (1.0 + has_walls * (noise(centre(*to), 7, 2 * width) < 0))
+    fields = {"wet": (YX, body())}
     for name, to, face in (("u", (1, 0), centre(0.5, 0)), ("v", (0, 1), centre(0, 0.5))):
         way = centre(*to) - centre()
         flow = np.stack([noise(face, seed, 3 * width) for seed in (2, 3, 4)], -1)
         speed = (flow * way).sum(-1) / (np.linalg.norm(way, axis=-1) + 1e-30) * cells_a_step * width * RADIUS / STEP
-        fields[name] = current(YX, np.where(is_wet() & is_wet(*to), speed, np.nan))
+        fields[name] = current(YX, np.where(is_wet() & (body() == body(*to)), speed, np.nan))
     field = saved(folder, xr.Dataset(fields | lon_lat("glamf gphif", YX, corner)))
     return field | {"staggering": "nemo", "coordinates": ["glamf", "gphif"], "scalars": ["wet"]}, is_wet()
 
@@ -69,6 +73,56 @@ def test_random_coasts(tmp_path, sea, scheme, cells_a_step):
     rows = traced(job)
     assert len(rows) > 300 * DAYS / 2
     assert rows[:, 5].max() == 0
+    np.testing.assert_array_equal(traced(job, "--fast"), rows)
+
+
+@pytest.mark.parametrize(("scheme", "cells_a_step"), [("rk4", 4), ("euler", 1.5)])
+@pytest.mark.parametrize("sea", list(SEAS)[1:6])
+def test_random_walls_at_a_fold_and_near_a_pole(tmp_path, sea, scheme, cells_a_step):
+    (shape, columns, rows, first_row), random = SEAS[sea], np.random.default_rng(5)
+    field, wet = write_sea(tmp_path, shape, columns, rows, cells_a_step, has_walls=True)
+    if "fold" in sea:  # whose halves need not agree to the last digit
+        rough = xr.load_dataset(tmp_path / "sea.nc")
+        rough.gphif.values += random.normal(0, 1e-4, rough.gphif.shape) * (np.arange(rows) == rows - 1)[:, None]
+        saved(tmp_path, rough)
+    j, i = random.permutation(np.argwhere(wet[first_row + 1 : -1, 1:-1]))[:1000].T
+    seeds = np.stack(degrees(shape(i + 0.5, first_row + j + 0.5)), -1)
+    (tmp_path / "jumps.py").write_text(
+        "import tidewright as tw\n@tw.physics(jumps=0.0, body=0.0)\ndef jumps(p, field, dt):\n"
+        "    body = field.scalar('wet', p)\n    if p.body > 0 and p.body != body:\n        p.jumps += 1\n"
+        f"    p.body = body\n    tw.{scheme}(p, field, dt)\n"
+    )
+    rows = traced(job := write_job(tmp_path, field, seeds, physics={"source": "jumps.py"}, tuning={"brick": [13, 7]}))
+    assert rows[:, 5].max() == 0
+    np.testing.assert_array_equal(traced(job, "--fast"), rows)
+
+
+def test_a_line_of_symmetry_over_the_pole_holds_nothing_up(tmp_path):
+    """No water crosses the meridians of 0 and 180 degrees, so their faces are as good as closed."""
+    east, north = np.arange(0, 360, 5), np.arange(60, 91, 2)
+    u = np.outer(np.sin(np.radians(north[1:] - 1)), np.sin(np.radians(east))).round(12)
+    v = np.outer(np.ones(len(north)), np.cos(np.radians(east + 2.5)))
+    axes = [axis("Xp1", east, "degrees_east"), axis("X", east + 2.5, "degrees_east")]
+    axes += [axis("Yp1", north, "degrees_north"), axis("Y", north[1:] - 1, "degrees_north")]
+    sea = xr.Dataset({"u": current(("Y", "Xp1"), u), "v": current(("Yp1", "X"), v)}, {a[0]: a for a in axes})
+    on, beside = traced(write_job(tmp_path, saved(tmp_path, sea), [[0, 87], [1e-3, 87]]))[DAYS :: DAYS + 1]
+    assert abs(on[2]) > 179
+    assert abs(on[3] - beside[3]) < 1e-3
+
+
+@pytest.mark.parametrize("scheme", SCHEMES)
+def test_an_open_surface_mirrors_no_particle_into_the_sea_floor(tmp_path, scheme):
+    sides, levels = np.arange(4.0), np.arange(6.0)
+    axes = [axis(name + "p1", sides, axis=name) for name in "XY"] + [axis(name, sides[1:] - 0.5, axis=name) for name in "XY"]
+    axes += [axis("Zp1", levels, positive="down"), axis("Z", levels[1:] - 0.5, positive="down")]
+    w = np.full((6, 3, 3), np.nan)
+    w[0] = np.linspace(0.5, 9, 9).reshape(3, 3) / STEP  # all below the first layer is rock
+    variables = {"u": current(("Z", "Y", "Xp1"), np.zeros((5, 3, 4))), "v": current(("Z", "Yp1", "X"), np.zeros((5, 4, 3)))}
+    variables["w"] = current(("Zp1", "Y", "X"), w, positive="up")
+    field = saved(tmp_path, xr.Dataset(variables, {a[0]: a for a in axes})) | {"wind": ["u", "v", "w"], "top_and_bottom": "reflect"}
+    rows = traced(job := write_job(tmp_path, field, [[i + 0.5, j + 0.5, 0.4] for i, j in np.ndindex(3, 3)], physics={"name": scheme}))
+    assert len(rows) == 9 * (DAYS + 1)
+    assert ((rows[:, 4] >= 0) & (rows[:, 4] < 1)).all()
     np.testing.assert_array_equal(traced(job, "--fast"), rows)
 
 

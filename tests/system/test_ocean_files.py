@@ -60,6 +60,18 @@ def test_placeholders_on_land_do_not_cover_the_sea(tmp_path, blank):
     assert "; 0 of" not in tidewright("describe", tmp_path / "job.toml").stdout
 
 
+@pytest.mark.parametrize("where", [np.s_[65, 72], np.s_[65, 72:74]])
+def test_a_placeholder_close_to_its_true_place_holds_no_particle(tmp_path, where):
+    sea = mitgcm(patch, 80, 70)
+    for name in "uv":
+        sea[name][:] = -0.01
+        sea[name][64:, 71:] = np.nan
+    sea.XG.values[where], sea.YG.values[where] = degrees(patch(69.8, 62.8))
+    seeds = np.stack(degrees(patch(*np.random.default_rng(1).uniform([69, 62], [70.9, 63.9], (300, 2)).T)), -1)
+    rows = traced(write_job(tmp_path, saved(tmp_path, sea), seeds)).reshape(300, DAYS + 1, -1)
+    assert (rows[:, 0, 2] != rows[:, -1, 2]).all()
+
+
 def test_a_blank_tile_of_centres_makes_no_corners(tmp_path):
     sea = roms(patch, 80, 70).drop_vars(["lon_psi", "lat_psi"])
     sea["mask_rho"] = sea.number * 0 + 1
@@ -115,6 +127,50 @@ def test_nominal_axes_are_not_taken_for_true_ones(tmp_path):
     assert error_km(tmp_path, saved(tmp_path, unnamed), IN_PATCH) < A_GRID_KM
 
 
+def sheets(sea, names, east, north=0):
+    """Places for each point of a sea on axes, which nothing names as coordinates."""
+    y, x = sea.u.dims
+    lon, lat = np.meshgrid(sea[x], sea[y])
+    return sea.assign(lon_lat(names, (y, x), vectors(lon + east, lat + north)))
+
+
+def test_data_in_degrees_are_not_taken_for_the_grid(tmp_path):
+    plain = traced(job := write_job(tmp_path, saved(tmp_path, on_axes()), ON_AXES))
+    called = on_axes("x", "y", standard_name="longitude")
+    regridded = np.random.default_rng(2).normal(0, 0.01, (90, 110)) + 100 * (np.arange(110) == 60)
+    stale = [called.copy(deep=True), on_axes()]
+    for sea, names in zip(stale, ("nav_lon nav_lat", "geolon geolat"), strict=True):
+        sea.u.attrs["coordinates"] = sea.v.attrs["coordinates"] = names
+    for sea in (
+        sheets(on_axes(), "source_lon source_lat", 3, 3),
+        sheets(on_axes(), "lon_corner lat_corner", 0.5, 0.5),
+        sheets(on_axes(), "geolon geolat", regridded),
+        sheets(called, "nav_lon nav_lat", regridded),
+        on_axes("x", "y").assign(alongshore_angle=(YX, regridded, {"units": "degrees"})),
+        on_axes().assign(crs=((), 0, {"grid_mapping_name": "latitude_longitude"}), pole=POLE),
+        *stale,
+    ):
+        saved(tmp_path, sea)
+        np.testing.assert_array_equal(traced(job), plain)
+
+
+def test_axes_that_the_file_puts_in_doubt_need_a_key(tmp_path):
+    for sea in (sheets(on_axes("x", "y"), "lon_c lat_c", 3), on_axes("xh", "yh", -10, long_name="h point nominal longitude")):
+        refused(tmp_path, field := saved(tmp_path, sea), "may be nominal", seeds=ON_AXES)
+        assert error_km(tmp_path, field | {"projection": "ignore"}, ON_AXES) < A_GRID_KM
+
+
+def test_a_region_puts_no_seed_in_a_small_hole(tmp_path, start_cluster):
+    sea = a_grid(lambda i, j: vectors(i / 10, j / 10), 402, 402, False)
+    sea.u[:] = sea.v[:] = 0
+    sea.lon.values[2::4, 2::4] = np.nan  # between the places at which a region is checked
+    particles = {"region": [[0.01, 40.01], [0.01, 40.01]], "count": 200}
+    job = write_job(tmp_path, saved(tmp_path, sea) | {"coordinates": ["lon", "lat"]}, [[1, 1]], particles=particles)
+    assert len(traced(job)) == 200 * (DAYS + 1)
+    cluster = start_cluster(2)
+    assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+
+
 def test_two_pairs_of_coordinates(tmp_path):
     sea = a_grid(patch, 80, 70, True)
     refused(tmp_path, field := saved(tmp_path, sea.assign_coords(lon_lat("TLONG TLAT", YX, at(patch, 80, 70, -0.5, -0.5)))), "[field] coordinates")
@@ -135,6 +191,19 @@ def test_each_variable_is_held_to_the_mesh(tmp_path, shape):
         refused(tmp_path, labelled(**places), f"grid_{next(iter(places))}.nc", "[field] mesh")
     for place in ((-0.5, -0.5), (0, -0.5)):  # as merging leaves them
         tidewright("describe", write_job(tmp_path, labelled(u=place, v=place, t=place), IN_PATCH))
+
+
+def test_currents_that_were_cut_from_other_columns_are_refused(tmp_path):
+    def cut(first_of_v):
+        for name, first in (("u", 10), ("v", first_of_v)):
+            x, y = sea[name].dims[::-1]
+            numbers = {x: np.arange(80) + first, y: np.arange(70) + 20}
+            sea[[name]].reset_coords(drop=True).assign_coords(numbers).to_netcdf(tmp_path / f"grid_{name}.nc")
+        return {"files": ["grid_*.nc"], "mesh": "mesh.nc"}
+
+    (sea := mitgcm(patch, 80, 70)).drop_vars(["u", "v"]).to_netcdf(tmp_path / "mesh.nc")
+    assert error_km(tmp_path, cut(10) | {"staggering": "mitgcm"}, IN_PATCH) < C_GRID_KM
+    refused(tmp_path, cut(17) | {"staggering": "mitgcm"}, "grid_v.nc", "same columns and rows")
 
 
 def test_an_a_grid_is_held_to_a_mesh_from_another_file(tmp_path):

@@ -42,57 +42,94 @@ std::string find_mapping(const Variable& variable) {
 bool is_named_longitude(const Array& axis) { return boost::istarts_with(axis.name, "lon"); }
 bool is_called_longitude(const Array& axis) { return axis.text("standard_name") == "longitude"; }
 
+bool says_it_is_true(const Array& axis) { return is_named_longitude(axis) || is_called_longitude(axis); }
+
+bool is_sheet_of(const Variable& variable, const Array& other) {
+  return other.dimensions.size() == 2 && spans(other, variable.dimension(x)) &&
+         spans(other, variable.dimension(y));
+}
+
+bool is_in_true_degrees(const Variable& variable, const Array& other) {
+  return has_any_of(variable.units_of(other), {"deg"}) && !has_any_of(other.text("standard_name"), {"grid_"});
+}
+
+// Longitudes that were regridded with the data are close to the new axis, but for a seam and where they are
+// blank.
+bool differs_from_axis(const Variable& variable, const Array& sheet, bool may_be_regridded) {
+  const auto axis = variable.values_of(*variable.coordinate(x)), own = variable.values_of(sheet);
+  if (!axis || !own || axis->empty()) return !may_be_regridded;
+  const std::size_t stride = sheet.dimensions[1] == *variable.dimension(x) ? 1 : sheet.dimensions[1].length;
+  const double cell = std::abs(axis->back() - axis->front()) / static_cast<double>(axis->size());
+  std::size_t differing = 0;
+  for (std::size_t i = 0; i < own->size(); ++i) {
+    const double apart = std::abs(std::remainder((*own)[i] - (*axis)[i / stride % axis->size()], 360));
+    differing += (may_be_regridded ? apart > cell && (*own)[i] != 0 : apart > 1e-3) ? 1 : 0;
+  }
+  return differing > (may_be_regridded ? own->size() / 20 : 0);
+}
+
 // Ocean models label a curved grid with nominal longitudes, and give the true ones as `coordinates`. Tools
-// often lose that attribute.
+// often lose that attribute, and then only their name tells them from data.
 bool has_other_longitudes(const Variable& variable) {
   const Array* along_x = variable.coordinate(x);
   return along_x && std::ranges::any_of(variable.container().arrays(), [&](const Array& other) {
-           if (other.dimensions.size() != 2 || !spans(other, variable.dimension(x)) ||
-               !spans(other, variable.dimension(y)))
+           if (!is_sheet_of(variable, other)) return false;
+           if (std::ranges::count(variable.attached(), &other) > 0)
+             return variable.role_of(other) == x && differs_from_axis(variable, other, false);
+           if (variable.request().ignore_projection ||
+               (is_named_longitude(*along_x) && is_called_longitude(*along_x)))
              return false;
-           const bool is_true_longitude = has_any_of(variable.units_of(other), {"deg"}) &&
-                                          !has_any_of(other.text("standard_name"), {"grid_"}) &&
-                                          (has_any_of(other.name, {"lon"}) || is_called_longitude(other));
-           if (std::ranges::count(variable.attached(), &other) > 0
-                   ? variable.role_of(other) != x
-                   : !is_true_longitude || (is_named_longitude(*along_x) && is_called_longitude(*along_x)))
-             return false;
-           const auto nominal = variable.values_of(*along_x), own = variable.values_of(other);
-           if (!nominal || nominal->empty()) return true;
-           if (!own)
-             return std::ranges::count(variable.attached(), &other) > 0 || !is_named_longitude(*along_x);
-           const std::size_t stride =
-               other.dimensions[1] == *variable.dimension(x) ? 1 : other.dimensions[1].length;
-           for (std::size_t i = 0; i < own->size(); ++i)
-             if (std::abs(std::remainder((*own)[i] - (*nominal)[i / stride % nominal->size()], 360)) > 1e-3)
-               return true;
-           return false;
+           const bool has_usual_name = boost::istarts_with(other.name, "geolon") ||
+                                       is_any_of(other.name, {"lon", "lons", "long", "longitude", "nav_lon",
+                                                              "tlon", "tlong", "ulon", "ulong"});
+           return has_usual_name && is_in_true_degrees(variable, other) &&
+                  differs_from_axis(variable, other, says_it_is_true(*along_x));
          });
 }
 
-// The same, if the true ones are in another file. But a name also stays in `coordinates` when its axis is
-// renamed, or the variable is regridded.
+// The same, if the true ones are in another file, or have an unusual name. But a name also stays in
+// `coordinates` when its axis is renamed, or the variable is regridded.
 Result<> refuse_nominal_axes(const Variable& variable) {
   const Array *along_x = variable.coordinate(x), *along_y = variable.coordinate(y);
   if (!along_x || !along_y || !has_any_of(variable.units_of(*along_x), {"deg"})) return {};
-  if (is_any_of(along_y->name, {"yu_ocean", "yt_ocean"})) {
-    constexpr double cap_latitude = 65;  // where MOM5's grid begins to bend
+  const auto reaches_cap = [&] {
+    constexpr double cap_latitude = 65;  // where MOM's tripolar grids begin to bend
     const Result<std::vector<double>> rows = variable.values_of(*along_y);
-    if (rows && std::ranges::all_of(*rows, [](double row) { return row <= cap_latitude; })) return {};
-  }
+    return !rows || std::ranges::any_of(*rows, [](double row) { return row > cap_latitude; });
+  };
+  const auto refuse = [&](const std::string& why) {
+    return variable.refuse(fmt::format(
+        R"({}, so "{}" may be nominal; name the true points in [field] coordinates, and their file in )"
+        R"([field] mesh, or if the axes are true, set projection = "ignore")",
+        why, along_x->name));
+  };
+  const bool is_named = is_named_longitude(*along_x), is_called = is_called_longitude(*along_x);
   std::vector<std::string> names;
   boost::split(names, variable.array().text("coordinates"), boost::is_any_of(" \t\n,"));
   for (const std::string& name : names) {
     if (!has_any_of(name, {"lon"}) || is_any_of(name, {"lon", "lons", "long", "longitude"}) ||
         variable.container().find(name) != nullptr)
       continue;
-    if (is_named_longitude(*along_x) && (is_called_longitude(*along_x) || !has_any_of(name, {"geolon"})))
-      continue;
-    return variable.refuse(fmt::format(
-        R"(its coordinate "{}" is not in the file, so "{}" may be nominal; name the true points in [field] )"
-        R"(coordinates, and their file in [field] mesh, or if the axes are true, set projection = "ignore")",
-        name, along_x->name));
+    if (has_any_of(name, {"geolon"}) ? is_named && is_called : is_named || is_called) continue;
+    if ((is_named || is_any_of(along_y->name, {"yu_ocean", "yt_ocean"})) && !reaches_cap()) continue;
+    return refuse(fmt::format(R"(its coordinate "{}" is not in the file)", name));
   }
+  const Array* rival = nullptr;
+  bool is_confirmed = false;
+  for (const Array& other : variable.container().arrays()) {
+    if (is_named || is_called || !is_sheet_of(variable, other) || !is_in_true_degrees(variable, other) ||
+        !(is_called_longitude(other) ||
+          (has_any_of(other.name, {"lon"}) && !has_any_of(other.name, {"along"}))))
+      continue;
+    if (differs_from_axis(variable, other, false))
+      rival = &other;
+    else
+      is_confirmed = true;
+  }
+  if (is_confirmed) return {};
+  if (rival) return refuse(fmt::format(R"(the file has other longitudes in "{}")", rival->name));
+  if (has_any_of(along_x->text("long_name"), {"nominal"}) && reaches_cap())
+    return refuse("it reaches the Arctic, and its long_name casts doubt on the axis");
   return {};
 }
 
@@ -174,7 +211,7 @@ Result<bool> has_stale_pole(const Variable& variable, const std::string& units, 
   // Some models give rotated axes the units or the name of true ones, so those are no proof.
   const bool is_east = is_longitude_unit(units), is_lon = is_named_longitude(*along_x);
   if (!is_called_true && !(is_named ? is_east && is_lon : is_east || is_lon)) return false;
-  if (variable.request().ignore_projection) return true;
+  if (variable.request().ignore_projection || curved.mapping == "latitude_longitude") return true;
   if (!variable.request().coordinates.empty() || !find_sheets(variable, x).empty()) return false;
   return variable.refuse(fmt::format(
       R"(the file has a rotated pole, but "{}" seems to be a true longitude; if it is, set [field] projection = )"

@@ -154,6 +154,7 @@ class MeshFinder {
                         v_.name));
       shifts = *found;
     }
+    if (!points_.is_on_axes()) TW_TRY(check_same_cut());
     const Result<std::int32_t> layer_shift = find_layers();
     TW_TRY(layer_shift);
     for (std::size_t n = 0; n < surveys_.size(); ++n) {
@@ -180,6 +181,26 @@ class MeshFinder {
     }
     for (const std::optional<Survey>& survey : surveys_)
       TW_TRY(check_labels(objects_, request_, *survey, corners, shifts));
+    return {};
+  }
+
+  // Tools keep the numbers of columns and rows as they cut. Faces and centres may be counted a little apart.
+  Result<> check_same_cut() const {
+    for (int a = 0; a < 2; ++a) {
+      const Coordinate &ours = u_.axes[a], &theirs = v_.axes[a];
+      const auto may_be_absent = [](const Coordinate& axis) {
+        return axis.units.empty() && axis.points[0] == 0;
+      };
+      if (ours.points.size() < 2 || ours.units != theirs.units || may_be_absent(ours) ||
+          may_be_absent(theirs))
+        continue;
+      double apart = theirs.points[0] - ours.points[0];
+      if (cf::has_any_of(ours.units, {"deg"})) apart = std::remainder(apart, 360);
+      if (std::abs(apart / (ours.points[1] - ours.points[0])) > (ours.name == theirs.name ? 0.9 : 1.6))
+        return v_.refuse(fmt::format(
+            R"(its "{}" begins at {}, but "{}" of "{}" at {}; cut all files to the same columns and rows)",
+            theirs.name, theirs.points[0], ours.name, u_.name, ours.points[0]));
+    }
     return {};
   }
 
@@ -257,7 +278,8 @@ class MeshFinder {
       if (winds != Winds::east_and_north)
         return u_.refuse(fmt::format(
             R"(its grid goes round along "{}", so it is in doubt which dimension is x; put them in the )"
-            R"(model's own order, or give their coordinates the `axis` "X" and "Y")",
+            R"(model's own order, or give their coordinates the `axis` "X" and "Y", or if they are right, )"
+            "repeat the first row after the last",
             u_.dimension_names[1]));
       swap_axes(sheet);
       if (!trim_seam(sheet)) return false;

@@ -164,9 +164,11 @@ void join_fold(Sheet& sheet) {
     for (std::size_t i = 0; i < sheet.columns; ++i) sheet.at(i, last + 1) = sheet.at(mirror(*fold, i), last);
   }
   const std::optional<field::ClosedFold>& closed = sheet.source.closed_fold;
-  for (std::size_t i = 0; i < sheet.columns && closed && closed->rows_back == 0; ++i) {
+  for (std::size_t i = 0; i < sheet.columns && closed; ++i) {
     field::MeshPoint& own = sheet.at(i, last);
-    const field::MeshPoint other = sheet.at(std::min(i, mirror(closed->column_sum, i)), last);
+    const std::size_t across = mirror(closed->column_sum, i);
+    const field::MeshPoint other =
+        closed->rows_back == 0 ? sheet.at(std::min(i, across), last) : sheet.at(across, last - 1);
     if (sheet.distance(own, other) < 5 * same_point * sheet.distance(own, sheet.at(i, last - 1)))
       own = {other.x, other.y, own.u_closed, own.v_closed};
   }

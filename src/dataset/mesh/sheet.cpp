@@ -50,6 +50,24 @@ bool is_stray(const Sheet& sheet, std::size_t at) {
   return is_far;
 }
 
+// It is between its neighbours along neither axis, though they are as far apart as those beside them.
+bool is_out_of_line(const Sheet& sheet, std::size_t at) {
+  const std::size_t i = at % sheet.columns, j = at / sheet.columns;
+  if (i == 0 || j == 0 || i + 1 == sheet.columns || j + 1 == sheet.rows) return false;
+  const auto apart = [&](std::size_t a, std::size_t b) {
+    const MeshPoint &p = sheet.points[a], &q = sheet.points[b];
+    return field::rough_distance({p.x, p.y}, {q.x, q.y}, sheet.units.empty());
+  };
+  const auto is_out = [&](std::size_t along, std::size_t aside) {
+    const std::size_t before = at - along, after = at + along;
+    const double back = apart(at, before), on = apart(at, after), span = apart(before, after);
+    if (back == 0 || on == 0) return true;
+    return std::max(back, on) > 1.25 * span &&
+           2 * span > std::min(apart(before - aside, after - aside), apart(before + aside, after + aside));
+  };
+  return is_out(1, sheet.columns) && is_out(sheet.columns, 1);
+}
+
 }  // namespace
 
 Vec in_space(const MeshPoint& point) {
@@ -225,7 +243,7 @@ void forget_placeholders(Sheet& sheet) {
     placeholders.push_back(&sheet.points[at]);
   };
   for (std::size_t at = 0; at < sheet.points.size(); ++at)
-    if (is_stray(sheet, at)) list(at);
+    if (is_stray(sheet, at) || is_out_of_line(sheet, at)) list(at);
   while (!strays.empty()) {
     const std::size_t at = strays.back();
     strays.pop_back();

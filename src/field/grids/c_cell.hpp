@@ -10,6 +10,11 @@ namespace tidewright::field::c_grid {
 
 // A step ends at least this far within its cell, so that rounding its longitude cannot put it on land.
 constexpr double part_min = 1e-9;
+constexpr int faces_max = 10'000;  // that one way may pass
+
+inline bool reflects(const Description& field) {
+  return field.wind_components == 3 && field.vertical.top_and_bottom == Boundary::reflect;
+}
 
 [[gnu::always_inline]] inline double lerp(double a, double b, double weight) { return a + weight * (b - a); }
 
@@ -121,7 +126,6 @@ struct Way {
 // Faces. go_through(axis, is_onward) moves the way into the next column or row, or says that there is none.
 // False if the way is absurdly long.
 bool walk(Way& way, const Ruler* levels, auto is_closed, auto go_through) {
-  constexpr int faces_max = 10'000;
   if (!are_finite(way.to[0], way.to[1], way.to[2])) return false;
   const auto ends_of = [&](int a) {
     const std::int32_t cell = way.cell[a];

@@ -184,6 +184,9 @@ LaneMask advect_lanes(Focus& focus, const Scheme& scheme, int count, Vecs& posit
     follow_all(take_stage(cells, focus, {scheme, stage, dt}, count, times, dt * scheme.when[stage], paths));
   }
   lanes &= cells.sure;  // elsewhere the definition makes sure that the end is found at sea
+  for (int n = 0; n < count && reflects(*cells.field); ++n)  // and that its mirror image is
+    lanes &=
+        ~bit_if(paths.probes[2][n] < focus.rulers[2].low || paths.probes[2][n] > focus.rulers[2].high, n);
   end_paths(cells, count, positions, paths);
   keep_done(lanes, paths.probes, positions);
   return first_lanes(count) & ~lanes;

@@ -25,7 +25,7 @@ class Step {
       : field_(field), sampler_(sampler), scheme_(scheme), from_(from), time_(time), dt_(dt) {}
 
   // Index space is a poor guide where cells shrink to a pole. So a step that leaves the plain cells follows
-  // the wind east and north, as long as that keeps it clear of land.
+  // the wind east and north, as long as that keeps it clear of land and walls.
   std::optional<Vec> take() {
     if (!place_.is_inside) return std::nullopt;
     const std::optional<Vec> own = in_index_space();
@@ -42,10 +42,27 @@ class Step {
     Vec folded = end;
     if (field_.radius > 0) fold_over_pole(folded);
     std::int32_t i = 0, j = 0;
-    const bool is_astray =
-        mesh_.find({folded[0], folded[1]}, i, j) ? is_land(i, j, end[2]) : own && !has_left_;
-    if (own) return is_ashore || is_astray ? *own : end;
-    return is_astray ? from_ : end;
+    if (own && is_ashore) return own;
+    if (!mesh_.find({folded[0], folded[1]}, i, j)) return own && !has_left_ ? *own : end;
+    const Vec instead = own.value_or(from_);
+    if (is_land(i, j, end[2])) return instead;
+    Way way{.cell = reached_};
+    return leads_to(way, i, j, folded) ? end : drawn_in(way, folded).value_or(instead);
+  }
+
+  // An end beyond an open top or bottom is to be mirrored back, which must not take it through a closed face.
+  Vec before_reflection(const Vec& end) {
+    if (!reflects(field_) || !(end[2] < levels_->low || end[2] > levels_->high)) return end;
+    Vec folded = end;
+    if (field_.radius > 0) fold_over_pole(folded);
+    std::int32_t i = 0, j = 0;
+    if (!mesh_.find({folded[0], folded[1]}, i, j)) return end;
+    const double edge = between(end[2], levels_->low, levels_->high),
+                 mirrored = confined(end[2], {levels_->low, levels_->high}, Boundary::reflect);
+    Way way{{i + 0.5, j + 0.5, edge}, {i + 0.5, j + 0.5, mirrored}, {i, j, Layer::at(*levels_, edge).cell}};
+    walk(
+        way, levels_, [&](int face) { return is_closed(way.cell, face); }, [](int, bool) { return false; });
+    return way.to[2] == mirrored ? end : Vec{end[0], end[1], way.to[2]};
   }
 
  private:
@@ -66,6 +83,7 @@ class Step {
       return end ? way_to(*end) : std::nullopt;
     }();
     if (!way) return std::nullopt;
+    reached_ = way->cell;
     const auto [x, y] = end_of(*way);
     return Vec{x, y, levels_ ? way->to[2] : from_[2]};  // with no layers, even the sign of a zero
   }
@@ -73,10 +91,10 @@ class Step {
   static Pair parts_of(const Way& way) { return {way.to[0] - way.cell[0], way.to[1] - way.cell[1]}; }
 
   std::optional<Way> way_to(const Vec& probe) {
-    Way way{start_, probe, {place_.i, place_.j, Layer::at(sampler_.focus().rulers[2], from_[2]).cell}};
+    Way way{start_, probe, home_};
     has_left_ = false;
     const auto is_stopped = [&](int face) {
-      if (!are_closed(mesh_.wrapped(way.cell[0]), way.cell[1], z_in(way.cell), {face})) return false;
+      if (!is_closed(way.cell, face)) return false;
       has_met_land_ = has_met_land_ || is_land_beyond(way.cell, face);
       return true;
     };
@@ -101,6 +119,46 @@ class Step {
     }
     way.cell = next;
     return true;
+  }
+
+  // Takes `way.cell` through open faces towards a position in that column and row. Says if it got there.
+  bool leads_to(Way& way, std::int32_t column, std::int32_t row, const Vec& at) {
+    const auto passes = [&](int face) {
+      if (is_closed(way.cell, face)) return false;
+      if (face < 4) return go_on(way, face / 2, face % 2 == 1);
+      way.cell[2] += face == 4 ? -1 : 1;
+      return true;
+    };
+    for (int faces = 0; faces < faces_max; ++faces) {
+      const std::int32_t i = mesh_.wrapped(way.cell[0]), j = way.cell[1], k = way.cell[2];
+      const Quad::Clearances room = mesh_.seen_from({at[0], at[1]}, i, j).clearances(mesh_.handedness());
+      const bool is_there = (i == column && j == row) || room.are_inside(),
+                 is_before = levels_ && at[2] < levels_->points[k],
+                 is_after = levels_ && at[2] >= levels_->points[k + 1];
+      if (is_there && !is_before && !is_after) return true;
+      if (!is_there && ((room.west < 0 && passes(0)) || (room.east <= 0 && passes(1)) ||
+                        (room.south < 0 && passes(2)) || (room.north <= 0 && passes(3))))
+        continue;
+      if (!(is_before || is_after) || !passes(is_before ? 4 : 5)) return false;
+      if (way.cell[2] < 0 || way.cell[2] == levels_->cells) return is_there;
+    }
+    return false;
+  }
+
+  // A step along a closed face, as on a flow's line of symmetry over a pole, may end a hair beyond it.
+  std::optional<Vec> drawn_in(Way way, const Vec& at) {
+    constexpr double hair = 1e-6;
+    if (levels_ &&
+        (Layer::at(*levels_, at[2]).cell != way.cell[2] || at[2] < levels_->low || at[2] >= levels_->high))
+      return std::nullopt;
+    const Quad quad = mesh_.seen_from({at[0], at[1]}, mesh_.wrapped(way.cell[0]), way.cell[1]);
+    const auto [west, east, south, north] = quad.clearances(mesh_.handedness());
+    if (!(std::min({west, east, south, north}) > -hair * (west + east + south + north))) return std::nullopt;
+    const auto [s, t] = quad.parts(mesh_.handedness());
+    way.to = {way.cell[0] + s, way.cell[1] + t, at[2]};
+    has_left_ = false;
+    const auto [x, y] = end_of(way);
+    return Vec{x, y, at[2]};
   }
 
   // One that has not moved keeps its bits. Where cells overlap, or change shape near a pole, a position close
@@ -136,6 +194,9 @@ class Step {
       return std::ranges::all_of(faces, [&](int face) { return all.is_closed(face); });
     });
   }
+  bool is_closed(const Index& cell, int face) const {
+    return are_closed(mesh_.wrapped(cell[0]), cell[1], z_in(cell), {face});
+  }
   bool is_land(std::int32_t i, std::int32_t j, double z) const {
     return are_closed(i, j, z, {0, 1, 2, 3, 4, 5});
   }
@@ -155,7 +216,9 @@ class Step {
   const Ruler* const levels_ = field_.wind_components == 3 ? &sampler_.focus().rulers[2] : nullptr;
   const Location place_ = mesh_.locate(from_[0], from_[1]);
   const Vec start_ = {place_.i + place_.parts[0], place_.j + place_.parts[1], from_[2]};
+  const Index home_ = {place_.i, place_.j, Layer::at(sampler_.focus().rulers[2], from_[2]).cell};
 
+  Index reached_ = home_;                               // by the step in index space
   bool is_plain_ = mesh_.is_plain(place_.i, place_.j);  // as is each cell that a way has come to
   bool has_met_land_ = false;
   bool has_left_ = false;  // the latest way did, by an open edge of the mesh
@@ -173,7 +236,9 @@ Reading Reading::at(Sampler& sampler, const Locator& mesh, std::int32_t i, std::
 
 std::optional<Vec> take_step(const Description& field, Sampler& sampler, const Scheme& scheme,
                              const Vec& from, double time, double dt) {
-  return Step(field, sampler, scheme, from, time, dt).take();
+  Step step(field, sampler, scheme, from, time, dt);
+  const std::optional<Vec> end = step.take();
+  return end ? std::optional(step.before_reflection(*end)) : std::nullopt;
 }
 
 }  // namespace tidewright::field::c_grid

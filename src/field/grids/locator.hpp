@@ -57,6 +57,7 @@ class Locator {
   // It is plain, and overlaps no other. So it is the answer for any position that is inside it.
   bool is_sure(std::int32_t i, std::int32_t j) const { return flags_[index_of(i, j)] == usable; }
   Quad corners(std::int32_t i, std::int32_t j, double x) const;  // within half a turn of the longitude x
+  Quad seen_from(const Pair& position, std::int32_t i, std::int32_t j) const;
   Vec in_space(std::int32_t i, std::int32_t j) const;  // a point's unit vector, or as the flat grid has it
   // What locate() undoes, if `is_tangent` is is_polar() of the answer. The parts may lie beyond the cell.
   Pair position_at(std::int32_t i, std::int32_t j, const Pair& parts, bool is_tangent, double x) const;
@@ -124,7 +125,6 @@ class Locator {
     return i >= 0 && i < head_.cells[0] && j >= 0 && j < head_.cells[1];
   }
   Vec in_space(const Pair& point) const;
-  Quad seen_from(const Pair& position, std::int32_t i, std::int32_t j) const;
   Quad seen_from_near_pole(const Pair& position, std::int32_t i, std::int32_t j) const;
   bool walk(const Pair& position, std::int32_t& i, std::int32_t& j, std::int32_t stride_max) const;
   std::size_t bin_of(const Pair& position) const;

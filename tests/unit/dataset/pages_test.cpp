@@ -1,6 +1,7 @@
 #include "dataset/pages.hpp"
 
 #include <gtest/gtest.h>
+#include <malloc.h>
 
 #include <fstream>
 #include <vector>
@@ -23,6 +24,7 @@ TEST(Pages, SmallBlocksGoBackToTheSystemWithTheLastOfThem) {
   constexpr std::size_t floats = 16 * KiB;
   std::vector<std::shared_ptr<float>> slabs;
   std::vector<std::string> in_between;
+  ::malloc_trim(0);  // or the blocks would fill what earlier tests freed, which is resident already
   const std::size_t before = resident_bytes();
   for (Pages pages; slabs.size() < 1024; in_between.emplace_back(2 * KiB, 'x'))
     std::fill_n(slabs.emplace_back(pages.allocate(floats)).get(), floats, 1.0F);
