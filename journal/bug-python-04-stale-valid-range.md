@@ -16,3 +16,11 @@ the missing values of its file, which 0.4.0 traced as wind.
 
 **Cost.** One more pass over a variable that has such limits, and a read of its file if values in memory lie beyond them; not measured. A
 Dataset that no longer knows its file, and has ordinary values on both sides of a limit, is refused, since it can be read in two ways.
+
+**Holes in that fix.** After `rename`, `astype` or `fillna`, values that the file has as missing were traced if it was packed, and refused if
+not. An edit of a Dataset that had never been read was taken for the file's. Marks were traced if the limits were stale, and so were those of
+a surface pressure that only `formula_terms` names. Now the file is found through any variable or coordinate, and the variable in it by its
+limits. Up to four marks count, if they are far from all else. A packed Dataset whose file has gone, or whose invalid values were changed
+too, has its limits ignored, as in 0.4.0.
+
+**Review.** An independent review tried lazy, dask, Zarr, renamed, joined and edited Datasets, packed and not, against their files and 0.4.0.

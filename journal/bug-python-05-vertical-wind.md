@@ -14,3 +14,10 @@ not expand were passed over.
 could not be looked into, `wind` must be given. A vertical speed with another model's usual name, such as `wo` beside `u`, is found too.
 
 **Cost.** Without `wind=`, each file is opened once more; not measured.
+
+**A hole in that fix.** A wind's speed called `W` was taken for the vertical wind, and a vorticity called `OMEGA`, or any `W` without
+levels, had the job refused. Another model's name now counts only with fitting units, three axes, and no description that says otherwise.
+The script's fourth case passes by the refusal of files-05, and not by this fix. That refusal is right: nothing tells a spare alternative
+from a lost day, member or `w.nc`. `{w,omega}*.nc` and `{uv,w}.nc` are traced with their w.
+
+**Review.** An independent review tried braces, wildcards and classes in patterns, and variables that are only named like a vertical wind.

@@ -12,3 +12,7 @@
 forgotten, and `sys.path` is put back. No `.pyc` is written, since one hides an edit within the same second.
 
 **Cost.** Neighbours are imported again for each trace.
+
+**A hole in that fix.** A neighbour with the name of a standard module, such as `wave.py`, still stayed for the next physics. Those are now told by where they lie.
+
+**Review.** An independent review tried edited helper functions, and neighbours with the names of Python's own modules.

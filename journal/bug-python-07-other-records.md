@@ -13,3 +13,7 @@ missed.
 rounding of times.
 
 **Cost.** None.
+
+**A hole in that fix.** `2020-01-02_12:00`, a small `t` and `GMT`, which 0.4.0 read rightly, were refused. They are read again.
+
+**Review.** An independent review tried 18 forms of a moment and 8 of a selection, against 0.4.0.

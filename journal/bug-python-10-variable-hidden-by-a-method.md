@@ -13,3 +13,7 @@ variable of that name which neither the method nor the program reads. With no `t
 that is not listed, too.
 
 **Cost.** Such calls are refused until they say which is meant.
+
+**A hole in that fix.** With `wind=` given, such a call was refused if xarray could not open a file. It is now left to the program.
+
+**Review.** An independent review tried a file that the program reads and xarray cannot.

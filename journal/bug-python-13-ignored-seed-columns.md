@@ -13,3 +13,5 @@ keywords if a column's name could mean either.
 
 **Cost.** In that last case the file runs twice. The limit of 32 starting values now applies to these calls; `particles.values` chooses
 among more.
+
+**Review.** An independent review tried columns with odd names, infinities, large and missing integers, and 40 columns, which are refused as the cost says.

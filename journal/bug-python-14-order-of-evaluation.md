@@ -12,3 +12,8 @@
 variables apart from the function's.
 
 **Cost.** Such physics get other bits.
+
+**A hole in that fix.** In `[k for k in (k * j for j in ...)]`, the inner generator could not see the function's `k`, so sound code was refused.
+The outermost iterable is now advanced in the function's scope.
+
+**Review.** An independent review tried nested generators, and `break`, `continue`, `return` and branches around them, against plain Python.

@@ -11,3 +11,5 @@
 **Fix.** All on the line are found, and told apart by the columns of their instructions.
 
 **Cost.** None.
+
+**Review.** An independent review tried lambdas that differ only in a default or a constant, span lines, or follow wide characters.

@@ -12,3 +12,9 @@
 the cut. An export of 0.4.0 lacks that attribute, and cannot be checked.
 
 **Cost.** Exports have a new attribute, `tidewright_end`.
+
+**A hole in that fix.** A result that was masked after some time passed if its living particles had all been released at the cut, or if all
+were to end later. There is now one check, in the program, and it knows the new start. If that is before the old job's end, a trajectory
+counts as ended only if padding stands for a record that was due by then. `test_going_on_from_any_cut_is_right_or_refused` covers it.
+
+**Review.** An independent review tried 70 random jobs with staggered releases, forward and backward, cut by `isel` and by `where`, as Datasets and as files.

@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/system/test_python_processes.py::test_a_deleted_job_stops_seeding`
+- Test: `tests/system/test_python_processes.py::test_a_slow_seed_keeps_no_other_job_waiting`
 
 **How it showed.** With a slow `seed` and a million particles, every stepping thread stayed busy after `delete`, and no other job moved.
 
@@ -12,3 +12,5 @@
 now says that this, and not `step_seconds_max`, applies to Python.
 
 **Cost.** None.
+
+**Review.** An independent review tried a slow `seed` of a job that is not deleted, and found python-33.

@@ -11,3 +11,5 @@
 **Fix.** `netcdf.py` is the package's only way to it, and holds xarray's own lock for all of opening and writing a file.
 
 **Cost.** Threads take turns at those. It leans on `NetCDF4DataStore` and xarray's lock, and was tried with xarray 2023.1 and 2026.9.
+
+**Review.** An independent review tried 100 traces in six threads, of files and of Datasets in memory and in dask.

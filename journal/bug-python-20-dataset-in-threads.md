@@ -11,3 +11,5 @@
 **Fix.** They are opened under xarray's, as in python-19.
 
 **Cost.** None.
+
+**Review.** An independent review tried `job.dataset(chunks=...).to_netcdf(...)` with dask's threads, and a pickled lazy export.

@@ -13,3 +13,5 @@ searched in part, and raises an error if such a value turns up later.
 
 **Cost.** A lazy result with 64-bit integers reads up to 64 MiB from a cluster, or 128 MiB of each such variable from a file, when it is
 opened.
+
+**Review.** An independent review tried chunking, saving again, selecting by time, and going on from such a result.

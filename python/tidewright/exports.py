@@ -87,15 +87,15 @@ def decoded(raw: xr.Dataset, integers: Collection[str]) -> xr.Dataset:
 
 
 def write_last_records(dataset: xr.Dataset, path: Path) -> None:
-    """As an export with one record for each trajectory."""
+    """As an export with each trajectory's last record, and then its padding, or that record again if it has none."""
     if "time" not in dataset or dataset["time"].dims != ("trajectory", "obs"):
         raise BadInput("continue_from: give a Dataset of trajectories, as tw.trace returns one")
     dataset = dataset.reset_coords()
-    _refuse_if_cut(dataset)
-    last = dataset.isel(obs=(dataset["time"].notnull().sum("obs") - 1).compute()).drop_encoding()
-    last.attrs = {key: value for key, value in last.attrs.items() if key != "tidewright_end"}  # or it would seem cut
-    for name in [name for name, each in dataset.data_vars.items() if each.dims == dataset["time"].dims]:
-        last[name] = last[name].expand_dims("obs", axis=1)
+    dataset = dataset.drop_vars([name for name, each in dataset.variables.items() if each.dims == ("obs",)])
+    final = dataset.sizes["obs"] - 1
+    places = final - dataset["time"].notnull().values[:, ::-1].argmax(axis=1)
+    pairs = np.column_stack([places, np.minimum(places + 1, final)])
+    last = dataset.isel(obs=xr.Variable(("trajectory", "obs"), pairs)).drop_encoding()
     # What was decoded into dates or durations goes back into the units in which it was recorded.
     dates = {
         name: {key: dataset[name].encoding[key] for key in ("units", "calendar") if key in dataset[name].encoding}
@@ -108,33 +108,6 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
         elif "units" not in encoding and last[name].dtype.kind in "Mm":
             raise BadInput(f"continue_from: the times in `{name}` have lost their units; give the export instead")
     write(last, path, {str(name): each | {"dtype": "f8"} for name, each in dates.items() if "units" in each})
-
-
-def _refuse_if_cut(dataset: xr.Dataset) -> None:
-    """`status` tells how a trajectory ended, which may have been after the records that are left."""
-    if "tidewright_end" not in dataset.attrs or "status" not in dataset:
-        return
-    start, end, every = (dataset.attrs[f"tidewright_{name}"] for name in ("start", "end", "record_every"))
-    is_masked = "obs" in dataset["status"].dims  # as .where() leaves it
-    has_ended = (dataset["status"].max("obs") if is_masked else dataset["status"]).values > 1
-    counts = dataset["time"].notnull().sum("obs").values
-    if not has_ended.any() or not counts.all():
-        return
-    times = dataset["time"].values[np.arange(len(counts)), counts - 1]
-    if times.dtype.kind == "M":
-        times = (times - np.datetime64(0, "s")) / np.timedelta64(1, "s")
-    elif times.dtype.kind == "O":
-        times = cftime.date2num(times, "seconds since 1970-01-01", times[0].calendar)
-    left = (end - times) / every  # in recording intervals, whichever way the job ran
-    slack = 1e-6 + 2e-6 * (dataset["time"].dtype.kind in "MO") / abs(every)
-    has_all_obs = not is_masked and dataset.sizes["obs"] - 1 >= (end - start) / every - slack
-    if left.min() <= slack or has_all_obs and has_ended.all():
-        return
-    if np.any(has_ended & ((counts == dataset.sizes["obs"]) | (left <= left.min() + slack))):
-        raise BadInput(
-            "continue_from: this Dataset was cut before its job's end, so it does not say which particles had ended "
-            "by then; give all of it, or trace up to that time and go on from there"
-        )
 
 
 class _Small(BackendArray):

@@ -34,6 +34,8 @@ _STANDARD_NAMES = [
     r"(up|down)ward_(air|sea_water)_velocity|lagrangian_tendency_of_air_pressure",
 ]
 _NOT_THE_FLOW = r"_ice_|stokes|tendency|shear|geostrophic|bolus|due_to"  # unless a file has nothing else
+_VERTICAL_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?|h?pa|pascals?|mb|\w*bars?)[ ./*]*(per )?(s|min|h|d)"
+_VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel"
 # A field's vertical coordinate and built-in physics may need these, without the job's naming them.
 _TEMPERATURES = {"t", "T", "ta", "temp", "temperature", "air", "air_temperature"}
 _SURFACE_PRESSURES = r"(ln)?(sp|ps)|aps|psfc|(logarithm_of_)?surface_(air_)?pressure"
@@ -43,7 +45,7 @@ _REFERENCES = ("coordinates", "grid_mapping", "bounds", "formula_terms")
 class _Variable(NamedTuple):
     standard_name: str
     is_speed: bool
-    dimensions: int
+    may_be_vertical: bool  # by its units, its description and its shape
 
 
 Variables = Mapping[str, _Variable]
@@ -62,9 +64,13 @@ def field_section(
         section = dict(options)
         of_air = [name for name in ("air_temperature", "air_density") if name in operations and name not in read]
         is_standard_air = bool(of_air) and "temperature" not in section
-        variables, unseen = _variables_of(members) if "wind" not in section or is_standard_air else ({}, [])
+        variables: Variables = {}
         if "wind" not in section:
+            variables, unseen = _variables_of(members)
             section["wind"] = _wind_among(variables, unseen)
+        elif is_standard_air:
+            with contextlib.suppress(BadInput):  # the program reads some files that xarray cannot
+                variables = _variables_of(members)[0]
         if is_standard_air and (hidden := [name for name in of_air if name in variables]):
             raise BadInput(
                 f"field.{hidden[0]}() gives the standard atmosphere, and does not read the variable `{hidden[0]}`; "
@@ -148,10 +154,17 @@ def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
         str(name): _Variable(
             str(variable.attrs.get("standard_name", "")),
             bool(re.search(r"/ ?s|s(ec\w*)?(\^|\*\*)?-1", str(variable.attrs.get("units", "")))),
-            variable.ndim,
+            _may_be_vertical(variable),
         )
         for name, variable in dataset.data_vars.items()
     }
+
+
+def _may_be_vertical(variable: xr.DataArray) -> bool:
+    said = " ".join(str(variable.attrs.get(key, "")) for key in ("standard_name", "long_name")).strip()
+    axes = [name for name, size in variable.sizes.items() if size > 1 and not re.search(r"(?i)time|^t$", str(name))]
+    has_its_units = re.match(_VERTICAL_UNITS, str(variable.attrs.get("units", "")))
+    return bool(len(axes) >= 3 and has_its_units and (not said or re.search(_VERTICAL_WORDS, said)))
 
 
 def _variables_of(members: list[Any]) -> tuple[Variables, list[str]]:
@@ -191,8 +204,7 @@ def _wind_among(variables: Variables, unseen: Sequence[str]) -> list[str]:
             east = []
     if len(east) == 1 and not vertical:  # it may go by another model's name
         usual = {name for *_, w in _NAMES for name in w.split()} & variables.keys()
-        like = variables[east[0]].dimensions
-        vertical = [name for name in usual if variables[name].is_speed and variables[name].dimensions == like]
+        vertical = [name for name in usual if variables[name].may_be_vertical]
     if len(east) != 1 or len(north) != 1 or len(vertical) > 1 or unseen and not vertical:
         among = f", from among {', '.join(variables)}" if variables else ""
         among += f" and those of {unseen[0]}" if variables and unseen else ""
@@ -210,6 +222,9 @@ def _write(dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], n
     used = set(sampled)
     for each in dataset.variables.values():
         used.update(word for key in _REFERENCES for word in str((each.encoding | each.attrs).get(key, "")).split())
+        sampled.update(str((each.encoding | each.attrs).get("formula_terms", "")).split())
+    encodings = [dataset.encoding, *(each.encoding for each in dataset.variables.values())]
+    sources = {str(each["source"]) for each in encodings if "source" in each}
     unused = [
         name
         for name, variable in dataset.data_vars.items()
@@ -224,7 +239,7 @@ def _write(dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], n
     for key, variable in copy.variables.items():
         words = (key, variable.attrs.get("standard_name"))
         is_sampled = key in copy.data_vars and (key in sampled or any(map(_is_surface_pressure, words)))
-        settle_limits(str(key), variable, is_sampled)
+        settle_limits(str(key), variable, is_sampled, sources)
         _forget_packing(variable)
     write(copy, path)
 

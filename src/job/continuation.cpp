@@ -35,6 +35,9 @@ struct LastRecords {
   std::vector<double> members, times, endings;
   std::vector<Variable> variables;
   std::vector<std::string> sources;  // the job's
+  // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
+  double start = NAN, end = NAN, every = NAN;
+  std::vector<bool> is_full;
 };
 
 template <class T>
@@ -97,7 +100,9 @@ class Export {
     std::istringstream lines(names == container_->attributes().end() ? "" : names->second.text);
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
     check_numbers();
-    check_uncut(found);
+    found.start = clock("start"), found.end = clock("end"), found.every = clock("record_every");
+    for (const std::size_t last : lasts_)
+      found.is_full.push_back(last + 1 == array("time").dimensions[1].length);
     return found;
   }
 
@@ -108,25 +113,6 @@ class Export {
     return found == container_->attributes().end() || found->second.numbers.empty()
                ? NAN
                : found->second.numbers[0];
-  }
-
-  // The status tells how a trajectory ended, which may have been after the records that a user has kept.
-  void check_uncut(const LastRecords& found) const {
-    const double end = clock("end"), every = clock("record_every"), slack = 1e-6;
-    const auto intervals_after = [&](double time) { return (end - time) / every; };
-    const auto has_ended = [](double ending) { return ending > static_cast<double>(Ending::reached_end); };
-    const double cut = std::ranges::min(found.times, {}, intervals_after);
-    const std::uint64_t obs = array("time").dimensions[1].length;
-    const bool has_all_obs = static_cast<double>(obs - 1) >= intervals_after(clock("start")) - slack;
-    if (!(intervals_after(cut) > slack) || (has_all_obs && std::ranges::all_of(found.endings, has_ended)))
-      return;
-    for (std::size_t row = 0; row < rows_; ++row) {
-      if (has_ended(found.endings[row]) && (lasts_[row] + 1 == obs || found.times[row] == cut))
-        origin_.refuse(
-            "it was cut before its job's end, so it does not say which particles had ended by then; go on "
-            "from "
-            "all of it, or trace up to that time first");
-    }
   }
 
   // A row's place becomes its id, on which random numbers and a physics may depend.
@@ -306,6 +292,23 @@ void check_exact(const Origin& earlier, LastRecords::Variable& variable, const P
   std::ranges::fill(variable.values, Seed::too_long);  // so that the first particle shows it
 }
 
+// The status tells how a trajectory ended, which may have been after the records that a user has kept. It had
+// ended by the new start only if its job had, or if padding stands for a record that was due by then.
+void check_uncut(const Origin& earlier, const LastRecords& last, const Timeline& timeline) {
+  const auto intervals_to = [&](double time) { return (time - last.start) / last.every; };
+  const double slack = 1e-6 + rounding_slack(timeline) / std::abs(last.every),
+               now = intervals_to(timeline.start) + slack;
+  if (!(now < intervals_to(last.end))) return;
+  for (std::size_t row = 0; row < last.times.size(); ++row) {
+    if (last.endings[row] > static_cast<double>(Ending::reached_end) &&
+        (last.is_full[row] || std::floor(intervals_to(last.times[row]) + slack) + 1 > now))
+      earlier.refuse(fmt::format(
+          "it is cut before its job's end, and does not say whether trajectory {} had ended by this job's "
+          "start; go on from the end of all of it, or trace up to that time first",
+          row));
+  }
+}
+
 // Returns those that it stops.
 std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const Job& job, bool drops,
                                                   std::span<Seed> seeds) {
@@ -375,6 +378,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
         1e-6 * std::abs(job.timeline.dt) + rounding_slack(job.timeline))
       earlier.refuse(fmt::format("it ends at {}; make that time.start", moment_text(times[row], job.field)));
   }
+  check_uncut(earlier, last, job.timeline);
   return refuse_or_stop_outsiders(earlier, job, drops, seeds);
 }
 

@@ -93,12 +93,14 @@ std::optional<Ledger::Seeding> Ledger::next_seeding() {
   const std::uint32_t number = unseeded_.front();
   unseeded_.pop_front();
   Shard& shard = shards_.at(number);
-  return Seeding{number, shard.admitted, std::move(shard.order.seeds)};
+  return Seeding{number, shard.admitted, std::move(shard.order.seeds), std::move(shard.seeded)};
 }
 
 void Ledger::put_back(Seeding seeding) {
   if (seeding.admitted.expired()) return;
-  shards_.at(seeding.shard).order.seeds = std::move(seeding.rows);
+  Shard& shard = shards_.at(seeding.shard);
+  shard.order.seeds = std::move(seeding.rows);
+  shard.seeded = std::move(seeding.particles);
   unseeded_.push_front(seeding.shard);
 }
 

@@ -18,7 +18,7 @@ class Ledger {
     std::uint32_t shard = 0;
     std::weak_ptr<bool> admitted;
     std::vector<job::Seed> rows;
-    Bytes particles;  // the answer
+    Bytes particles;  // the answer; if it is put back, those of the first trajectories
   };
 
   struct Sealing {
@@ -78,6 +78,7 @@ class Ledger {
   struct Shard {
     TraceOrder order;
     store::Checkpoint checkpoint;  // until it is seeded
+    Bytes seeded;                  // likewise
     std::unique_ptr<Home> home;
     // Answers that come after the shard has gone find this expired.
     std::shared_ptr<bool> admitted;

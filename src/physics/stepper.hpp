@@ -70,6 +70,8 @@ class Stepper {
   // It reads bricks, a few at a time, only if the field has a ground or the physics' seed() takes the field.
   virtual Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows,
                         field::BrickProvider& bricks, Bytes& particles) = 0;
+  // The processor time that another process says it spent on the last such call.
+  virtual double worker_seeding_s() const { return 0; }
   // Every particle departs or arrives, exactly once. Returns what came of each visit.
   // It may hold the two bricks of every visit at once, and a few more. It holds none once it returns.
   virtual Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,

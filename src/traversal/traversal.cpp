@@ -151,6 +151,7 @@ std::unique_ptr<Work> Traversal::next_work() {
   auto work = std::make_unique<Work>(kit_, supply_->provider());
   work->sealing = std::move(sealing);
   work->seeding = std::move(seeding);
+  work->seeds_max = kit_->job->physics.builtin.empty() ? seeds_at_once_ : kit_->job->plan.shard_size;
   work->errand = std::move(errand);
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
@@ -172,6 +173,21 @@ void Traversal::note_fitness(const std::optional<Error>& error) {
   if (fitness_.is_unfit()) dispatcher_.pass_on(!ledger_.shards().empty());
 }
 
+// A slow seed takes turns with other jobs. The processor's time counts, so a crowded machine's turns are as
+// few.
+void Traversal::finish_seeding(Work& work, const Workbench& bench) {
+  if (work.seeds_left == 0) return ledger_.take_seeded(std::move(*work.seeding));
+  constexpr double turn_s = 0.2;
+  double used_s = 0;  // in the simulator, where a worker's real time must not count
+  if (work.processor_time) {
+    used_s = std::max(platform::seconds(*work.processor_time - work.bricks.time_loading()), 0.0) +
+             bench.stepper->worker_seeding_s();
+  }
+  const double count = static_cast<double>(work.seeds_max) * turn_s / std::max(used_s, turn_s / 64);
+  seeds_at_once_ = static_cast<std::uint64_t>(std::clamp<double>(count, 1, kit_->job->plan.shard_size));
+  ledger_.put_back(std::move(*work.seeding));
+}
+
 void Traversal::finish(Work& work, platform::Duration took) {
   scheduler_.finish(work, took);
   Workbench& bench = *idle_benches_.emplace_back(std::move(work.bench));
@@ -190,7 +206,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
     sum_outbox_.add(kit_->job->member_of_shard(sealing->shard), sealing->closed.leg.number(),
                     ledger::Opening{sealing->shard, sealing->opening});
   if (work.sealing) return ledger_.take_sealed(std::move(*work.sealing));
-  if (work.seeding) return ledger_.take_seeded(std::move(*work.seeding));
+  if (work.seeding) return finish_seeding(work, bench);
 
   const QueueKey from = work.visits.front().queue;
   std::uint64_t steps = 0;

@@ -61,6 +61,7 @@ class Traversal {
  private:
   bool may_release() const;
   bool is_stepping() const;
+  void finish_seeding(Work& work, const Workbench& bench);
   void note_fitness(const std::optional<Error>& error);
   std::map<std::uint32_t, std::uint32_t> oldest_legs() const;
   void send_sums(NodeId home, std::uint32_t member, std::uint32_t leg, const ledger::SumMessage& message);
@@ -80,6 +81,7 @@ class Traversal {
   Recounter recounter_{around_.keeper, sum_outbox_, kit_->job, self_};
   std::vector<std::unique_ptr<Workbench>> idle_benches_;
   std::uint64_t steps_ = 0;
+  std::uint64_t seeds_at_once_ = 16;  // of a user's physics
   std::uint32_t survey_ = 0;
   std::map<std::uint32_t, std::uint32_t> surveys_homeless_;  // by member, in a row
   bool homes_changed_ = false;

@@ -11,12 +11,7 @@ Task::Effort Work::run() {
   const AtWork at_work(kit->id);
   Effort effort{.visits = visits.size()};
   if (sealing) sealing->run();
-  if (seeding) {
-    const job::TrajectoryRange range = kit->job->trajectories_of(seeding->shard);
-    if (const Result<> done = bench->stepper->seed(range, seeding->rows, bricks, seeding->particles); !done)
-      error = done.error();
-    effort.particles = range.size();
-  }
+  if (seeding) effort.particles = seed();
   if (const Result<> done = errand ? errand->run(*bench->stepper, bricks) : Result<>(); !done)
     error = done.error();
   if (visits.empty()) return effort;
@@ -38,6 +33,24 @@ Task::Effort Work::run() {
   for (const Visit& visit : visits) effort.steps += visit.outcome.steps;
   effort.field_bytes_generated = bricks.bytes_generated();
   return effort;
+}
+
+// Returns how many it took on.
+std::uint64_t Work::seed() {
+  const job::TrajectoryRange all = kit->job->trajectories_of(seeding->shard);
+  Bytes& particles = seeding->particles;
+  const std::uint64_t before = particles.size() / kit->particle_bytes,
+                      count = std::min(all.size() - before, seeds_max), first = all.first + before;
+  const std::span<const job::Seed> rows = seeding->rows;
+  particles.reserve(all.size() * kit->particle_bytes);
+  seeds_left = all.size() - before - count;
+  const Result<> done = bench->stepper->seed(
+      {first, first + count}, rows.empty() ? rows : rows.subspan(before, count), bricks, particles);
+  if (!done) {
+    error = done.error();
+    particles.resize(before * kit->particle_bytes);
+  }
+  return count;
 }
 
 // Of `planned`, those that have particles.

@@ -65,6 +65,7 @@ class Work final : public Task, private physics::Outlet {
   supply::Provider bricks;
   std::unique_ptr<Workbench> bench;
   std::optional<ledger::Ledger::Seeding> seeding;
+  std::uint64_t seeds_max = 0;  // of those that are left of it
   std::optional<ledger::Ledger::Sealing> sealing;
   std::optional<Errand> errand;
   std::vector<Visit> visits;
@@ -74,10 +75,12 @@ class Work final : public Task, private physics::Outlet {
 
   // What came of it. After an error the bins mean nothing, and the visits are to be made again.
   std::optional<Error> error;
+  std::uint64_t seeds_left = 0;
   std::uint64_t audit_steps = 0;  // among those of the visits
   std::vector<Counted> counted;   // if the job has grids
 
  private:
+  std::uint64_t seed();
   Result<> advance(std::span<const physics::Visit> planned);
   Result<> advance_and_count(std::span<const physics::Visit> planned);
   ledger::Marks marks_of(ByteView particles) const;

@@ -244,6 +244,8 @@ def test_a_failure_names_the_particle_and_the_line(tmp_path, cluster, line, said
         "for gain in (p.mass * k for k in (1, 2, 3)):\n    p.mass += gain",
         "for a in (p.uniform() for _ in range(5)):\n    if a < 0.4:\n        break\nelse:\n    p.mass = -1",
         "k = 5\nfor a in (k * j for k in (k, 2) for j in (k, p.x)):\n    k += a if a > 5 else 1\np.mass += k",
+        "k = p.x\np.mass += sum([k * 2 for k in (k * j for j in (1, 2))])",
+        "k = p.x\nfor a in (k + b for k, b in zip((5, 6), (k * j for j in (1, 2)))):\n    k += a\np.mass += k",
         "for n, a in enumerate(b + p.mass for b in (p.uniform() * k for k in TABLE)):\n    p.mass += n * a",
         "p.mass = np.floor(2**60 + p.id) % 7 + np.fmod(-(2**60) - p.id, 5) + np.fmod(p.id, -3) + 3 ** -(-35) % 10",
     ],

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 import tidewright as tw
 from harness import BINARY, PATIENCE_S, ROOT, GatedJob, command_line, tidewright, until, write_job
@@ -42,7 +43,21 @@ def test_a_long_line_is_quoted_only_near_its_carets(tmp_path):
     assert len(line) < 500 and line[carets.index("^") : len(carets)] == "p.nothing"
 
 
-def test_a_deleted_job_stops_seeding(start_cluster):
+SLOW_SEED = """#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Slow {
+  struct State { double turns; };
+  void seed(tw::Particle<State>& p, tw::Random& random) const {
+    for (int i = 0; i < 4'000'000; ++i) p.state.turns = p.state.turns * 0.5 + random.uniform();
+  }
+  void step(tw::Particle<State>&, const tw::Field&, double, tw::Random&) const {}
+};
+TIDEWRIGHT_PHYSICS(Slow)
+"""
+
+
+@pytest.mark.parametrize(("language", "is_deleted"), [("Python", True), ("Python", False), ("C++", False)])
+def test_a_slow_seed_keeps_no_other_job_waiting(start_cluster, tmp_path, language, is_deleted):
     @tw.physics(turns=0.0)
     def slow(p, field, dt):
         pass
@@ -57,10 +72,31 @@ def test_a_deleted_job_stops_seeding(start_cluster):
 
     cluster = start_cluster(2)
     connection, before = tw.Cluster(cluster.file), {pid: processor_ticks(pid) for pid in cluster.pids()}
-    job = connection.submit(JOB | {"physics": slow}, {"particles.count": 2_000_000, "tuning.shard_size": 50_000})
-    until(lambda: all(processor_ticks(pid) > ticks + 100 for pid, ticks in before.items()), "both nodes are seeding")
-    job.delete()
+    (tmp_path / "slow.cpp").write_text(SLOW_SEED)
+    physics = {"source": slow if language == "Python" else tmp_path / "slow.cpp"}
+    job = connection.submit(JOB | {"physics": physics}, {"particles.count": 2_000_000, "tuning.shard_size": 50_000})
+    until(lambda: all(job.id in log.read_text() for log in cluster.folder.glob("nodes/*/log")), "both nodes have the job")
+    if language == "Python":  # which runs in the nodes' own processes
+        until(lambda: all(processor_ticks(pid) > ticks + 100 for pid, ticks in before.items()), "both are seeding")
+    if is_deleted:
+        job.delete()
     connection.submit(JOB | {"physics": {"name": "rk4"}}).wait(PATIENCE_S, progress=False)
+
+
+def test_a_shard_that_is_seeded_in_turns_has_the_references_bits(cluster):
+    @tw.physics(mass=0.0)
+    def weighed(p, field, dt):
+        tw.rk4(p, field, dt)
+
+    @weighed.seed
+    def _(p, field):
+        p.mass += p.uniform() + p.id + field.wind(p)[0]
+
+    job = JOB | {"physics": weighed, "tuning": {"shard_size": 1500}}
+    places = np.random.default_rng(1).uniform(0.1, 0.9, (4, 2000))
+    for seeds in (None, dict(zip(["x", "y", "z", "mass"], places))):
+        done = tw.Cluster(cluster.file).submit(job, seeds=seeds).wait(PATIENCE_S, progress=False)
+        assert done.status()["digest"] == tw.reference(job, seeds=seeds).tidewright_digest
 
 
 @pytest.mark.parametrize("path", [None, "", "/nowhere:", ":/nowhere"])

@@ -46,7 +46,7 @@ def test_prefixes_are_not_exported_if_the_job_may_be_done(start_cluster, tmp_pat
 def test_every_form_of_a_moment_selects_its_record(job):
     noon = np.datetime64("2020-01-02T12")
     east = dt.datetime(2020, 1, 2, 21, tzinfo=dt.timezone(dt.timedelta(hours=9)))
-    texts = ["2020-01-02T12", "2020-1-2 12:00:00.0Z", "2020-01-02T06:30-05:30"]
+    texts = ["2020-01-02T12", "2020-1-2 12:00:00.0Z", "2020-01-02T06:30-05:30", "2020-01-02_12:00 gmt"]
     for moment in (noon, east, job.dataset().time[0, 6], *texts):
         assert list(job.dataset(time=moment).time.values[0]) == [noon], moment
     for mistake in ("2020-01-02 noon", "2020-01-02T1200", "2020-02-30", np.timedelta64(1, "h"), slice(None, None, 2)):

@@ -2,6 +2,7 @@
 
 import sys
 
+import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
@@ -88,6 +89,45 @@ def test_limits_that_still_hold_mark_what_is_missing_as_in_the_file(tmp_path, pa
             assert tw.trace(tw.rk4, form, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
 
 
+@pytest.mark.parametrize("packed", [False, True])
+def test_limits_hold_after_changes_that_leave_the_values_alone(tmp_path, packed):
+    field = box()
+    field.u[:, :, :, :4] = np.linspace(6, 9, 4)
+    field.u.attrs["valid_range"] = np.array([0, 20000], "i2") if packed else np.array([-5.0, 5])
+    field.to_netcdf(tmp_path / "a.nc", encoding=PACKING if packed else {})
+    opened = xr.load_dataset(tmp_path / "a.nc")
+    with xr.set_options(keep_attrs=True):
+        forms = [opened.rename(u="uo", v="vo", w="wo"), opened.astype("f4"), opened.fillna(0)]
+    for form in forms:
+        assert tw.trace(tw.rk4, form, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
+
+
+def test_an_edit_of_a_dataset_that_was_never_read_is_a_change(tmp_path):
+    field = box()
+    field.u.attrs["valid_range"] = np.array([0, 20000], "i2")
+    field.to_netcdf(tmp_path / "a.nc", encoding=PACKING)
+    with xr.open_dataset(tmp_path / "a.nc") as lazy:
+        lazy.u[:] = 4.0
+        assert last(tw.trace(tw.rk4, lazy, **DAY), "x") == 5e5 + 4 * 86400
+
+
+@pytest.mark.parametrize("limits", [np.array([-5.0, 5]), np.array([0, 32767], "i2")])
+def test_marks_are_missing_whether_or_not_the_limits_still_hold(limits):
+    field = box()
+    field.u.attrs["valid_range"] = limits
+    field.u[:, :, :, :4] = [-888, -9999, 1e20, -999]
+    assert tw.trace(tw.rk4, field, **DAY | {"x": [2e5, 8e5]}).status.values.tolist() == [MISSING_DATA, REACHED_END]
+
+
+def test_the_limits_of_a_surface_pressure_hold_whatever_its_name():
+    field = globe().assign_coords(level=("level", [0.3, 0.5, 0.85], {"formula_terms": "sigma: level ps: ground"}))
+    field.level.attrs.update(standard_name="atmosphere_sigma_coordinate", positive="down")
+    field["ground"] = (field.u.isel(level=0, drop=True) * 0 + 1e5).assign_attrs(units="Pa", valid_max=1.1e5)
+    field.ground[:, :, 3:5] = 999999
+    run = HOUR | {"lon": [20, 38], "z": 5e4, "runtime": "1d"}
+    assert tw.trace(tw.rk4, field, **run).status.values.tolist() == [REACHED_END, MISSING_DATA]
+
+
 def test_values_beyond_limits_are_marks_or_else_refused():
     field = box()
     field.u.attrs["valid_max"] = 5.0
@@ -111,6 +151,19 @@ def test_the_vertical_wind_is_found_in_any_file(tmp_path, monkeypatch):
         tw.trace(tw.rk4, [box().drop_vars("w"), box()], **DAY)
 
 
+def test_what_is_only_named_like_a_vertical_wind_is_not_taken_for_one():
+    for name, attributes in [
+        ("W", {"standard_name": "wind_speed"}),
+        ("W", {"long_name": "Wind speed"}),
+        ("OMEGA", {"units": "s-1"}),
+        ("wo", {"units": "m3/s"}),
+    ]:
+        field = box().rename(w=name)
+        field[name].attrs.update(attributes)
+        assert last(tw.trace(tw.rk4, field, **DAY), "z") == 50
+    assert last(tw.trace(tw.rk4, box().rename(w="W").isel(z=0, drop=True), **DAY | {"z": None}), "x") == 5e5 - 86400
+
+
 def test_the_drift_of_ice_is_not_taken_for_a_current_of_unknown_name():
     field = box(a=(1.0, "m/s"), b=(1.0, "m/s")).drop_vars("w").rename(u="ui", v="vi")
     field.ui.attrs["standard_name"], field.vi.attrs["standard_name"] = "sea_ice_x_velocity", "sea_ice_y_velocity"
@@ -120,16 +173,18 @@ def test_the_drift_of_ice_is_not_taken_for_a_current_of_unknown_name():
 
 
 def test_a_physics_file_gets_its_own_neighbours(tmp_path, monkeypatch):
-    def seen(folder, rate):
+    def seen(folder, rate, module="settings"):
         (folder := tmp_path / folder).mkdir(exist_ok=True)
-        (folder / "settings.py").write_text(f"RATE = {rate}\n")
+        (folder / f"{module}.py").write_text(f"RATE = {rate}\n")
         (folder / "physics.py").write_text(
-            "import tidewright as tw\nfrom settings import RATE\n"
+            f"import tidewright as tw\nfrom {module} import RATE\n"
             "@tw.physics(seen=0)\ndef mine(p, field, dt):\n    p.seen = RATE\n"
         )
         return last(tw.trace(folder / "physics.py", JET, **STEP), "seen")
 
     assert [seen("low", 1), seen("high", 2), seen("high", 3)] == [1, 2, 3]
+    monkeypatch.delitem(sys.modules, "wave", raising=False)  # Python has a module of this name
+    assert [seen("low", 1, "wave"), seen("high", 2, "wave")] == [1, 2]
     monkeypatch.setitem(sys.modules, "settings", pd)  # the script has one of its own
     assert seen("low", 4) == 4 and sys.modules["settings"] is pd
 
@@ -150,6 +205,15 @@ def test_a_method_of_the_field_never_passes_for_a_variable(tmp_path):
         with pytest.raises(tw.BadInput, match="does not read the variable `air_temperature`"):
             tw.trace(temperature, form, **HOUR)
         assert last(tw.trace(temperature, form, **HOUR, temperature="air_temperature"), "seen") == 280
+
+
+def test_a_file_that_xarray_cannot_open_is_traced_if_the_wind_is_named(tmp_path):
+    globe().to_netcdf(tmp_path / "a.nc")
+    with netCDF4.Dataset(tmp_path / "a.nc", "a") as file:
+        file.createDimension("k", 2)
+        file.createVariable("k", "f4", ())
+        file.createVariable("q", "f4", ("k",))
+    assert last(tw.trace(temperature, tmp_path / "a.nc", wind=["u", "v"], **HOUR), "seen") == pytest.approx(251.9, abs=0.1)
 
 
 def test_a_dataset_keeps_the_variables_that_its_options_name():
@@ -223,3 +287,35 @@ def test_going_on_from_a_result_that_was_cut_short_ends_no_living_particle(tmp_p
     assert ages(tmp_path / "whole.nc", "2020-01-03") == [6, 36, 72]
     all_ended = run(x=[4e5, 5e5], y=5e5, z=50, runtime="2d", out=tmp_path / "ended.nc")
     assert ages(all_ended, "2020-01-03") == ages(tmp_path / "ended.nc", "2020-01-03") == [6, 36]
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_going_on_from_any_cut_is_right_or_refused(tmp_path, seed):
+    @tw.physics(hours=0.0, life=0.0)
+    def live(p, field, dt):
+        p.hours += 1
+        if p.hours == p.life:
+            p.stop()
+
+    random, sign = np.random.default_rng(seed), (1, -1)[seed % 2]
+    start, hour = np.datetime64("2020-01-02T12") - sign * np.timedelta64(36, "h"), sign * np.timedelta64(1, "h")
+    releases, lives = random.choice([0, 5, 12, 24], 2), random.choice([3.0, 20, 24, 31, 99], 2)
+
+    def run(hours, **more):
+        return tw.trace(live, box(), step=f"{sign}h", record_every="12h", runtime=f"{sign * hours}h", **QUIET, **more)
+
+    whole = run(48, x=5e5, y=5e5, z=50, time=start + releases * hour, life=lives, start=start)
+    cuts = [whole.isel(obs=slice(records)) for records in (1, 2, 3)]
+    for hours in (24, 36):
+        is_kept = (whole.time - start) / hour <= hours
+        cuts.append(whole.assign({name: each.where(is_kept) for name, each in whole.items() if "obs" in each.dims}))
+    for cut in [whole, *cuts]:
+        now = 48 if cut is whole else int(((cut.time - start) / hour).max())
+        cut.to_netcdf(tmp_path / "cut.nc", encoding={"time": {"units": "seconds since 1970-01-01", "dtype": "f8"}})
+        for form in (cut, tmp_path / "cut.nc"):
+            try:
+                later = run(1, continue_from=form, start=start + now * hour)
+            except tw.BadInput as refusal:
+                assert cut is not whole and str(refusal).startswith("continue_from: ")
+            else:
+                np.testing.assert_array_equal(later.time.count("obs") > 1, releases + lives > now)

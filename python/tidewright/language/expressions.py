@@ -368,18 +368,20 @@ class Expressions:
             self.b.names = {key: x for key, x in self.b.names.items() if key not in own} | others
             return taken
 
-        def resumed(made: Iterator[Any]) -> Iterator[Any]:
-            hidden = swap({})
-            for item in made:
-                kept = swap(hidden)
-                yield item
+        def resumed() -> Iterator[Any]:
+            kept: Names = {}
+            for first in outermost:  # which may be a generator too, and sees the function's variables
                 hidden = swap(kept)
-            swap(hidden)
+                for item in results([first], *node.generators):
+                    kept = swap(hidden)
+                    yield item
+                    hidden = swap(kept)
+                kept = swap(hidden)
 
         targets = [n for clause in node.generators for n in ast.walk(clause.target) if isinstance(n, ast.Name)]
         own = {(self._frames[-1], target.id) for target in targets}
         outermost = self._iterable(node.generators[0].iter)
-        return Lazy(resumed(results(outermost, *node.generators)), len(outermost))
+        return Lazy(resumed(), len(outermost))
 
     def _iterable(self, node: ast.expr) -> list[Any] | Lazy:
         """Iterators can be used only once, so they are known only here, where they are used at once."""

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from importlib.machinery import ModuleSpec, PathFinder
 from pathlib import Path
 
+_STANDARD = Path(contextlib.__file__).parent
 _lock = threading.RLock()
 
 
@@ -35,7 +36,16 @@ def importing_from(folder: Path) -> Iterator[None]:
 def _packages() -> set[str]:
     """Those at the top level, but for Python's own and the two that a physics is compiled with."""
     names = {name for name in list(sys.modules) if "." not in name and not name.startswith("__")}
-    return names - {*sys.stdlib_module_names, "numpy", "tidewright"}
+    return {name for name in names - {"numpy", "tidewright"} if not _is_pythons(name)}
+
+
+def _is_pythons(name: str) -> bool:
+    """A user's module may have one of their names, such as `wave`."""
+    if name not in sys.stdlib_module_names:
+        return False
+    spec = _spec(name)
+    file = Path(spec.origin or "") if spec and spec.has_location else Path()
+    return file.suffix != ".py" or _STANDARD in file.parents
 
 
 def _spec(name: str) -> ModuleSpec | None:

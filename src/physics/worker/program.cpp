@@ -24,6 +24,7 @@ class WorkerStepper final : public Stepper {
     const std::size_t most = std::min(seeded_at_once_max, desk_bytes_ / particle_bytes_);
     particles.reserve(particles.size() + range.size() * particle_bytes_);
     const std::uint64_t count = stage_.job->seeding.count;
+    seeding_s_ = 0;
     for (Trajectory first = range.first, end = 0; first < range.end; first = end) {
       const auto member = static_cast<std::uint32_t>(first / count);
       end = std::min({first + most, range.end, (member + 1) * count});
@@ -31,7 +32,9 @@ class WorkerStepper final : public Stepper {
       if (!rows.empty())
         seed.rows.assign(&rows[first - range.first], rows.data() + (seed.range.end - range.first));
       const auto attempt_seeding = [&](Worker& worker, const Precautions&) -> Served<> {
-        TW_TRY(worker.carry_out(seed, &bricks, member));
+        const Served<Done> done = worker.carry_out(seed, &bricks, member);
+        TW_TRY(done);
+        for (const Visited& each : done->visited) seeding_s_ += static_cast<double>(each.worker_ns) / 1e9;
         append(particles, std::span(worker.desk().particles).first(seed.range.size() * particle_bytes_));
         const ByteView seeded = ByteView(particles).last(seed.range.size() * particle_bytes_);
         return inspection_.are_seeds(first, seeded) ? Served<>() : nonsense();
@@ -40,6 +43,8 @@ class WorkerStepper final : public Stepper {
     }
     return {};
   }
+
+  double worker_seeding_s() const override { return seeding_s_; }
 
   // Nearly every task fits on the desk. Any other goes in parts.
   Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
@@ -146,6 +151,7 @@ class WorkerStepper final : public Stepper {
   Records records_;
   Inspection inspection_;
   Delivery delivery_;
+  double seeding_s_ = 0;
 };
 
 class WorkerProgram final : public Program {

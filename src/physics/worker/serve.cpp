@@ -166,8 +166,9 @@ class Server {
 
   Result<Done> operator()(const Seed& seed) {
     Loans loans(owner_, stage_.bricks);
+    const auto began = processor_time();
     TW_TRY(Seeder(job_, stage_.bricks, runner_, loans).seed(seed.range, seed.rows, desk_.particles.data()));
-    return Done{};
+    return Done{{{.worker_ns = static_cast<std::uint64_t>((processor_time() - began).count())}}};
   }
 
   Result<Done> operator()(const Advance& advance) {
