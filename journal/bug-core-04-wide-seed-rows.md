@@ -11,3 +11,5 @@
 **Fix.** A shard has 4 MiB of rows at most. A larger `tuning.shard_size` is lowered, not refused, since no result depends on it. The coordinator also no longer fetches definitions, which share that cache, on behalf of absent nodes.
 
 **Cost.** Such jobs have more shards. No bits change.
+
+**Review.** An independent review tried a `shard_size` of 150,000 seed rows with two members, a grid and a killed node. The digests were those of 0.4.0's `reference`.

@@ -11,3 +11,5 @@
 **Fix.** The coordinator orders a recount in waves, of an eighth of each node's particle memory or one shard a node. The next leaves when a survey finds the leg empty. A rule on each node's free room would wait for ever, since the particles that fill it may be waiting for these sums.
 
 **Cost.** Each wave waits for two surveys, about half a second on a small cluster. The plan has a new field.
+
+**Review.** An independent review tried 1, 3 and 7 members in the simulator, and killed the coordinator at three points of a recount (`WavesOfRecountsOutliveTheirCoordinatorWhateverTheMembers`). Every job ended with the right sums.

@@ -11,3 +11,5 @@
 **Fix.** Beyond 180,000 cells a home packs them into sorted, compressed runs, which it merges a block at a time. Sealing streams from those. The same job now peaks at 154 MiB.
 
 **Cost.** Large grids are compressed and merged a few more times, on the home's event loop; the time was not measured. Chunks keep their bytes.
+
+**Review.** An independent review tried a grid of 1,500² cells on four real nodes, of which one was killed. After eleven recounts it had the digest of 0.4.0's `reference`. Memory was not measured.

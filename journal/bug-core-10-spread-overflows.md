@@ -11,3 +11,5 @@
 **Fix.** Each cell's sum of squares has its own power of two. That changes no digit where the squares were in range.
 
 **Cost.** Two bytes for each cell of one bin, while it is exported. The time was not measured.
+
+**Review.** An independent review tried ordinary weights and two members: the mean and the spread of 1,500² cells were equal to those of 0.4.0.

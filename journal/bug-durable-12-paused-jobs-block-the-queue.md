@@ -11,3 +11,5 @@
 **Fix.** A job that is paused for its own input or version does not count. Nodes keep eight such jobs, and any more take turns to look for their input. A job that has begun is not stopped for one that resumes.
 
 **Cost.** Up to sixteen jobs may run for a while. With over eight paused, some notice 15 s or more later that their input is back, and trace their open legs again.
+
+**Review.** An independent review tried 30 jobs whose troubles come and go at random (`TroubleThatComesAndGoesStartsNoMoreThanSixteenAndStarvesNone`). No more than sixteen were started at once, and all ended.

@@ -46,5 +46,22 @@ TEST(Turns, AJobThatHasBegunIsNotStoppedWhenEarlierOnesResume) {
   EXPECT_EQ(cluster.status(10).state, JobState::queued);
 }
 
+TEST(Turns, TroubleThatComesAndGoesStartsNoMoreThanSixteenAndStarvesNone) {
+  constexpr JobId jobs = 30;
+  Cluster cluster(3);
+  sim::Dice dice(1);
+  for (JobId id = 1; id <= jobs; ++id) cluster.submit(id, 1, 40);
+  for (int turn = 0; turn < 100; ++turn) {
+    auto& troubles = cluster.nodes[1].tracer->troubles;
+    const double share = dice.chance(0.5) ? 0.9 : 0.1;
+    troubles.clear();
+    for (JobId id = 1; id <= jobs; ++id)
+      if (dice.chance(share)) troubles[id] = {Error::Kind::unavailable, "cannot read winds.nc"};
+    ASSERT_FALSE(cluster.await([&] { return jobs_started(cluster) > 16; }, dice.between(50ms, 1s))) << turn;
+  }
+  cluster.nodes[1].tracer->troubles.clear();
+  for (JobId id = 1; id <= jobs; ++id) EXPECT_TRUE(cluster.await(id, JobState::done, 100s)) << id;
+}
+
 }  // namespace
 }  // namespace tidewright::control
