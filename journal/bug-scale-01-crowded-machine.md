@@ -24,7 +24,7 @@ In one run, 1,000 nodes on 12 cores then traced the jet in 568 s, with one chang
 - `status` said `paused`, and that no coordinator could be reached, of a job that moved. A node's reply now says whether it still hears its coordinator in a crowd, and the client then shows what that node last heard.
 - A node went on resting for good if its neighbours came back with too few threads to make a crowd.
 
-Then 240 nodes on 2 cores traced the jet in 359 s. Their coordinator was killed after 74 s, and had a successor within 20 s. For its last 20 s or so the job was `paused` since etcd did not answer.
+`tests/faults/large_clusters.py` passed, 23 of 23, on the code before these five fixes. With them, 240 nodes on 2 cores traced the jet in 359 s. Their coordinator was killed after 74 s, and had a successor about 20 s later. For its last 20 s or so the job was `paused` since etcd did not answer.
 
 What a fault costs on a small cluster, as the seconds until 40 more legs are stored twice. One run each, on a shared machine:
 
