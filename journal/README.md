@@ -114,6 +114,7 @@ Worst class first. Each entry names its test in full.
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
+| [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | open |
 | [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
 | [files-02](bug-files-02-redirect-taken-for-absence.md) | a redirect makes Zarr chunks count as absent | wrong answer | `system/test_absence.py` | fixed |
 | [files-03](bug-files-03-listing-leaves-out-chunks.md) | a Zarr store on S3 with `//` in its URL is read as all fill values | wrong answer | `system/test_absence.py` | fixed |
@@ -143,6 +144,7 @@ Worst class first. Each entry names its test in full.
 | [ocean-13](bug-ocean-13-later-files-taken-on-trust.md) | what a mesh's first file says is applied to all | wrong answer | `system/test_ocean_files.py` | fixed |
 | [ocean-15](bug-ocean-15-gap-is-one-vast-cell.md) | a gap in a C-grid's longitudes is one vast cell | wrong answer | `system/test_ocean_files.py` | fixed |
 | [ocean-16](bug-ocean-16-negative-depths-with-nemo-w.md) | negative depths turn NEMO's w round | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-19](bug-ocean-19-region-seeds-in-small-holes.md) | a region puts seeds in a mesh's small holes | wrong answer | `system/test_ocean_files.py` | fixed |
 | [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
 | [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -211,6 +213,7 @@ Worst class first. Each entry names its test in full.
 | [python-18](bug-python-18-seeding-outlives-delete.md) | a Python `seed` keeps every thread after `delete` | hang or crash | `system/test_python_processes.py` | fixed |
 | [python-19](bug-python-19-trace-from-threads.md) | `tw.trace` from several threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
 | [python-20](bug-python-20-dataset-in-threads.md) | a job's dataset in dask's threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
+| [python-33](bug-python-33-slow-seed-stalls-other-jobs.md) | a slow `seed` keeps other jobs waiting | hang or crash | `system/test_python_processes.py` | fixed |
 | [races-02](bug-races-02-hung-reads-stop-all-jobs.md) | hung reads of a few jobs stop all reading on a node | hang or crash | `unit/supply/sharing_test.cpp` | fixed |
 | [races-03](bug-races-03-a-limit-on-threads.md) | one job aborts every node that has a limit on threads | hang or crash | `system/test_workers.py` | fixed |
 | [scale-01](bug-scale-01-crowded-machine.md) | with many nodes to a core, coordinators depose each other and the job all but stops | hang or crash | `unit/control/crowd_test.cpp` | fixed |
