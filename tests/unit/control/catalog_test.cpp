@@ -1,5 +1,6 @@
 #include "control/coordinator/catalog.hpp"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/inventory_feed.hpp"
@@ -101,6 +102,24 @@ TEST(InventoryFeed, RepeatsUntilAcknowledgedInPagesAndTellsOfLosses) {
   EXPECT_TRUE(feed.delta().shards.empty());
   feed.acknowledge(0);
   EXPECT_EQ(feed.delta().shards.size(), 10U);
+}
+
+// The last check is expected to fail: see durable-30 in the journal.
+TEST(Catalog, EveryLostShardOfADoneJobCanBeProven) {
+  constexpr std::uint32_t shards = 65537;
+  membership::View view{.members = {{.standing = membership::Standing::present}}};
+  Catalog whole(shards, 1), lost(shards, 1);
+  const auto tally_of = [](std::uint32_t shard) { return store::Tally{.steps = shard}; };
+  for (std::uint32_t shard = 0; shard < shards; ++shard)
+    whole.replace(0, shard, std::array{store::Holding{1, shard, 0, 1, tally_of(shard)}});
+  whole.refresh(view, false);
+  lost.set_done();
+  lost.confirm(whole.outcomes());
+  EXPECT_EQ(lost.outcome(1), store::outcome_of(1, tally_of(1)));
+  EXPECT_EQ(whole.outcome(0), std::nullopt);
+  whole.confirm(whole.outcomes());
+  EXPECT_EQ(whole.outcome(0), store::outcome_of(0, tally_of(0)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lost.outcome(0).has_value()), "has_value");
 }
 
 }  // namespace
