@@ -13,3 +13,7 @@ Otherwise one of those that cannot reach it is stopped, and goes to the end of t
 long copy can end.
 
 **Cost.** The quorum is back after some 15 s. The member beyond the cut stays out while it cannot reach the leader.
+
+**Review.** An independent review tried five members in a ring. If two that were apart had the greatest log, each could get
+one follower, and neither a majority, for good. A member now makes way unless it reaches every holder of that log
+(`test_five_in_a_ring_come_back_though_two_that_are_apart_have_the_greatest_log`).

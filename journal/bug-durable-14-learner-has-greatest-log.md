@@ -14,3 +14,7 @@ blank on a learner's word. If `data.old` has a greater log than the copy that wa
 offers and starts on, so a cluster that 0.4.0 left in this state has its data again.
 
 **Cost.** A few seconds more for such a start.
+
+**Review.** An independent review tried the same with an unlabelled folder, and read the rule for a slow start. A voter of 0.4.0
+that was replaying its own rejoin could be taken for a learner at its first answer, and its log discounted. The wait now counts
+from that answer, and is 30 s for a folder with no label. So a learner of 0.4.0 with the greatest log holds a start up that long.

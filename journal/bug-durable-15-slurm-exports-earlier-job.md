@@ -14,3 +14,7 @@ pins of the wind. An unlisted command, `fingerprint`, prints that. A job that is
 
 **Cost.** The job is prepared once more at each run, and twice more at the first, so its files must still be there. A
 STATE of 0.4.0 has no fingerprint, and its job is traced anew.
+
+**Review.** An independent review compiled one job's physics in fresh caches and named the job from other folders: the fingerprint
+stayed the same. It changes, and the job is traced anew, if the job is named through a link or `..`. By the code it also does if a
+wind file has another inode or change time, or its server gives no stamp. That was left so, since such wind may have changed.

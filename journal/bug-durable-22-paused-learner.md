@@ -12,3 +12,7 @@
 member that does not catch up with a quorum for 90 s is stopped and rejoins, with twice the time.
 
 **Cost.** See durable-03.
+
+**Review.** An independent review cut a member off from the leader for two minutes. The fix stopped it, it could not rejoin, and the
+loss of the leader then ended the quorum. It is now stopped only if its node reaches the leader
+(`test_a_member_that_has_long_been_cut_off_from_the_leader_still_has_its_vote`).

@@ -12,3 +12,5 @@
 the greatest log makes way for one that can.
 
 **Cost.** Protocol: the wardens' messages carry their way.
+
+**Review.** An independent review tried five members in a ring (see durable-07), and in a row, which is durable-31.

@@ -1,7 +1,9 @@
 """etcd comes back though a link is cut or a disk is nearly full, and its members outlast harm to their folders."""
 
+import itertools
 import os
 import shutil
+import time
 
 import machines
 import pytest
@@ -43,6 +45,45 @@ def test_logs_are_compared_round_a_cut_link(root, begin, tmp_path):
     rig.block(apart([0], [1]))
     rig.start(rig.nodes)
     accepts_a_job(rig)
+
+
+def link_only(rig, links):
+    rig.block([pair for pair in itertools.permutations(rig.nodes, 2) if set(pair) not in map(set, links)])
+
+
+def test_a_member_that_has_long_been_cut_off_from_the_leader_still_has_its_vote(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3)).rig
+    leader = rig.etcd_leader()
+    far, middle = (node for node in rig.nodes if node != leader)
+    rig.block(apart([leader], [far]))
+    time.sleep(110)  # one that hangs is stopped after 90 s
+    kill(rig.pids([leader]))
+    until(lambda: rig.etcd(middle, "get", "anything"), "the other two have a quorum")
+
+
+def test_five_in_a_ring_come_back_though_two_that_are_apart_have_the_greatest_log(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 5, members=5)).rig
+    leader = rig.etcd_leader()
+    ring = [leader, *(node for node in rig.nodes if node != leader)]
+    kill(rig.pids([ring[1], ring[3], ring[4]]))
+    rig.etcd(leader, "del", "nothing", "--command-timeout=1s")
+    kill(rig.pids([ring[0], ring[2]]))
+    for node in ring[3:]:  # so that these are the first to be filled
+        shutil.rmtree(rig.data(node) / "etcd")
+    link_only(rig, list(itertools.pairwise([*ring, leader])))
+    rig.start(rig.nodes)
+    until(lambda: any(rig.etcd(node, "get", "anything") for node in (ring[0], ring[2])), "there is a quorum")
+
+
+@pytest.mark.xfail(strict=True, reason="durable-31: a log is copied only from a leader, which must reach a majority")
+def test_five_in_a_row_come_back_though_the_last_alone_has_the_greatest_log(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 5, members=5)).rig
+    kill(rig.pids(rig.nodes))
+    for node in rig.nodes[1:]:
+        shutil.rmtree(rig.data(node) / "etcd")
+    link_only(rig, list(itertools.pairwise(rig.nodes)))
+    rig.start(rig.nodes)
+    until(lambda: rig.etcd(1, "get", "anything"), "there is a quorum", 45)
 
 
 def test_a_member_rejoins_on_a_disk_that_another_program_has_nearly_filled(root, begin, tmp_path):

@@ -36,12 +36,12 @@ def encoded(text):
     return base64.b64encode(text).decode()
 
 
-def flip(database, mark):
-    """One bit, wherever `mark` stands in the file."""
+def flip(database, mark, offset=0, mask=1):
+    """One bit, wherever `mark` stands in the file, or so many bytes from there."""
     with open(database, "r+b", buffering=0) as file:
         content, at, count = file.read(), -1, 0
         while (at := content.find(mark, at + 1)) >= 0:
-            count += os.pwrite(file.fileno(), bytes([content[at] ^ 1]), at)
+            count += os.pwrite(file.fileno(), bytes([content[at + offset] ^ mask]), at + offset)
     assert count > 0, "nothing to flip"
 
 

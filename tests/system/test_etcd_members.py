@@ -5,6 +5,7 @@ import re
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import BINARY, PATIENCE_S, command_line, tidewright, until, write_job
@@ -155,7 +156,8 @@ def test_of_five_one_that_is_lost_while_it_rejoins_keeps_no_other_out(members, j
     cluster.start_all().traced(job)
 
 
-def test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own(members, job):
+@pytest.mark.parametrize("labelled", [True, False], ids=["labelled", "of 0.4.0"])
+def test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own(members, job, labelled):
     cluster = members(3).start_all()
     done, etcd = cluster.traced(job), cluster.etcd
     cluster.restart_as_learner(2, through=0, held_by="gate")
@@ -168,8 +170,13 @@ def test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own(me
     cluster.kill(cluster.all)
     shutil.rmtree(cluster.etcd_folder(leader))
     shutil.rmtree(cluster.etcd_folder(2) / "data.old")
+    if not labelled:
+        as_written_by_0_4_0(cluster.etcd_folder(2))
+    began = time.monotonic()
     cluster.start(cluster.all)
-    until(lambda: all(map(etcd.votes, cluster.all)), "all vote", 120)
+    until(lambda: all(map(etcd.votes, cluster.all)), "all vote", 120 if labelled else PATIENCE_S)
+    if not labelled and "only a learner" in cluster.log_since_start(2):
+        assert time.monotonic() - began > 30, "it might have been a voter that was replaying its log"
     assert "starts blank" not in cluster.log_since_start(1 - leader)
     assert cluster.reads(done[0]) == done
 
@@ -197,6 +204,28 @@ def test_a_damaged_leader_is_not_copied_but_replaced(members, job):
     until(lambda: not list(cluster.folder.glob("nodes/*/data/etcd/data.old")), "the old data has gone")
 
 
+def test_of_two_that_differ_in_what_no_seal_covers_the_sound_one_prevails(members, job):
+    cluster = members(3).start_all()
+    done, etcd = cluster.traced(job), cluster.etcd
+    etcd.age()
+    key, leader = f"jobs/{done[0]}".encode(), etcd.leader()
+
+    def entry(member):
+        return (etcd.call(member, "/v3/kv/range", {"key": encoded(key)}) or {}).get("kvs")
+
+    sound = until(lambda: entry(leader), "the record is read")
+    other = (leader + 1) % 3
+    until(lambda: entry(other) == sound, "the other has it too")
+    until(lambda: etcd.call(other, "/v3/maintenance/defragment", {}) is not None, "and has it in its file")
+    cluster.kill([other])
+    # Two revisions follow the key. This is the last byte of the second, that of its last change.
+    pattern = key + rb"\x10[\x80-\xff]*[^\x80-\xff]\x18[\x80-\xff]*"
+    for head in set(re.findall(pattern, cluster.database(leader).read_bytes())):
+        flip(cluster.database(leader), head, offset=len(head), mask=64)
+    cluster.start([other])
+    until(lambda: all(entry(member) == sound for member in cluster.all), "all have the record as it was")
+
+
 def test_damage_that_is_copied_without_a_quorum_is_mended_from_the_old_data(members, job):
     cluster = members(3).start_all()
     done, etcd = cluster.traced(job), cluster.etcd
@@ -211,6 +240,22 @@ def test_damage_that_is_copied_without_a_quorum_is_mended_from_the_old_data(memb
     until(lambda: not list(cluster.folder.glob("nodes/*/data/etcd/data.old")), "the copies have been checked")
     until(lambda: all(etcd.value(member, key) for member in cluster.all), "all have the record")
     until(lambda: not any(etcd.value(member, b"k" + key[1:]) for member in cluster.all), "the damage has gone")
+    assert cluster.reads(done[0]) == done
+
+
+def test_a_malformed_database_is_not_copied_though_its_log_is_the_greatest(members, job):
+    cluster = members(3).start_all()
+    done, etcd = cluster.traced(job), cluster.etcd
+    etcd.age()
+    key, leader = f"jobs/{done[0]}".encode(), etcd.leader()
+    for node in set(cluster.all) - {leader}:
+        os.kill(cluster.member_pid(node), signal.SIGSTOP)
+    etcd.call(leader, "/v3/kv/deleterange", {"key": encoded(b"nothing")})  # so that its log is the greatest
+    cluster.kill(cluster.all)
+    flip(cluster.database(leader), key, offset=-14)  # in the revision under which the entry is filed
+    cluster.start_all()
+    assert "starts on its own disk" not in cluster.log_since_start(leader).partition("votes in a quorum")[0]
+    until(lambda: all(etcd.value(member, key) for member in cluster.all), "all have the record")
     assert cluster.reads(done[0]) == done
 
 

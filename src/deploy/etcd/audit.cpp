@@ -21,7 +21,9 @@ constexpr std::size_t flaws_max = 1000, salvages_max = 16;
 // What one member was found to hold.
 struct Contents {
   std::uint64_t digest = 0, entries = 0;
-  std::set<std::string> flaws;  // the keys whose seals do not hold
+  std::set<std::string> flaws;      // the keys whose seals do not hold
+  std::vector<EtcdEntry> disputed;  // the first few that some other member lacks, or has otherwise
+  std::size_t witnessed = 0;        // how many of those a stopped member has too
 
   void add(const EtcdEntry& entry) {
     digest = XXH3_64bits_withSeed(entry.key.data(), entry.key.size(), digest + entry.revision);
@@ -56,6 +58,22 @@ bool hashes_agree(EtcdAdmin& admin, const std::vector<std::size_t>& members) {
   return hashes.size() == 1;
 }
 
+void note_disputes(const std::vector<std::vector<EtcdEntry>>& pages, const std::optional<std::string>& end,
+                   std::vector<Contents>& contents) {
+  for (std::size_t i = 0; i < pages.size(); ++i) {
+    for (const EtcdEntry& entry : pages[i]) {
+      const auto is_it = [&](const EtcdEntry& other) {
+        return other.revision == entry.revision && other.key == entry.key;
+      };
+      const auto lacks_it = [&](const auto& page) { return std::ranges::none_of(page, is_it); };
+      if ((!end || entry.key < *end) && contents[i].disputed.size() < salvages_max &&
+          std::ranges::any_of(pages, lacks_it)) {
+        contents[i].disputed.push_back({.key = entry.key, .revision = entry.revision});
+      }
+    }
+  }
+}
+
 // Each page is read from all at one revision. The whole may take longer than etcd keeps a revision.
 Result<std::vector<Contents>> read_all(EtcdAdmin& admin, const std::vector<std::size_t>& members) {
   std::vector<Contents> contents(members.size());
@@ -68,16 +86,18 @@ Result<std::vector<Contents>> read_all(EtcdAdmin& admin, const std::vector<std::
     request["revision"] = *revision;
     request["serializable"] = true;
     std::optional<std::string> next;
+    std::vector<std::vector<EtcdEntry>> pages;
     for (std::size_t i = 0; i < members.size(); ++i) {
       auto reply = admin.ask(members[i], "/v3/kv/range", request);
       TW_TRY(reply);
-      const std::vector<EtcdEntry> page = platform::etcd_entries_in(*reply);
+      const std::vector<EtcdEntry>& page = pages.emplace_back(platform::etcd_entries_in(*reply));
       for (const EtcdEntry& entry : page) contents[i].add(entry);
       if ((*reply)["more"] != true || page.empty()) continue;
       // A damaged key may be anything, and must lead neither back nor past what the others hold.
       const std::string after = std::max(page.back().key, *from) + '\0';
       if (!next || after < *next) next = after;
     }
+    note_disputes(pages, next, contents);
     from = next;
   }
   return contents;
@@ -89,7 +109,7 @@ bool outranks(const Contents& other, const Contents& one, const std::vector<Cont
   if (other.flaws.size() < one.flaws.size())  // unless it has lost sound entries along with the flawed
     return other.entries - other.flaws.size() >= one.entries - one.flaws.size();
   const auto standing = [&](const Contents& each) {
-    return std::pair(std::ranges::count(all, each.digest, &Contents::digest), each.entries);
+    return std::tuple(std::ranges::count(all, each.digest, &Contents::digest), each.witnessed, each.entries);
   };
   return standing(other) > standing(one);
 }
@@ -131,11 +151,13 @@ Result<> write_again(EtcdAdmin& admin, const std::vector<std::size_t>& members, 
 }
 
 Result<> salvage(EtcdAdmin& admin, std::size_t member, const std::string& key,
-                 const std::filesystem::path& old_data) {
+                 std::span<const std::filesystem::path> old_data) {
   const auto flawed = read_one(admin, member, key);
   TW_TRY(flawed);
-  for (const EtcdEntry& sound : salvage_entries(old_data, flawed->revision)) {
-    if (sound.key == key || sound.stored == flawed->stored) return replace(admin, member, *flawed, sound);
+  for (const std::filesystem::path& folder : old_data) {
+    for (const EtcdEntry& sound : salvage_entries(folder, flawed->revision)) {
+      if (sound.key == key || sound.stored == flawed->stored) return replace(admin, member, *flawed, sound);
+    }
   }
   return {};
 }
@@ -146,12 +168,18 @@ bool Audit::passes(std::size_t member) const {
   return std::ranges::count(read, member) > 0 && std::ranges::count(damaged, member) == 0;
 }
 
-Result<Audit> audit_members(EtcdAdmin& admin) {
+Result<Audit> audit_members(EtcdAdmin& admin, const std::filesystem::path& witness) {
   Audit audit{.read = admin.all_in_quorum()};
   if (audit.read.empty()) return unavailable("etcd has no quorum");
   if (audit.read.size() == 1 || hashes_agree(admin, audit.read)) return audit;
-  const auto all = read_all(admin, audit.read);
+  auto all = read_all(admin, audit.read);
   TW_TRY(all);
+  for (Contents& one : *all) {
+    one.witnessed = std::ranges::count_if(one.disputed, [&](const EtcdEntry& entry) {
+      return !witness.empty() &&
+             std::ranges::count(salvage_entries(witness, entry.revision), entry.key, &EtcdEntry::key) > 0;
+    });
+  }
   std::set<std::uint64_t> digests;
   std::set<std::string> flaws;
   for (std::size_t i = 0; i < all->size(); ++i) {
@@ -170,7 +198,7 @@ Result<Audit> audit_members(EtcdAdmin& admin) {
 }
 
 Result<bool> check_against_old_data(EtcdAdmin& admin, std::size_t member,
-                                    const std::filesystem::path& old_data) {
+                                    std::span<const std::filesystem::path> old_data) {
   auto contents = read_all(admin, {member});
   TW_TRY(contents);
   if (contents->front().flaws.empty()) return true;

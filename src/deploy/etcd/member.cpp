@@ -9,6 +9,7 @@
 #include <random>
 #include <sstream>
 
+#include "deploy/etcd/database.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/files.hpp"
 
@@ -104,7 +105,8 @@ EtcdMember::EtcdMember(platform::ClusterFile cluster, std::size_t index, const f
 Sighting EtcdMember::sighting() {
   if (std::chrono::steady_clock::now() - last_start_ > failures_forgotten_after) failed_starts_ = 0;
   const bool running = process_.running(), falls_back = !running && old_data_is_better();
-  const DataFolder data = DataFolder::read(falls_back ? old_data() : process_.data());
+  const fs::path folder = falls_back ? old_data() : process_.data();
+  const DataFolder data = DataFolder::read(folder);
   const bool as_known = !running && !falls_back;
   return {.running = running,
           .damaged = as_known && (!data.log || is_failing()),
@@ -115,7 +117,16 @@ Sighting EtcdMember::sighting() {
           .learner = as_known && known_as_ == Known::learner,
           .refused = !check_folder(),
           .in_quorum = running && in_quorum_,
-          .passes = passes_};
+          .passes = passes_,
+          .malformed = !running && data.log && data.log->has_been_led() && is_malformed(folder, *data.log)};
+}
+
+bool EtcdMember::is_malformed(const fs::path& data, LogEnd log) {
+  std::error_code ignored;
+  const auto changed = fs::last_write_time(data / "member/snap/db", ignored);
+  if (!malformed_ || malformed_->first != changed)
+    malformed_.emplace(changed, database_is_malformed(data, log.index));
+  return malformed_->second;
 }
 
 bool EtcdMember::is_failing() const {
@@ -192,8 +203,9 @@ Result<> EtcdMember::prepare_to_copy(std::uint64_t founding, std::uint64_t datab
   TW_TRY(check_stopped());
   TW_TRY(find_etcd());
   TW_TRY(platform::create_folder(process_.folder()));
-  TW_TRY(keep_only_better_data());
-  TW_TRY(make_room(reserve(), process_.data(), bytes_to_rejoin(database_bytes)));
+  const auto room = [&] { return make_room(reserve(), process_.data(), bytes_to_rejoin(database_bytes)); };
+  if (old_data_is_better() || !room()) TW_TRY(keep_only_better_data());
+  TW_TRY(room());
   return write_credentials();  // which shows that the disk can be written to
 }
 
@@ -238,9 +250,9 @@ Result<> EtcdMember::note_vote() {
   return *found == label || label.founding == 0 ? Result<>() : write_label(process_.data(), label);
 }
 
-bool EtcdMember::has_voted() const {
+bool EtcdMember::may_have_voted() const {
   const auto label = read_label(process_.data());
-  return label && *label && (*label)->founding != 0;
+  return !label || !*label || (*label)->founding != 0;
 }
 
 void EtcdMember::note_quorum(bool in_it) {
@@ -268,6 +280,12 @@ Result<> EtcdMember::keep_only_better_data() {
 }
 
 Result<> EtcdMember::begin_new_data(std::uint64_t token) {
+  // While there is old data, the copy has not been checked. So the oldest goes along with it.
+  if (has_old_data() && !old_data_is_better() && DataFolder::read(old_data()).has_history()) {
+    const fs::path older = all_old_data().back(), kept = process_.data() / older.filename();
+    std::error_code ignored;
+    if (!fs::exists(kept, ignored)) TW_TRY(move(fs::exists(older, ignored) ? older : old_data(), kept));
+  }
   TW_TRY(keep_only_better_data());
   const bool worth_keeping = DataFolder::read(process_.data()).has_history();
   TW_TRY(worth_keeping ? move(process_.data(), old_data()) : discard(process_.data()));

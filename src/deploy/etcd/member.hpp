@@ -1,6 +1,7 @@
 // One etcd process on this machine. It starts when it is told to: warden.hpp decides when that is safe.
 #pragma once
 
+#include <array>
 #include <chrono>
 
 #include "deploy/etcd/data_folder.hpp"
@@ -56,13 +57,15 @@ class EtcdMember {
   void note_learner() { known_as_ = Known::learner; }
   Result<> note_folder_of(std::size_t member);
   Result<> note_vote();
-  bool has_voted() const;  // with the data that it has now
+  bool may_have_voted() const;  // with the data that it has now
 
   void make_way() { ++passes_; }
   void note_quorum(bool in_it);
 
   std::filesystem::path old_data() const { return process_.folder() / "data.old"; }
   bool has_old_data() const;
+  // That, and within it the last data that was checked, if a copy was replaced before it had been.
+  std::array<std::filesystem::path, 2> all_old_data() const { return {old_data(), old_data() / "older"}; }
   // To be called once the new data has been read and checked.
   Result<> drop_old_data();
   void keep_room() { reserve_room(reserve(), process_.data()); }
@@ -74,6 +77,7 @@ class EtcdMember {
   Label own_label() const;
   bool is_failing() const;
   bool old_data_is_better() const;
+  bool is_malformed(const std::filesystem::path& data, LogEnd log);
   Result<> check_stopped();
   Result<> keep_only_better_data();
   Result<> begin_new_data(std::uint64_t token);
@@ -89,6 +93,7 @@ class EtcdMember {
   unsigned failed_starts_ = 0;  // counting one that has not voted yet
   std::uint32_t passes_ = 0;
   bool in_quorum_ = false;
+  std::optional<std::pair<std::filesystem::file_time_type, bool>> malformed_;  // as of the file's last change
   pid_t stopped_pid_ = 0;
   std::chrono::steady_clock::time_point last_start_;
 };

@@ -10,6 +10,7 @@ using SteadyClock = std::chrono::steady_clock;
 
 // How long another member that has no vote is waited for: if it is silent, and if it may be copying.
 constexpr auto patience_with_silence = 4s, patience_with_copying = 120s;
+constexpr auto patience_with_comparing = 15s;
 // With two, one lost disk still leaves all that was acknowledged.
 constexpr std::size_t voters_min = 2;
 
@@ -28,7 +29,7 @@ Result<> Rejoiner::rejoin(EtcdMember& ward, std::size_t through) {
   auto seats = admin_.seats(through);
   TW_TRY(seats);
   TW_TRY(await_others(ward, through, *seats));
-  TW_TRY(check_leader(status->leader, *seats));
+  TW_TRY(check_leader(ward, status->leader, *seats));
 
   // Of three members, two that rejoin at once would find no quorum. Of five they must take turns.
   const bool in_turns = admin_.everyone().size() > 3;
@@ -62,12 +63,17 @@ Result<> Rejoiner::await_others(const EtcdMember& ward, std::size_t through, con
 }
 
 // It is the leader's database that a learner is sent, whatever is in it.
-Result<> Rejoiner::check_leader(std::uint64_t leader, const std::vector<Seat>& seats) {
-  const auto audit = audit_members(admin_);
+Result<> Rejoiner::check_leader(EtcdMember& ward, std::uint64_t leader, const std::vector<Seat>& seats) {
+  const auto audit = audit_members(admin_, ward.process().data());
   TW_TRY(audit);
   const auto source = std::ranges::find(seats, leader, &Seat::id);
   if (source == seats.end() || std::ranges::count(audit->read, source->member) == 0)
     return unavailable("etcd's leader does not answer, so there is nobody to copy from");
+  // The other may be slow, or beyond a cut link.
+  if (audit->read.size() == 1 && voters_beside(ward.index(), seats) > 1 &&
+      SteadyClock::now() - seats_seen_since_ < patience_with_comparing) {
+    return unavailable("etcd's leader has not been compared with another member yet");
+  }
   if (audit->passes(source->member)) return {};
   const auto sound =
       std::ranges::find_if(seats, [&](const Seat& seat) { return audit->passes(seat.member); });

@@ -17,7 +17,7 @@ class Rejoiner {
 
  private:
   Result<> await_others(const EtcdMember& ward, std::size_t through, const std::vector<Seat>& seats);
-  Result<> check_leader(std::uint64_t leader, const std::vector<Seat>& seats);
+  Result<> check_leader(EtcdMember& ward, std::uint64_t leader, const std::vector<Seat>& seats);
   Result<> change_seat(const EtcdMember& ward, std::size_t through, std::vector<Seat>& seats);
 
   EtcdAdmin& admin_;

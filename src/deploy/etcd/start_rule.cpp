@@ -98,6 +98,15 @@ std::uint64_t founding_token(std::span<const Sighting> members) {
   return 0;
 }
 
+void discount_malformed(std::span<Sighting> members) {
+  const auto founding = prevailing_founding(members);
+  const std::size_t sound = std::ranges::count_if(members, [&](const Sighting& member) {
+    return member.running ||
+           (founding && could_lead(member, *founding) && member.log.has_been_led() && !member.malformed);
+  });
+  for (Sighting& member : members) member.damaged |= member.malformed && 2 * sound > members.size();
+}
+
 LogEnd greatest_log(std::span<const Sighting> members) {
   const auto founding = prevailing_founding(members);
   LogEnd greatest;

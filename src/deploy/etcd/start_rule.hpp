@@ -27,9 +27,10 @@ struct Sighting {
   bool refused = false;        // its folder is not its own, so its true log may be anywhere
   bool in_quorum = false;      // a moment ago
   std::uint32_t passes = 0;    // how often it has made way for another since it last saw a quorum
+  bool malformed = false;      // its database is, though etcd might start on it
 
   void serialize(auto& archive) {
-    archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes);
+    archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes, malformed);
   }
 };
 
@@ -48,6 +49,9 @@ std::optional<std::uint64_t> prevailing_founding(std::span<const Sighting> membe
 bool is_stranger(const Sighting& member, std::uint64_t founding);
 // What makes a new cluster unlike any that was founded on these addresses before.
 std::uint64_t founding_token(std::span<const Sighting> members);
+
+// Calls those members damaged whose databases are malformed, if most members are sound without them.
+void discount_malformed(std::span<Sighting> members);
 
 LogEnd greatest_log(std::span<const Sighting> members);
 bool has_greatest_log(std::span<const Sighting> members, std::size_t member);

@@ -69,6 +69,11 @@ Result<> Warden::tend_with_quorum(EtcdMember& ward, std::size_t through) {
     progress.behind_since = voting ? std::nullopt : std::optional(SteadyClock::now());
   if (voting || SteadyClock::now() - *progress.behind_since < catching_up_max * (1 << progress.stops))
     return voting;
+  // Beyond a cut link it could not rejoin, and its vote is needed if the leader is lost.
+  if (!reaches_leader(through)) {
+    progress.behind_since.reset();
+    return voting;
+  }
   // Damage can make etcd hang, and not only crash.
   log_.warn("etcd member {} does not catch up, and is stopped", ward.index());
   progress = {.stops = std::min(progress.stops + 1, 6U)};
@@ -93,6 +98,14 @@ Result<> Warden::admit(EtcdMember& ward, std::size_t through) {
   if (std::exchange(progress_[ward.index()].admitted, ward.process().pid()) != ward.process().pid())
     inspection_due_ = {};
   return {};
+}
+
+bool Warden::reaches_leader(std::size_t through) {
+  const auto status = admin_.status(through);
+  const auto seats = admin_.seats(through);
+  if (!status || !seats) return false;
+  const auto leader = std::ranges::find(*seats, status->leader, &Seat::id);
+  return leader != seats->end() && admin_.seats(leader->member);
 }
 
 Result<> Warden::inspect() {
@@ -127,7 +140,7 @@ Result<> Warden::replace_if_damaged(EtcdMember& ward, const Audit& audit) {
 
 Result<> Warden::tidy(EtcdMember& ward, const Audit& audit) {
   if (ward.has_old_data() && audit.agreed) {
-    const auto sound = check_against_old_data(admin_, ward.index(), ward.old_data());
+    const auto sound = check_against_old_data(admin_, ward.index(), ward.all_old_data());
     TW_TRY(sound);
     const Result<> dropped =
         *sound ? ward.drop_old_data() : failure("the copy that was to replace it has damaged entries");
@@ -155,14 +168,19 @@ Result<> Warden::tend_without_quorum() {
   if (all_run && SteadyClock::now() - outage_->began < settling_time)
     return unavailable("etcd has no quorum");
   for (EtcdMember& ward : wards_) TW_TRY(ward.check_folder());
-  const auto members = survey_();
+  auto members = survey_();
   if (!members && all_run) return unavailable("etcd has no quorum");
   TW_TRY(members);
+  discount_malformed(*members);
 
   const std::vector<Seat> seats = settled_seats(*members);
   std::vector<bool> voters(seats.empty() ? 0 : member_count_);
   for (const Seat& seat : seats) voters[seat.member] = !seat.learner;
-  const std::vector<Start> starts = choose_starts(*members, voters, is_stuck(*members));
+  const bool stuck = is_stuck(*members);
+  // Those that reach different holders of the greatest log give none of them a majority.
+  if (stuck && wards_.size() == 1 && is_awake(wards_.front()) && !reaches_every_greatest_log(*members))
+    voters.clear();
+  const std::vector<Start> starts = choose_starts(*members, voters, stuck);
   Result<> result;
   for (EtcdMember& ward : wards_) keep_first(result, carry_out(starts[ward.index()], ward, *members, seats));
   TW_TRY(result);
@@ -182,8 +200,14 @@ Result<> Warden::stop_if_it_cannot_vote(EtcdMember& ward) {
   const auto own = std::ranges::find(seats, ward.owner().seat, &Seat::id);
   if (own == seats.end() || (own->member == ward.index() && !own->learner)) return {};
   // One that has voted is a learner only while it replays its log, unless it lost the news of its promotion.
-  if (own->member == ward.index() && ward.has_voted() && SteadyClock::now() - outage_->last_change < 30s)
+  // However long it took to start, the replay begins only as it first answers.
+  Progress& progress = progress_[ward.index()];
+  if (std::exchange(progress.learner, ward.process().pid()) != ward.process().pid())
+    progress.learner_since = SteadyClock::now();
+  if (own->member == ward.index() &&
+      SteadyClock::now() - progress.learner_since < (ward.may_have_voted() ? 30s : settling_time)) {
     return {};
+  }
   TW_TRY(ward.stop());
   if (own->member != ward.index()) return ward.note_folder_of(own->member);
   log_.info("etcd member {} is stopped until there is a quorum, since it is only a learner", ward.index());
@@ -257,6 +281,12 @@ std::vector<Seat> Warden::settled_seats(const std::vector<Sighting>& members) {
   if (out_of_reach && wards_.size() == 1 && SteadyClock::now() - outage_->last_change > settling_time)
     wards_.front().make_way();
   return {};
+}
+
+bool Warden::reaches_every_greatest_log(const std::vector<Sighting>& members) {
+  return std::ranges::all_of(admin_.everyone(), [&](std::size_t i) {
+    return !members[i].running || !has_greatest_log(members, i) || admin_.seats(i);
+  });
 }
 
 bool Warden::is_stuck(const std::vector<Sighting>& members) {

@@ -29,6 +29,7 @@ class Warden {
 
   Result<> tend_with_quorum(EtcdMember& ward, std::size_t through);
   Result<> admit(EtcdMember& ward, std::size_t through);
+  bool reaches_leader(std::size_t through);
   Result<> inspect();
   Result<> replace_if_damaged(EtcdMember& ward, const Audit& audit);
   Result<> tidy(EtcdMember& ward, const Audit& audit);
@@ -36,6 +37,7 @@ class Warden {
   Result<> tend_without_quorum();
   Result<> stop_if_it_cannot_vote(EtcdMember& ward);
   std::vector<Seat> settled_seats(const std::vector<Sighting>& members);
+  bool reaches_every_greatest_log(const std::vector<Sighting>& members);
   bool is_stuck(const std::vector<Sighting>& members);
   Result<> carry_out(Start start, EtcdMember& ward, const std::vector<Sighting>& members,
                      const std::vector<Seat>& seats);
@@ -53,6 +55,8 @@ class Warden {
     pid_t admitted = 0;  // the process that was last seen to vote
     std::optional<Time> behind_since;
     unsigned stops = 0;
+    pid_t learner = 0;  // the process that has called itself a learner, without a quorum
+    Time learner_since;
   };
   std::map<std::size_t, Progress> progress_;  // by member
 

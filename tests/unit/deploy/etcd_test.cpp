@@ -5,6 +5,7 @@
 #include <fstream>
 
 #include "base/seal.hpp"
+#include "deploy/etcd/database.hpp"
 #include "deploy/etcd/warden.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/etcd/entries.hpp"
@@ -238,10 +239,10 @@ TEST_F(Etcd, AFlippedBitInOneDatabaseIsNeverRead) {
   only_the_damaged.etcd.resize(1);
   registry = make_registry(loop, only_the_damaged);
   start_unchecked(0);
-  const auto read = await<std::vector<Registry::Entry>>(&Registry::get, "key");
-  ASSERT_TRUE(read && read->size() == 1);
-  EXPECT_TRUE(read->front().damaged);
-  EXPECT_TRUE(read->front().value.empty());
+  const auto read = get("key");
+  ASSERT_EQ(read.size(), 1u);
+  EXPECT_TRUE(read.front().damaged);
+  EXPECT_TRUE(read.front().value.empty());
   for (int fresh_start = 0; fresh_start < 20; ++fresh_start) {
     registry = make_registry(loop, cluster);
     EXPECT_EQ(get("key").at(0).value, bytes(value));
@@ -298,6 +299,62 @@ TEST_F(Etcd, OldDataMendsACopyThatIsDamagedAndOutlastsIt) {
   EXPECT_FALSE(members[2].has_old_data());
 }
 
+TEST_F(Etcd, OldDataOutlastsCopiesThatWereNeverChecked) {
+  put("key");
+  flush(2);
+  kill({2});
+  fs::copy(data(2), members[2].old_data(), fs::copy_options::recursive);
+  std::ofstream(members[2].old_data() / "mark") << "the last that was checked";
+  start_unchecked(2);
+  put("late");
+  kill({2});
+  EtcdAdmin admin(loop, cluster);
+  Rejoiner rejoiner(admin, log);
+  const auto deadline = std::chrono::steady_clock::now() + 120s;
+  while (!rejoiner.rejoin(members[2], 0)) {
+    ASSERT_LT(std::chrono::steady_clock::now(), deadline);
+    run_for(loop, 50ms);
+  }
+  const auto is_marked = [](const fs::path& old) { return fs::exists(old / "mark"); };
+  EXPECT_TRUE(std::ranges::any_of(members[2].all_old_data(), is_marked));
+  up();
+  EXPECT_FALSE(members[2].has_old_data());
+}
+
+TEST_F(Etcd, EveryFlipInAnEntrysRevisionsIsFoundInTheFileAndASoundFilePasses) {
+  for (int batch = 0; batch < 5; ++batch) {
+    Registry::Transaction many;
+    for (int i = 0; i < 100; ++i) many.put.emplace_back(fmt::format("n/{}/{}", batch, i), Bytes(i * i));
+    commit(many);
+  }
+  commit({.erase_prefixes = {"n/1"}});
+  const std::string key = "an entry that is easy to find";
+  commit({.put = {{key, {}}}});
+  flush(0);
+  kill({0});
+  const std::uint64_t index = 1 << 20;
+  EXPECT_FALSE(database_is_malformed(data(0), index));
+  EXPECT_TRUE(database_is_malformed(data(0), 1));
+  const fs::path database = data(0) / "member/snap/db";
+  const std::string content = read_text(database).value();
+  std::fstream file(database, std::ios::in | std::ios::out | std::ios::binary);
+  const auto write = [&](std::ptrdiff_t offset, int mask) {
+    for (auto at = content.find(key); at != std::string::npos; at = content.find(key, at + 1))
+      file.seekp(std::streamoff(at + offset)).put(char(content[at + offset] ^ mask)).flush();
+  };
+  // The two ends of the revision under which it is filed, and the one that it names.
+  for (const std::ptrdiff_t offset : {std::ptrdiff_t{-19}, std::ptrdiff_t{-12}, std::ssize(key) + 3}) {
+    for (int bit = 0; bit < 8; ++bit) {
+      write(offset, 1 << bit);
+      EXPECT_TRUE(database_is_malformed(data(0), index)) << offset << " " << bit;
+    }
+    write(offset, 0);
+  }
+  EXPECT_FALSE(database_is_malformed(data(0), index));
+  fs::resize_file(database, 64 * KiB);
+  EXPECT_TRUE(database_is_malformed(data(0), index));
+}
+
 TEST_F(Etcd, AFolderOf040FromAnotherFoundingIsKeptIfItsTermShowsIt) {
   const auto found_as_0_4_0_did = [&] {
     kill({0, 1, 2});
@@ -333,6 +390,9 @@ TEST_F(Etcd, AFolderOf040FromAnotherFoundingIsKeptIfItsTermShowsIt) {
 
 TEST_F(Etcd, ACopyThatWasCutShortDoesNotHideTheOldData) {
   put("key");
+  // Two members are enough for a write, and one may apply an entry before it has logged it.
+  const LogEnd written = std::max(members[1].sighting().log, members[2].sighting().log);
+  ASSERT_TRUE(run_until(loop, [&] { return members[0].sighting().log >= written; }));
   kill({0, 1, 2});
   fs::rename(data(0), folder.path / "0/data.old");
   for (const std::size_t i : {1, 2}) fs::remove_all(data(i));
@@ -343,11 +403,11 @@ TEST_F(Etcd, ACopyThatWasCutShortDoesNotHideTheOldData) {
 TEST_F(Etcd, AFileThatIsMostlyUnusedIsShrunk) {
   for (int i = 0; i < 80; ++i) commit({.put = {{"big", Bytes(MiB - 9)}}});
   const auto revision = commit({.erase_prefixes = {"big"}});
-  ASSERT_TRUE(
-      EtcdAdmin(loop, cluster)
-          .ask(0, "/v3/kv/compaction", {{"revision", std::to_string(revision)}, {"physical", true}}, GiB));
+  const EtcdAdmin::Json compaction{{"revision", std::to_string(revision)}, {"physical", true}};
   for (int tries = 0; database_bytes_in(data(0)) > 16 * MiB; ++tries) {
     ASSERT_LT(tries, 100);
+    // An election may swallow it, and it is refused once it has been done.
+    std::ignore = EtcdAdmin(loop, cluster).ask(0, "/v3/kv/compaction", compaction, GiB);
     put("freed pages are counted at a later write");
     run_for(loop, 200ms);
     up();

@@ -64,6 +64,18 @@ TEST(StartRule, ALearnersLogIsNotTheGreatest) {
   EXPECT_EQ(choose_starts(members, {false, true, true}), (std::vector{wait, wait, blank}));
 }
 
+TEST(StartRule, AMalformedDatabaseIsUsedOnlyIfTooFewOthersAreSound) {
+  const auto first_starts = [](std::vector<Sighting> members) {
+    discount_malformed(members);
+    return choose_starts(members, unknown).front() == own_disk;
+  };
+  const Sighting malformed{.log = {2, 9}, .malformed = true}, behind{.log = {2, 8}};
+  EXPECT_FALSE(first_starts({malformed, behind, behind}));
+  EXPECT_FALSE(first_starts({malformed, behind, {.running = true}}));
+  EXPECT_TRUE(first_starts({malformed, behind, {}}));
+  EXPECT_TRUE(first_starts({malformed, malformed, malformed}));
+}
+
 TEST(StartRule, OneThatIsCutOffFromTheGreatestLogMakesWay) {
   std::vector<Sighting> members{
       {.running = true, .log = {2, 9}}, {.running = true, .log = {2, 5}}, {.log = {2, 8}}};

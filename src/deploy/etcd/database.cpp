@@ -1,0 +1,140 @@
+#include "deploy/etcd/database.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <protozero/pbf_reader.hpp>
+#include <set>
+
+#include "base/bytes.hpp"
+#include "platform/real/files.hpp"
+
+namespace tidewright::deploy {
+namespace {
+
+// From bbolt. The file is a tree of pages, some of whose leaves are the roots of further trees.
+struct Page {
+  std::uint64_t id;
+  std::uint16_t kind, count;
+  std::uint32_t overflow;  // how many more pages it takes
+};
+struct Meta {
+  std::uint32_t magic, version, page_bytes, flags;
+  std::uint64_t root, sequence, free_list, pages, transaction, checksum;
+};
+struct Branch {
+  std::uint32_t offset, key_bytes;
+  std::uint64_t page;
+};
+struct Leaf {
+  std::uint32_t is_tree, offset, key_bytes, value_bytes;
+};
+constexpr std::uint16_t branch_page = 1, leaf_page = 2;
+constexpr std::size_t element_bytes = 16, tree_head_bytes = 16, head_bytes_max = 1024, depth_max = 32;
+
+bool holds(const Meta& meta) {
+  std::uint64_t hash = 0xcbf29ce484222325;  // FNV-1a
+  for (const std::byte byte : bytes_of(meta).first(offsetof(Meta, checksum)))
+    hash = (hash ^ std::uint64_t(byte)) * 0x100000001b3;
+  return hash == meta.checksum && meta.page_bytes > 0;
+}
+
+std::uint64_t big_endian(std::string_view bytes) {
+  std::uint64_t number = 0;
+  for (const char byte : bytes.substr(0, 8)) number = number << 8 | std::uint8_t(byte);
+  return number;
+}
+
+// From etcd's mvcc package. An entry is filed under its revision, and names that again unless it is a
+// deletion.
+bool entry_is_in_place(std::string_view place, std::string_view head) {
+  constexpr std::size_t place_bytes = 17;
+  if (place.size() != place_bytes) return place.size() == place_bytes + 1 && place.back() == 't';
+  try {
+    protozero::pbf_reader fields(head.data(), head.size());
+    return fields.next(3, protozero::pbf_wire_type::varint) && fields.get_uint64() == big_endian(place);
+  } catch (const protozero::exception&) {
+    return false;
+  }
+}
+
+class Walk {
+ public:
+  Walk(const std::filesystem::path& file, std::uint64_t log_index)
+      : file_(::open(file.c_str(), O_RDONLY | O_CLOEXEC)), log_index_(log_index) {}
+
+  bool finds_damage() {
+    const auto first = read<Meta>(sizeof(Page));
+    const auto second = read<Meta>((holds(first) ? first.page_bytes : ::getpagesize()) + sizeof(Page));
+    meta_ = holds(second) && (!holds(first) || second.transaction > first.transaction) ? second : first;
+    const bool sound = holds(meta_) &&
+                       std::uint64_t(::lseek(file_.get(), 0, SEEK_END)) / meta_.page_bytes >= meta_.pages &&
+                       check_page(meta_.root, "", 0);
+    return !sound && !unreadable_;
+  }
+
+ private:
+  std::string read(std::uint64_t at, std::size_t count) {
+    std::string bytes(count, '\0');
+    unreadable_ |= ::pread(file_.get(), bytes.data(), count, off_t(at)) < 0;
+    return bytes;
+  }
+  template <class T>
+  T read(std::uint64_t at) {
+    return load<T>(reinterpret_cast<const std::byte*>(read(at, sizeof(T)).data()));
+  }
+
+  bool check_page(std::uint64_t id, const std::string& tree, std::size_t depth) {
+    if (id >= meta_.pages || depth > depth_max || !seen_.insert(id).second) return false;
+    const std::uint64_t at = id * meta_.page_bytes;
+    const auto page = read<Page>(at);
+    return page.id == id && id + page.overflow < meta_.pages &&
+           check_elements(at, at + (page.overflow + std::uint64_t{1}) * meta_.page_bytes, tree, depth);
+  }
+
+  bool check_elements(std::uint64_t from, std::uint64_t end, const std::string& tree, std::size_t depth) {
+    const auto page = read<Page>(from);
+    if ((page.kind != branch_page && page.kind != leaf_page) || depth > depth_max) return false;
+    for (std::size_t i = 0; i < page.count; ++i) {
+      const std::uint64_t at = from + sizeof(Page) + i * element_bytes;
+      if (at + element_bytes > end) return false;
+      if (page.kind == branch_page ? !check_page(read<Branch>(at).page, tree, depth + 1)
+                                   : !check_leaf(at, end, tree, depth)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  bool check_leaf(std::uint64_t at, std::uint64_t end, const std::string& tree, std::size_t depth) {
+    const auto leaf = read<Leaf>(at);
+    const std::uint64_t value = at + leaf.offset + leaf.key_bytes;
+    if (value + leaf.value_bytes > end || leaf.key_bytes > head_bytes_max) return false;
+    const std::string key = read(at + leaf.offset, leaf.key_bytes);
+    if (leaf.is_tree != 0) {
+      const auto root = read<std::uint64_t>(value);  // a small tree has none, and lies in the value
+      return root != 0 ? check_page(root, key, depth + 1)
+                       : check_elements(value + tree_head_bytes, value + leaf.value_bytes, key, depth + 1);
+    }
+    const std::string head = read(value, std::min<std::size_t>(leaf.value_bytes, head_bytes_max));
+    // How far it has applied its log, and how far it has compacted.
+    if (tree == "meta" && (key == "consistent_index" || key.ends_with("CompactRev")))
+      return big_endian(head) <= log_index_;
+    return tree != "key" || entry_is_in_place(key, head);
+  }
+
+  platform::Descriptor file_;
+  std::uint64_t log_index_;
+  Meta meta_{};
+  std::set<std::uint64_t> seen_;
+  bool unreadable_ = false;
+};
+
+}  // namespace
+
+bool database_is_malformed(const std::filesystem::path& etcd_data, std::uint64_t log_index) {
+  return Walk(etcd_data / "member/snap/db", log_index).finds_damage();
+}
+
+}  // namespace tidewright::deploy
