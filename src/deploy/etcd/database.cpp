@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
 #include <protozero/pbf_reader.hpp>
 #include <set>
 
@@ -50,6 +51,7 @@ std::uint64_t big_endian(std::string_view bytes) {
 // deletion.
 bool entry_is_in_place(std::string_view place, std::string_view head) {
   constexpr std::size_t place_bytes = 17;
+  if (place.size() < place_bytes || place[8] != '_') return false;
   if (place.size() != place_bytes) return place.size() == place_bytes + 1 && place.back() == 't';
   try {
     protozero::pbf_reader fields(head.data(), head.size());
@@ -70,7 +72,7 @@ class Walk {
     meta_ = holds(second) && (!holds(first) || second.transaction > first.transaction) ? second : first;
     const bool sound = holds(meta_) &&
                        std::uint64_t(::lseek(file_.get(), 0, SEEK_END)) / meta_.page_bytes >= meta_.pages &&
-                       check_page(meta_.root, "", 0);
+                       check_page(meta_.root, "", 0) && order_.contains("key") && order_.contains("meta");
     return !sound && !unreadable_;
   }
 
@@ -99,12 +101,19 @@ class Walk {
     for (std::size_t i = 0; i < page.count; ++i) {
       const std::uint64_t at = from + sizeof(Page) + i * element_bytes;
       if (at + element_bytes > end) return false;
-      if (page.kind == branch_page ? !check_page(read<Branch>(at).page, tree, depth + 1)
-                                   : !check_leaf(at, end, tree, depth)) {
+      if (page.kind == branch_page ? !check_branch(at, tree, depth) : !check_leaf(at, end, tree, depth)) {
         return false;
       }
     }
     return true;
+  }
+
+  bool check_branch(std::uint64_t at, const std::string& tree, std::size_t depth) {
+    const auto branch = read<Branch>(at);
+    if (branch.key_bytes > head_bytes_max) return false;
+    Order& order = order_[tree];
+    order.least = read(at + branch.offset, branch.key_bytes);
+    return order.least > order.last && check_page(branch.page, tree, depth + 1);
   }
 
   bool check_leaf(std::uint64_t at, std::uint64_t end, const std::string& tree, std::size_t depth) {
@@ -112,7 +121,11 @@ class Walk {
     const std::uint64_t value = at + leaf.offset + leaf.key_bytes;
     if (value + leaf.value_bytes > end || leaf.key_bytes > head_bytes_max) return false;
     const std::string key = read(at + leaf.offset, leaf.key_bytes);
+    Order& order = order_[tree];
+    if (key < order.least || key <= std::exchange(order.last, key)) return false;
     if (leaf.is_tree != 0) {
+      if (!tree.empty()) return false;  // etcd's trees all hang from the first
+      order_.try_emplace(key);
       const auto root = read<std::uint64_t>(value);  // a small tree has none, and lies in the value
       return root != 0 ? check_page(root, key, depth + 1)
                        : check_elements(value + tree_head_bytes, value + leaf.value_bytes, key, depth + 1);
@@ -128,6 +141,10 @@ class Walk {
   std::uint64_t log_index_;
   Meta meta_{};
   std::set<std::uint64_t> seen_;
+  struct Order {
+    std::string last, least;  // the last key that was met, and the least that may come next
+  };
+  std::map<std::string, Order> order_;  // by tree
   bool unreadable_ = false;
 };
 

@@ -329,7 +329,7 @@ TEST_F(Etcd, EveryFlipInAnEntrysRevisionsIsFoundInTheFileAndASoundFilePasses) {
   }
   commit({.erase_prefixes = {"n/1"}});
   const std::string key = "an entry that is easy to find";
-  commit({.put = {{key, {}}}});
+  commit({.put = {{key, {}}, {"z", {}}}});
   flush(0);
   kill({0});
   const std::uint64_t index = 1 << 20;
@@ -342,8 +342,9 @@ TEST_F(Etcd, EveryFlipInAnEntrysRevisionsIsFoundInTheFileAndASoundFilePasses) {
     for (auto at = content.find(key); at != std::string::npos; at = content.find(key, at + 1))
       file.seekp(std::streamoff(at + offset)).put(char(content[at + offset] ^ mask)).flush();
   };
-  // The two ends of the revision under which it is filed, and the one that it names.
-  for (const std::ptrdiff_t offset : {std::ptrdiff_t{-19}, std::ptrdiff_t{-12}, std::ssize(key) + 3}) {
+  // The two ends of the revision under which it is filed, its place in that, and the one that it names.
+  for (const std::ptrdiff_t offset :
+       {std::ptrdiff_t{-19}, std::ptrdiff_t{-12}, std::ptrdiff_t{-9}, std::ssize(key) + 3}) {
     for (int bit = 0; bit < 8; ++bit) {
       write(offset, 1 << bit);
       EXPECT_TRUE(database_is_malformed(data(0), index)) << offset << " " << bit;
