@@ -207,6 +207,7 @@ Worst class first. Each entry names its test in full.
 | [durable-25](bug-durable-25-name-server-away.md) | a name server that is away at start ends the node for good | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-30](bug-durable-30-shards-that-share-a-hash.md) | lost shards that share a hash are not traced again | hang or crash | `unit/control/catalog_test.cpp` | open |
 | [durable-31](bug-durable-31-greatest-log-at-the-end-of-a-row.md) | five members do not come back if the greatest log is linked to only one other | hang or crash | `faults/test_harmed_members.py` | open |
+| [durable-32](bug-durable-32-surveys-of-long-logs.md) | five members with long logs never finish comparing them | hang or crash | `system/test_etcd_members.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [guest-03](bug-guest-03-workers-of-ended-threads.md) | `tw.trace` fails a sound physics on a machine with many cores | hang or crash | `unit/physics/bits_test.cpp` | fixed |
 | [guest-13](bug-guest-13-a-node-without-workers.md) | one node that cannot keep a worker stops the job, with no reason | hang or crash | `system/test_workers.py` | fixed |

@@ -296,3 +296,14 @@ def test_a_node_that_cannot_look_up_its_name_may_be_started_again(tmp_path):
     line = [BINARY, "node", "--cluster", cluster.file, "--data", tmp_path / "data", "--listen", *cluster.addresses]
     ended = subprocess.run(["unshare", "--net", *line], capture_output=True, text=True, timeout=PATIENCE_S, check=False)
     assert ended.returncode == 1 and "cannot find the host" in ended.stderr
+
+
+def test_five_members_with_long_logs_come_back_from_a_stop_of_all(members):
+    cluster = members(5)
+    cluster.start_all()
+    value = {"key": encoded(b"filler"), "value": encoded(os.urandom(10**6))}
+    for _ in range(120):  # nearly two whole files of etcd's log, which is as much as a survey reads
+        until(lambda: cluster.etcd.call(0, "/v3/kv/put", value), "etcd takes a write")
+    cluster.kill(cluster.all)
+    cluster.start(cluster.all)
+    until(lambda: all(cluster.etcd.votes(member) for member in cluster.all), "all of etcd votes")

@@ -1,7 +1,12 @@
 #include "deploy/etcd/raft_log.hpp"
 
+#include <sys/stat.h>
+
 #include <boost/crc.hpp>
+#include <chrono>
 #include <fstream>
+#include <map>
+#include <mutex>
 #include <protozero/pbf_reader.hpp>
 #include <set>
 
@@ -77,6 +82,37 @@ std::optional<LogEnd> end_of_segment(const fs::path& path) {
   return end;
 }
 
+// A segment may have 64 MB, and every survey asks for its end. File times are coarse and reads may fail, so
+// an end is remembered only once it has been found twice, over a second apart, in a file that has not
+// changed.
+std::optional<LogEnd> remembered_end_of_segment(const fs::path& path) {
+  using Clock = std::chrono::steady_clock;
+  struct Memory {
+    std::array<std::uint64_t, 5> stamp{};
+    std::optional<LogEnd> end;
+    Clock::time_point found_at;
+    bool sure = false;
+  };
+  constexpr std::size_t memories_max = 32;
+  static std::mutex mutex;
+  static std::map<fs::path, Memory> memories;
+
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return end_of_segment(path);
+  const std::array<std::uint64_t, 5> stamp{status.st_dev, status.st_ino, std::uint64_t(status.st_size),
+                                           std::uint64_t(status.st_ctim.tv_sec),
+                                           std::uint64_t(status.st_ctim.tv_nsec)};
+  const std::scoped_lock lock(mutex);
+  if (memories.size() >= memories_max) memories.clear();
+  Memory& memory = memories[path];
+  if (memory.sure && memory.stamp == stamp) return memory.end;
+  const Clock::time_point began = Clock::now();
+  const std::optional<LogEnd> end = end_of_segment(path);
+  if (memory.stamp != stamp || memory.end != end) memory = {stamp, end, began};
+  memory.sure = end && began - memory.found_at > std::chrono::milliseconds(1100);
+  return end;
+}
+
 std::optional<LogOwner> owner_of_segment(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
   try {
@@ -117,8 +153,8 @@ std::optional<LogEnd> read_log_end(const fs::path& etcd_data) {
   if (error && error != std::errc::no_such_file_or_directory) return std::nullopt;
   if (segments.empty()) return LogEnd();
   // The newest segment may hold no entry, or only a snapshot of older ones.
-  std::optional<LogEnd> end = end_of_segment(*segments.begin());
-  if (segments.size() > 1) end = std::max(end, end_of_segment(*std::next(segments.begin())));
+  std::optional<LogEnd> end = remembered_end_of_segment(*segments.begin());
+  if (segments.size() > 1) end = std::max(end, remembered_end_of_segment(*std::next(segments.begin())));
   return end;
 }
 

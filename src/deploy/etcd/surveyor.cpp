@@ -8,6 +8,8 @@ namespace tidewright::deploy {
 
 using namespace std::chrono_literals;
 
+constexpr int patience_max = 16;
+
 // A question if it has no sighting, and otherwise the answer.
 struct Surveyor::Message {
   std::uint64_t survey = 0;
@@ -31,22 +33,27 @@ Surveyor::Surveyor(platform::EventLoop& loop, platform::Network& network,
 Result<std::vector<Sighting>> Surveyor::survey() {
   ++survey_;
   answers_.clear();
+  const auto began = std::chrono::steady_clock::now();
   const auto complete = [this] { return answers_.size() + 1 == members_.size() || loop_.stopped(); };
   for (const bool pass_on : {false, true}) {
     for (std::size_t member = 0; member < members_.size(); ++member) {
       if (member != own_.index())
         send(member, {survey_, {std::uint8_t(own_.index()), std::uint8_t(member)}, pass_on});
     }
-    if (loop_.run_until(complete, pass_on ? 700ms : 300ms)) break;
+    if (loop_.run_until(complete, patience_ * (pass_on ? 700ms : 300ms))) break;
   }
+  if (complete() && std::chrono::steady_clock::now() - began < 300ms) patience_ = 1;
   std::vector<Sighting> sightings;
   for (std::size_t member = 0; member < members_.size(); ++member) {
     if (member != own_.index() && !answers_.contains(member)) {
+      missed_ = member;
+      missed_in_ = survey_;
       return unavailable("etcd has no quorum, and waits for the node at " + members_[member].node +
                          ", which may hold the latest writes; start that node, or see --trust-etcd-disk");
     }
     sightings.push_back(member == own_.index() ? own_.sighting() : answers_[member]);
   }
+  missed_.reset();
   return sightings;
 }
 
@@ -55,13 +62,15 @@ void Surveyor::send(std::size_t member, const Message& message) {
 }
 
 void Surveyor::answer(Message question) {
+  auto& [survey, sighting] = last_told_[question.way.front()];
+  // A question may come by a long way after the asker's next one.
+  if (question.survey >> 32 == survey >> 32 && question.survey < survey) return;
   for (std::size_t next = 0; question.pass_on && next < members_.size(); ++next) {
     if (std::ranges::count(question.way, next) > 0) continue;
     Message onward = question;
     onward.way.push_back(std::uint8_t(next));
     send(next, onward);
   }
-  auto& [survey, sighting] = last_told_[question.way.front()];
   if (std::exchange(survey, question.survey) != question.survey) sighting = own_.sighting();
   question.sighting = sighting;
   send(question.way[question.way.size() - 2], question);
@@ -75,6 +84,11 @@ void Surveyor::on_frame(platform::Peer, ByteView frame) {
   if (!message->sighting) return answer(*message);
   if (here != message->way.begin()) return send(*std::prev(here), *message);
   if (message->survey == survey_) answers_[message->way.back()] = *message->sighting;
+  // The member that a survey lacked is there, and only slow.
+  if (missed_ == message->way.back() && message->survey <= missed_in_) {
+    patience_ = std::min(2 * patience_, patience_max);
+    missed_.reset();
+  }
 }
 
 }  // namespace tidewright::deploy

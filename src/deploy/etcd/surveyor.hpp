@@ -31,6 +31,9 @@ class Surveyor final : platform::Network::Receiver {
   EtcdMember& own_;
   std::uint64_t survey_;
   std::map<std::size_t, Sighting> answers_;
+  std::optional<std::size_t> missed_;  // a member that did not answer in time
+  std::uint64_t missed_in_ = 0;
+  int patience_ = 1;
   std::map<std::size_t, std::pair<std::uint64_t, Sighting>> last_told_;  // by asker: reading a log is slow
 };
 
