@@ -14,3 +14,6 @@ and each change of survey had the log read again. All answers then missed their 
 up to 16 s, each time that the answer which it lacked comes late. A member that is simply away lengthens nothing. The same case now has a quorum in about 3 s.
 
 **Cost.** Damage that comes to a stopped member's log without changing the file's time is not seen by later surveys, but only by etcd as it starts.
+
+**Review.** An independent review made 20 trials with three and five members and long logs, of which one was late, emptied, behind, rolled back, damaged or mostly paused. A quorum came within 22 s,
+and no confirmed write was lost, even where a remembered end was stale. Slow links were not tried.

@@ -55,3 +55,13 @@ The run's disks were not kept, but the same symptom comes with no fault of the n
 | 02045a1 | 5 | 120 MB | **None in 45 s.** Each node had read 8 to 14 GB |
 | 02045a1 | 3 | 120 MB | 3.8 s |
 | 0.4.0 | 5 | 120 MB | 9.2 s |
+
+## After the last fix: 0.5.0, at baaf850
+
+That failure is [durable-32](bug-durable-32-surveys-of-long-logs.md). Once it was mended, an independent review ran the check again, beside the full test suite.
+
+| Seed | Options | Faults | Jobs (done) | Broken |
+|---|---|---|---|---|
+| 906364 | `--minutes 8 --nodes 7 --etcd 5` | 78 | 495 (457) | None |
+| 449737 | `--minutes 8 --nodes 6` | 30 | 555 (508) | None |
+| 754631 | `--minutes 4 --nodes 7 --etcd 5` | 45 | 182 (161) | None |
