@@ -8,10 +8,13 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
+import cftime
 import numpy as np
+import pandas as pd
 import xarray as xr
 
 from .command import BadInput
+from .fills import note_fills
 from .job_file import escaped
 from .limits import settle_limits
 from .netcdf import open_raw, write
@@ -39,6 +42,8 @@ _VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel"
 # A field's vertical coordinate and built-in physics may need these, without the job's naming them.
 _TEMPERATURES = {"t", "T", "ta", "temp", "temperature", "air", "air_temperature"}
 _SURFACE_PRESSURES = r"(ln)?(sp|ps)|aps|psfc|(logarithm_of_)?surface_(air_)?pressure"
+_EPOCH = "seconds since 1970-01-01"
+_SAME_CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
 _REFERENCES = ("coordinates", "grid_mapping", "bounds", "formula_terms")
 
 
@@ -87,7 +92,7 @@ def field_section(
     if "files" not in section:
         paths = [folder / f"field-{number}.nc" for number in range(len(members))]
         for member, path in zip(members, paths):
-            _write(member, list(wind), section["scalars"] or [], _texts_in(list(options.values())), path)
+            _write(member, list(wind), section["scalars"] or [], options, path)
         section |= {"source": "netcdf", "files": [escaped(str(path)) for path in paths]}
     return section
 
@@ -212,19 +217,22 @@ def _wind_among(variables: Variables, unseen: Sequence[str]) -> list[str]:
     return east + north + vertical
 
 
-def _write(dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], named: Iterable[str], path: Path) -> None:
+def _write(
+    dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], options: Mapping[str, Any], path: Path
+) -> None:
     """Its values are written, and never the files that it came from, since it may have been changed."""
     for name in [*wind, *scalars]:
         if name not in dataset.data_vars:
             who = "wind" if name in wind else "the physics or `scalars`"
             raise BadInput(f"field: {who} names `{name}`, but it has only {', '.join(map(str, dataset.data_vars))}")
-    sampled = {*wind, *scalars, *named}
+    sampled = {*wind, *scalars, *_texts_in(list(options.values()))}
     used = set(sampled)
     for each in dataset.variables.values():
         used.update(word for key in _REFERENCES for word in str((each.encoding | each.attrs).get(key, "")).split())
         sampled.update(str((each.encoding | each.attrs).get("formula_terms", "")).split())
     encodings = [dataset.encoding, *(each.encoding for each in dataset.variables.values())]
-    sources = {str(each["source"]) for each in encodings if "source" in each}
+    # Coordinates remember them when changed values do not.
+    sources = dict.fromkeys(str(each["source"]) for each in encodings if "source" in each)
     unused = [
         name
         for name, variable in dataset.data_vars.items()
@@ -235,12 +243,21 @@ def _write(dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], n
         )
     ]
     copy = dataset.drop_vars(unused).copy()
-    copy.encoding = {}
+    copy.encoding, copy.attrs = {}, _writable(copy.attrs)
+    counted = {}
     for key, variable in copy.variables.items():
         words = (key, variable.attrs.get("standard_name"))
         is_sampled = key in copy.data_vars and (key in sampled or any(map(_is_surface_pressure, words)))
-        settle_limits(str(key), variable, is_sampled, sources)
+        own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))
+        note_fills(str(key), variable, own_first if is_sampled else [])
+        settle_limits(str(key), variable, is_sampled, own_first, copy.indexes)
+        encoding = _encoding_of_times(str(key), variable, is_sampled, options)
         _forget_packing(variable)
+        if encoding is None:
+            counted[key] = _counted_in(str(options["calendar"]), str(key), variable)
+        else:
+            variable.encoding |= encoding
+    copy.update(counted)
     write(copy, path)
 
 
@@ -248,16 +265,67 @@ def _is_surface_pressure(name: object) -> bool:
     return bool(re.fullmatch(_SURFACE_PRESSURES, str(name).lower()))
 
 
-def _forget_packing(variable: xr.Variable) -> None:
-    """Packed again, values that were changed could overflow."""
-    old, attributes = variable.encoding, dict(variable.attrs)
-    variable.encoding = {key: old[key] for key in _REFERENCES if key in old}
-    variable.attrs = {
+def _writable(attributes: Mapping[Any, Any]) -> dict[Any, Any]:
+    return {
         key: value if np.asarray(value).dtype.kind in "iufU" and np.ndim(value) < 2 else str(value)
         for key, value in attributes.items()
     }
-    is_cftime = variable.dtype.kind == "O" and variable.size and hasattr(variable.values.flat[0], "calendar")
-    if variable.dtype.kind == "M" or is_cftime:
-        variable.encoding |= {"units": "seconds since 1970-01-01", "dtype": "float64"}
-        for key in ("units", "calendar"):
-            variable.attrs.pop(key, None)
+
+
+def _forget_packing(variable: xr.Variable) -> None:
+    """Packed again, values that were changed could overflow."""
+    variable.encoding = {key: variable.encoding[key] for key in _REFERENCES if key in variable.encoding}
+    variable.attrs = _writable(variable.attrs)
+    if variable.dtype.kind == "f" and "_FillValue" not in variable.attrs:
+        variable.encoding["_FillValue"] = None  # xarray's NaN would take the place of the library's default
+    if _calendar_of(variable):
+        variable.attrs = {key: value for key, value in variable.attrs.items() if key not in ("units", "calendar")}
+
+
+def _calendar_of(variable: xr.Variable) -> str:
+    """Empty unless it holds dates."""
+    if variable.dtype.kind == "O" and variable.size:
+        return str(getattr(variable.values.flat[0], "calendar", ""))
+    return "proleptic_gregorian" if variable.dtype.kind == "M" else ""
+
+
+def _encoding_of_times(
+    name: str, variable: xr.Variable, is_sampled: bool, options: Mapping[str, Any]
+) -> dict[str, Any] | None:
+    """None if its dates must be counted in the job's calendar.
+
+    A physics reads the file's own numbers, and it is they that `calendar` and `units` give another meaning.
+    """
+    own, encoding = _calendar_of(variable), variable.encoding
+    as_stored = {"units": encoding["units"], "dtype": "float64"} if "units" in encoding else {}
+    if not own:
+        return as_stored if variable.dtype.kind == "m" else {}
+    said = _usual_name(encoding.get("calendar", "standard"))
+    if not as_stored or said != own and (variable.dtype.kind, said) != ("M", "standard"):  # converted since
+        as_stored, said = {}, own
+    is_overruled = _usual_name(options.get("calendar", said)) != said
+    units = options["units"].get(name) if isinstance(options.get("units"), Mapping) else None
+    if as_stored and (is_sampled or units or is_overruled):
+        return as_stored | {"calendar": said}
+    if units and not re.fullmatch(rf"{_EPOCH}([ T]00:00(:00)?Z?)?", str(units)):
+        raise BadInput(f"units: `{name}` holds dates, and no numbers that could be in {units}; leave it out")
+    return None if is_overruled else {"units": _EPOCH, "dtype": "float64"}
+
+
+def _usual_name(calendar: object) -> str:
+    return _SAME_CALENDARS.get(name := str(calendar).lower(), name)
+
+
+def _counted_in(calendar: str, name: str, dates: xr.Variable) -> xr.Variable:
+    def seconds(date: Any) -> float:
+        if pd.isna(date):
+            return np.nan
+        date = date if hasattr(date, "calendar") else pd.Timestamp(date)
+        parts = (date.year, date.month, date.day, date.hour, date.minute, date.second, date.microsecond)
+        try:
+            return float(cftime.date2num(cftime.datetime(*parts, calendar=calendar), _EPOCH))
+        except ValueError:
+            raise BadInput(f"calendar: `{name}` has {date}, which is no day of {calendar!r}; correct one") from None
+
+    numbers = np.reshape([seconds(date) for date in dates.values.flat], dates.shape)
+    return xr.Variable(dates.dims, numbers, dates.attrs | {"units": _EPOCH, "calendar": calendar}, dates.encoding)

@@ -6,51 +6,85 @@ xarray does not apply them, and keeps them through unpacking and arithmetic. So 
 import contextlib
 import itertools
 import re
-from collections.abc import Collection
-from typing import Any
+from collections.abc import Mapping, Sequence
+from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
 
 from .command import BadInput
+from .fills import FILLS, PACKING, numbers_in, scale_and_offset
 from .netcdf import open_raw
 
 _KEYS = ("valid_range", "valid_min", "valid_max")
 _MARK, _MARKS_MAX = r"99+(\.9+)?|888+|777+|3276[678]", 4
 
 
-def settle_limits(name: str, variable: xr.Variable, is_sampled: bool, sources: Collection[str]) -> None:
+class _File(NamedTuple):
+    """What a file tells of a variable that came from it."""
+
+    encoding: dict[Any, Any]
+    outside: Any  # the variable's values beyond the limits, as the file means those
+    invalid: Any  # those of them that the file has too
+    is_all_of_it: bool  # a Dataset that was joined from several remembers only the first
+
+
+def settle_limits(
+    name: str, variable: xr.Variable, is_sampled: bool, sources: Sequence[str], labels: Mapping[Any, Any]
+) -> None:
     """Takes them away, and puts NaN for the values that they certainly mark as missing. Refuses if it cannot tell.
 
-    `sources` are the files that its Dataset came from. Coordinates remember them when changed values do not.
+    `sources` are the files that its Dataset came from, and `labels` are that Dataset's indexes.
     """
-    given = {key: np.ravel(variable.attrs[key]) for key in _KEYS if key in variable.attrs}
-    if not given or variable.attrs.keys() & {"scale_factor", "add_offset", "_Unsigned"}:
+    given = _limits_of(variable.attrs, variable.encoding.get("dtype", "f8"))
+    if not given or variable.attrs.keys() & PACKING:
         return  # it was never decoded
     if any(each.dtype.kind not in "iuf" or each.size == 0 for each in given.values()) and variable.dtype.kind in "iuf":
         return  # the program judges these as it does a file's
     variable.attrs = {key: value for key, value in variable.attrs.items() if key not in _KEYS}
     if not is_sampled or variable.dtype.kind not in "iuf":
         return
-    low, high = _bounds(given, variable.encoding)
     if variable.chunks is None:
         variable.load()
-    outside = _beyond(variable, low, high)
-    if len(outside) or "dtype" not in variable.encoding:  # without that, it may have forgotten how it was packed
-        for source in sorted(sources, key=lambda each: each != variable.encoding.get("source")):
-            if (missing := _missing_in_file(source, name, variable, given)) is not None:
-                return _blank(variable, missing)
+    encoding, file = variable.encoding, None
+    outside = _beyond(variable, *_bounds(given, encoding))
+    if len(outside) or "dtype" not in encoding:  # without that, it may have forgotten how it was packed
+        file = next(filter(None, (_look_into(source, name, variable, given, labels) for source in sources)), None)
+    if file and len(file.invalid) == len(file.outside):  # then no change has made them
+        return _blank(variable, file.invalid)
+    if file and "dtype" not in encoding and _is_packed(file.encoding):
+        encoding, outside = file.encoding, file.outside
     _blank(variable, marks := _marks_among(outside))
-    if not len(outside := np.setdiff1d(outside, marks)):
+    outside, (low, high) = np.setdiff1d(outside, marks), _bounds(given, encoding)
+    if not len(outside) or not ((variable >= low) & (variable <= high)).any():
         return
-    were_packed = variable.dtype.kind == "f" and all(each.itemsize <= 2 for each in given.values())
-    if were_packed or _is_packed(variable.encoding) or not ((variable >= low) & (variable <= high)).any():
-        return
+    if not _is_packed(encoding):
+        if variable.dtype.kind == "f" and all(each.itemsize <= 2 for each in given.values()):
+            return  # they speak of packed values, and nothing tells how those were packed
+    elif not (file and np.isin(outside, file.invalid).any()):
+        if file and file.is_all_of_it or not _can_be_stored(outside, encoding):
+            return  # a change has made them
+        if encoding is variable.encoding and len(outside) <= _MARKS_MAX:  # a change would have made more
+            return _blank(variable, outside)
     key = next(iter(given))
     raise BadInput(
         f"field: `{name}` has values such as {outside[0]:g} beyond its {key}, which may date from before a change. "
         f"If they are good, write del ds[{name!r}].attrs[{key!r}]; if they are missing, make them NaN with .where()"
     )
+
+
+def _limits_of(attributes: Mapping[Any, Any], stored: Any) -> dict[str, Any]:
+    return {key: numbers_in(attributes[key], stored) for key in _KEYS if key in attributes}
+
+
+def _can_be_stored(values: Any, encoding: dict[Any, Any]) -> bool:
+    """Whether all are numbers that unpacking gives."""
+    kind, (scale, offset) = np.dtype(encoding.get("dtype", "f8")), scale_and_offset(encoding)
+    if kind.kind == "f" or scale == 0:
+        return True
+    ends = np.iinfo(f"u{kind.itemsize}" if str(encoding.get("_Unsigned")).lower() == "true" else kind)
+    codes = np.clip(np.round((values.astype(float) - offset) / scale), ends.min, ends.max)
+    return bool(np.all(np.abs(codes * scale + offset - values) <= 3e-7 * (np.abs(codes * scale) + abs(offset))))
 
 
 def _is_packed(encoding: dict[Any, Any]) -> bool:
@@ -65,7 +99,7 @@ def _bounds(given: dict[str, Any], encoding: dict[Any, Any]) -> tuple[float, flo
             numbers = numbers.view(f"u{numbers.itemsize}")
         low = low if key == "valid_max" else float(numbers[0])
         high = high if key == "valid_min" else float(numbers[-1])
-    scale, offset = (float(np.ravel(encoding.get(*each))[0]) for each in (("scale_factor", 1), ("add_offset", 0)))
+    scale, offset = scale_and_offset(encoding)
     stores_reals = np.dtype(encoding.get("dtype", "f8")).kind == "f"
     if numbers.dtype.kind != "f" or stores_reals:
         low, high = sorted((low * scale + offset, high * scale + offset))
@@ -83,7 +117,7 @@ def _beyond(variable: xr.Variable, low: float, high: float) -> Any:
     """The distinct values beyond the bounds, but for those that are missing in any case."""
     is_outside = (variable < low) | (variable > high)
     outside = np.unique(variable.values[is_outside.values]) if is_outside.any() else np.empty(0)
-    fills = np.hstack([variable.attrs.get(key, []) for key in ("_FillValue", "missing_value")])
+    fills = np.hstack([variable.attrs.get(key, []) for key in FILLS])
     return outside[np.isfinite(outside) & ~np.isin(outside, fills)]
 
 
@@ -95,20 +129,31 @@ def _marks_among(values: Any) -> Any:
     return marks if 0 < len(marks) <= _MARKS_MAX and abs(marks[-1]) > 10 * abs(other) else []
 
 
-def _missing_in_file(source: str, name: str, variable: xr.Variable, given: dict[str, Any]) -> Any:
-    """Its values beyond the limits, if the file has them all under the same limits: then no change has made them."""
+def _look_into(
+    source: str, name: str, variable: xr.Variable, given: dict[str, Any], labels: Mapping[Any, Any]
+) -> _File | None:
+    """The file's variable with the same limits. It may have been renamed: then its values must tell which it is."""
     with contextlib.suppress(OSError, ValueError), open_raw(source) as raw:
-        alike = [
-            other
-            for other, each in raw.data_vars.items()
-            if all(np.array_equal(np.ravel(each.attrs.get(key, [])), given[key]) for key in given)
-        ]
-        for other in [name] if name in alike else alike:  # it may have been renamed
+        found = []
+        for other in sorted(raw.data_vars, key=lambda other: other != name):
+            limits = _limits_of(raw[other].attrs, raw[other].dtype)
+            if not all(np.array_equal(limits.get(key, []), given[key]) for key in given):
+                continue
             stored = xr.decode_cf(raw[[other]], decode_times=False, decode_timedelta=False)[other].variable
-            left = outside = _beyond(variable, *_bounds(given, stored.encoding))
+            left = outside = _beyond(variable, *_bounds({key: limits[key] for key in given}, stored.encoding))
             for part in stored if stored.ndim > 2 else [stored]:
                 if len(left):
                     left = left[~np.isin(left, part.values.astype(left.dtype))]
-            if len(left) == 0 and (len(outside) or other == name):
-                return outside
+            is_all_of_it = variable.size <= stored.size and _has_the_labels(raw[other], labels)
+            found.append(_File(stored.encoding, outside, np.setdiff1d(outside, left), is_all_of_it))
+            if other == name or len(outside) and not len(left):
+                return found[-1]
+        return found[0] if found else None
     return None
+
+
+def _has_the_labels(stored: xr.DataArray, labels: Mapping[Any, Any]) -> bool:
+    with contextlib.suppress(ValueError, TypeError):
+        its = xr.decode_cf(stored.coords.to_dataset()).indexes
+        return all(labels[axis].isin(its[axis]).all() for axis in its.keys() & labels.keys())
+    return False

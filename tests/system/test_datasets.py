@@ -1,0 +1,120 @@
+"""A Dataset is traced as the file that it came from, whatever xarray has decoded or left alone."""
+
+import netCDF4
+import numpy as np
+import pandas as pd
+import pytest
+import tidewright as tw
+import xarray as xr
+from python_fields import QUIET, box
+
+DAY = {"x": [2e5, 8e5], "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
+PACKING = {"dtype": "i2", "scale_factor": 2.0**-10, "add_offset": -16.0, "_FillValue": -32768}
+REACHED_END, MISSING_DATA = 1, 4
+
+pytestmark = pytest.mark.filterwarnings("ignore:.*(fill value|_FillValue|missing_value)")
+
+
+def statuses(field):
+    return tw.trace(tw.rk4, field, **DAY).status.values.tolist()
+
+
+def with_a_hole(path, kind, good, mark, **attributes):
+    """The stored numbers of u are `mark` in the west."""
+    box().drop_vars("u").to_netcdf(path)
+    with netCDF4.Dataset(path, "a") as file:
+        u = file.createVariable("u", kind, file["v"].dimensions)
+        u.set_auto_maskandscale(False)
+        u[:] = np.where(np.arange(11) < 4, mark, good) + np.zeros(u.shape)
+        u.setncatts(attributes | {"units": "m/s"})
+    return path
+
+
+@pytest.mark.parametrize(
+    ("kind", "good", "mark", "attributes"),
+    [
+        ("f4", -1, netCDF4.default_fillvals["f4"], {}),
+        ("f8", -1, netCDF4.default_fillvals["f8"], {"missing_value": -999.0}),
+        ("i2", -100, netCDF4.default_fillvals["i2"], {"scale_factor": 0.01}),
+        ("f4", -1, -99, {"missing_value": "-99.f"}),
+        ("f4", -1, -99.9, {"missing_value": -99.9}),
+        ("f8", -1, -99.9, {"missing_value": np.float32(-99.9)}),
+        ("i2", -100, -9990, {"scale_factor": 0.01, "missing_value": -99.9}),
+        ("i2", -100, 9000, {"scale_factor": 0.01, "valid_range": "-500, 500"}),
+    ],
+)
+def test_marks_that_xarray_leaves_among_the_values_are_missing(tmp_path, kind, good, mark, attributes):
+    opened = xr.load_dataset(path := with_a_hole(tmp_path / "a.nc", kind, good, mark, **attributes))
+    with xr.set_options(keep_attrs=True):
+        for form in (path, opened, opened.fillna(0), opened.astype("f8")):
+            assert statuses(form) == [MISSING_DATA, REACHED_END]
+
+
+def test_a_mark_that_was_masked_and_then_filled_in_is_a_value(tmp_path):
+    opened = xr.load_dataset(with_a_hole(tmp_path / "a.nc", "f4", -1, 0, missing_value=np.float32(0)))
+    assert statuses(opened) == [MISSING_DATA, REACHED_END]
+    assert statuses(opened.fillna(0)) == [REACHED_END, REACHED_END]
+
+
+def limited(path, west, days=slice(None)):
+    """Packed, and valid up to 3.53 m/s."""
+    field = box().isel(time=days)
+    field.u[..., :4] = west
+    field.u.attrs["valid_range"] = np.array([0, 20000], "i2")
+    field.to_netcdf(path, encoding={"u": PACKING})
+    return xr.load_dataset(path)
+
+
+def test_the_limits_of_a_packed_dataset_hold_when_its_file_has_gone(tmp_path):
+    few, many = limited(tmp_path / "a.nc", 7), limited(tmp_path / "a.nc", np.linspace(6, 9, 44).reshape(11, 4))
+    (tmp_path / "a.nc").unlink()
+    assert statuses(few) == [MISSING_DATA, REACHED_END]
+    with pytest.raises(tw.BadInput, match="beyond its valid_range"):
+        statuses(many)
+    few.u[..., :4] = 4.0001  # which no packed number stands for
+    assert statuses(few) == [REACHED_END, REACHED_END]
+
+
+def test_the_limits_of_a_packed_dataset_hold_in_every_file_that_it_was_joined_from(tmp_path):
+    parts = [limited(tmp_path / "a.nc", -1, slice(1)), limited(tmp_path / "b.nc", 7, slice(1, None))]
+    assert statuses(xr.concat(parts, "time")) == [MISSING_DATA, REACHED_END]
+
+
+def test_a_change_beside_invalid_packed_values_does_not_make_them_good(tmp_path):
+    field = limited(tmp_path / "a.nc", 7)
+    field.u[..., -1] = 4.0
+    with pytest.raises(tw.BadInput, match="beyond its valid_range"):
+        statuses(field)
+
+
+@pytest.mark.parametrize("units", ["days since 2000-01-01", "hours"])
+def test_a_physics_reads_dates_and_durations_as_the_files_numbers(tmp_path, units):
+    @tw.physics(seen=0.0)
+    def look(p, field, dt):
+        p.seen = field.age(p)
+
+    box(age=(48.0, units)).to_netcdf(path := tmp_path / "a.nc")
+    for form in (path, xr.load_dataset(path, decode_timedelta=True)):
+        result = tw.trace(look, form, **DAY)
+        assert result.seen[0, -1] == 48
+
+
+@pytest.mark.parametrize(
+    "overruling", [{"calendar": "noleap"}, {"calendar": "360_day"}, {"units": {"time": "days since 2001-01-01"}}]
+)
+def test_a_calendar_or_units_overrule_the_files_numbers(tmp_path, overruling):
+    box(time=("time", [0.0, 1, 2, 3], {"units": "days since 2020-01-01"})).to_netcdf(path := tmp_path / "a.nc")
+    expected, result = (tw.trace(tw.rk4, form, **DAY, **overruling) for form in (path, xr.load_dataset(path)))
+    xr.testing.assert_equal(result, expected)
+
+
+def test_dates_that_came_from_no_file_keep_their_days_in_another_calendar():
+    assert str(tw.trace(tw.rk4, box(), **DAY, calendar="noleap").time.values[0, 0]) == "2020-01-01 00:00:00"
+    with pytest.raises(tw.BadInput, match="^calendar: .*2020-02-29"):
+        tw.trace(tw.rk4, box(pd.date_range("2020-02-27", periods=4)), **DAY, calendar="noleap")
+    with pytest.raises(tw.BadInput, match="^units: `time` holds dates"):
+        tw.trace(tw.rk4, box(), **DAY, units={"time": "days since 2001-01-01"})
+
+
+def test_attributes_that_no_file_can_hold_do_no_harm():
+    assert statuses(box().assign_attrs(made=None, checked=True, by={"name": "me"})) == [REACHED_END, REACHED_END]
