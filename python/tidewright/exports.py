@@ -1,6 +1,8 @@
 """Opens exports, and decodes their times."""
 
-from collections.abc import Collection
+import contextlib
+import warnings
+from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -22,7 +24,7 @@ _SEARCHED_MAX = 1 << 24  # values of a variable, when an export is opened
 
 
 class LargeInteger(TidewrightError):
-    """It has turned up in a variable that was taken to fit in doubles."""
+    """It has turned up in a variable that was taken to fit in doubles, or in numpy's dates."""
 
 
 def open_dataset(path: StrPath) -> xr.Dataset:
@@ -44,40 +46,60 @@ def _decoded_export(raw: xr.Dataset, searched_max: float) -> xr.Dataset:
     if "tidewright_grid" not in raw.attrs:
         rows = int(min(raw.sizes.get("trajectory", 1), searched_max / raw.sizes.get("obs", 1) + 1))
         ends = [raw.isel(trajectory=part, missing_dims="ignore") for part in (slice(rows), slice(-1, None))]
-        return decoded(raw, set().union(*map(large_integers, ends)))
+        return decoded(raw, set().union(*map(undecodable, ends)))
     return xr.decode_cf(raw, decode_times="tidewright_synthetic" not in raw["time"].attrs, decode_timedelta=False)
 
 
-def large_integers(raw: xr.Dataset) -> set[str]:
-    """The recorded variables that doubles might round."""
-    return {str(name) for name in _integers_in(raw) if _has_large(raw[name].values, raw[name].attrs["_FillValue"])}
+def undecodable(raw: xr.Dataset) -> set[str]:
+    """The recorded variables that doubles might round, or that numpy's dates cannot hold."""
+    return {name for name in at_risk(raw) if _would_spoil(raw[name].values, raw[name].attrs, _has_numpys_dates(raw))}
 
 
-def _integers_in(raw: xr.Dataset) -> list[Any]:
-    return [name for name, each in raw.data_vars.items() if each.dtype == np.int64 and "_FillValue" in each.attrs]
+def at_risk(raw: xr.Dataset) -> list[str]:
+    return [
+        str(name)
+        for name, each in raw.data_vars.items()
+        if name != "time"
+        and "_FillValue" in each.attrs
+        and (each.dtype == np.int64 or _has_numpys_dates(raw) and "since" in str(each.attrs.get("units")))
+    ]
 
 
-def _has_large(values: Array, padding: int) -> bool:
-    return bool(np.any((values != padding) & ((values > 2**53) | (values < -(2**53)))))
-
-
-def decoded(raw: xr.Dataset, integers: Collection[str]) -> xr.Dataset:
-    """Those `integers` stay so, with their padding. Any others become doubles, so that theirs can be NaN."""
-    file, raw = raw, raw.copy()
-    for name in _integers_in(raw):
-        each = raw[name].variable
-        raw[name] = xr.Variable(each.dims, indexing.LazilyIndexedArray(_Small(name, each)), each.attrs, each.encoding)
-    time = raw["time"].variable
-    has_dates = "tidewright_synthetic" not in time.attrs
-    start = raw.tidewright_start
+def _has_numpys_dates(raw: xr.Dataset) -> bool:
+    time, start = raw["time"].attrs, raw.tidewright_start
     length = (raw.sizes.get("obs", 1) - 1) * raw.attrs.get("tidewright_record_every", 0)
     end = raw.attrs.get("tidewright_end", start + length)
-    fits_numpy = time.attrs["calendar"] in _NUMPY_CALENDARS and abs(start) < _NUMPY_START_MAX and abs(end) < _NUMPY_END_MAX
-    dataset = xr.decode_cf(raw.drop_vars(integers), decode_times=has_dates and fits_numpy, decode_timedelta=False)
-    for name in integers:
+    fits = time["calendar"] in _NUMPY_CALENDARS and abs(start) < _NUMPY_START_MAX and abs(end) < _NUMPY_END_MAX
+    return bool(fits and "tidewright_synthetic" not in time)
+
+
+def _would_spoil(values: Array, attributes: Mapping[Any, Any], makes_dates: bool) -> bool:
+    values = values[(values != attributes["_FillValue"]) & ~np.isnan(values)]
+    ends = np.array([values.min(), values.max()] if values.size else [], values.dtype)
+    if ends.dtype == np.int64 and np.any((ends > 2**53) | (ends < -(2**53))):
+        return True
+    if not makes_dates or "since" not in str(attributes.get("units")):
+        return False
+    with contextlib.suppress(ValueError, OverflowError), warnings.catch_warnings(action="ignore"):
+        padded = xr.Dataset({"dates": ("n", np.append(ends, np.nan), {"units": attributes["units"]})})
+        dates = xr.decode_cf(padded)["dates"].values
+        return bool(dates.dtype.kind != "M" or np.isnat(dates).sum() != 1 or np.isinf(ends).any())
+    return True
+
+
+def decoded(raw: xr.Dataset, kept: Collection[str]) -> xr.Dataset:
+    """Those that are `kept` stay as they are, with their padding. Other integers become doubles, padded with NaN."""
+    file, raw, makes_dates = raw, raw.copy(), _has_numpys_dates(raw)
+    for name in at_risk(raw):
+        each = raw[name].variable
+        checked = indexing.LazilyIndexedArray(_Decodable(name, each, makes_dates))
+        raw[name] = xr.Variable(each.dims, checked, each.attrs, each.encoding)
+    time = raw["time"].variable
+    dataset = xr.decode_cf(raw.drop_vars(kept), decode_times=makes_dates, decode_timedelta=False)
+    for name in kept:
         dataset[name] = file[name].variable.copy(deep=False)
         dataset[name].attrs.pop("coordinates", None)
-    if has_dates and not fits_numpy:
+    if "tidewright_synthetic" not in time.attrs and not makes_dates:
         attributes = dict(dataset["time"].attrs)
         encoding = {key: attributes.pop(key) for key in ("units", "calendar")}
         dataset["time"] = xr.Variable(time.dims, indexing.LazilyIndexedArray(_Dates(time)), attributes, encoding)
@@ -96,6 +118,8 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
     places = final - dataset["time"].notnull().values[:, ::-1].argmax(axis=1)
     pairs = np.column_stack([places, np.minimum(places + 1, final)])
     last = dataset.isel(obs=xr.Variable(("trajectory", "obs"), pairs)).drop_encoding()
+    if last["time"].dtype.kind == "O":  # xarray cannot write cftime's dates with padding among them
+        last["time"] = _in_seconds(last["time"].variable)
     # What was decoded into dates or durations goes back into the units in which it was recorded.
     dates = {
         name: {key: dataset[name].encoding[key] for key in ("units", "calendar") if key in dataset[name].encoding}
@@ -110,21 +134,28 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
     write(last, path, {str(name): each | {"dtype": "f8"} for name, each in dates.items() if "units" in each})
 
 
-class _Small(BackendArray):
-    """Integers that are to become doubles."""
+def _in_seconds(dates: xr.Variable) -> xr.Variable:
+    recorded, units = dates.notnull().values, "seconds since 1970-01-01"
+    seconds = np.full(dates.shape, np.nan)
+    seconds[recorded] = cftime.date2num(dates.values[recorded], units)
+    return xr.Variable(dates.dims, seconds, dates.attrs | {"units": units})
 
-    def __init__(self, name: str, integers: xr.Variable) -> None:
-        self._name, self._integers = name, integers
-        self.shape, self.dtype = integers.shape, integers.dtype
+
+class _Decodable(BackendArray):
+    """Numbers that are to become doubles or dates."""
+
+    def __init__(self, name: str, numbers: xr.Variable, makes_dates: bool) -> None:
+        self._name, self._numbers, self._makes_dates = name, numbers, makes_dates
+        self.shape, self.dtype = numbers.shape, numbers.dtype
 
     def __getitem__(self, key: indexing.ExplicitIndexer) -> Any:
         return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._checked)
 
     def _checked(self, key: tuple[Any, ...]) -> Array:
-        if _has_large(values := self._integers[key].values, self._integers.attrs["_FillValue"]):
+        if _would_spoil(values := self._numbers[key].values, self._numbers.attrs, self._makes_dates):
             raise LargeInteger(
-                f"`{self._name}` has whole numbers here that a double would round; ask Job.dataset for fewer "
-                "trajectories, or open an export with xarray.open_dataset(path, mask_and_scale=False)"
+                f"`{self._name}` has whole numbers here that a double would round, or times beyond numpy's; ask "
+                "Job.dataset for fewer trajectories, or open an export with xarray.open_dataset(path, decode_cf=False)"
             )
         return values
 

@@ -19,7 +19,7 @@ from xarray.backends import BackendArray, BackendEntrypoint
 from xarray.core import indexing
 
 from .command import BadInput, TidewrightError
-from .exports import Array, decoded, large_integers
+from .exports import Array, at_risk, decoded, undecodable
 from .netcdf import open_raw
 from .times import bare, moment_text
 
@@ -89,7 +89,8 @@ class _Period:
             first, final = sorted((first, final))
         # 0.3 must match 30 steps of 0.01. Times are rounded to a double, and dates to a microsecond.
         rounding = 0 if "tidewright_synthetic" in sample["time"].attrs else 1e-6
-        slack = 1e-6 + (rounding + 2 * math.ulp(abs(start) + last * abs(every))) / abs(every)
+        near = min(1e-6, 5e-4 / abs(every))  # a millionth of a long interval could be whole steps
+        slack = near + (rounding + 2 * math.ulp(abs(start) + last * abs(every))) / abs(every)
         self._start, self._every, self._bounds = start, every, (first - slack, final + slack)
         # A release, or an ending, may add a record between two multiples of the interval.
         self.obs = min(last, math.ceil(final - slack)) - max(0, math.floor(first + slack)) + 1
@@ -227,12 +228,12 @@ class _LazyVariable(BackendArray):
 
 
 class _Backend(BackendEntrypoint):
-    def open_dataset(self, rows: Any, *, drop_variables: Any = None, integers: Any = ()) -> xr.Dataset:
+    def open_dataset(self, rows: Any, *, drop_variables: Any = None, kept: Any = ()) -> xr.Dataset:
         variables = {
             name: (like.dims, indexing.LazilyIndexedArray(_LazyVariable(rows, name)), like.attrs)
             for name, like in rows.sample.data_vars.items()
         }
-        return decoded(xr.Dataset(variables, attrs=rows.sample.attrs), integers)
+        return decoded(xr.Dataset(variables, attrs=rows.sample.attrs), kept)
 
 
 def job_dataset(
@@ -244,14 +245,14 @@ def job_dataset(
     period = None if selection.time is None else _Period(selection.time, sample)
     complete = sample.attrs["tidewright_complete"] == 1
     fetch = (lambda ids: _whole_page(export, ids)) if complete else _Snapshot(export, _span(numbers))
-    integers = large_integers(sample)
-    if any(each.dtype == np.int64 for each in sample.data_vars.values()):
+    kept = undecodable(sample)
+    if at_risk(sample):
         span = _span(numbers)  # the type depends on the values, so a page's worth of them is looked at
         for ids in [span] if len(span) * sample.nbytes <= PAGE_BYTES else [span[:1], span[-1:]]:
-            integers |= large_integers(fetch(ids))
+            kept |= undecodable(fetch(ids))
 
     rows: Any = _Rows(fetch, sample, numbers, period)
-    dataset = xr.open_dataset(rows, engine=_Backend, chunks=chunks and dict(chunks), integers=sorted(integers))
+    dataset = xr.open_dataset(rows, engine=_Backend, chunks=chunks and dict(chunks), kept=sorted(kept))
     dataset = dataset.assign_coords(trajectory=pd.Index(numbers))
     dataset["trajectory"].attrs.update(sample["trajectory"].attrs)
     # Those of the sample speak of one trajectory.

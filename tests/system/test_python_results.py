@@ -114,3 +114,42 @@ def test_whole_numbers_are_never_rounded(cluster, tmp_path, monkeypatch):
 def test_a_lazy_export_can_be_copied(job, tmp_path):
     with tw.open_dataset(job.export(tmp_path / "a.nc")) as lazy:
         xr.testing.assert_equal(lazy.copy(deep=True), job.dataset())
+
+
+def test_a_moment_selects_no_record_that_is_a_step_away(cluster, tmp_path):
+    box(np.array(["2020", "2021"], "M8[s]"), **dict.fromkeys("uvw", (0.0, "m/s"))).to_netcdf(tmp_path / "a.nc")
+    spec = {
+        "field": {"source": "netcdf", "files": [tmp_path / "a.nc"], "wind": ["u", "v"]},
+        "time": {"start": "2020-01-01", "runtime": 4, "step": 1, "record_every": "30d"},
+        "physics": {"name": "rk4"},
+    }
+    releases = np.datetime64("2020-01-01T00:00:00") + np.arange(2)
+    job = tw.Cluster(cluster.file).submit(spec, seeds=[[5e5, 5e5, 50]] * 2, release=releases).wait(progress=False)
+    assert job.dataset(time="2020-01-01").time.count("obs").values.tolist() == [1, 0]
+
+
+@pytest.mark.parametrize("seconds", [1e10, -1e10, np.inf])
+def test_recorded_dates_beyond_numpys_years_stay_numbers(seconds):
+    @tw.physics(due=(0.0, "seconds since 1970-01-01"), born=(86400.0, "seconds since 1970-01-01"))
+    def dated(p, field, dt):
+        p.due = seconds
+        if p.id == 0:
+            p.stop()
+
+    result = tw.trace(dated, box(), x=[4e5, 5e5], y=5e5, z=50, runtime="2h", step="1h", record_every="1h", **QUIET)
+    np.testing.assert_array_equal(result.due, [[0, seconds, np.nan], [0, seconds, seconds]])
+    assert result.born[1, -1] == np.datetime64("1970-01-02")
+
+
+def test_a_result_in_a_model_calendar_goes_on_though_it_is_padded(tmp_path):
+    @tw.physics()
+    def brief(p, field, dt):
+        tw.rk4(p, field, dt)
+        if p.id == 0:
+            p.stop()
+
+    field = box(xr.date_range("2020-01-01", periods=4, calendar="noleap", use_cftime=True))
+    run = {"runtime": "1d", "step": "6h", "record_every": "6h"} | QUIET
+    with tw.trace(brief, field, x=[4e5, 5e5], y=5e5, z=50, out=tmp_path / "a.nc", **run) as first:
+        later = [tw.trace(brief, field, continue_from=form, start="2020-01-02", **run) for form in (first, tmp_path / "a.nc")]
+    xr.testing.assert_equal(*later)
