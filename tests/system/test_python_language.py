@@ -1,5 +1,6 @@
 """Physics in Python: the compiler against Python itself, and against the same physics in C++."""
 
+import functools
 import itertools
 import math
 import os
@@ -341,3 +342,25 @@ def test_a_job_file_takes_parameters_starting_values_and_its_neighbours(tmp_path
 def test_a_mistake_in_the_file_exits_2(tmp_path, text, said):
     written(tmp_path, text)
     assert said in tidewright("reference", write_job(tmp_path, physics={"source": "mine.py"}), expect=2).stderr
+
+
+def test_a_wrapper_of_a_built_in_step_is_compiled_like_any_function():
+    @functools.wraps(tw.rk4)
+    def unless_marked(p, field, dt):
+        if not p.marked:
+            tw.rk4(p, field, dt)
+
+    physics = tw.physics(unless_marked, marked=False)
+    assert_same_bits(traced(physics), traced(physics, plain=True))
+
+
+@pytest.mark.parametrize("plain", [False, True])
+def test_a_whole_starting_value_is_never_rounded(plain):
+    @tw.physics(tag=0, digit=0)
+    def last_digit(p, field, dt):
+        p.digit = p.tag % 10
+
+    assert traced(last_digit, count=None, x=1, y=0.5, tag=2**53, plain=plain).digit[0, -1] == 2
+    for tag in (-(2**53) - 3, 2**60 + 1):
+        with pytest.raises(tw.TidewrightError, match="tag"):
+            traced(last_digit, count=None, x=1, y=0.5, tag=tag, plain=plain)

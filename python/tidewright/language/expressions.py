@@ -128,7 +128,7 @@ class Expressions:
             except TypeError as error:
                 self.refuse(f"`{function.__name__}` cannot be compiled with these arguments: {error}")
             return rule(self.b, *arguments, **keywords)
-        module = getattr(function, "__module__", None) or "builtins"
+        module = _home_of(function)
         if module == api.__name__:
             return function(*arguments, **keywords)
         if isinstance(function, Physics):
@@ -417,6 +417,14 @@ class Expressions:
             self.refuse("give each value a name of its own")
         else:
             self.refuse(f"lists, arrays and objects cannot be changed here: {ONLY_ITS_OWN}, or use a variable")
+
+
+def _home_of(function: Any) -> str:
+    """The module of its code. functools.wraps gives a wrapper the `__module__` of what it wraps."""
+    function = function.__func__ if inspect.ismethod(function) else function
+    if isinstance(function, FunctionType):
+        return str(function.__globals__.get("__name__", ""))
+    return type(function).__module__
 
 
 def _is_library(module: str) -> bool:
