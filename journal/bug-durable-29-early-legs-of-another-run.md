@@ -1,16 +1,22 @@
 # durable-29: early legs of a run that differed can pass for a done job's
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_deeds.py::test_a_part_of_a_job_is_never_read_from_a_run_that_differed`
+- State: fixed
+- Test: `tests/system/test_deeds.py::test_a_part_of_a_job_is_never_read_from_a_run_that_differed` and `test_records_and_grids_are_the_confirmed_ones_though_every_disk_has_another_first_leg`; `tests/unit/client/reader_test.cpp`, `Reading.TakesOnlyLegsThatLeadToWhatWasConfirmedOrFails`
+- Found by: an independent review of the fix of durable-27
 
 **How it showed.** An independent review let a job's first leg come out in two ways, and kept the files of the first from the cluster until the job was done. With those files put back beside
 the true ones, `read --ids` gave their records, with exit 0.
 
-**Cause.** Only a shard's last tally is confirmed, and a chunk does not name the one before it. So where one node's legs from two runs join up, nothing tells. It needs a physics that is not
+**Cause.** Only a shard's last tally was confirmed, and a chunk did not name the one before it. So where one node's legs from two runs joined up, nothing told. It needs a physics that is not
 deterministic, or wind that changes unseen while the job runs, and a difference that no node met.
 
-**Fix.** In part (durable-27). A copy that stops short is compared with one that reaches the end, and gives way. That cannot help if the runs have joined on one disk, or the true copies are away.
-`read` and `export` of the whole job check its digest, and `verify` finds copies that differ; a read of a part, or of a grid, has no such check. A cure needs each chunk to name the one before it, which is a new format of chunks.
+**Fix.** Each chunk ends with [a link](../docs/storage.md#a-chunk): the hash of the tally that its leg began from. A node reports legs as one run only where the links hold, and of two chunks under one key
+keeps the one that the next was begun from. The coordinator and every reader follow the links back from what was confirmed. A leg that does not lead there is not counted and not served, and is copied or traced again.
+Before "done", a link that does not hold fails the job, as two different chunks do.
 
-**Cost.** None.
+Chunks that 0.5.0 or 0.4.0 stored cannot be given links afterwards: if two runs have joined there, nothing on the disk says which is true. Reading the whole job checks its digest, and so tells.
+`test_a_read_of_a_whole_job_checks_its_digest` now takes the links out first, since with them the read succeeds with the true records.
+
+**Cost.** 16 bytes for each chunk, which 0.5.0 cannot go on from, and a new version of the protocol. A read of a done job asks one more question, whose answer has 8 bytes for each shard.
+A read of one time of a grid needs the member's later legs to be there too.

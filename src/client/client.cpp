@@ -174,6 +174,21 @@ Result<job::Job> Client::definition(JobId id) {
   return kept ? std::move(*kept) : std::move(known);
 }
 
+Result<Bytes> Client::outcomes(const JobStatus& done) {
+  const ask::Outcomes question{done.id, done.digest.value().low};
+  auto known = answer_in<control::Confirmed>(enquirer_->ask(question));
+  if (known) return std::move(known->outcomes);
+  if (known.error().kind != Error::Kind::unavailable || !enquirer_->has_heard())
+    return tl::unexpected(known.error());
+
+  const auto addresses = node_addresses();
+  TW_TRY(addresses);
+  if (auto kept = RollCall(*enquirer_, *addresses).outcomes(question)) return std::move(kept->outcomes);
+  return unavailable(
+      "the checksums of the job's results are neither in etcd nor on a node that answers: start the nodes "
+      "that are away");
+}
+
 Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
   auto known = answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, first_shard, end_shard}));
   if (known || known.error().kind != Error::Kind::unavailable) return known;

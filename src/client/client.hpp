@@ -20,12 +20,14 @@ class Client {
   // Completes the plan to suit the cluster, and returns once the job is durable.
   Result<JobId> submit(job::Submission submission);
 
-  // These four also answer when there is no coordinator, from what the other nodes last heard.
+  // These five also answer when there is no coordinator, from what the other nodes last heard.
   // A job is then shown as done only if the nodes that answer still hold it twice, and else as repairing.
   // An unknown id is bad input.
   Result<control::JobStatus> status(JobId id);
   Result<control::ClusterStatus> cluster_status();
   Result<job::Job> definition(JobId id);
+  // Of a job that has been done: what its shards came to, as store::Outcomes reads it.
+  Result<Bytes> outcomes(const control::JobStatus& done);
   // Of shards [first_shard, end_shard). To read a finished job, ask for its status first, and then
   // treat a leg with no copy as an error or as a reason to ask again.
   Result<control::Locations> locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);

@@ -25,6 +25,10 @@ bool is_one_of(const control::Question& question) {
   return (std::holds_alternative<Kinds>(question) || ...);
 }
 
+bool never_changes(const control::Answer& answer) {
+  return std::holds_alternative<job::Job>(answer) || std::holds_alternative<control::Confirmed>(answer);
+}
+
 }  // namespace
 
 // One question, from the first attempt to the outcome.
@@ -33,7 +37,7 @@ class Enquirer::Enquiry {
   Enquiry(Enquirer& owner, control::Question question)
       : owner_(owner),
         question_(std::move(question)),
-        anyone_may_answer_(is_one_of<ask::Status, ask::Cluster, ask::Definition>(question_)),
+        anyone_may_answer_(is_one_of<ask::Status, ask::Cluster, ask::Definition, ask::Outcomes>(question_)),
         began_(now()),
         coordinator_due_(began_),
         others_due_(owner.coordinator_.empty() ? began_ : began_ + ask_around_after) {}
@@ -122,7 +126,7 @@ class Enquirer::Enquiry {
       const auto* error = std::get_if<Error>(&reply.answer);
       if (error != nullptr && error->kind == Error::Kind::unavailable) {
         if (!error->message.empty()) excuse_ = error->message;
-      } else if (reply.confirmed || std::holds_alternative<job::Job>(reply.answer)) {
+      } else if (reply.confirmed || never_changes(reply.answer)) {
         return std::move(reply);
       } else if (!fallback_ || reply.version >= fallback_->version) {
         fallback_ = std::move(reply);

@@ -36,12 +36,13 @@ std::uint32_t Reader::Batch::first_missing() const {
 }
 
 Reader::Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-               job::TrajectoryRange range, Extent extent)
+               job::TrajectoryRange range, Extent extent, const store::Outcomes* confirmed)
     : StoreChannel(clock, network),
       id_(id),
       job_(job),
       range_(range),
       extent_(extent),
+      confirmed_(confirmed),
       format_(store::SliceFormat::of(job)),
       next_(range.first),
       alarm_(clock.alarm([this] { tick(); })) {
@@ -102,19 +103,22 @@ Result<Reader::Batch> Reader::take_batch() {
   return batch;
 }
 
-Result<std::vector<Bytes>> Reader::take_piece() {
+Result<std::vector<store::Slices::Leg>> Reader::take_piece() {
   Result<Batch> batch = take_batch();
   TW_TRY(batch);
-  std::vector<Bytes> slices;
-  for (Leg& leg : batch->legs)
-    if (!leg.slices->bytes.empty()) slices.push_back(std::move(leg.slices->bytes));
-  return slices;
+  std::vector<store::Slices::Leg> legs;
+  for (Leg& leg : std::span(batch->legs).subspan(batch->first_leg)) legs.push_back(std::move(*leg.slices));
+  return legs;
 }
 
 Result<std::span<const job::Track>> Reader::take() {
-  const Result<Batch> taken = take_batch();
+  Result<Batch> taken = take_batch();
   TW_TRY(taken);
-  const Batch& batch = *taken;
+  Batch& batch = *taken;
+  // A prefix ends where the legs of two runs meet.
+  for (std::size_t leg = 1; leg < batch.legs.size(); ++leg)
+    if (!store::follows(batch.legs[leg].slices->before, batch.legs[leg - 1].slices->outcome))
+      batch.legs.resize(leg);
   tracks_.resize(batch.range.size());
   Trajectory trajectory = batch.range.first;
   for (job::Track& track : tracks_) {
@@ -150,7 +154,10 @@ Error Reader::failure_of(const Batch& batch) const {
       silent.push_back(holders_.at(copy.node).address);
   }
   const std::string why =
-      silent.empty()
+      silent.empty() && batch.refuted
+          ? "those that can be reached are from a run that differed from the confirmed one; start the nodes "
+            "that are away, or wait for the job to be repaired"
+      : silent.empty()
           ? "none that can be reached has them; if the job is `repairing`, wait for it and read again"
           : fmt::format(
                 "they are on {}, but cannot be had from here, nor through other nodes; "
@@ -184,6 +191,7 @@ void Reader::open_batches() {
                                               slice_of(std::min(shard.end, range_.end) - 1) + 1);
     batch.range = {first_of(batch.first_slice), first_of(batch.end_slice)};
     batch.legs.resize(job_.legs());
+    if (confirmed_ != nullptr && !confirmed_->empty()) batch.outcome = (*confirmed_)[batch.shard];
     next_ = std::min(batch.range.end, range_.end);
     advance(batches_.emplace_back(std::move(batch)));
   }
@@ -191,8 +199,10 @@ void Reader::open_batches() {
 
 void Reader::open_piece(Batch batch) {
   const Piece& piece = pieces_[next_++];
-  batch.first_slice = piece.slice;
-  batch.end_slice = piece.slice + 1;
+  batch.first_slice = piece.slice.value_or(0);
+  batch.end_slice = piece.slice ? *piece.slice + 1 : 0;
+  batch.first_leg = piece.first_leg;
+  batch.outcome = piece.outcome;
   batch.legs.resize(piece.end_leg);
   for (std::uint32_t leg = 0; leg < piece.first_leg; ++leg) batch.legs[leg].slices.emplace();  // not wanted
   advance(batches_.emplace_back(std::move(batch)));
@@ -285,15 +295,37 @@ void Reader::on_message(platform::Peer, store::Message message) {
 }
 
 void Reader::accept(Batch& batch, const Call& call, store::Slices slices) {
+  std::vector<std::uint32_t> added;
   for (store::Slices::Leg& leg : slices.legs) {
     if (leg.leg >= batch.legs.size() || batch.legs[leg.leg].slices || !intact(batch, leg)) continue;
-    batch.legs[leg.leg].slices = std::move(leg);
-    ticks_since_progress_ = 0;
+    Leg& place = batch.legs[added.emplace_back(leg.leg)];
+    place.from = call.node;
+    place.slices = std::move(leg);
   }
+  if (extent_ == Extent::whole) prove(batch);
+  if (std::ranges::any_of(added, [&](std::uint32_t leg) { return batch.legs[leg].slices.has_value(); }))
+    ticks_since_progress_ = 0;
   const std::size_t answered =
       std::min<std::size_t>(std::clamp(slices.end_leg, call.first_leg + 1, call.end_leg), batch.legs.size());
   for (std::size_t leg = call.first_leg; leg < answered; ++leg) {
     if (!batch.legs[leg].slices) batch.legs[leg].denied_by.push_back(call.node);
+  }
+}
+
+// A leg that does not lead to those after it is from a run that differed, and is sought elsewhere.
+void Reader::prove(Batch& batch) {
+  for (; batch.first_leg + batch.proven < batch.legs.size(); ++batch.proven) {
+    const std::size_t number = batch.legs.size() - batch.proven - 1;
+    Leg& leg = batch.legs[number];
+    if (!leg.slices) return;
+    const std::uint64_t outcome = leg.slices->outcome;
+    if (batch.proven > 0 ? store::follows(batch.legs[number + 1].slices->before, outcome)
+                         : store::Outcomes::match(batch.outcome.value_or(outcome), outcome))
+      continue;
+    leg.slices.reset();
+    leg.denied_by.push_back(leg.from);
+    batch.refuted = true;
+    return;
   }
 }
 

@@ -20,12 +20,16 @@ class Reader : private StoreChannel {
     std::uint32_t first = 0, end = 0;
   };
 
-  // The job must outlive it, and the range must lie within the job.
+  // The job must outlive it, and the range must lie within the job. A leg is taken only if the next was begun
+  // from it, and the last only if it ends as `confirmed` says, if that is given. That must outlive it too.
   Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-         job::TrajectoryRange range, Extent extent);
-  // One slice of some legs of a sum shard.
+         job::TrajectoryRange range, Extent extent, const store::Outcomes* confirmed = nullptr);
+  // One slice of some legs of a sum shard; or none, to learn the legs' outcomes.
   struct Piece {
-    std::uint32_t shard = 0, slice = 0, first_leg = 0, end_leg = 0;
+    std::uint32_t shard = 0;
+    std::optional<std::uint32_t> slice;
+    std::uint32_t first_leg = 0, end_leg = 0;
+    std::optional<std::uint64_t> outcome;  // that the last of them must have
   };
   // Reads these instead of trajectories, and whole. They are in the order of their shards.
   Reader(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
@@ -39,13 +43,14 @@ class Reader : private StoreChannel {
   bool ready() const;
   // When ready: the next trajectories, valid until the next call. After an error it is of no more use.
   Result<std::span<const job::Track>> take();
-  // Instead, for pieces: each leg's slice of the next one.
-  Result<std::vector<Bytes>> take_piece();
+  // Instead, for pieces: the legs of the next one.
+  Result<std::vector<store::Slices::Leg>> take_piece();
 
  private:
   struct Leg {
     std::optional<store::Slices::Leg> slices;
     std::vector<NodeId> denied_by;
+    NodeId from = no_node;
   };
   // The same slices of every leg of one shard.
   struct Batch {
@@ -53,6 +58,10 @@ class Reader : private StoreChannel {
     std::uint32_t shard = 0, first_slice = 0, end_slice = 0;
     job::TrajectoryRange range;  // of the slices, which may reach beyond what was asked for
     std::vector<Leg> legs;
+    std::uint32_t first_leg = 0;           // that is wanted
+    std::optional<std::uint64_t> outcome;  // that the last leg must have
+    std::uint32_t proven = 0;              // how many legs, from the last one back, are known to lead to it
+    bool refuted = false;                  // some holder gave a leg that does not
 
     std::uint32_t first_missing() const;
     bool complete() const { return first_missing() == legs.size(); }
@@ -75,6 +84,7 @@ class Reader : private StoreChannel {
   void on_message(platform::Peer from, store::Message message) override;
   void on_broken(platform::Peer peer) override;
   void accept(Batch& batch, const Call& call, store::Slices slices);
+  static void prove(Batch& batch);
   bool intact(const Batch& batch, const store::Slices::Leg& slices) const;
 
   std::uint32_t shard_at(std::uint64_t place) const {
@@ -97,6 +107,7 @@ class Reader : private StoreChannel {
   job::TrajectoryRange range_;  // or the places of the pieces
   std::vector<Piece> pieces_;
   const Extent extent_;
+  const store::Outcomes* confirmed_;
   const store::SliceFormat format_;
   std::uint32_t batch_slices_ = 1;
   std::size_t batches_max_ = 1;

@@ -32,14 +32,46 @@ job::TrackSource Results::source() const {
   };
 }
 
+Result<> Results::fetch_ends() const {
+  if (proofs_->ends) return {};
+  const bool were_kept = complete() && job_->engine != "0.4.0";
+  const Result<Bytes> encoded = were_kept ? client_->outcomes(status_) : Bytes();
+  TW_TRY(encoded);
+  proofs_->ends.emplace(*encoded, job_->shards());
+  return {};
+}
+
+// A sheet needs only a few legs, but only the last one can prove them.
+Result<> Results::fetch_proofs_of_sums(std::uint32_t member) const {
+  TW_TRY(fetch_ends());
+  if (proofs_->ends->empty() || (!proofs_->of_sums.empty() && proofs_->member == member)) return {};
+  std::vector<Reader::Piece> pieces;
+  for (std::uint32_t part = 0; part < job_->plan.sum_parts; ++part) {
+    const std::uint32_t shard = job_->sum_shard(member, part);
+    pieces.push_back({.shard = shard, .end_leg = job_->legs(), .outcome = (*proofs_->ends)[shard]});
+  }
+  Connection& connection = client_->connection();
+  Reader reader(connection.clock(), connection.network(), status_.id, *job_, std::move(pieces));
+  std::vector<std::vector<std::uint64_t>> parts;
+  TW_TRY(drive(reader, [&] {
+    return reader.take_piece().map([&](const std::vector<store::Slices::Leg>& legs) {
+      std::ranges::transform(legs, std::back_inserter(parts.emplace_back()), &store::Slices::Leg::outcome);
+    });
+  }));
+  proofs_->member = member;
+  proofs_->of_sums = std::move(parts);
+  return {};
+}
+
 Result<> Results::read(job::TrajectoryRange range, const job::TrackSink& sink) const {
   if (range.first > range.end || range.end > job_->trajectories()) {
     return bad_input(fmt::format("trajectories {}:{} are not all in the job, which has 0:{}", range.first,
                                  range.end, job_->trajectories()));
   }
+  TW_TRY(fetch_ends());
   Connection& connection = client_->connection();
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, range,
-                complete() ? Reader::Extent::whole : Reader::Extent::prefixes);
+                complete() ? Reader::Extent::whole : Reader::Extent::prefixes, &*proofs_->ends);
   return drive(reader, [&] { return reader.take().and_then(sink); });
 }
 
@@ -49,20 +81,25 @@ Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
   const Step every = job_->grids.at(sheet.grid).every, first_step = sheet.bin * every;
   const std::uint32_t end_leg = job_->leg_of(first_step + (every - 1)) + 1,
                       slice = sums::SliceIndex(*job_).of(sheet);
+  TW_TRY(fetch_proofs_of_sums(sheet.member));
   std::vector<Reader::Piece> pieces;
-  for (std::uint32_t part = 0; part < job_->plan.sum_parts; ++part)
-    for (std::uint32_t leg = job_->leg_of(first_step); leg < end_leg; leg += legs_at_once)
-      pieces.push_back(
-          {job_->sum_shard(sheet.member, part), slice, leg, std::min(leg + legs_at_once, end_leg)});
+  for (std::uint32_t part = 0; part < job_->plan.sum_parts; ++part) {
+    for (std::uint32_t leg = job_->leg_of(first_step); leg < end_leg; leg += legs_at_once) {
+      Reader::Piece piece{job_->sum_shard(sheet.member, part), slice, leg,
+                          std::min(leg + legs_at_once, end_leg)};
+      if (!proofs_->of_sums.empty()) piece.outcome = proofs_->of_sums[part].at(piece.end_leg - 1);
+      pieces.push_back(piece);
+    }
+  }
 
   Connection& connection = client_->connection();
   Reader reader(connection.clock(), connection.network(), status_.id, *job_, std::move(pieces));
   sums::Table table;
   const auto take = [&]() -> Result<> {
-    const Result<std::vector<Bytes>> slices = reader.take_piece();
-    TW_TRY(slices);
-    for (const Bytes& each : *slices) {
-      const ByteView bytes = store::sums_in(each);
+    const Result<std::vector<store::Slices::Leg>> legs = reader.take_piece();
+    TW_TRY(legs);
+    for (const store::Slices::Leg& leg : *legs) {
+      const ByteView bytes = store::sums_in(leg.bytes);
       const std::optional<sums::Entries> entries = bytes.empty() ? sums::Entries() : sums::decode(bytes);
       if (!entries) return failure("a chunk of the grid's sums does not fit its job");
       table.add(sums::within(*entries, sums::Cells(*job_).range_of(sheet)));

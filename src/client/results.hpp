@@ -37,6 +37,14 @@ class Results {
         job_(std::make_shared<const job::Job>(std::move(snapshot.job))),
         may_be_done_(snapshot.may_be_done) {}
 
+  // What was confirmed, fetched when it is first needed. Copies of this object share it.
+  struct Proofs {
+    std::optional<store::Outcomes> ends;
+    std::uint32_t member = 0;
+    std::vector<std::vector<std::uint64_t>> of_sums;  // of that member: each part's outcome after each leg
+  };
+  Result<> fetch_ends() const;
+  Result<> fetch_proofs_of_sums(std::uint32_t member) const;
   Result<> read(job::TrajectoryRange range, const job::TrackSink& sink) const;
 
   // Calls `take` whenever the reader is ready, until it has finished.
@@ -46,6 +54,7 @@ class Results {
   control::JobStatus status_;
   job::SharedJob job_;
   bool may_be_done_;
+  std::shared_ptr<Proofs> proofs_ = std::make_shared<Proofs>();
 };
 
 }  // namespace tidewright::client

@@ -52,7 +52,9 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
 }
 
 // One at a time, since it may be megabytes.
-std::optional<job::Job> RollCall::definition(JobId id, const control::Locations& held) {
+template <class T>
+std::optional<T> RollCall::ask_holders_first(const control::Question& question,
+                                             const control::Locations& held) {
   constexpr std::size_t asked_max = 16;
   std::vector<std::string> addresses = addresses_;
   std::ranges::stable_partition(addresses, [&](const std::string& address) {
@@ -61,11 +63,20 @@ std::optional<job::Job> RollCall::definition(JobId id, const control::Locations&
     });
   });
   for (const std::string& address : addresses | std::views::take(asked_max)) {
-    for (control::Answer& answer : enquirer_.ask_each({address}, control::ask::Definition{id})) {
-      if (auto* job = std::get_if<job::Job>(&answer)) return std::move(*job);
+    for (control::Answer& answer : enquirer_.ask_each({address}, question)) {
+      if (auto* wanted = std::get_if<T>(&answer)) return std::move(*wanted);
     }
   }
   return std::nullopt;
+}
+
+std::optional<job::Job> RollCall::definition(JobId id, const control::Locations& held) {
+  return ask_holders_first<job::Job>(control::ask::Definition{id}, held);
+}
+
+std::optional<control::Confirmed> RollCall::outcomes(const control::ask::Outcomes& question) {
+  return ask_holders_first<control::Confirmed>(question,
+                                               locate(question.job, 0, control::ask::Locate::shards_max));
 }
 
 std::optional<bool> RollCall::is_stored_twice(JobId id) {

@@ -18,8 +18,12 @@ class RollCall {
   std::optional<bool> is_stored_twice(JobId id);
   // Those that `held` names as holders are asked first.
   std::optional<job::Job> definition(JobId id, const control::Locations& held);
+  std::optional<control::Confirmed> outcomes(const control::ask::Outcomes& question);
 
  private:
+  template <class T>
+  std::optional<T> ask_holders_first(const control::Question& question, const control::Locations& held);
+
   Enquirer& enquirer_;
   std::vector<std::string> addresses_;
 };

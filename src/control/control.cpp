@@ -1,5 +1,6 @@
 #include "control/control.hpp"
 
+#include "base/stored.hpp"
 #include "control/coordinator/coordinator.hpp"
 #include "control/election.hpp"
 #include "control/relay.hpp"
@@ -326,7 +327,6 @@ class Control::Parts final : public platform::Network::Receiver {
   }
 
   void on_request(platform::Peer from, Request request) {
-    const auto* locate = std::get_if<ask::Locate>(&request.question);
     const auto* definition = std::get_if<ask::Definition>(&request.question);
     if (definition != nullptr && !worker_.remembers(definition->job) &&
         store_.deeds().contains(definition->job) && store_.deeds().at(definition->job).defined) {
@@ -336,6 +336,23 @@ class Control::Parts final : public platform::Network::Receiver {
                                  job ? Answer(*job) : Error{Error::Kind::unavailable, ""}});
       });
     }
+    if (const auto* outcomes = std::get_if<ask::Outcomes>(&request.question);
+        outcomes != nullptr && store_.deeds().contains(outcomes->job) &&
+        store_.deeds().at(outcomes->job).stamp.is_for(outcomes->results)) {
+      return store_.read_deed(
+          outcomes->job, [this, from, request, results = outcomes->results](const store::Deed& deed) {
+            auto kept = stored::decode<KeptRecord>(deed.record);
+            if (!kept || kept->outcomes.empty() || !deed.stamp.is_for(results)) return pass_on(from, request);
+            links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
+                                     Confirmed{std::move(kept->outcomes)}});
+          });
+    }
+    pass_on(from, std::move(request));
+  }
+
+  void pass_on(platform::Peer from, Request request) {
+    const auto* locate = std::get_if<ask::Locate>(&request.question);
+    const auto* definition = std::get_if<ask::Definition>(&request.question);
     if (coordinator_ && !(locate != nullptr && locate->own)) {
       // A definition never changes, and this node's copy serves even if etcd does not.
       const bool held = definition != nullptr && worker_.remembers(definition->job);

@@ -74,7 +74,9 @@ inline std::string data(JobId id) { return "data/" + job_id_text(id) + "/"; }
 inline std::string definition(JobId id) { return data(id) + "job/"; }
 // Numbers are of one width, so that pieces sort in order and no key is a prefix of another.
 inline std::string definition(JobId id, std::uint32_t piece) { return definition(id) + job_id_text(piece); }
-inline std::string outcomes(JobId id) { return data(id) + "outcomes"; }
+// 0.5.0 had one key, "outcomes", with no checksum. It is passed over, and these are written from a deed.
+inline std::string outcomes(JobId id) { return data(id) + "ends/"; }
+inline std::string outcomes(JobId id, std::uint32_t piece) { return outcomes(id) + job_id_text(piece); }
 inline std::string seeds(JobId id) { return data(id) + "seeds/"; }
 inline std::string seeds(JobId id, std::uint32_t piece) { return seeds(id) + job_id_text(piece); }
 

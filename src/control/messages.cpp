@@ -25,7 +25,7 @@ std::optional<Glimpse> glimpse_request(ByteView frame) {
   Glimpse glimpse{front->second.first};
   for (const Question& allowed :
        {Question(ask::Shape{}), Question(ask::Status{}), Question(ask::Cluster{}), Question(ask::Load{}),
-        Question(ask::Definition{}), Question(ask::Locate{})}) {
+        Question(ask::Definition{}), Question(ask::Locate{}), Question(ask::Outcomes{})}) {
     glimpse.only_reads |= std::cmp_equal(front->second.second, allowed.index());
   }
   return glimpse;

@@ -66,6 +66,13 @@ struct Definition {
 
   void serialize(auto& archive) { archive(job); }
 };
+// Answer: Confirmed. A node answers from its deed, if that is for the same results.
+struct Outcomes {
+  JobId job = 0;
+  std::uint64_t results = 0;  // the lower half of the job's digest
+
+  void serialize(auto& archive) { archive(job, results); }
+};
 // Answer: Locations. A node that is not the coordinator lists its own copies, and only if `own`.
 struct Locate {
   static constexpr std::uint32_t shards_max = 32768;  // to ask for at once
@@ -98,16 +105,23 @@ struct Crashed {
 
 }  // namespace ask
 
-using Question = std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
-                              ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed>;
+using Question =
+    std::variant<ask::Shape, ask::UploadSeeds, ask::Submit, ask::Status, ask::Cluster, ask::Load,
+                 ask::Definition, ask::Locate, ask::Cancel, ask::Delete, ask::Crashed, ask::Outcomes>;
 
 struct Accepted {
   void serialize(auto&) {}
 };
 
+struct Confirmed {
+  Bytes outcomes;  // as store::Outcomes reads them
+
+  void serialize(auto& archive) { archive(outcomes); }
+};
+
 // An Error that is `unavailable` means "ask again". Any other is final.
 using Answer = std::variant<Error, Accepted, job::ClusterShape, JobStatus, ClusterStatus, LoadHistory,
-                            job::Job, Locations>;
+                            job::Job, Locations, Confirmed>;
 
 struct Request {
   std::uint64_t number = 0;  // repeated in the reply

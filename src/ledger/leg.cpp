@@ -115,6 +115,7 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) const {
     if (arrivals_->has(i)) arrivals_->append_particle(i, first + i, particles);
   }
 
+  const std::uint64_t before = store::outcome_of(key_.shard, tally);
   store::ChunkBuilder chunk(*job_, key_, particles, records_);
   for (std::size_t i = 0; i < releases_->size(); ++i) {
     if (!arrivals_->has(i)) continue;
@@ -132,7 +133,7 @@ Result<SharedBytes> Leg::seal(store::Tally& tally) const {
     });
     if (!whole) return tl::unexpected(differing_results(*job_, first + i, arrivals_->step(i)));
   }
-  SharedBytes sealed = std::move(chunk).seal(tally);
+  SharedBytes sealed = std::move(chunk).seal(tally, before);
   tally.bytes += sealed->size();
   return sealed;
 }

@@ -39,8 +39,9 @@ Result<SharedBytes> SumHome::Closed::seal(const job::Job& job, store::Tally& tal
   if (count > cells_max) return too_large();
   std::vector<Bytes> slices;
   for (sums::Encoder& each : encoders) slices.push_back(each.empty() ? Bytes() : std::move(each).finish());
+  const std::uint64_t before = store::outcome_of(key.shard, tally);
   for (std::size_t slice = 0; slice < slices.size(); ++slice) tally.digest.add(slice, key.leg, slices[slice]);
-  SharedBytes chunk = store::seal_sums(key, slices, tally);
+  SharedBytes chunk = store::seal_sums(key, slices, tally, before);
   if (!chunk) return too_large();
   tally.bytes += chunk->size();
   return chunk;

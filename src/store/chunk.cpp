@@ -29,6 +29,14 @@ struct [[gnu::packed]] Shape {
   bool operator==(const Shape&) const = default;
 };
 
+// A chunk ends with this. Records of two runs that differed can then never be taken for one run's.
+struct Link {
+  static constexpr std::uint64_t signature = 0x3172657466417754;  // "TwAfter1"
+
+  std::uint64_t magic = signature;
+  std::uint64_t before = 0;
+};
+
 // One trajectory's part of a slice.
 struct Row {
   Shape shape;
@@ -137,7 +145,8 @@ std::optional<std::vector<Row>> all_rows(ByteView chunk) {
     }
   }
   const std::uint64_t alive = std::ranges::count_if(rows, &Row::is_alive);
-  if (chunk.size() - offsets.back() != alive * header.format.state_bytes) return std::nullopt;
+  const std::size_t link_bytes = outcome_before(chunk) == 0 ? 0 : sizeof(Link);
+  if (chunk.size() - offsets.back() != alive * header.format.state_bytes + link_bytes) return std::nullopt;
   return rows;
 }
 
@@ -145,9 +154,12 @@ std::uint64_t slices_for(std::uint64_t trajectories, const SliceFormat& format) 
   return divide_up(trajectories, format.trajectories);
 }
 
+std::size_t outcome_bytes(std::size_t shards) { return shards <= 1 << 20 ? 8 : 4; }
+
 // Fills in the front of the chunk.
 SharedBytes finished(ChunkHeader header, Bytes chunk, std::span<const std::uint32_t> offsets,
-                     const Tally& tally) {
+                     const Tally& tally, std::uint64_t before) {
+  if (before != 0) append(chunk, bytes_of(Link{.before = before}));
   header.tally = tally;
   header.tally.bytes += chunk.size();
   header.bytes = static_cast<std::uint32_t>(chunk.size());
@@ -181,7 +193,8 @@ ChunkBuilder::ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles
   header_.format = SliceFormat::of(job);
   header_.slices = static_cast<std::uint32_t>(slices_for(range.size(), header_.format));
 
-  chunk_.reserve(front_bytes(header_) + records_expected * job.record_bytes() + particles.size());
+  chunk_.reserve(front_bytes(header_) + records_expected * job.record_bytes() + particles.size() +
+                 sizeof(Link));
   chunk_.resize(front_bytes(header_));
   offsets_.push_back(static_cast<std::uint32_t>(chunk_.size()));
 }
@@ -241,35 +254,54 @@ void ChunkBuilder::end_slice() {
   before_.reset();
 }
 
-SharedBytes ChunkBuilder::seal(const Tally& tally) && {
+SharedBytes ChunkBuilder::seal(const Tally& tally, std::uint64_t before) && {
   while (rows_ < header_.trajectories) end_row();
   TW_CHECK(rest_.empty());
   const std::size_t particle_bytes = sizeof(job::ParticleHeader) + header_.format.state_bytes;
   for (ByteView rest = particles_; !rest.empty(); rest = rest.subspan(particle_bytes))
     if (load<job::ParticleHeader>(rest.data()).ending == job::Ending::not_yet)
       append(chunk_, rest.first(particle_bytes).last(header_.format.state_bytes));
-  TW_CHECK(chunk_.size() <= job::chunk_bytes_max);
+  TW_CHECK(chunk_.size() + sizeof(Link) <= job::chunk_bytes_max);
 
-  return finished(header_, std::move(chunk_), offsets_, tally);
+  return finished(header_, std::move(chunk_), offsets_, tally, before);
 }
 
-std::uint64_t outcome_of(std::uint32_t shard, const Tally& tally) { return hash(bytes_of(tally), shard); }
+std::uint64_t outcome_of(std::uint32_t shard, const Tally& tally) {
+  return std::max<std::uint64_t>(hash(bytes_of(tally), shard), 1);
+}
 
-SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally) {
+Bytes Outcomes::encode(std::span<const std::uint64_t> outcomes) {
+  Bytes bytes;
+  for (const std::uint64_t& outcome : outcomes)
+    append(bytes, bytes_of(outcome).first(outcome_bytes(outcomes.size())));
+  return bytes;
+}
+
+Outcomes::Outcomes(ByteView encoded, std::size_t shards) {
+  const std::size_t each = outcome_bytes(shards);
+  if (encoded.size() != shards * each) return;
+  values_.resize(shards);
+  for (std::size_t shard = 0; shard < shards; ++shard)
+    std::memcpy(&values_[shard], &encoded[shard * each], each);
+}
+
+SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally,
+                      std::uint64_t before) {
   const auto slices = static_cast<std::uint32_t>(contents.size());
   const ChunkHeader header{
       .key = key, .trajectories = slices, .slices = slices, .format = SliceFormat::of_sums()};
   Bytes chunk(front_bytes(header));
   std::vector<std::uint32_t> offsets{static_cast<std::uint32_t>(chunk.size())};
   for (std::uint32_t number = 0; number < slices; ++number) {
-    if (chunk.size() + checksum_bytes + contents[number].size() > job::chunk_bytes_max) return nullptr;
+    if (chunk.size() + checksum_bytes + contents[number].size() + sizeof(Link) > job::chunk_bytes_max)
+      return nullptr;
     chunk.resize(chunk.size() + checksum_bytes);
     append(chunk, contents[number]);
     const std::uint64_t checksum = slice_checksum(key, number, ByteView(chunk).subspan(offsets.back()));
     std::memcpy(&chunk[offsets.back()], &checksum, sizeof checksum);
     offsets.push_back(static_cast<std::uint32_t>(chunk.size()));
   }
-  return finished(header, std::move(chunk), offsets, tally);
+  return finished(header, std::move(chunk), offsets, tally, before);
 }
 
 ByteView sums_in(ByteView slice) { return slice.subspan(checksum_bytes); }
@@ -306,6 +338,12 @@ std::vector<std::uint32_t> slice_offsets(ByteView chunk) {
   offsets[0] = static_cast<std::uint32_t>(front_bytes(header));
   std::memcpy(offsets.data() + 1, chunk.data() + sizeof header, header.slices * sizeof(std::uint32_t));
   return offsets;
+}
+
+std::uint64_t outcome_before(ByteView chunk) {
+  if (chunk.size() - slice_offsets(chunk).back() < sizeof(Link)) return 0;
+  const auto link = load<Link>(chunk.last(sizeof(Link)).data());
+  return link.magic == Link::signature ? link.before : 0;
 }
 
 bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice) {

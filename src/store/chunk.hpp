@@ -32,8 +32,29 @@ struct Tally {
   void serialize(auto& archive) { archive(digest, steps, finished, endings, bytes); }
 };
 
-// Of a shard's last tally: it stands for all of the shard's results.
+// Of a shard's tally: it stands for all of the shard's results so far. Never 0.
 std::uint64_t outcome_of(std::uint32_t shard, const Tally& tally);
+// Whether a chunk that was begun from the outcome `before` may follow one that came to `outcome`.
+// Up to 0.5.0 a chunk did not say where it began, and then `before` is 0.
+inline bool follows(std::uint64_t before, std::uint64_t outcome) { return before == 0 || before == outcome; }
+
+// The outcomes of a job's shards, as they were when it was done.
+class Outcomes {
+ public:
+  static Bytes encode(std::span<const std::uint64_t> outcomes);
+  Outcomes() = default;
+  Outcomes(ByteView encoded, std::size_t shards);  // empty unless there is one for each
+
+  bool empty() const { return values_.empty(); }
+  std::uint64_t operator[](std::uint32_t shard) const { return values_[shard]; }
+  // A job of over a million shards keeps only the lower half of each, so that its deed fits in a frame.
+  static bool match(std::uint64_t kept, std::uint64_t outcome) {
+    return kept == outcome || kept == static_cast<std::uint32_t>(outcome);
+  }
+
+ private:
+  std::vector<std::uint64_t> values_;
+};
 
 // All that a home needs to begin the next leg.
 struct Checkpoint {
@@ -54,8 +75,9 @@ struct SliceFormat {
   static SliceFormat of(const job::Job& job);
 };
 
-// A chunk begins with this, as it lies in memory. Then come the slices' ends, the slices, and the States of
-// the living. Those lie apart because a reader has no use for them, and they may far outweigh the records.
+// A chunk begins with this, as it lies in memory. Then come the slices' ends, the slices, the States of
+// the living, and the outcome that the leg began from. The States lie apart because a reader has no use for
+// them, and they may far outweigh the records.
 struct ChunkHeader {
   static constexpr std::uint64_t signature = 0x326b6e7568437754;  // "TwChunk2"
 
@@ -70,7 +92,7 @@ struct ChunkHeader {
   std::uint32_t slices = 0;
   SliceFormat format;
   // Two runs may differ in bytes of a State that mean nothing, such as those of an empty std::optional.
-  std::uint64_t states_checksum = 0;
+  std::uint64_t states_checksum = 0;  // of all that follows the slices
 };
 static_assert(std::has_unique_object_representations_v<ChunkHeader>);
 
@@ -83,7 +105,8 @@ class ChunkBuilder {
   ChunkBuilder(const job::Job& job, ChunkKey key, ByteView particles, std::size_t records_expected = 0);
   // In order of trajectory, and then of step.
   void add(Trajectory trajectory, Step step, ByteView values);
-  SharedBytes seal(const Tally& tally) &&;
+  // `before` is outcome_of() the tally at the start of the leg.
+  SharedBytes seal(const Tally& tally, std::uint64_t before = 0) &&;
 
  private:
   void end_row();
@@ -103,7 +126,8 @@ class ChunkBuilder {
 };
 
 // A sum shard's chunk has no trajectories, and its slices hold these bytes. Null if it would be too large.
-SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally);
+SharedBytes seal_sums(ChunkKey key, std::span<const Bytes> contents, const Tally& tally,
+                      std::uint64_t before = 0);
 // What a checked slice of such a chunk holds.
 ByteView sums_in(ByteView slice);
 
@@ -115,6 +139,8 @@ std::optional<ChunkHeader> read_header(ByteView bytes);
 std::optional<ChunkHeader> check_chunk(ByteView chunk);
 // For a checked chunk: where each slice begins, and then where the last one ends.
 std::vector<std::uint32_t> slice_offsets(ByteView chunk);
+// For a checked chunk: the outcome that it was begun from, or 0.
+std::uint64_t outcome_before(ByteView chunk);
 bool check_slice(ChunkKey key, std::uint32_t number, ByteView slice);
 
 // Checks a slice, and adds its records and endings to the tracks of all its trajectories.

@@ -151,7 +151,7 @@ void Courier::put(Delivery& delivery) {
     });
   }
   if (ticket.to == self_) {
-    return shelf_.put(delivery.chunk,
+    return shelf_.put(ticket, delivery.chunk,
                       [this, ticket](Verdict verdict) { answer_self(ticket, std::move(verdict)); });
   }
   // Behind a long queue goes only a question, and the chunk follows its answer.

@@ -6,7 +6,8 @@ namespace tidewright::store {
 
 Entry Entry::of(ByteView chunk, Place place) {
   const auto header = load<ChunkHeader>(chunk.data());
-  return {std::move(place), header.fingerprint, header.tally, header.bytes, store::slice_offsets(chunk)};
+  return {std::move(place), header.fingerprint,          header.tally,
+          header.bytes,     store::slice_offsets(chunk), outcome_before(chunk)};
 }
 
 const Entry* Inventory::find(ChunkKey key) const {
@@ -26,13 +27,17 @@ void Inventory::add(ChunkKey key, Entry entry) {
   if (!added) return;
   bytes_ += place->second.bytes;
 
-  const auto before = key.leg > 0 ? runs_.extract({key.job, key.shard, key.leg - 1}) : Runs::node_type();
+  const ChunkKey next{key.job, key.shard, key.leg + 1};
+  const auto before = is_joined(key) ? runs_.extract({key.job, key.shard, key.leg - 1}) : Runs::node_type();
   const std::uint32_t first_leg = before ? before.mapped().first_leg : key.leg;
-  if (const ChunkKey next{key.job, key.shard, key.leg + 1}; entries_.contains(next)) {
-    runs_.lower_bound(next)->second.first_leg = first_leg;
-  } else {
-    add_run(first_leg, key);
-  }
+  add_run(first_leg, is_joined(next) ? runs_.lower_bound(next)->first : key);
+}
+
+// Whether this chunk and the one before it are both here, and of one run.
+bool Inventory::is_joined(ChunkKey key) const {
+  const Entry *entry = find(key), *earlier = key.leg > 0 ? find({key.job, key.shard, key.leg - 1}) : nullptr;
+  return entry != nullptr && earlier != nullptr &&
+         follows(entry->before, outcome_of(key.shard, earlier->tally));
 }
 
 void Inventory::add_run(std::uint32_t first_leg, ChunkKey last) {
@@ -40,7 +45,8 @@ void Inventory::add_run(std::uint32_t first_leg, ChunkKey last) {
                  .shard = last.shard,
                  .first_leg = first_leg,
                  .end_leg = last.leg + 1,
-                 .tally = entries_.at(last).tally};
+                 .tally = entries_.at(last).tally,
+                 .before = entries_.at({last.job, last.shard, first_leg}).before};
 }
 
 void Inventory::remove(ChunkKey key) {
@@ -49,8 +55,12 @@ void Inventory::remove(ChunkKey key) {
   bytes_ -= removed.mapped().bytes;
 
   const auto run = runs_.lower_bound(key);
-  const std::uint32_t first_leg = std::exchange(run->second.first_leg, key.leg + 1);
-  if (run->first == key) runs_.erase(run);
+  const std::uint32_t first_leg = run->second.first_leg;
+  if (run->first == key) {
+    runs_.erase(run);
+  } else {
+    add_run(key.leg + 1, run->first);
+  }
   if (first_leg < key.leg) add_run(first_leg, {key.job, key.shard, key.leg - 1});
 }
 

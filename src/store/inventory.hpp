@@ -20,6 +20,7 @@ struct Entry {
   Tally tally;
   std::uint32_t bytes = 0;
   std::vector<std::uint32_t> slice_offsets;
+  std::uint64_t before = 0;
 
   // For a checked chunk.
   static Entry of(ByteView chunk, Place place);
@@ -39,6 +40,7 @@ class Inventory {
  private:
   using Runs = std::map<ChunkKey, Holding>;  // by their last chunks
 
+  bool is_joined(ChunkKey key) const;
   void add_run(std::uint32_t first_leg, ChunkKey last);
 
   std::map<ChunkKey, Entry> entries_;

@@ -5,7 +5,7 @@
 
 #include "base/wire.hpp"
 #include "platform/network.hpp"
-#include "store/chunk.hpp"
+#include "store/inventory.hpp"
 
 namespace tidewright::store {
 
@@ -76,7 +76,7 @@ struct Fetched {
   void serialize(auto& archive) { archive(key, chunk); }
 };
 
-// The same slices of several legs of a shard.
+// The same slices of several legs of a shard. With no slices, it asks only how the legs begin and end.
 struct ReadSlices {
   std::uint64_t id = 0;
   JobId job = 0;
@@ -91,9 +91,13 @@ struct Slices {
   struct Leg {
     std::uint32_t leg = 0;
     std::vector<std::uint32_t> sizes;
-    Bytes bytes;  // the slices, end to end
+    Bytes bytes;                            // the slices, end to end
+    std::uint64_t before = 0, outcome = 0;  // of the shard, as the leg began and as it ended
 
-    void serialize(auto& archive) { archive(leg, sizes, bytes); }
+    static Leg of(ChunkKey key, const Entry& entry) {
+      return {.leg = key.leg, .before = entry.before, .outcome = outcome_of(key.shard, entry.tally)};
+    }
+    void serialize(auto& archive) { archive(leg, sizes, bytes, before, outcome); }
   };
   std::uint64_t id = 0;
   // Legs asked for before this one that are not in `legs` are not here. The rest did not fit.

@@ -24,6 +24,9 @@ struct Stamp {
   std::uint64_t results = 0;  // part of their digest, once there is one
 
   bool operator==(const Stamp&) const = default;
+  bool is_for(std::uint64_t those) const {
+    return (rank == Rank::finished || rank == Rank::done) && results == those;
+  }
   // Until the registry has it, a job may finish again, and with other results.
   bool replaces(const Stamp& other) const {
     return rank > other.rank || (rank == Rank::finished && other.rank == rank && results != other.results);

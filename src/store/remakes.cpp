@@ -48,7 +48,7 @@ void Remakes::keep(ChunkKey key, SharedBytes chunk, std::function<void()> done) 
   if (key.leg == shard.last_leg) {
     shard.run.reset();
     run->done = std::exchange(done, nullptr);
-    if (outcome_of(key.shard, load<ChunkHeader>(chunk->data()).tally) != shard.outcome) {
+    if (!Outcomes::match(shard.outcome, outcome_of(key.shard, load<ChunkHeader>(chunk->data()).tally))) {
       platform_.log.error("store: job {:016x}: shard {} came out differently, and is discarded", key.job,
                           key.shard);
       troubles_[key.job] = {

@@ -32,12 +32,13 @@ void Replicator::set_view(std::shared_ptr<const membership::View> view, NodeId s
   }
 }
 
-void Replicator::keep(SharedBytes chunk, std::function<void()> done) {
+void Replicator::keep(SharedBytes chunk, std::function<void()> done, bool confirmed) {
   TW_CHECK(view_);
   const auto header = load<ChunkHeader>(chunk->data());
   Pending& pending = pending_[header.key];
   pending.chunk = std::move(chunk);
-  pending.ticket = {.key = header.key, .fingerprint = header.fingerprint, .bytes = header.bytes};
+  pending.ticket = {
+      .key = header.key, .fingerprint = header.fingerprint, .bytes = header.bytes, .confirmed = confirmed};
   pending.waiters.push_back(std::move(done));
   advance(pending);
   if (!alarm_->is_set()) alarm_->set(tick_interval);

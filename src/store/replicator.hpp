@@ -11,8 +11,8 @@ class Replicator {
   Replicator(platform::Clock& clock, Courier& courier, std::function<void()> changed);
 
   void set_view(std::shared_ptr<const membership::View> view, NodeId self);
-  // Any chunk that is pending under its key must be the same.
-  void keep(SharedBytes chunk, std::function<void()> done);
+  // Any chunk that is pending under its key must be the same. `confirmed` is as in a CopyOrder.
+  void keep(SharedBytes chunk, std::function<void()> done, bool confirmed = false);
   void stop(JobId job);
   void on_verdict(const Ticket& ticket, const Verdict& verdict);
 

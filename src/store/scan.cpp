@@ -56,7 +56,8 @@ class Scan : public std::enable_shared_from_this<Scan> {
       if (!no_more && rest.size() < (header ? header->bytes : sizeof(ChunkHeader))) break;
 
       if (header && header->bytes <= rest.size() && check_chunk(rest.first(header->bytes))) {
-        findings_.unmarked.emplace_back(header->key, Entry::of(rest, {name_, offset_ + at}));
+        findings_.unmarked.emplace_back(header->key,
+                                        Entry::of(rest.first(header->bytes), {name_, offset_ + at}));
         at += header->bytes;
       } else if (is_mark(rest, offset_ + at)) {
         std::ranges::move(findings_.unmarked, std::back_inserter(findings_.synced));

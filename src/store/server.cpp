@@ -40,7 +40,7 @@ void Server::serve(platform::Peer from, const ReadSlices& request) {
        held != nullptr && held->first < end;
        held = shelf_.readable_from({request.job, request.shard, held->first.leg + 1})) {
     const std::vector<std::uint32_t>& offsets = held->second.slice_offsets;
-    if (request.first_slice >= request.end_slice || request.end_slice >= offsets.size()) continue;
+    if (request.first_slice > request.end_slice || request.end_slice >= offsets.size()) continue;
     const auto bytes =
         std::max<std::size_t>(offsets[request.end_slice] - offsets[request.first_slice], read_cost_bytes_min);
     if (reading->bytes > 0 && reading->bytes + bytes > reply_bytes_max) {
@@ -48,6 +48,10 @@ void Server::serve(platform::Peer from, const ReadSlices& request) {
       break;
     }
     reading->bytes += bytes;
+    if (request.first_slice == request.end_slice) {
+      reading->reply.legs.push_back(Slices::Leg::of(held->first, held->second));
+      continue;
+    }
     ++reading->legs_left;
     shelf_.read_slices(held->first, request.first_slice, request.end_slice,
                        [this, from, reading](std::optional<Slices::Leg> leg) {
@@ -57,8 +61,8 @@ void Server::serve(platform::Peer from, const ReadSlices& request) {
                          send(network_, from, std::move(reading->reply));
                        });
   }
+  if (reading->legs_left == 0) return void(send(network_, from, std::move(reading->reply)));
   reading_bytes_ += reading->bytes;
-  if (reading->legs_left == 0) send(network_, from, std::move(reading->reply));
 }
 
 void Server::serve(platform::Peer from, const Verify& request) {

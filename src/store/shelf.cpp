@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <ranges>
+
 namespace tidewright::store {
 namespace {
 
@@ -88,7 +90,12 @@ void Shelf::recover_next() {
 
 void Shelf::take(const std::string& name, Findings findings, platform::Duration took) {
   const std::size_t held = inventory_.entries().size();
-  for (auto& [key, entry] : findings.synced) {
+  for (auto& [key, entry] : findings.synced | std::views::reverse) {
+    // Of two runs' chunks under one key, the one that the next leg was begun from.
+    const Entry *rival = inventory_.find(key), *next = inventory_.find({key.job, key.shard, key.leg + 1});
+    if (rival != nullptr && next != nullptr && rival->tally != entry.tally &&
+        next->before == outcome_of(key.shard, entry.tally))
+      inventory_.remove(key);
     unsynced_.remove(key);
     inventory_.add(key, std::move(entry));
   }
@@ -165,10 +172,11 @@ void Shelf::put(SharedBytes chunk, std::function<void(Verdict)> done) {
   write(header.key, chunk);
 }
 
-void Shelf::withdraw(const Ticket& ticket) {
+void Shelf::put(const Ticket& ticket, SharedBytes chunk, std::function<void(Verdict)> done) {
   const Entry* held = inventory_.find(ticket.key);
-  if (held != nullptr && held->fingerprint != ticket.fingerprint)
+  if (ticket.confirmed && held != nullptr && held->fingerprint != ticket.fingerprint)
     drop(ticket.key, Place(held->place), "it differs from the results that were confirmed");
+  put(std::move(chunk), std::move(done));
 }
 
 void Shelf::write(ChunkKey key, const SharedBytes& chunk) {
@@ -228,7 +236,7 @@ void Shelf::read_slices(ChunkKey key, std::uint32_t first, std::uint32_t end,
   const Entry* entry = readable(key);
   TW_CHECK(entry != nullptr && first < end && end < entry->slice_offsets.size());
   const std::vector<std::uint32_t>& offsets = entry->slice_offsets;
-  Slices::Leg leg{.leg = key.leg};
+  Slices::Leg leg = Slices::Leg::of(key, *entry);
   for (std::uint32_t i = first; i < end; ++i) leg.sizes.push_back(offsets[i + 1] - offsets[i]);
   const std::size_t size = offsets[end] - offsets[first];
 

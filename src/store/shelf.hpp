@@ -39,8 +39,8 @@ class Shelf {
   Verdict ask(const Ticket& ticket);
   // For a checked chunk. The verdict is never `wanted`.
   void put(SharedBytes chunk, std::function<void(Verdict)> done);
-  // Makes way for this chunk. The other stays in its file, but the newer file's counts.
-  void withdraw(const Ticket& ticket);
+  // The same, but one that is confirmed takes the place of one that differs. That stays in its file.
+  void put(const Ticket& ticket, SharedBytes chunk, std::function<void(Verdict)> done);
   void erase(JobId job);
 
   // A checked chunk, or nothing.

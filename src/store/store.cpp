@@ -23,7 +23,7 @@ struct Store::Parts final : platform::Network::Receiver {
         finder(given, shelf),
         server(given.network, shelf),
         papers(given, shelf, cluster, [this] { changed(); }),
-        remakes(given, shelf.log(), std::bind_front(&Parts::keep, this), [this] { changed(); }) {
+        remakes(given, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
     shelf.on_listing([this](const Log::Listing& listing) {
       papers.on_listing(listing);
       remakes.on_listing(listing);
@@ -48,11 +48,7 @@ struct Store::Parts final : platform::Network::Receiver {
   void handle(platform::Peer from, const Put& put) {
     const std::optional<ChunkHeader> header = check_chunk(*put.chunk);
     if (!header || header->key != put.ticket.key || header->fingerprint != put.ticket.fingerprint) return;
-    shelf.put(put.chunk, [this, from, ticket = put.ticket](Verdict verdict) {
-      if (verdict.kind == Verdict::Kind::differs && ticket.confirmed) {
-        shelf.withdraw(ticket);
-        verdict = {Verdict::Kind::wait};  // so it is sent again
-      }
+    shelf.put(put.ticket, put.chunk, [this, from, ticket = put.ticket](Verdict verdict) {
       answer(from, ticket, std::move(verdict));
     });
   }
@@ -86,6 +82,11 @@ struct Store::Parts final : platform::Network::Receiver {
     if (differences.contains(header.key.job)) return;
     repairer.note_new_chunk();
     replicator.keep(std::move(chunk), std::move(done));
+  }
+
+  void keep_proven(SharedBytes chunk, std::function<void()> done) {
+    repairer.note_new_chunk();
+    replicator.keep(std::move(chunk), std::move(done), true);
   }
 
   void note_difference(JobId job, const std::string& where) {

@@ -1,16 +1,23 @@
 """A job stands on the disks that hold its results: without etcd's, and without its wind."""
 
+import ctypes
 import os
+import re
 import shutil
 import signal
+import struct
+import tomllib
 
 import golden
 import numpy as np
 import pytest
+import tomli_w
 import wind_files
 from harness import GatedJob, Reference, tidewright, tracks, until, write_job
 from test_grids import smoke_job
 from test_grids_cluster import digest
+
+GRID = {"name": "smoke", "x": [0, 1, 256], "y": [0, 1, 256], "z": [0, 1], "every": 0.25}
 
 
 def lose_etcd(cluster):
@@ -97,6 +104,7 @@ def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cl
 def done_unlike_its_first_leg(start_cluster, tmp_path):
     """A done job, its records, and two data folders with a first leg from a run that differed."""
     cluster, job = start_cluster(2), GatedJob(tmp_path)
+    job.file.write_text(tomli_w.dumps(tomllib.loads(job.file.read_text()) | {"grid": [GRID]}))
     source, sign = tmp_path / "gated.cpp", tmp_path / "differs"
     step = "tw::rk4(p, field, dt);"
     source.write_text(source.read_text().replace(step, f'{step} if (p.time > 0.2 && p.time < 0.21 && access("{sign}", F_OK) == 0) tw::rk4(p, field, dt);'))
@@ -131,14 +139,54 @@ def put_the_other_first_leg_everywhere(cluster, old):
     cluster.up()
 
 
+def hide_first_legs(cluster):
+    for file in cluster.folder.glob("nodes/*/data/*.chunks"):
+        content = bytearray(file.read_bytes())
+        for header in re.finditer(b"TwChunk2", bytes(content)):
+            if struct.unpack_from("<I", content, header.start() + 36) == (0,):
+                content[header.start()] ^= 1
+        file.write_bytes(content)
+
+
+@pytest.mark.parametrize("true_legs", ["beside them", "lost"])
+def test_records_and_grids_are_the_confirmed_ones_though_every_disk_has_another_first_leg(start_cluster, tmp_path, true_legs):
+    cluster, job_id, records, old = done_unlike_its_first_leg(start_cluster, tmp_path)
+    grid = digest(cluster.up(), "export", job_id, out=tmp_path / "a.nc")
+    cluster.down()
+    if true_legs == "lost":
+        hide_first_legs(cluster)
+        (tmp_path / "differs").touch()
+    put_the_other_first_leg_everywhere(cluster, old)
+    assert tracks(cluster("read", job_id, "--ids", "0:1").stdout)[0] == tracks(records)[0]
+    assert digest(cluster, "export", job_id, out=tmp_path / "b.nc") == grid
+    assert cluster.read(job_id) == records
+    cluster.wait(job_id)
+    cluster("verify", job_id)
+
+
 def test_a_read_of_a_whole_job_checks_its_digest(start_cluster, tmp_path):
+    """Chunks of 0.5.0 do not name the one before, so there it is the only check of the early legs."""
     cluster, job_id, _, old = done_unlike_its_first_leg(start_cluster, tmp_path)
+    for file in cluster.folder.glob("nodes/*/data/*.chunks"):
+        forget_links(file)
     put_the_other_first_leg_everywhere(cluster, old)
     cluster.wait(job_id)
     assert "but the job's is" in cluster("read", job_id, expect=1).stderr
 
 
-@pytest.mark.xfail(strict=True, reason="durable-29: only a shard's last leg is held to what was confirmed")
+def forget_links(file):
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.argtypes, xxh3.restype = [ctypes.c_char_p, ctypes.c_size_t], ctypes.c_uint64
+    content = bytearray(file.read_bytes())
+    for at in (header.start() for header in re.finditer(b"TwChunk2", bytes(content))):
+        size, slices = struct.unpack_from("<II", content, at + 108)
+        (states,) = struct.unpack_from("<I", content, at + 132 + 4 * slices)
+        content[at + size - 8 : at + size] = bytes(8)
+        struct.pack_into("<Q", content, at + 128, xxh3(bytes(content[at + states : at + size]), size - states))
+        struct.pack_into("<Q", content, at + 8, xxh3(bytes(content[at + 16 : at + 136]), 120))
+    file.write_bytes(content)
+
+
 def test_a_part_of_a_job_is_never_read_from_a_run_that_differed(start_cluster, tmp_path):
     cluster, job_id, records, old = done_unlike_its_first_leg(start_cluster, tmp_path)
     put_the_other_first_leg_everywhere(cluster, old)

@@ -7,7 +7,6 @@
 namespace tidewright::control {
 namespace {
 
-constexpr std::size_t outcome_sums_max = 65536;  // they go into one write to the registry
 constexpr std::size_t leftovers_at_once = 256;
 
 std::uint32_t count_copies(const std::vector<NodeId>& holders, const membership::View& view,
@@ -33,12 +32,13 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
   const std::size_t others = copies.size();
   for (const store::Holding& holding : holdings) {
     if (holding.first_leg >= holding.end_leg || holding.end_leg > legs_) continue;
+    const Copy added{node, holding.first_leg, holding.end_leg, holding.tally, holding.synced, holding.before};
     for (const Copy& copy : copies) {
-      if (copy.end_leg == holding.end_leg && copy.tally != holding.tally)
-        conflict_ = {shard, copy.end_leg - 1};
+      if (contradicts(shard, copy, added)) conflict_ = {shard, std::min(copy.end_leg, added.end_leg) - 1};
     }
-    copies.push_back({node, holding.first_leg, holding.end_leg, holding.tally, holding.synced});
+    copies.push_back(added);
   }
+  judge(shard);
   if (copies.size() > others) {
     holder_changes_ += has_holdings(node) ? 0 : 1;
     shards_of_[node].insert(shard);
@@ -67,40 +67,61 @@ void Catalog::set_done() {
   if (!std::exchange(done_, true)) on_hosts_change();
 }
 
-std::size_t Catalog::outcome_sums() const { return std::min(shards_.size(), outcome_sums_max); }
-
 void Catalog::confirm(ByteView outcomes) {
-  if (outcomes.size() != outcome_sums() * sizeof(std::uint64_t)) return;
-  confirmed_.resize(outcome_sums());
-  std::ranges::copy(outcomes, std::as_writable_bytes(std::span(confirmed_)).begin());
+  confirmed_ = store::Outcomes(outcomes, shards_.size());
+  if (confirmed_.empty()) return;
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) judge(shard);
   on_hosts_change();
 }
 
 Bytes Catalog::outcomes() const {
-  std::vector<std::uint64_t> sums(outcome_sums());
+  std::vector<std::uint64_t> all(shards_.size());
   for (std::uint32_t shard = 0; shard < shards_.size(); ++shard)
-    sums[shard % sums.size()] += store::outcome_of(shard, cover(shard).tally);
-  const ByteView bytes = std::as_bytes(std::span(sums));
-  return {bytes.begin(), bytes.end()};
+    all[shard] = store::outcome_of(shard, cover(shard).tally);
+  return store::Outcomes::encode(all);
 }
 
 std::optional<std::uint64_t> Catalog::outcome(std::uint32_t shard) const {
-  if (confirmed_.empty()) return std::nullopt;
-  std::uint64_t outcome = confirmed_[shard % confirmed_.size()];
-  for (std::uint32_t other = shard % confirmed_.size(); other < shards_.size(); other += confirmed_.size()) {
-    if (other == shard) continue;
-    if (cover(other).reached < legs_) return std::nullopt;
-    outcome -= store::outcome_of(other, cover(other).tally);
+  return confirmed_.empty() ? std::nullopt : std::optional(confirmed_[shard]);
+}
+
+bool Catalog::contradicts(std::uint32_t shard, const Copy& one, const Copy& other) {
+  const auto breaks_off = [shard](const Copy& earlier, const Copy& later) {
+    return earlier.end_leg == later.first_leg &&
+           !store::follows(later.before, store::outcome_of(shard, earlier.tally));
+  };
+  return (one.end_leg == other.end_leg && one.tally != other.tally) || breaks_off(one, other) ||
+         breaks_off(other, one);
+}
+
+// Backwards from the confirmed end: a true copy tells the outcome at which the true legs before it end.
+void Catalog::judge(std::uint32_t shard) {
+  if (confirmed_.empty()) return;
+  std::vector<Copy>& copies = shards_[shard].copies;
+  std::ranges::stable_sort(copies, std::greater(), &Copy::end_leg);
+  std::map<std::uint32_t, std::uint64_t> outcome_at{{legs_, confirmed_[shard]}};
+  for (Copy& copy : copies) {
+    copy.is_true.reset();
+    const auto known = outcome_at.find(copy.end_leg);
+    if (known == outcome_at.end()) continue;
+    copy.is_true = store::Outcomes::match(known->second, store::outcome_of(shard, copy.tally));
+    if (*copy.is_true && copy.before != 0) outcome_at.emplace(copy.first_leg, copy.before);
   }
-  return outcome;
+}
+
+// Chunks that do not say where they began are proven by nothing.
+bool Catalog::is_proven(NodeId node, std::uint32_t shard, std::uint32_t leg) const {
+  return std::ranges::any_of(shards_[shard].copies, [&](const Copy& copy) {
+    return copy.node == node && copy.first_leg <= leg && leg < copy.end_leg && copy.is_true == true &&
+           copy.before != 0;
+  });
 }
 
 bool Catalog::counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const {
   if (!view.alive(copy.node)) return false;
-  if (copy.end_leg == legs_ && confirmed_.size() == shards_.size())
-    return store::outcome_of(shard, copy.tally) == confirmed_[shard];
+  if (copy.is_true) return *copy.is_true;
   return !done_ || !conflict_ || std::ranges::none_of(shards_[shard].copies, [&](const Copy& other) {
-    return other.end_leg == copy.end_leg && other.tally != copy.tally;
+    return other.is_true != false && contradicts(shard, copy, other);
   });
 }
 
@@ -146,7 +167,7 @@ bool Catalog::refresh(const membership::View& view, bool several_hosts) {
     std::tie(cover.first_missing, cover.first_single, cover.first_double) =
         std::tie(first_with[0], first_with[1], first_with[2]);
     for (const Copy& copy : shard.copies) {
-      if (done_ && copy.end_leg < legs_) uneven_.insert(index);
+      if (done_ && (copy.end_leg < legs_ || copy.is_true == false)) uneven_.insert(index);
       if (!counts(index, copy, view) || copy.end_leg <= cover.reached) continue;
       cover.reached = copy.end_leg;
       cover.tally = copy.tally;
@@ -184,17 +205,19 @@ std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& v
   while (!uneven_.empty() && found.size() < leftovers_at_once) {
     const std::uint32_t index = uneven_.extract(uneven_.begin()).value();
     Shard& shard = shards_[index];
-    const Copy* longest = nullptr;
-    for (const Copy& copy : shard.copies) {
-      if (copy.end_leg == legs_ && counts(index, copy, view) &&
-          (!longest || copy.first_leg < longest->first_leg))
-        longest = &copy;
-    }
-    if (longest == nullptr) continue;
     const std::vector<NodeId> before = shard.compared;
     for (const Copy& copy : shard.copies) {
-      if (copy.end_leg == legs_ || copy.end_leg <= longest->first_leg || !view.alive(copy.node)) continue;
-      if (std::ranges::count(before, copy.node) > 0) continue;
+      if (copy.is_true.value_or(copy.end_leg == legs_) || !view.alive(copy.node) ||
+          std::ranges::count(before, copy.node) > 0)
+        continue;
+      const Copy* longest = nullptr;
+      for (const Copy& source : shard.copies) {
+        if (source.is_true.value_or(source.end_leg == legs_) && counts(index, source, view) &&
+            source.first_leg < copy.end_leg && copy.end_leg <= source.end_leg &&
+            (!longest || source.first_leg < longest->first_leg))
+          longest = &source;
+      }
+      if (longest == nullptr) continue;
       found.push_back(
           {index, std::max(copy.first_leg, longest->first_leg), copy.end_leg, copy.node, longest->node});
       shard.compared.push_back(copy.node);

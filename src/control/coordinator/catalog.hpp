@@ -49,7 +49,7 @@ class Catalog {
   void on_hosts_change();
   // The job has been done. From now on a copy that another contradicts is neither counted nor located.
   void set_done();
-  // What outcomes() were when it was done. They say which of two last legs is the true one.
+  // What outcomes() were when it was done. They say which of two runs is the true one.
   void confirm(ByteView outcomes);
   // Brings cover(), shortfall() and totals() up to date. Returns whether there was anything to do.
   bool refresh(const membership::View& view, bool several_hosts);
@@ -67,15 +67,17 @@ class Catalog {
   bool is_empty() const { return shards_of_.empty(); }
   Locations locate(std::uint32_t first_shard, std::uint32_t end_shard, const membership::View& view) const;
 
-  // Once no leg is missing: store::outcome_of() each shard. In a large job several shards share a sum.
+  // Once no leg is missing: its store::Outcomes, encoded.
   Bytes outcomes() const;
   bool is_done() const { return done_; }
   bool is_confirmed() const { return !confirmed_.empty(); }
   // What a done job's shard must come to if it is traced again. Nothing if that cannot be told.
   std::optional<std::uint64_t> outcome(std::uint32_t shard) const;
+  // Whether that node's copy of the leg is known to lead to it.
+  bool is_proven(NodeId node, std::uint32_t shard, std::uint32_t leg) const;
 
-  // Of a done job: a copy that stops short may be left from a run that differed, and its tally cannot tell.
-  // Gives each once, as far as a copy that reaches the end overlaps it.
+  // Of a done job: a copy that stops short may be left from a run that differed, and only a copy that
+  // begins just where it ends can tell. Gives each once, as far as a true copy overlaps it.
   struct Leftover {
     std::uint32_t shard = 0, first_leg = 0, end_leg = 0;
     NodeId node = no_node, source = no_node;
@@ -92,6 +94,8 @@ class Catalog {
     std::uint32_t first_leg, end_leg;
     store::Tally tally;
     bool synced;
+    std::uint64_t before;
+    std::optional<bool> is_true;  // whether it leads to what was confirmed, if that can be told
   };
   struct Shard {
     std::vector<Copy> copies;
@@ -100,7 +104,8 @@ class Catalog {
     std::vector<NodeId> compared;  // whose leftovers have been given
   };
   bool counts(std::uint32_t shard, const Copy& copy, const membership::View& view) const;
-  std::size_t outcome_sums() const;
+  static bool contradicts(std::uint32_t shard, const Copy& one, const Copy& other);
+  void judge(std::uint32_t shard);
   void touch(std::uint32_t shard);
   void count(const Cover& cover, int sign);
 
@@ -114,7 +119,7 @@ class Catalog {
   std::uint32_t shards_with_single_ = 0;
   std::uint64_t holder_changes_ = 0;
   bool done_ = false;
-  std::vector<std::uint64_t> confirmed_;
+  store::Outcomes confirmed_;
   std::optional<std::pair<std::uint32_t, std::uint32_t>> conflict_;
 };
 

@@ -52,7 +52,8 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       }
       if (targets.empty() || orders[source].copy.size() >= orders_max) continue;
       const NodeId target = targets[choice % targets.size()];
-      orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target});
+      orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target, false,
+                                     catalog.is_proven(source, index, stretch.first_leg)});
     }
   }
 }

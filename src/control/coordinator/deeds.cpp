@@ -160,12 +160,13 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
   if (definition) whole.deed.definition = *definition;
 
   KeptRecord content{record};
-  if (stamp.rank == Rank::finished || (stamp.rank == Rank::done && job.is_as_confirmed())) {
+  if (stamp.rank == Rank::finished) {
     content.outcomes = job.catalog().outcomes();
   } else if (stamp.rank == Rank::done) {
     const SharedBytes outcomes = book_.outcomes(id);
     if (!outcomes && (!book_.has_lost(keys::outcomes(id)) || may_yet_fetch_outcomes(id))) return false;
     if (outcomes) content.outcomes = *outcomes;
+    if (!outcomes && job.is_as_confirmed()) content.outcomes = job.catalog().outcomes();  // one of 0.4.0
   }
   whole.deed.record = part.deed.record = stored::encode(content);
   for (Filing* filing : {&whole, &part}) {

@@ -8,6 +8,7 @@ namespace {
 constexpr std::size_t waiting_max = 4096;  // beyond that a request is dropped, and its client asks again
 constexpr Duration linger_max = 200ms;
 constexpr Duration erasure_max = 3s;
+constexpr Duration outcomes_sought_for = 4s;
 constexpr Duration wait_max = 5s;
 // A successor is seldom both chosen and informed sooner than this after our last write.
 constexpr Duration fresh_for = 1s;
@@ -182,6 +183,14 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     if (bytes == nullptr) return std::nullopt;
     if (const job::SharedJob job = decode_definition(*bytes)) return *job;
     return Error{Error::Kind::failure, "the job was stored by another version of Tidewright: use that one"};
+  }
+  if (std::holds_alternative<ask::Outcomes>(question) && book_.find(id)->status.state == JobState::done) {
+    const SharedBytes outcomes = book_.outcomes(id);
+    if (outcomes) return Confirmed{*outcomes};
+    // No deed has supplied them either. Then the job's digest is all that there is to go by.
+    const bool are_lost = book_.has_lost(keys::outcomes(id)) && waited > outcomes_sought_for;
+    if (are_lost && supervisor.is_as_confirmed()) return Confirmed{supervisor.catalog().outcomes()};
+    return std::nullopt;
   }
   return not_now("the job has only just arrived");
 }

@@ -220,8 +220,12 @@ bool Homes::has_a_home_of_sums(std::uint32_t member) const {
       [](const Shard& shard) { return shard.ordered || !shard.homes.empty(); });
 }
 
+// If a home has left a done job's shard unmended, the leg that it began from may be another run's.
 std::uint32_t Homes::first_to_trace(std::uint32_t index, const Catalog& catalog) const {
-  return shards_[index].afresh ? 0 : catalog.cover(index).first_missing;
+  const Shard& shard = shards_[index];
+  return shard.afresh || (shard.remade_since && shard.left_at > *shard.remade_since)
+             ? 0
+             : catalog.cover(index).first_missing;
 }
 
 // Members begin in order, each when there are fewer than `teams` unfinished ones before it.
@@ -306,6 +310,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
       continue;
     }
     if (catalog.cover(index).first_single == legs) shard.afresh = false;
+    if (catalog.cover(index).first_missing == legs) shard.remade_since.reset();
     const std::uint32_t first_leg = first_to_trace(index, catalog);
     if (first_leg == legs || (first_leg == 0 && waits[outline_.member_of_shard(index)])) continue;
     const bool slow = std::ranges::any_of(
@@ -333,6 +338,7 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     shard.chosen_at = census.now;
     shard.ordered = true;
     shard.afresh = false;
+    if (catalog.is_done() && !shard.remade_since) shard.remade_since = census.now;
     orders[shard.chosen].trace.push_back(std::move(*order));
     ++placed;
   }

@@ -51,6 +51,8 @@ class Homes {
     Duration recalled_at{};
     std::optional<Duration> slow_since;  // since when it has had a slow home
     bool afresh = false;
+    std::optional<Duration>
+        remade_since;           // when it was first ordered for a done job, if it still lacks a leg
     Duration slowness_borne{};  // for how long after `chosen_at` a slow home may keep it
   };
   class Chooser;

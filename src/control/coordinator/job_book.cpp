@@ -235,16 +235,35 @@ void JobBook::write_definition(const KeptRecord& kept, SharedBytes definition, s
   write(next, {.put = {{keys::definition(id, piece), Bytes(part.begin(), part.end())}}},
         [this, kept, definition, piece, is_last, done](Result<> written) {
           if (!written || is_last) return done(written);
-          if ((piece + 1) * piece_bytes >= definition->size()) return write_with_outcomes(kept, {}, done);
+          if ((piece + 1) * piece_bytes >= definition->size()) return write_with_outcomes(kept, done);
           write_definition(kept, definition, piece + 1, done);
         });
 }
 
-void JobBook::write_with_outcomes(const KeptRecord& kept, Transaction transaction, Done done) {
+void JobBook::write_with_outcomes(const KeptRecord& kept, Done done) {
   JobRecord record = kept.record;
   record.uploading = false;
-  if (!kept.outcomes.empty()) transaction.put.emplace_back(keys::outcomes(record.status.id), kept.outcomes);
-  write(record, std::move(transaction), std::move(done));
+  if (kept.outcomes.empty()) return write(record, {}, std::move(done));
+  write_outcomes(record, std::make_shared<const Bytes>(stored::wrap(kept.outcomes)), 0, std::move(done));
+}
+
+// The record changes with the last piece.
+void JobBook::write_outcomes(const JobRecord& record, SharedBytes sealed, std::uint32_t piece, Done done) {
+  const JobId id = record.status.id;
+  const ByteView rest = ByteView(*sealed).subspan(piece * piece_bytes);
+  const ByteView part = rest.first(std::min(rest.size(), piece_bytes));
+  const bool is_last = part.size() == rest.size();
+  write(is_last ? record : entries_.at(id).record,
+        {.put = {{keys::outcomes(id, piece), Bytes(part.begin(), part.end())}}}, [=, this](Result<> written) {
+          if (written && !is_last) return write_outcomes(record, sealed, piece + 1, done);
+          if (written) cache_outcomes(id, *sealed);
+          done(written);
+        });
+}
+
+void JobBook::cache_outcomes(JobId id, ByteView sealed) {
+  const ByteView outcomes = stored::unwrap(sealed).value();
+  cache(keys::outcomes(id), std::make_shared<const Bytes>(outcomes.begin(), outcomes.end()));
 }
 
 void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
@@ -254,11 +273,11 @@ void JobBook::end(const JobStatus& status, Done done, const Bytes& outcomes) {
   }
   JobRecord record = *find(status.id);
   record.status = status;
-  write_with_outcomes({record, outcomes}, {}, std::move(done));
+  write_with_outcomes({record, outcomes}, std::move(done));
 }
 
 void JobBook::restore(const KeptRecord& kept, SharedBytes definition, Done done) {
-  if (definition == nullptr) return write_with_outcomes(kept, {}, std::move(done));
+  if (definition == nullptr) return write_with_outcomes(kept, std::move(done));
   const JobId id = kept.record.status.id;
   KeptRecord whole = kept;
   whole.record.uploading = find(id) == nullptr || was_dropped(id);
@@ -330,12 +349,13 @@ SharedBytes JobBook::fetch(JobId id, const std::string& prefix) {
     if (!pieces) return;
     auto bytes = std::make_shared<Bytes>();
     for (const auto& piece : *pieces) append(*bytes, piece.value);
-    if (bytes->empty() || (prefix == keys::definition(id) && !stored::unwrap(*bytes))) {
+    const bool is_sealed = prefix == keys::definition(id) || prefix == keys::outcomes(id);
+    if (bytes->empty() || (is_sealed && !stored::unwrap(*bytes))) {
       if (misses_.contains(prefix) && !std::exchange(misses_.at(prefix).lost_at, watch_.now()))
         platform_.log.warn("job {}: {} is damaged or absent in etcd", job_id_text(id), prefix);
       return;
     }
-    cache(prefix, std::move(bytes));
+    prefix == keys::outcomes(id) ? cache_outcomes(id, *bytes) : cache(prefix, std::move(bytes));
     on_data_();
   });
   return nullptr;

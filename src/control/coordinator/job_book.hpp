@@ -68,7 +68,9 @@ class JobBook {
   void shut_out_late_write(JobId id);
   void write(const JobRecord& record, Transaction transaction, Done done);
   void write_definition(const KeptRecord& kept, SharedBytes definition, std::uint32_t piece, Done done);
-  void write_with_outcomes(const KeptRecord& kept, Transaction transaction, Done done);
+  void write_with_outcomes(const KeptRecord& kept, Done done);
+  void write_outcomes(const JobRecord& record, SharedBytes sealed, std::uint32_t piece, Done done);
+  void cache_outcomes(JobId id, ByteView sealed);
   SharedBytes fetch(JobId id, const std::string& prefix);
   void cache(const std::string& prefix, SharedBytes bytes);
 

@@ -1,6 +1,9 @@
 #include "client/reader.hpp"
 
+#include <random>
+
 #include "client/verifier.hpp"
+#include "store/log.hpp"
 #include "unit/store/cluster.hpp"
 
 namespace tidewright::client {
@@ -31,7 +34,7 @@ class Reading : public testing::Test {
   }
 
   Result<Tracks> read(job::TrajectoryRange range, Extent extent, sim::Duration limit = 1s) {
-    Reader reader(client.clock, client.network, sample::id, cluster.job, range, extent);
+    Reader reader(client.clock, client.network, sample::id, cluster.job, range, extent, &confirmed);
     const sim::Duration deadline = cluster.world.now() + limit;
     Tracks tracks;
     while (!reader.finished()) {
@@ -48,6 +51,22 @@ class Reading : public testing::Test {
       tracks.insert(tracks.end(), more->begin(), more->end());
     }
     return tracks;
+  }
+
+  // Gives each node these chunks of shard 0, and no others.
+  void plant(const std::array<std::vector<SharedBytes>, 4>& chunks) {
+    for (NodeId node = 0; node < 4; ++node) {
+      cluster.machine(node).kill();
+      Bytes log;
+      for (const SharedBytes& chunk : chunks[node]) append(log, *chunk);
+      append(log, bytes_of(store::Mark{.offset = log.size()}));
+      sim::Drive::Files files = cluster.drive(node).files();
+      files["000000000000004d-00000001.chunks"] = {
+          .bytes = log, .synced_bytes = log.size(), .name_synced = true};
+      cluster.drive(node).replace_with(std::move(files));
+      cluster.start(node);
+    }
+    survey();
   }
 
   Tracks expected(job::TrajectoryRange range, std::optional<std::uint32_t> legs = {}) const {
@@ -68,6 +87,7 @@ class Reading : public testing::Test {
   store::Cluster cluster{4};
   sim::Process& client = cluster.world.add_machine("client:0").start_client();
   control::Locations locations;
+  store::Outcomes confirmed;
 };
 
 TEST_F(Reading, GivesAnyRangeInOrder) {
@@ -76,6 +96,44 @@ TEST_F(Reading, GivesAnyRangeInOrder) {
        {job::TrajectoryRange{0, 1000}, {0, 0}, {999, 1000}, {85, 86}, {399, 801}}) {
     EXPECT_EQ(read(range, Extent::whole), expected(range));
   }
+}
+
+TEST_F(Reading, TakesOnlyLegsThatLeadToWhatWasConfirmedOrFails) {
+  cluster.job = sample::make_job(8, 8, 5);
+  const std::vector<SharedBytes> truth = sample::run(cluster.job, 0);
+  confirmed = {store::Outcomes::encode(
+                   std::array{store::outcome_of(0, load<store::ChunkHeader>(truth.back()->data()).tally)}),
+               1};
+  std::mt19937 random(1);
+  int refusals = 0;
+  for (int trial = 0; trial < 200; ++trial) {
+    std::array<std::vector<SharedBytes>, 4> chunks;
+    std::set<std::uint32_t> true_legs;
+    for (std::vector<SharedBytes>& held : chunks) {
+      for (std::uint32_t leg = 0; leg < 5; ++leg) {
+        if (random() % 4 == 0) continue;
+        if (*held.emplace_back(sample::run(cluster.job, 0, random() % 7)[leg]) == *truth[leg])
+          true_legs.insert(leg);
+      }
+    }
+    plant(chunks);
+    const Result<Tracks> got = read({2, 3}, Extent::whole, 100s);
+    if (true_legs.size() == 5) {
+      ASSERT_EQ(got, expected({2, 3})) << trial;
+    } else {
+      ASSERT_FALSE(got) << trial;
+      EXPECT_NE(got.error().message.find("no node can serve"), std::string::npos) << got.error().message;
+      ++refusals;
+    }
+  }
+  EXPECT_TRUE(refusals > 20 && refusals < 180) << refusals;
+}
+
+TEST_F(Reading, APrefixEndsWhereTwoRunsMeet) {
+  cluster.job = sample::make_job(8, 8, 4);
+  const std::vector<SharedBytes> one = sample::run(cluster.job, 0), other = sample::run(cluster.job, 0, 1);
+  plant({{{one[0], one[1], other[2]}}});
+  EXPECT_EQ(read({2, 3}, Extent::prefixes), expected({2, 3}, 2));
 }
 
 TEST_F(Reading, OneTrajectoryTakesOneRequest) {

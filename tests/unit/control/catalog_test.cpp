@@ -1,9 +1,10 @@
 #include "control/coordinator/catalog.hpp"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "control/inventory_feed.hpp"
+#include "control/requests.hpp"
+#include "platform/network.hpp"
 
 namespace tidewright::control {
 namespace {
@@ -104,22 +105,56 @@ TEST(InventoryFeed, RepeatsUntilAcknowledgedInPagesAndTellsOfLosses) {
   EXPECT_EQ(feed.delta().shards.size(), 10U);
 }
 
-// The last check is expected to fail: see durable-30 in the journal.
+TEST_F(CatalogTest, LegsThatTheNextWereNotBegunFromAreAConflictAndDoNotCountOnceItIsDone) {
+  const auto outcome = [](std::uint32_t end, std::uint64_t variant) {
+    return store::outcome_of(0, {.digest = {variant}, .steps = end});
+  };
+  const auto hold_run = [&](NodeId node, std::uint32_t first, std::uint32_t end, std::uint64_t variant) {
+    catalog.replace(
+        node, 0,
+        std::array{store::Holding{
+            1, 0, first, end, {.digest = {variant}, .steps = end}, true, outcome(first, variant)}});
+  };
+  hold_run(0, 6, 10, 0);
+  hold_run(1, 3, 6, 0);
+  EXPECT_FALSE(catalog.conflict());
+  hold_run(2, 0, 3, 1);
+  EXPECT_EQ(catalog.conflict(), std::pair(0U, 2U));
+
+  catalog.set_done();
+  catalog.confirm(store::Outcomes::encode(std::array{outcome(10, 0)}));
+  EXPECT_EQ(cover().first_missing, 0U);
+  EXPECT_EQ(cover().legs_traced, 7U);
+  EXPECT_TRUE(catalog.is_proven(1, 0, 3));
+  hold_run(3, 0, 3, 0);
+  EXPECT_EQ(cover().first_missing, 10U);
+  const std::vector<Catalog::Leftover> leftovers = catalog.take_leftovers(view);
+  ASSERT_EQ(leftovers.size(), 1U);
+  EXPECT_EQ(std::pair(leftovers[0].node, leftovers[0].source), std::pair(NodeId{2}, NodeId{3}));
+}
+
 TEST(Catalog, EveryLostShardOfADoneJobCanBeProven) {
-  constexpr std::uint32_t shards = 65537;
-  membership::View view{.members = {{.standing = membership::Standing::present}}};
-  Catalog whole(shards, 1), lost(shards, 1);
-  const auto tally_of = [](std::uint32_t shard) { return store::Tally{.steps = shard}; };
-  for (std::uint32_t shard = 0; shard < shards; ++shard)
-    whole.replace(0, shard, std::array{store::Holding{1, shard, 0, 1, tally_of(shard)}});
-  whole.refresh(view, false);
-  lost.set_done();
-  lost.confirm(whole.outcomes());
-  EXPECT_EQ(lost.outcome(1), store::outcome_of(1, tally_of(1)));
-  EXPECT_EQ(whole.outcome(0), std::nullopt);
-  whole.confirm(whole.outcomes());
-  EXPECT_EQ(whole.outcome(0), store::outcome_of(0, tally_of(0)));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(lost.outcome(0).has_value()), "has_value");
+  for (const std::uint32_t shards : {65537, 1 << 20, 2'000'000}) {
+    membership::View view{.members = {{.standing = membership::Standing::present}}};
+    Catalog catalog(shards, 1);
+    const auto tally_of = [](std::uint32_t shard) { return store::Tally{.steps = shard}; };
+    const std::array some{0U, 1U, 65536U, shards - 1};
+    for (const std::uint32_t shard : some)
+      catalog.replace(0, shard, std::array{store::Holding{1, shard, 0, 1, tally_of(shard)}});
+    catalog.refresh(view, false);
+    const Bytes outcomes = catalog.outcomes();
+    EXPECT_LT(outcomes.size() + definition_bytes_max + MiB, platform::frame_bytes_max);
+    catalog.forget(0);
+    catalog.refresh(view, false);
+    catalog.set_done();
+    catalog.confirm(outcomes);
+    for (const std::uint32_t shard : some) {
+      EXPECT_TRUE(
+          store::Outcomes::match(catalog.outcome(shard).value(), store::outcome_of(shard, tally_of(shard))));
+      EXPECT_FALSE(store::Outcomes::match(catalog.outcome(shard).value(),
+                                          store::outcome_of(shard, tally_of(shard + 1))));
+    }
+  }
 }
 
 }  // namespace

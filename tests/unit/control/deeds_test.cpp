@@ -221,6 +221,67 @@ TEST(Repair, ResultsThatComeOutDifferentlyAreNeverStoredAndDoneStands) {
     for (const auto& [name, file] : node->machine->drive.files()) EXPECT_FALSE(name.ends_with(".remade"));
 }
 
+TEST(Repair, AShardThatCameOutDifferentlyIsNextTracedFromItsFirstLeg) {
+  Cluster cluster(2);
+  cluster.submit(1, 1, legs);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 10s));
+  cut_power(cluster);
+  for (Cluster::Node& node : cluster.nodes) {
+    sim::Drive::Files files = node.machine->drive.files();
+    for (auto& [name, file] : files)
+      if (name.ends_with(".chunks")) file.bytes.at(file.bytes.size() - 20) ^= std::byte{1};
+    node.machine->drive.replace_with(files);
+  }
+  start_the_stopped(cluster);
+  for (Cluster::Node& node : cluster.nodes) node.tracer->skew = 1;
+  cluster.world.run_for(100s);
+  std::multiset<std::uint32_t> first_legs;
+  for (Cluster::Node& node : cluster.nodes)
+    for (const ledger::TraceOrder& order : node.tracer->orders) first_legs.insert(order.first_leg);
+  EXPECT_EQ(first_legs, (std::multiset{0U, legs - 1}));
+}
+
+// Their hashes are more than one write to the registry takes.
+TEST(Repair, EachOfVeryManyShardsHasItsOwnProofInTheRegistry) {
+  constexpr std::uint32_t many = 70'000;
+  Cluster cluster(2);
+  finish(cluster, 1);
+  cut_power(cluster);
+  const Bytes outcomes = store::Outcomes::encode(std::vector<std::uint64_t>(many, 5));
+  Backup backup = cluster.world.registry.backup();
+  KeptRecord kept{stored::decode<JobRecord>(backup.entries.at(keys::record(1)).value).value(), outcomes};
+  kept.record.status.id = 2;
+  kept.record.outline.seeding.count = 4 * many;
+  start_the_stopped(cluster);
+  const store::Stamp stamp{store::Rank::done, kept.record.status.digest->low};
+  cluster.nodes[0].store->file(
+      2, {encode_definition(Cluster::make_job(many, legs)), stored::encode(kept), stamp});
+  ASSERT_TRUE(cluster.world.run_until(
+      [&] { return cluster.world.registry.peek(keys::outcomes(2)).size() == 2; }, 30s));
+  cut_power(cluster);
+  for (Cluster::Node& node : cluster.nodes) remove_files(node, ".job");
+  start_the_stopped(cluster);
+  const Answer answer = ask_all(cluster, ask::Outcomes{2, stamp.results + 1});
+  EXPECT_TRUE(std::get<Confirmed>(answer).outcomes == outcomes);
+}
+
+TEST(Repair, AJobWhoseOutcomesAreLostEverywhereIsReadByItsDigest) {
+  Cluster cluster(2);
+  const job::Digest digest = finish(cluster, 1);
+  const auto outcomes = [&] {
+    cluster.send(cluster.view().coordinator, ask::Outcomes{1, digest.low + 1});
+    EXPECT_TRUE(cluster.world.run_until([&] { return cluster.reply.has_value(); }, 5s));
+    return std::get<Confirmed>(cluster.reply.value().answer).outcomes;
+  };
+  const Bytes before = outcomes();
+  cut_power(cluster);
+  damage(cluster, keys::outcomes(1));
+  for (Cluster::Node& node : cluster.nodes) remove_files(node, ".job");
+  start_the_stopped(cluster);
+  expect_done(cluster, 1, digest);
+  EXPECT_EQ(outcomes(), before);
+}
+
 TEST(Repair, AJobThatIsNotBeingTracedKeepsTwoCopiesOfWhatItStored) {
   for (const JobState state : {JobState::cancelled, JobState::failed, JobState::paused}) {
     Cluster cluster(4);

@@ -68,4 +68,27 @@ inline SharedBytes chunk(const job::Job& job, ChunkKey key, int variant = 0) {
   return std::move(builder).seal(end.tally);
 }
 
+// All of a shard's legs, each naming the one before. From the leg `parts_at` on they are another run's.
+inline std::vector<SharedBytes> run(const job::Job& job, std::uint32_t shard, std::uint32_t parts_at = ~0U) {
+  std::vector<SharedBytes> chunks;
+  Tally tally;
+  for (std::uint32_t leg = 0; leg < job.legs(); ++leg) {
+    const Checkpoint end = checkpoint(job, {id, shard, leg});
+    ChunkBuilder builder(job, {id, shard, leg}, end.particles);
+    const std::uint64_t before = outcome_of(shard, tally);
+    const job::TrajectoryRange range = job.trajectories_of(shard);
+    const Step every = job.timeline.record_every;
+    for (Trajectory trajectory = range.first; trajectory < range.end; ++trajectory) {
+      for (Step step = leg == 0 ? 0 : job.leg_begin(leg) + every; step <= job.leg_end(leg); step += every) {
+        field::Vec at = position(trajectory, step);
+        if (leg >= parts_at) at[2] = 1 + parts_at;
+        builder.add(trajectory, step, bytes_of(at));
+        tally.digest.add(trajectory, step, bytes_of(at));
+      }
+    }
+    tally = load<ChunkHeader>(chunks.emplace_back(std::move(builder).seal(tally, before))->data()).tally;
+  }
+  return chunks;
+}
+
 }  // namespace tidewright::store::sample
