@@ -12,4 +12,4 @@
 
 **Cost.** Other bits for all horizontal diffusion on a sphere. With science-07 and science-08, a step of "atmosphere" with a boundary layer over random terrain took about 365 ns, for 330, on a busy machine.
 
-**Review.** An independent review tried a grid without poles, with jumps of 90 km and of 9,000 km; the air stayed even. `moved` is left as it is: it is no mixing process, and the pages on physics tell of its drift.
+**Review.** An independent review tried a grid without poles, with jumps of 90 km and of 9,000 km; the air stayed even. `moved` kept its drift until science-28.

@@ -142,7 +142,7 @@ class Field {
     wind(~LaneMask{0}, positions, times, winds);
   }
   virtual double scalar(std::string_view name, const Vec& position, double time) const = 0;
-  // `distance` is in axis units. On a sphere its first two are in metres, and it may cross a pole.
+  // `distance` is in axis units. On a sphere its first two are in metres, along a great circle.
   [[gnu::always_inline]] Vec moved(const Vec& position, const Vec& distance) const {
     if (radius_ == 0)
       return {position[0] + distance[0], position[1] + distance[1], position[2] + distance[2]};

@@ -358,12 +358,4 @@ LaneMask Sampler::advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs&
   return undone;
 }
 
-Vec Sampler::moved_near_pole(double x, double y, double z, double east, double north, double up) const {
-  const PolarPlane plane(y > 0, field_.radius);
-  const auto slope_at = [&](const Vec& point, double) {
-    return std::optional(plane.slope(point, {east, north, up}));
-  };
-  return plane.to_sphere(*take_stages(euler_scheme, plane.from_sphere({x, y, z}), 0, 1, slope_at));
-}
-
 }  // namespace tidewright::field

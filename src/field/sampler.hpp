@@ -54,13 +54,6 @@ class Sampler {
   const Levels& levels() const { return levels_; }
   float raw(std::size_t variable, const Index& point, std::uint32_t snapshot);
   Vec advect(const Scheme& scheme, const Vec& from, double time, double dt);
-  // On a sphere, by metres east and north.
-  [[gnu::always_inline]] Vec moved(const Vec& from, const Vec& distance) const {
-    double east = distance[0], north = distance[1];
-    if (!is_plain(from[1])) return moved_near_pole(from[0], from[1], from[2], east, north, distance[2]);
-    to_degrees(east, north, from[1], focus_.degrees_per_metre);
-    return stored_together(from[0] + east, from[1] + north, from[2] + distance[2]);
-  }
 
   // For the end of a step, if the field has a ground: applies top_and_bottom to these lanes.
   // A position that is not finite is left alone.
@@ -144,7 +137,6 @@ class Sampler {
   Vec follow(const Scheme& scheme, const Vec& from, double time, double dt, const auto& wind) const;
   LaneMask advect_near_poles(const Scheme& scheme, LaneMask undone, Vecs& positions,
                              const Lanes<double>& times, double dt);
-  Vec moved_near_pole(double x, double y, double z, double east, double north, double up) const;
   Spot spot_of(std::size_t variable, Index cell) const;
   const float* values_of(BrickIndex brick, std::uint32_t snapshot);
   bool is_plain(double latitude) const {

@@ -49,8 +49,7 @@ double FieldView::top_level(const Vec& position, double time) const {
 
 Vec FieldView::jumped(const Vec& position, double time, double east, double north) const {
   for (int axis = 0; radius() == 0 && axis < 2; ++axis) check_axis(axis);
-  const Vec to = radius() > 0 ? field::along_great_circle(position, east / radius(), north / radius())
-                              : moved(position, {east, north, 0});
+  const Vec to = moved(position, {east, north, 0});
   if (!has_ground() || sampler_.levels().cells == 0) return to;
   const field::Walls there = walls_at(to, time);
   const auto fits = [&](double z) { return !(z < there.low || z > there.high); };

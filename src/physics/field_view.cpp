@@ -221,7 +221,7 @@ double FieldView::z_at_height(const Vec& position, double time, double height) c
 }
 
 Vec FieldView::moved_on_sphere(double x, double y, double z, double east, double north, double up) const {
-  return sampler_.moved({x, y, z}, {east, north, up});
+  return field::along_great_circle({x, y, z + up}, east / radius(), north / radius());
 }
 
 inline std::size_t FieldView::variable_named(std::string_view name) const {

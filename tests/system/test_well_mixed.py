@@ -34,8 +34,9 @@ def calm_job(folder, physics, particles, steps=1, field=None, backward=False):
     return write_job(folder, field=field, time=time, particles={"file": None} | particles, physics=physics)
 
 
-def traced(folder, parameters, particles, steps, field=None, backward=False):
-    job = calm_job(folder, {"name": "atmosphere", "parameters": OFF | parameters}, particles, steps, field, backward)
+def traced(folder, parameters, particles, steps, field=None, backward=False, physics=None):
+    physics = physics or {"name": "atmosphere", "parameters": OFF | parameters}
+    job = calm_job(folder, physics, particles, steps, field, backward)
     tidewright("reference", job, "--fast", "--threads", 2, "-o", folder / "out.nc")
     run = xr.load_dataset(folder / "out.nc")
     assert (run.status == 1).all()
@@ -52,6 +53,36 @@ def test_on_the_sphere(tmp_path, backward):
     write_calm(tmp_path)
     everywhere = {"count": 40_000, "uniform": "area"}
     _, last = traced(tmp_path, {"horizontal_diffusivity": 5e6}, everywhere, 40, backward=backward)
+    assert_even(np.sin(np.radians(last.lat)), -1, 1, 40)
+
+
+WALKS = {
+    "walk.py": """import tidewright as tw
+@tw.physics()
+def walk(p, field, dt):
+    p.move(9e5 * p.normal(), 9e5 * p.normal())
+""",
+    "walk.cpp": """#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Walk {
+  void step(tw::Particle<>& p, const tw::Field& field, double, tw::Random& random) const {
+    for (int i = 0; i < 400; ++i) {  // short ones, each along an axis
+      tw::Vec jump{};
+      jump[random.uniform() < 0.5] = random.uniform() < 0.5 ? 3e4 : -3e4;
+      p.position = field.moved(p.position, jump);
+    }
+  }
+};
+TIDEWRIGHT_PHYSICS(Walk)
+""",
+}
+
+
+@pytest.mark.parametrize("source", WALKS)
+def test_a_users_own_walk_on_the_sphere(tmp_path, source):
+    write_calm(tmp_path)
+    (tmp_path / source).write_text(WALKS[source])
+    _, last = traced(tmp_path, {}, {"count": 10_000, "uniform": "area"}, 20, physics={"source": source})
     assert_even(np.sin(np.radians(last.lat)), -1, 1, 40)
 
 
