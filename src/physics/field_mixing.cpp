@@ -2,14 +2,28 @@
 // the jump back, so each follows a great circle, and none crosses a wall.
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
+#include <cstring>
+
+#include "field/air.hpp"
 #include "job/grids.hpp"
 #include "physics/field_view.hpp"
 
 namespace tidewright::physics {
 namespace {
 
+namespace maths = field::maths;
+
+// A long walk is taken in hops of at most this many metres, unless that would need too many.
+constexpr double hop_max = 300, hops_max = 256;
+constexpr double wander_max = 100'000;  // metres; it mixes any column through
+
 // Without any, metres are all that they could be taken for.
-bool are_metres(const std::string& units) { return units.empty() || job::metres_in(units) == 1; }
+bool are_metres(std::string units) {
+  for (const char* datum : {" agl", " a.g.l.", " above ground", " above the ground", " above ground level"})
+    if (boost::iends_with(units, datum)) units.resize(units.size() - std::strlen(datum));
+  return units.empty() || job::metres_in(units) == 1;
+}
 
 }  // namespace
 

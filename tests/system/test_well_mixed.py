@@ -165,3 +165,11 @@ def test_a_users_physics_cannot_take_kilometres_for_metres(tmp_path, part, suffi
         write_calm(tmp_path, **shapes[part])
         done = tidewright("reference", calm_job(tmp_path, physics, {"count": 3}, field=field), expect=None)
         assert (done.returncode == 0) if needed == "m" else (done.returncode in (1, 2) and "in km" in done.stderr), done.stderr
+
+
+@pytest.mark.parametrize(("units", "code"), [("m AGL", 0), ("metres above ground level", 0), ("km agl", 1), ("m asl", 1)])
+def test_metres_may_say_that_they_are_above_the_ground(tmp_path, units, code):
+    write_calm(tmp_path, blh=units)
+    (tmp_path / "mine.py").write_text(f"import tidewright as tw\n@tw.physics()\ndef mix(p, field, dt):\n    {PARTS['layer'][0]}\n")
+    job = calm_job(tmp_path, {"source": "mine.py"}, {"count": 3}, field={"surface_pressure": "ps", "scalars": ["blh"]})
+    tidewright("reference", job, expect=code)
