@@ -13,6 +13,8 @@
 namespace tidewright {
 namespace detail {
 
+constexpr double short_jump_max = 100;  // metres, over which the air hardly thins
+
 inline double not_negative(const Parameters& parameters, std::string_view name, double otherwise) {
   const double value = parameters.number(name, otherwise);
   if (value < 0) throw std::invalid_argument(std::string(name) + " must not be negative");
@@ -76,6 +78,10 @@ struct Diffusion {
     double& z = position[2];
     if (field.pascals_per_unit() == 0) {
       z = field.rebounded(position, time, z + sqrt(2 * vertical * abs(dt)) * random.normal());
+      return;
+    }
+    if (const double metres = sqrt(2 * vertical * abs(dt)); metres > detail::short_jump_max) {
+      z = field.wandered(position, time, metres, random);
       return;
     }
     // Air is spread evenly along pressure. There the diffusivity is K (rho g)^2, and its slope is the drift.

@@ -177,6 +177,8 @@ class Field {
   virtual Vec jumped(const Vec& position, double time, double east, double north) const = 0;
   // Where a random jump to the level z ends: the top and the bottom mirror it, unless particles leave there.
   virtual double rebounded(const Vec& position, double time, double z) const = 0;
+  // Where a random walk through the air ends, along z, if it would spread by `metres` without any walls.
+  virtual double wandered(const Vec& position, double time, double metres, Random& random) const = 0;
   virtual double top_level(const Vec& position, double time) const = 0;  // its z, where there is a ground
   virtual void check_metres(std::string_view variable) const = 0;
 

@@ -84,4 +84,34 @@ double FieldView::rebounded(const Vec& position, double time, double z) const {
   return has_ground() && z > walls.high ? 2 * walls.high - z : z;
 }
 
+// It hops along the logarithm of the pressure, in which the air's scale height varies least. Each hop is
+// taken with the chance of Metropolis and Hastings, which keeps well-mixed air exactly so.
+double FieldView::wandered(const Vec& position, double time, double metres, Random& random) const {
+  const field::Walls walls = walls_at(position, time);
+  const field::Boundary rule = field_.vertical.top_and_bottom;
+  const double start = field::confined(position[2], walls, rule);
+  if (!(start > 0 && start >= walls.low && start <= walls.high && walls.low < walls.high)) return position[2];
+  const double low = maths::log(std::max(walls.low, 1e-12 * start)), high = maths::log(walls.high);
+  metres = std::min(metres, wander_max);
+  const double hops = std::min(std::ceil(metres * metres / (hop_max * hop_max)), hops_max);
+  const double kelvins = metres / std::sqrt(hops) * field::gravity / field::dry_air_constant;
+  const auto spread_at = [&](double level) {
+    return kelvins / air_temperature({position[0], position[1], maths::exp(level)}, time);
+  };
+
+  double here = maths::log(start), spread = spread_at(here);
+  for (int hop = 0; hop < hops; ++hop) {
+    const double forth = random.normal(), to = here + spread * (spread / 2 + forth);
+    if (!std::isfinite(to)) return position[2];  // a fill value, which ends the particle
+    if (rule == field::Boundary::leave && (to < low || (to > high && !has_ground()))) return maths::exp(to);
+    // Beyond a wall lies the column's mirror image, in which the drift is the other way.
+    const double folded = std::remainder(to - low, 2 * (high - low)), there = low + std::abs(folded);
+    const double spread_there = spread_at(there);
+    const double back = (here - to) / spread_there - std::copysign(spread_there / 2, folded);
+    const double odds = spread / spread_there * maths::exp(there - here + (forth * forth - back * back) / 2);
+    if (random.uniform() < odds) here = there, spread = spread_there;
+  }
+  return std::clamp(maths::exp(here), walls.low, walls.high);
+}
+
 }  // namespace tidewright::physics

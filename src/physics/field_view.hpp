@@ -51,6 +51,7 @@ class FieldView final : public Field {
   double z_at_height(const Vec& position, double time, double height) const override;
   Vec jumped(const Vec& position, double time, double east, double north) const override;
   double rebounded(const Vec& position, double time, double z) const override;
+  double wandered(const Vec& position, double time, double metres, Random& random) const override;
   double top_level(const Vec& position, double time) const override;
   void check_metres(std::string_view variable) const override;
 

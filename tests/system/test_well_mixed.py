@@ -128,6 +128,47 @@ def test_under_a_low_top_level(tmp_path, parameters, rule):
     assert_even(last.z, 600, 1000, 16)
 
 
+def add_temperature(folder, kelvins):
+    with netCDF4.Dataset(folder / "calm.nc", "a") as file:
+        file.createVariable("t", "f8", file["u"].dimensions)[:] = np.reshape(kelvins, (-1, 1, 1))
+        file["t"].units = "K"
+
+
+@pytest.mark.parametrize(("jump", "steps"), [(250, 100), (1300, 10), (4000, 2), (1e6, 1)])
+@pytest.mark.parametrize("ground", [False, True])
+def test_long_vertical_jumps(tmp_path, ground, jump, steps):
+    write_calm(tmp_path, [1, 100, 500, 900, 1000])
+    add_temperature(tmp_path, [260, 200, 250, 290, 270])
+    field = {"surface_pressure": "ps", "top_and_bottom": "hold"} if ground else {"temperature": "t"}
+    parameters = {"vertical_diffusivity": jump**2 / (2 * 86400)}
+    _, last = traced(tmp_path, parameters, {"count": 40_000, "uniform": "air mass"}, steps, field, backward=ground)
+    assert_even(last.z, 1, 1000, 10)
+    assert_even(last.z, 1, 1000, 100)
+
+
+@pytest.mark.parametrize("jump", [150, 3000])
+def test_a_long_vertical_jump_has_the_spread_and_the_drift_of_many_short_ones(tmp_path, jump):
+    """In air of one temperature, heights are normal, and sink by K t / H."""
+    write_calm(tmp_path, [0.01, 1, 1000])
+    add_temperature(tmp_path, 250)
+    puff = {"count": 40_000, "region": [[0, 0], [0, 0], [20, 20]]}
+    _, last = traced(tmp_path, {"vertical_diffusivity": jump**2 / (2 * 86400)}, puff, 1, {"temperature": "t"})
+    scale = 287.05287 * 250 / 9.80665
+    heights = scale * np.log(20 / last.z.values)
+    assert heights.std() == pytest.approx(jump, rel=0.015)
+    assert heights.mean() == pytest.approx(-(jump**2) / (2 * scale), abs=4 * jump / 200)
+
+
+def test_a_long_vertical_jump_may_leave_at_the_top_but_not_through_the_ground(tmp_path):
+    write_calm(tmp_path, [600, 800, 1000])
+    physics = {"name": "atmosphere", "parameters": OFF | {"vertical_diffusivity": 10}}
+    field = {"surface_pressure": "ps", "top_and_bottom": "leave"}
+    tidewright("reference", calm_job(tmp_path, physics, {"count": 2000}, field=field), "-o", tmp_path / "out.nc")
+    last = xr.load_dataset(tmp_path / "out.nc").isel(obs=-1)
+    assert 0.1 < (last.status == 3).mean() < 0.4
+    assert ((last.status == 3) == (last.z < 600)).all() and (last.z <= 1000).all()
+
+
 def test_between_levels_in_metres(tmp_path):
     write_calm(tmp_path, [0, 500, 1000], "m")
     _, last = traced(tmp_path, {"vertical_diffusivity": 0.2}, {"count": 20_000}, 5, {"top_and_bottom": "hold"})
