@@ -4,10 +4,13 @@
 #include <fmt/format.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
 #include <fstream>
+#include <optional>
 #include <random>
 
 #include "export/zarr_store.hpp"
@@ -66,6 +69,39 @@ void remove_abandoned_drafts(const fs::path& out) {
   }
 }
 
+// A child that renames `from` to `to` once a pipe closes, which it does however this process ends. That does
+// nothing if `to` is a store by then. The child heeds no signal but a SIGKILL of its own.
+class Understudy {
+ public:
+  Understudy(const fs::path& from, const fs::path& to) {
+    int ends[2];
+    if (::pipe2(ends, O_CLOEXEC) != 0) return;
+    const Descriptor cue(ends[0]);
+    pipe_ = Descriptor(ends[1]);
+    sigset_t all, before;
+    ::sigfillset(&all);
+    ::pthread_sigmask(SIG_SETMASK, &all, &before);
+    child_ = ::fork();
+    if (child_ == 0) {
+      ::close(ends[1]);
+      for (char ignored = 0; ::read(ends[0], &ignored, 1) != 0;) {
+      }
+      ::_exit(::rename(from.c_str(), to.c_str()) == 0 ? 0 : 1);
+    }
+    if (child_ > 0) ::setpgid(child_, child_);
+    ::pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  }
+  Understudy(const Understudy&) = delete;
+  ~Understudy() {
+    pipe_ = Descriptor();
+    if (child_ > 0) ::waitpid(child_, nullptr, 0);
+  }
+
+ private:
+  Descriptor pipe_;
+  pid_t child_ = -1;
+};
+
 }  // namespace
 
 Result<Format> format_of_destination(const fs::path& out) {
@@ -122,10 +158,12 @@ Draft::~Draft() {
 Result<> Draft::publish() {
   TW_TRY(format_of_destination(out_));  // something else may have taken the name meanwhile
   std::error_code ignored;
+  std::optional<Understudy> puts_back;
   // A rename cannot replace a folder, and not every shared file system can exchange two.
   if (fs::is_directory(out_, ignored)) {
     if (::renameat2(AT_FDCWD, content().c_str(), AT_FDCWD, out_.c_str(), RENAME_EXCHANGE) == 0)
       return sync(out_.parent_path());
+    puts_back.emplace(folder_ / "earlier", out_);
     if (::rename(out_.c_str(), (folder_ / "earlier").c_str()) != 0) return system_failure("replace", out_);
   }
   if (::rename(content().c_str(), out_.c_str()) != 0) return system_failure("write", out_);

@@ -1,17 +1,25 @@
 // Preloaded into an export. It is killed before rename number $KILL_AT. With $NO_EXCHANGE, the file system cannot
-// exchange two folders.
+// exchange two folders. With $KILL_GROUP its process group dies too, and with $KILL_CHILDREN its children do.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <signal.h>
 #include <stdlib.h>
 #include <string.h>
+#include <unistd.h>
+
+static pid_t first;
+__attribute__((constructor)) static void begin(void) { first = getpid(); }
 
 // Only those that move a store, and not its chunks.
 static void count(const char* from, const char* to) {
   static int renames;
   const int moves_store = strcmp(strrchr(from, '.') ?: "", ".zarr") == 0 || strcmp(strrchr(to, '.') ?: "", ".zarr") == 0;
-  if ((moves_store || strstr(to, "-done")) && ++renames == atoi(getenv("KILL_AT"))) raise(SIGKILL);
+  if (getpid() != first) {
+    if (getenv("KILL_CHILDREN")) raise(SIGKILL);
+  } else if ((moves_store || strstr(to, "-done")) && ++renames == atoi(getenv("KILL_AT"))) {
+    kill(getenv("KILL_GROUP") ? 0 : first, SIGKILL);
+  }
 }
 
 int rename(const char* from, const char* to) {

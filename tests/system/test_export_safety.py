@@ -1,5 +1,6 @@
 """An export removes only what it made, leaves what was there if it fails, and labels nothing wrongly."""
 
+import os
 import resource
 import signal
 import subprocess
@@ -44,13 +45,28 @@ def test_a_folder_that_is_only_named_like_a_draft_stays(tmp_path):
     assert (mine / "lock").exists()
 
 
+@pytest.mark.parametrize("victims", ["process", "group"])
+def test_a_kill_leaves_a_whole_store_where_folders_cannot_be_exchanged(tmp_path, victims):
+    shim = tmp_path / "renames.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("renames.c"), "-ldl"], check=True)
+    job, out = write_job(tmp_path, particles={"count": 5}), tmp_path / "out.zarr"
+    env = os.environ | {"LD_PRELOAD": str(shim), "NO_EXCHANGE": "1"} | ({"KILL_GROUP": "1"} if victims == "group" else {})
+    for kill_at, rows in enumerate([5, 5, 3], 1):
+        tidewright("reference", job, "-o", out)
+        command = [BINARY, "reference", job, "--ids", "0:3", "-o", out]
+        # It returns once all who share the pipes have ended.
+        done = subprocess.run(command, env=env | {"KILL_AT": str(kill_at)}, capture_output=True, start_new_session=True, timeout=PATIENCE_S)
+        assert done.returncode == -signal.SIGKILL
+        assert xr.load_dataset(out, decode_times=False).sizes["trajectory"] == rows
+
+
 @pytest.mark.parametrize("can_exchange", [True, False])
 def test_a_kill_while_a_store_is_replaced_never_loses_both(tmp_path, can_exchange):
     shim = tmp_path / "renames.so"
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", shim, Path(__file__).with_name("renames.c"), "-ldl"], check=True)
     job, out = write_job(tmp_path, particles={"count": 5}), tmp_path / "out.zarr"
     env = {"LD_PRELOAD": str(shim)}
-    env |= {} if can_exchange else {"NO_EXCHANGE": "1"}
+    env |= {} if can_exchange else {"NO_EXCHANGE": "1", "KILL_CHILDREN": "1"}
 
     def export(ids, kill_at):
         return tidewright("reference", job, "--ids", ids, "-o", out, expect=None, env=env | {"KILL_AT": str(kill_at)})
