@@ -40,7 +40,9 @@ std::vector<double> time_edges(const job::Timeline& timeline, Step every) {
 }
 
 Attributes layer_attributes(const job::Job& job, const job::Grid& grid) {
-  if (grid.vertical.empty() || grid.vertical == "z") return position_attributes("z", job.field);
+  // A physics may have recorded something else as z.
+  if (grid.vertical.empty() || (grid.vertical == "z" && grid.vertical_units == job.field.axes[2].units))
+    return position_attributes("z", job.field);
   const bool is_height = grid.vertical == "height" && job::metres_in(grid.vertical_units) > 0;
   Attributes attributes = {{"long_name", is_height ? "height above the ground" : grid.vertical},
                            {"units", grid.vertical_units.empty() ? "1" : grid.vertical_units},

@@ -111,9 +111,9 @@ Result<> complete(Grid& grid, const Job& job) {
         fmt::format("grid.{}: the physics records no \"{}\" for the grid \"{}\"; record it, or use one of {}",
                     key, name, grid.name, fmt::join(names, ", ")));
   }
-  grid.vertical_units = is_our_height                                   ? "m"
-                        : grid.vertical.empty() || grid.vertical == "z" ? job.field.axes[2].units
-                                                                        : column(grid.vertical)->units;
+  grid.vertical_units = is_our_height ? "m" : grid.vertical.empty() ? "" : column(grid.vertical)->units;
+  if (grid.vertical_units.empty() && (grid.vertical.empty() || grid.vertical == "z"))
+    grid.vertical_units = job.field.axes[2].units;
   if (grid.vertical == "height" && grid.vertical_units.empty()) grid.vertical_units = std::string("m");
   if (vertical.pascals_per_unit == 0 || grid.edges[2].empty()) return {};
   if (metres_in(grid.vertical_units) > 0) grid.air_sum = Grid::AirSum::over_density;

@@ -127,3 +127,16 @@ def test_a_variable_is_not_labelled_with_units_that_it_is_not_in(tmp_path):
     run = xr.load_dataset(tmp_path / "out.zarr")
     units = {name: run[name].attrs.get("units") for name in ("u", "v", "w", "ps", "t", "z")}
     assert units == {"u": None, "v": "m/s", "w": None, "ps": None, "t": "K", "z": "m"}
+
+
+def test_a_grid_by_a_recorded_z_has_that_variables_units(tmp_path):
+    model.write(tmp_path / "a.nc", model.NOMINAL_HPA, names=list(model.VALUES), units="hPa")
+    (tmp_path / "sampler.cpp").write_text(SAMPLER)
+    grids = [{"name": f"by_{by}", "x": [0, 20, 2], "y": [40, 55, 2], "z": [0, 3e3, 9e3], "vertical": by} for by in ("z", "height")]
+    field = {"surface_pressure": "ps", "scalars": ["t"]}
+    job = model.write_job(tmp_path, [(5, 45, 500)], field=field, physics={"source": "sampler.cpp"}, grid=grids)
+    for grid in grids:
+        tidewright("reference", job, "--grid", grid["name"], "--as=concentration", "-o", tmp_path / f"{grid['name']}.zarr")
+    by_z, by_height = (xr.load_dataset(tmp_path / f"{grid['name']}.zarr") for grid in grids)
+    assert (by_z.z.units, by_z.z.positive) == ("m", "up")
+    assert by_z.concentration.sum() > 0 and (by_z.concentration == by_height.concentration).all()
