@@ -57,7 +57,7 @@ struct Seed {
   static constexpr std::uint64_t too_long_bits = 0x7ff8'0000'0b16'0b16;
   static constexpr double too_long = std::bit_cast<double>(too_long_bits);
   static constexpr std::string_view too_long_text =
-      "has whole numbers beyond 2^53, which a starting value cannot hold; record it in two parts";
+      "has whole numbers beyond 2^53, which a starting value cannot hold; give it in two parts";
   static bool is_too_long(double value) { return std::bit_cast<std::uint64_t>(value) == too_long_bits; }
 
   field::Vec position{};

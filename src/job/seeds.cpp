@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
 #include <cmath>
 #include <fstream>
 #include <limits>
@@ -34,6 +35,15 @@ std::string why_outside(const Seed& seed, const field::Description& field) {
   return why_off_grid(field, {seed.position[0], seed.position[0]}, {seed.position[1], seed.position[1]});
 }
 
+// Whether it is written as a whole number of 64 bits, and `value` is not that number.
+bool was_rounded(std::string_view text, double value) {
+  if (!(std::abs(value) >= 0x1p53)) return false;
+  if (text.starts_with('+') || text.starts_with('-')) text.remove_prefix(1);
+  std::uint64_t whole = 0;
+  const auto [rest, error] = std::from_chars(text.begin(), text.end(), whole);
+  return error == std::errc() && rest == text.end() && static_cast<long double>(whole) != std::abs(value);
+}
+
 Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
   Seed seed;
   for (int a = 0; a < 3; ++a) {
@@ -46,7 +56,12 @@ Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
     const char* text = row[4 + seed.values.size()];
     const std::optional<double> value = number_in(text);
     if (!value) return bad_input(fmt::format("{} is '{}'; make it a number", name, text));
-    seed.values.push_back(*value);
+    // A keyword that is a float may be rounded, and an int beyond 2^53 is refused when it is seeded.
+    const bool is_rounded = was_rounded(text, *value);
+    const bool is_keyword = is_rounded && std::ranges::count(job.physics.keywords, name) > 0;
+    if (is_keyword && std::abs(*value) == 0x1p53)
+      return bad_input(fmt::format("{} is {}, which a double would round; give it in two parts", name, text));
+    seed.values.push_back(is_rounded && !is_keyword ? Seed::too_long : *value);
   }
   if (!row[3] || row[3][0] == '\0') return seed;
   if (const auto found = known.find(row[3]); found != known.end())

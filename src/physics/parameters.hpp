@@ -63,8 +63,7 @@ class StartingValues final : public Parameters {
   double value_of(std::string_view name) const {
     const double value = values_[std::ranges::find(names_, name) - names_.begin()];
     if (job::Seed::is_too_long(value))
-      complaint_.misuse(
-          fmt::format("takes up the earlier job's '{:.200}', but that {}", name, job::Seed::too_long_text));
+      complaint_.misuse(fmt::format("takes up '{:.200}', but that {}", name, job::Seed::too_long_text));
     return value;
   }
   [[noreturn]] void refuse(std::string_view name) const {

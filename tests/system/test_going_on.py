@@ -130,6 +130,24 @@ def test_every_value_comes_back_exactly_or_is_refused(folder, cluster, form):
     assert "'tag'" in message and "2^53" in message
 
 
+def test_a_seed_files_whole_numbers_are_exact_or_refused(folder):
+    def first_record(tag, expect, **sections):
+        job = hour_job(folder, 0, **sections)
+        (folder / "seeds.csv").write_text(f"x,y,z,tag\n5,45,5e4,{tag}\n")
+        done = tidewright("reference", job, expect=expect)
+        return done.stderr if expect else done.stdout.split()[1]
+
+    (folder / "counter.cpp").write_text(COUNTER)
+    takes = {"physics": {"source": "counter.cpp", "parameters": {"takes_tag": True}}, "particles": {"values": ["tag"]}}
+    assert "2^53" in first_record(2**60 + 1, 2, **takes)
+    assert "2^53" in first_record(-(2**53) - 1, 2, **takes)
+    assert first_record(2**60, 0, **takes).endswith(f",{2**60}")
+    first_record(2**60 + 1, 0, **takes | {"physics": {"source": "counter.cpp"}})
+    for default, tag, expect in ((0, 2**53, 0), (0, 2**53 + 1, 2), (0, 2**60 + 1, 2), (0.0, 2**60 + 1, 0)):
+        (folder / "p.py").write_text(f"import tidewright as tw\n@tw.physics(tag={default})\ndef rest(p, field, dt):\n    pass\n")
+        first_record(tag, expect, physics={"source": "p.py"})
+
+
 def test_keywords_come_back_from_a_dataset(folder):
     @tw.physics(θ=0.0, landed=(0.0, "hours since 2001-01-01"))
     def count(p, field, dt):
