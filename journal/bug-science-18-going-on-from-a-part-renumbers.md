@@ -12,4 +12,4 @@
 
 **Cost.** To go on from a selection, a user must number it anew.
 
-**Review.** An independent review tried the same ids from each of two members, which is refused, since the second member's trajectory numbers would change.
+**Review.** An independent review tried the same ids from each of two members, which was refused until science-32.

@@ -4,12 +4,15 @@
 
 #include <bit>
 #include <cmath>
+#include <ranges>
 #include <sstream>
 
+#include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/formats.hpp"
 #include "job/buried.hpp"
 #include "job/places.hpp"
+#include "job/seed_table.hpp"
 #include "job/times.hpp"
 #include "job/windows.hpp"
 #include "platform/real/objects/objects.hpp"
@@ -93,14 +96,14 @@ class Export {
   LastRecords last_records() {
     LastRecords found{last("ensemble_member"), last("time"), last("status")};
     for (const Array& each : container_->arrays()) {
-      if (each.dimensions == array("time").dimensions && each.name != "time")
+      if ((each.dimensions == array("time").dimensions || is_transposed(each)) && each.name != "time")
         found.variables.push_back({recorded_name(each), each.text("units"), last(each.name)});
     }
     const auto names = container_->attributes().find("tidewright_releases");
     std::istringstream lines(names == container_->attributes().end() ? "" : names->second.text);
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
-    check_numbers();
-    found.start = clock("start"), found.end = clock("end"), found.every = clock("record_every");
+    check_numbers(found.members);
+    found.start = setting("start"), found.end = setting("end"), found.every = setting("record_every");
     for (const std::size_t last : lasts_)
       found.is_full.push_back(last + 1 == array("time").dimensions[1].length);
     return found;
@@ -108,25 +111,44 @@ class Export {
 
  private:
   // NaN if the export does not say, as one of 0.4.0 does not of its end.
-  double clock(const std::string& name) const {
+  double setting(const std::string& name) const {
     const auto found = container_->attributes().find("tidewright_" + name);
     return found == container_->attributes().end() || found->second.numbers.empty()
                ? NAN
                : found->second.numbers[0];
   }
 
-  // A row's place becomes its id, on which random numbers and a physics may depend.
-  void check_numbers() {
-    const Array* numbers = container_->find("trajectory");
-    if (!numbers || numbers->type == dataset::Type::other) return;
-    for (std::uint64_t row = 0; const double number : last("trajectory")) {
-      if (number != static_cast<double>(row))
-        origin_.refuse(
-            fmt::format("it holds only a part of a job, or in another order, so trajectory {} would "
-                        "become {}; go on from the whole job, or number its trajectories from 0",
-                        number, row));
-      ++row;
+  // Of each member of the job that was exported, if all of it was. Otherwise it is fewer.
+  double particles() const {
+    const auto& all = container_->attributes();
+    const auto ids = all.find("tidewright_ids");
+    if (ids == all.end()) return NAN;
+    const std::string& range = ids->second.text;
+    return number_in(range.substr(range.find(':') + 1)).value_or(NAN) / setting("members");
+  }
+
+  // A row's place in its member becomes its id, on which random numbers and a physics may depend.
+  void check_numbers(const std::vector<double>& members) {
+    const Array* given = container_->find("trajectory");
+    if (!given || given->type == dataset::Type::other) return;
+    const std::vector<double> numbers = last("trajectory");
+    const double each = particles();
+    std::size_t in_place = 0, with_ids = 0;
+    while (in_place < rows_ && numbers[in_place] == static_cast<double>(in_place)) ++in_place;
+    for (std::size_t id = 0; with_ids < rows_; ++with_ids, ++id) {
+      if (with_ids > 0 && members[with_ids] != members[with_ids - 1]) id = 0;
+      if (numbers[with_ids] != members[with_ids] * each + static_cast<double>(id)) break;
     }
+    if (const std::size_t row = std::max(in_place, with_ids); row < rows_)
+      origin_.refuse(
+          fmt::format("it holds only a part of a job, or in another order, so trajectory {} would "
+                      "become {}; go on from the whole job, or number its trajectories from 0",
+                      numbers[row], row));
+  }
+
+  // As xarray may leave a variable that a user has scaled.
+  bool is_transposed(const Array& values) const {
+    return std::ranges::equal(values.dimensions, array("time").dimensions | std::views::reverse);
   }
 
   const Array& array(const std::string& name) const {
@@ -137,9 +159,18 @@ class Export {
   // For each trajectory.
   std::vector<double> last(const std::string& name) {
     const Array& values = array(name);
+    std::vector<double> found;
+    if (is_transposed(values)) {
+      found.resize(rows_);
+      for_each_row(values, [&, obs = std::size_t{0}](std::span<const double> column) mutable {
+        for (std::size_t row = 0; row < rows_; ++row)
+          if (lasts_[row] == obs) found[row] = column[row];
+        ++obs;
+      });
+      return found;
+    }
     if (values.dimensions != array("time").dimensions && values.shape() != dataset::Shape{rows_})
       refuse_kind();
-    std::vector<double> found;
     for_each_row(values, [&](std::span<const double> row) {
       found.push_back(row[std::min(lasts_[found.size()], row.size() - 1)]);
     });
@@ -157,15 +188,28 @@ class Export {
     if constexpr (!std::is_void_v<T>) return std::move(*result);
   }
 
+  // An export has none, but one that was saved again may be packed, or have a number for its padding.
+  std::optional<dataset::cf::Packing> packing_of(const Array& values) const {
+    const auto has_number = [&](const char* fill) {
+      return dataset::is_real(values.type) &&
+             std::ranges::any_of(values.numbers(fill), [](double each) { return std::abs(each) > 0; });
+    };
+    if (!values.has("scale_factor") && !values.has("add_offset") && !values.has("_Unsigned") &&
+        !has_number("_FillValue") && !has_number("missing_value"))
+      return std::nullopt;
+    return checked(dataset::cf::Packing::of(values));
+  }
+
   void for_each_row(const Array& values, auto take) {
-    const std::uint64_t width = dataset::values_in(values.shape()) / rows_,
+    const std::optional<dataset::cf::Packing> packing = packing_of(values);
+    const std::uint64_t rows = values.dimensions[0].length, width = dataset::values_in(values.shape()) / rows,
                         size = dataset::size_of(values.type);
     const std::uint64_t most = std::max<std::uint64_t>(values_at_once / width, 1);
     std::vector<double> row(width);
-    for (std::uint64_t first = 0; first < rows_; first += most) {
+    for (std::uint64_t first = 0; first < rows; first += most) {
       dataset::Selection selection{dataset::Shape(values.dimensions.size()), values.shape()};
       selection.start[0] = first;
-      selection.count[0] = std::min(most, rows_ - first);
+      selection.count[0] = std::min(most, rows - first);
       Bytes bytes(selection.count[0] * width * size);
       selection.to = bytes.data();
       checked(container_->read({*objects_, pages_}, values, {&selection, 1}));
@@ -173,6 +217,7 @@ class Export {
         for (double& value : row) {
           value = dataset::with_type(values.type,
                                      [&]<class T>(T) { return starting_value(load<T>(&bytes[at])); });
+          if (packing) value = packing->unpack(value);
           at += size;
         }
       }

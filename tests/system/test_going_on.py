@@ -179,6 +179,52 @@ def test_a_part_of_a_job_is_not_renumbered(folder):
     assert records(hour_job(folder, 1, "front.nc")).trajectory.max() == 2
 
 
+@pytest.mark.parametrize("form", ["nc", "dataset"])
+def test_the_first_particles_of_each_member_keep_their_ids(folder, form):
+    @tw.physics(born_as=-1)
+    def tagged(p, field, dt):
+        assert p.born_as == p.id
+
+    @tagged.seed
+    def _(p, field):
+        p.born_as = p.id
+
+    def go_on(numbers, members):
+        part = first.sel(trajectory=numbers)
+        if form == "nc":
+            part.to_netcdf(part := folder / "part.nc")
+        return tw.trace(tagged, [winds] * members, continue_from=part, start="2020-01-01T01:00", **run)
+
+    winds, run = [folder / "a.nc"], {"runtime": "1h", "step": "30min", "progress": False}
+    first = tw.trace(tagged, [winds] * 3, lon=[3, 4, 5, 6], lat=42, z=50e3, **run)
+    assert go_on([0, 1, 4, 5, 8, 9], 3).born_as[:, -1].values.tolist() == [0, 1] * 3
+    assert go_on([0, 4], 2).born_as[:, -1].values.tolist() == [0, 0]
+    for numbers in ([0, 1, 5, 6, 10, 11], [1, 2, 5, 6, 9, 10], [0, 1, 5, 4, 8, 9], [0, 2, 4, 6, 8, 10]):
+        with pytest.raises(tw.BadInput, match="would become"):
+            go_on(numbers, 3)
+
+
+@pytest.mark.filterwarnings("ignore")
+@pytest.mark.parametrize("suffix", ["nc", "zarr"])
+@pytest.mark.parametrize("change", ["packed", "padded", "transposed"])
+def test_an_export_that_was_saved_again_means_the_same(folder, change, suffix):
+    model.write_cf(folder / "a.nc")
+    physics = STILL | {"parameters": STILL["parameters"] | {"half_life_days": 0.1}}
+    seeds = [*model.SEEDS, (19.8, 45, 20e3)]  # which leaves early
+    time = {"start": "2020-01-01T00:00:00Z", "end": "2020-01-01T01:00:00Z", "record_every": "10min"}
+    tidewright("reference", hour_job(folder, 0, seeds=seeds, physics=physics, time=time), "-o", folder / "0.nc")
+    run, encoding = xr.load_dataset(folder / "0.nc", decode_times=False).drop_encoding(), {}
+    if change == "packed":
+        encoding = {"mass": {"dtype": "i4", "scale_factor": 1e-7, "add_offset": 0.5, "_FillValue": -1}}
+    elif change == "padded":
+        encoding = {name: {"_FillValue": -999.0} for name in ("time", "lon", "lat", "z", "mass")}
+    else:
+        run["mass"] = run.mass.T
+    run.to_netcdf(folder / "1.nc", encoding=encoding) if suffix == "nc" else run.to_zarr(folder / "1.zarr", encoding=encoding)
+    expected, got = (records(hour_job(folder, 1, earlier, physics=physics)) for earlier in ("0.nc", f"1.{suffix}"))
+    np.testing.assert_allclose(got, expected, rtol=1e-6)
+
+
 def test_a_large_release_takes_no_room_in_the_client(folder, cluster):
     tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
     job = hour_job(folder, 1, "0.nc", release=[releases("big")[0] | {"count": 4_000_000_000}], physics=STILL)
