@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** An independent review tried the limit on a cluster, by arithmetic: with the three values of `"atmosphere"` a row counts twice, so 33 million trajectories can go on. That is the room in etcd, more are refused before any upload, and docs/limits.md now says so.
+**Review.** An independent review tried the limit on a cluster, by arithmetic: with the three values of `"atmosphere"` a row counts twice, so only 33 million trajectories could go on, until science-31.

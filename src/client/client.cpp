@@ -85,9 +85,10 @@ Result<JobId> Client::submit(job::Submission submission) {
   }
 
   const JobId id = connection_->random();
-  const std::size_t per_piece = control::seeds_per_piece(submission.job.seeding.columns.size());
+  const std::size_t values = submission.job.seeding.columns.size(),
+                    per_piece = control::seeds_per_piece(values);
   const std::uint64_t rows = submission.job.seeding.listed ? submission.job.seed_rows() : 0;
-  if (const std::uint64_t most = control::seed_pieces_max * per_piece; rows > most) {
+  if (const std::uint64_t most = control::all_seeds_bytes_max / control::seed_bytes(values); rows > most) {
     return bad_input(
         fmt::format("particles: with a file or `from`, each particle has a row, and a cluster takes {} rows "
                     "like these, not "

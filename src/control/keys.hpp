@@ -35,6 +35,7 @@ struct JobRecord {
   // Its state is `deleted`, but only for an upload that seemed unfinished. No node erases anything for that.
   bool dropped = false;
   std::uint64_t definition_bytes = 0;  // 0.4.0 did not count them
+  std::uint64_t seed_bytes = 0;        // nor did 0.5.0 count these
 
   bool is_open() const { return !uploading && status.state == JobState::queued; }
   void fields(auto& visit) {
@@ -45,6 +46,7 @@ struct JobRecord {
     visit(5, outline);
     visit(100, dropped);
     visit(101, definition_bytes);
+    visit(110, seed_bytes);
   }
 };
 

@@ -13,8 +13,9 @@ namespace tidewright::control {
 
 constexpr std::size_t definition_bytes_max = 6 * MiB;
 constexpr std::size_t plain_seeds_per_piece = 16384;
-// Of all jobs together: 1.9 GB. A full etcd would take no write, not even the one that deletes a job.
-constexpr std::size_t seed_pieces_max = 4096;
+// Of all jobs together. A full etcd would take no write, not even the one that deletes a job.
+constexpr std::uint64_t all_seeds_bytes_max = 4 * GiB;
+constexpr std::uint64_t seed_bytes(std::size_t values) { return 32 + 8 * values; }  // in etcd
 // A seed with this many starting values takes the room of this many plain ones, at most.
 constexpr std::size_t seed_weight(std::size_t values) { return 1 + divide_up(values, std::size_t{4}); }
 constexpr std::size_t seeds_per_piece(std::size_t values) {

@@ -1,5 +1,6 @@
 """Going on from a job changes nothing but the time, and no start is outside the air."""
 
+import re
 
 import model_levels as model
 import numpy as np
@@ -229,7 +230,8 @@ def test_a_large_release_takes_no_room_in_the_client(folder, cluster):
     tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
     job = hour_job(folder, 1, "0.nc", release=[releases("big")[0] | {"count": 4_000_000_000}], physics=STILL)
     assert records(job, "--ids", "10:14").source.tolist() == [0] * 4 + [1] * 4
-    assert "rows" in cluster("submit", job, expect=2).stderr
+    most = re.search(r"takes (\d+) rows", cluster("submit", job, expect=2).stderr)
+    assert int(most[1]) >= 2**26
 
 
 def test_a_cluster_takes_thousands_of_releases(folder, cluster):

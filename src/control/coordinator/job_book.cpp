@@ -13,7 +13,8 @@ constexpr std::size_t piece_bytes = 512 * KiB;
 constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
-constexpr std::uint64_t all_definitions_bytes_max = 5 * GiB;  // with the seeds, well within etcd's quota
+constexpr std::uint64_t all_definitions_bytes_max = 5 * GiB;
+constexpr std::uint64_t all_bytes_max = 7 * GiB;  // of definitions and seeds: well within etcd's quota
 constexpr Duration upload_given_up_after = 10min;
 constexpr Duration lacking_after = 500ms, sought_again_after = 2s, miss_forgotten_after = 5s;
 
@@ -50,6 +51,10 @@ job::Job outline_of(const job::Job& job) {
   outline.seeding.releases = {};  // they may be thousands, and the record is written with every change
   outline.seeding.earlier_sources = {};
   return outline;
+}
+
+std::uint64_t seed_bytes_of(const JobRecord& record) {
+  return record.seed_bytes > 0 ? record.seed_bytes : record.seed_pieces * piece_bytes;
 }
 
 auto busy() { return unavailable("etcd is still writing this job"); }
@@ -165,6 +170,27 @@ void JobBook::write(const JobRecord& record, Transaction transaction, Done done)
   });
 }
 
+Result<> JobBook::check_room(JobId id, const JobRecord& record) const {
+  std::uint64_t definitions = record.definition_bytes, seeds = seed_bytes_of(record);
+  for (const auto& [other, each] : entries_) {
+    if (other == id) continue;
+    definitions += each.record.definition_bytes;
+    seeds += seed_bytes_of(each.record);
+  }
+  if (seeds > all_seeds_bytes_max) {
+    return failure(
+        fmt::format("the rows of all jobs' seed files may take {} GiB together: delete a job, or "
+                    "place the particles in the physics' seed()",
+                    all_seeds_bytes_max / GiB));
+  }
+  if (definitions > all_definitions_bytes_max || definitions + seeds > all_bytes_max) {
+    return failure(fmt::format(
+        "all jobs, with their physics, may take {} GiB together, and {} with their seed files: delete some",
+        all_definitions_bytes_max / GiB, all_bytes_max / GiB));
+  }
+  return {};
+}
+
 void JobBook::upload(const ask::UploadSeeds& piece, Done done) {
   const auto entry = entries_.find(piece.job);
   JobRecord record = entry == entries_.end() ? JobRecord{} : entry->second.record;
@@ -172,14 +198,9 @@ void JobBook::upload(const ask::UploadSeeds& piece, Done done) {
   if (piece.piece > record.seed_pieces || !is_well_formed(piece.seeds)) {
     return done(failure("the job's seeds did not all arrive: submit it again"));
   }
-  std::size_t pieces = 0;
-  for (const auto& [id, each] : entries_) pieces += each.record.seed_pieces;
-  if (pieces >= seed_pieces_max) {
-    return done(
-        failure(fmt::format("the seed files of all jobs may have {} rows together: delete a job, or "
-                            "place the particles in the physics' seed()",
-                            seed_pieces_max * plain_seeds_per_piece)));
-  }
+  const std::size_t values = piece.seeds.empty() ? 0 : piece.seeds.front().values.size();
+  record.seed_bytes += piece.seeds.size() * seed_bytes(values);
+  if (Result<> room = check_room(piece.job, record); !room) return done(room);
   record.status.id = piece.job;
   ++record.seed_pieces;
   write(record, {.put = {{keys::seeds(piece.job, piece.piece), wire::encode(piece.seeds)}}}, std::move(done));
@@ -202,13 +223,8 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
   if (definition->size() > definition_bytes_max) {
     return done(tl::unexpected(definition_too_large()));
   }
-  std::uint64_t total_bytes = definition->size();
-  for (const auto& [other, each] : entries_) total_bytes += other == id ? 0 : each.record.definition_bytes;
-  if (total_bytes > all_definitions_bytes_max) {
-    return done(failure(fmt::format("all jobs, with their physics, may take {} GiB together: delete some",
-                                    all_definitions_bytes_max / GiB)));
-  }
   record.definition_bytes = definition->size();
+  if (Result<> room = check_room(id, record); !room) return done(room);
 
   record.status = {.id = id,
                    .name = job.name.substr(0, 200),

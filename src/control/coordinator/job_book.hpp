@@ -62,6 +62,7 @@ class JobBook {
   };
   using Transaction = platform::Registry::Transaction;
 
+  Result<> check_room(JobId id, const JobRecord& record) const;  // in etcd, if the job had this record
   void load_records();
   void take(const platform::Registry::Entry& stored);
   void read_again(JobId id);

@@ -112,18 +112,46 @@ TEST(Jobs, AClientThatSleptThroughItsUploadIsNotToldThatItsJobWasTaken) {
 }
 
 // A full etcd takes no write, not even the one that would delete a job.
+// As if an earlier coordinator had written it.
+void plant(Cluster& cluster, const JobRecord& record) {
+  const NodeId coordinator = cluster.view().coordinator;
+  cluster.nodes[coordinator].machine->kill();
+  ASSERT_TRUE(
+      cluster.world.registry.commit({.put = {{keys::record(record.status.id), stored::encode(record)}}}));
+  cluster.start(coordinator);
+}
+
 TEST(Jobs, SeedsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
+  constexpr std::uint64_t rows = 1 << 26;  // as docs/limits.md has it
+  const job::Seed row{.values = std::vector<double>(4)};
+  const std::uint64_t row_bytes = wire::encode(row).size();
   Cluster cluster(2);
-  const auto upload = [&](JobId id, std::uint32_t piece) {
-    return accepted(cluster.ask(ask::UploadSeeds{id, piece, std::vector<job::Seed>(4)}));
+  const auto upload = [&](JobId id, std::uint32_t piece, std::size_t count) {
+    return accepted(cluster.ask(ask::UploadSeeds{id, piece, std::vector(count, row)}));
   };
   job::Job job = Cluster::make_job(1, 1);
   job.seeding.listed = true;
-  ASSERT_TRUE(upload(1, 0) && accepted(cluster.ask(ask::Submit{1, job})));
-  for (std::uint32_t piece = 0; piece < 4095; ++piece) ASSERT_TRUE(upload(2, piece));
-  EXPECT_FALSE(upload(2, 4095));
+  job.seeding.columns = {"a", "b", "c", "d"};
+  ASSERT_TRUE(upload(1, 0, 4) && accepted(cluster.ask(ask::Submit{1, job})));
+  plant(cluster, {.status = {.id = 2}, .seed_pieces = 8190, .seed_bytes = (rows - 100) * row_bytes});
+  ASSERT_TRUE(upload(2, 8190, 96));
+  EXPECT_FALSE(upload(2, 8191, 1));
   ASSERT_TRUE(accepted(cluster.ask(ask::Delete{1})));
-  EXPECT_TRUE(upload(2, 4095));
+  EXPECT_TRUE(upload(2, 8191, 4));
+  EXPECT_FALSE(upload(3, 0, 1));
+}
+
+TEST(Jobs, SeedsOfEarlierVersionsAndDefinitionsShareTheRegistry) {
+  Cluster cluster(2);
+  plant(cluster, {.status = {.id = 1}, .seed_pieces = 4096, .definition_bytes = 5 * GiB});
+  const Answer answer = cluster.ask(ask::UploadSeeds{2, 0, {job::Seed{}}});
+  EXPECT_NE(std::get<Error>(answer).message.find("with their seed files"), std::string::npos);
+}
+
+TEST(Jobs, ASmallSeedFileTakesLittleRoom) {
+  Cluster cluster(2);
+  for (JobId id = 1; id <= 4200; ++id)
+    ASSERT_TRUE(accepted(cluster.ask(ask::UploadSeeds{id, 0, {job::Seed{}}})));
 }
 
 TEST(Jobs, DefinitionsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
