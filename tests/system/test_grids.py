@@ -192,6 +192,26 @@ def test_what_is_derived(backward):
     assert derived("low", "concentration").units == "m-3"
 
 
+@pytest.mark.parametrize(("vertical", "edges"), [("z", [45e3, 55e3]), ("height", [4e3, 7e3])])
+def test_a_mixing_ratio_in_ppm(tmp_path, vertical, edges):
+    """A million tonnes of CO2 rest at 500 hPa, in air of 250 K."""
+    calm = {name: 0 * model.VALUES[name] for name in "uvwt"}
+    model.write_cf(tmp_path / "winds.nc", names=list(model.VALUES), values=calm | {"t": calm["t"] + 250})
+    job = model.write_job(
+        tmp_path,
+        field={"temperature": "t"},
+        particles={"file": None},
+        release=[{"name": "puff", "place": [3, 42, 50e3], "mass": 1e9, "count": 4}],
+        physics={"name": "atmosphere", "parameters": {"horizontal_diffusivity": 0, "vertical_diffusivity": 0}},
+        grid=[{"name": "co2", "x": [2, 4, 1], "y": [41, 43, 1], "z": edges, "vertical": vertical, "weight": "mass", "every": "4h"}],
+    )
+    area = model.RADIUS**2 * np.radians(2) * (np.sin(np.radians(43)) - np.sin(np.radians(41)))
+    air_kg = area * (10e3 / GRAVITY if vertical == "z" else 3e3 * 50e3 / (GAS * 250))
+    ratio = grid_of(job, "co2", "--as=mixing-ratio", "--molar-mass=44.01").mixing_ratio
+    assert ratio.units == "ppm"
+    assert ratio.values.ravel() == pytest.approx([1e6 * (1e9 / 44.01) / (air_kg / 28.9644)] * 2, rel=1e-5)
+
+
 def test_cdo_and_plot_take_it(backward, tmp_path):
     out = tmp_path / "grid.nc"
     tidewright("reference", backward, "--grid", "high", "-o", out)

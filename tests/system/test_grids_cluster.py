@@ -8,7 +8,7 @@ import signal
 import pytest
 import tidewright as tw
 import xarray as xr
-from harness import tidewright, until
+from harness import tidewright, until, write_job
 from test_grids import PLAIN, WEIGHED, smoke_job
 
 FINE = WEIGHED | {"x": [0, 1, 64], "y": [0, 1, 64]}
@@ -44,6 +44,17 @@ def test_a_weight_that_would_overflow_fails_the_job(cluster, tmp_path):
     job_id = cluster.submit(smoke_job(tmp_path, parameters={"scale": 1e290}))
     assert "overflow" in cluster("wait", job_id, expect=1).stderr
     assert "not done" in cluster("export", job_id, "--grid", "smoke", "-o", tmp_path / "a.nc", expect=1).stderr
+
+
+def test_a_sum_shard_with_too_many_cells_fails_the_job_and_its_remedy_works(start_cluster, tmp_path):
+    """Nearly each of 1.3 million steps is in a cell of its own, and all are in one leg."""
+    job = write_job(tmp_path, particles={"count": 13_000}, time={"end": 1.0}, tuning={"leg_steps": 100})
+    job.write_text(job.read_text() + '[[grid]]\nname = "g"\nx = [0, 2, 2000]\ny = [0, 1, 1000]\nevery = 0.1\n')
+    cluster = start_cluster(2)
+    job_id = cluster.submit(job, "--set=tuning.sum_parts=1")
+    assert "tuning.sum_parts" in cluster("wait", job_id, expect=1).stderr
+    assert "not done" in cluster("export", job_id, "--grid", "g", "-o", tmp_path / "a.nc", expect=1).stderr
+    assert cluster.wait(cluster.submit(job, "--set=tuning.sum_parts=2"))["state"] == "done"
 
 
 def test_nodes_are_lost_and_then_their_disks(start_cluster, tmp_path):
