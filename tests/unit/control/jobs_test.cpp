@@ -111,7 +111,6 @@ TEST(Jobs, AClientThatSleptThroughItsUploadIsNotToldThatItsJobWasTaken) {
   EXPECT_FALSE(accepted(cluster.ask(ask::Submit{1, job})));
 }
 
-// A full etcd takes no write, not even the one that would delete a job.
 // As if an earlier coordinator had written it.
 void plant(Cluster& cluster, const JobRecord& record) {
   const NodeId coordinator = cluster.view().coordinator;
@@ -121,6 +120,7 @@ void plant(Cluster& cluster, const JobRecord& record) {
   cluster.start(coordinator);
 }
 
+// A full etcd takes no write, not even the one that would delete a job.
 TEST(Jobs, SeedsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted) {
   constexpr std::uint64_t rows = 1 << 26;  // as docs/limits.md has it
   const job::Seed row{.values = std::vector<double>(4)};
