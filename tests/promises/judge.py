@@ -18,7 +18,10 @@ STATUS_KEYS = """id name submitted_at elapsed_s state reason trajectories finish
     steps steps_repeated hops messages wire_bytes field_bytes field_bytes_loaded source_bytes_read digest""".split()
 ENDINGS = ["reached_end", "stopped", "left_domain", "missing_data"]
 # The promises that a kind of job or fault puts to the test. They are named beside the one that broke.
-KIND_TESTS = {"python": [74, 81], "unequal": [22, 74], "stream": [22], "members": [22], "crowd": [9, 23], "heavy": [81]}
+KIND_TESTS = {"python": [74, 81], "unequal": [22, 74], "stream": [22], "members": [22], "crowd": [9, 23], "heavy": [81],
+              "served": [97, 99], "served_zarr": [96, 97, 99], "served_sea": [99, 104], "sea": [104], "sea_zarr": [104], "arctic": [104],
+              "mapped": [100, 104], "flat": [100], "knots": [100], "level": [100], "still": [100]}
+NEWS_SPREADS = 10  # seconds after which a submit, a cancel or a delete must outlive all of etcd's disks
 
 
 class Answer:
@@ -33,6 +36,11 @@ class Answer:
         place = np.arange(len(rows)) - np.repeat(np.cumsum(whole) - whole, whole)
         return observe.hash_of(rows[place < np.repeat(counts, whole)])
 
+    def reaches(self, until, got):
+        """Whether an export of all trajectories, forward in time, has every record from before then."""
+        needed = np.add.reduceat(self.rows[:, 1] < until - self.step / 2, self.starts[:-1], dtype=int)
+        return "counts" in (got or {}) and bool((observe.unpack(got["counts"]) >= needed).all())
+
     @cached_property
     def steps(self):
         return int(np.rint(np.abs(self.rows[self.starts[1:] - 1, 1] - self.rows[self.starts[:-1], 1]) / self.step).sum())
@@ -43,6 +51,7 @@ class Job:
         self.kind, self.tuning, self.born = event["kind"], event["tuning"], event["began"]
         self.acknowledged = self.done = self.cancelled = self.deleted = self.cancel_tried = self.delete_tried = NEVER
         self.stored, self.unfinished_at, self.size = None, self.born, None
+        self.forgotten = False  # with all of etcd's disks, before it was done
 
 
 class Judge:
@@ -52,6 +61,7 @@ class Judge:
         self.hosts, self.troubles, self.counted_for = [], [], defaultdict(set)
         self.calm_since = NEVER  # since when all has been healed, and the cluster has said so
         self.rot_at = self.loss_at = self.loss_known_at = -NEVER  # silent damage; disks lost in the open
+        self.etcd_lost_at = -NEVER
 
     def complain(self, promises, what, event):
         job = self.jobs.get(event.get("job"))
@@ -60,7 +70,7 @@ class Judge:
                             "said": event.get("err", "")[-300:].strip()})
 
     def take(self, event):
-        self.counts[event["op"] + (" " + event["what"] if event["op"] == "fault" else "")] += 1
+        self.counts[event["op"] + (" " + event["what"] if event["op"] in ("fault", "round") else "")] += 1
         job = self.jobs.get(event.get("job"))
         if "began" in event:
             self.on_request(event, job)
@@ -88,6 +98,10 @@ class Judge:
             self.rot_at = event["t"]
         if event.get("harm") == "loss":
             self.loss_at, self.loss_known_at = event["t"], NEVER
+        if event.get("harm") == "etcd":
+            self.etcd_lost_at = event["t"]
+            for job in self.jobs.values():
+                job.cancelled, job.deleted = (NEVER if at > event["t"] - NEWS_SPREADS else at for at in (job.cancelled, job.deleted))
 
     def on_settled(self, event, _):
         self.calm_since = min(self.calm_since, event["t"])
@@ -107,6 +121,9 @@ class Judge:
         if event["peak_mib"] > bound:
             self.complain([55], f"node {event['node']} with {sizes} peaked at {event['peak_mib']} MiB", event)
 
+    def on_store(self, event, _):
+        self.counts.update({"store " + way: count for way, count in event["answers"].items()})
+
     def on_leftovers(self, event, _):
         if event["files"]:
             self.complain([45], f"files of deleted jobs are still there: {event['files'][:3]}", event)
@@ -116,7 +133,11 @@ class Judge:
     def on_request(self, event, job):
         if (event["rc"] not in (0, 1, 2) and not event["killed"]) or re.search("Sanitizer|runtime error:", event["err"]):
             self.complain([14], f"{event['op']} ended with {event['rc']}", event)
-        if job and job.acknowledged < event["began"] and job.delete_tried == NEVER and "there is no job" in event["err"]:
+        is_denied = job and "there is no job" in event["err"]
+        if is_denied and job.done == NEVER and job.born < self.etcd_lost_at < job.acknowledged + NEWS_SPREADS:
+            self.counts["new jobs lost with all of etcd"] += not job.forgotten and job.delete_tried == NEVER
+            job.forgotten = True
+        elif is_denied and job.acknowledged < event["began"] and job.delete_tried == NEVER:
             self.complain([27, 39], f"{event['op']} was told that there is no such job", event)
         if job and job.deleted < event["began"] and event["rc"] == 0 and self.is_calm(event) and event["op"] != "delete":
             self.complain([45], f"{event['op']} succeeded after delete", event)
@@ -146,12 +167,13 @@ class Judge:
 
     def on_cancel(self, event, job):
         if event["rc"] == 0:
-            job.cancelled = min(job.cancelled, event["t"])
+            if event["began"] > self.etcd_lost_at:
+                job.cancelled = min(job.cancelled, event["t"])
             if job.done < NEVER:
                 self.complain([44, 46], "a job that had been done was cancelled", event)
 
     def on_delete(self, event, job):
-        if event["rc"] == 0:
+        if event["rc"] == 0 and event["began"] > self.etcd_lost_at:
             job.deleted = min(job.deleted, event["t"])
 
     def note_done(self, event, job):
@@ -270,8 +292,10 @@ class Judge:
             self.complain([59], "an unfinished job was exported without --partial", event)
         if complete and end - first == answer.trajectories and event["op"] == "export" and got["digest"] != answer.digest:
             self.complain([2, 58], "an export's digest is not the reference's", event)
-        if not complete and job.done < event["began"] and self.is_calm(event):
-            self.complain([29], "a done job was exported as prefixes", event)
+        if not complete and not whole.all() and got["digest"] == answer.digest:
+            self.complain([5, 60], f"{event['op']} gives prefixes the digest of the whole job", event)
+        if not complete and job.done < event["began"]:
+            self.complain([29, 30], "a done job was exported as prefixes", event)
 
     def on_dataset(self, event, job):
         self.on_export(event, job)

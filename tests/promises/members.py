@@ -1,0 +1,88 @@
+"""What befalls the folders of etcd's members, which lie in DATA/etcd."""
+
+import base64
+import contextlib
+import http.client
+import json
+import os
+import shutil
+import ssl
+from concurrent.futures import ThreadPoolExecutor
+
+from lab import PORT, shell
+
+DATABASE = "etcd/data/member/snap/db"
+
+
+def caller(node):
+    """A way to call the member, with the certificate that its node gave it."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.load_cert_chain(node.data / "etcd/certificate.pem", node.data / "etcd/key.pem")
+    connection = http.client.HTTPSConnection(node.ip, PORT + 1000, context=context, timeout=10)
+
+    def call(path, **body):
+        connection.request("POST", "/v3/" + path, json.dumps(body))
+        return json.load(connection.getresponse())
+
+    return call
+
+
+def leads(node):
+    with contextlib.suppress(OSError, KeyError, ValueError, http.client.HTTPException):
+        status = caller(node)("maintenance/status")
+        return status["leader"] == status["header"]["member_id"]
+
+
+def age(node):
+    """Makes the writes of an idle hour, after which a member that rejoins is sent the leader's database as a file."""
+    key = base64.b64encode(b"scratch").decode()
+
+    def write(_):
+        with contextlib.suppress(OSError, ValueError, http.client.HTTPException):
+            call = caller(node)
+            for _ in range(200):
+                call("kv/put", key=key, value=key)
+            call("kv/deleterange", key=key)
+
+    with ThreadPoolExecutor(40) as pool:
+        list(pool.map(write, range(40)))
+
+
+def save(node, copy):
+    shutil.rmtree(copy, ignore_errors=True)
+    shell(f"cp -a --sparse=always {node.data}/etcd {copy}")
+
+
+def replace(node, copy=None):
+    """With a copy that was saved, or with nothing."""
+    shutil.rmtree(node.data / "etcd", ignore_errors=True)
+    if copy:
+        shell(f"cp -a --sparse=always {copy} {node.data}/etcd")
+
+
+def flip(file, places, dice):
+    bit = 1 << dice.randrange(8)
+    with open(file, "r+b", buffering=0) as opened:
+        for at in places:
+            os.pwrite(opened.fileno(), bytes(byte ^ bit for byte in os.pread(opened.fileno(), 1, at)), at)
+
+
+def damage(node, way, job, dice):
+    """`key` and `value` hit that job's record, wherever the database has it. The other ways hit anything."""
+    database, key = node.data / DATABASE, f"jobs/{job}".encode()
+    if way in ("key", "value"):
+        data, at, found = database.read_bytes(), -1, []
+        while (at := data.find(key, at + 1)) >= 0:
+            found.append(at)
+        beyond = dice.randrange(len(key)) if way == "key" else len(key) + dice.randint(16, 50)
+        return flip(database, [at + beyond for at in found], dice)
+    files = sorted(file for file in (node.data / "etcd/data").rglob("*") if file.is_file() and file.suffix != ".tmp")
+    file = dice.choice({"database": [database], "log": [file for file in files if file.suffix == ".wal"]}.get(way, files))
+    used = len(file.read_bytes().rstrip(b"\0"))
+    if way == "remove":
+        file.unlink()
+    elif way == "truncate":
+        os.truncate(file, dice.randint(0, used))
+    else:
+        flip(file, dice.sample(range(used), min(used, dice.choice([1, 30, 300]))), dice)
