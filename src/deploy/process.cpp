@@ -145,9 +145,10 @@ bool Process::exists() {
   ::waitpid(pid_, nullptr, WNOHANG);  // in case it is our child
   const std::string status = proc_file(pid_, "status");
   // The first thread shows as a zombie while the others still hold files and ports.
-  if (status.empty() || (field_in(status, "State").starts_with('Z') && field_in(status, "Threads") == "1")) {
+  const bool is_zombie = field_in(status, "State").starts_with('Z') && field_in(status, "Threads") == "1";
+  // The file cannot be read either while we are out of descriptors.
+  if (is_zombie || (status.empty() && ::kill(pid_, 0) != 0))
     ::waitpid(std::exchange(pid_, 0), nullptr, WNOHANG);
-  }
   return pid_ != 0;
 }
 

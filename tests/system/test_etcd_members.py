@@ -2,6 +2,7 @@
 
 import os
 import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -101,6 +102,19 @@ def test_another_clusters_folder_is_refused(members, job, labelled):
     cluster.kill([0])
     swap(cluster.etcd_folder(0), earlier.etcd_folder(0))
     assert cluster.start_all().reads(done[0]) == done
+
+
+def test_a_node_that_was_out_of_descriptors_still_knows_its_member(members, job):
+    cluster = members(3).start_all()
+    done, pid = cluster.traced(job), cluster.processes[0].pid
+    usual = resource.prlimit(pid, resource.RLIMIT_NOFILE)
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, usual[1]))
+    until(lambda: "Too many open files" in cluster.log(0), "it has noticed")
+    time.sleep(3)  # for it to look at its member
+    resource.prlimit(pid, resource.RLIMIT_NOFILE, usual)
+    assert not re.search("member, process .* has stopped", cluster.log(0))
+    until(lambda: not any(node["etcd_fault"] for node in cluster.status()["nodes"]), "all members are known to vote")
+    assert cluster.reads(done[0]) == done
 
 
 def test_true_folders_outlast_a_start_on_empty_ones(members, job):
