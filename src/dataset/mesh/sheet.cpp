@@ -185,7 +185,9 @@ void unrotate(Sheet& sheet, const std::vector<double>& pole) {
                cosine = maths::cos(pole_latitude * maths::degree);
   for (MeshPoint& point : sheet.points) {
     const Vec v = in_space({point.x - pole[2], point.y});
-    point = on_sphere({sine * v[0] - cosine * v[2], v[1], cosine * v[0] + sine * v[2]});
+    // If both poles are true ones, rounding must not decide the longitudes of a row that lies there.
+    const double tilt = std::abs(pole_latitude) == 90 && std::abs(point.y) == 90 ? 0 : cosine;
+    point = on_sphere({sine * v[0] - tilt * v[2], v[1], tilt * v[0] + sine * v[2]});
     point.x = std::remainder(point.x + pole_longitude + 180, 360);
   }
   sheet.origin += fmt::format(", about a pole at {}, {}", pole_longitude, pole_latitude);

@@ -163,21 +163,51 @@ class AGrid final : public Curvilinear {
   // East at one corner is not east at the next, so each is turned to the position's own before they are
   // mixed.
   Vec blend_near_pole(const Location& place, const Vec& position, auto own_wind) const {
+    const auto turned_wind = [&](int i, int j) {
+      const Vec own = own_wind(i, j);
+      const double longitude = locator().point(locator().wrapped(place.i + i), place.j + j)[0];
+      const double angle = (longitude - position[0]) * std::copysign(maths::degree, position[1]);
+      const double cosine = maths::cos(angle), sine = maths::sin(angle);
+      return Vec{cosine * own[0] - sine * own[1], sine * own[0] + cosine * own[1], own[2]};
+    };
     Vec sum{};
     for (int corner = 0; corner < 4; ++corner) {
       const int i = corner % 2, j = corner / 2;
       const double weight =
           (i ? place.parts[0] : 1 - place.parts[0]) * (j ? place.parts[1] : 1 - place.parts[1]);
       if (weight == 0) continue;
-      const Vec own = own_wind(i, j);
-      const double angle = (locator().point(place.i + i, place.j + j)[0] - position[0]) *
-                           std::copysign(maths::degree, position[1]);
-      const double cosine = maths::cos(angle), sine = maths::sin(angle);
-      sum[0] += weight * (cosine * own[0] - sine * own[1]);
-      sum[1] += weight * (sine * own[0] + cosine * own[1]);
-      sum[2] += weight * own[2];
+      Vec wind = turned_wind(i, j);
+      if (has_no_east(place.i + i, place.j + j)) wind = from_neighbours(place, i, j, wind, turned_wind);
+      for (int a = 0; a < 3; ++a) sum[a] += weight * wind[a];
     }
     return sum;
+  }
+
+  // At a pole, only the longitude that the files give a point says which way east is. A map gives none, and
+  // the two halves of a fold may each give another.
+  bool has_no_east(std::int32_t i, std::int32_t j) const {
+    const MeshSource& source = field_.mesh->source;
+    const auto from_pole = [&](std::int32_t row) { return 90 - std::abs(locator().point(i, row)[1]); };
+    if (source.closed_fold && j > 0 && j + source.closed_fold->rows_back >= field_.axes[1].cells())
+      return from_pole(j) < 0.1 * from_pole(j - 1);
+    return (!source.map.empty() || (!source.pole.empty() && std::abs(source.pole[1]) < 90)) &&
+           from_pole(j) < 1e-4;
+  }
+
+  // The mean of those that face each other across corner (i, j). If there are none, its own wind must do.
+  Vec from_neighbours(const Location& place, int i, int j, const Vec& own, auto wind_at_corner) const {
+    const std::array point = {place.i + i, place.j + j};
+    Vec sum{};
+    int count = 0;
+    for (int a = 0; a < 2; ++a) {
+      if (field_.axes[a].period == 0 && (point[a] == 0 || point[a] == field_.axes[a].cells())) continue;
+      const Vec before = wind_at_corner(i - (1 - a), j - a), after = wind_at_corner(i + (1 - a), j + a);
+      if (!are_finite(before[0] + before[1], after[0], after[1])) continue;
+      for (int c = 0; c < 2; ++c) sum[c] += before[c] + after[c];
+      count += 2;
+    }
+    const bool is_moving = std::abs(own[0]) + std::abs(own[1]) > 0;  // land stays land
+    return count > 0 && is_moving ? Vec{sum[0] / count, sum[1] / count, own[2]} : own;
   }
 };
 
