@@ -16,4 +16,4 @@ a fold are made to meet exactly.
 **Cost.** The stored mesh has three new members, so 0.4.0 cannot read a job on a mesh that this version stored. A turned mesh has other bits.
 
 **Review.** An independent review tried rings that go round along y. Those that repeat their first row keep their bits. Those that do not, with winds
-along the grid, are refused even if no particle reaches the seam, so the refusal now says to repeat it.
+along the grid, were refused even if no particle reached the seam, until ocean-25.

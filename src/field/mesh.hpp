@@ -61,6 +61,9 @@ struct MeshSource {
   // last.
   std::optional<std::int32_t> fold;
   std::optional<ClosedFold> closed_fold;
+  bool repeats_first_row = false;  // after the last, if it goes round along y and lacks the cells between
+
+  bool has_added_row() const { return fold || repeats_first_row; }
 
   void fields(auto& visit) {
     visit(1, arrays);
@@ -74,6 +77,7 @@ struct MeshSource {
     visit(9, swaps_axes);
     visit(10, reverses_rows);
     visit(11, closed_fold);
+    visit(12, repeats_first_row);
   }
 };
 

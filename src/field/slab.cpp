@@ -26,12 +26,15 @@ std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int
   const Offsets offsets = field.variables[variable].offsets.value_or(Offsets{});
   const auto n = static_cast<std::int32_t>(axis.points.size());
   const std::int32_t begin = a == 0 ? offsets.first_column : 0, own_length = length(field, variable, a);
-  const bool has_added_row = a == 1 && field.mesh && field.mesh->source.fold;
-  const std::int32_t end = axis.period > 0 ? begin + n : has_added_row ? n - 1 : own_length;
+  const bool has_added_row = a == 1 && field.mesh && field.mesh->source.has_added_row();
+  const bool goes_round = axis.period > 0 || (has_added_row && field.mesh->source.repeats_first_row);
+  const std::int32_t count = has_added_row ? n - 1 : n;
+  const std::int32_t end = goes_round || has_added_row ? begin + count : own_length;
   std::vector<Span> spans;
   for (std::int32_t place = 0; place < box.size[a]; place += spans.back().size) {
     const std::int32_t shifted = box.first[a] + place + offsets.shifts[a];
-    const std::int32_t point = axis.period > 0 ? begin + (shifted % n + n) % n : std::min(shifted, end - 1);
+    const std::int32_t point =
+        goes_round ? begin + (shifted % count + count) % count : std::min(shifted, end - 1);
     const std::int32_t in_file = axis.reversed ? own_length - 1 - point : point;
     const std::int32_t in_slab = in_file % slab_size;
     const std::int32_t to_slab_end = axis.reversed ? in_slab + 1 : slab_size - in_slab;

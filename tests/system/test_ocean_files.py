@@ -20,11 +20,12 @@ from ocean_files import (
     saved,
     seeds_through,
     tripolar,
+    turned,
     vectors,
     write_job,
     write_nemo,
 )
-from test_ocean import A_GRID_KM, C_GRID_KM, IN_PATCH, OVER_FOLD, axis, refused
+from test_ocean import A_GRID_KM, C_GRID_KM, IN_PATCH, OVER_FOLD, OVER_POLE, axis, refused
 from wind_files import traced
 
 YX = ("y", "x")
@@ -332,3 +333,20 @@ def test_axes_that_make_too_large_a_mesh_are_refused(tmp_path, points):
         for name, along in zip(("lon", "lat"), ("xi_rho", "eta_rho") if points == "rho" else ("xi_u", "eta_v"), strict=True):
             file.createVariable(f"{name}_{points}", "f8", (along,))[:] = np.arange(len(file.dimensions[along])) / 200
     refused(tmp_path, {"files": ["sea.nc"]}, "too many for a mesh")
+
+
+def test_a_pole_that_leaves_no_doubt_needs_no_key(tmp_path):
+    """It moves nothing, or the other axis says that it is rotated."""
+    unmoved = (), 0, POLE[2] | {"grid_north_pole_longitude": 180.0, "grid_north_pole_latitude": 90.0}
+    assert error_km(tmp_path, saved(tmp_path, on_axes().assign(pole=unmoved)), ON_AXES) < A_GRID_KM
+    rotated = lambda i, j: turned(turned(vectors(i - 40, j - 35), [0, -np.radians(10), 0]), [0, 0, np.radians(56.7)])
+    sea = a_grid(rotated, 80, 70, False).drop_vars(["lon", "lat"]).rename(x="lon", y="lat").assign(pole=POLE)
+    sea["lon"], sea["lat"] = axis("lon", range(-40, 40), "degrees"), axis("lat", range(-35, 35), "degrees", standard_name="grid_latitude")
+    assert error_km(tmp_path, saved(tmp_path, sea), seeds_through(rotated, (15, 65), (15, 55))) < A_GRID_KM
+
+
+def test_a_pole_that_moves_nothing_keeps_the_winds_at_the_true_one(tmp_path):
+    unmoved = (), 0, POLE[2] | {"grid_north_pole_longitude": 180.0, "grid_north_pole_latitude": 90.0}
+    sea = a_grid(lambda i, j: vectors(2 * i, 60 + j), 180, 31, False).drop_vars(["lon", "lat"]).assign(pole=unmoved)
+    sea["x"], sea["y"] = axis("x", range(0, 360, 2), "degrees", standard_name="grid_longitude"), axis("y", range(60, 91), "degrees", standard_name="grid_latitude")
+    assert error_km(tmp_path, saved(tmp_path, sea), OVER_POLE) < A_GRID_KM

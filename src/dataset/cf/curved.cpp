@@ -194,6 +194,15 @@ bool is_called_rotated(const Array& axis) {
          has_any_of(axis.name + axis.text("long_name"), {"rlon", "rotated"});
 }
 
+bool is_called_rotated_latitude(const Array* axis) {
+  return axis && (axis->text("standard_name") == "grid_latitude" ||
+                  has_any_of(axis->name + axis->text("long_name"), {"rlat", "rotated"}));
+}
+
+bool moves_nothing(const std::vector<double>& pole) {
+  return !pole.empty() && pole[1] == 90 && std::remainder(pole[0] + 180 - pole[2], 360) == 0;
+}
+
 // Regridding leaves a rotated pole in the file, and often its name on the variables. Says whether the axes
 // are true longitudes and latitudes all the same.
 Result<bool> has_stale_pole(const Variable& variable, const std::string& units, const Curved& curved) {
@@ -213,6 +222,8 @@ Result<bool> has_stale_pole(const Variable& variable, const std::string& units, 
   if (!is_called_true && !(is_named ? is_east && is_lon : is_east || is_lon)) return false;
   if (variable.request().ignore_projection || curved.mapping == "latitude_longitude") return true;
   if (!variable.request().coordinates.empty() || !find_sheets(variable, x).empty()) return false;
+  if (moves_nothing(curved.pole) || (!is_called_true && is_called_rotated_latitude(variable.coordinate(y))))
+    return false;
   return variable.refuse(fmt::format(
       R"(the file has a rotated pole, but "{}" seems to be a true longitude; if it is, set [field] projection = )"
       R"("ignore", and if not, give it the standard_name "grid_longitude")",
@@ -303,6 +314,8 @@ Result<std::optional<Curved>> find_curved(const Variable& variable) {
 
   const Result<std::string> projection = find_projection(variable, units);
   curved.projection = projection.value_or("");
+  curved.says_which_is_x =
+      variable.role_of(*variable.dimension(x)) == x || variable.role_of(*variable.dimension(y)) == y;
   const std::vector<const Array*> longitudes = find_sheets(variable, x), latitudes = find_sheets(variable, y);
   if (!longitudes.empty() && !latitudes.empty() && longitudes[0] != latitudes[0]) {
     curved.longitudes = longitudes[0]->name;

@@ -10,11 +10,12 @@ struct Curved {
   std::string longitudes, latitudes;  // arrays of the same file that span the grid; both empty if it has none
   std::string
       rival;  // another that it names, and that has other values. Then it is not known which are its own
-  std::vector<double> samples;  // of those, by which grids are told apart without reading them whole
-  std::string mapping;          // CF's name for the projection, if any
-  std::vector<double> pole;     // as in field::MeshSource, if the file gives a rotated one
-  std::string projection;       // a map's, for PROJ, if the file or the job says enough
-  bool is_map = false;          // its own axes are in metres
+  std::vector<double> samples;   // of those, by which grids are told apart without reading them whole
+  std::string mapping;           // CF's name for the projection, if any
+  std::vector<double> pole;      // as in field::MeshSource, if the file gives a rotated one
+  std::string projection;        // a map's, for PROJ, if the file or the job says enough
+  bool is_map = false;           // its own axes are in metres
+  bool says_which_is_x = false;  // by more than the order of its dimensions
   // If the file follows SGRID: its coordinates, and the variable's padding along x and y, or none at the
   // nodes.
   struct Sgrid {

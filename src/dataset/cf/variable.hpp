@@ -42,6 +42,7 @@ class Variable {
 
   std::string units_of(const Array& array) const;
   Role role_of(const Array& coordinate) const;
+  Role role_of(const Dimension& dimension) const;  // as far as the file says
   bool is_forecast_period(const Array& coordinate) const;
   // Unpacked. It refuses missing values.
   Result<std::vector<double>> values_of(const Array& coordinate) const;
@@ -53,7 +54,6 @@ class Variable {
 
  private:
   const Array* coordinate_of(const Dimension& dimension) const;
-  Role role_of(const Dimension& dimension) const;
   void assign(Role role, int d);
 
   Means means_;

@@ -274,13 +274,8 @@ class MeshFinder {
   Result<bool> close_seam_and_fold(Sheet& sheet, Winds winds) const {
     if (!trim_seam(sheet)) {
       const std::optional<bool> is_closed = find_seam_along_y(sheet);
-      if (!is_closed || (*is_closed && winds != Winds::east_and_north)) return false;
-      if (winds != Winds::east_and_north)
-        return u_.refuse(fmt::format(
-            R"(its grid goes round along "{}", so it is in doubt which dimension is x; put them in the )"
-            R"(model's own order, or give their coordinates the `axis` "X" and "Y", or if they are right, )"
-            "repeat the first row after the last",
-            u_.dimension_names[1]));
+      if (!is_closed) return false;
+      if (winds != Winds::east_and_north) return close_along_y(sheet, *is_closed).map([] { return false; });
       swap_axes(sheet);
       if (!trim_seam(sheet)) return false;
     }
@@ -297,8 +292,21 @@ class MeshFinder {
       return u_.refuse(
           "its grid is tripolar, but does not close along the fold; add the row across the fold, or "
           "correct [field] coordinates or staggering");
-    join_fold(sheet);
     return true;
+  }
+
+  // With winds along the grid, x and y stay as the files have them.
+  Result<> close_along_y(Sheet& sheet, bool is_closed) const {
+    if (u_.curved && !u_.curved->says_which_is_x && is_an_ocean_along_y(sheet, is_closed))
+      return u_.refuse(fmt::format(
+          R"(its grid goes round the globe along "{}", so it is in doubt which dimension is x; put them in )"
+          R"(the model's own order, or give their coordinates the `axis` "X" and "Y")",
+          u_.dimension_names[1]));
+    sheet.source.repeats_first_row =
+        !is_closed && std::ranges::all_of(surveys_, [&](const std::optional<Survey>& survey) {
+          return std::cmp_greater_equal(length(*survey, 1), sheet.rows);
+        });
+    return {};
   }
 
   Result<> make_grid(Sheet& sheet, Winds winds) {
@@ -306,6 +314,7 @@ class MeshFinder {
     const bool on_sphere = sheet.units.empty();
     const Result<bool> closed = close_seam_and_fold(sheet, winds);
     TW_TRY(closed);
+    join_edges(sheet);
     const bool is_periodic = *closed;
     for (field::Layout& layout : field_.files.layouts) {
       if (!sheet.source.swaps_axes) break;

@@ -6,6 +6,7 @@ namespace tidewright::dataset {
 namespace {
 
 constexpr double same_point = 0.02;  // of a cell
+constexpr double on_fold = 0.25;     // likewise. Rows that stop short of a fold are a whole cell apart
 constexpr std::size_t end_rows = 8;  // enough to tell a seam or a fold
 
 // From a point of the last row to the nearest in some row that is not a neighbour by its number.
@@ -33,6 +34,50 @@ bool mostly_below(double limit, std::size_t count, auto ratio_at) {
     above += ratio >= limit ? 1 : 0;
   }
   return below > 3 * above;
+}
+
+std::size_t mirror(const Sheet& sheet, std::size_t column_sum, std::size_t i) {
+  return (column_sum + sheet.columns - i) % sheet.columns;
+}
+
+// What most of the probes in a row say of a fold, leaving out those that are missing.
+std::optional<std::int32_t> vote_on_fold(const Sheet& sheet, std::size_t row, std::size_t rows_back) {
+  std::map<std::size_t, std::size_t> votes;
+  std::size_t voters = 0;
+  for (std::size_t probe = 0; probe < probes; ++probe) {
+    const Across across = look_across(sheet, probe, row, rows_back);
+    if (std::isnan(across.distance)) continue;
+    ++voters;
+    ++votes[(across.from + across.to) % sheet.columns];
+  }
+  for (const auto& [column_sum, count] : votes)
+    if (count > std::max(voters, probes / 2) / 2) return column_sum;
+  return std::nullopt;
+}
+
+// A row that lies along a fold may have only one copy of its points. They are midway between the two halves
+// of the row before.
+std::optional<std::int32_t> find_half_blank_fold(const Sheet& sheet, std::size_t last) {
+  if (std::ranges::none_of(std::span(&sheet.at(0, last), sheet.columns), is_missing)) return std::nullopt;
+  const std::optional<std::int32_t> sum = vote_on_fold(sheet, last - 1, 0);
+  const bool is_midway =
+      sum && mostly_below(on_fold, sheet.columns, [&](std::size_t i) {
+        const double near = sheet.distance(sheet.at(i, last), sheet.at(i, last - 1));
+        return std::abs(sheet.distance(sheet.at(i, last), sheet.at(mirror(sheet, *sum, i), last - 1)) / near -
+                        1);
+      });
+  return is_midway ? sum : std::nullopt;
+}
+
+// A last row that repeats the first but for rounding would leave a slit.
+void join_last_row_to_first(Sheet& sheet) {
+  const std::size_t last = sheet.rows - 1;
+  for (std::size_t i = 0; i < sheet.columns && sheet.rows >= end_rows; ++i) {
+    field::MeshPoint& own = sheet.at(i, last);
+    const field::MeshPoint& first = sheet.at(i, 0);
+    const double miss = sheet.distance(own, first) / sheet.distance(own, sheet.at(i, last - 1));
+    if (miss > 1e-10 && miss < same_point) own = {first.x, first.y, own.u_closed, own.v_closed};
+  }
 }
 
 }  // namespace
@@ -107,6 +152,19 @@ Fold fold_at_first_row(const Sheet& sheet) {
   return trim_fold(end);
 }
 
+bool is_an_ocean_along_y(const Sheet& sheet, bool needs_fold) {
+  Sheet turned = sheet;
+  swap_axes(turned);
+  if (!sheet.units.empty() || !trim_seam(turned)) return false;
+  double south = 90, north = -90;
+  for (const field::MeshPoint& point : sheet.points) {
+    south = std::fmin(south, point.y);
+    north = std::fmax(north, point.y);
+  }
+  return (!needs_fold && north - south > 90) || fold_at_first_row(turned) != Fold::none ||
+         trim_fold(turned) != Fold::none;
+}
+
 Fold trim_fold(Sheet& sheet) {
   constexpr std::size_t rows_back_max = 3;
   if (sheet.rows < rows_back_max + 2 || sheet.columns < 2 * probes) return Fold::none;
@@ -121,11 +179,16 @@ Fold trim_fold(Sheet& sheet) {
     });
   };
   for (std::size_t rows_back = 0; rows_back <= rows_back_max; ++rows_back) {
-    if (!is_within(same_point, rows_back)) continue;
+    if (!is_within(on_fold, rows_back)) continue;
     sheet.keep(0, sheet.columns, last + 1 - rows_back / 2);
     const std::optional<std::int32_t> sum = find_fold(sheet, rows_back % 2);
     if (!sum) return Fold::none;  // all of the row is at a pole
     sheet.source.closed_fold = {*sum, static_cast<std::int32_t>(rows_back % 2)};
+    return Fold::closed;
+  }
+  if (const std::optional<std::int32_t> sum = find_half_blank_fold(sheet, last)) {
+    sheet.keep(0, sheet.columns, last + 1);
+    sheet.source.closed_fold = {*sum, 0};
     return Fold::closed;
   }
   // A last row that rings a pole is near itself too, but nearest to the points that come next in it.
@@ -145,31 +208,26 @@ Fold trim_fold(Sheet& sheet) {
 }
 
 std::optional<std::int32_t> find_fold(const Sheet& sheet, std::size_t rows_back) {
-  std::map<std::size_t, std::size_t> votes;
-  for (std::size_t probe = 0; probe < probes; ++probe) {
-    const Across across = look_across(sheet, probe, sheet.rows - 1, rows_back);
-    const std::size_t fold = (across.from + across.to) % sheet.columns;
-    if (!std::isnan(across.distance) && ++votes[fold] > probes / 2) return fold;
-  }
-  return std::nullopt;
+  return vote_on_fold(sheet, sheet.rows - 1, rows_back);
 }
 
-void join_fold(Sheet& sheet) {
+void join_edges(Sheet& sheet) {
   const std::size_t last = sheet.rows - 1;
-  const auto mirror = [&](std::int32_t sum, std::size_t i) {
-    return (sum + sheet.columns - i) % sheet.columns;
-  };
-  if (const std::optional<std::int32_t> fold = sheet.source.fold) {
+  const std::optional<std::int32_t> fold = sheet.source.fold;
+  join_last_row_to_first(sheet);
+  if (sheet.source.has_added_row()) {
     sheet.points.resize(++sheet.rows * sheet.columns);
-    for (std::size_t i = 0; i < sheet.columns; ++i) sheet.at(i, last + 1) = sheet.at(mirror(*fold, i), last);
+    for (std::size_t i = 0; i < sheet.columns; ++i)
+      sheet.at(i, last + 1) = fold ? sheet.at(mirror(sheet, *fold, i), last) : sheet.at(i, 0);
   }
   const std::optional<field::ClosedFold>& closed = sheet.source.closed_fold;
   for (std::size_t i = 0; i < sheet.columns && closed; ++i) {
     field::MeshPoint& own = sheet.at(i, last);
-    const std::size_t across = mirror(closed->column_sum, i);
-    const field::MeshPoint other =
-        closed->rows_back == 0 ? sheet.at(std::min(i, across), last) : sheet.at(across, last - 1);
-    if (sheet.distance(own, other) < 5 * same_point * sheet.distance(own, sheet.at(i, last - 1)))
+    const std::size_t across = mirror(sheet, closed->column_sum, i);
+    const field::MeshPoint other = sheet.at(across, last - closed->rows_back);
+    const bool is_copy = closed->rows_back > 0 || across < i;
+    if (is_missing(own) ||
+        (is_copy && sheet.distance(own, other) < 2 * on_fold * sheet.distance(own, sheet.at(i, last - 1))))
       own = {other.x, other.y, own.u_closed, own.v_closed};
   }
 }

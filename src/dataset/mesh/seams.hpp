@@ -9,6 +9,11 @@ namespace tidewright::dataset {
 bool trim_seam(Sheet& sheet);
 // Nothing unless the last row meets the first. Otherwise, whether they overlap, so that no cell is lacking.
 std::optional<bool> find_seam_along_y(const Sheet& sheet);
+// It goes round along y, and has a fold or, if that will do, covers much of the globe. Models lay such grids
+// out along x.
+bool is_an_ocean_along_y(const Sheet& sheet, bool needs_fold);
+// As its source says: adds the row across an open fold or seam, and makes edges that meet do so exactly.
+void join_edges(Sheet& sheet);
 void swap_axes(Sheet& sheet);
 void reverse_rows(Sheet& sheet);
 
@@ -20,7 +25,5 @@ Fold fold_at_first_row(const Sheet& sheet);
 Fold trim_fold(Sheet& sheet);
 // For an open one: MeshSource::fold, unless the two halves of the last row do not match.
 std::optional<std::int32_t> find_fold(const Sheet& sheet, std::size_t rows_back = 0);
-// As its source says: adds the row across an open fold, or makes the halves of a closed one meet exactly.
-void join_fold(Sheet& sheet);
 
 }  // namespace tidewright::dataset

@@ -37,11 +37,11 @@ Result<GridTables> read_grid_tables(platform::Objects& objects, const field::Des
   if (source.swaps_axes) swap_axes(*sheet);
   if (source.reverses_rows) reverse_rows(*sheet);
   const std::size_t columns = field.axes[0].points.size(),
-                    rows = field.axes[1].points.size() - (source.fold ? 1 : 0);
+                    rows = field.axes[1].points.size() - (source.has_added_row() ? 1 : 0);
   if (source.first_column < 0 || source.first_column + columns > sheet->columns || rows > sheet->rows)
     return changed();
   sheet->keep(source.first_column, columns, rows);
-  join_fold(*sheet);
+  join_edges(*sheet);
   if (hash_of(*sheet, field) != field.mesh->hash) return changed();
   return std::make_shared<field::Locator>(field, sheet->points);
 }

@@ -1,0 +1,125 @@
+"""Where a mesh meets itself, or a pole: its points may be rough, blank or lacking there, and no path may show it."""
+
+import numpy as np
+import pytest
+from harness import Reference
+from ocean_files import (
+    RADIUS,
+    SPIN,
+    a_grid,
+    degrees,
+    error_km,
+    mitgcm,
+    roms,
+    saved,
+    seeds_through,
+    tripolar,
+    turned,
+    vectors,
+    write_nemo,
+)
+from test_ocean import A_GRID_KM, C_GRID_KM, OVER_FOLD, OVER_POLE, axis, refused
+from test_ocean_files import edit
+from test_ocean_maps import CELL_KM, SPHERE, STEREOGRAPHIC, stereographic
+
+AT_FOLD = seeds_through(tripolar, (25, 95), (38, 42), 200)
+# The row of the last points, and whether they are an A-grid's or the corners of a C-grid's cells.
+FOLDS = [(grid, last_row) for grid in "AC" for last_row in (0, 0.5, 1)]
+
+
+def write_fold(folder, grid, last_row):
+    """Returns the field, and the file and the names of its points."""
+    if grid == "A":
+        return saved(folder, a_grid(lambda i, j: tripolar(i, j + last_row), 240, 41, False)), folder / "sea.nc", ("lon", "lat")
+    return write_nemo(folder, tripolar, 240, 41, last_row), folder / "mesh.nc", ("glamf", "gphif")
+
+
+@pytest.mark.parametrize(("grid", "last_row"), FOLDS)
+def test_rough_points_at_a_fold(tmp_path, grid, last_row):
+    """They are off by some hundredths of a cell, as those of a fine mesh are if they are packed."""
+
+    def roughen(mesh):
+        random = np.random.default_rng(3)
+        points = vectors(mesh[lon].values[-3:], mesh[lat].values[-3:])
+        cell = np.linalg.norm(points[1] - points[0], axis=-1, keepdims=True)
+        mesh[lon].values[-3:], mesh[lat].values[-3:] = degrees(points + 0.05 * cell * random.uniform(-1, 1, points.shape))
+
+    field, file, (lon, lat) = write_fold(tmp_path, grid, last_row)
+    edit(file, roughen)
+    assert error_km(tmp_path, field, AT_FOLD) < 6 * C_GRID_KM
+
+
+@pytest.mark.parametrize("blank", [0, np.nan])
+@pytest.mark.parametrize("half", [np.s_[:120], np.s_[120:]])
+@pytest.mark.parametrize(("grid", "last_row"), FOLDS)
+def test_half_of_the_points_at_a_fold_are_blank(tmp_path, grid, last_row, half, blank):
+    def blanked(mesh):
+        for name in names:
+            mesh[name].values[-1, half] = blank
+
+    field, file, names = write_fold(tmp_path, grid, last_row)
+    edit(file, blanked)
+    assert error_km(tmp_path, field, AT_FOLD) < 2 * C_GRID_KM
+
+
+def ring(i, j):
+    """40 columns outward from a point, and 120 rows round it."""
+    return turned(vectors(3 * j, 80 - i / 2), [0.9, 0.3, 0])
+
+
+OVER_SEAM = seeds_through(ring, (16, 24), (-4, 4))
+
+
+@pytest.mark.parametrize("layout", ["A", "nemo", "roms", "mitgcm"])
+def test_a_seam_along_y_that_lacks_its_last_cells(tmp_path, start_cluster, layout):
+    if layout == "nemo":
+        field = write_nemo(tmp_path, ring, 40, 120)
+    else:
+        field = saved(tmp_path, a_grid(ring, 40, 120, True) if layout == "A" else {"roms": roms, "mitgcm": mitgcm}[layout](ring, 40, 120))
+    assert error_km(tmp_path, field, OVER_SEAM) < 3 * C_GRID_KM
+    if layout == "nemo":
+        cluster, job = start_cluster(2), tmp_path / "job.toml"
+        assert cluster.wait(cluster.submit(job, "--set", "tuning.brick=[13, 8]"))["digest"] == Reference(job).digest
+
+
+def test_a_last_row_that_nearly_repeats_the_first_leaves_no_slit(tmp_path):
+    sea = a_grid(lambda i, j: ring(i, np.minimum(j, 119.985)), 40, 121, True)
+    sea.u[-1], sea.v[-1] = sea.u[0], sea.v[0]
+    assert error_km(tmp_path, saved(tmp_path, sea), seeds_through(ring, (16, 24), (-1, 1), 200)) < 3 * C_GRID_KM
+
+
+@pytest.mark.parametrize("columns", [240, 242])
+def test_a_tripolar_grid_on_its_side_must_say_which_is_x(tmp_path, columns):
+    sea = a_grid(tripolar, columns, 41, True).rename(x="i", y="j").isel(j=slice(None, None, -1)).transpose("i", "j")
+    refused(tmp_path, saved(tmp_path, sea), "which dimension is x", seeds=OVER_FOLD)
+    sea = sea.assign_coords(i=axis("i", range(columns), "1", axis="X"), j=axis("j", range(40, -1, -1), "1", axis="Y"))
+    assert error_km(tmp_path, saved(tmp_path, sea), OVER_FOLD) < 5 * A_GRID_KM
+
+
+@pytest.mark.parametrize("east", [0, 58, 180])
+@pytest.mark.parametrize("kind", ["map", "rotated pole"])
+def test_a_point_on_the_pole_that_has_no_longitude(tmp_path, start_cluster, kind, east):
+    """Its wind is east and north as seen from some meridian, and the file does not say which."""
+    if kind == "map":
+        along = [(np.arange(count) - 40) * CELL_KM for count in (80, 70)]
+        shape, mapping, units = lambda i, j: stereographic(1e3 * CELL_KM * (i - 40), 1e3 * CELL_KM * (j - 40)), STEREOGRAPHIC | SPHERE, "km"
+    else:
+        along, units = [np.arange(80) - 40, np.arange(70) - 30], "degrees"
+        shape = lambda i, j: turned(vectors(i - 40, j - 30), [0, -np.radians(80), 0])
+        mapping = {"grid_mapping_name": "rotated_latitude_longitude", "grid_north_pole_longitude": 180.0, "grid_north_pole_latitude": 10.0}
+    sea = a_grid(shape, 80, 70, False).drop_vars(["lon", "lat"]).assign(crs=((), 0, mapping))
+    sea = sea.assign_coords(x=axis("x", along[0], units, axis="X"), y=axis("y", along[1], units, axis="Y"))
+    wind = RADIUS * np.cross(SPIN, [0, 0, 1])
+    for name, way in (("u", vectors(east + 90, 0)), ("v", -vectors(east, 0))):
+        sea[name][40, 40], sea[name].attrs["grid_mapping"] = wind @ way, "crs"
+    assert error_km(tmp_path, saved(tmp_path, sea), OVER_POLE) < A_GRID_KM
+    if east == 58:  # the pole's neighbours are in other bricks
+        cluster, job = start_cluster(2), tmp_path / "job.toml"
+        assert cluster.wait(cluster.submit(job, "--set", "tuning.brick=[8, 8]"))["digest"] == Reference(job).digest
+
+
+@pytest.mark.parametrize("last_row", [0, 0.5, 1])
+def test_a_pole_on_a_fold(tmp_path, last_row):
+    """Each half of the fold may give it another longitude."""
+    shape = lambda i, j: turned(tripolar(i - 0.5, j + last_row), [0, 0, 0.3])
+    assert error_km(tmp_path, saved(tmp_path, a_grid(shape, 240, 41, False)), OVER_POLE) < 2 * A_GRID_KM
