@@ -1,5 +1,6 @@
 """Physics in Python: the compiler against Python itself, and against the same physics in C++."""
 
+import collections
 import functools
 import itertools
 import math
@@ -364,3 +365,37 @@ def test_a_whole_starting_value_is_never_rounded(plain):
     for tag in (-(2**53) - 3, 2**60 + 1):
         with pytest.raises(tw.TidewrightError, match="tag"):
             traced(last_digit, count=None, x=1, y=0.5, tag=tag, plain=plain)
+
+
+def test_a_field_of_a_named_tuple_is_not_taken_for_a_method_of_tuples():
+    Species = collections.namedtuple("Species", "count size")
+    salt, dust = Species(0, 1.0), Species(3, 2.0)
+
+    @tw.physics(mass=0.0)
+    def mixed(p, field, dt):
+        species = salt if p.id % 2 else dust
+        p.mass = 1 if species.count == 0 else 2
+
+    with pytest.raises(tw.BadInput, match="(?s)line .*by its place"):
+        traced(mixed)
+
+
+def test_a_container_that_has_its_own_test_for_members_is_refused():
+    class Interval(tuple):
+        def __contains__(self, x):
+            return self[0] <= x <= self[1]
+
+    band = Interval((0.2, 1.2))
+
+    @tw.physics(inside=False)
+    def look(p, field, dt):
+        p.inside = p.x in band
+
+    with pytest.raises(tw.BadInput, match="(?s)line .*__contains__"):
+        traced(look)
+
+    @tw.physics(inside=False)
+    def look_once(p, field, dt):
+        p.inside = 0.5 in band and 2 not in band
+
+    assert traced(look_once).inside[0, -1] == 1

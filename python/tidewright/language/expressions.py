@@ -219,6 +219,8 @@ class Expressions:
         owner = self.visit(node.value)
         if isinstance(owner, Value | Row | Unusable | Float32) or node.attr == "_engine":
             self.refuse(f"`.{node.attr}` cannot be compiled here; use a function of math or numpy")
+        if type(owner) is tuple and node.attr in ("count", "index"):  # named tuples become plain where paths meet
+            self.refuse(f"`.{node.attr}` of this tuple cannot be compiled; take an element by its place, as in [0]")
         return getattr(owner, node.attr)
 
     def _spread(self, nodes: list[ast.expr]) -> list[Any]:
@@ -301,6 +303,10 @@ class Expressions:
             return (a is b) == isinstance(operator, ast.Is)
         if isinstance(operator, ast.In | ast.NotIn):
             found: Any = isinstance(operator, ast.NotIn)
+            if isinstance(b, Mapping | tuple | list) and not _is_library(_home_of(type(b).__contains__)):
+                if not known(a):
+                    self.refuse("this has a __contains__ of its own, which cannot be compiled; write out its test")
+                return (a in b) != found
             tests = [self.b.compare("==", a, x) for x in (b if isinstance(b, Mapping) else library.items_of(self.b, b))]
             return self.b.binary("^", functools.reduce(functools.partial(self.b.binary, "|"), tests, False), found)
         return self.b.compare(_SYMBOLS[type(operator)], a, b)
