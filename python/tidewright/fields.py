@@ -37,6 +37,7 @@ _STANDARD_NAMES = [
     r"(up|down)ward_(air|sea_water)_velocity|lagrangian_tendency_of_air_pressure",
 ]
 _NOT_THE_FLOW = r"_ice_|stokes|tendency|shear|geostrophic|bolus|due_to"  # unless a file has nothing else
+_SPEED_UNITS = r"(?i)(/|per) ?s|s(ec\w*)?(\^|\*\*)?[{(]?-1|^(knot|kt)s?$"
 _VERTICAL_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?|h?pa|pascals?|mb|\w*bars?)[ ./*]*(per )?(s|min|h|d)"
 _VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel"
 # A field's vertical coordinate and built-in physics may need these, without the job's naming them.
@@ -158,7 +159,7 @@ def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
     return {
         str(name): _Variable(
             str(variable.attrs.get("standard_name", "")),
-            bool(re.search(r"/ ?s|s(ec\w*)?(\^|\*\*)?-1", str(variable.attrs.get("units", "")))),
+            bool(re.search(_SPEED_UNITS, str(variable.attrs.get("units", "")))),
             _may_be_vertical(variable),
         )
         for name, variable in dataset.data_vars.items()

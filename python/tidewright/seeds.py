@@ -23,10 +23,13 @@ ALIASES = {
 def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -> Columns:
     """`seeds` is None, rows of x, y and z, or anything with named columns. A lone value is for all seeds."""
     given: dict[str, tuple[str, Any]] = {}
-    for name, values in [*_named(seeds), *more.items()]:
+    named = [*_named(seeds), *more.items()]
+    lacking = [keyword for keyword in keywords if keyword not in dict(named)]
+    for name, values in named:
         ours = name if name in keywords else ALIASES.get(name.lower())
         if not ours:
-            if near := difflib.get_close_matches(name, keywords, 1, cutoff=0.8):
+            alike = [keyword for keyword in lacking if len(name) > 1 and keyword.lower() == name.lower()]
+            if near := alike or difflib.get_close_matches(name, keywords, 1, cutoff=0.8):
                 raise BadInput(f"seeds: the physics has no `{name}`; did you mean `{near[0]}`? If not, drop the column")
             continue
         if ours in given:
@@ -99,7 +102,9 @@ def _aligned(columns: Columns, is_one_dataset: bool) -> Columns:
                 "give all the same dimensions, as xarray.broadcast does"
             )
     for name, each in many.items():
-        indexes = getattr(each, "indexes", {"index": each.index} if hasattr(each, "iloc") else {})
+        indexes = getattr(each, "indexes", {})
+        if hasattr(each, "iloc"):  # pandas' labels may also be those of a dimension of their name
+            indexes = dict.fromkeys(["index", each.index.name or "index"], each.index)
         for dimension, index in indexes.items():
             first, its = labels.setdefault(dimension, (name, index))
             if not index.equals(its) and len(index) == len(its) and index.isin(its).all():

@@ -319,3 +319,41 @@ def test_going_on_from_any_cut_is_right_or_refused(tmp_path, seed):
                 assert cut is not whole and str(refusal).startswith("continue_from: ")
             else:
                 np.testing.assert_array_equal(later.time.count("obs") > 1, releases + lives > now)
+
+
+def test_a_change_within_a_parameter_leaves_the_callers_own_alone():
+    @tw.physics(seen=0.0)
+    def look(p, field, dt, rates=None):
+        p.seen = rates["salt"]["decay"]
+
+    parameters = {"rates": {"salt": {"decay": 1.0}}}
+    sweep = [{"physics.parameters.rates.salt.decay": 5.0}, {}]
+    assert [last(tw.trace(look, JET, **STEP, parameters=parameters, changes=each), "seen") for each in sweep] == [5, 1]
+
+
+def test_a_column_that_is_a_keyword_but_for_its_capitals_is_not_dropped():
+    def mass(**columns):
+        seeds = pd.DataFrame({"X": [5e5], "Y": 5e5} | columns)
+        return last(tw.trace(tw.physics(tw.rk4, mass=1.0), box(), seeds, **DAY | {"x": None, "y": None}), "mass")
+
+    for name in ("Mass", "MASS"):
+        with pytest.raises(tw.BadInput, match="did you mean `mass`"):
+            mass(**{name: 7.0})
+        assert mass(mass=3.0, **{name: 7.0}) == 3
+
+
+@pytest.mark.parametrize("units", ["meters per second", "M/S", "m s^{-1}", "knots"])
+def test_a_current_of_unknown_name_is_seen_however_its_units_are_spelt(units):
+    field = box(a=(1.0, units), b=(1.0, units)).drop_vars("w").rename(u="ui", v="vi")
+    field.ui.attrs["standard_name"], field.vi.attrs["standard_name"] = "sea_ice_x_velocity", "sea_ice_y_velocity"
+    with pytest.raises(tw.BadInput, match="^wind: say which"):
+        tw.trace(tw.rk4, field, **DAY)
+
+
+def test_the_labels_of_a_table_are_compared_with_those_of_a_dimension_of_their_name():
+    table = pd.DataFrame({"x": [4e5, 5e5], "y": 5e5}).rename_axis("site")
+    mass = xr.DataArray([2.0, 3], {"site": [0, 1]})
+    run = DAY | {"x": None, "y": None}
+    assert last(tw.trace(tw.physics(tw.rk4, mass=0.0), box(), table, mass=mass, **run), "mass") == 2
+    with pytest.raises(tw.BadInput, match="their site in different orders"):
+        tw.trace(tw.physics(tw.rk4, mass=0.0), box(), table, mass=mass[::-1], **run)
