@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <span>
 
 #include "base/ids.hpp"
 
@@ -15,6 +16,9 @@ class AtWork {
   ~AtWork();
 
   static std::optional<JobId> job();  // safe in a signal handler
+  // The jobs that were done, and that this process now works for again.
+  static void set_repairs(std::span<const JobId> jobs);
+  static bool is_repair(JobId job);  // safe in a signal handler
 
  private:
   std::optional<JobId> before_;

@@ -187,7 +187,7 @@ void add_share(CLI::App& app, Action& action) {
 
 void add_crashed(CLI::App& app, Action& action) {
   struct Options {
-    std::string cluster_file, address, job, signal;
+    std::string cluster_file, address, job, note;
   };
   const auto options = std::make_shared<Options>();
   CLI::App& command =
@@ -195,14 +195,13 @@ void add_crashed(CLI::App& app, Action& action) {
   add_cluster_option(command, options->cluster_file);
   command.add_option("ADDRESS", options->address)->required();
   command.add_option("ID", options->job)->required();
-  command.add_option("SIGNAL", options->signal)->required();
+  command.add_option("NOTE", options->note)->required();
   when_chosen(command, action, [options]() -> Result<> {
     const Result<JobId> id = job_id_in(options->job);
     TW_TRY(id);
     const auto client = open_client(options->cluster_file);
     TW_TRY(client);
-    const double now = (*client)->connection().clock().calendar_seconds();
-    return (*client)->report({*id, options->address, options->signal, now});
+    return (*client)->report(node::crash_in(options->note, *id, options->address));
   });
 }
 

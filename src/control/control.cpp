@@ -292,6 +292,7 @@ class Control::Parts final : public platform::Network::Receiver {
                   .accused = accusations()};
     report.lateness.strain = strain_.value();
     report.crashes = crashes_;
+    for (job::Crash& crash : report.crashes) crash.at -= platform::seconds(platform_.clock.now() - began_);
     if (!recognised_) report.self = self_;
     worker_.describe_store(report);
     if (!introduced_) {
@@ -368,6 +369,7 @@ class Control::Parts final : public platform::Network::Receiver {
   Tracer& tracer_;
   EtcdFault etcd_fault_;
   std::vector<job::Crash> crashes_;
+  const platform::Instant began_ = platform_.clock.now();
   Renewal renewal_;
 
   Watch watch_;

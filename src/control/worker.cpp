@@ -53,7 +53,13 @@ void Worker::remember(JobId id, ByteView definition) {
 
 void Worker::start_and_stop(const std::vector<Traced>& traced) {
   std::set<JobId> wanted;
-  for (const Traced& each : traced) wanted.insert(each.status.id);
+  std::vector<JobId> repairs;
+  for (const Traced& each : traced) {
+    wanted.insert(each.status.id);
+    if (each.status.state == JobState::repairing || each.status.state == JobState::done)
+      repairs.push_back(each.status.id);
+  }
+  AtWork::set_repairs(repairs);
   std::erase_if(started_, [&](const auto& job) {
     if (wanted.contains(job.first)) return false;
     log_.info("job {}: stopping", job_id_text(job.first));

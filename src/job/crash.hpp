@@ -9,11 +9,12 @@ namespace tidewright::job {
 
 struct Crash {
   JobId job = 0;
-  std::string address;  // of the node
-  std::string signal;   // such as "SIGSEGV"
-  double at = 0;        // seconds since 1970
+  std::string address;     // of the node
+  std::string signal;      // such as "SIGSEGV"
+  double at = 0;           // in seconds from when it is told, since two machines' clocks need not agree
+  bool in_repair = false;  // of a job that was done
 
-  void serialize(auto& archive) { archive(job, address, signal, at); }
+  void serialize(auto& archive) { archive(job, address, signal, at, in_repair); }
 };
 
 }  // namespace tidewright::job

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstring>
+#include <ctime>
 
 #include "base/at_work.hpp"
 #include "base/c_strings.hpp"
@@ -21,6 +22,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::size_t notes_max = 16;
+constexpr std::string_view repair_mark = " repair";
 
 // All that the handler needs is made beforehand, since the heap may be what is broken.
 struct Preparations {
@@ -44,17 +46,22 @@ void write_text(int fd, std::string_view text) { platform::write_all(fd, std::as
 void leave_note(JobId job, int signal) {
   Preparations& own = *prepared;
   fmt::format_to(own.job.data(), "{:016x}", job);
-  fmt::format_to(own.signal.data(), "SIG{}", ::sigabbrev_np(signal));
+  fmt::format_to(own.signal.data(), "SIG{}{}", ::sigabbrev_np(signal),
+                 AtWork::is_repair(job) ? repair_mark : "");
   fmt::format_to(own.note.data(), "{:016x}.crash", job);
   const int note = ::openat(own.folder.get(), own.note.data(),
                             O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW | O_CLOEXEC, 0600);
   write_text(note, own.signal.data());
+  timespec now{};  // a file server would stamp it by its own clock
+  ::clock_gettime(CLOCK_REALTIME, &now);
+  ::futimens(note, std::array{now, now}.data());
   std::array<char, 128> line{};
-  fmt::format_to(line.data(), "tidewright: {} while working for job {}\n", own.signal.data(), own.job.data());
+  fmt::format_to(line.data(), "tidewright: SIG{} while working for job {}\n", ::sigabbrev_np(signal),
+                 own.job.data());
   write_text(STDERR_FILENO, line.data());
   if (::_Fork() != 0) return;
   ::closefrom(STDERR_FILENO + 1);
-  ::execv(own.arguments[0], own.arguments.data());
+  ::execv("/proc/self/exe", own.arguments.data());  // its path may lead to another version by now
   ::_exit(1);
 }
 
@@ -74,6 +81,13 @@ void on_fatal_signal(int signal, siginfo_t* cause, void* /*context*/) {
 
 }  // namespace
 
+job::Crash crash_in(std::string_view note, JobId job, const std::string& address) {
+  return {.job = job,
+          .address = address,
+          .signal = std::string(note.substr(0, note.find(' ')).substr(0, 16)),
+          .in_repair = note.ends_with(repair_mark)};
+}
+
 std::vector<job::Crash> read_crash_notes(const fs::path& data, const std::string& address) {
   std::vector<job::Crash> crashes;
   std::error_code error;
@@ -81,8 +95,8 @@ std::vector<job::Crash> read_crash_notes(const fs::path& data, const std::string
     const auto job = control::parse_job_id(at->path().stem().string());
     struct stat status {};
     if (at->path().extension() != ".crash" || !job || ::stat(at->path().c_str(), &status) != 0) continue;
-    crashes.push_back({*job, address, platform::read_text(at->path()).value_or("").substr(0, 16),
-                       static_cast<double>(status.st_mtime)});
+    crashes.push_back(crash_in(platform::read_text(at->path()).value_or(""), *job, address));
+    crashes.back().at = static_cast<double>(status.st_mtime - std::time(nullptr));
   }
   std::ranges::sort(crashes, std::greater(), &job::Crash::at);
   for (; crashes.size() > notes_max; crashes.pop_back()) {

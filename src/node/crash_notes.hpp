@@ -9,11 +9,13 @@
 
 namespace tidewright::node {
 
+job::Crash crash_in(std::string_view note, JobId job, const std::string& address);
+
 // The latest note of each of the last few jobs. Older ones are removed.
 std::vector<job::Crash> read_crash_notes(const std::filesystem::path& data, const std::string& address);
 
-// Once in a process. Nobody may restart the node, so after the note `messenger` is run, with the job's id
-// and the signal's name as further arguments.
+// Once in a process. Nobody may restart the node, so after the note this program is run as `messenger`, with
+// the job's id and the note as further arguments.
 void keep_crash_notes(const std::filesystem::path& data, std::vector<std::string> messenger);
 
 }  // namespace tidewright::node

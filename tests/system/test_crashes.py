@@ -2,22 +2,28 @@
 
 import json
 import os
+import shutil
 import signal
 import subprocess
 from pathlib import Path
 
+import harness
 import pytest
 import wind_files
-from harness import GatedJob, Reference, command_line, until, write_job
+from harness import BINARY, GatedJob, Reference, command_line, until, write_job
+
+
+def preloading(folder, *names):
+    library = folder / f"{'-'.join(names)}.so"
+    sources = [Path(__file__).with_name(f"{name}.c") for name in names]
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, *sources], check=True)
+    return {"LD_PRELOAD": str(library)}
 
 
 @pytest.fixture
 def poisoned(tmp_path):
     """An environment in which nodes crash on opening segv.nc or abort.nc."""
-    library = tmp_path / "poison.so"
-    source = Path(__file__).with_name("poison.c")
-    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
-    return {"LD_PRELOAD": str(library)}
+    return preloading(tmp_path, "poison")
 
 
 def write_poison(folder, name):
@@ -65,6 +71,35 @@ def test_it_fails_with_no_restart_and_spares_the_other_nodes(start_cluster, pois
     sound = write_job(tmp_path, "jet")
     assert cluster.status(cluster.trace(sound))["digest"] == Reference(sound).digest
     assert 2 <= len(notes(cluster)) == 12 - living(cluster)
+
+
+def test_it_fails_though_the_clocks_are_far_apart(start_cluster, tmp_path):
+    cluster = start_cluster(12, env=preloading(tmp_path, "poison", "skew"))
+    job_id = cluster.submit(write_poison(tmp_path, "segv.nc"))
+    assert "crashed the nodes at" in cluster("wait", job_id, "--timeout", 120, expect=1).stderr
+
+
+def test_it_fails_though_the_program_has_been_removed(start_cluster, poisoned, tmp_path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(harness, "BINARY", shutil.copy(BINARY, tmp_path))
+        cluster = start_cluster(12, env=poisoned)
+    (tmp_path / BINARY.name).unlink()
+    job_id = cluster.submit(write_poison(tmp_path, "segv.nc"))
+    assert "crashed the nodes at" in cluster("wait", job_id, "--timeout", 120, expect=1).stderr
+
+
+def test_a_repair_that_crashes_nodes_stops_though_the_job_was_done_by_a_later_clock(start_cluster, poisoned, tmp_path):
+    cluster = start_cluster(2, env=preloading(tmp_path, "skew"))
+    job_id = cluster.trace(write_poison(tmp_path, "segv.nc"))
+    cluster.down()
+    for chunks in cluster.folder.glob("nodes/*/data/*.chunks"):
+        chunks.unlink()
+
+    def stopped():
+        harness.tidewright("up", "--dir", cluster.folder, env=poisoned, expect=None)  # nodes may crash under it
+        return "crashed the nodes at" in cluster("status", job_id, expect=None).stdout
+
+    until(stopped, "the repair stops")
 
 
 def test_signals_from_outside_never_count(start_cluster, tmp_path):

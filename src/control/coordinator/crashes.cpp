@@ -19,7 +19,7 @@ void Crashes::add(const job::Crash& crash) {
         address, other.signal, crash.address, crash.signal);
     return;
   }
-  job::Crash& latest = latest_[crash.address];
+  job::Crash& latest = latest_.try_emplace(crash.address, crash).first->second;
   if (crash.at >= latest.at) latest = crash;
 }
 

@@ -10,7 +10,7 @@ namespace tidewright::control {
 
 class Crashes {
  public:
-  // The same crash may be added any number of times.
+  // The same crash may be added any number of times. Their times are all on one clock.
   void add(const job::Crash& crash);
   // Why the job must not be started again, if it must not.
   const std::optional<std::string>& verdict() const { return verdict_; }

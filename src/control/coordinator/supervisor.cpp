@@ -92,8 +92,9 @@ void Supervisor::forget(NodeId node) {
 }
 
 // A job that got done has outlived the crashes before that.
-void Supervisor::note_crash(const job::Crash& crash) {
-  if (is_open() || crash.at > recorded_.submitted_at + recorded_.elapsed_s) crashes_.add(crash);
+void Supervisor::note_crash(job::Crash crash) {
+  crash.at += platform::seconds(clock_.now().time_since_epoch());
+  if (is_open() || crash.in_repair) crashes_.add(crash);
 }
 
 bool Supervisor::take_stock(const Census& census) {

@@ -38,7 +38,7 @@ class Supervisor {
   // `activity` is null if the node has not started the job.
   void report(NodeId node, const job::Activity* activity, const Error* store_trouble, const Census& census);
   void forget(NodeId node);
-  void note_crash(const job::Crash& crash);
+  void note_crash(job::Crash crash);
 
   // Refreshes the catalog. Returns whether a pulse should follow at once, to confirm the job's end or to
   // carry what nodes are waiting for.

@@ -227,6 +227,20 @@ TEST(Jobs, ADoneJobThatLosesEveryCopyOfAShardIsRepairingUntilItIsTracedAgain) {
   EXPECT_EQ(cluster.status(1).elapsed_s, before.elapsed_s);
 }
 
+TEST(Jobs, CrashesFromBeforeAJobWasDoneDoNotStopItsRepair) {
+  Cluster cluster(6);
+  cluster.submit(1, 6, 3);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 2s));
+  for (const char* address : {"a:1", "b:1"}) cluster.ask(ask::Crashed{{1, address, "SIGSEGV"}});
+  for (const NodeId holder : holders_of_first_shard(cluster, 1)) {
+    cluster.nodes[holder].machine->kill();
+    cluster.nodes[holder].machine->drive.replace_with({});
+    cluster.start(holder);
+  }
+  ASSERT_TRUE(cluster.await(1, JobState::repairing, 2s));
+  EXPECT_TRUE(cluster.await(1, JobState::done, 10s));
+}
+
 TEST(Jobs, AClusterThatLosesPowerResumesWithoutStartingOver) {
   Cluster cluster(5);
   cluster.submit(1, 10, 10);
