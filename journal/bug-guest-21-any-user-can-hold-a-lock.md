@@ -9,7 +9,7 @@
 **Cause.** The folders that are locked were made with mode 0755.
 
 **Fix.** They are made with 0711. One that exists already, and is the user's own, loses others' right to list it as it is locked. A sticky
-data folder stays open to all, and whoever has opened a folder before it is closed can still lock it.
+data folder stays open to all, and whoever has opened a folder before it is closed can still lock it (guest-25).
 
 **Cost.** Other users cannot list a cluster's folders.
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sched.h>
-#include <sys/file.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -98,8 +97,7 @@ bool Process::write_pid() const {
 }
 
 bool Process::data_is_in_use() const {
-  const platform::Descriptor folder(::open(data().c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (folder && ::flock(folder.get(), LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK) return true;
+  if (platform::is_locked(data())) return true;
   std::error_code error;
   for (fs::directory_iterator at(data() / "member/wal", error), end; !error && at != end;
        at.increment(error)) {

@@ -1,10 +1,12 @@
 """Folders that another user could tamper with, or that another version wrote, are refused and left alone."""
 
+import contextlib
 import os
 import shutil
+import subprocess
 
 import pytest
-from harness import Cluster, tidewright
+from harness import Cluster, command_line, tidewright
 
 STRANGER = 61001
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
@@ -43,6 +45,41 @@ def test_a_folder_that_the_user_made_is_closed_too(start_cluster):
         each.chmod(0o755)
     cluster.up()
     assert [each.stat().st_mode & 0o777 for each in locked] == [0o711] * 3
+
+
+@contextlib.contextmanager
+def locked_by_a_stranger(folder, kind):
+    """As by one who opened it while it was open to all."""
+    opened = os.open(folder, os.O_RDONLY)
+    script = f"import fcntl; fcntl.flock({opened}, fcntl.{kind}); print(flush=True); input()"
+    pipe = subprocess.PIPE
+    how = {"user": STRANGER, "cwd": "/", "pass_fds": [opened], "stdin": pipe, "stdout": pipe}
+    with subprocess.Popen(["/usr/bin/python3", "-I", "-c", script], **how) as stranger:
+        os.close(opened)
+        try:
+            assert stranger.stdout.readline()
+            yield
+        finally:
+            stranger.kill()
+
+
+@needs_root
+@pytest.mark.parametrize("kind", ["LOCK_EX", "LOCK_SH"])
+def test_a_strangers_lock_stops_nothing_and_ours_still_holds(start_cluster, kind):
+    cluster = start_cluster(2)
+    cluster.down()
+    data = cluster.node_folder(0) / "data"
+    data.chmod(0o1777)
+    second = ("node", "--cluster", cluster.file, "--data", data, "--listen", "127.0.0.1:1")
+    with contextlib.ExitStack() as locks:
+        for each in (data, cluster.folder, *cluster.folder.glob("etcd/*/data")):
+            locks.enter_context(locked_by_a_stranger(each, kind))
+        pids = cluster.up().pids()
+        cluster.down()
+        assert not any(map(command_line, pids))
+        cluster.up()
+        assert "another process is using" in tidewright(*second, expect=None).stderr
+    assert "another process is using" in tidewright(*second, expect=None).stderr
 
 
 def contents(folder):

@@ -26,7 +26,7 @@ constexpr auto hiccup_max = 5s;                         // an election, say, whi
 
 class Supervisor final : public EtcdSupervisor {
  public:
-  Supervisor(ClusterFile cluster, std::size_t member, const fs::path& folder, platform::Descriptor lock,
+  Supervisor(ClusterFile cluster, std::size_t member, const fs::path& folder, platform::FolderLock lock,
              spdlog::logger& log)
       : cluster_(std::move(cluster)),
         lock_(std::move(lock)),
@@ -101,7 +101,7 @@ class Supervisor final : public EtcdSupervisor {
   }
 
   ClusterFile cluster_;
-  platform::Descriptor lock_;
+  platform::FolderLock lock_;
   spdlog::logger& log_;
   EtcdMember member_;
   platform::EventLoop loop_;

@@ -154,7 +154,7 @@ Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
 
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(EventLoop& loop, const fs::path& folder, Descriptor lock, std::uint64_t spared_bytes)
+  FolderDisk(EventLoop& loop, const fs::path& folder, FolderLock lock, std::uint64_t spared_bytes)
       : folder_(folder),
         spared_bytes_(spared_bytes),
         lock_(std::move(lock)),
@@ -182,7 +182,8 @@ class FolderDisk final : public Disk {
   }
   std::uint64_t free_bytes() const override {
     struct statvfs status {};
-    const std::uint64_t bytes = ::fstatvfs(lock_.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+    const std::uint64_t bytes =
+        ::fstatvfs(lock_.folder.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
     return bytes - std::min(bytes, spared_bytes_);
   }
 
@@ -196,7 +197,7 @@ class FolderDisk final : public Disk {
 
   fs::path folder_;
   std::uint64_t spared_bytes_;
-  Descriptor lock_;
+  FolderLock lock_;
   Writer writer_;
   std::unique_ptr<Background> changes_, reads_;
 };

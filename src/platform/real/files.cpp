@@ -5,15 +5,77 @@
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
 #include <array>
+#include <optional>
+#include <sstream>
 #include <system_error>
 #include <thread>
 
 namespace tidewright::platform {
 
 namespace fs = std::filesystem;
+
+namespace {
+
+// Any user who can open a folder can hold its lock. While one does, this file in it is locked instead.
+constexpr char spare_lock[] = "spare.lock";
+
+// False if the kernel does not show who has it, as for a process in another container.
+bool only_strangers_hold(int folder) {
+  struct stat status {};
+  if (::fstat(folder, &status) != 0) return false;
+  const std::string wanted =
+      fmt::format("{:02x}:{:02x}:{}", major(status.st_dev), minor(status.st_dev), status.st_ino);
+  std::istringstream lines(read_text("/proc/locks").value_or(""));
+  bool is_held = false;
+  for (std::string line; std::getline(lines, line);) {
+    std::string ignored, kind, pid, file;
+    std::istringstream(line) >> ignored >> kind >> ignored >> ignored >> pid >> file;
+    if (kind != "FLOCK" || file != wanted) continue;
+    const Result<std::string> holder = read_text("/proc/" + pid + "/status");
+    if (!holder && errno != ENOENT && errno != EPERM) return false;  // else it has ended, or is hidden
+    for (const uid_t user : {uid_t{0}, status.st_uid, ::geteuid()})
+      if (holder && holder->find(fmt::format("\nUid:\t{}\t", user)) != std::string::npos) return false;
+    is_held = true;
+  }
+  return is_held;
+}
+
+Descriptor open_spare_lock(int folder, bool creates) {
+  Descriptor file(::openat(folder, spare_lock,
+                           O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC | (creates ? O_CREAT : 0), 0600));
+  struct stat own {
+  }, folders{};
+  if (::fstat(file.get(), &own) != 0 || ::fstat(folder, &folders) != 0) return Descriptor();
+  if (own.st_uid != ::geteuid() && own.st_uid != folders.st_uid) return Descriptor();
+  return file;
+}
+
+bool is_held(int file) { return ::flock(file, LOCK_SH | LOCK_NB) != 0 && errno == EWOULDBLOCK; }
+
+// Nothing, if one of the user's own processes has it. Whoever gets the folder's lock looks at the spare one
+// next, and whoever gets only the spare one looks at the folder's again. So of two, one sees the other.
+Result<std::optional<FolderLock>> try_lock(const fs::path& path) {
+  FolderLock lock{Descriptor(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC))};
+  const int folder = lock.folder.get();
+  if (!lock.folder) return system_failure("open", path);
+  // The user, or an earlier version, may have made it. One that is sticky is meant to be open to all.
+  struct stat status {};
+  if (::fstat(folder, &status) == 0 && status.st_uid == ::geteuid() && (status.st_mode & S_ISVTX) == 0)
+    ::fchmod(folder, status.st_mode & ~(S_IRGRP | S_IROTH));
+  const bool is_taken = ::flock(folder, LOCK_EX | LOCK_NB) != 0;
+  if (is_taken && errno != EWOULDBLOCK) return system_failure("lock", path);
+  if (is_taken && !only_strangers_hold(folder)) return std::nullopt;
+  lock.spare = open_spare_lock(folder, is_taken);
+  if (lock.spare ? ::flock(lock.spare.get(), LOCK_EX | LOCK_NB) != 0 : is_taken) return std::nullopt;
+  if (is_taken && !only_strangers_hold(folder)) return std::nullopt;
+  return lock;
+}
+
+}  // namespace
 
 Descriptor::~Descriptor() {
   if (fd_ >= 0) ::close(fd_);
@@ -76,22 +138,22 @@ Result<> sync_folder(const fs::path& folder) {
   return {};
 }
 
-Result<Descriptor> lock_folder(const fs::path& folder, std::chrono::seconds patience) {
+Result<FolderLock> lock_folder(const fs::path& folder, std::chrono::seconds patience) {
   TW_TRY(create_folder(folder));
-  Descriptor lock(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!lock) return system_failure("open", folder);
-  // The user, or an earlier version, may have made it. One that is sticky is meant to be open to all.
-  struct stat status {};
-  if (::fstat(lock.get(), &status) == 0 && status.st_uid == ::geteuid() && (status.st_mode & S_ISVTX) == 0)
-    ::fchmod(lock.get(), status.st_mode & ~(S_IRGRP | S_IROTH));
   const auto deadline = std::chrono::steady_clock::now() + patience;
-  while (::flock(lock.get(), LOCK_EX | LOCK_NB) != 0) {
-    if (errno != EWOULDBLOCK) return system_failure("lock", folder);
+  for (;; std::this_thread::sleep_for(std::chrono::milliseconds(20))) {
+    Result<std::optional<FolderLock>> lock = try_lock(folder);
+    TW_TRY(lock);
+    if (*lock) return std::move(**lock);
     if (std::chrono::steady_clock::now() > deadline)
       return unavailable("another process is using " + folder.string());
-    std::this_thread::sleep_for(std::chrono::milliseconds(20));
   }
-  return lock;
+}
+
+bool is_locked(const fs::path& path) {
+  const Descriptor folder(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return (is_held(folder.get()) && !only_strangers_hold(folder.get())) ||
+         is_held(open_spare_lock(folder.get(), false).get());
 }
 
 void allow_many_descriptors() {

@@ -40,9 +40,14 @@ Result<> write_private(const std::filesystem::path& path, std::string_view text)
 // Creates the folder and any missing parents, durably.
 Result<> create_folder(const std::filesystem::path& folder);
 Result<> sync_folder(const std::filesystem::path& folder);
+
+struct FolderLock {
+  Descriptor folder, spare = Descriptor();
+};
 // Creates the folder if need be, and keeps other processes from locking it while the result lives.
-// `unavailable` if another still has it after `patience`.
-Result<Descriptor> lock_folder(const std::filesystem::path& folder, std::chrono::seconds patience);
+// `unavailable` if another still has it after `patience`. Other users' processes do not count.
+Result<FolderLock> lock_folder(const std::filesystem::path& folder, std::chrono::seconds patience);
+bool is_locked(const std::filesystem::path& folder);
 
 // Raises this process's limit on open files as far as it may.
 void allow_many_descriptors();
