@@ -5,6 +5,7 @@ import functools
 import json
 import os
 import shutil
+import stat
 import subprocess
 import sys
 import tempfile
@@ -36,12 +37,23 @@ def _checkouts() -> Iterator[Path]:
         yield Path(urllib.parse.unquote(urllib.parse.urlparse(json.loads(origin)["url"]).path)).parent
 
 
+def _could_be_planted(path: Path) -> bool:
+    """Whether a stranger has made part of the way to it, in a folder such as /tmp that is open to all."""
+    package = Path(__file__).resolve()
+    trusted = (0, os.geteuid(), package.stat().st_uid)
+    return any(
+        part.parent.stat().st_mode & stat.S_IWOTH and part.lstat().st_uid not in trusted
+        for part in (path, *path.parents)
+        if part not in package.parents
+    )
+
+
 @functools.cache
 def _usual_program() -> str:
     if (shipped := Path(__file__).parent / "bundle/bin/tidewright").is_file():  # in the wheel
         return str(shipped)
     for checkout in _checkouts():
-        if (built := checkout / "build/bin/tidewright").is_file():
+        if (built := checkout / "build/bin/tidewright").is_file() and not _could_be_planted(built):
             return str(built)
     if found := shutil.which("tidewright"):
         return found

@@ -32,7 +32,17 @@ constexpr int silent_seconds_max = 120;    // it may have been stopped from outs
 constexpr std::uint64_t frame_bytes_max = 2 * GiB;
 constexpr int attempts_max = 4;
 
-enum class Kind : std::uint64_t { task, range_wanted, range, answer, damage, library_missing };
+// A helper is `loading` code as it starts, and again when it first needs a library.
+enum class Kind : std::uint64_t {
+  task,
+  range_wanted,
+  range,
+  answer,
+  damage,
+  library_missing,
+  loading,
+  loaded
+};
 
 struct Header {
   Kind kind;
@@ -90,6 +100,7 @@ void limit_self() {
 [[gnu::constructor]] void serve_if_helper() {
   if (std::string_view(program_invocation_name) != program_name) return;
   limit_self();
+  send_frame(parent_socket, Kind::loaded, 0, {});
   pollfd asked{parent_socket, POLLIN};
   for (Header header{}; ::poll(&asked, 1, idle_ms_max) > 0 && receive_header(parent_socket, header);) {
     Bytes request(header.bytes);
@@ -112,6 +123,9 @@ class Process {
   Process(pid_t id, int socket) : id_(id), socket_(socket) {}
   Process(const Process&) = delete;
   ~Process() { end(); }
+
+  // While this holds, its death is no file's fault: an upgrade may be replacing its libraries.
+  bool is_loading = true;
 
   int socket() const { return socket_; }
   bool has_ended() const {
@@ -210,10 +224,13 @@ class IdleHelpers {
 };
 
 // Nothing, if the helper is lost.
-std::optional<Result<Bytes>> converse(int socket, Task task, ByteView request, const std::string& path,
+std::optional<Result<Bytes>> converse(Process& helper, Task task, ByteView request, const std::string& path,
                                       const ReadRange& read) {
+  const int socket = helper.socket();
   if (!send_frame(socket, Kind::task, reinterpret_cast<std::uintptr_t>(task) - origin(), request)) return {};
   for (Header header{}; receive_header(socket, header);) {
+    helper.is_loading = header.kind == Kind::loading;
+    if (header.kind == Kind::loading || header.kind == Kind::loaded) continue;
     if (header.bytes > frame_bytes_max) return damaged(path, "a part of it is absurdly large");
     Bytes body(header.bytes);
     if (header.kind == Kind::range_wanted && read) {
@@ -225,7 +242,7 @@ std::optional<Result<Bytes>> converse(int socket, Task task, ByteView request, c
     if (header.kind == Kind::answer) return body;
     const std::string why(reinterpret_cast<const char*>(body.data()), body.size());
     if (header.kind == Kind::library_missing)
-      return failure(
+      return unavailable(
           fmt::format("{} cannot be read: {}; install that library, or use the bundle", path, why));
     return damaged(path, why);
   }
@@ -246,11 +263,13 @@ Result<Bytes> run(Task task, ByteView request, const std::string& path, const Re
     // A helper that has been used may have been harmed by an earlier file.
     Result<std::unique_ptr<Process>> process = attempt == 0 ? idle.take(task) : Process::start();
     TW_TRY(process);
-    if (std::optional<Result<Bytes>> answer = converse((*process)->socket(), task, request, path, read)) {
+    if (std::optional<Result<Bytes>> answer = converse(**process, task, request, path, read)) {
       if (*answer) idle.give_back(task, std::move(*process));
       return std::move(*answer);
     }
     const int status = (*process)->end();
+    if ((*process)->is_loading && is_crash(status))
+      return unavailable(path + " cannot be read: the process that reads it cannot load its libraries");
     if (WIFSIGNALED(status) && WTERMSIG(status) == SIGPROF) return damaged(path, "reading it never ends");
     if (is_crash(status) && ++crashes == 2) return damaged(path, "it crashes the library that reads it");
   }
@@ -265,7 +284,12 @@ void read_range(std::uint64_t offset, std::span<std::byte> to) {
 }
 
 void* find_symbol(const char* library, const char* name) {
-  void* loaded = ::dlopen(library, RTLD_LAZY | RTLD_LOCAL);
+  void* loaded = ::dlopen(library, RTLD_LAZY | RTLD_LOCAL | RTLD_NOLOAD);
+  if (loaded == nullptr) {
+    send_frame(parent_socket, Kind::loading, 0, {});
+    loaded = ::dlopen(library, RTLD_LAZY | RTLD_LOCAL);
+    send_frame(parent_socket, Kind::loaded, 0, {});
+  }
   if (void* symbol = loaded != nullptr ? ::dlsym(loaded, name) : nullptr) return symbol;
   give_up(Kind::library_missing, ::dlerror());
 }

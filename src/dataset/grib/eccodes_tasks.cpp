@@ -9,6 +9,7 @@
 #include <filesystem>
 
 #include "base/deferred.hpp"
+#include "base/own_files.hpp"
 #include "dataset/helper.hpp"
 
 namespace tidewright::dataset::grib {
@@ -20,11 +21,8 @@ constexpr std::size_t labels_kept_max = 50'000;
 void* find_in_eccodes(const char* name) {
   // The bundle brings the library's tables along.
   static const bool once = [] {
-    std::error_code ignored;
-    const auto tables = std::filesystem::read_symlink("/proc/self/exe", ignored).parent_path().parent_path() /
-                        "share/tidewright/eccodes";
-    return std::filesystem::exists(tables, ignored) &&
-           ::setenv("ECCODES_DEFINITION_PATH", tables.c_str(), 0) == 0;
+    const auto tables = own_file("../share/tidewright/eccodes");
+    return tables && ::setenv("ECCODES_DEFINITION_PATH", tables->c_str(), 0) == 0;
   }();
   static_cast<void>(once);
   return helper::find_symbol(TIDEWRIGHT_ECCODES_SONAME, name);

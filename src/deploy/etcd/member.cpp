@@ -9,6 +9,7 @@
 #include <random>
 #include <sstream>
 
+#include "base/own_files.hpp"
 #include "deploy/etcd/database.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/files.hpp"
@@ -24,8 +25,9 @@ constexpr auto failures_forgotten_after = 20s;  // the cause, such as a full dis
 
 // A bundle has etcd beside our own program.
 Result<fs::path> find_etcd() {
+  if (const auto own = own_file("etcd"); own && ::access(own->c_str(), X_OK) == 0) return *own;
   const char* path = std::getenv("PATH");
-  std::istringstream folders(own_program().parent_path().string() + ":" + (path ? path : "") + ":/usr/bin");
+  std::istringstream folders(std::string(path ? path : "") + ":/usr/bin");
   for (std::string folder; std::getline(folders, folder, ':');) {
     const fs::path program = fs::path(folder) / "etcd";
     if (program.is_absolute() && ::access(program.c_str(), X_OK) == 0) return program;

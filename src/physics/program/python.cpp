@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/c_strings.hpp"
+#include "base/own_files.hpp"
 #include "physics/program/program.hpp"
 
 namespace tidewright::physics::program {
@@ -73,12 +74,12 @@ Result<std::string> compiled(const job::Physics& physics) {
 Result<Words> python_command(std::string_view module, std::string_view needs) {
   std::error_code ignored;
   const fs::path program = fs::read_symlink("/proc/self/exe", ignored);
-  const fs::path prefix = program.parent_path().parent_path();
-  std::string search_path = prefix / "share/tidewright/python";
+  std::string search_path = own_file("../share/tidewright/python").value_or("");
   const char* more = std::getenv("PYTHONPATH");
   std::istringstream folders(more ? more : "");
   for (std::string folder; std::getline(folders, folder, ':');) {
-    if (!folder.empty()) search_path += ":" + folder;  // an empty one would be the current folder
+    // An empty one would be the current folder.
+    if (!folder.empty()) search_path += (search_path.empty() ? "" : ":") + folder;
   }
   setenv("PYTHONPATH", search_path.c_str(), 1);
   setenv("TIDEWRIGHT_BIN", program.c_str(), 1);
@@ -89,8 +90,9 @@ Result<Words> python_command(std::string_view module, std::string_view needs) {
       "'{}'.split())))",
       needs);
   const char* chosen = std::getenv("TIDEWRIGHT_PYTHON");
-  for (const std::string& python :
-       chosen ? Words{chosen} : Words{"python3", "/usr/bin/python3", prefix / "venv/bin/python"}) {
+  Words pythons = chosen ? Words{chosen} : Words{"python3", "/usr/bin/python3"};
+  if (const auto built = own_file("../venv/bin/python"); built && !chosen) pythons.push_back(*built);
+  for (const std::string& python : pythons) {
     // -P: nothing is imported from the current folder, where anyone may have put it. An old Python objects.
     if (exit_code_of({python, "-P", "-c", test}, true) == 0)
       return Words{python, "-P", "-m", std::string(module)};
