@@ -133,3 +133,66 @@ def test_a_grid_sums_the_very_values_that_are_recorded(tmp_path):
     tidewright("reference", job, "--fast", "--grid", "all", "-o", tmp_path / "grid.nc")
     speeds = xr.open_dataset(tmp_path / "records.nc").speed.values[:, 1]
     assert xr.open_dataset(tmp_path / "grid.nc")["all"].item() == math.fsum(speeds.tolist())
+
+
+HELPED = """
+#include <random>
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Dice { int face; void seed(int n) { face = n; } };
+BEFORE
+struct Helped final BASES {
+  struct State { double mass; };
+  MEMBERS
+  void step(tw::Particle<State>& p, const tw::Field&, double, tw::Random&) const { STEP; }
+};
+AFTER
+TIDEWRIGHT_PHYSICS(Helped)
+"""
+
+
+def write_helped(folder, members, step, before="", bases="", after=""):
+    code = HELPED
+    for mark, text in {"MEMBERS": members, "STEP": step, "BEFORE": before, "BASES": bases, "AFTER": after}.items():
+        code = code.replace(mark, text)
+    return write_job(folder, code=code, particles={"count": 1})
+
+
+HELPERS = {
+    "template": ("template <class R> void seed(R& r, int n) const { r.seed(n); }", "Dice d; seed(d, 1); X = d.face"),
+    "deduced": ("static auto seed(auto n) { return n / 2; }", "X = seed(2.0)"),
+    "private": ("private: void record(auto& to, double x) const { to = x; } public:", "record(X, 1)"),
+    "of-a-state": ("static void record(State& s) { s.mass = 1; }", "record(p.state); X = p.state.mass"),
+    "both": ("static int seed(const tw::Vec&) { return 1; } void record(auto& x) const { x = seed({}); }", "record(X)"),
+    "inherited": ("", "X = seed(1)", "namespace { template <class T> struct B { T seed(auto n) const { return n; } }; }", ": B<int>"),
+}
+
+
+@pytest.mark.parametrize("helper", HELPERS)
+def test_a_final_type_may_call_a_helper_named_seed_or_record(tmp_path, helper):
+    members, step, *more = HELPERS[helper]
+    job = write_helped(tmp_path, members, step.replace("X", "p.position[0]"), *more)
+    assert tidewright("reference", job).stdout.splitlines()[-1].split(",")[2] == "1"
+
+
+WRONG_SEED = "void seed(tw::Particle<State>& p, tw::Random&) { p.state.mass = 1; }"
+MISTAKES = {
+    "beside-other-seeds": (WRONG_SEED, "Dice d; d.seed(p.id); std::mt19937 m; m.seed(d.face)"),
+    "beside-a-helper": (WRONG_SEED + "static auto seed(auto n) { return n / 2; }", "p.state.mass = seed(2.0)"),
+    "beside-a-record": ("void seed(auto& p) const {} static void record(auto&) {}", "record(p)"),
+    "out-of-line": ("void seed(tw::Particle<State>&) const;", "", "", "", "void Helped::seed(tw::Particle<State>&) const {}"),
+}
+
+
+@pytest.mark.parametrize("mistake", MISTAKES)
+def test_a_seed_that_nothing_calls_is_no_helper(tmp_path, mistake):
+    assert "seed must be" in tidewright("reference", write_helped(tmp_path, *MISTAKES[mistake]), expect=2).stderr
+
+
+def test_complex_numbers_are_not_divided_by_the_machines_own_library(tmp_path):
+    (tmp_path / "other.c").write_text("_Complex double __divdc3(double a, double b, double c, double d) { return 1; }")
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "other.so", tmp_path / "other.c"], check=True)
+    step = "p.position[0] = (1.0 / std::complex<double>(2 + p.position[0], p.position[1])).real()"
+    job = write_helped(tmp_path, "", step, "#include <complex>")
+    other = tidewright("reference", job, env={"LD_PRELOAD": str(tmp_path / "other.so")})
+    assert other.stdout == tidewright("reference", job).stdout

@@ -153,6 +153,11 @@ constexpr bool can_call_record() {
   return false;
 }
 
+// No signature tells a helper from a mistake, but only a helper is called. If the test above objects, the
+// engine looks whether the physics calls a member of that name, and rewrites these (see compiler.cpp).
+constexpr bool calls_own_seed = false;
+constexpr bool calls_own_record = false;
+
 template <bool seed_is_wrong, bool record_is_wrong>
 struct OptionalFunctions {
   static_assert(!seed_is_wrong,
@@ -200,14 +205,24 @@ struct Adapter {
   static constexpr bool names_record = !requires { &WithOptionalNames<P>::record; };
   // Only TIDEWRIGHT_PHYSICS may ask these two, since the compiler remembers its first answer.
   static constexpr bool hides_seed() {
-    if constexpr (!seeds && std::is_final_v<P>) {
+    if constexpr (!seeds && std::is_final_v<P> && calls_own_seed) {
+      // In braces, an argument suits no helper's template.
+      return requires(P & p, One & one, Random & random) { p.seed({one}, {random}); }
+      || requires(P & p, One & one, Field & field, Random & random) { p.seed({one}, {field}, {random}); }
+      || requires(P & p, One & one, Random & random, Parameters & start) { p.seed({one}, {random}, {start}); }
+      || requires(P & p, One & one, Field & field, Random & random, Parameters & start) {
+        p.seed({one}, {field}, {random}, {start});
+      };
+    } else if constexpr (!seeds && std::is_final_v<P>) {
       return can_call_seed<P, One>() || can_call_seed<P, AnyOfOurs<State>>() ||
              can_call_seed<P, Anything, AnyOfOurs<State>>();
     }
     return false;
   }
   static constexpr bool hides_record() {
-    if constexpr (!records && std::is_final_v<P>) {
+    if constexpr (!records && std::is_final_v<P> && calls_own_record) {
+      return requires(P & p, One & one, Field & field, Recorder & out) { p.record({one}, {field}, {out}); };
+    } else if constexpr (!records && std::is_final_v<P>) {
       return can_call_record<P, One>() || can_call_record<P, AnyOfOurs<State>>() ||
              can_call_record<P, Anything, AnyOfOurs<State>>();
     }
@@ -241,7 +256,10 @@ struct Adapter {
       ::new (physics) P();
     }
   }
-  static void destroy(void* physics) { static_cast<P*>(physics)->~P(); }
+  static void destroy(void* physics) {
+    if constexpr (calls_own_seed) asm("" : : "r"(&typeid(P)));  // which shows the engine P's name and bases
+    static_cast<P*>(physics)->~P();
+  }
 
   static void seed(const void* physics, Bunch& bunch, int i, const Field& field, const Parameters& start) {
     if constexpr (std::is_default_constructible_v<State>) new (static_cast<State*>(bunch.states) + i) State();
