@@ -23,8 +23,7 @@ using Releases = std::unordered_map<std::string, Step>;
 constexpr std::size_t releases_max = 1 << 18;
 
 // The columns are x, y, z, time and the starting values. Those that the file lacks are null.
-constexpr std::size_t starting_values_max = 32;
-using Row = std::array<const char*, 4 + starting_values_max>;
+using Row = std::vector<const char*>;
 
 // Empty if it is inside the grid.
 std::string why_outside(const Seed& seed, const field::Description& field) {
@@ -155,9 +154,6 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
         particles.refuse("values", fmt::format("{} has no column {}; add it", path, name));
       if (std::ranges::count(job.seeding.columns, name) == 0) job.seeding.columns.push_back(name);
     }
-    if (job.seeding.columns.size() > starting_values_max)
-      particles.refuse("file",
-                       fmt::format("{} gives over {} starting values; use fewer", path, starting_values_max));
     std::vector places = {table.use("x"), table.use("y"), table.use("z"), table.use("time")};
     for (const std::string& name : job.seeding.columns) places.push_back(table.use(name));
     for (int a = 0; a < 3; ++a) {
@@ -172,7 +168,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
     const auto refuse_row = [&](const std::string& why) {
       particles.refuse("file", fmt::format("{}, line {}: {}", path, table.line(), why));
     };
-    for (Row row{}; table.next_row();) {
+    for (Row row(places.size()); table.next_row();) {
       std::ranges::transform(places, row.begin(), [&](auto place) { return table.cell(place); });
       Result<Seed> seed = seed_of(row, job, known);
       if (!seed) refuse_row(seed.error().message);

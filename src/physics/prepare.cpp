@@ -19,6 +19,7 @@ constexpr std::uint64_t tries_max = 3;  // a fault of one particle is left for t
 // A physics that needs more goes without a trial.
 constexpr double trial_seconds_max = 0.5;
 constexpr std::size_t trial_bytes_max = 512 * KiB;
+constexpr std::size_t starting_values_max = 4096;
 
 std::optional<job::Seed> row_of(const job::Submission& submission, Trajectory trajectory) {
   return submission.job.seeding.listed
@@ -111,6 +112,14 @@ std::unique_ptr<Compilation> begin_compiling(const job::Physics& physics) {
   return std::make_unique<Compilation>(physics.source, physics.path.empty() ? "physics.cpp" : physics.path);
 }
 
+// Those of a seed file would take room in the registry, and count against its limit on rows.
+void drop_starting_values(job::Submission& submission) {
+  job::Seeding& seeding = submission.job.seeding;
+  if (seeding.continued > 0 || !seeding.releases.empty()) return;
+  seeding.columns.clear();
+  for (job::Seed& seed : submission.seeds) seed.values = std::vector<double>();
+}
+
 Result<> finish_preparing(job::Submission& submission, Compilation* compilation, Confinement confinement) {
   job::Physics& physics = submission.job.physics;
   physics.columns.clear();
@@ -134,7 +143,6 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
   physics.state_bytes = findings->state_bytes;
   physics.columns = findings->columns;
   TW_TRY(job::complete_grids(submission.job));
-  if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
   for (const auto& [name, value] : physics.parameters) {
     // Python's compiler has taken them, and refuses any that no function names.
     if (!physics.program.empty() || std::ranges::count(findings->parameters_asked, name) > 0) continue;
@@ -150,6 +158,11 @@ Result<> finish_preparing(job::Submission& submission, Compilation* compilation,
                "State lacks: {}\n",
                fmt::join(submission.job.seeding.columns, ", "));
   }
+  if (is_native(physics) && !findings->seeds_with_start) drop_starting_values(submission);
+  if (submission.job.seeding.columns.size() > starting_values_max)
+    return bad_input(
+        fmt::format("particles.values: it names over {} columns; use fewer", starting_values_max));
+  if (is_native(physics)) physics.trial = trial_of(submission, confinement, bricks, source);
   return {};
 }
 

@@ -254,6 +254,24 @@ def test_a_job_with_a_physics_file_gets_the_seeds_starting_values(tmp_path):
     assert (first.depth[0], first.z[0], first.mass[0]) == (3, 50, 7)
 
 
+TAKER = """#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct Taker {
+  void seed(tw::Particle<>& p, tw::Random& START) const { p.position[0] = X; }
+  void step(tw::Particle<>&, const tw::Field&, double, tw::Random&) const {}
+};
+TIDEWRIGHT_PHYSICS(Taker)"""
+
+
+@pytest.mark.parametrize(("takes", "columns", "rows"), [(True, 40, 2), (True, 600, 4100), (False, 4100, 2)])
+def test_seeds_may_have_many_columns(tmp_path, takes, columns, rows):
+    start, x = (", const tw::Parameters& start", f'start.number("c{columns - 1}")') if takes else ("", "1")
+    code = TAKER.replace("START", start).replace("= X", f"= {x}")
+    job = write_job(tmp_path, code=code, time={"end": 0.1}, tuning={"shard_size": rows})
+    seeds = pd.DataFrame({"x": 0.5, "y": np.full(rows, 0.5)} | {f"c{i}": int(i == columns - 1) for i in range(columns)})
+    assert (tw.reference(job, seeds=seeds).x == 1).all()
+
+
 def test_dropped_seeds_are_listed_beside_the_job_file(tmp_path):
     (tmp_path / "seeds.csv").write_text("x,y\n1,0.5\n9,0.5\n")
     particles = {"file": "seeds.csv", "outside": "drop", "dropped": "dropped.txt", "count": None, "region": None}

@@ -1,5 +1,6 @@
 #include "physics/worker/program.hpp"
 
+#include "job/plan.hpp"
 #include "physics/worker/inspection.hpp"
 #include "physics/worker/pool.hpp"
 
@@ -21,7 +22,8 @@ class WorkerStepper final : public Stepper {
 
   Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, field::BrickProvider& bricks,
                 Bytes& particles) override {
-    const std::size_t most = std::min(seeded_at_once_max, desk_bytes_ / particle_bytes_);
+    const std::size_t rows_max = sizeof(Desk::message) / 2 / std::max(job::seed_row_bytes(*stage_.job), 1UL);
+    const std::size_t most = std::min({seeded_at_once_max, desk_bytes_ / particle_bytes_, rows_max});
     particles.reserve(particles.size() + range.size() * particle_bytes_);
     const std::uint64_t count = stage_.job->seeding.count;
     seeding_s_ = 0;
