@@ -305,6 +305,11 @@ def test_a_gap_in_the_longitudes_is_no_cell(tmp_path):
     assert rows[-1, 2] > 4  # the other has gone over the seam
 
 
+def test_a_gap_in_the_longitudes_is_no_cell_in_the_far_north(tmp_path):
+    field = saved(tmp_path, c_grid_on_axes(np.r_[0:101, 130:200], np.arange(55, 80)))
+    assert 99 < traced(write_job(tmp_path, field, [[99, 67.5]]))[:, 2].max() < 100.2
+
+
 def test_a_coarse_global_c_grid_is_not_tripolar(tmp_path):
     field = saved(tmp_path, c_grid_on_axes(np.arange(0, 360, 5), np.arange(-78, 79, 4)))
     assert len(traced(write_job(tmp_path, field, [[359.9, -40]]))) == DAYS + 1

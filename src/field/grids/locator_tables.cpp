@@ -282,10 +282,14 @@ void Locator::drop_long_cells() {
         const int axis = k / 2;
         const std::int32_t column = i + axis * (k % 2), row = j + (1 - axis) * (k % 2);
         const double side = side_from(column, row, axis);
+        const Pair apart = point(column + 1 - axis, row + axis) - point(column, row);
+        // Along a parallel a gap is as wide at any latitude. But a pole's longitudes mean nothing.
+        const bool is_parallel = apart[1] == 0 && std::abs(point(column, row)[1]) < 89.9;
+        const double degrees = is_parallel ? std::abs(within_half_a_turn(apart[0])) : side;
         for (const int way : {-1, 1}) {
           const double next = side_from(column + way * (1 - axis), row + way * axis, axis);
           is_long |= next > 0 && side > ratio_min * next;
-          is_none |= next > 0 && side > gap_ratio_min * next && head_.radius > 0 && side > gap_degrees_min;
+          is_none |= next > 0 && side > gap_ratio_min * next && head_.radius > 0 && degrees > gap_degrees_min;
         }
       }
       if (is_long && !is_none)
