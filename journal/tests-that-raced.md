@@ -61,3 +61,6 @@ The parts before those took 671 s on 32 cores, and installing packages takes 130
 
 **One race was the product's.** A test of meshes failed once while its job was healthy: the thread that kills workers had broken off. We did not keep the traceback,
 but its only unguarded call reads pid files, and `up` emptied one before writing it. A tight loop found it empty 36 times in four restarts. It is now renamed into place, and the loop finds none.
+
+That thread had a second way to break. It listed `/proc/*/stat` with `Path.glob`, which asks whether each file exists, and raises `ProcessLookupError` if any process of the machine
+ends at that moment. A tight loop met that error in 662 of 7,258 deaths. The tests now list only the folders, and read each file under a guard. We cannot say which of the two it was.

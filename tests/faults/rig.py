@@ -138,9 +138,9 @@ class Rig:
     def workers(self, nodes):
         """The processes in which those nodes run physics."""
         parents, found = {self.pid(node) for node in nodes}, []
-        for stat in Path("/proc").glob("[0-9]*/stat"):
+        for process in Path("/proc").glob("[0-9]*"):  # a deeper glob raises if a process ends under it
             with contextlib.suppress(OSError, ValueError):
-                pid, name, state, parent = stat.read_text().split()[:4]
+                pid, name, state, parent = (process / "stat").read_text().split()[:4]
                 if name == "(physics-worker)" and state != "Z" and int(parent) in parents:
                     found.append(int(pid))
         return found

@@ -53,9 +53,9 @@ def write_mine(folder, step, sections=None, **parts):
 
 def workers_of(cluster):
     nodes, found = cluster.pids(), []
-    for stat in Path("/proc").glob("[0-9]*/stat"):
+    for process in Path("/proc").glob("[0-9]*"):  # a deeper glob raises if a process ends under it
         with contextlib.suppress(OSError):
-            pid, name, state, parent = stat.read_text().split()[:4]
+            pid, name, state, parent = (process / "stat").read_text().split()[:4]
             if name == "(physics-worker)" and state != "Z" and int(parent) in nodes:
                 found.append(int(pid))
     return found

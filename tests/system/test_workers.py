@@ -53,9 +53,9 @@ def killing_workers(folder, nodes):
 
     def kill():
         while not healed.wait(0.03):
-            for listing in (path for node in nodes for path in Path(f"/proc/{node}/task").glob("*/children")):
+            for task in (path for node in nodes for path in Path(f"/proc/{node}/task").glob("*")):
                 with contextlib.suppress(OSError):
-                    for child in map(int, listing.read_text().split()):
+                    for child in map(int, (task / "children").read_text().split()):
                         if b"physics-worker" in command_line(child):
                             os.kill(child, signal.SIGKILL)
 
