@@ -180,6 +180,10 @@ def leave_a_gap(file):
     file["lon"][:] = [*range(18), *range(342, 360)]
 
 
+def leave_two_gaps(file):
+    file["lon"][:] = [*range(12), *range(100, 112), *range(348, 360)]
+
+
 def add_curved_longitudes(file, bend=0.1):
     true = file.createVariable("geolon", "f8", ("lat", "lon"))
     true.units, file["u"].coordinates = "degrees_east", "geolon"
@@ -190,6 +194,7 @@ def add_curved_longitudes(file, bend=0.1):
     ("change", "told"),
     [
         (leave_a_gap, "a gap from 17 to 342"),
+        (leave_two_gaps, "a gap from 11 to 100"),
         (add_curved_longitudes, "curvilinear"),
         (lambda file: file["u"].setncattr("standard_name", "y_wind"), "blows along y"),
         (lambda file: file.createVariable("pole", "i4").setncattr("grid_north_pole_latitude", 40.0), "rotated"),

@@ -46,6 +46,10 @@ std::optional<std::size_t> find_gap(const std::vector<double>& ascending) {
   std::vector<std::pair<double, std::size_t>> cells;
   for (std::size_t i = 0; i + 1 < ascending.size(); ++i)
     cells.emplace_back(ascending[i + 1] - ascending[i], i);
+  for (std::size_t i = 1; i + 1 < cells.size(); ++i)  // there may be several
+    if (cells[i].first >=
+        std::max({degrees_min, cells_min * cells[i - 1].first, cells_min * cells[i + 1].first}))
+      return i;
   std::ranges::sort(cells, std::greater());
   if (cells.size() < 2 || cells[0].first < std::max(degrees_min, cells_min * cells[1].first))
     return std::nullopt;
