@@ -65,21 +65,31 @@ await_nodes 2
 mkdir -p "$STATE/submitted"
 fingerprint=$("$TIDEWRIGHT" fingerprint "$job")
 known=$STATE/submitted/$fingerprint
-if [[ ! -s $known ]]; then
-  if [[ -s $STATE/job ]]; then
-    echo "$job is not the job that was traced last. That one, $(<"$STATE/job"), is kept until you delete it." >&2
-  fi
+id=$(cat "$known" 2>/dev/null) || true
+
+# Whether the cluster denies the job, or it has ended without results.
+is_gone() {
+  local told status=0
+  told=$("$TIDEWRIGHT" status --json "$id" 2>/dev/null) || status=$?
+  ((status == 2)) || grep -Eq '"state": *"(failed|cancelled)"' <<<"$told"
+}
+if [[ -n $id ]] && is_gone && await_nodes "$count" && is_gone; then
+  echo "Job $id was deleted or cancelled, or has failed or been lost. $job is traced anew." >&2
+  id=
+elif [[ -z $id && -s $STATE/job ]]; then
+  echo "$job is not the job that was traced last. That one, $(<"$STATE/job"), is kept until you delete it." >&2
+fi
+if [[ -z $id ]]; then
   # A job is cut to suit the nodes that are there when it is submitted, so give them all two minutes to come.
   await_nodes "$count"
   id=$("$TIDEWRIGHT" submit "$job")
-  if [[ $("$TIDEWRIGHT" fingerprint "$job") != "$fingerprint" ]]; then
-    "$TIDEWRIGHT" delete "$id"
-    echo "$job, or a file that it names, changed while it was being submitted. Submit it again." >&2
-    exit 1
+  if [[ $("$TIDEWRIGHT" fingerprint "$job") == "$fingerprint" ]]; then
+    echo "$id" >"$known"
+  else
+    echo "A file of $job has just changed, or its server does not say when it does." \
+      "A later allocation cannot know this job again, and will trace it anew." >&2
   fi
-  echo "$id" >"$known"
 fi
-id=$(<"$known")
 echo "$id" >"$STATE/job"
 "$TIDEWRIGHT" wait "$id"
 "$TIDEWRIGHT" export "$id" -o "$out"

@@ -42,7 +42,10 @@ void add_commands(CLI::App& app, tidewright::cli::Action& action, std::string_vi
 // The standard library reports a lack of memory or threads, and some troubles with paths, by throwing.
 tidewright::Result<> carry_out(const tidewright::cli::Action& action) {
   try {
-    return action();
+    TW_TRY(action());
+    if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0)
+      return tidewright::failure("cannot write to standard output");
+    return {};
   } catch (const std::bad_alloc&) {
     return tidewright::failure("out of memory");
   } catch (const std::filesystem::filesystem_error& error) {

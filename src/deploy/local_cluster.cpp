@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/client.hpp"
+#include "client/enquirer.hpp"
 #include "deploy/etcd/warden.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/local_settings.hpp"
@@ -170,6 +171,36 @@ Result<> check_contents(const fs::path& folder) {
   return {};
 }
 
+// A copy of the folder has the same ports and keys. If both were up, each would take the other's processes
+// for its own.
+Result<> check_no_twin(const fs::path& folder, const ClusterFile& cluster, const LocalSettings& settings,
+                       const Process::Census& census) {
+  const auto is_anothers = [&](const char* kind, std::size_t index, const std::string& address) {
+    return !Process(folder / kind / std::to_string(index), census).running() &&
+           !can_listen(platform::Address::parse(address).value_or(platform::Address()));
+  };
+  const auto refusal = [&](const std::string& address) {
+    return bad_input(
+        fmt::format("a copy of {} is up, and answers at {}: run `tidewright down` on that folder first",
+                    folder.string(), address));
+  };
+  platform::EventLoop loop;
+  EtcdAdmin admin(loop, cluster);
+  for (std::size_t i = 0; i < cluster.etcd.size(); ++i) {
+    const std::string& address = cluster.etcd[i].client;
+    if (is_anothers("etcd", i, address) && admin.status(i)) return refusal(address);
+  }
+  for (std::size_t i = 0; i < settings.ports.size(); ++i) {
+    const std::string address = loopback(settings.ports[i]);
+    if (!is_anothers("nodes", i, address)) continue;
+    const auto connection = client::Connection::open(cluster_file_in(folder));
+    TW_TRY(connection);
+    if (!client::Enquirer(**connection).ask_each({address}, control::ask::Shape{}).empty())
+      return refusal(address);
+  }
+  return {};
+}
+
 Result<> end_all(const fs::path& folder) {
   const Process::Census census = Process::take_census();
   auto nodes = processes_in(folder / "nodes", census), etcd = processes_in(folder / "etcd", census);
@@ -196,6 +227,7 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
 
   const Process::Census census = Process::take_census();
   for (Process& member : processes_in(folder / "etcd", census)) TW_TRY(member.check_no_stranger());
+  TW_TRY(check_no_twin(folder, *cluster, *settings, census));
   const Result<> etcd = start_etcd(folder, *cluster, options.ends_with_caller, census);
   // With a quorum, jobs can be read and deleted, which may be just what the last member needs.
   Result<> started = etcd;

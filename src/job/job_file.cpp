@@ -37,6 +37,7 @@ Result<std::string> read_text(const fs::path& path, std::size_t bytes_max = text
   std::string text;
   for (char part[16 * KiB]; file.read(part, sizeof part).gcount() > 0 && text.size() <= bytes_max;)
     text.append(part, file.gcount());
+  if (file.bad()) return bad_input(fmt::format("cannot read all of {}; check its disk", path.string()));
   if (text.size() > bytes_max) {
     return bad_input(fmt::format("{} is larger than {} MiB; check that it is the right file", path.string(),
                                  bytes_max / MiB));

@@ -66,7 +66,7 @@ dataset::HalfLevels read_half_levels(const Section& field, const std::string& pa
     }
     if (boost::icontains(headings[columns[0]], "hpa")) table.ap.back() *= 100;
   }
-  if (table.b.size() < 2) refuse("it cannot be read, or has too few rows");
+  if (file.bad() || table.b.size() < 2) refuse("it cannot be read, or has too few rows");
   // A table of full levels would put every level in the wrong place.
   if (std::abs(table.b.back() - 1) > 1e-6 || std::abs(table.ap.back()) > 1)
     refuse("its last row is not the ground, where a is 0 and b is 1");

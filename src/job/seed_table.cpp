@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <fstream>
 #include <limits>
 
 #define CSV_IO_NO_THREAD
@@ -14,16 +15,15 @@
 
 namespace tidewright::job {
 
-struct SeedTable::Lines : io::LineReader {
-  using LineReader::LineReader;
+// The library takes a read that fails for the end of the file, so the stream is ours.
+struct SeedTable::Lines {
+  explicit Lines(const std::string& path) : file(path, std::ios::binary), reader(path, file) {}
+
+  std::ifstream file;
+  io::LineReader reader;
 };
 
-SeedTable::SeedTable(std::string path) : path_(std::move(path)) {
-  try {
-    lines_ = std::make_unique<Lines>(path_);
-  } catch (const io::error::base& error) {
-    throw Malformed{error.what()};
-  }
+SeedTable::SeedTable(std::string path) : path_(std::move(path)), lines_(std::make_unique<Lines>(path_)) {
   do {
     if (!next_line()) throw Malformed{path_ + " is empty; begin it with the line x,y,z or x,y,z,time"};
   } while (text_[0] == '#');
@@ -57,11 +57,13 @@ bool SeedTable::next_row() {
   return false;
 }
 
-std::uint32_t SeedTable::line() const { return lines_->get_file_line(); }
+std::uint32_t SeedTable::line() const { return lines_->reader.get_file_line(); }
 
 bool SeedTable::next_line() try {
   do {
-    text_ = lines_->next_line();
+    text_ = lines_->reader.next_line();
+    if (!lines_->file.is_open() || lines_->file.bad())
+      throw Malformed{fmt::format("cannot read {}; check its path, its permissions and its disk", path_)};
   } while (text_ != nullptr && io::empty_line_comment::is_comment(text_));
   return text_ != nullptr;
 } catch (const io::error::base& error) {

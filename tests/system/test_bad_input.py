@@ -1,7 +1,9 @@
 """A mistake gets one clear message and exit code 2, and harms nothing."""
 
+import subprocess
+
 import pytest
-from harness import Reference, tidewright, write_job
+from harness import BINARY, Reference, tidewright, write_drifters, write_job
 
 MISTAKES = {
     "time.stpe=0.1": "stpe",
@@ -89,3 +91,19 @@ def test_a_cluster_that_cannot_be_reached(start_cluster, tmp_path):
     cluster = start_cluster(2)
     cluster.down()
     assert str(cluster.file) in complaint(cluster("submit", write_job(tmp_path), expect=1))
+
+
+@pytest.mark.parametrize("name", ["seeds.csv", "drifters.toml", "drifters.cpp"])
+def test_a_read_that_fails_is_not_the_end_of_a_file(tmp_path, name):
+    (tmp_path / "seeds.csv").write_text("x,y,z\n0.5,0.5,0.5\n")
+    job = write_drifters(tmp_path, particles={"file": "seeds.csv", "count": None, "region": None})
+    Reference(job)
+    fault = ["strace", "-o", "/dev/null", "-P", tmp_path / name, "-e", "inject=read:error=EIO:when=2+"]
+    done = subprocess.run([*fault, BINARY, "reference", job], capture_output=True, text=True, check=False)
+    assert done.returncode == 2 and "cannot read" in done.stderr and name in done.stderr
+
+
+def test_output_that_cannot_be_written_is_a_failure(cluster, tmp_path):
+    with open("/dev/full", "w") as full:
+        for line in (["submit", write_job(tmp_path)], ["status"], ["status", "--json"], ["status", "--prometheus"]):
+            assert subprocess.run([BINARY, *line, "--cluster", cluster.file], stdout=full, check=False).returncode == 1

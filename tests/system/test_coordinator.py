@@ -99,3 +99,13 @@ def test_run_leaves_nothing_behind(tmp_path, end):
     assert run.returncode != 0 and not out.exists()
     assert not list(scratch.iterdir())
     assert not any(bytes(scratch) in part for pid in pids for part in command_line(pid))
+
+
+def test_run_under_nohup_outlasts_its_terminal(tmp_path):
+    job, out = GatedJob(tmp_path), tmp_path / "out.nc"
+    with subprocess.Popen(["nohup", BINARY, "run", job.file, "--nodes", "2", "-o", out], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
+        until(lambda: b"%" in run.stderr.readline(), "run shows progress")
+        run.send_signal(signal.SIGHUP)
+        job.let_through()
+        run.communicate(timeout=PATIENCE_S)
+    assert run.returncode == 0 and out.exists()

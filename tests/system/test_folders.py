@@ -5,6 +5,9 @@ import os
 import shutil
 import subprocess
 
+
+import signal
+
 import pytest
 from harness import Cluster, command_line, tidewright
 
@@ -164,3 +167,21 @@ def test_etcd_of_another_format_is_refused(folder, line, told):
     file = folder / "cluster.toml"
     file.write_text(file.read_text().replace("format = 1\n", line))
     assert told in up(folder) and told in node(folder)
+
+
+@pytest.mark.parametrize("alive", ["all", "etcd", "nodes"])
+def test_a_copy_of_a_folder_is_not_started_while_the_other_answers(start_cluster, tmp_path, alive):
+    cluster = start_cluster(2)
+    cluster.down()
+    copy = Cluster(shutil.copytree(cluster.folder, tmp_path / "copy"))
+    cluster.up()
+    for pid in {"all": cluster.pids()[:1], "etcd": cluster.pids(), "nodes": cluster.etcd_pids()}[alive]:
+        os.kill(pid, signal.SIGKILL)
+    try:
+        assert "a copy of" in tidewright("up", "--dir", copy.folder, expect=2).stderr
+        assert not list(copy.folder.glob("*/*/pid"))
+        cluster.down()
+        copy.up()
+    finally:
+        copy.down()
+        shutil.rmtree(copy.folder)

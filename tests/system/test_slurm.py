@@ -1,6 +1,7 @@
 """deploy/trace.sbatch, against a real Slurm with four nodes on this machine."""
 
 import contextlib
+import functools
 import os
 import shutil
 import signal
@@ -10,7 +11,10 @@ import tempfile
 from pathlib import Path
 
 import pytest
+import stores
+import wind_files
 from harness import BINARY, PATIENCE_S, ROOT, Cluster, GatedJob, Reference, until, write_drifters
+from other_formats import exact_winds
 from ports import free_ports
 
 CONFIGURATION = """
@@ -113,18 +117,21 @@ def test_a_job_outlives_a_crash_a_lost_task_and_its_allocation(slurm, tmp_path):
     shutil.rmtree(state)
 
 
+def trace_to_its_end(slurm, state, job):
+    """Returns the job's id."""
+    out = state.parent / "out.nc"
+    out.unlink(missing_ok=True)
+    script = ROOT / "deploy/trace.sbatch"
+    slurm("sbatch", "--nodes=3", f"--output={state.parent}/%j.out", script, state, job, out, "--threads", "1")
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    assert Reference(job).digest.encode() in subprocess.check_output(["ncdump", "-h", out])
+    return (state / "job").read_text()
+
+
 def test_a_job_whose_file_or_physics_has_changed_is_traced_anew(slurm, tmp_path):
     state, job = tmp_path / "state", write_drifters(tmp_path, particles={"count": 50})
 
-    def trace():
-        out = tmp_path / "out.nc"
-        out.unlink(missing_ok=True)
-        script = ROOT / "deploy/trace.sbatch"
-        slurm("sbatch", "--nodes=3", f"--output={tmp_path}/%j.out", script, state, job, out, "--threads", "1")
-        until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
-        assert Reference(job).digest.encode() in subprocess.check_output(["ncdump", "-h", out])
-        return (state / "job").read_text()
-
+    trace = functools.partial(trace_to_its_end, slurm, state, job)
     first = trace()
     write_drifters(tmp_path, particles={"count": 77})
     second = trace()
@@ -134,3 +141,22 @@ def test_a_job_whose_file_or_physics_has_changed_is_traced_anew(slurm, tmp_path)
     write_drifters(tmp_path, particles={"count": 50})
     assert trace() == first
     shutil.rmtree(state)
+
+
+def test_a_job_that_the_cluster_no_longer_has_is_traced_anew(slurm, tmp_path):
+    state, job = tmp_path / "state", write_drifters(tmp_path, particles={"count": 50})
+    first = trace_to_its_end(slurm, state, job)
+    shutil.rmtree(state / "data")
+    second = trace_to_its_end(slurm, state, job)
+    assert first != second == trace_to_its_end(slurm, state, job)
+    shutil.rmtree(state)
+
+
+def test_wind_from_a_server_that_gives_no_stamp_is_traced_anew_each_time(slurm, tmp_path):
+    with stores.unreliable(tmp_path) as server:
+        server.gives_etags = False
+        job = wind_files.write_job(tmp_path, exact_winds(), files=[f"{server.url}/w.nc"])
+        for seed in (1, 2):
+            wind_files.write(tmp_path / "w.nc", exact_winds(seed=seed), format="NETCDF3_64BIT_OFFSET")
+            trace_to_its_end(slurm, tmp_path / "state", job)
+    shutil.rmtree(tmp_path / "state")

@@ -309,7 +309,10 @@ OrdersByNode Coordinator::reconcile() {
     const JobId job = id;
     supervisor.reconcile(
         census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);
-    busy_ |= !has_ended(supervisor.state());
+    // A job that cannot move may stay so for good.
+    busy_ |= supervisor.state() == JobState::running ||
+             (supervisor.state() == JobState::repairing &&
+              (!informed_ || leave.checking || supervisor.catalog().has_single_copies()));
     const bool unsure = supervisor.state() == JobState::repairing && outlook_.forming;
     if (!unsure && !nodes_->editor().has_posted(id, supervisor.state(), supervisor.reason())) {
       announce(supervisor.status());

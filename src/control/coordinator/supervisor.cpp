@@ -176,6 +176,7 @@ void Supervisor::reconcile(const Census& census, const Leave& leave, const SeedS
 
 // For a job that is not being traced: what it has stored stays stored twice.
 void Supervisor::mend_copies(const Census& census, const Leave& leave, OrdersByNode& orders) {
+  is_counted_ |= leave.informed && !leave.checking;
   const bool was_mending = std::exchange(mending_, catalog_.has_single_copies());
   if (leave.informed && !leave.checking && (mending_ || was_mending))
     copies_.mend(catalog_, homes_, census, false, orders);
@@ -285,23 +286,26 @@ double Supervisor::stored_until() const {
   return outline_.timeline.time_at(legs == 0 ? 0 : outline_.leg_end(legs - 1));
 }
 
-JobStatus Supervisor::progress() const {
-  JobStatus status = recorded_;
-  const std::uint32_t shards = outline_.shards(), legs = outline_.legs();
-  const auto step_at = [&](std::uint32_t leg) { return leg == 0 ? 0 : outline_.leg_end(leg - 1); };
+void Supervisor::count_stored(JobStatus& status) const {
   const Catalog::Totals& totals = catalog_.totals();
-  std::uint64_t steps_left_at_most = 0;
   status.steps = totals.steps;
   status.endings = totals.endings;
   status.stored_bytes = totals.bytes;
   status.finished = 0;
-  for (const auto& [reached, reach] : totals.by_reached) {
-    status.finished += reach.finished;
+  for (const auto& [reached, reach] : totals.by_reached) status.finished += reach.finished;
+  status.stored_until = stored_until();
+  status.share_done = static_cast<double>(totals.legs_traced) / outline_.shards() / outline_.legs();
+}
+
+JobStatus Supervisor::progress() const {
+  JobStatus status = recorded_;
+  count_stored(status);
+  const auto step_at = [&](std::uint32_t leg) { return leg == 0 ? 0 : outline_.leg_end(leg - 1); };
+  std::uint64_t steps_left_at_most = 0;
+  for (const auto& [reached, reach] : catalog_.totals().by_reached) {
     const std::uint64_t trajectories = std::min(reach.shards * outline_.plan.shard_size, status.trajectories);
     steps_left_at_most += (trajectories - reach.finished) * (outline_.timeline.steps - step_at(reached));
   }
-  status.stored_until = stored_until();
-  status.share_done = static_cast<double>(totals.legs_traced) / shards / legs;
   status.elapsed_s = platform::seconds(clock_.now() - submitted_at_);
 
   for (const auto& [id, text] : printed_) status.printed += fmt::format("--- node {} ---\n{}\n", id, text);
@@ -318,6 +322,8 @@ JobStatus Supervisor::status() const {
   const bool repairing = recorded_.state == JobState::done && state_ == JobState::repairing;
   if (recorded_.state == JobState::failed || recorded_.state == JobState::cancelled) {
     JobStatus status = recorded_;
+    // The record has only what the nodes that were up held as the job ended.
+    if (is_counted_) count_stored(status);
     const double start = outline_.timeline.start;
     if (std::abs(stored_until() - start) < std::abs(status.stored_until - start))
       status.stored_until = stored_until();

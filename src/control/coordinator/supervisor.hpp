@@ -101,6 +101,7 @@ class Supervisor {
   void note_headway(const Census& census, const Leave& leave);
   std::string reason_for_standstill(const Census& census) const;
   std::optional<std::string> reason_to_fail() const;
+  void count_stored(JobStatus& status) const;
   JobStatus progress() const;
   double stored_until() const;
   job::Digest digest() const;
@@ -132,6 +133,7 @@ class Supervisor {
   std::optional<Duration> covered_at_;  // since when everything has been stored twice
   std::optional<Duration> holed_at_;    // since when a done job has lacked a leg altogether
   bool traced_ = false, recomputing_ = false, differs_ = false, mending_ = false;
+  bool is_counted_ = false;  // every living node has told what it holds
   std::string loss_;
   JobState state_;
   std::string reason_;

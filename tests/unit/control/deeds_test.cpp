@@ -317,6 +317,36 @@ TEST(Repair, AJobThatIsNotBeingTracedKeepsTwoCopiesOfWhatItStored) {
   }
 }
 
+TEST(Repair, AJobThatEndsWhileItsHoldersAreAwayShowsWhatTheyBringBack) {
+  Cluster cluster(4);
+  cluster.submit(1, shards, 1000);
+  ASSERT_TRUE(cluster.await([&] { return cluster.status(1).stored_until >= 30 * legs; }, 10s));
+  const JobStatus before = cluster.status(1);
+  cut_power(cluster);
+  cluster.start(0);
+  ASSERT_TRUE(cluster.await(1, JobState::paused, 60s));
+  cluster.ask(ask::Cancel{1});
+  ASSERT_EQ(cluster.status(1).stored_until, 0);
+  start_the_stopped(cluster);
+  cluster.world.run_for(15s);
+  const JobStatus after = cluster.status(1);
+  EXPECT_EQ(after.state, JobState::cancelled);
+  EXPECT_GE(after.stored_until, before.stored_until);
+  EXPECT_GE(after.steps, before.steps);
+  EXPECT_GE(after.stored_bytes, before.stored_bytes);
+}
+
+TEST(Repair, APausedJobKeepsNoOtherFromItsThirdCopy) {
+  Cluster cluster(4);
+  for (Cluster::Node& node : cluster.nodes)
+    node.tracer->troubles[1] = Error{Error::Kind::unavailable, "its wind is away"};
+  cluster.submit(1, shards, 1'000'000);
+  ASSERT_TRUE(cluster.await(1, JobState::paused, 10s));
+  finish(cluster, 2);
+  cluster.world.run_for(20s);
+  EXPECT_EQ(cluster.least_copies(2, shards, legs), 3);
+}
+
 // The simulated network stops the test at a frame that a real one would refuse.
 TEST(History, NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting) {
   constexpr JobId jobs = 2500;
