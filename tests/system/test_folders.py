@@ -3,10 +3,8 @@
 import contextlib
 import os
 import shutil
-import subprocess
-
-
 import signal
+import subprocess
 
 import pytest
 from harness import Cluster, command_line, tidewright
