@@ -36,7 +36,8 @@ std::unique_ptr<platform::Objects> make_objects(const std::filesystem::path& dat
 
 // Returns whether the node should begin again.
 Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesystem::path& data,
-                        Settings settings, const Lodger& lodger, control::Reign& lapsed) {
+                        Settings settings, const Lodger& lodger, control::Reign& lapsed,
+                        std::shared_ptr<platform::Objects>& objects) {
   spdlog::logger& log = *spdlog::default_logger_raw();
   platform::EventLoop loop;
   loop.stop_on_signals();
@@ -46,8 +47,8 @@ Result<bool> serve_once(const platform::ClusterFile& cluster, const std::filesys
   TW_TRY(network);
   const auto clock = platform::make_clock(loop);
   const auto registry = platform::make_registry(loop, cluster);
-  const auto objects = make_objects(data, settings);
-  const auto background = platform::make_background(loop, std::numeric_limits<std::size_t>::max());
+  if (!objects) objects = make_objects(data, settings);
+  const auto background = platform::make_readers(loop, objects);
   std::random_device device;
   std::seed_seq seed{device(), device(), device(), device()};
   std::mt19937_64 random(seed);
@@ -83,8 +84,9 @@ Result<> serve(const platform::ClusterFile& cluster, const std::filesystem::path
   // The event loop moves from thread to thread. With a heap each, every one would grow to hold its peak.
   mallopt(M_ARENA_MAX, 1);
 
+  std::shared_ptr<platform::Objects> objects;  // a read that hangs may outlive its node
   for (control::Reign lapsed;;) {
-    const Result<bool> anew = serve_once(cluster, data, settings, lodger, lapsed);
+    const Result<bool> anew = serve_once(cluster, data, settings, lodger, lapsed, objects);
     TW_TRY(anew);
     if (!*anew) return {};
   }

@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import signal
 import subprocess
 import threading
 import time
@@ -10,7 +11,7 @@ import netCDF4
 import numpy as np
 import pytest
 import stores
-from harness import BINARY, Reference, until
+from harness import BINARY, Reference, command_line, until
 from other_formats import as_dataset, exact_winds, write_zarr
 from test_memory import peak_mib
 from wind_files import globe_winds, write, write_job
@@ -223,4 +224,21 @@ def test_a_mesh_whose_store_hangs_pauses_the_job(start_cluster, tmp_path):
             until(lambda: "store does not answer" in cluster.status(job_id)["reason"], "it says why it waits", 120)
         finally:
             is_back.set()
+        assert cluster.wait(job_id)["digest"] == Reference(job).digest
+
+
+def test_a_node_stops_although_a_read_hangs(start_cluster, tmp_path):
+    hangs, is_back = threading.Event(), threading.Event()
+    with stores.unreliable(tmp_path) as server:
+        cluster, job = start_on_a_mesh(start_cluster, tmp_path, server)
+        server.intercept = lambda request: "Authorization" in request.headers and not hangs.set() and not is_back.wait()
+        job_id, pids = cluster.submit(job), cluster.pids()
+        try:
+            assert hangs.wait(120)
+            for pid in pids:
+                os.kill(pid, signal.SIGTERM)
+            until(lambda: not any(map(command_line, pids)), "they end", 60)  # a silent server is given up after 84 s
+        finally:
+            is_back.set()
+        cluster.up(env={"HOME": str(tmp_path)})
         assert cluster.wait(job_id)["digest"] == Reference(job).digest

@@ -1,4 +1,6 @@
 #include <condition_variable>
+#include <cstdio>
+#include <cstdlib>
 #include <deque>
 #include <list>
 #include <mutex>
@@ -10,7 +12,8 @@
 namespace tidewright::platform {
 namespace {
 
-constexpr std::chrono::seconds idle_time_max{5};  // workers and other nodes may share a limit on threads
+constexpr std::chrono::seconds idle_time_max{5};     // workers and other nodes may share a limit on threads
+constexpr std::chrono::seconds reading_time_max{1};  // once the node has stopped
 
 class ThreadPool final : public Background {
  public:
@@ -18,11 +21,19 @@ class ThreadPool final : public Background {
       : loop_(loop),
         threads_max_(threads_max),
         first_([this](const std::stop_token& stop) { serve(stop, nullptr); }) {}
-  ~ThreadPool() override {
-    first_.request_stop();
-    for (Extra& extra : extras_) extra.thread.request_stop();
-  }
+  ~ThreadPool() override { stop(); }
   ThreadPool(const ThreadPool&) = delete;
+
+  // Begins no more work. Returns whether that in hand has ended in time. If not, the loop may go all the
+  // same.
+  bool wind_down(std::chrono::seconds patience) {
+    stop();
+    std::unique_lock lock(mutex_);
+    const std::deque<Item> dropped = std::exchange(queue_, {});
+    unfinished_ -= dropped.size();
+    is_left_behind_ = !finished_.wait_for(lock, patience, [this] { return unfinished_ == 0; });
+    return !is_left_behind_;
+  }
 
   void run(std::function<void()> work, std::function<void()> done) override {
     std::unique_lock lock(mutex_);
@@ -45,6 +56,11 @@ class ThreadPool final : public Background {
     bool has_ended = false;
     std::jthread thread;
   };
+
+  void stop() {
+    first_.request_stop();
+    for (Extra& extra : extras_) extra.thread.request_stop();
+  }
 
   bool add_thread() {
     Extra& extra = extras_.emplace_back();
@@ -73,7 +89,8 @@ class ThreadPool final : public Background {
       item.work = nullptr;  // what it owns is released before anyone hears that it has ended
       lock.lock();
       --unfinished_;
-      lock.unlock();
+      if (is_left_behind_) return;
+      if (stop.stop_requested()) finished_.notify_one();
       loop_.post(std::move(item.done));
     }
   }
@@ -83,13 +100,46 @@ class ThreadPool final : public Background {
   Lifetime lifetime_;
   std::mutex mutex_;
   std::condition_variable_any ready_;
+  std::condition_variable finished_;
   std::deque<Item> queue_;
   std::size_t unfinished_ = 0;
+  bool is_left_behind_ = false;
   std::list<Extra> extras_;  // last, so that they are joined first
   std::jthread first_;
 };
 
+class Readers final : public Background {
+ public:
+  Readers(EventLoop& loop, std::shared_ptr<void> used)
+      : parts_(std::make_unique<Parts>(loop, std::move(used))) {}
+  Readers(const Readers&) = delete;
+  ~Readers() override {
+    if (parts_->pool.wind_down(reading_time_max)) return;
+    // Nothing can call a thread back from a filesystem that hangs. So all that it uses stays, and the
+    // libraries are not taken down under it when the program ends.
+    static_cast<void>(parts_.release());
+    ::on_exit([](int status, void*) { std::fflush(nullptr), std::_Exit(status); }, nullptr);
+  }
+
+  void run(std::function<void()> work, std::function<void()> done) override {
+    parts_->pool.run(std::move(work), std::move(done));
+  }
+
+ private:
+  struct Parts {
+    Parts(EventLoop& loop, std::shared_ptr<void> given) : used(std::move(given)), pool(loop, SIZE_MAX) {}
+    std::shared_ptr<void> used;
+    ThreadPool pool;
+  };
+
+  std::unique_ptr<Parts> parts_;
+};
+
 }  // namespace
+
+std::unique_ptr<Background> make_readers(EventLoop& loop, std::shared_ptr<void> used) {
+  return std::make_unique<Readers>(loop, std::move(used));
+}
 
 std::unique_ptr<Background> make_background(EventLoop& loop, std::size_t threads_max) {
   return std::make_unique<ThreadPool>(loop, threads_max);

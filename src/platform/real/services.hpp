@@ -31,5 +31,8 @@ std::unique_ptr<Registry> make_registry(EventLoop& loop, const ClusterFile& clus
 // Starts a thread whenever work finds none idle, up to `threads_max`. Destruction waits for the work in hand
 // and drops the rest.
 std::unique_ptr<Background> make_background(EventLoop& loop, std::size_t threads_max = 1);
+// The same with any number of threads, for work that may hang. Destruction leaves that behind, with what it
+// has `used`.
+std::unique_ptr<Background> make_readers(EventLoop& loop, std::shared_ptr<void> used);
 
 }  // namespace tidewright::platform
