@@ -1,6 +1,10 @@
 #include "dataset/array.hpp"
 
+#include <fmt/format.h>
+
 #include <boost/algorithm/string/trim.hpp>
+#include <cmath>
+#include <limits>
 
 namespace tidewright::dataset {
 
@@ -16,6 +20,11 @@ double default_fill(Type type) {
     case Type::u64: return 18446744073709551614.0;
     default: return 9.9692099683868690e+36;
   }
+}
+
+bool has_one_digit(double value) {
+  const std::string digits = fmt::format("{:.0f}", std::trunc(std::abs(value)));
+  return digits.size() >= 3 && digits.find_first_not_of(digits[0]) == digits.npos;
 }
 
 std::uint64_t values_in(const Shape& shape) {
@@ -52,6 +61,18 @@ std::size_t Array::memory_bytes() const {
   for (const auto& [key, attribute] : attributes)
     bytes += 160 + attribute.text.size() + attribute.numbers.size() * sizeof(double);
   return bytes;
+}
+
+// A writer may also choose a value that is common, such as calm, so as not to store it.
+void Array::note_stored_fill(double fill) {
+  const bool is_mark = with_type(type, [&]<class Raw>(Raw) {
+    using Limits = std::numeric_limits<Raw>;
+    const double most = static_cast<double>(Limits::max());
+    if (is_real(type)) return fill <= -99 || fill >= 1e10 || (fill >= 999 && has_one_digit(fill));
+    return !has("_Unsigned") &&
+           (fill >= most - 1 || fill <= -most || (sizeof(Raw) > 1 && has_one_digit(fill)));
+  });
+  if (is_mark) attributes[stored_fill] = {{}, {fill}, type};
 }
 
 }  // namespace tidewright::dataset

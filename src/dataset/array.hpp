@@ -37,6 +37,12 @@ inline std::size_t size_of(Type type) {
 // What NetCDF reads where nothing was written.
 double default_fill(Type type);
 
+// Three or more of one digit, as in -9999.
+bool has_one_digit(double value);
+
+// The attribute that Array::note_stored_fill() sets.
+constexpr char stored_fill[] = "fill value";
+
 using Shape = std::vector<std::uint64_t>;
 
 // The product of the sizes, or 2^59 if that is less, so that a damaged shape cannot overflow.
@@ -80,6 +86,8 @@ struct Array {
   std::string text(const std::string& attribute) const;             // empty if there is none
   std::vector<double> numbers(const std::string& attribute) const;  // likewise
   std::size_t memory_bytes() const;
+  // What the format gives where nothing was written is missing too, if it is a mark such as -9999.
+  void note_stored_fill(double fill);
 
   void serialize(auto& archive) { archive(name, type, dimensions, attributes, piece, access, refusal); }
 };

@@ -40,6 +40,7 @@ enum class Kind : std::uint64_t {
   answer,
   damage,
   library_missing,
+  refusal,
   loading,
   loaded
 };
@@ -244,6 +245,7 @@ std::optional<Result<Bytes>> converse(Process& helper, Task task, ByteView reque
     if (header.kind == Kind::library_missing)
       return unavailable(
           fmt::format("{} cannot be read: {}; install that library, or use the bundle", path, why));
+    if (header.kind == Kind::refusal) return failure(fmt::format("{} cannot be read: {}", path, why));
     return damaged(path, why);
   }
   return std::nullopt;
@@ -282,6 +284,8 @@ void read_range(std::uint64_t offset, std::span<std::byte> to) {
       !receive_all(parent_socket, to))
     ::_exit(0);
 }
+
+void refuse(std::string_view why_and_remedy) { give_up(Kind::refusal, why_and_remedy); }
 
 void* find_symbol(const char* library, const char* name) {
   void* loaded = ::dlopen(library, RTLD_LAZY | RTLD_LOCAL | RTLD_NOLOAD);

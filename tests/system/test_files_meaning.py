@@ -5,10 +5,13 @@ import subprocess
 from dataclasses import replace
 
 import eccodes
+import h5py
 import netCDF4
 import numpy as np
 import pytest
+import stores
 import xarray
+import zarr
 from harness import Reference, tidewright
 from other_formats import as_dataset, exact_winds, grib_messages, write_zarr
 from wind_files import write, write_job
@@ -47,6 +50,19 @@ def test_one_centres_name_for_a_parameter_is_not_given_to_anothers(tmp_path):
     assert first.digest == second.digest
 
 
+def test_nor_is_its_name_in_one_table_given_to_that_in_another(tmp_path):
+    messages = grib_messages(WINDS, edition=1)
+    handles = [eccodes.codes_new_from_message(message) for message in [messages[0], *messages]]
+    for handle, parameter in zip(handles, [131, *[33, 34, 39] * (len(messages) // 3)], strict=True):
+        eccodes.codes_set(handle, "centre", 86)
+        eccodes.codes_set(handle, "table2Version", 203 if parameter == 131 else 3)
+        eccodes.codes_set(handle, "indicatorOfParameter", parameter)
+    (tmp_path / "a.grib").write_bytes(b"".join(messages))
+    (tmp_path / "b.grib").write_bytes(b"".join(map(eccodes.codes_get_message, handles)))
+    first, second = (Reference(write_job(tmp_path, WINDS, source="grib", files=[name])) for name in ("a.grib", "b.grib"))
+    assert first.digest == second.digest
+
+
 @pytest.mark.parametrize(
     ("members", "owner", "steady", "is_sound"),
     [((1, 2), 1, False, False), ((1, 2), 2, True, False), ((0, 1), 0, False, False), ((1, 2), 0, False, True), ((0, 1), 0, True, True)],
@@ -61,6 +77,59 @@ def test_only_the_controls_scalar_serves_other_members(tmp_path, members, owner,
     numbered(scalar.isel(time=0, drop=True) if steady else scalar, owner).to_netcdf(tmp_path / "t.nc")
     done = tidewright("reference", write_job(tmp_path, WINDS, scalars=["t"]), expect=0 if is_sound else 2)
     assert is_sound or "lacks the member" in done.stderr
+
+
+@pytest.mark.parametrize("numbers", [[5], [5, 6]])
+def test_a_wind_without_members_does_not_pick_one_of_a_scalars(tmp_path, numbers):
+    data = as_dataset(WINDS)
+    data.assign(t=data.u.isel(time=0, drop=True).expand_dims(number=numbers)).to_netcdf(tmp_path / "w.nc")
+    done = tidewright("reference", write_job(tmp_path, WINDS, scalars=["t"]), expect=0 if len(numbers) == 1 else 2)
+    assert len(numbers) == 1 or "several members" in done.stderr
+
+
+def test_a_forecasts_period_is_found_in_a_store_that_cannot_be_listed(tmp_path):
+    data = as_dataset(WINDS).assign(forecast_period=((), 1, {"units": "hours"}))
+    data.time.attrs["standard_name"] = "forecast_reference_time"
+    write_zarr(tmp_path / "w.zarr", data, consolidated=False)
+    truth = Reference(write_job(tmp_path, WINDS, start_h=1, source="zarr", files=["w.zarr"])).digest
+    with stores.unreliable(tmp_path) as server:
+        assert Reference(write_job(tmp_path, WINDS, start_h=1, source="zarr", files=[f"{server.url}/w.zarr"])).digest == truth
+
+
+def write_hdf5(path, data, fill=None, **options):
+    """The east of the wind is never written, if there is a `fill`."""
+    with h5py.File(path, "w", **options) as file:
+        for name in data.coords:
+            file.create_dataset(name, data=data[name].values).make_scale(name)
+            file[name].attrs.update(data[name].attrs)
+        for name, array in data.items():
+            stored = file.create_dataset(name, array.shape, array.dtype, chunks=(1, 5, 19, 18), fillvalue=fill)
+            stored[..., : 36 if fill is None else 18] = array.values[..., : 36 if fill is None else 18]
+            stored.attrs.update(array.attrs)
+            for dimension, along in zip(stored.dims, array.dims, strict=True):
+                dimension.attach_scale(file[along])
+
+
+@pytest.mark.parametrize("name", ["w.zarr", "w.h5"])
+@pytest.mark.parametrize(("dtype", "fill", "means"), [("f4", -9999, np.nan), ("f4", 1e20, np.nan), ("i2", -32768, np.nan), ("f4", 0, 0), ("i2", 5, 5)])
+def test_a_formats_own_fill_value_is_missing_if_it_is_a_mark(tmp_path, name, dtype, fill, means):
+    data = as_dataset(WINDS).drop_vars("w").round().astype(dtype)
+    data.where(data.lon < 180, means).astype("f4").to_netcdf(tmp_path / "w.nc")
+    write_hdf5(tmp_path / "w.h5", data, fill)
+    group = zarr.open_group(write_zarr(tmp_path / "w.zarr", data.drop_vars(["u", "v"]), consolidated=False))
+    for each, array in data.items():
+        stored = group.create_array(each, shape=array.shape, dtype=dtype, chunks=(1, 5, 19, 18), fill_value=fill, dimension_names=array.dims)
+        stored[..., :18] = array.values[..., :18]
+        stored.attrs.update(array.attrs)
+    truth = Reference(write_job(tmp_path, WINDS, wind=["u", "v"])).digest
+    job = write_job(tmp_path, WINDS, wind=["u", "v"], files=[name], source="zarr" if name == "w.zarr" else "netcdf")
+    assert Reference(job).digest == truth
+
+
+def test_a_newer_format_of_hdf5_is_not_called_damaged(tmp_path):
+    write_hdf5(tmp_path / "w.nc", as_dataset(WINDS), libver="latest")
+    done = tidewright("reference", write_job(tmp_path, WINDS), expect=None)
+    assert done.returncode == 0 or "newer format" in done.stderr, done.stderr
 
 
 def write_packed(folder, valid_range, scale, offset):

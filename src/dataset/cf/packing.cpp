@@ -101,7 +101,7 @@ Result<> Packing::read_missing(const Array& array) {
   // What was never written reads as the default. All 256 bytes may be in use, and with another sign the
   // default lies in the middle of the range.
   if (!array.has("_FillValue") && size_of(type_) > 1 && !sign_differs_) missing_ = {default_fill(type_)};
-  for (const char* name : {"_FillValue", "missing_value"}) {
+  for (const char* name : {"_FillValue", "missing_value", stored_fill}) {
     const Result<Attribute> attribute = numbers_in(array, name);
     TW_TRY(attribute);
     missing_is_float_ |= type_ == Type::f64 && attribute->type == Type::f32;
@@ -114,7 +114,8 @@ Result<> Packing::read_missing(const Array& array) {
       });
       // If not, it is given as unpacked.
       const bool is_unpacked = !is_real(type_) && !can_be_stored && (scale_ != 1 || offset_ != 0);
-      missing_.push_back(is_unpacked ? std::round((given - offset_) / scale_) : value);
+      const double stored = is_unpacked ? std::round((given - offset_) / scale_) : value;
+      if (std::ranges::count(missing_, stored) == 0) missing_.push_back(stored);
     }
   }
   return {};

@@ -116,11 +116,13 @@ double step_of(const Message& message, bool is_edition_2) {
 Label label_of(ByteView header) {
   const Message message = open_header(header);
   const bool is_edition_2 = message.number("edition") == 2;
-  // Each of these names is a search through thousands of parameters. Some centres have their own for the same
-  // one.
-  static std::map<std::tuple<bool, double, double>, Label> parameters;
-  const auto [parameter, is_new] = parameters.try_emplace(
-      {is_edition_2, message.find("centre").value_or(0), message.find("paramId").value_or(0)});
+  // Each of these names is a search through thousands of parameters. One paramId may have several, by centre
+  // and by table.
+  static std::map<std::vector<double>, Label> parameters;
+  std::vector<double> codes;
+  for (const char* key : {"edition", "centre", "paramId", "table2Version", "indicatorOfParameter"})
+    codes.push_back(message.find(key).value_or(-1));
+  const auto [parameter, is_new] = parameters.try_emplace(std::move(codes));
   if (is_new)
     parameter->second = {message.text("shortName"), message.text("name"), message.text("cfName"),
                          message.text("units")};

@@ -54,6 +54,19 @@ hid_t constant(const std::string& name) {
   return found->second;
 }
 
+void give_up() {
+  const auto look = [](unsigned, const H5E_error2_t* error, void*) {
+    const std::string_view text = error->desc != nullptr ? error->desc : "";
+    if (text == "bad version number for datatype message" || text == "bad version number for layout message")
+      helper::refuse(
+          "it is in a newer format than this machine's HDF5 knows, unless it is damaged; write it with "
+          "libver=\"v110\", or copy it with a newer `nccopy`");
+    return 0;
+  };
+  H5Ewalk2(H5E_DEFAULT, H5E_WALK_UPWARD, look, nullptr);
+  throw std::runtime_error("HDF5 cannot make it out, so it may be truncated");
+}
+
 Id open_file(std::uint64_t bytes) {
   static const hid_t driver = register_driver();
   file_bytes = bytes;

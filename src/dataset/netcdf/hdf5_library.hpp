@@ -33,6 +33,7 @@ TW_DEFER(find_in_hdf5, H5Dread_chunk);
 TW_DEFER(find_in_hdf5, H5Dvlen_reclaim);
 TW_DEFER(find_in_hdf5, H5Dwrite_chunk);
 TW_DEFER(find_in_hdf5, H5Eset_auto2);
+TW_DEFER(find_in_hdf5, H5Ewalk2);
 TW_DEFER(find_in_hdf5, H5FDregister);
 TW_DEFER(find_in_hdf5, H5Fcreate);
 TW_DEFER(find_in_hdf5, H5Fopen);
@@ -70,9 +71,12 @@ TW_DEFER(find_in_hdf5, H5open);
 // What the library's macro of that name stands for, such as "H5T_IEEE_F64LE".
 hid_t constant(const std::string& name);
 
+// After a call of the library has failed.
+[[noreturn]] void give_up();
+
 template <class Status>
 Status checked(Status status) {
-  if (status < 0) throw std::runtime_error("HDF5 cannot make it out, so it may be truncated");
+  if (status < 0) give_up();
   return status;
 }
 

@@ -143,6 +143,9 @@ class Variable {
     if (array.text("CLASS") == "DIMENSION_SCALE" && !array.dimensions.empty())
       array.dimensions[0].name = array.name;
     if (const auto fill = array.numbers("_FillValue"); fill.size() == 1) storage.fill = fill[0];
+    // NetCDF sets its default in every variable, and has rules of its own for that.
+    else if (array.dimensions.size() > 1 && storage.fill != default_fill(array.type))
+      array.note_stored_fill(storage.fill);
   }
 
   Page page(std::uint64_t number) const {

@@ -210,6 +210,7 @@ Metadata assemble(const std::string& name, Type type, const Json& lengths, Shape
   for (const auto& [key, value] : attributes.items())
     if (!value.is_null()) array.attributes[key] = attribute_of(value);
   apply_noted_types(attributes, array);
+  if (storage.fill && shape.size() > 1) array.note_stored_fill(*storage.fill);
   array.access = access_with(storage.codecs);
   return metadata;
 }

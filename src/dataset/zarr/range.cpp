@@ -61,12 +61,6 @@ void for_each_value(const Readings& readings, Type type, const Selection& read, 
   });
 }
 
-// Such as -9999, which a range of stored values may be meant to leave out.
-bool is_mark(double value) {
-  const std::string digits = fmt::format("{:.0f}", std::abs(value));
-  return digits.size() >= 3 && digits.find_first_not_of(digits[0]) == digits.npos;
-}
-
 std::string dispute(const Array& array, const std::string& path) {
   return fmt::format(
       "{}: variable \"{}\": its valid_range is in whole numbers, and so of the stored values, but some lie "
@@ -106,7 +100,8 @@ Result<> check_values(const Array& array, std::span<const Selection> read, const
   bool is_disputed = false;
   for (const Selection& selection : read)
     for_each_value(*readings, array.type, selection, [&](double value, bool is_valid) {
-      is_disputed = is_disputed || (!is_valid && !is_mark(value));
+      // A range of stored values may be meant to leave out a mark.
+      is_disputed = is_disputed || (!is_valid && !has_one_digit(value));
     });
   return is_disputed ? failure(dispute(array, path)) : Result<>();
 }

@@ -160,7 +160,8 @@ class Store final : public Container {
     }));
     if (!is_group) return bad_input(path_ + " is one array; name its group in [field] files");
     if (!all.is_object()) TW_TRY(add_by_listing(objects));
-    for (const char* usual : {"time", "valid_time", "step", "lon", "longitude"})
+    for (const char* usual :
+         {"time", "valid_time", "step", "forecast_period", "forecast_reference_time", "lon", "longitude"})
       if (!all.is_object() || all.contains(is_version_3_ ? usual : fmt::format("{}/.zarray", usual)))
         TW_TRY(add_array(objects, usual));
     for (std::size_t a = 0; a < arrays_.size(); ++a)
@@ -276,7 +277,8 @@ class Store final : public Container {
     // zeros.
     if (!is_real(array.type) && values_in(array.shape()) == 1) return Piece{.fill = 0};
     return failure(grid_of(array).path_of(outer) +
-                   " is missing, and its array has no fill value; fetch it again");
+                   " is missing, and its array has no fill value; fetch it again, or if it was left out for "
+                   "being all zeros, write the store with write_empty_chunks=True");
   }
 
   const std::string path_;
