@@ -12,6 +12,7 @@
 #include "dataset/contents.hpp"
 #include "dataset/mesh/describe.hpp"
 #include "dataset/mesh/files.hpp"
+#include "dataset/missing.hpp"
 #include "dataset/parallel.hpp"
 #include "dataset/speed.hpp"
 #include "dataset/vertical.hpp"
@@ -54,8 +55,8 @@ class Describer {
 
   Result<field::Description> run(const Matches& matches) {
     std::vector<std::size_t> ends;  // of each pattern's paths
-    for (const auto& [files, missing] : matches) {
-      paths_.insert(paths_.end(), files.begin(), files.end());
+    for (const Match& match : matches) {
+      paths_.insert(paths_.end(), match.files.begin(), match.files.end());
       ends.push_back(paths_.size());
     }
     const Result<std::string> ground =
@@ -65,7 +66,7 @@ class Describer {
     field_.vertical.surface_pressure = add_name(*ground);
     firsts_.resize(names_.size());
     for (std::size_t p = 0; p < ends.size(); ++p)
-      TW_TRY(add_pattern(request_.patterns[p], ends[p], matches[p].missing));
+      TW_TRY(add_pattern(request_.patterns[p], ends[p], matches[p]));
     field_.members = static_cast<std::uint32_t>(field_.files.members.size());
     merge_editions(field_.files.files);
     TW_TRY(check_units_named());
@@ -112,8 +113,7 @@ class Describer {
     return std::move(looked_into_[file % files_at_once]);
   }
 
-  Result<> add_pattern(const std::string& pattern, std::size_t end_file,
-                       const std::vector<std::string>& missing) {
+  Result<> add_pattern(const std::string& pattern, std::size_t end_file, const Match& match) {
     const auto first_file = static_cast<std::uint32_t>(field_.files.files.size());
     std::vector<Records> records(names_.size());
     std::vector<std::string> others;
@@ -139,7 +139,7 @@ class Describer {
       return bad_input(fmt::format("{} makes over {} members; split the job", shown(pattern), members_max));
     for (const std::optional<double> number : numbers)
       TW_TRY(add_member(pattern, number, numbers.contains(0.0), records));
-    return check_missing(field_, missing, numbers.rbegin()->has_value());
+    return check_missing(field_, match, numbers.rbegin()->has_value());
   }
 
   Result<> add_member(const std::string& pattern, std::optional<double> number, bool has_control,
@@ -163,6 +163,10 @@ class Describer {
         return bad_input(
             fmt::format("{}: variable \"{}\" lacks the member with number {}; add the missing file",
                         shown(pattern), names_[v], *number));
+      if (!number && all[v].size() - all[v].count(std::nullopt) > 1)
+        return cf::refusal(
+            path_of(records.back().file), names_[v],
+            "it has several members, and the wind has none; keep one, or give the wind members");
       std::ranges::stable_sort(records, {}, &Record::time);
       if (firsts_[v]->steady) TW_TRY(fill_all_times(v, records));
       if (is_ground && v != dated_) keep_those_of_the_wind(records);

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/pending/disjoint_sets.hpp>
-#include <set>
 
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
@@ -48,51 +47,6 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
   return joined;
 }
 
-// The parts of a path down to where `other` ends.
-std::string as_deep_as(const std::string& other, const std::string& path) {
-  std::size_t end = path.find('/');
-  for (std::size_t at = 0; at + 1 < other.size(); ++at)
-    if (other[at] == '/' && end != path.npos) end = path.find('/', end + 1);
-  return path.substr(0, end) + (other.ends_with('/') ? "/" : "");
-}
-
-std::string without_numbers(std::string path) {
-  std::ranges::replace_if(
-      path, [](unsigned char c) { return std::isdigit(c) != 0; }, '0');
-  const auto repeats = std::ranges::unique(path, [](char a, char b) { return a == '0' && b == '0'; });
-  path.erase(repeats.begin(), repeats.end());
-  return path;
-}
-
-// If `count` files or folders are missing, of which `name` is one. A home is one that is there in its stead.
-bool may_leave_hole(const field::Description& field, const std::string& name, std::size_t count,
-                    bool numbered) {
-  const auto home_of = [&](std::uint32_t variable, std::size_t snapshot) {
-    const auto member = static_cast<std::uint32_t>(field.files.members.size() - 1);
-    return as_deep_as(name,
-                      field.files.files[field.files.stretch(member, variable, snapshot).file].object.path);
-  };
-  // A hole goes unseen only if every component of the wind has it.
-  std::set<std::string> homes;
-  for (std::uint32_t v = 0; v < field.wind_components; ++v) homes.insert(home_of(v, 0));
-  if (count < homes.size()) return false;
-  if (numbered) return true;
-
-  homes = {home_of(0, 0)};
-  double least = INFINITY, most = 0;
-  bool has_inner_step = false;
-  for (std::size_t t = 1; t < field.times.size(); ++t) {
-    const double step = field.times[t] - field.times[t - 1];
-    least = std::min(least, step), most = std::max(most, step);
-    has_inner_step |= home_of(0, t) == home_of(0, t - 1);
-    homes.insert(home_of(0, t));
-  }
-  // The times of "12z.nc" may lie between those of "00z.nc".
-  if (homes.size() == 1) return without_numbers(*homes.begin()) == without_numbers(name);
-  // Even steps, as even as months, hide holes only if each of them has one.
-  return most > 1.2 * least || (!has_inner_step && count + 1 >= homes.size());
-}
-
 }  // namespace
 
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
@@ -126,33 +80,24 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
                         shown(request, pattern), member));
       for (std::string& path : found->paths) matches[member].files.push_back({std::move(path)});
       std::ranges::move(found->missing, std::back_inserter(matches[member].missing));
+      if (!request.start)
+        std::ranges::move(request.runtime < 0 ? found->trailing : found->leading,
+                          std::inserter(matches[member].openers, matches[member].openers.end()));
     }
   }
   return matches;
-}
-
-Result<> check_missing(const field::Description& field, const std::vector<std::string>& missing,
-                       bool numbered) {
-  std::set<std::string> kinds;
-  for (const std::string& name : missing)
-    if (kinds.insert(without_numbers(name)).second && may_leave_hole(field, name, missing.size(), numbered))
-      return bad_input(
-          fmt::format("{} is missing, and may hold times or members of the wind; restore it, or take it out "
-                      "of the braces in "
-                      "[field] files",
-                      name));
-  return {};
 }
 
 std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone) {
   std::vector<std::string> variables = request.wind;
   variables.insert(variables.end(), request.scalars.begin(), request.scalars.end());
   variables.push_back(request.temperature);
-  Matches matches;
-  for (const auto& [files, missing] : alone) {
-    Result<std::vector<Paths>> joined = files.size() == 1 ? files : join(objects, variables, files);
+  Matches matches = alone;
+  for (Match& match : matches) {
+    Result<std::vector<Paths>> joined =
+        match.files.size() == 1 ? match.files : join(objects, variables, match.files);
     if (!joined) return std::nullopt;
-    matches.push_back({std::move(*joined), missing});
+    match.files = std::move(*joined);
   }
   return matches == alone ? std::nullopt : std::optional(std::move(matches));
 }

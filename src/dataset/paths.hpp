@@ -1,6 +1,8 @@
 // From the patterns of a request to the paths of its files.
 #pragma once
 
+#include <set>
+
 #include "dataset/cf/request.hpp"
 #include "field/description.hpp"
 #include "platform/objects.hpp"
@@ -12,6 +14,7 @@ using Paths = std::vector<std::string>;
 struct Match {
   std::vector<Paths> files;
   std::vector<std::string> missing;  // as in platform::Globbed
+  std::set<std::string> openers;     // those of them with which a run that has no start would have begun
 
   bool operator==(const Match&) const = default;
 };
@@ -28,11 +31,6 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
 // Puts GRIB files together that hold other levels of the same parameter, member and time. It reads the
 // headers of all. Nothing if there are no such files, or some cannot be read.
 std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone);
-
-// Braces may offer a choice, as in "{w,omega}.nc". `bad_input` unless the files of the field's last member
-// show that the `missing` ones would have added no times, nor members if those are `numbered`.
-Result<> check_missing(const field::Description& field, const std::vector<std::string>& missing,
-                       bool numbered);
 
 // As in a message.
 std::string shown(const Request& request, const std::string& pattern);

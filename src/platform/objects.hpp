@@ -36,8 +36,9 @@ struct Object {
 
 struct Globbed {
   std::vector<std::string> paths;
-  std::vector<std::string>
-      missing;  // the files and folders that the pattern names in full, but are not there
+  // The files and folders that the pattern names in full, but are not there.
+  std::vector<std::string> missing;
+  std::vector<std::string> leading, trailing;  // those of them that it names before all others, and after
 };
 
 inline bool is_url(std::string_view path) {

@@ -1,15 +1,19 @@
 """A chunk becomes fill values, or a file drops out of a pattern, only if its store is certain that it is not there."""
 
 import collections
+import email.utils
 import shutil
+import time
+import tomllib
 from dataclasses import replace
 from urllib.parse import parse_qs, urlsplit
 
 import numpy as np
 import pytest
 import stores
+import tomli_w
 from harness import Reference, tidewright
-from other_formats import as_dataset, exact_winds, write_zarr
+from other_formats import as_dataset, exact_winds, grib_messages, write_zarr
 from wind_files import write, write_job
 
 EXCUSE = b'<html><link href="style.css">We are busy. See <a href="status.html">our status page</a>.</html>'
@@ -131,6 +135,46 @@ def test_but_not_what_might(choices, pattern):
     assert "is missing, and may hold" in run(choices[0], pattern, expect=2).stderr
 
 
+@pytest.mark.parametrize("pattern", ["control.{nc,nc4}", "{u,v,w,omega,t,q}.nc"])
+def test_other_spellings_and_other_variables_are_not_taken_for_members(choices, pattern):
+    assert choices[1] in run(choices[0], pattern).stderr
+
+
+@pytest.mark.parametrize(
+    ("pattern", "runtime", "is_sound"),
+    [
+        ("{gone,early,late}.nc", "2h", False),
+        ("{early,late,gone}.nc", "-2h", False),
+        ("{gone,jan,feb,mar}/*.nc", "2h", False),
+        ("{early,late,gone}.nc", "2h", True),
+        ("{gone,early,late}.nc", "-2h", True),
+        ("{early,late}.{nc4,nc}", "2h", True),
+        ("{omega,u,v,w}/{0,1,2,3}.nc", "2h", True),
+    ],
+)
+def test_a_run_that_begins_with_the_data_needs_the_first_file(choices, pattern, runtime, is_sound):
+    job = tomllib.loads(choices[0].read_text())
+    job["time"] = {"runtime": runtime, "step": "600s", "record_every": "1h"}
+    (path := choices[0].with_name("undated.toml")).write_text(tomli_w.dumps(job))
+    assert (Reference(path).digest if is_sound else "is missing, and may hold") in run(path, pattern, expect=0 if is_sound else 2).stderr
+
+
+def test_a_level_that_braces_name_must_be_there(tmp_path):
+    values = exact_winds()
+    values = replace(values, axes=values.axes | {"time": 3 * 3600.0 * np.arange(4)})
+    messages = np.array(grib_messages(values), object).reshape(2, 2, 5, 3)
+    for part, z in np.ndindex(2, 5):
+        (tmp_path / f"{part}_{values.axes['level'][z]:.0f}.grib").write_bytes(b"".join(messages[part, :, z].ravel()))
+    truth = Reference(write_job(tmp_path, values, source="grib", files=["*.grib"])).digest
+    job = write_job(tmp_path, values, source="grib", files=["{0,1,2}_{200,300,500,850,1000}.grib"])
+    assert Reference(job).digest == truth
+    for path in tmp_path.glob("*_500.grib"):
+        path.unlink()
+    for pattern in ("{0,1}_{200,300,500,850,1000}.grib", "{0,1,2}_{200,300,500,850,1000}.grib"):
+        job = write_job(tmp_path, values, source="grib", files=[pattern])
+        assert "is missing, and may hold" in tidewright("reference", job, expect=2).stderr
+
+
 def test_a_folder_that_is_away_is_not_passed_over(winds, tmp_path):
     days = shutil.copytree(winds[0] / "days", tmp_path / "days")
     shutil.rmtree(days / "1")
@@ -178,13 +222,40 @@ def test_a_folder_that_braces_name_must_be_in_the_bucket(winds):
         assert "days/9/" in run(job, "s3://wind/days/{0,9,2,3}/*.nc", env=env, expect=2).stderr
 
 
+@pytest.mark.parametrize(("hours", "advice"), [(0, "AWS keys"), (2, "clock"), (-2, "clock")])
+def test_a_denial_is_put_down_to_the_clock_if_that_is_wrong(winds, hours, advice):
+    def deny(request):
+        request.date_time_string = lambda: email.utils.formatdate(time.time() + 3600 * hours, usegmt=True)
+        return request.reply(403)
+
+    with stores.unreliable(winds[0]) as server:
+        env = as_bucket(server, lambda _: True) | {"AWS_ACCESS_KEY_ID": stores.KEY_ID, "AWS_SECRET_ACCESS_KEY": stores.SECRET}
+        server.intercept = deny
+        assert advice in run(winds[1], "s3://wind/days/0/w.nc", env=env, expect=2).stderr
+
+
+@pytest.mark.parametrize("has_variables", [False, True])
+def test_a_session_token_is_signed_and_goes_with_its_own_key(winds, tmp_path, has_variables):
+    (tmp_path / "keys").write_text("[default]\naws_access_key_id = FILE\naws_secret_access_key = s\naws_session_token = of/the+file==\n")
+    variables = {"AWS_ACCESS_KEY_ID": "VARIABLE", "AWS_SECRET_ACCESS_KEY": "s", "AWS_SESSION_TOKEN": "of/the+variable=="}
+    key, token = ("VARIABLE", "of/the+variable==") if has_variables else ("FILE", "of/the+file==")
+    with stores.unreliable(winds[0]) as server:
+        env = as_bucket(server, lambda _: True) | {"AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "keys")}
+        serve, seen = server.intercept, []
+        server.intercept = lambda request: seen.append(request.headers) or serve(request)
+        assert winds[2] in run(winds[1], "s3://wind/days/*/w.nc", env=env | (variables if has_variables else {"AWS_SESSION_TOKEN": "stray"})).stderr
+    for headers in seen:
+        assert headers["x-amz-security-token"] == token
+        assert f"Credential={key}/" in headers["Authorization"] and "x-amz-security-token" in headers["Authorization"]
+
+
 @pytest.mark.parametrize("bucket", ["127%2e0%2e0%2e1:1#", "localhost:1#", ""])
 def test_a_buckets_name_cannot_lead_to_another_host(winds, bucket):
     env = stores.NO_AWS | {"https_proxy": "http://127.0.0.1:1"}
     assert "bucket's name" in run(winds[1], f"s3://{bucket}/w.nc", env=env, expect=2).stderr
 
 
-@pytest.mark.parametrize("kind", ["text/plain", "application/json"])
+@pytest.mark.parametrize("kind", ["text/plain", "application/json", "image/png"])
 def test_an_excuse_with_an_etag_is_not_a_changed_object(winds, kind):
     folder, job, digest = winds
     asked = collections.Counter()
@@ -192,6 +263,19 @@ def test_an_excuse_with_an_etag_is_not_a_changed_object(winds, kind):
     def intercept(request):
         asked[request.path] += "Range" in request.headers
         return asked[request.path] == 1 and request.reply(200, b"busy", Content_Type=kind, ETag='"excuse"')
+
+    with stores.unreliable(folder) as server:
+        server.intercept = intercept
+        assert digest in run(job, f"{server.url}/days/{{0,1,2,3}}/w.nc").stderr
+
+
+def test_nor_is_a_plain_file_to_which_a_busy_server_redirects(winds):
+    folder, job, digest = winds
+    asked = collections.Counter()
+
+    def intercept(request):
+        asked[request.path] += "Range" in request.headers
+        return request.path.endswith(".nc") and asked[request.path] == 1 and request.reply(302, Location="/job.toml")
 
     with stores.unreliable(folder) as server:
         server.intercept = intercept

@@ -104,6 +104,14 @@ def test_a_server_that_always_ignores_ranges(winds, server):
     assert Reference(winds[1], *at(f"{server.url}/all.nc")).digest == winds[2].digest
 
 
+@pytest.mark.parametrize("size", [64 << 20, (64 << 20) + 1])
+def test_but_not_for_an_object_of_over_64_mib(winds, server, size):
+    os.truncate(write(server.root / "large.nc", exact_winds(), format="NETCDF3_64BIT_OFFSET"), size)
+    server.fault = lambda: "whole"
+    done = tidewright("reference", winds[1], *at(f"{server.url}/large.nc"), expect=0 if size == 64 << 20 else 2)
+    assert (winds[2].digest if size == 64 << 20 else "ignores ranges") in done.stderr
+
+
 def test_an_answer_that_does_not_come_is_asked_for_again(winds, server):
     turns = iter(["slow"])
     server.fault = lambda: next(turns, None)

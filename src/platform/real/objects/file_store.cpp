@@ -8,7 +8,6 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <set>
 
 #include "platform/pulse.hpp"
 #include "platform/real/files.hpp"
@@ -129,15 +128,15 @@ Result<std::optional<Object>> FileStore::stat(const std::string& path) {
 Result<Globbed> FileStore::glob(const std::string& pattern) {
   const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
   TW_TRY(alternatives);
-  std::set<std::string> paths, missing;
+  Gleanings gleanings;
   for (const std::string& alternative : *alternatives) {
     const Result<Matches> found = match(alternative);
     TW_TRY(found);
-    paths.insert(found->paths.begin(), found->paths.end());
+    gleanings.add(found->paths);
     if (found->paths.empty() && !found->stem.empty() && ::access(found->stem.c_str(), F_OK) != 0)
-      missing.insert(found->stem);
+      gleanings.add_missing(found->stem);
   }
-  return Globbed{{paths.begin(), paths.end()}, {missing.begin(), missing.end()}};
+  return gleanings.all();
 }
 
 Result<> FileStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {

@@ -31,12 +31,25 @@ Result<std::vector<std::string>> expand_braces(const std::string& pattern) {
     const std::vector<std::size_t> marks = marks_of_braces(next);
     if (marks.empty()) expanded.push_back(next);
     if (expanded.size() > alternatives_max) return bad_input(pattern + " has too many alternatives");
-    for (std::size_t m = 1; m < marks.size(); ++m)
+    for (std::size_t m = marks.size(); m-- > 1;)
       pending.push_back(next.substr(0, marks.front()) +
                         next.substr(marks[m - 1] + 1, marks[m] - marks[m - 1] - 1) +
                         next.substr(marks.back() + 1));
   }
   return expanded;
+}
+
+void Gleanings::add(const std::vector<std::string>& paths) {
+  paths_.insert(paths.begin(), paths.end());
+  if (!paths.empty()) trailing_.clear();
+}
+
+void Gleanings::add_missing(const std::string& name) {
+  if (missing_.insert(name).second) (paths_.empty() ? leading_ : trailing_).push_back(name);
+}
+
+Globbed Gleanings::all() const {
+  return {{paths_.begin(), paths_.end()}, {missing_.begin(), missing_.end()}, leading_, trailing_};
 }
 
 }  // namespace tidewright::platform

@@ -166,19 +166,19 @@ Result<Globbed> WebStore::glob(const std::string& pattern) {
   TW_TRY(check_for_secrets(pattern));
   const Result<std::vector<std::string>> alternatives = expand_braces(pattern);
   TW_TRY(alternatives);
-  std::set<std::string> paths, missing;
+  Gleanings gleanings;
   for (const std::string& alternative : *alternatives) {
     const auto found = match(alternative);
     TW_TRY(found);
-    paths.insert(found->begin(), found->end());
+    gleanings.add(*found);
     // A web server has said so itself if the folder is missing. In a bucket it only seems empty.
     if (!found->empty() || !is_s3(pattern) || alternatives->size() == 1) continue;
     const std::string stem = alternative.substr(0, alternative.rfind('/', first_wildcard(alternative)) + 1);
     const Result<Listing> listing = list_bucket(stem, false);
     TW_TRY(listing);
-    if (listing->objects.empty() && listing->folders.empty()) missing.insert(stem);
+    if (listing->objects.empty() && listing->folders.empty()) gleanings.add_missing(stem);
   }
-  return Globbed{{paths.begin(), paths.end()}, {missing.begin(), missing.end()}};
+  return gleanings.all();
 }
 
 }  // namespace tidewright::platform

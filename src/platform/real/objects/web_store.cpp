@@ -5,6 +5,7 @@
 
 #include <boost/algorithm/string/case_conv.hpp>
 #include <charconv>
+#include <ctime>
 #include <random>
 #include <thread>
 
@@ -63,14 +64,24 @@ bool keeps_name(const HttpRequest& request, const HttpResponse& response, std::s
   return last_name_of(response.final_url) == last_name_of(request.url).append(more);
 }
 
+// S3 refuses a signature that is dated over 15 minutes from its own time.
+std::string advice_on_denial(const HttpRequest& request, const HttpResponse& response) {
+  if (!request.signing) return "this machine has no AWS keys";
+  std::tm date{};
+  if (::strptime(response.header("date").c_str(), "%a, %d %b %Y %T", &date) != nullptr)
+    if (const std::time_t minutes = std::abs(::timegm(&date) - std::time(nullptr)) / 60; minutes >= 15)
+      return fmt::format("this machine's clock is {} minutes from the server's; set it right", minutes);
+  return "check this machine's AWS keys";
+}
+
 // Where the body begins in the object, if it can be trusted to hold the object's byte at `offset`.
 Result<std::uint64_t> vet(const HttpResponse& response, const Object& object, std::uint64_t offset) {
   const Claim claim(response);
   const bool size_differs = claim.object_bytes && *claim.object_bytes != object.bytes;
   const std::string type = response.header("content-type");
-  const bool is_note =
-      response.status == 200 && claim.object_bytes != object.bytes &&
-      (type.starts_with("text/") || type.find("json") != type.npos || type.find("xml") != type.npos);
+  const bool is_note = response.status == 200 && claim.object_bytes != object.bytes &&
+                       (type.starts_with("text/") || type.starts_with("image/") ||
+                        type.find("json") != type.npos || type.find("xml") != type.npos);
   if (!is_web_page(response) && !is_note &&
       ((claim.stamp != 0 && claim.stamp != object.stamp) ||
        (size_differs && !response.header("content-range").empty())))
@@ -168,9 +179,7 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
 
   if (status == 401 || status == 403) {
     tries.note(fmt::format("access is denied (HTTP {}){}", status,
-                           !is_s3(path)      ? ""
-                           : request.signing ? "; check this machine's AWS keys"
-                                             : "; this machine has no AWS keys"),
+                           is_s3(path) ? "; " + advice_on_denial(request, *response) : ""),
                false);
   } else if (status == 404 || status == 410) {
     tries.note(fmt::format("there is no such object (HTTP {})", status), false);
@@ -242,8 +251,13 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     TW_TRY(response);
     if (response->status == 416) position = vet(*response, object, offset);  // it may have shrunk
     if (position && !*position) {
-      if (position->error().kind == Error::Kind::failure) return tl::unexpected(position->error());
-      tries.note(position->error().message, true);
+      // An excuse may be a plain file, which is served in ranges and with an ETag of its own.
+      if (!keeps_name(*request, *response) && Claim(*response).object_bytes != object.bytes)
+        tries.note("the server redirects to something of another size", true);
+      else if (position->error().kind == Error::Kind::failure)
+        return tl::unexpected(position->error());
+      else
+        tries.note(position->error().message, true);
     }
     if (!to.empty() && !tries.rest()) return tries.error();
   }

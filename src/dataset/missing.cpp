@@ -1,0 +1,151 @@
+#include "dataset/missing.hpp"
+
+#include <fmt/format.h>
+
+#include "dataset/cf/variable.hpp"
+
+namespace tidewright::dataset {
+namespace {
+
+using Names = std::set<std::string>;
+
+// The parts of a path down to where `other` ends.
+std::string as_deep_as(const std::string& other, const std::string& path) {
+  std::size_t end = path.find('/');
+  for (std::size_t at = 0; at + 1 < other.size(); ++at)
+    if (other[at] == '/' && end != path.npos) end = path.find('/', end + 1);
+  return path.substr(0, end) + (other.ends_with('/') ? "/" : "");
+}
+
+std::string without_numbers(std::string path) {
+  std::ranges::replace_if(
+      path, [](unsigned char c) { return std::isdigit(c) != 0; }, '0');
+  const auto repeats = std::ranges::unique(path, [](char a, char b) { return a == '0' && b == '0'; });
+  path.erase(repeats.begin(), repeats.end());
+  return path;
+}
+
+std::string without_format(const std::string& path) {
+  const std::size_t dot = path.rfind('.');
+  const bool has_format =
+      dot != path.npos &&
+      cf::is_any_of(path.substr(dot + 1), {"nc", "nc3", "nc4", "cdf", "netcdf", "h5", "hdf5", "zarr", "grb",
+                                           "grb1", "grb2", "grib", "grib1", "grib2"});
+  return has_format ? path.substr(0, dot) : path;
+}
+
+// Its runs of digits and of letters.
+std::vector<std::string> words_in(const std::string& path) {
+  const auto kind = [](unsigned char c) { return std::isdigit(c) != 0 ? 1 : std::isalpha(c) != 0 ? 2 : 0; };
+  std::vector<std::string> words;
+  for (std::size_t at = 0; at < path.size(); ++at) {
+    if (kind(path[at]) == 0) continue;
+    if (at == 0 || kind(path[at]) != kind(path[at - 1])) words.emplace_back();
+    words.back() += path[at];
+  }
+  return words;
+}
+
+// The file that has a variable of the last member, or its folder as deep as `name`.
+std::string home_of(const field::Description& field, const std::string& name, std::uint32_t variable,
+                    std::size_t snapshot) {
+  const auto member = static_cast<std::uint32_t>(field.files.members.size() - 1);
+  return as_deep_as(name,
+                    field.files.files[field.files.stretch(member, variable, snapshot).file].object.path);
+}
+
+// A hole goes unseen only if every component of the wind has it. So where u's files are named as v's but for
+// a word, two names that are missing must differ in just that.
+bool may_hold_whole_wind(const field::Description& field, const std::string& name, const Names& missing) {
+  Names homes;
+  for (std::uint32_t v = 0; v < field.wind_components; ++v) homes.insert(home_of(field, name, v, 0));
+  if (missing.size() < homes.size()) return false;
+  const auto words_at = [&](std::size_t snapshot) {
+    std::string u = home_of(field, name, 0, snapshot), v = home_of(field, name, 1, snapshot);
+    while (!u.empty() && !v.empty() && u.back() == v.back()) u.pop_back(), v.pop_back();
+    const auto same = std::ranges::mismatch(u, v).in1 - u.begin();
+    return std::pair(u.substr(same), v.substr(same));
+  };
+  const auto words = words_at(0);
+  const auto& [of_u, of_v] = words;
+  // What lies between two such words, as in "u/12z_u.nc", may differ in the names that are missing.
+  if (of_u.empty() || of_v.empty() || words_in(of_u).size() > 1 || words != words_at(field.times.size() - 1))
+    return true;
+  for (const std::string& other : missing)
+    for (std::size_t at = other.find(of_u); at != other.npos; at = other.find(of_u, at + 1))
+      if (missing.contains(std::string(other).replace(at, of_u.size(), of_v))) return true;
+  return false;
+}
+
+// If `count` files or folders are missing, of which `name` is one.
+bool may_hold_times(const field::Description& field, const std::string& name, std::size_t count,
+                    bool is_opener) {
+  Names homes{home_of(field, name, 0, 0)};
+  double least = INFINITY, most = 0;
+  bool has_inner_step = false;
+  for (std::size_t t = 1; t < field.times.size(); ++t) {
+    const double step = field.times[t] - field.times[t - 1];
+    least = std::min(least, step), most = std::max(most, step);
+    has_inner_step |= home_of(field, name, 0, t) == home_of(field, name, 0, t - 1);
+    homes.insert(home_of(field, name, 0, t));
+  }
+  // The times of "12z.nc" may lie between those of "00z.nc".
+  if (homes.size() == 1) return without_numbers(*homes.begin()) == without_numbers(name);
+  // Even steps, as even as months, hide holes only if each of them has one.
+  return is_opener || most > 1.2 * least || (!has_inner_step && count + 1 >= homes.size());
+}
+
+// The words that the names of files have, by the places at which those that are split by level differ.
+std::map<std::size_t, Names> words_for_levels(const Match& match) {
+  std::map<std::size_t, Names> known;
+  std::set<std::size_t> places;
+  for (const Paths& paths : match.files) {
+    if (paths.size() == 1) continue;
+    const std::vector<std::string> first = words_in(paths.front());
+    for (const std::string& path : paths) {
+      const std::vector<std::string> words = words_in(path);
+      for (std::size_t w = 0; w < std::min(words.size(), first.size()); ++w) {
+        known[w].insert(words[w]);
+        if (words[w] != first[w]) places.insert(w);
+      }
+    }
+  }
+  std::erase_if(known, [&](const auto& place) { return !places.contains(place.first); });
+  return known;
+}
+
+bool may_hold_level(const std::map<std::size_t, Names>& levels, const std::string& name) {
+  const std::vector<std::string> words = words_in(name);
+  return std::ranges::any_of(levels, [&](const auto& place) {
+    return place.first < words.size() && !place.second.contains(words[place.first]);
+  });
+}
+
+}  // namespace
+
+Result<> check_missing(const field::Description& field, const Match& match, bool numbered) {
+  if (match.missing.empty()) return {};
+  // "w.nc4" is only another name for "w.nc".
+  Names stems, missing;
+  for (const Paths& paths : match.files)
+    for (const std::string& path : paths) stems.insert(without_format(path));
+  const Names found = stems;
+  for (const std::string& name : match.missing)
+    if (!found.contains(without_format(name))) missing.insert(name), stems.insert(without_format(name));
+
+  const std::map<std::size_t, Names> levels = words_for_levels(match);
+  std::set<std::tuple<std::string, bool, bool>> kinds;
+  for (const std::string& name : missing) {
+    const bool is_opener = match.openers.contains(name), is_level = may_hold_level(levels, name);
+    if (kinds.emplace(without_numbers(name), is_opener, is_level).second &&
+        may_hold_whole_wind(field, name, missing) &&
+        (numbered || is_level || may_hold_times(field, name, stems.size() - found.size(), is_opener)))
+      return bad_input(fmt::format(
+          "{} is missing, and may hold times, levels or members of the wind; restore it, or take it "
+          "out of the braces in [field] files",
+          name));
+  }
+  return {};
+}
+
+}  // namespace tidewright::dataset

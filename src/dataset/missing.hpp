@@ -1,0 +1,12 @@
+// Braces may offer a choice, as in "{w,omega}.nc", or name a file that has been lost.
+#pragma once
+
+#include "dataset/paths.hpp"
+
+namespace tidewright::dataset {
+
+// `bad_input` unless the files of the field's last member show that those which the match lacks would have
+// added no times, no levels, and no members if those are `numbered`.
+Result<> check_missing(const field::Description& field, const Match& match, bool numbered);
+
+}  // namespace tidewright::dataset
