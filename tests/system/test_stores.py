@@ -122,8 +122,14 @@ def submit_and_pause(cluster, job, server, pattern, fault):
     """The store answers `submit`, and fails the nodes. Only they send the password in their ~/.netrc."""
     server.fault_with_password = fault
     job_id = cluster.submit(job, *at(f"{server.url}/{pattern}"))
-    until(lambda: cluster.status(job_id)["state"] == "paused", "it pauses")
-    assert server.url in cluster.status(job_id)["reason"]
+
+    def is_paused_for_the_store():
+        """It is also paused, for another reason, whenever a busy disk holds etcd up for a few seconds."""
+        status = cluster.status(job_id)
+        assert status["state"] not in ("done", "failed"), status
+        return status["state"] == "paused" and server.url in status["reason"]
+
+    until(is_paused_for_the_store, "it pauses, and names the store")
     return job_id
 
 
