@@ -1,4 +1,7 @@
 option(TIDEWRIGHT_TESTS "Build the tests" ON)
+# Finds bad uses of memory, undefined behaviour or races as they happen; that gain was not measured. Off, since the
+# program then crawls. `make test` turns it on for builds of its own; do so by hand to chase a crash or a race. See
+# journal/the-promise-check.md, and for `thread` journal/eight-threads-on-files.md.
 set(TIDEWRIGHT_SANITIZE "" CACHE STRING "A value for -fsanitize=")
 
 set(CMAKE_CXX_STANDARD 20)

@@ -125,6 +125,8 @@ def main():
     parser.add_argument("--shape", type=int, nargs=3, metavar=("LEVELS", "LATITUDES", "LONGITUDES"))
     parser.add_argument("--chunk", type=int, nargs=4, metavar=("TIMES", "LEVELS", "LATITUDES", "LONGITUDES"))
     parser.add_argument("--format", choices=("NETCDF4", "NETCDF3_64BIT_OFFSET"))
+    # Writes winds as most archives keep them. Off, since inflating then hides the engine's own time: 3.5 to 5.5 CPU
+    # seconds a GB, against 0.5 to 0.6. Turn it on to time reading. See journal/reading-files-once.md.
     parser.add_argument("--compress", action="store_true")
     given = {name: value for name, value in vars(parser.parse_args()).items() if value is not None}
     write(given.pop("folder"), Ensemble(**given))

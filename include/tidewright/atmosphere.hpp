@@ -148,6 +148,9 @@ struct Decay {
 };
 
 // RK4, and then each of those.
+// The last three add mixing and loss that the wind alone lacks. Each is off until the job gives its
+// parameter, since it needs a variable or a number that only the study knows: give it where the process
+// matters. What each gains was not measured. See journal/a-study-without-code.md.
 struct Atmosphere {
   struct State {
     double mass;          // kg

@@ -151,6 +151,9 @@ class Job:
         trajectory: int | slice | Iterable[int] | None = None,
         member: int | Iterable[int] | None = None,
         time: results.Time | slice | None = None,
+        # Gives the prefixes of a job that is not done. Off, so that nobody takes them for the result. Turn it on to
+        # look at a running or failed job. No gain was measured. See
+        # journal/bug-promises-11-complete-dataset-with-prefixes.md.
         partial: bool = False,
         chunks: Mapping[str, int] | None = None,
     ) -> xr.Dataset:
@@ -175,6 +178,8 @@ class Job:
         """A [[grid]] of a job that is done, in memory: its sum, concentration, mixing_ratio or footprint."""
         return _grid(self._command("export"), name, quantity, molar_mass, member=member)
 
+    # `partial` is as in dataset(). With `parallel` the client used 0.1 CPU seconds and not about 5, for 773 MB. It is
+    # off since it needs a shared folder: turn it on for a store too large for one client. See journal/exports.md.
     def export(
         self, out: StrPath, *, ids: range | None = None, partial: bool = False, parallel: bool = False
     ) -> Path:

@@ -63,6 +63,8 @@ def trace(
     out: StrPath | None = None,
     scratch: StrPath | None = None,
     progress: bool = True,
+    # Python itself runs the physics, so print and breakpoint() work. Off, since each step then goes through a pipe; by
+    # how much that is slower was not measured. `debug` turns it on, for a few particles. See journal/python-physics.md.
     plain: bool = False,
     **more: Any,
 ) -> xr.Dataset:

@@ -42,6 +42,10 @@ void add_resource_options(CLI::App& command, auto& settings, const char* threads
                     "A node's cache of the field (default 256MiB)");
   add_memory_option(command, "--particle-memory", settings.particle_memory_bytes,
                     "A node's room for particles and their results (default 256MiB a thread)");
+  // Later jobs on the same wind need not read it again: in one run on 16 nodes, from a source of 50 MB/s, a
+  // second job took 1.4 s and the first 24.2. Off, since it takes room on the disk that holds the results,
+  // and a single job gains nothing. Turn it on for several jobs on wind from a slow source. See
+  // journal/stores-and-the-disk-cache.md.
   command
       .add_option("--cache-disk", settings.cache_disk_bytes,
                   "A node's room on its own disk for wind that it has read, for later jobs (default 0)")

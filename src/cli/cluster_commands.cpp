@@ -219,6 +219,9 @@ void add_node(CLI::App& app, Action& action) {
                   "Nodes with the same host may fail together (default: HOST)");
   node.add_option("--log", options->log, "Log to this file, of bounded size, and not to standard error")
       ->type_name("FILE");
+  // Lets etcd come back from a stop of all though a member's machine is gone. Off, since a disk that is an
+  // old copy could then vote, and lose what was confirmed. Turn it on for one start, if that machine cannot
+  // be replaced and no disk was restored. No gain was measured. See journal/starting-etcd-safely.md.
   node.add_flag(
       "--trust-etcd-disk", options->trust_etcd_disk,
       "Start its etcd member without waiting for the others. Only if its data is surely not an old copy");

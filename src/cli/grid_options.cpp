@@ -36,6 +36,9 @@ CLI::Option* add_grid_options(CLI::App& command, exports::GridRequest& request) 
       ->needs(grid);
   command.add_option("--member", request.only_member, "Only this member of the grid")->needs(grid);
   command.add_option("--class", request.only_class, "Only this class of the grid")->needs(grid);
+  // Makes the file smaller by all the members' own grids; by how much was not measured. Off, since an export
+  // leaves out nothing unasked. Turn it on for a large ensemble whose mean and spread will do. No journal
+  // entry is about it; grids are in journal/sums-in-any-order.md.
   command.add_flag("--summary", request.summary, "Only the grid's mean and spread over the members")
       ->needs(grid);
   return grid;

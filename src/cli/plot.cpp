@@ -109,6 +109,9 @@ void add_plot(CLI::App& app, Action& action) {
       ->check(CLI::TypeValidator<int>());
   command.add_option("--layer", options->layer, "Of a grid: only this layer, counted from 0")
       ->check(CLI::TypeValidator<int>());
+  // Shows how evenly the nodes worked. Off, since that picture takes the place of the trajectories. Turn it
+  // on to find a node that is slow or crowded. No gain was measured. journal/python-and-plots.md is about
+  // `plot`, though not this switch.
   command.add_flag("--load", options->load,
                    "Draw each node's load over time: during the job, or else of late");
   add_cluster_option(command, options->cluster_file);

@@ -96,12 +96,18 @@ void add_reference(CLI::App& app, Action& action) {
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   CLI::Option* out =
       command.add_option("-o,--output", options->out, "OUT.nc or OUT.zarr; without it, CSV is printed");
+  // A step costs about 23 ns and not 500. Off, since it uses the nodes' batches and kernels, which the
+  // reference is there to judge. Turn it on to get results on one machine, and not to check a cluster's. See
+  // journal/physics-is-a-guest.md.
   CLI::Option* fast = command.add_flag("--fast", options->fast,
                                        "Step in batches, as the nodes do, and not one particle at a time");
   command.add_option("--threads", options->threads, "How many step; 0 is one for each core")
       ->check(CLI::Range(0, 4096))
       ->capture_default_str();
-  // These two are for the Python package.
+  // These two are for the Python package, and off since they take over standard output. It turns on the first
+  // for its progress bar and so that the run ends with it (journal/one-call-and-one-install.md), and the
+  // second for `debug`, in which Python itself takes each step (journal/python-physics.md). No gain was
+  // measured.
   command.add_flag("--progress", options->progress)->needs(out)->group("");
   command.add_flag("--converse", options->converses)
       ->needs(out)

@@ -29,6 +29,9 @@ void add_status(CLI::App& app, Action& action) {
   const auto options = std::make_shared<Options>();
   CLI::App& command = *app.add_subcommand("status", "Show one job, or the cluster and all its jobs");
   CLI::Option* id = command.add_option("ID", options->id, "The job");
+  // These two give text that a program can parse, and are off since a person reads the table more easily.
+  // Turn on the first in scripts, and the second for monitoring. No gain was measured, and no journal entry
+  // is about them.
   CLI::Option* json = command.add_flag("--json", options->json, "As JSON");
   command.add_flag("--prometheus", options->prometheus, "The cluster's metrics, in Prometheus' text format")
       ->excludes(id, json);

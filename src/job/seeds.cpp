@@ -80,6 +80,9 @@ Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {
   return seed;
 }
 
+// "drop" lets a job run though some of its seeds are outside the field. It is off, since such a seed is often
+// a mistake of units or axes. Turn it on for a list of seeds that is known to reach beyond the field. No gain
+// was measured. See journal/bug-science-04-seeds-above-the-top-hybrid-level.md.
 bool drops_outsiders(const Section& particles) {
   const std::string rule = particles.has("outside") ? particles.text("outside", "\"drop\"") : "refuse";
   if (rule != "refuse" && rule != "drop") particles.refuse("outside", R"(must be "refuse" or "drop")");

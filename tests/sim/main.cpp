@@ -59,6 +59,8 @@ void add_scale_options(CLI::App& command, ScaleOptions& options) {
   command.add_option("--readers", options.readers, "Clients that each read a trajectory about once a second");
   command.add_option("--report-s", options.report_s, "Print the costs so far this often");
   command.add_option("--seed", options.seed);
+  // Off, since it buries the figures. Turn it on to see why a run is slow. No gain was measured. See
+  // journal/the-simulator-against-real-machines.md.
   command.add_flag("--log", options.show_logs, "Print every node's log");
 }
 
@@ -69,11 +71,17 @@ int run(int argc, char** argv) {
   bool show_logs = false;
   CLI::Option* one_seed =
       app.add_option("--seed", seed, "Run this seed alone, twice, and compare the traces");
+  // Tells what happened in one seed. Off, since it is long; turn it on for a seed that fails. No gain was
+  // measured. See journal/the-simulator.md.
   app.add_flag("--log", show_logs, "Print its scenario, its faults and every node's log")->needs(one_seed);
   app.add_option("--seeds", sweep.seeds, "How many seeds to run")->capture_default_str()->excludes(one_seed);
   app.add_option("--from", sweep.first_seed, "The first of them")->capture_default_str();
   app.add_option("-j,--processes", sweep.processes, "How many to run at once")->check(CLI::PositiveNumber);
+  // Shows that the seeds still reach every rare path. Off, since a few seeds cannot; `make test` turns it on
+  // for its long sweeps. No gain was measured. See journal/the-simulator.md.
   app.add_flag("--demand-coverage", sweep.demand_coverage, "Fail unless every fault and rare event was seen");
+  // Reaches the sharing of nodes among unequal members. Off, since it changes what each seed draws; `make
+  // test` turns it on for a sweep of its own. No gain was measured. See journal/members-share-the-nodes.md.
   app.add_flag("--unequal", sweep.unequal, "Draw ensembles of unequal members, and aim faults at their cuts");
 
   ScaleOptions scale;
