@@ -15,7 +15,7 @@ void Recounter::take(ledger::TraceOrder order) {
   waiting_.push_back(std::move(order));
 }
 
-std::optional<Errand> Recounter::next_seeding() {
+std::optional<Recounter::Seeding> Recounter::next_seeding() {
   if (!in_hand_ && !waiting_.empty()) {
     in_hand_ = std::make_shared<Shard>(Shard{std::move(waiting_.front())});
     waiting_.pop_front();
@@ -31,18 +31,17 @@ std::optional<Errand> Recounter::next_seeding() {
       keeper_.fetch_checkpoint({order.job, order.shard, order.first_leg - 1}, order.holders, fetched);
   }
   if (!in_hand_ || !in_hand_->particles || std::exchange(in_hand_->is_seeding, true)) return std::nullopt;
+  return Seeding{in_hand_->order.shard, {}, std::move(in_hand_->order.seeds), std::move(in_hand_->seeded)};
+}
 
-  const auto seeds = std::make_shared<Bytes>();
-  const auto run = [seeds, rows = in_hand_->order.seeds,
-                    range = job_->trajectories_of(in_hand_->order.shard)](physics::Stepper& stepper,
-                                                                          field::BrickProvider& bricks) {
-    return stepper.seed(range, rows, bricks, *seeds);
-  };
-  const auto finish = [this, seeds](bool succeeded) {
-    in_hand_->is_seeding = false;
-    if (succeeded) release(*std::exchange(in_hand_, nullptr), *seeds);
-  };
-  return Errand{run, finish};
+void Recounter::put_back(Seeding seeding) {
+  in_hand_->order.seeds = std::move(seeding.rows);
+  in_hand_->seeded = std::move(seeding.particles);
+  in_hand_->is_seeding = false;
+}
+
+void Recounter::take_seeded(const Seeding& seeding) {
+  release(*std::exchange(in_hand_, nullptr), seeding.particles);
 }
 
 void Recounter::release(const Shard& shard, ByteView seeds) {

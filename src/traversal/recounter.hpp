@@ -5,9 +5,9 @@
 
 #include <deque>
 
+#include "ledger/ledger.hpp"
 #include "ledger/order.hpp"
 #include "store/keeper.hpp"
-#include "traversal/errand.hpp"
 #include "traversal/sum_outbox.hpp"
 
 namespace tidewright::traversal {
@@ -15,13 +15,17 @@ namespace tidewright::traversal {
 // The keeper and the outbox must outlive it.
 class Recounter {
  public:
+  using Seeding = ledger::Ledger::Seeding;
+
   Recounter(store::Keeper& keeper, SumOutbox& outbox, job::SharedJob job, NodeId self)
       : keeper_(keeper), outbox_(outbox), job_(std::move(job)), self_(self) {}
 
   // It replaces the orders of the member's earlier recounts.
   void take(ledger::TraceOrder order);
   // Orders are taken one at a time. One that cannot be had is left out, and the coordinator tries again.
-  std::optional<Errand> next_seeding();
+  std::optional<Seeding> next_seeding();
+  void put_back(Seeding seeding);  // unfinished
+  void take_seeded(const Seeding& seeding);
   // Particles that are to be stepped, for the caller to take away.
   Bytes& released() { return released_; }
   // Lowers them to the legs of which it has particles still to release, by member.
@@ -31,6 +35,7 @@ class Recounter {
   struct Shard {
     ledger::TraceOrder order;
     std::optional<Bytes> particles;  // the checkpoint, once it has come
+    Bytes seeded;                    // so far
     bool is_seeding = false;
   };
 

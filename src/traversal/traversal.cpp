@@ -141,8 +141,9 @@ std::unique_ptr<Work> Traversal::next_work() {
   const bool may_step =
       !sealing && !errand && !supply_->trouble() && around_.platform.clock.now() >= resting_until_;
   auto seeding = may_step ? ledger_.next_seeding() : std::nullopt;
-  if (may_step && !seeding) errand = recounter_.next_seeding();
-  auto visits = may_step && !seeding && !errand && !around_.exchange.crowded()
+  const bool seeds_recount = may_step && !seeding;
+  if (seeds_recount) seeding = recounter_.next_seeding();
+  auto visits = may_step && !seeding && !around_.exchange.crowded()
                     ? scheduler_.take_visits(std::max(turn_ns, visit_ns_max * 0.5 - 1e6), visit_ns_max)
                     : std::vector<Work::Visit>();
   if (!sealing && !seeding && !errand && visits.empty()) return nullptr;
@@ -151,6 +152,7 @@ std::unique_ptr<Work> Traversal::next_work() {
   auto work = std::make_unique<Work>(kit_, supply_->provider());
   work->sealing = std::move(sealing);
   work->seeding = std::move(seeding);
+  work->seeds_recount = seeds_recount;
   work->seeds_max = kit_->job->physics.builtin.empty() ? seeds_at_once_ : kit_->job->plan.shard_size;
   work->errand = std::move(errand);
   work->visits = std::move(visits);
@@ -176,6 +178,7 @@ void Traversal::note_fitness(const std::optional<Error>& error) {
 // A slow seed takes turns with other jobs. The processor's time counts, so a crowded machine's turns are as
 // few.
 void Traversal::finish_seeding(Work& work, const Workbench& bench) {
+  if (work.seeds_left == 0 && work.seeds_recount) return recounter_.take_seeded(*work.seeding);
   if (work.seeds_left == 0) return ledger_.take_seeded(std::move(*work.seeding));
   constexpr double turn_s = 0.2;
   double used_s = 0;  // in the simulator, where a worker's real time must not count
@@ -185,6 +188,11 @@ void Traversal::finish_seeding(Work& work, const Workbench& bench) {
   }
   const double count = static_cast<double>(work.seeds_max) * turn_s / std::max(used_s, turn_s / 64);
   seeds_at_once_ = static_cast<std::uint64_t>(std::clamp<double>(count, 1, kit_->job->plan.shard_size));
+  put_seeding_back(work);
+}
+
+void Traversal::put_seeding_back(Work& work) {
+  if (work.seeds_recount) return recounter_.put_back(std::move(*work.seeding));
   ledger_.put_back(std::move(*work.seeding));
 }
 
@@ -197,7 +205,7 @@ void Traversal::finish(Work& work, platform::Duration took) {
   if (work.error) {
     resting_until_ = around_.platform.clock.now() + rest;
     if (work.error->kind != Error::Kind::unavailable && !failure_) failure_ = work.error;
-    if (work.seeding) ledger_.put_back(std::move(*work.seeding));
+    if (work.seeding) put_seeding_back(work);
     return;
   }
   homes_changed_ |= work.visits.empty();

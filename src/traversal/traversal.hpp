@@ -62,6 +62,7 @@ class Traversal {
   bool may_release() const;
   bool is_stepping() const;
   void finish_seeding(Work& work, const Workbench& bench);
+  void put_seeding_back(Work& work);
   void note_fitness(const std::optional<Error>& error);
   std::map<std::uint32_t, std::uint32_t> oldest_legs() const;
   void send_sums(NodeId home, std::uint32_t member, std::uint32_t leg, const ledger::SumMessage& message);

@@ -65,6 +65,7 @@ class Work final : public Task, private physics::Outlet {
   supply::Provider bricks;
   std::unique_ptr<Workbench> bench;
   std::optional<ledger::Ledger::Seeding> seeding;
+  bool seeds_recount = false;
   std::uint64_t seeds_max = 0;  // of those that are left of it
   std::optional<ledger::Ledger::Sealing> sealing;
   std::optional<Errand> errand;

@@ -1,6 +1,7 @@
 // Long legs, long pauses, many shards and little memory: what the seeds' jobs are too short or small to meet.
 #include "control/messages.hpp"
 #include "sim/stories/story.hpp"
+#include "traversal/work.hpp"
 
 namespace tidewright::sim {
 namespace {
@@ -66,6 +67,22 @@ TEST(Headway, ALongRecountIsLeftToFinish) {
   });
   EXPECT_SOUND(findings);
   EXPECT_EQ(recounts, 1U);
+}
+
+TEST(Headway, ASlowSeedTakesTurnsInARecountToo) {
+  const Scenario scenario =
+      scenario_of({"a", "b", "c"}, heavy_sample_job(job_text(96, 32, 1, 32) + std::string(grid)), 6s);
+  std::size_t turns = 0;
+  const Findings findings = tell(scenario, [&](const Stage& stage) {
+    stage.world.after(3s, [stage] { stage.cluster.machine(2).kill(); });
+    stage.cluster.on_work = [&](const traversal::Work& work) {
+      if (!work.seeding) return;
+      const_cast<traversal::Work&>(work).processor_time = 1h;  // so a turn is one particle
+      turns += work.seeding->admitted.expired() ? 1 : 0;       // it is for no home
+    };
+  });
+  EXPECT_SOUND(findings);
+  EXPECT_GE(turns, 96U);
 }
 
 TEST(Headway, ALongPauseReleasesNothingAgain) {
