@@ -123,8 +123,14 @@ class Control::Parts final : public platform::Network::Receiver {
     election_->tick(discontented, pace, is_dead ? 0s : strain_.value());
   }
 
-  Pace own_pace() const {
+  // A coordinator that hangs cannot tell that the crowd has gone. Its last word fades slowly, since an idle
+  // node may not feel a crowd that starves the busy ones.
+  Pace own_pace() {
     Pace pace = beat_.pace;
+    if (pace.strain > 0s) {
+      pace.strain = Strain::faded(pace.strain, (watch_.now() - acknowledged_at_) / 4);
+      pace.slack = std::max(std::min(pace.slack, slack_max), pace.strain);
+    }
     pace.slack = std::max(pace.slack, strain_.value());
     return pace;
   }

@@ -100,6 +100,19 @@ TEST(Crowd, DoesNotHideThatTheCoordinatorWasKilled) {
   }
 }
 
+TEST(Crowd, IsNotKeptUpByTheLastWordsOfACoordinatorThatHangs) {
+  for (const bool lasts : {false, true}) {
+    Cluster cluster(64);
+    cluster.submit(1, 64, 400);
+    Crowd crowd(cluster, 1);
+    cluster.world.run_for(1min);
+    const NodeId victim = cluster.view().coordinator;
+    crowd.freeze(victim);
+    if (!lasts) crowd.disperse();
+    EXPECT_TRUE(cluster.await([&] { return !cluster.view().alive(victim); }, lasts ? 10min : 2min)) << lasts;
+  }
+}
+
 TEST(Crowd, IsNotKeptUpByTheLastWordsOfNodesThatFellSilent) {
   Cluster cluster(64);
   Crowd crowd(cluster, 1);
