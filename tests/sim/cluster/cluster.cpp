@@ -22,18 +22,27 @@ class Cluster::Shell {
       called_while_resting_ = true;
       return;
     }
-    while (loop_.has_free_thread() && !cluster_.idlers.contains(index_)) {
+    const TaskCosts& costs = cluster_.costs_;
+    while (loop_.has_free_thread() && !is_overrun() && !cluster_.idlers.contains(index_)) {
       std::unique_ptr<traversal::Task> next = node_.next_task();
       if (!next) return rest();
       const auto& work = dynamic_cast<const traversal::Work&>(*next);
       cluster_.on_work(work);
       const Duration cost = charge(next->run(), dearness_of(work));
       const auto task = out_.insert(out_.end(), std::move(next));
-      loop_.occupy_thread(cost, [this, task](Duration took) {
-        node_.finish(std::move(*task), took);
-        out_.erase(task);
+      const Duration overrun = std::clamp<Duration>(cost - costs.task_max, 0s, costs.overrun_max);
+      loop_.occupy_thread(std::min(cost, costs.task_max), [this, task, overrun](Duration took) {
+        const auto finish = [=, this] {
+          node_.finish(std::move(*task), took + overrun);
+          out_.erase(task);
+        };
+        overrun > 0s ? loop_.after(overrun, finish) : finish();
       });
     }
+  }
+
+  bool is_overrun() const {
+    return cluster_.costs_.overrun_max > 0s && out_.size() >= cluster_.settings(index_).threads;
   }
 
   void rest() {
@@ -61,7 +70,7 @@ class Cluster::Shell {
     const TaskCosts& costs = cluster_.costs_;
     const double ns = effort.steps * costs.step_ns * dearness + effort.particles * costs.particle_ns +
                       effort.visits * costs.visit_ns + effort.field_bytes_generated * costs.field_byte_ns;
-    return std::min(costs.task + scaled(1ns, ns), costs.task_max);
+    return costs.task + scaled(1ns, ns);
   }
 
   Cluster& cluster_;

@@ -20,6 +20,8 @@ struct TaskCosts {
   double field_byte_ns = 1;
   Duration task = 2us;
   Duration task_max = 1h;
+  // Up to this much more is spent while the node serves its messages, as a real one does in a slow task.
+  Duration overrun_max{};
   // A node that finds no task does not look again for this long. The real one does, so this only saves our
   // time.
   Duration rest{};

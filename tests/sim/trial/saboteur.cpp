@@ -11,7 +11,7 @@
 namespace tidewright::sim {
 namespace {
 
-constexpr Duration cue_awaited_max = 6s;
+constexpr Duration reaction_awaited = 2s;
 constexpr std::array role_names = {
     "any node",  "several nodes",           "every node", "the coordinator", "a gatherer",
     "a stepper", "every holder of a chunk", "a group",    "a host"};
@@ -44,7 +44,9 @@ Saboteur::Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Dur
 }
 
 // Each seed uses a few kinds of fault, again and again: that finds more than a little of everything.
-void Saboteur::plan_storm(std::uint64_t steps) {
+void Saboteur::plan_storm(const Scenario& scenario) {
+  const std::uint64_t steps = scenario.steps();
+  cue_awaited_ = scenario.cue_awaited;
   steps_between_backups_ = steps / 3 + 1;
   std::vector<const Faults::Kind*> kinds(dice_.one_of({1, 2, 3, 3, 8}));
   for (const Faults::Kind*& kind : kinds) kind = &Faults::kinds()[dice_.below(Faults::kinds().size())];
@@ -70,6 +72,12 @@ void Saboteur::plan_storm(std::uint64_t steps) {
     strike.role = static_cast<Role>(dice_.below(static_cast<int>(Role::count)));
     if (dice_.chance(0.15)) strike.role = Role::coordinator;
     strike.lasting = some_last && strike.kind->may_last && dice_.chance(0.5);
+  }
+  // The first is the likeliest to meet a running job.
+  if (scenario.long_fault > 0s && !plan_.empty()) {
+    plan_[dice_.below(plan_.size())].length = dice_.between(0s, scenario.long_fault);
+    plan_.front().length = scenario.long_fault;
+    if (dice_.chance(0.4)) plan_.front().role = Role::everyone;
   }
   await_next();
 }
@@ -103,7 +111,7 @@ void Saboteur::await_next() {
   // A cue may never come, and a view or a coordinator changes soon after a strike or not at all.
   const bool reaction =
       next_ > 0 && (cue == Cue::new_view || cue == Cue::new_coordinator || cue == Cue::new_cut);
-  world_.after(reaction ? cue_awaited_max / 3 : cue_awaited_max, [this, awaited = next_] {
+  world_.after(reaction ? reaction_awaited : cue_awaited_, [this, awaited = next_] {
     if (next_ == awaited) launch();
   });
 }

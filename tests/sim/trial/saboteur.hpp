@@ -6,6 +6,7 @@
 #include "sim/cluster/user.hpp"
 #include "sim/trial/faults.hpp"
 #include "sim/trial/findings.hpp"
+#include "sim/trial/scenario.hpp"
 
 namespace tidewright::sim {
 
@@ -16,9 +17,9 @@ class Saboteur {
   Saboteur(World& world, Cluster& cluster, const Onlooker& onlooker, Durability& durability,
            std::vector<User*> users, Findings& findings, Dice dice);
 
-  void plan_storm(std::uint64_t steps);  // that the jobs need in all
-  void aim_at_cuts();                    // about half of the strikes that are planned
-  void watch_progress();                 // after every event
+  void plan_storm(const Scenario& scenario);
+  void aim_at_cuts();     // about half of the strikes that are planned
+  void watch_progress();  // after every event
   void cue(Cue cue);
   // Every strike has been dealt, and undone unless it is to last.
   bool finished() const { return next_ == plan_.size() && pending_ == 0; }
@@ -60,6 +61,7 @@ class Saboteur {
   Victims spared_;  // by lasting faults: two nodes, on two hosts if there are two
   std::uint64_t back_up_at_step_ = 0;
   std::uint64_t steps_between_backups_ = 0;
+  Duration cue_awaited_{};
 };
 
 }  // namespace tidewright::sim

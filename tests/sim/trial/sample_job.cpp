@@ -308,6 +308,26 @@ SampleJob draw_unequal_job(Dice dice, bool with_grids) {
   return trace_alone(std::move(submission));
 }
 
+SampleJob draw_bulky_job(Dice dice, const std::string& name, Bulk bulk) {
+  const double step = 1.0 / 32, length = bulk.steps * step;
+  const std::uint64_t members = dice.one_of({1, 1, 1, 2, 5}), leg_steps = bulk.steps / bulk.legs + 1;
+  std::string text = fmt::format("name = '{}'\n", name);
+  text += fmt::format("field = {{source = '{}', cells = [8, 8, 8], interval = {}, members = {}}}\n",
+                      dice.one_of({"jet", "vortices"}), step * dice.between(1, 2), members);
+  text += fmt::format("time = {{start = 0, end = {}, step = {}, record_every = {}}}\n", length, step,
+                      step * dice.one_of({bulk.steps, leg_steps, leg_steps / 5 + 1}));
+  text += fmt::format("particles.count = {}\nphysics.name = 'euler'\n", bulk.particles / members + 1);
+  if (dice.chance(0.3)) text += fmt::format("particles.release = [0, {}]\n", length);
+  text += fmt::format("tuning.brick = [4, 4, {}]\n", dice.one_of({4, 8}));
+  text += fmt::format("tuning.shard_size = {}\ntuning.leg_steps = {}\n", bulk.shard_size, leg_steps);
+  text += fmt::format("tuning.teams = {}\n", dice.one_of<std::uint64_t>({1, members}));
+  if (dice.chance(0.5)) text = with_grids_drawn(dice.fork(), text);
+
+  job::Submission submission = must(job::parse_job(text));
+  if (dice.chance(0.15)) list_seeds(dice, submission);
+  return trace_alone(std::move(submission));
+}
+
 SampleJob sample_job(std::string_view text) { return trace_alone(must(job::parse_job(text))); }
 
 SampleJob heavy_sample_job(std::string_view text) {

@@ -21,6 +21,11 @@ struct SampleJob {
 SampleJob draw_job(Dice dice, const std::string& name, bool with_grids, bool on_a_mesh);
 // An ensemble of many legs, whose members differ in when they are released and in how long they live.
 SampleJob draw_unequal_job(Dice dice, bool with_grids);
+// With a window for each step or two, so that its tasks are many and each may be dear.
+struct Bulk {
+  std::uint64_t particles = 0, shard_size = 0, steps = 0, legs = 0;  // the particles of all members
+};
+SampleJob draw_bulky_job(Dice dice, const std::string& name, Bulk bulk);
 // From the text of a job file with a built-in physics.
 SampleJob sample_job(std::string_view text);
 // The same, with a compiled physics in its place whose State is 24 KiB.

@@ -58,6 +58,52 @@ std::vector<Scenario::Errand> draw_errands(Dice dice, bool with_grids, bool on_m
   return errands;
 }
 
+void draw_long_legs(Dice& dice, Scenario& scenario) {
+  const Duration stepping = dice.any_scale(10min, 6h);
+  for (Scenario::Errand& errand : scenario.errands) {
+    const std::uint64_t particles = dice.between(8, 60);
+    errand.job =
+        draw_bulky_job(dice.fork(), errand.job.submission.job.name,
+                       {particles, dice.between(particles / 8, particles),
+                        static_cast<std::uint64_t>(stepping / 1min) + 20, dice.one_of({1U, 2U, 5U})});
+    errand.regret_after = dice.between(0s, stepping / 4);
+  }
+  scenario.costs.step_ns = static_cast<double>(stepping.count()) / (scenario.steps() + 1);
+  scenario.costs.overrun_max = 20s;
+  // One node may have to do it all, and then count it again.
+  scenario.extra_time = 3 * stepping;
+  scenario.cue_awaited = stepping / scenario.nodes.size() / 4;
+}
+
+void draw_many_shards(Dice& dice, Scenario& scenario) {
+  const std::uint64_t steps = dice.between(2, dice.one_of({6, 40}));
+  scenario.errands[0].job =
+      draw_bulky_job(dice.fork(), "job0", {dice.between(900, 3300), 1, steps, dice.one_of({2U, 2U, 28U})});
+  scenario.conditions.disk = {.latency = 10us, .sync_latency = dice.any_scale(20us, 2ms)};
+  // As on a real network, a queue has room for a pulse full of orders.
+  scenario.conditions.network.queue_bytes_max =
+      std::max(scenario.conditions.network.queue_bytes_max, 256 * KiB);
+  scenario.conditions.network.bytes_per_second = 1e9;
+  scenario.costs.step_ns = 3e9 * scenario.nodes.size() / (scenario.steps() + 1);
+  scenario.may_await_spares = false;
+  scenario.extra_time = 1h;  // with little memory the shards take turns
+}
+
+void draw_old_jobs(Dice& dice, Scenario& scenario) {
+  using Aim = Scenario::Errand::Aim;
+  const std::uint64_t count = dice.between(20, 120);
+  const Duration over = dice.any_scale(1s, 1min);
+  for (Scenario::Errand& errand : scenario.errands) errand.submitted_at += over;
+  for (std::uint64_t index = 0; index < count; ++index) {
+    scenario.errands.push_back(
+        {.job = draw_bulky_job(dice.fork(), fmt::format("old{}", index), {dice.between(1, 6), 3, 3, 2}),
+         .submitted_at = dice.between(0s, over),
+         .aim = dice.one_of({Aim::finish, Aim::finish, Aim::cancel, Aim::erase}),
+         .regret_after = dice.any_scale(10ms, 20s)});
+  }
+  scenario.extra_time += 3s * count;
+}
+
 }  // namespace
 
 std::uint64_t Scenario::steps() const {
@@ -94,6 +140,23 @@ Scenario draw_scenario(Dice dice, bool unequal, bool with_grids, bool on_meshes)
   const Duration stepping = dice.any_scale(unequal ? 1s : 50ms, 6s) * scenario.nodes.size();
   scenario.costs.step_ns = static_cast<double>(stepping.count()) / (scenario.steps() + 1);
   scenario.costs.task_max = dice.one_of({5ms, 15ms, 40ms});
+  return scenario;
+}
+
+Scenario draw_long_haul(Dice dice) {
+  Scenario scenario = draw_scenario(dice.fork(), false, dice.chance(0.5), false);
+  // An hour of heartbeats is dear, and more nodes would leave room for every shard.
+  scenario.nodes.resize(std::min<std::size_t>(scenario.nodes.size(), dice.one_of({3, 3, 5})));
+  scenario.errands.resize(std::min<std::size_t>(scenario.errands.size(), 3));
+  const auto [trait, draw] = dice.one_of<std::pair<const char*, void (*)(Dice&, Scenario&)>>(
+      {{"long legs", draw_long_legs},
+       {"many shards", draw_many_shards},
+       {"many old jobs", draw_old_jobs},
+       {"a long fault", [](Dice& own, Scenario& it) { it.long_fault = own.any_scale(3min, 2h); }}});
+  scenario.trait = trait;
+  draw(dice, scenario);
+  if (scenario.long_fault == 0s && dice.chance(0.25)) scenario.long_fault = dice.any_scale(1min, 10min);
+  for (Scenario::Errand& errand : scenario.errands) errand.read_period_max = 1min;
   return scenario;
 }
 

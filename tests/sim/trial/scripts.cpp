@@ -98,7 +98,8 @@ bool Scripts::wait(client::Client& client) {
 
 void Scripts::peek(client::Client& client) {
   const std::uint64_t trajectories = errand_.job.tracks.size();
-  for (const Duration period = dice_.any_scale(100ms, 1s); !owner_finished_;) {
+  for (const Duration period = dice_.any_scale(errand_.read_period_max / 10, errand_.read_period_max);
+       !owner_finished_;) {
     sleep(client, dice_.between(0s, 2 * period));
     const Trajectory first = dice_.chance(0.5) ? 0 : dice_.below(trajectories);
     const Trajectory end = dice_.chance(0.5) ? trajectories : dice_.between(first + 1, trajectories);

@@ -21,8 +21,9 @@ class Trial {
   Trial(std::uint64_t seed, const TrialOptions& options)
       : stormy_(!options.scenario),
         dice_(seed),
-        scenario_(options.scenario
-                      ? *options.scenario
+        scenario_(options.scenario ? *options.scenario
+                  : seed >= first_seed_of_long_hauls
+                      ? draw_long_haul(dice_.fork())
                       : draw_scenario(dice_.fork(), options.unequal, seed >= first_seed_with_grids,
                                       seed >= first_seed_on_meshes)),
         world_(dice_.bits(), scenario_.conditions),
@@ -43,14 +44,17 @@ class Trial {
     saboteur_.on_strike = [this] {
       if (cuts_.is_moving() && onlooker_.any_job_open()) findings_.mark("a fault struck during a cut");
     };
-    if (stormy_) saboteur_.plan_storm(scenario_.steps());
+    if (stormy_) saboteur_.plan_storm(scenario_);
     if (stormy_ && options.unequal) saboteur_.aim_at_cuts();
     if (options.meddle) options.meddle({world_, cluster_, onlooker_, durability_, users_});
   }
   ~Trial() { world_.end(); }
 
   Findings run() {
-    await([this] { return saboteur_.finished(); }, storm_max, Promise::ends_once_healed, "the storm to pass");
+    if (!scenario_.trait.empty()) findings_.mark("seeds with " + scenario_.trait);
+    await([this] { return saboteur_.finished(); },
+          std::max<Duration>(storm_max, 30 * scenario_.cue_awaited) + scenario_.long_fault,
+          Promise::ends_once_healed, "the storm to pass");
     world_.remark("HEALED");
     const Duration healed_at = world_.now();
     await([this] { return all_ended(); }, recovery_max + scenario_.extra_time, Promise::ends_once_healed,
@@ -156,11 +160,15 @@ class Trial {
       }
     });
     inspector.start();
-    await([&] { return inspector.finished(); }, recovery_max, Promise::copies_made_again, "`verify` to pass");
+    // In a long haul, what has no copy left may take hours to trace again.
+    const Duration retracing = scenario_.trait.empty() ? 0s : scenario_.extra_time;
+    await([&] { return inspector.finished(); }, recovery_max + retracing, Promise::copies_made_again,
+          "`verify` to pass");
 
     std::size_t sound_nodes = 0;
     for (std::size_t node = 0; node < cluster_.size(); ++node) sound_nodes += !saboteur_.is_lost(node);
-    const bool spare = stormy_ && sound_nodes == cluster_.size() && sound_nodes >= 3 && dice_.chance(0.1);
+    const bool spare = stormy_ && scenario_.may_await_spares && sound_nodes == cluster_.size() &&
+                       sound_nodes >= 3 && dice_.chance(0.1);
     if (spare) findings_.mark("a third copy was awaited");
     await_slowly([&] { return all_have_copies(spare ? 3 : 2); }, Promise::copies_made_again,
                  "copies to be made");

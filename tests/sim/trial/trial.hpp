@@ -30,6 +30,7 @@ struct TrialOptions {
 // From this seed on, every job has grids.
 constexpr std::uint64_t first_seed_with_grids = 1'000'000'000'000;
 constexpr std::uint64_t first_seed_on_meshes = 2'000'000'000'000;  // most jobs are on curvilinear grids too
+constexpr std::uint64_t first_seed_of_long_hauls = 3'000'000'000'000;
 
 Findings run_trial(std::uint64_t seed, const TrialOptions& options = {});
 
