@@ -192,6 +192,14 @@ Result<Bytes> Client::outcomes(const JobStatus& done) {
 
 Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
   auto known = answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, first_shard, end_shard}));
+  while (known && known->more_from) {
+    auto page = answer_in<control::Locations>(enquirer_->ask(ask::Locate{id, *known->more_from, end_shard}));
+    if (page) {
+      page->copies.insert(page->copies.begin(), known->copies.begin(), known->copies.end());
+      page->nodes.merge(known->nodes);
+    }
+    known = std::move(page);
+  }
   if (known || known.error().kind != Error::Kind::unavailable) return known;
 
   // With no coordinator's catalog to go by, each node is asked what it holds.

@@ -39,15 +39,21 @@ bool covers_twice(std::span<const Copy> copies, std::uint32_t legs, const member
 
 control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard) {
   control::Locations all;
-  for (auto& answer :
-       enquirer_.ask_each(addresses_, control::ask::Locate{id, first_shard, end_shard, true})) {
-    auto* own = std::get_if<control::Locations>(&answer);
-    if (own == nullptr) continue;
-    all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
-    all.nodes.merge(own->nodes);
+  for (std::uint32_t first = first_shard, end = 0; first < end_shard; first = end) {
+    end = end_shard;
+    all.nodes.clear();  // a node counts only if it has told of every page
+    for (auto& answer : enquirer_.ask_each(addresses_, control::ask::Locate{id, first, end_shard, true})) {
+      auto* own = std::get_if<control::Locations>(&answer);
+      if (own == nullptr) continue;
+      all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
+      all.nodes.merge(own->nodes);
+      end = std::min(end, own->more_from.value_or(end));
+    }
+    std::erase_if(all.copies,
+                  [&](const Copy& copy) { return copy.shard >= end || !all.nodes.contains(copy.node); });
+    addresses_.clear();
+    for (const auto& [node, member] : all.nodes) addresses_.push_back(member.address);
   }
-  addresses_.clear();
-  for (const auto& [node, member] : all.nodes) addresses_.push_back(member.address);
   return all;
 }
 

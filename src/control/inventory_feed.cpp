@@ -34,6 +34,10 @@ void InventoryFeed::update(const std::vector<store::Holding>& inventory) {
   for (auto& [key, holdings] : held) set(key, shards_[key], std::move(holdings));
 }
 
+void InventoryFeed::update(InventoryDelta::Key key, std::vector<store::Holding> holdings) {
+  if (!holdings.empty() || shards_.contains(key)) set(key, shards_[key], std::move(holdings));
+}
+
 void InventoryFeed::acknowledge(std::uint64_t change) {
   change = std::min(change, changes_);
   for (auto next = by_change_.upper_bound(acknowledged_);

@@ -16,7 +16,7 @@ store::Holding as_holding(JobId job, const store::Filed& filed);
 store::Filed filed_in(const std::vector<store::Holding>& holdings);
 
 struct InventoryDelta {
-  using Key = std::pair<JobId, std::uint32_t>;  // job and shard
+  using Key = store::ShardKey;
 
   // It takes a reader who has every change up to `base` as far as `next`.
   std::uint64_t base = 0, next = 0;
@@ -32,6 +32,7 @@ class InventoryFeed {
   static constexpr std::size_t shards_per_delta_max = 1024, holdings_per_delta_max = 2048;
 
   void update(const std::vector<store::Holding>& inventory);
+  void update(InventoryDelta::Key key, std::vector<store::Holding> holdings);  // of one shard
   // The reader has every change up to this one. A new reader starts again from 0.
   void acknowledge(std::uint64_t change);
   InventoryDelta delta() const;

@@ -40,4 +40,11 @@ std::optional<JobId> parse_job_id(std::string_view text) {
   return id;
 }
 
+void Locations::cut_to_page(std::size_t copies_max) {
+  if (copies.size() <= copies_max) return;
+  std::ranges::stable_sort(copies, {}, &Copy::shard);
+  const std::uint32_t end = std::max(copies[copies_max].shard, copies.front().shard + 1);
+  if (std::erase_if(copies, [&](const Copy& copy) { return copy.shard >= end; }) > 0) more_from = end;
+}
+
 }  // namespace tidewright::control

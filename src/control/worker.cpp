@@ -85,42 +85,51 @@ void Worker::erase_deleted() {
   std::erase_if(remembered_, [&](const Remembered& known) { return bulletin_.is_deleted(known.id); });
 }
 
-std::vector<store::Holding> Worker::inventory() {
+// It follows every chunk, so its cost must not grow with what the node holds.
+void Worker::feed_chunks() {
+  if (!std::exchange(has_fed_all_, true)) feed_.update(store_.readable());
+  for (auto& [shard, holdings] : store_.take_changed()) {
+    if (const auto job = started_.find(shard.first); job != started_.end())
+      last_leg_came_ |= std::ranges::count(holdings, job->second->legs(), &store::Holding::end_leg) > 0;
+    feed_.update(shard, std::move(holdings));
+  }
+}
+
+void Worker::feed_deeds() {
   const std::pair as_of{bulletin_.version(), store_.buried().size()};
   if (std::exchange(untold_as_of_, as_of) != as_of) {
     untold_.clear();
     if (bulletin_.is_whole())
       std::ranges::set_difference(store_.buried(), bulletin_.deleted(), std::back_inserter(untold_));
   }
-  std::vector<store::Holding> all = store_.readable();
-  for (const JobId job : untold_) all.push_back(as_holding(job, {.stamp = {store::Rank::deleted}}));
-  for (const auto& [job, filed] : store_.deeds()) all.push_back(as_holding(job, filed));
-  return all;
+  std::map<JobId, store::Holding> deeds;
+  for (const JobId job : untold_) deeds.emplace(job, as_holding(job, {.stamp = {store::Rank::deleted}}));
+  for (const auto& [job, filed] : store_.deeds()) deeds.emplace(job, as_holding(job, filed));
+  if (deeds == deeds_fed_) return;
+  for (const auto& [job, holding] : deeds_fed_)
+    if (!deeds.contains(job)) feed_.update({job, deed_shard}, {});
+  for (const auto& [job, holding] : deeds) feed_.update({job, deed_shard}, {holding});
+  deeds_fed_ = std::move(deeds);
 }
 
 bool Worker::on_store_change() {
   erased_as_of_ = 0;
-  const std::vector<store::Holding> all = inventory();
-  feed_.update(all);
-  const auto is_last = [&](const store::Holding& holding) {
-    const auto job = started_.find(holding.job);
-    return job != started_.end() && holding.shard != deed_shard && holding.end_leg == job->second->legs();
-  };
+  feed_chunks();
   const auto is_finished = [&](const auto& job) {
     const auto filed = store_.deeds().find(job.first);
     return filed != store_.deeds().end() && filed->second.defined &&
            filed->second.stamp.rank == store::Rank::finished;
   };
-  const auto held = static_cast<std::size_t>(std::ranges::count_if(all, is_last));
   const auto filed = static_cast<std::size_t>(std::ranges::count_if(started_, is_finished));
   const bool more_filed = std::exchange(endings_filed_, filed) < filed;
-  return (std::exchange(last_legs_held_, held) != held && held > 0) || more_filed;
+  return std::exchange(last_leg_came_, false) || more_filed;
 }
 
 void Worker::describe_store(Report& report) {
   // The store tells of a change a moment late, and "done" must not rest on what it no longer has.
+  feed_chunks();
   const std::pair as_of{bulletin_.version(), store_.changes()};
-  if (std::exchange(fed_as_of_, as_of) != as_of) feed_.update(inventory());
+  if (std::exchange(fed_as_of_, as_of) != as_of) feed_deeds();
   report.inventory = feed_.delta();
   // Until it has all the news, it cannot tell which deletions are news to the coordinator.
   const bool has_all_news = bulletin_.is_whole() && epoch_of(bulletin_.version()) == report.epoch;
@@ -170,6 +179,7 @@ Answer Worker::locate(const ask::Locate& question, NodeId self) const {
       locations.copies.push_back({holding.shard, holding.first_leg, holding.end_leg, self, holding.synced});
     }
   }
+  locations.cut_to_page();
   return locations;
 }
 

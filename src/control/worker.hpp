@@ -31,7 +31,8 @@ class Worker {
   void remember(JobId id, ByteView definition);
   void start_and_stop(const std::vector<Traced>& traced);
   void erase_deleted();
-  std::vector<store::Holding> inventory();
+  void feed_chunks();
+  void feed_deeds();
   Answer locate(const ask::Locate& question, NodeId self) const;
 
   spdlog::logger& log_;
@@ -50,7 +51,9 @@ class Worker {
 
   InventoryFeed feed_;
   std::pair<std::uint64_t, std::uint64_t> fed_as_of_;  // a version of the bulletin, and the store's changes
-  std::size_t last_legs_held_ = 0;                     // of started jobs
+  std::map<JobId, store::Holding> deeds_fed_;
+  bool has_fed_all_ = false;                           // the store may be older than this
+  bool last_leg_came_ = false;                         // of a started job
   std::size_t endings_filed_ = 0;                      // likewise
   std::uint64_t erased_as_of_ = 0, buried_as_of_ = 0;  // versions of the bulletin
   // Deleted jobs that the coordinator does not know of, as of a version and of a number of burials.

@@ -5,6 +5,8 @@
 
 namespace tidewright::store {
 
+using ShardKey = std::pair<JobId, std::uint32_t>;  // job and shard
+
 // Consecutive legs of one shard, each of which follows from the one before.
 struct Holding {
   JobId job = 0;

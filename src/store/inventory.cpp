@@ -22,9 +22,18 @@ std::vector<Holding> Inventory::holdings() const {
   return all;
 }
 
+std::vector<Holding> Inventory::holdings(ShardKey shard) const {
+  std::vector<Holding> some;
+  for (auto run = runs_.lower_bound({shard.first, shard.second, 0});
+       run != runs_.end() && ShardKey(run->first.job, run->first.shard) == shard; ++run)
+    some.push_back(run->second);
+  return some;
+}
+
 void Inventory::add(ChunkKey key, Entry entry) {
   const auto [place, added] = entries_.try_emplace(key, std::move(entry));
   if (!added) return;
+  changed_.emplace(key.job, key.shard);
   bytes_ += place->second.bytes;
 
   const ChunkKey next{key.job, key.shard, key.leg + 1};
@@ -52,6 +61,7 @@ void Inventory::add_run(std::uint32_t first_leg, ChunkKey last) {
 void Inventory::remove(ChunkKey key) {
   const auto removed = entries_.extract(key);
   if (!removed) return;
+  changed_.emplace(key.job, key.shard);
   bytes_ -= removed.mapped().bytes;
 
   const auto run = runs_.lower_bound(key);

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <map>
+#include <set>
+#include <utility>
 
 #include "store/holding.hpp"
 
@@ -32,6 +34,9 @@ class Inventory {
   const Entry* find(ChunkKey key) const;
   std::uint64_t bytes() const { return bytes_; }
   std::vector<Holding> holdings() const;
+  std::vector<Holding> holdings(ShardKey shard) const;
+  // Those of which a chunk has come or gone since the last call.
+  std::set<ShardKey> take_changed() { return std::exchange(changed_, {}); }
 
   void add(ChunkKey key, Entry entry);  // unless the key is there already
   void remove(ChunkKey key);
@@ -45,6 +50,7 @@ class Inventory {
 
   std::map<ChunkKey, Entry> entries_;
   Runs runs_;  // kept up to date, since every report asks for them and chunks are far more
+  std::set<ShardKey> changed_;
   std::uint64_t bytes_ = 0;
 };
 

@@ -55,6 +55,12 @@ const std::pair<const ChunkKey, Entry>* Shelf::readable_from(ChunkKey key) const
   return first;
 }
 
+std::set<ShardKey> Shelf::take_changed() {
+  std::set<ShardKey> changed = inventory_.take_changed();
+  changed.merge(unsynced_.take_changed());
+  return changed;
+}
+
 const Entry* Shelf::readable(ChunkKey key) const {
   const Entry* entry = inventory_.find(key);
   return entry != nullptr ? entry : unsynced_.find(key);

@@ -21,6 +21,7 @@ class Shelf {
   const Inventory& inventory() const { return inventory_; }
   // Intact chunks that may never have been synced, and that the disk has not yet taken again.
   const Inventory& unsynced() const { return unsynced_; }
+  std::set<ShardKey> take_changed();  // in either
   // The first chunk of either kind from this key on, or null.
   const std::pair<const ChunkKey, Entry>* readable_from(ChunkKey key) const;
   const Entry* readable(ChunkKey key) const;

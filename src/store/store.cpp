@@ -209,6 +209,16 @@ std::vector<Holding> Store::readable() const {
   return all;
 }
 
+std::map<ShardKey, std::vector<Holding>> Store::take_changed() {
+  std::map<ShardKey, std::vector<Holding>> changed;
+  for (const ShardKey& shard : parts_->shelf.take_changed()) {
+    std::vector<Holding>& all = changed[shard] = parts_->shelf.inventory().holdings(shard);
+    for (const Holding& holding : parts_->shelf.unsynced().holdings(shard))
+      all.emplace_back(holding).synced = false;
+  }
+  return changed;
+}
+
 DiskHealth Store::health() const {
   const Shelf& shelf = parts_->shelf;
   return {.free_bytes = parts_->platform.disk.free_bytes(),

@@ -84,6 +84,8 @@ class Store final : public Keeper {
   std::vector<Holding> holdings() const;
   // Those, and after them the ones that are not `synced`.
   std::vector<Holding> readable() const;
+  // All that is readable of each shard that has changed since the last call, which may be nothing.
+  std::map<ShardKey, std::vector<Holding>> take_changed();
   DiskHealth health() const;
   // `unavailable` while one of a job's chunks can find no two disks; `failure`, for good, once two
   // different chunks were seen under one key; and until it is stopped, once a shard was not as expected.

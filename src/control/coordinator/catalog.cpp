@@ -248,6 +248,7 @@ Locations Catalog::locate(std::uint32_t first_shard, std::uint32_t end_shard,
       locations.nodes.try_emplace(copy.node, view.members[copy.node]);
     }
   }
+  locations.cut_to_page();
   return locations;
 }
 

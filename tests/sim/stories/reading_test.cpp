@@ -56,6 +56,35 @@ TEST(Reading, AMajorityWithoutEtcdCannotRuleOutThatAJobIsDone) {
   });
 }
 
+TEST(Reading, LocationsThatComeInPagesAreTheSameWithACoordinatorAndWithout) {
+  visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId id, const Stage& stage) {
+    while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
+    sleep(client, 30s);  // for the third copies
+    const auto located = [&] {
+      std::multiset<std::tuple<std::uint32_t, std::uint32_t, NodeId>> all;
+      const control::Locations locations = client.locate(id, 0, 12).value();
+      for (const auto& copy : locations.copies) all.emplace(copy.shard, copy.first_leg, copy.node);
+      return all;
+    };
+    const auto whole = located();
+    ASSERT_GE(whole.size(), 24U);
+    auto& tap = stage.world.fabric.tap;
+    tap = [next = tap](std::size_t from, std::size_t to, platform::Channel channel, Bytes& frame) {
+      auto message = channel == platform::Channel::control ? control::decode(frame) : std::nullopt;
+      auto* reply = message ? std::get_if<control::Reply>(&*message) : nullptr;
+      if (auto* locations = reply ? std::get_if<control::Locations>(&reply->answer) : nullptr) {
+        locations->cut_to_page(2 + from);
+        frame = control::encode(*message);
+      }
+      return next(from, to, channel, frame);
+    };
+    EXPECT_EQ(located(), whole);
+    stage.world.registry.down = true;
+    sleep(client, 20s);
+    EXPECT_EQ(located(), whole);
+  });
+}
+
 TEST(Reading, EtcdTellsAReaderWhatItsSideOfAPartitionHasNotHeard) {
   visit(plain_scenario({"a", "b", "c", "d", "e"}), [](client::Client& client, JobId id, const Stage& stage) {
     strand_visitor(client, id, stage);

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/wire.hpp"
 #include "control/inventory_feed.hpp"
 #include "control/requests.hpp"
 #include "platform/network.hpp"
@@ -56,6 +57,24 @@ TEST_F(CatalogTest, AnAbsentNodeCountsAgainWhenItReturnsButAForgottenOneDoesNot)
   }
   catalog.forget(1);
   EXPECT_EQ(cover().first_single, 0U);
+}
+
+TEST_F(CatalogTest, LocatesAMillionScatteredCopiesInPagesThatFitAFrame) {
+  constexpr std::uint32_t shards = 4096, runs = 300;
+  Catalog large(shards, 2 * runs);
+  for (std::uint32_t shard = 0; shard < shards; ++shard) {
+    std::vector<store::Holding> holdings;
+    for (std::uint32_t run = 0; run < runs; ++run) holdings.push_back({1, shard, 2 * run, 2 * run + 1});
+    large.replace(0, shard, holdings);
+  }
+  std::size_t copies = 0;
+  for (std::optional<std::uint32_t> first = 0; first;) {
+    const Locations page = large.locate(*first, shards, view);
+    ASSERT_LT(wire::encode(page).size(), platform::frame_bytes_max / 2);
+    copies += page.copies.size();
+    first = page.more_from;
+  }
+  EXPECT_EQ(copies, shards * runs);
 }
 
 TEST_F(CatalogTest, OneDiskAtTwoAddressesIsOneCopy) {

@@ -210,6 +210,19 @@ TEST(Jobs, TheClaimsOfANodeThatLostItsDiskDoNotFinishAJob) {
   EXPECT_GE(cluster.least_copies(1, 8, 3), 2);
 }
 
+TEST(Jobs, AChunkIsNoDearerForAllThatANodeHoldsAlready) {
+  Cluster cluster(2);
+  const auto processor_time_of = [&](JobId id, std::uint32_t shards, std::uint32_t legs) {
+    const std::clock_t began = std::clock();
+    cluster.submit(id, shards, legs);
+    EXPECT_TRUE(cluster.await(id, JobState::done, 10min));
+    return std::clock() - began;
+  };
+  const std::clock_t when_empty = processor_time_of(1, 2, 300);
+  processor_time_of(2, 5000, 1);
+  EXPECT_LT(processor_time_of(3, 2, 300), 10 * when_empty);
+}
+
 TEST(Jobs, ADoneJobThatLosesEveryCopyOfAShardIsRepairingUntilItIsTracedAgain) {
   Cluster cluster(6);
   cluster.submit(1, 6, 3);
