@@ -57,6 +57,23 @@ def test_down_ends_paused_processes_and_spares_one_that_was_given_an_old_pid(sta
         assert bystander.poll() is None
 
 
+def test_two_machines_do_not_share_a_data_folder(start_cluster, tmp_path):
+    library = tmp_path / "nfs.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("nfs.c")], check=True)
+    on_nfs = {"LD_PRELOAD": str(library)}
+    cluster = start_cluster(2, env=on_nfs)
+    line = [BINARY, "node", "--cluster", cluster.file, "--data", cluster.node_folder(0) / "data", "--threads", "1"]
+    line += ["--listen", f"127.0.0.1:{free_ports(1)[0]}"]
+    second = subprocess.Popen(line, env=os.environ | on_nfs, stderr=subprocess.PIPE, text=True)
+    try:
+        until(lambda: second.poll() is not None or len(cluster.status()["nodes"]) > 2, "it has ended or joined")
+    finally:
+        second.kill()
+    assert "another machine is using" in second.communicate()[1]
+    cluster.down()
+    cluster.up(env=on_nfs).trace(write_job(tmp_path))
+
+
 def test_clusters_started_at_once_keep_their_own_ports(tmp_path):
     def ports_of(cluster):
         return {endpoint for pid in all_pids(cluster).values() for endpoint in listening(pid)}
