@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <csignal>
 #include <cstdio>
@@ -25,6 +26,7 @@ namespace fs = std::filesystem;
 using namespace std::chrono_literals;
 
 constexpr std::uintmax_t log_bytes_max = 4 * MiB;  // at a start; then it becomes log.1
+constexpr int could_not_run = 127;                 // as the loader of shared libraries also says
 
 std::string proc_file(pid_t pid, const char* name) {
   return platform::read_text(fmt::format("/proc/{}/{}", pid, name)).value_or("");
@@ -59,7 +61,7 @@ pid_t number_in(std::string_view text) {
   if (::chdir("/") == 0) ::execve(arguments[0], arguments, environment);
   constexpr std::string_view complaint = "the program could not be run\n";
   platform::write_all(STDERR_FILENO, std::as_bytes(std::span(complaint)));
-  ::_exit(127);
+  ::_exit(could_not_run);
 }
 
 }  // namespace
@@ -131,6 +133,7 @@ Result<> Process::start(const Command& command) {
   if (child < 0) return platform::system_failure("start", command.arguments[0]);
   if (child == 0) become(arguments.data(), environment.data(), output.get(), command.ends_with_caller);
   pid_ = child;
+  gave_up_ = false;
   if (write_pid()) return {};
   // Nobody could find it again.
   auto error = platform::system_failure("write", folder_ / "pid");
@@ -138,15 +141,26 @@ Result<> Process::start(const Command& command) {
   return error;
 }
 
+// In case it is our child.
+void Process::reap() {
+  int status = 0;
+  if (::waitpid(pid_, &status, WNOHANG) != pid_) return;
+  constexpr std::array crashes{SIGSEGV, SIGBUS, SIGABRT, SIGILL, SIGFPE};
+  gave_up_ = WIFEXITED(status) ? WEXITSTATUS(status) < could_not_run
+                               : std::ranges::count(crashes, WTERMSIG(status)) > 0;
+}
+
 bool Process::exists() {
   if (pid_ == 0) return false;
-  ::waitpid(pid_, nullptr, WNOHANG);  // in case it is our child
+  reap();
   const std::string status = proc_file(pid_, "status");
   // The first thread shows as a zombie while the others still hold files and ports.
   const bool is_zombie = field_in(status, "State").starts_with('Z') && field_in(status, "Threads") == "1";
   // The file cannot be read either while we are out of descriptors.
-  if (is_zombie || (status.empty() && ::kill(pid_, 0) != 0))
-    ::waitpid(std::exchange(pid_, 0), nullptr, WNOHANG);
+  if (is_zombie || (status.empty() && ::kill(pid_, 0) != 0)) {
+    reap();
+    pid_ = 0;
+  }
   return pid_ != 0;
 }
 

@@ -33,6 +33,8 @@ class Process {
   Result<> start(const Command& command);
   bool running();  // false as soon as it has been sent SIGKILL
   bool paused() const;
+  // Whether the child that was last seen to end did so of its own accord, and was not killed or never run.
+  bool gave_up() const { return gave_up_; }
   pid_t pid() const { return pid_; }  // 0 once it is known to have gone
   // Whether any process, known or not, has locked the data: as a node does, or as etcd does.
   bool data_is_in_use() const;
@@ -50,10 +52,12 @@ class Process {
 
  private:
   bool exists();
+  void reap();
   bool write_pid() const;
 
   std::filesystem::path folder_;
   pid_t pid_ = 0;
+  bool gave_up_ = false;
 };
 
 std::filesystem::path own_program();

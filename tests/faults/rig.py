@@ -196,7 +196,7 @@ class Rig:
         }
         return [entry["node"] for entry in choose[role]()]
 
-    def etcd(self, member, *arguments):
+    def etcd(self, member, *arguments, given=None):
         """What etcdctl says of one member; None if it fails."""
         cluster = tomllib.loads(self.file.read_text())
         options = []
@@ -206,7 +206,8 @@ class Rig:
             options.append(f"--{option}={file}")
         endpoint = f"--endpoints=https://{cluster['etcd'][member]['client']}"
         line = [*self.entrance(), "etcdctl", *options, endpoint, "-w", "json", *arguments]
-        done = subprocess.run(line, capture_output=True, text=True, check=False, env=os.environ | {"ETCDCTL_API": "3"})
+        environment = os.environ | {"ETCDCTL_API": "3"}
+        done = subprocess.run(line, input=given, capture_output=True, text=True, check=False, env=environment)
         return json.loads(done.stdout) if done.returncode == 0 else None
 
     def etcd_leader(self):

@@ -1,5 +1,6 @@
 """etcd comes back though a link is cut or a disk is nearly full, and its members outlast harm to their folders."""
 
+import base64
 import itertools
 import os
 import shutil
@@ -75,7 +76,6 @@ def test_five_in_a_ring_come_back_though_two_that_are_apart_have_the_greatest_lo
     until(lambda: any(rig.etcd(node, "get", "anything") for node in (ring[0], ring[2])), "there is a quorum")
 
 
-@pytest.mark.xfail(strict=True, reason="durable-31: a log is copied only from a leader, which must reach a majority")
 def test_five_in_a_row_come_back_though_the_last_alone_has_the_greatest_log(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 5, members=5)).rig
     kill(rig.pids(rig.nodes))
@@ -83,7 +83,30 @@ def test_five_in_a_row_come_back_though_the_last_alone_has_the_greatest_log(root
         shutil.rmtree(rig.data(node) / "etcd")
     link_only(rig, list(itertools.pairwise(rig.nodes)))
     rig.start(rig.nodes)
-    until(lambda: rig.etcd(1, "get", "anything"), "there is a quorum", 45)
+    until(lambda: rig.etcd(1, "get", "anything"), "there is a quorum")
+
+
+@pytest.mark.parametrize("holders", [1, 2])
+def test_five_in_a_row_keep_a_long_log_that_only_their_ends_have(root, begin, tmp_path, holders):
+    rig = begin(machines.Machines(tmp_path, 5, members=5)).rig
+    for key in range(10, 80):  # more than one file of the log
+        until(lambda key=key: rig.etcd(0, "put", f"filler/{key % 10}", given=f"{key}" * 500_000), "etcd takes a write")
+    leader = rig.etcd_leader()
+    row = [leader, *(node for node in rig.nodes if node != leader)]
+    ends = [row[0], row[4]][:holders]
+    until(lambda: rig.etcd(row[4], "get", "anything"), "the other end has it all")
+    kill(rig.pids(row[1:4]))
+    kill(rig.pids([row[0], row[4]]))
+    for node in set(row) - set(ends):
+        shutil.rmtree(rig.data(node) / "etcd")
+    link_only(rig, list(itertools.pairwise(row)))
+    rig.start(rig.nodes)
+    until(lambda: any(rig.etcd(node, "get", "anything") for node in row[1:4]), "there is a quorum")
+    rig.heal()
+    rig.await_etcd()
+    for node in row:
+        (entry,) = until(lambda node=node: rig.etcd(node, "get", "filler/9"), "it is read")["kvs"]
+        assert base64.b64decode(entry["value"]) == b"79" * 500_000
 
 
 def test_a_member_rejoins_on_a_disk_that_another_program_has_nearly_filled(root, begin, tmp_path):
@@ -95,10 +118,23 @@ def test_a_member_rejoins_on_a_disk_that_another_program_has_nearly_filled(root,
     until(lambda: rig.etcd(2, "get", "anything"), "it votes", 120)
 
 
+@pytest.mark.parametrize("stopped", [[2], [0, 1, 2]], ids=["with a quorum", "as the only one with a log"])
+def test_a_member_comes_back_on_a_disk_that_is_full_to_the_last_block(root, begin, tmp_path, stopped):
+    rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
+    until(lambda: rig.count_in_logs("votes in a quorum")[2], "its node has seen it well")
+    kill(rig.pids(stopped))
+    rig.disks[2].fill()
+    for node in stopped[:-1]:
+        shutil.rmtree(rig.data(node) / "etcd")
+    rig.start(stopped)
+    until(lambda: rig.etcd(2, "get", "anything"), "it votes", 120)
+
+
 def test_a_member_keeps_its_seat_and_its_data_until_it_has_room(root, begin, tmp_path):
     rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
     seats = until(lambda: rig.etcd(0, "member", "list"), "etcd answers")["members"]
     with frozen(rig.pids([2])):
+        (rig.data(2) / "etcd/reserve").unlink(missing_ok=True)
         leave_free(rig.data(2), 2)
         kill(rig.pids([2]))
     rig.start([2])

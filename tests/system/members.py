@@ -17,9 +17,11 @@ from ports import free_ports
 
 KILLED = "the node was killed"
 # It holds a member back for as long as there is a file `gate` beside its data, or pauses it once for `pause`.
+# A file `fate` there has commands that end it.
 WRAPPER = """#!/bin/sh
 while [ -e "$2/../gate" ]; do sleep 0.05; done
 if [ -e "$2/../pause" ]; then rm "$2/../pause"; kill -STOP $$; fi
+if [ -e "$2/../fate" ]; then . "$2/../fate"; fi
 exec {etcd} "$@" {options}
 """
 
@@ -107,13 +109,13 @@ class Etcd:
 
 
 class Members(Cluster):
-    def __init__(self, folder, count, addresses=None):
+    def __init__(self, folder, count, addresses=None, etcd_options=""):
         super().__init__(folder)
         folder.mkdir(exist_ok=True)
         self.all = range(count)
         self.addresses = addresses or [f"127.0.0.1:{port}" for port in free_ports(count)]
         self.processes = {}
-        self._environment = os.environ | wrapped_etcd(folder)
+        self._environment = os.environ | wrapped_etcd(folder, etcd_options)
         tidewright("init", "--cluster", self.file, "--etcd", ",".join(self.addresses))
         self.etcd = Etcd(self.file)
 

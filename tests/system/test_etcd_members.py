@@ -5,8 +5,10 @@ import re
 import resource
 import shutil
 import signal
+import socket
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE_S, command_line, tidewright, until, write_job
@@ -18,8 +20,8 @@ def members(tmp_path):
     """`members(count)` makes a cluster that is not started yet."""
     made = []
 
-    def make(count, addresses=None):
-        made.append(Members(tmp_path / f"cluster{len(made)}", count, addresses))
+    def make(count, addresses=None, etcd_options=""):
+        made.append(Members(tmp_path / f"cluster{len(made)}", count, addresses, etcd_options))
         return made[-1]
 
     yield make
@@ -193,6 +195,124 @@ def test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own(me
         assert time.monotonic() - began > 30, "it might have been a voter that was replaying its log"
     assert "starts blank" not in cluster.log_since_start(1 - leader)
     assert cluster.reads(done[0]) == done
+
+
+LATE = b"the last write"
+
+
+def write_while_the_last_is_away(cluster):
+    """Then all are stopped. Members 0 and 1 have that write."""
+    cluster.kill([2])
+    until(lambda: cluster.etcd.call(0, "/v3/kv/put", {"key": encoded(LATE), "value": encoded(LATE)}), "it is written")
+    cluster.kill([0, 1])
+
+
+def has_a_quorum(cluster):
+    return any(map(cluster.etcd.votes, cluster.all))
+
+
+def assert_all_have_the_last_write(cluster):
+    cluster.etcd.await_votes()
+    assert [cluster.etcd.value(member, LATE) for member in cluster.all] == [LATE] * 3
+
+
+@pytest.mark.parametrize(("fate", "other_disk"), [("kill -9 $$", "old"), ("exit 127", "old"), ("exit 2", "empty")])
+def test_the_only_log_with_a_write_is_waited_for_though_etcd_keeps_ending_on_it(members, fate, other_disk):
+    cluster = members(3).start_all()
+    data, old = cluster.etcd_folder(1) / "data", cluster.folder / "old"
+    os.kill(cluster.member_pid(1), signal.SIGSTOP)
+    shutil.copytree(data, old)
+    os.kill(cluster.member_pid(1), signal.SIGCONT)
+    write_while_the_last_is_away(cluster)
+    shutil.rmtree(data)
+    if other_disk == "old":
+        old.rename(data)
+    (cluster.etcd_folder(0) / "fate").write_text(fate)
+    cluster.start(cluster.all)
+    until(lambda: cluster.log_since_start(0).count("its own disk") > 3 or has_a_quorum(cluster), "it is tried anew")
+    assert "cannot start on" in cluster.log_since_start(0)
+    (cluster.etcd_folder(0) / "fate").unlink()
+    assert_all_have_the_last_write(cluster)
+
+
+def test_the_only_log_with_a_write_is_waited_for_while_it_cannot_be_read(members):
+    cluster = members(3).start_all()
+    write_while_the_last_is_away(cluster)
+    shutil.rmtree(cluster.etcd_folder(1))
+    (log,) = cluster.etcd_folder(0).glob("data/member/wal/*.wal")
+    aside = log.rename(cluster.folder / "aside")
+    log.mkdir()  # which can be opened, but not read
+    cluster.start(cluster.all)
+    until(lambda: f"cannot read {log}" in cluster.log_since_start(0) or has_a_quorum(cluster), "its node says so")
+    assert not has_a_quorum(cluster)
+    os.kill(cluster.processes[0].pid, signal.SIGSTOP)
+    until(lambda: "\nState:\tT" in Path(f"/proc/{cluster.processes[0].pid}/status").read_text(), "its node is paused")
+    log.rmdir()
+    aside.rename(log)
+    os.kill(cluster.processes[0].pid, signal.SIGCONT)
+    assert_all_have_the_last_write(cluster)
+
+
+def test_data_that_was_set_aside_counts_if_the_log_that_was_to_replace_it_is_lost(members):
+    cluster = members(3).start_all()
+    cluster.kill([2])
+    until(lambda: cluster.etcd.call(0, "/v3/kv/put", {"key": encoded(LATE), "value": encoded(LATE)}), "it is written")
+    leader = cluster.etcd.leader()
+    other = 1 - leader
+    os.kill(cluster.member_pid(other), signal.SIGSTOP)
+    cluster.etcd.call(leader, "/v3/kv/deleterange", {"key": encoded(b"nothing")})  # so that its log is the greatest
+    cluster.kill([0, 1])
+    (gate := cluster.etcd_folder(other) / "gate").touch()
+    host, port = cluster.etcd.members[2]["peer"].split(":")
+    with socket.create_server((host, int(port))):  # so that 2, which lacks the write, is not the one to be filled
+        cluster.start(cluster.all)
+        until(lambda: cluster.member_pid(other), "the other is started")
+        assert "starts blank" in cluster.log_since_start(other)
+        cluster.kill([leader])
+    shutil.rmtree(cluster.etcd_folder(leader))
+    cluster.start([leader])
+    until(
+        lambda: cluster.etcd.call(2, "/members", port="peer") or "is stopped" in cluster.log_since_start(other),
+        "logs have been compared",
+    )
+    gate.unlink()
+    assert_all_have_the_last_write(cluster)
+
+
+@pytest.mark.parametrize("true_ones", [[0], [0, 1]], ids=["with a quorum", "without"])
+def test_jobs_of_0_4_0_are_not_given_up_for_another_founding_with_the_same_id(members, job, true_ones):
+    cluster = members(3, etcd_options="--initial-cluster-token=as-in-0.4.0").start_all()
+    done = cluster.traced(job)
+    cluster.kill(cluster.all)
+    true = [cluster.node_folder(node) / "true" for node in cluster.all]
+    for node in cluster.all:
+        as_written_by_0_4_0(cluster.etcd_folder(node))
+        (cluster.node_folder(node) / "data").rename(true[node])
+    cluster.start_all()
+
+    def is_of_a_late_term():
+        leader = cluster.etcd.leader()
+        for seat in cluster.etcd.call(leader, "/members", port="peer") or []:
+            cluster.etcd.call(leader, "/v3/maintenance/transfer-leadership", {"targetID": str(seat["id"])})
+        return int((cluster.etcd.call(2, "/v3/maintenance/status", {}) or {}).get("raftTerm", 0)) > 20
+
+    until(is_of_a_late_term, "the new founding's log is the greater")
+    cluster.kill(true_ones)
+    for node in true_ones:
+        swap(cluster.node_folder(node) / "data", true[node])
+        # Their deeds would tell the new founding of the job, and 0.4.0 wrote none.
+        (cluster.node_folder(node) / "data").rename(aside := cluster.node_folder(node) / "chunks")
+        (cluster.node_folder(node) / "data").mkdir()
+        (aside / "etcd").rename(cluster.etcd_folder(node))
+    before = [contents(cluster.etcd_folder(node)) for node in true_ones]
+    cluster.start(true_ones)
+    for node in true_ones:
+        until(lambda node=node: re.search("another founding|blank|rejoins", cluster.log_since_start(node)), "it decides")
+    assert [contents(cluster.etcd_folder(node)) for node in true_ones] == before
+    cluster.kill(cluster.all)
+    for node in set(cluster.all) - set(true_ones):
+        shutil.rmtree(cluster.etcd_folder(node))
+    assert cluster.start_all().etcd.value(2, f"jobs/{done[0]}".encode())
 
 
 def test_a_member_that_is_paused_while_it_rejoins_is_promoted_later(members):

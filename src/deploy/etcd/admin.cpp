@@ -2,6 +2,9 @@
 
 #include <numeric>
 
+#include "control/keys.hpp"
+#include "deploy/etcd/database.hpp"
+#include "platform/real/etcd/entries.hpp"
 #include "platform/real/etcd/relief.hpp"
 
 namespace tidewright::deploy {
@@ -80,6 +83,19 @@ Result<EtcdAdmin::Status> EtcdAdmin::status(std::size_t member) {
   const Json header = reply->value("header", Json::object());
   return Status{number(header, "cluster_id"), number(*reply, "raftTerm"), number(*reply, "leader"),
                 number(*reply, "dbSize"), number(*reply, "dbSizeInUse")};
+}
+
+Result<std::vector<std::string>> EtcdAdmin::first_jobs(std::size_t through) {
+  Json request = platform::etcd_range_of(control::keys::jobs);
+  request["keys_only"] = true;
+  request["sort_target"] = "CREATE";
+  request["sort_order"] = "ASCEND";
+  request["limit"] = std::to_string(Database::first_jobs_max);
+  auto reply = ask(through, "/v3/kv/range", request);
+  TW_TRY(reply);
+  std::vector<std::string> keys;
+  for (platform::EtcdEntry& entry : platform::etcd_entries_in(*reply)) keys.push_back(std::move(entry.key));
+  return keys;
 }
 
 Result<> EtcdAdmin::take_turn(std::size_t through) {

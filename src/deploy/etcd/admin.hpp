@@ -26,6 +26,7 @@ class EtcdAdmin {
   // As that member knows them. It needs no quorum.
   Result<std::vector<Seat>> seats(std::size_t member);
   Result<Status> status(std::size_t member);
+  Result<std::vector<std::string>> first_jobs(std::size_t through);  // see Database
 
   // The right to change the seats, for a few seconds at most. It fails if another has it.
   Result<> take_turn(std::size_t through);

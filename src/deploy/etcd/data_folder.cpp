@@ -17,6 +17,7 @@ namespace fs = std::filesystem;
 // etcd claims this much for the file of its log that it writes to, and as much for the next.
 constexpr std::uint64_t segment_bytes = 64'000'000;
 constexpr std::uint64_t margin_bytes = 16 * MiB;
+constexpr std::uint64_t growth_bytes = 8 * MiB;  // until the reserve is next looked at
 
 // The end of a file, which has space on the disk but holds nothing that is needed.
 struct Slack {
@@ -73,11 +74,29 @@ Result<> write_label(const fs::path& data, const Label& label) {
 
 DataFolder DataFolder::read(const fs::path& data) {
   const Label label = read_label(data).value_or(std::nullopt).value_or(Label());
-  DataFolder found{read_log_end(data), read_log_owner(data), label.token};
+  const auto log = read_log_end(data);
+  const auto owner = read_log_owner(data);
+  DataFolder found{log.value_or(std::nullopt), owner.value_or(LogOwner()), label.token};
+  if (!log || !owner) found.readable = tl::unexpected(log ? owner.error() : log.error());
   const bool cut_short = label.founding != 0 && !found.has_history();
   if (cut_short || (found.owner.founding == 0 && found.log != LogEnd())) found.log.reset();
   if (found.owner.founding == 0) found.owner.founding = label.founding;
   return found;
+}
+
+Result<> move_data(const fs::path& from, const fs::path& to) {
+  if (::rename(from.c_str(), to.c_str()) != 0) return platform::system_failure("move", from);
+  return platform::sync_folder(to.parent_path());
+}
+
+Result<> discard_data(const fs::path& data) {
+  const fs::path bin = data.parent_path() / "data.gone";
+  std::error_code error;
+  fs::remove_all(bin, error);
+  if (!error && fs::exists(data, error)) TW_TRY(move_data(data, bin));
+  if (!error) fs::remove_all(bin, error);
+  if (error) return failure("cannot clear " + data.string() + ": " + error.message());
+  return {};
 }
 
 // The entries may come as a log, and then take their room twice.
@@ -90,7 +109,8 @@ std::uint64_t database_bytes_in(const fs::path& data) { return size_of(data / "m
 void reserve_room(const fs::path& reserve, const fs::path& data) {
   std::uint64_t written = 0;
   for (const Slack& slack : slack_in(data)) written += slack.from;
-  const std::uint64_t wanted = (2 * database_bytes_in(data) + std::min(written, segment_bytes)) / MiB * MiB;
+  const std::uint64_t lacking = 2 * database_bytes_in(data) + std::min(written, segment_bytes) + margin_bytes;
+  const std::uint64_t wanted = (lacking + growth_bytes) / MiB * MiB;
   const std::uint64_t held = size_of(reserve);
   if (wanted == held) return;
   const platform::Descriptor file(::open(reserve.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
@@ -99,6 +119,16 @@ void reserve_room(const fs::path& reserve, const fs::path& data) {
     fs::resize_file(reserve, wanted, ignored);
   } else if (file && free_bytes_at(data) > wanted - held + bytes_to_rejoin(0)) {
     ::fallocate(file.get(), 0, 0, off_t(wanted));
+  }
+}
+
+bool is_nearly_full(const fs::path& folder) { return free_bytes_at(folder) < margin_bytes; }
+
+void release_room(const fs::path& reserve, const fs::path& data) {
+  std::error_code ignored;
+  fs::resize_file(reserve, 0, ignored);
+  for (const Slack& slack : slack_in(data)) {
+    if (slack.file.extension() == ".tmp") fs::remove(slack.file, ignored);
   }
 }
 

@@ -26,18 +26,27 @@ struct DataFolder {
   std::optional<LogEnd> log;  // nothing if it cannot be read, or has gone missing
   LogOwner owner;
   std::uint64_t token = 0;
+  Result<> readable;  // if not, the rest may be less than it holds
 
   static DataFolder read(const std::filesystem::path& data);
   // Whether it may hold anything that a client wrote.
   bool has_history() const { return !log || log->has_been_led(); }
 };
 
+Result<> move_data(const std::filesystem::path& from, const std::filesystem::path& to);
+// By way of another name, so that a crash leaves no half of it to be taken for data.
+Result<> discard_data(const std::filesystem::path& data);
+
 // What a member needs free to copy a database of this size.
 std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes);
 std::uint64_t database_bytes_in(const std::filesystem::path& data);
 
-// The file `reserve` holds the part of that room which grows with the data. It takes only what is free.
+// The file `reserve` holds the part of that room which etcd has not claimed. It takes only what is free.
 void reserve_room(const std::filesystem::path& reserve, const std::filesystem::path& data);
+// Whether etcd may fail here for lack of room, whatever its data.
+bool is_nearly_full(const std::filesystem::path& folder);
+// For a member that is stopped, and is to start on its data: gives up the reserve, and its log's next file.
+void release_room(const std::filesystem::path& reserve, const std::filesystem::path& data);
 // For a member that is stopped. If less than `bytes` are free, it gives up the reserve, and the space that
 // etcd has claimed but not written to. If even that would be too little, it changes nothing and says so.
 Result<> make_room(const std::filesystem::path& reserve, const std::filesystem::path& data,

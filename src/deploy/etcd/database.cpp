@@ -9,6 +9,7 @@
 #include <set>
 
 #include "base/bytes.hpp"
+#include "control/keys.hpp"
 #include "platform/real/files.hpp"
 
 namespace tidewright::deploy {
@@ -61,19 +62,37 @@ bool entry_is_in_place(std::string_view place, std::string_view head) {
   }
 }
 
+// The revision that created the entry, and its key, if it is a job's record.
+std::optional<std::pair<std::uint64_t, std::string>> job_in(std::string_view head) {
+  try {
+    protozero::pbf_reader fields(head.data(), head.size());
+    if (!fields.next(1, protozero::pbf_wire_type::length_delimited)) return std::nullopt;
+    const std::string key = fields.get_bytes();
+    if (!key.starts_with(control::keys::jobs) || !fields.next(2, protozero::pbf_wire_type::varint))
+      return std::nullopt;
+    return std::pair(fields.get_uint64(), key);
+  } catch (const protozero::exception&) {
+    return std::nullopt;
+  }
+}
+
 class Walk {
  public:
   Walk(const std::filesystem::path& file, std::uint64_t log_index)
       : file_(::open(file.c_str(), O_RDONLY | O_CLOEXEC)), log_index_(log_index) {}
 
-  bool finds_damage() {
+  Database read_all() {
     const auto first = read<Meta>(sizeof(Page));
     const auto second = read<Meta>((holds(first) ? first.page_bytes : ::getpagesize()) + sizeof(Page));
     meta_ = holds(second) && (!holds(first) || second.transaction > first.transaction) ? second : first;
     const bool sound = holds(meta_) &&
                        std::uint64_t(::lseek(file_.get(), 0, SEEK_END)) / meta_.page_bytes >= meta_.pages &&
                        check_page(meta_.root, "", 0) && order_.contains("key") && order_.contains("meta");
-    return !sound && !unreadable_;
+    if (!sound || unreadable_) return {.malformed = !unreadable_};
+    std::vector<std::string> keys;
+    keys.reserve(first_jobs_.size());
+    for (const auto& [created, key] : first_jobs_) keys.push_back(key);
+    return {.first_jobs = std::move(keys)};
   }
 
  private:
@@ -134,7 +153,10 @@ class Walk {
     // How far it has applied its log, and how far it has compacted.
     if (tree == "meta" && (key == "consistent_index" || key.ends_with("CompactRev")))
       return big_endian(head) <= log_index_;
-    return tree != "key" || entry_is_in_place(key, head);
+    if (tree != "key") return true;
+    if (const auto job = job_in(head)) first_jobs_.insert(*job);
+    if (first_jobs_.size() > Database::first_jobs_max) first_jobs_.erase(std::prev(first_jobs_.end()));
+    return entry_is_in_place(key, head);
   }
 
   platform::Descriptor file_;
@@ -145,13 +167,14 @@ class Walk {
     std::string last, least;  // the last key that was met, and the least that may come next
   };
   std::map<std::string, Order> order_;  // by tree
+  std::set<std::pair<std::uint64_t, std::string>> first_jobs_;
   bool unreadable_ = false;
 };
 
 }  // namespace
 
-bool database_is_malformed(const std::filesystem::path& etcd_data, std::uint64_t log_index) {
-  return Walk(etcd_data / "member/snap/db", log_index).finds_damage();
+Database Database::read(const std::filesystem::path& etcd_data, std::uint64_t log_index) {
+  return Walk(etcd_data / "member/snap/db", log_index).read_all();
 }
 
 }  // namespace tidewright::deploy

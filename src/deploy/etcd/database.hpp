@@ -4,11 +4,22 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
 
 namespace tidewright::deploy {
 
-// For a member that is stopped, and whose log ends at `log_index`. It reads only the head of each entry.
-// A file that cannot be read is not called malformed.
-bool database_is_malformed(const std::filesystem::path& etcd_data, std::uint64_t log_index);
+struct Database {
+  static constexpr std::size_t first_jobs_max = 16;
+
+  bool malformed = false;  // a file that cannot be read is not called so
+  // The keys of the oldest jobs' records, which are never removed. Nothing if not all could be read.
+  std::optional<std::vector<std::string>> first_jobs;
+
+  // For a member that is not writing, and whose log ends at `log_index`. It reads only the head of each
+  // entry.
+  static Database read(const std::filesystem::path& etcd_data, std::uint64_t log_index);
+};
 
 }  // namespace tidewright::deploy

@@ -6,11 +6,11 @@
 #include <xxhash.h>
 
 #include <csignal>
+#include <limits>
 #include <random>
 #include <sstream>
 
 #include "base/own_files.hpp"
-#include "deploy/etcd/database.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/files.hpp"
 
@@ -22,6 +22,7 @@ using namespace std::chrono_literals;
 
 constexpr unsigned failed_starts_max = 3;
 constexpr auto failures_forgotten_after = 20s;  // the cause, such as a full disk, may have passed
+constexpr auto patience_with_reading = 30s;
 
 // A bundle has etcd beside our own program.
 Result<fs::path> find_etcd() {
@@ -76,22 +77,6 @@ auto refusal(const fs::path& data, const std::string& whose) {
       data.string(), whose));
 }
 
-Result<> move(const fs::path& from, const fs::path& to) {
-  if (::rename(from.c_str(), to.c_str()) != 0) return platform::system_failure("move", from);
-  return platform::sync_folder(to.parent_path());
-}
-
-// By way of another name, so that a crash leaves no half of it to be taken for data.
-Result<> discard(const fs::path& data) {
-  const fs::path bin = data.parent_path() / "data.gone";
-  std::error_code error;
-  fs::remove_all(bin, error);
-  if (!error && fs::exists(data, error)) TW_TRY(move(data, bin));
-  if (!error) fs::remove_all(bin, error);
-  if (error) return failure("cannot clear " + data.string() + ": " + error.message());
-  return {};
-}
-
 }  // namespace
 
 std::string peer_url(const platform::ClusterFile::EtcdMember& member) { return "https://" + member.peer; }
@@ -105,40 +90,58 @@ EtcdMember::EtcdMember(platform::ClusterFile cluster, std::size_t index, const f
       drawn_token_(draw_token()) {}
 
 Sighting EtcdMember::sighting() {
-  if (std::chrono::steady_clock::now() - last_start_ > failures_forgotten_after) failed_starts_ = 0;
+  const auto now = std::chrono::steady_clock::now();
+  if (now - last_start_ > failures_forgotten_after) failed_starts_ = 0;
   const bool running = process_.running(), falls_back = !running && old_data_is_better();
   const fs::path folder = falls_back ? old_data() : process_.data();
   const DataFolder data = DataFolder::read(folder);
-  const bool as_known = !running && !falls_back;
+  const bool unread = !data.readable || (!running && !falls_back && !DataFolder::read(old_data()).readable);
+  unread_since_ = unread ? std::optional(unread_since_.value_or(now)) : std::nullopt;
+  const bool as_known = !running && !falls_back, failing = as_known && is_failing();
+  const bool led = data.log && data.log->has_been_led(), in_quorum = running && in_quorum_;
+  const Database database = led && !in_quorum ? database_in(folder, *data.log, running) : Database();
+  // A log that may be the only one with an acknowledged write is not given up for a cause that may pass.
+  const bool for_good = known_as_ == Known::damaged || !led || database.malformed;
   return {.running = running,
-          .damaged = as_known && (!data.log || is_failing()),
+          .damaged = as_known && !unread && (!data.log || (failing && for_good)),
           .log = data.log.value_or(LogEnd()),
           .founding = data.owner.founding,
           .seat = data.owner.seat,
           .token = running || data.log != LogEnd() ? data.token : drawn_token_,
           .learner = as_known && known_as_ == Known::learner,
           .refused = !check_folder(),
-          .in_quorum = running && in_quorum_,
+          .in_quorum = in_quorum,
           .passes = passes_,
-          .malformed = !running && data.log && data.log->has_been_led() && is_malformed(folder, *data.log)};
+          .suspect = !running &&
+                     (unread ? now - *unread_since_ > patience_with_reading : failing || database.malformed),
+          .resting = as_known && failed_starts_ >= failed_starts_max,
+          .unread = unread,
+          .set_aside = running ? set_aside_ : std::nullopt,
+          .first_jobs = database.first_jobs};
 }
 
-bool EtcdMember::is_malformed(const fs::path& data, LogEnd log) {
+Database EtcdMember::database_in(const fs::path& data, LogEnd log, bool running) {
   std::error_code ignored;
   const auto changed = fs::last_write_time(data / "member/snap/db", ignored);
-  if (!malformed_ || malformed_->first != changed)
-    malformed_.emplace(changed, database_is_malformed(data, log.index));
-  return malformed_->second;
+  if (database_ && database_->first == std::pair(changed, running)) return database_->second;
+  Database found = Database::read(data, log.index);
+  // What was read beside a running member may be torn.
+  if (found.first_jobs || (found.malformed && !running))
+    database_.emplace(std::pair(changed, running), found);
+  return found;
 }
 
+// One that is killed, or has no room, says nothing of its data.
 bool EtcdMember::is_failing() const {
-  return known_as_ == Known::damaged || failed_starts_ >= failed_starts_max;
+  return known_as_ == Known::damaged ||
+         (failed_starts_ >= failed_starts_max && process_.gave_up() && !is_nearly_full(process_.folder()));
 }
 
 // A copy that was cut short must not hide the log that it was to replace.
 bool EtcdMember::old_data_is_better() const {
   if (!has_old_data()) return false;
   const DataFolder now = DataFolder::read(process_.data()), old = DataFolder::read(old_data());
+  if (!now.readable) return false;
   if (!old.log || !old.log->has_been_led()) return now.log == LogEnd() && old.has_history();
   if (now.has_history() && now.owner.founding != old.owner.founding) return false;
   return known_as_ != Known::nothing || (now.log && *now.log < *old.log);
@@ -187,8 +190,25 @@ Result<> EtcdMember::check_founding(std::uint64_t founding) const {
 
 Result<> EtcdMember::check_term(std::uint64_t term) const {
   if (is_failing() || read_label(process_.data()).value_or(std::nullopt)) return {};
-  if (read_log_end(process_.data()).value_or(LogEnd()).term <= term) return {};
+  if (DataFolder::read(process_.data()).log.value_or(LogEnd()).term <= term) return {};
   return refusal(process_.data(), "another founding of this cluster than other members do");
+}
+
+Result<> EtcdMember::check_jobs(const std::function<Result<std::vector<std::string>>()>& known) const {
+  const fs::path data = old_data_is_better() ? old_data() : process_.data();
+  if (read_label(data).value_or(std::nullopt)) return {};
+  const auto own = Database::read(data, std::numeric_limits<std::uint64_t>::max()).first_jobs;
+  if (!own || own->empty()) return {};
+  const auto theirs = known();
+  TW_TRY(theirs);
+  if (std::ranges::find_first_of(*own, *theirs) != own->end()) return {};
+  return refusal(data,
+                 "jobs that other members know nothing of, perhaps from another founding of this cluster");
+}
+
+Result<> EtcdMember::check_readable() const {
+  TW_TRY(DataFolder::read(process_.data()).readable);
+  return DataFolder::read(old_data()).readable;
 }
 
 // Having no pid for it proves nothing.
@@ -224,13 +244,34 @@ Result<> EtcdMember::start_new_cluster(std::uint64_t token) {
 Result<> EtcdMember::start_on_own_disk() {
   TW_TRY(check_folder());
   TW_TRY(check_stopped());
+  if (is_nearly_full(process_.folder())) release_room(reserve(), process_.data());
   if (old_data_is_better()) TW_TRY(keep_only_better_data());
   return launch("existing", first_seats(cluster_.etcd.size()));
 }
 
-Result<> EtcdMember::start_blank(const std::vector<Seat>& seats) {
+Result<> EtcdMember::start_blank(const std::vector<Seat>& seats, std::optional<LogEnd> set_aside) {
   TW_TRY(begin_new_data(0));
-  return launch("existing", seats);
+  TW_TRY(launch("existing", seats));
+  set_aside_ = set_aside;
+  return {};
+}
+
+Result<> EtcdMember::take_copy(LogOwner owner, LogEnd log,
+                               const std::function<Result<>(const fs::path&)>& fetch) {
+  TW_TRY(begin_new_data(0));
+  known_as_ = Known::nothing;
+  const fs::path arriving = process_.data() / "arriving";
+  Result<> made = fetch(arriving);
+  if (made && read_log_owner(arriving).value_or(LogOwner()).founding != owner.founding)
+    made = unavailable("the copy of etcd's log is of another founding");
+  if (made) made = change_log_owner(arriving, owner);
+  if (made && DataFolder::read(arriving).log != log)
+    made = unavailable("the copy of etcd's log ends elsewhere");
+  if (made) made = move_data(arriving / "member", process_.data() / "member");
+  std::error_code ignored;
+  fs::remove_all(arriving, ignored);
+  TW_TRY(made);
+  return note_vote();  // by the log that it now has
 }
 
 Result<> EtcdMember::stop() {
@@ -245,6 +286,7 @@ Result<> EtcdMember::note_folder_of(std::size_t member) {
 
 Result<> EtcdMember::note_vote() {
   failed_starts_ = 0;
+  set_aside_.reset();
   const auto found = read_label(process_.data());
   TW_TRY(found);
   Label label = own_label();
@@ -269,16 +311,16 @@ bool EtcdMember::has_old_data() const {
 
 Result<> EtcdMember::drop_old_data() {
   TW_TRY(check_founding(owner().founding));
-  return discard(old_data());
+  return discard_data(old_data());
 }
 
 // Leaves it in `data`.
 Result<> EtcdMember::keep_only_better_data() {
   if (!has_old_data()) return {};
-  if (!old_data_is_better()) return discard(old_data());
-  TW_TRY(discard(process_.data()));
+  if (!old_data_is_better()) return discard_data(old_data());
+  TW_TRY(discard_data(process_.data()));
   known_as_ = Known::nothing;
-  return move(old_data(), process_.data());
+  return move_data(old_data(), process_.data());
 }
 
 Result<> EtcdMember::begin_new_data(std::uint64_t token) {
@@ -286,11 +328,11 @@ Result<> EtcdMember::begin_new_data(std::uint64_t token) {
   if (has_old_data() && !old_data_is_better() && DataFolder::read(old_data()).has_history()) {
     const fs::path older = all_old_data().back(), kept = process_.data() / older.filename();
     std::error_code ignored;
-    if (!fs::exists(kept, ignored)) TW_TRY(move(fs::exists(older, ignored) ? older : old_data(), kept));
+    if (!fs::exists(kept, ignored)) TW_TRY(move_data(fs::exists(older, ignored) ? older : old_data(), kept));
   }
   TW_TRY(keep_only_better_data());
   const bool worth_keeping = DataFolder::read(process_.data()).has_history();
-  TW_TRY(worth_keeping ? move(process_.data(), old_data()) : discard(process_.data()));
+  TW_TRY(worth_keeping ? move_data(process_.data(), old_data()) : discard_data(process_.data()));
   TW_TRY(platform::create_folder(process_.data()));
   Label label = own_label();
   label.token = token;
@@ -344,6 +386,7 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
       .ends_with_caller = ends_with_caller_};
   std::ranges::copy(security_flags(certificate, key), std::back_inserter(command.arguments));
   ++failed_starts_;
+  set_aside_.reset();
   known_as_ = Known::nothing;
   in_quorum_ = false;
   last_start_ = std::chrono::steady_clock::now();

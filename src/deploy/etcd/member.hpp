@@ -3,8 +3,10 @@
 
 #include <array>
 #include <chrono>
+#include <functional>
 
 #include "deploy/etcd/data_folder.hpp"
+#include "deploy/etcd/database.hpp"
 #include "deploy/etcd/start_rule.hpp"
 #include "deploy/process.hpp"
 #include "platform/real/cluster_file.hpp"
@@ -32,7 +34,7 @@ class EtcdMember {
   std::size_t index() const { return index_; }
   Process& process() { return process_; }
   Sighting sighting();
-  LogOwner owner() const { return read_log_owner(process_.data()); }
+  LogOwner owner() const { return read_log_owner(process_.data()).value_or(LogOwner()); }
 
   // Bad input, naming the folder, if that is another cluster's or another member's.
   Result<> check_folder() const;
@@ -41,6 +43,10 @@ class EtcdMember {
   // All foundings by 0.4.0 on the same addresses have one id. But no member's log can be of a later term than
   // its own cluster has reached.
   Result<> check_term(std::uint64_t term) const;
+  // Nor is data of 0.4.0 taken to be the others' if it has jobs, and its first are not theirs, which `known`
+  // gives.
+  Result<> check_jobs(const std::function<Result<std::vector<std::string>>()>& known) const;
+  Result<> check_readable() const;
   // All that must hold before it gives up its seat or its data: those checks, that no process has its ports
   // or its files, and that there is room for a database of this size.
   Result<> prepare_to_copy(std::uint64_t founding, std::uint64_t database_bytes);
@@ -48,7 +54,11 @@ class EtcdMember {
   Result<> start_new_cluster(std::uint64_t token);
   Result<> start_on_own_disk();
   // With no data, in the place that `seats` gives it. Call prepare_to_copy() first.
-  Result<> start_blank(const std::vector<Seat>& seats);
+  Result<> start_blank(const std::vector<Seat>& seats, std::optional<LogEnd> set_aside = std::nullopt);
+  // Sets its data aside for another member's, which `fetch` writes into the folder that it is given, and
+  // which must have this log. It is not started. Call prepare_to_copy() first.
+  Result<> take_copy(LogOwner owner, LogEnd log,
+                     const std::function<Result<>(const std::filesystem::path&)>& fetch);
   Result<> stop();
   bool has_stopped(pid_t pid) const { return pid == stopped_pid_; }  // by stop(), the last time
 
@@ -77,7 +87,7 @@ class EtcdMember {
   Label own_label() const;
   bool is_failing() const;
   bool old_data_is_better() const;
-  bool is_malformed(const std::filesystem::path& data, LogEnd log);
+  Database database_in(const std::filesystem::path& data, LogEnd log, bool running);
   Result<> check_stopped();
   Result<> keep_only_better_data();
   Result<> begin_new_data(std::uint64_t token);
@@ -93,7 +103,10 @@ class EtcdMember {
   unsigned failed_starts_ = 0;  // counting one that has not voted yet
   std::uint32_t passes_ = 0;
   bool in_quorum_ = false;
-  std::optional<std::pair<std::filesystem::file_time_type, bool>> malformed_;  // as of the file's last change
+  // As of its last change, and of whether the member ran.
+  std::optional<std::pair<std::pair<std::filesystem::file_time_type, bool>, Database>> database_;
+  std::optional<LogEnd> set_aside_;
+  std::optional<std::chrono::steady_clock::time_point> unread_since_;
   pid_t stopped_pid_ = 0;
   std::chrono::steady_clock::time_point last_start_;
 };

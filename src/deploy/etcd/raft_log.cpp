@@ -2,15 +2,17 @@
 
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <boost/crc.hpp>
 #include <chrono>
 #include <fstream>
 #include <map>
 #include <mutex>
 #include <protozero/pbf_reader.hpp>
-#include <set>
+#include <protozero/pbf_writer.hpp>
 
 #include "base/bytes.hpp"
+#include "platform/real/files.hpp"
 
 namespace tidewright::deploy {
 namespace {
@@ -25,6 +27,8 @@ struct Record {
   std::uint64_t type = 0;
   std::uint32_t checksum = 0;  // CRC-32C of the data of all records so far
   std::string data;
+
+  bool is(RecordType which) const { return type == std::uint64_t(which); }
 };
 
 std::optional<Record> next_record(std::istream& file) {
@@ -47,6 +51,22 @@ std::optional<Record> next_record(std::istream& file) {
   return record;
 }
 
+void append_record(std::string& segment, const Record& record) {
+  std::string bytes;
+  protozero::pbf_writer fields(bytes);
+  fields.add_uint64(1, record.type);
+  fields.add_uint32(2, record.checksum);
+  if (!record.data.empty()) fields.add_bytes(3, record.data);
+  const std::uint64_t padding = (8 - bytes.size() % 8) % 8;
+  const std::uint64_t word = bytes.size() | (padding == 0 ? 0 : (0x80 | padding) << 56);
+  segment.append(reinterpret_cast<const char*>(&word), sizeof word).append(bytes).append(padding, '\0');
+}
+
+Result<> check_read(const std::ifstream& file, const fs::path& path) {
+  if (file.is_open() && !file.bad()) return {};
+  return unavailable(platform::system_failure("read", path).value().message);
+}
+
 std::uint64_t number_in(const std::string& message, protozero::pbf_tag_type tag) {
   protozero::pbf_reader fields(message);
   return fields.next(tag, protozero::pbf_wire_type::varint) ? fields.get_uint64() : 0;
@@ -62,30 +82,38 @@ std::uint32_t extend_checksum(std::uint32_t so_far, const std::string& data) {
   return crc.checksum();
 }
 
-std::optional<LogEnd> end_of_segment(const fs::path& path) {
-  std::ifstream file(path, std::ios::binary);
-  std::optional<LogEnd> end;
+// Up to the first that is torn or damaged.
+Result<> visit_records(const fs::path& segment, const auto& visit) {
+  std::ifstream file(segment, std::ios::binary);
   std::uint32_t checksum = 0;
   try {
-    while (const auto record = next_record(file)) {
-      const auto is = [&](RecordType type) { return record->type == std::uint64_t(type); };
-      checksum = is(RecordType::checksum) ? record->checksum : extend_checksum(checksum, record->data);
+    while (auto record = next_record(file)) {
+      checksum =
+          record->is(RecordType::checksum) ? record->checksum : extend_checksum(checksum, record->data);
       if (checksum != record->checksum) break;
-      // A later entry replaces those from its index on. A snapshot from the leader may lie beyond them all.
-      if (is(RecordType::entry)) end = LogEnd{number_in(record->data, 2), number_in(record->data, 3)};
-      if (is(RecordType::snapshot))
-        end = std::max(end, {{number_in(record->data, 2), number_in(record->data, 1)}});
+      visit(*record);
     }
   } catch (const protozero::exception&) {
-    return end;
+    return {};
   }
+  return check_read(file, segment);
+}
+
+Result<std::optional<LogEnd>> end_of_segment(const fs::path& path) {
+  std::optional<LogEnd> end;
+  TW_TRY(visit_records(path, [&](const Record& record) {
+    // A later entry replaces those from its index on. A snapshot from the leader may lie beyond them all.
+    if (record.is(RecordType::entry)) end = LogEnd{number_in(record.data, 2), number_in(record.data, 3)};
+    if (record.is(RecordType::snapshot))
+      end = std::max(end, {{number_in(record.data, 2), number_in(record.data, 1)}});
+  }));
   return end;
 }
 
 // A segment may have 64 MB, and every survey asks for its end. File times are coarse and reads may fail, so
 // an end is remembered only once it has been found twice, over a second apart, in a file that has not
 // changed.
-std::optional<LogEnd> remembered_end_of_segment(const fs::path& path) {
+Result<std::optional<LogEnd>> remembered_end_of_segment(const fs::path& path) {
   using Clock = std::chrono::steady_clock;
   struct Memory {
     std::array<std::uint64_t, 5> stamp{};
@@ -107,55 +135,94 @@ std::optional<LogEnd> remembered_end_of_segment(const fs::path& path) {
   Memory& memory = memories[path];
   if (memory.sure && memory.stamp == stamp) return memory.end;
   const Clock::time_point began = Clock::now();
-  const std::optional<LogEnd> end = end_of_segment(path);
-  if (memory.stamp != stamp || memory.end != end) memory = {stamp, end, began};
-  memory.sure = end && began - memory.found_at > std::chrono::milliseconds(1100);
+  const auto end = end_of_segment(path);
+  TW_TRY(end);
+  if (memory.stamp != stamp || memory.end != *end) memory = {stamp, *end, began};
+  memory.sure = *end && began - memory.found_at > std::chrono::milliseconds(1100);
   return end;
 }
 
-std::optional<LogOwner> owner_of_segment(const fs::path& path) {
+Result<std::optional<LogOwner>> owner_of_segment(const fs::path& path) {
   std::ifstream file(path, std::ios::binary);
   try {
     const auto first = next_record(file), second = next_record(file);
-    if (first && second && second->type == std::uint64_t(RecordType::owner) &&
+    if (first && second && second->is(RecordType::owner) &&
         second->checksum == extend_checksum(first->checksum, second->data)) {
       return LogOwner{number_in(second->data, 1), number_in(second->data, 2)};
     }
   } catch (const protozero::exception&) {
     return std::nullopt;
   }
+  TW_TRY(check_read(file, path));
   return std::nullopt;
 }
 
 // Newest first.
-std::set<fs::path, std::greater<>> segments_in(const fs::path& etcd_data, std::error_code& error) {
-  std::set<fs::path, std::greater<>> segments;
+Result<std::vector<fs::path>> segments_in(const fs::path& etcd_data) {
+  std::error_code error;
+  std::vector<fs::path> segments;
   for (fs::directory_iterator at(etcd_data / "member/wal", error), end; !error && at != end;
        at.increment(error)) {
-    if (at->path().extension() == ".wal") segments.insert(at->path());
+    if (at->path().extension() == ".wal") segments.push_back(at->path());
   }
+  if (error && error != std::errc::no_such_file_or_directory)
+    return unavailable("cannot read " + (etcd_data / "member/wal").string() + ": " + error.message());
+  std::ranges::sort(segments, std::greater());
   return segments;
 }
 
 }  // namespace
 
-LogOwner read_log_owner(const fs::path& etcd_data) {
-  std::error_code ignored;
-  for (const fs::path& segment : segments_in(etcd_data, ignored)) {
-    if (const auto owner = owner_of_segment(segment)) return *owner;
+Result<LogOwner> read_log_owner(const fs::path& etcd_data) {
+  const auto segments = segments_in(etcd_data);
+  TW_TRY(segments);
+  for (const fs::path& segment : *segments) {
+    const auto owner = owner_of_segment(segment);
+    TW_TRY(owner);
+    if (*owner) return **owner;
   }
-  return {};
+  return LogOwner();
 }
 
-std::optional<LogEnd> read_log_end(const fs::path& etcd_data) {
-  std::error_code error;
-  const auto segments = segments_in(etcd_data, error);
-  if (error && error != std::errc::no_such_file_or_directory) return std::nullopt;
-  if (segments.empty()) return LogEnd();
+Result<std::optional<LogEnd>> read_log_end(const fs::path& etcd_data) {
+  const auto segments = segments_in(etcd_data);
+  TW_TRY(segments);
+  if (segments->empty()) return LogEnd();
+  std::optional<LogEnd> end;
   // The newest segment may hold no entry, or only a snapshot of older ones.
-  std::optional<LogEnd> end = remembered_end_of_segment(*segments.begin());
-  if (segments.size() > 1) end = std::max(end, remembered_end_of_segment(*std::next(segments.begin())));
+  for (std::size_t i = 0; i < std::min<std::size_t>(segments->size(), 2); ++i) {
+    const auto found = remembered_end_of_segment((*segments)[i]);
+    TW_TRY(found);
+    end = std::max(end, *found);
+  }
   return end;
+}
+
+Result<> change_log_owner(const fs::path& etcd_data, LogOwner owner) {
+  auto segments = segments_in(etcd_data);
+  TW_TRY(segments);
+  std::ranges::reverse(*segments);
+  std::string ids;
+  protozero::pbf_writer fields(ids);
+  fields.add_uint64(1, owner.seat);
+  fields.add_uint64(2, owner.founding);
+  std::optional<std::uint32_t> old_checksum;  // the first file goes on from one that has been removed
+  std::uint32_t checksum = 0;
+  for (const fs::path& path : *segments) {
+    std::string segment;
+    bool follows = true;
+    TW_TRY(visit_records(path, [&](Record& record) {
+      if (record.is(RecordType::checksum))
+        follows &= old_checksum.value_or(record.checksum) == record.checksum;
+      old_checksum = record.checksum;
+      if (record.is(RecordType::owner)) record.data = ids;
+      record.checksum = checksum = extend_checksum(checksum, record.data);
+      append_record(segment, record);
+    }));
+    if (!follows || segment.empty()) return failure("etcd's log is damaged before " + path.string());
+    TW_TRY(platform::write_private(path, segment));
+  }
+  return {};
 }
 
 }  // namespace tidewright::deploy

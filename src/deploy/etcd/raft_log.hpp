@@ -7,6 +7,8 @@
 #include <filesystem>
 #include <optional>
 
+#include "base/result.hpp"
+
 namespace tidewright::deploy {
 
 // Ordered as Raft orders logs. Zero for a member with no log.
@@ -20,14 +22,17 @@ struct LogEnd {
   void serialize(auto& archive) { archive(term, index); }
 };
 
-// The last entry before any torn or damaged record. Nothing if there is a log that cannot be read at all.
-std::optional<LogEnd> read_log_end(const std::filesystem::path& etcd_data);
+// The last entry before any torn or damaged record. Nothing if there is a log that has none.
+// An error if the disk does not give its bytes just now, which says nothing of what they are.
+Result<std::optional<LogEnd>> read_log_end(const std::filesystem::path& etcd_data);
 
 // etcd's own ids, which stand at the head of each file of a log. Zero if none can be read.
 struct LogOwner {
   std::uint64_t seat = 0;
   std::uint64_t founding = 0;  // what etcd calls the cluster's id
 };
-LogOwner read_log_owner(const std::filesystem::path& etcd_data);
+Result<LogOwner> read_log_owner(const std::filesystem::path& etcd_data);
+// Makes a copy of one member's log into another's. It fails if a file lacks records that the next follows on.
+Result<> change_log_owner(const std::filesystem::path& etcd_data, LogOwner owner);
 
 }  // namespace tidewright::deploy

@@ -25,6 +25,8 @@ Result<> Rejoiner::rejoin(EtcdMember& ward, std::size_t through) {
   const auto status = admin_.status(through);
   TW_TRY(status);
   TW_TRY(ward.check_term(status->term));
+  TW_TRY(ward.check_founding(status->founding));
+  TW_TRY(ward.check_jobs([&] { return admin_.first_jobs(through); }));
   TW_TRY(ward.prepare_to_copy(status->founding, status->database_bytes));
   auto seats = admin_.seats(through);
   TW_TRY(seats);

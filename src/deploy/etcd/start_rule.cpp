@@ -13,6 +13,8 @@ bool has_history(const Sighting& member) {
 
 bool has_begun(const Sighting& member) { return member.running || member.log != LogEnd(); }
 
+bool is_unknown(const Sighting& member) { return member.unread && !member.damaged; }
+
 bool could_lead(const Sighting& member, std::uint64_t founding) {
   return !member.damaged && !member.learner && member.founding == founding;
 }
@@ -41,7 +43,7 @@ void add_a_voter(std::span<const Sighting> members, std::vector<bool> voters, st
   voters.resize(members.size(), true);
   // The least log is the one that we can best spare.
   const auto worth = [&](std::size_t i) {
-    return std::tuple(members[i].passes, members[i].damaged, members[i].log);
+    return std::tuple(members[i].passes, members[i].damaged || members[i].resting, members[i].log);
   };
   std::size_t voting = 0;
   std::vector<std::size_t> behind;
@@ -49,7 +51,7 @@ void add_a_voter(std::span<const Sighting> members, std::vector<bool> voters, st
   for (std::size_t i = 0; i < members.size(); ++i) {
     if (!voters[i] || is_stranger(members[i], founding)) continue;
     if (!members[i].running && starts[i] == Start::wait) {
-      if (!waiting || worth(i) < worth(*waiting)) waiting = i;
+      if (!has_greatest_log(members, i) && (!waiting || worth(i) < worth(*waiting))) waiting = i;
       continue;
     }
     ++voting;
@@ -98,13 +100,13 @@ std::uint64_t founding_token(std::span<const Sighting> members) {
   return 0;
 }
 
-void discount_malformed(std::span<Sighting> members) {
+void discount_suspects(std::span<Sighting> members) {
   const auto founding = prevailing_founding(members);
   const std::size_t sound = std::ranges::count_if(members, [&](const Sighting& member) {
-    return member.running ||
-           (founding && could_lead(member, *founding) && member.log.has_been_led() && !member.malformed);
+    if (member.running) return !member.set_aside || member.set_aside->has_been_led();
+    return founding && could_lead(member, *founding) && member.log.has_been_led() && !member.suspect;
   });
-  for (Sighting& member : members) member.damaged |= member.malformed && 2 * sound > members.size();
+  for (Sighting& member : members) member.damaged |= member.suspect && 2 * sound > members.size();
 }
 
 LogEnd greatest_log(std::span<const Sighting> members) {
@@ -121,6 +123,25 @@ bool has_greatest_log(std::span<const Sighting> members, std::size_t member) {
   return founding && could_lead(members[member], *founding) && members[member].log == greatest_log(members);
 }
 
+LogEnd log_on_offer(std::span<const Sighting> members, std::size_t member) {
+  const auto founding = prevailing_founding(members);
+  return founding && could_lead(members[member], *founding) ? members[member].log : LogEnd();
+}
+
+bool should_copy(std::span<const Sighting> members, const std::vector<bool>& voters, std::size_t member,
+                 bool reaches_every_holder) {
+  // Of three voters, it and the holder are a majority.
+  const std::size_t all = std::ranges::count(voters, true);
+  if (all <= 3 || !voters[member] || has_greatest_log(members, member)) return false;
+  std::size_t running = 0;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (members[i].in_quorum || members[i].refused || is_unknown(members[i])) return false;
+    if (members[i].set_aside > greatest_log(members)) return false;
+    running += voters[i] && members[i].running;
+  }
+  return !reaches_every_holder || 2 * running <= all;
+}
+
 std::vector<Start> choose_starts(std::span<const Sighting> members, const std::vector<bool>& voters,
                                  bool stuck) {
   std::vector starts(members.size(), Start::wait);
@@ -130,6 +151,13 @@ std::vector<Start> choose_starts(std::span<const Sighting> members, const std::v
       std::ranges::any_of(members, &Sighting::in_quorum)) {
     return starts;
   }
+  if (std::ranges::any_of(members, is_unknown)) return starts;
+  // The log that a blank member was to be filled from has been lost, and the best that is left may be its
+  // own.
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (members[i].running && members[i].set_aside > greatest_log(members)) starts[i] = Start::stop;
+  }
+  if (std::ranges::count(starts, Start::stop) > 0) return starts;
   if (*founding == 0 && !greatest_log(members).has_been_led()) return choose_founders(members);
   if (!greatest_log(members).has_been_led()) return starts;
 
@@ -141,7 +169,8 @@ std::vector<Start> choose_starts(std::span<const Sighting> members, const std::v
   if (std::ranges::count(starts, Start::stop) > 0) return starts;
 
   for (std::size_t i = 0; i < members.size(); ++i) {
-    if (!members[i].running && has_greatest_log(members, i)) starts[i] = Start::own_disk;
+    if (!members[i].running && !members[i].resting && has_greatest_log(members, i))
+      starts[i] = Start::own_disk;
   }
   add_a_voter(members, voters, *founding, stuck, starts);
   return starts;

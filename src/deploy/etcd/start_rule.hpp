@@ -9,6 +9,7 @@
 #pragma once
 
 #include <span>
+#include <string>
 #include <vector>
 
 #include "deploy/etcd/raft_log.hpp"
@@ -17,8 +18,7 @@ namespace tidewright::deploy {
 
 struct Sighting {
   bool running = false;
-  bool damaged =
-      false;  // its log cannot be read, its entries are wrong, or etcd keeps failing to start on it
+  bool damaged = false;  // its log or its entries are
   LogEnd log;
   std::uint64_t founding = 0;  // that its data belongs to; 0 if it has none
   std::uint64_t seat = 0;      // likewise
@@ -27,10 +27,16 @@ struct Sighting {
   bool refused = false;        // its folder is not its own, so its true log may be anywhere
   bool in_quorum = false;      // a moment ago
   std::uint32_t passes = 0;    // how often it has made way for another since it last saw a quorum
-  bool malformed = false;      // its database is, though etcd might start on it
+  bool suspect = false;        // its database is malformed, or it keeps failing for a cause that may pass
+  bool resting = false;        // it has ended so often that it is not started on its own disk for a while
+  bool unread = false;         // its disk does not give its log just now
+  // If it was started blank, and has not caught up yet: the log that it had to offer before.
+  std::optional<LogEnd> set_aside;
+  std::optional<std::vector<std::string>> first_jobs;  // see Database
 
   void serialize(auto& archive) {
-    archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes, malformed);
+    archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes, suspect,
+            resting, unread, set_aside, first_jobs);
   }
 };
 
@@ -50,11 +56,17 @@ bool is_stranger(const Sighting& member, std::uint64_t founding);
 // What makes a new cluster unlike any that was founded on these addresses before.
 std::uint64_t founding_token(std::span<const Sighting> members);
 
-// Calls those members damaged whose databases are malformed, if most members are sound without them.
-void discount_malformed(std::span<Sighting> members);
+// Calls the suspect members damaged, if most members are sound without them.
+void discount_suspects(std::span<Sighting> members);
 
 LogEnd greatest_log(std::span<const Sighting> members);
 bool has_greatest_log(std::span<const Sighting> members, std::size_t member);
+LogEnd log_on_offer(std::span<const Sighting> members, std::size_t member);  // zero if it could not lead
+
+// For a member that runs, and reaches a holder of the greatest log, though no leader has come of it for long.
+// Whether it should take a copy of that log, so that it can lead those who reach no holder, or only some.
+bool should_copy(std::span<const Sighting> members, const std::vector<bool>& voters, std::size_t member,
+                 bool reaches_every_holder);
 
 // For each member, given a sighting of every one. `voters` says which of them vote, according to a
 // running member that has the greatest log; it is empty if that is not known yet. `stuck` says that those

@@ -42,6 +42,7 @@ class Supervisor final : public EtcdSupervisor {
     TW_TRY(network);
     network_ = std::move(*network);
     surveyor_.emplace(loop_, *network_, cluster_, member_);
+    courier_.emplace(loop_, *network_, cluster_, member_.process().data());
     thread_ = std::jthread([this, trust_disk] { supervise(trust_disk); });
     return {};
   }
@@ -58,7 +59,7 @@ class Supervisor final : public EtcdSupervisor {
       if (const auto started = member_.start_on_own_disk(); !started) report(started);
     }
     Warden warden(
-        loop_, cluster_, {&member_, 1}, [this] { return surveyor_->survey(); }, log_);
+        loop_, cluster_, {&member_, 1}, [this] { return surveyor_->survey(); }, log_, &*courier_);
     Process& process = member_.process();
     pid_t voter = 0;  // kept from before, since a process that has gone may have none
     auto well_at = std::chrono::steady_clock::now();
@@ -107,6 +108,7 @@ class Supervisor final : public EtcdSupervisor {
   platform::EventLoop loop_;
   std::unique_ptr<platform::Network> network_;
   std::optional<Surveyor> surveyor_;
+  std::optional<Courier> courier_;
   std::string last_news_;
   mutable std::mutex fault_mutex_;
   std::string fault_;

@@ -27,12 +27,13 @@ bool is_awake(EtcdMember& ward) { return ward.process().running() && !ward.proce
 }  // namespace
 
 Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, std::span<EtcdMember> wards,
-               Survey survey, spdlog::logger& log)
+               Survey survey, spdlog::logger& log, Courier* courier)
     : admin_(loop, cluster),
       member_count_(cluster.etcd.size()),
       wards_(wards),
       survey_(std::move(survey)),
       log_(log),
+      courier_(courier),
       rejoiner_(admin_, log) {}
 
 Result<> Warden::tend() {
@@ -171,15 +172,21 @@ Result<> Warden::tend_without_quorum() {
   auto members = survey_();
   if (!members && all_run) return unavailable("etcd has no quorum");
   TW_TRY(members);
-  discount_malformed(*members);
+  discount_suspects(*members);
 
   const std::vector<Seat> seats = settled_seats(*members);
   std::vector<bool> voters(seats.empty() ? 0 : member_count_);
   for (const Seat& seat : seats) voters[seat.member] = !seat.learner;
   const bool stuck = is_stuck(*members);
   // Those that reach different holders of the greatest log give none of them a majority.
-  if (stuck && wards_.size() == 1 && is_awake(wards_.front()) && !reaches_every_greatest_log(*members))
-    voters.clear();
+  if (stuck && wards_.size() == 1 && is_awake(wards_.front())) {
+    EtcdMember& ward = wards_.front();
+    const bool reaches_all = reaches_every_greatest_log(*members);
+    const auto seat = std::ranges::find(seats, ward.index(), &Seat::member);
+    if (courier_ && should_copy(*members, voters, ward.index(), reaches_all))
+      return copy_greatest_log(ward, *members, *seat);
+    if (!reaches_all) voters.clear();
+  }
   const std::vector<Start> starts = choose_starts(*members, voters, stuck);
   Result<> result;
   for (EtcdMember& ward : wards_) keep_first(result, carry_out(starts[ward.index()], ward, *members, seats));
@@ -226,14 +233,9 @@ Result<> Warden::carry_out(Start start, EtcdMember& ward, const std::vector<Sigh
       log_.info("etcd member {} starts on its own disk, now that all logs have been compared", ward.index());
       return ward.start_on_own_disk();
     case Start::blank:
-      if (auto ready = ward.prepare_to_copy(prevailing_founding(members).value_or(0),
-                                            database_bytes_in(ward.process().data()));
-          !ready) {
-        ward.make_way();
-        return unavailable(ready.error().message);
-      }
+      TW_TRY(prepare_to_be_filled(ward, members, database_bytes_in(ward.process().data())));
       log_.info("etcd member {} starts blank, to be filled by a member with a greater log", ward.index());
-      return ward.start_blank(seats);
+      return ward.start_blank(seats, log_on_offer(members, ward.index()));
     case Start::stop:
       if (!is_awake(ward)) break;
       log_.info("etcd member {} is stopped, so that others may form a quorum", ward.index());
@@ -244,6 +246,36 @@ Result<> Warden::carry_out(Start start, EtcdMember& ward, const std::vector<Sigh
   return {};
 }
 
+Result<> Warden::prepare_to_be_filled(EtcdMember& ward, const std::vector<Sighting>& members,
+                                      std::uint64_t database_bytes) {
+  const auto& jobs = members[outage_->source].first_jobs;
+  Result<> ready = jobs ? ward.check_jobs([&] { return *jobs; }) : Result<>();
+  if (ready) ready = ward.prepare_to_copy(prevailing_founding(members).value_or(0), database_bytes);
+  if (ready) return {};
+  ward.make_way();
+  return unavailable(ready.error().message);
+}
+
+// It is started by the same rule as any other, once all logs have been compared again.
+Result<> Warden::copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>& members, const Seat& seat) {
+  const std::size_t source = outage_->source;
+  log_.info("etcd member {} is stopped to copy the files of member {}, which too few others reach",
+            ward.index(), source);
+  ++outage_->stops;
+  TW_TRY(ward.stop());
+  const auto files = courier_->list(source);
+  TW_TRY(files);
+  std::uint64_t bytes = 0;
+  for (const Courier::File& file : *files) bytes += file.bytes;
+  TW_TRY(prepare_to_be_filled(ward, members, bytes / 2));  // which allows for it twice
+  const Result<> copied = ward.take_copy(
+      {seat.id, members[source].founding}, members[source].log,
+      [&](const std::filesystem::path& data) { return courier_->fetch(source, *files, data); });
+  if (copied) return unavailable("etcd has no quorum yet");
+  ward.make_way();
+  return unavailable(copied.error().message);
+}
+
 Result<> Warden::explain_wait(const std::vector<Sighting>& members) {
   const auto founding = prevailing_founding(members);
   for (EtcdMember& ward : wards_) {
@@ -251,7 +283,11 @@ Result<> Warden::explain_wait(const std::vector<Sighting>& members) {
     if (!founding) TW_TRY(ward.check_founding(0));
     if (founding && *founding != 0 && is_stranger(own, *founding))
       return unavailable(ward.check_founding(*founding).error().message);
-    if (!own.damaged) continue;
+    if (const auto readable = own.unread ? ward.check_readable() : Result<>(); !readable) {
+      return unavailable("etcd has no quorum, and " + readable.error().message +
+                         "; move the folder away if it is past mending");
+    }
+    if (!own.damaged && !own.resting) continue;
     return unavailable("etcd has no quorum, and cannot start on " + ward.process().data().string() +
                        "; see " + ward.process().log().string() +
                        ", and move the folder away if it is past mending");
@@ -274,6 +310,7 @@ std::vector<Seat> Warden::settled_seats(const std::vector<Sighting>& members) {
     if (!since) since = SteadyClock::now();
     const auto own = std::ranges::find(*seats, members[i].seat, &Seat::id);
     if (own != seats->end() && (own->learner || own->member != i)) continue;  // it is about to be stopped
+    outage_->source = i;
     return SteadyClock::now() - *since < settling_time ? std::vector<Seat>() : *seats;
   }
   since.reset();

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "deploy/etcd/audit.hpp"
+#include "deploy/etcd/courier.hpp"
 #include "deploy/etcd/rejoin.hpp"
 
 namespace tidewright::deploy {
@@ -16,9 +17,9 @@ class Warden {
   // A fresh sighting of every member of the cluster, or why there is none.
   using Survey = std::function<Result<std::vector<Sighting>>()>;
 
-  // `wards` are the members that are ours to start.
+  // `wards` are the members that are ours to start. A courier is of use if they are on separate machines.
   Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, std::span<EtcdMember> wards,
-         Survey survey, spdlog::logger& log);
+         Survey survey, spdlog::logger& log, Courier* courier = nullptr);
 
   // Does what can be done now. Succeeds while every ward that is not paused votes in a quorum, and has been
   // checked. `unavailable` says what it is waiting for: call it again. Other errors need a person.
@@ -38,6 +39,9 @@ class Warden {
   Result<> stop_if_it_cannot_vote(EtcdMember& ward);
   std::vector<Seat> settled_seats(const std::vector<Sighting>& members);
   bool reaches_every_greatest_log(const std::vector<Sighting>& members);
+  Result<> copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>& members, const Seat& seat);
+  Result<> prepare_to_be_filled(EtcdMember& ward, const std::vector<Sighting>& members,
+                                std::uint64_t database_bytes);
   bool is_stuck(const std::vector<Sighting>& members);
   Result<> carry_out(Start start, EtcdMember& ward, const std::vector<Sighting>& members,
                      const std::vector<Seat>& seats);
@@ -48,6 +52,7 @@ class Warden {
   std::span<EtcdMember> wards_;
   Survey survey_;
   spdlog::logger& log_;
+  Courier* courier_;
   Rejoiner rejoiner_;
   Time inspection_due_;
 
@@ -66,6 +71,7 @@ class Warden {
     std::optional<Time> greatest_running_since;
     std::vector<std::pair<bool, LogEnd>> last_seen;
     unsigned stops = 0;
+    std::size_t source = 0;  // the holder of the greatest log that last told the seats
   };
   std::optional<Outage> outage_;
 };

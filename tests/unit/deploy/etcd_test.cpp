@@ -333,8 +333,8 @@ TEST_F(Etcd, EveryFlipInAnEntrysRevisionsIsFoundInTheFileAndASoundFilePasses) {
   flush(0);
   kill({0});
   const std::uint64_t index = 1 << 20;
-  EXPECT_FALSE(database_is_malformed(data(0), index));
-  EXPECT_TRUE(database_is_malformed(data(0), 1));
+  EXPECT_FALSE(Database::read(data(0), index).malformed);
+  EXPECT_TRUE(Database::read(data(0), 1).malformed);
   const fs::path database = data(0) / "member/snap/db";
   const std::string content = read_text(database).value();
   std::fstream file(database, std::ios::in | std::ios::out | std::ios::binary);
@@ -347,13 +347,13 @@ TEST_F(Etcd, EveryFlipInAnEntrysRevisionsIsFoundInTheFileAndASoundFilePasses) {
        {std::ptrdiff_t{-19}, std::ptrdiff_t{-12}, std::ptrdiff_t{-9}, std::ssize(key) + 3}) {
     for (int bit = 0; bit < 8; ++bit) {
       write(offset, 1 << bit);
-      EXPECT_TRUE(database_is_malformed(data(0), index)) << offset << " " << bit;
+      EXPECT_TRUE(Database::read(data(0), index).malformed) << offset << " " << bit;
     }
     write(offset, 0);
   }
-  EXPECT_FALSE(database_is_malformed(data(0), index));
+  EXPECT_FALSE(Database::read(data(0), index).malformed);
   fs::resize_file(database, 64 * KiB);
-  EXPECT_TRUE(database_is_malformed(data(0), index));
+  EXPECT_TRUE(Database::read(data(0), index).malformed);
 }
 
 TEST_F(Etcd, AFolderOf040FromAnotherFoundingIsKeptIfItsTermShowsIt) {

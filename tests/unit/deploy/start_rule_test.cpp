@@ -66,14 +66,51 @@ TEST(StartRule, ALearnersLogIsNotTheGreatest) {
 
 TEST(StartRule, AMalformedDatabaseIsUsedOnlyIfTooFewOthersAreSound) {
   const auto first_starts = [](std::vector<Sighting> members) {
-    discount_malformed(members);
+    discount_suspects(members);
     return choose_starts(members, unknown).front() == own_disk;
   };
-  const Sighting malformed{.log = {2, 9}, .malformed = true}, behind{.log = {2, 8}};
+  const Sighting malformed{.log = {2, 9}, .suspect = true}, behind{.log = {2, 8}};
   EXPECT_FALSE(first_starts({malformed, behind, behind}));
   EXPECT_FALSE(first_starts({malformed, behind, {.running = true}}));
   EXPECT_TRUE(first_starts({malformed, behind, {}}));
   EXPECT_TRUE(first_starts({malformed, malformed, malformed}));
+}
+
+TEST(StartRule, ABlankMemberThatHadNoLogDoesNotCountAsSound) {
+  for (const LogEnd before : {LogEnd(), LogEnd{2, 7}}) {
+    std::vector<Sighting> members{{.log = {2, 9}, .suspect = true},
+                                  {.log = {2, 8}},
+                                  {.running = true, .log = {2, 3}, .set_aside = before}};
+    discount_suspects(members);
+    EXPECT_EQ(members[0].damaged, before != LogEnd());
+  }
+}
+
+TEST(StartRule, OneThatRestsIsNeverBlankedAndIsDoneWithoutOnlyIfAnotherHasItsLog) {
+  std::vector<Sighting> members{{.log = {2, 9}, .resting = true}, {.log = {2, 8}}, {.log = {2, 7}}};
+  EXPECT_EQ(choose_starts(members, unknown, true), (std::vector{wait, wait, wait}));
+  members[1] = {.running = true, .log = {2, 9}};
+  EXPECT_EQ(choose_starts(members, all_three), (std::vector{wait, wait, blank}));
+}
+
+TEST(StartRule, ALogThatCannotBeReadHoldsAllUpUntilItIsGivenUp) {
+  std::vector<Sighting> members{{.unread = true}, {.log = {2, 8}}, {.log = {2, 7}}};
+  discount_suspects(members);
+  EXPECT_EQ(choose_starts(members, unknown), (std::vector{wait, wait, wait}));
+  members[0].suspect = true;
+  discount_suspects(members);
+  EXPECT_EQ(choose_starts(members, unknown), (std::vector{wait, own_disk, wait}));
+}
+
+TEST(StartRule, ALogIsCopiedByTheNodesOnlyWhereEtcdCannotDoIt) {
+  const Sighting holder{.running = true, .log = {2, 9}}, behind{.running = true};
+  const std::vector<bool> all_five(5, true);
+  EXPECT_TRUE(should_copy(std::vector<Sighting>{holder, behind, {}, {}, {}}, all_five, 1, true));
+  EXPECT_FALSE(should_copy(std::vector<Sighting>{holder, behind, {}, {}, {}}, all_five, 0, true));
+  EXPECT_FALSE(should_copy(std::vector<Sighting>{holder, behind, {}, {}, {}}, unknown, 1, true));
+  EXPECT_FALSE(should_copy(std::vector<Sighting>{holder, behind, behind, {}, {}}, all_five, 1, true));
+  EXPECT_TRUE(should_copy(std::vector<Sighting>{holder, behind, {}, behind, holder}, all_five, 1, false));
+  EXPECT_FALSE(should_copy(std::vector<Sighting>{holder, behind, holder}, all_three, 1, false));
 }
 
 TEST(StartRule, OneThatIsCutOffFromTheGreatestLogMakesWay) {
