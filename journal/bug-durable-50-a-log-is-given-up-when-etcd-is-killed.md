@@ -20,5 +20,4 @@ never started blank, so the rule can only wait where it used to go on.
 
 **Cost.** After a stop of all, a machine that cannot run etcd holds up the rest if it alone has the greatest log. Its node says
 so, and names the folder to move away. An etcd that keeps failing by itself cannot be told from a damaged disk; if another disk
-is an old copy as well, that is two lost of three, as before. The survey has more fields, so nodes of 0.5.0 and of this version
-cannot compare logs with each other.
+is an old copy as well, that is two lost of three, as before. The survey has more fields.
