@@ -13,7 +13,8 @@ member's own data, which must write its keys and its pid.
 
 **Fix.** The reserve holds the margin too, and 8 MiB for growth. Before a start on its own data with under 16 MiB free, a member
 gives up the reserve, and the file that etcd has claimed for the next part of its log.
-`test_a_member_keeps_its_seat_and_its_data_until_it_has_room` now removes the reserve, to come to the same lack of room.
+`test_a_member_keeps_its_seat_and_its_data_until_it_has_room` and `test_status_tells_of_an_etcd_member_that_has_no_room_to_rejoin`
+now take that room away first, to come to the same lack of room.
 
 **Why it is safe.** Neither file holds anything: etcd renames the second before it writes an entry there. The member is known to be stopped.
 

@@ -1,5 +1,7 @@
 """Loop-mounted disks drop all that was not synced, fill up, or die."""
 
+import os
+
 import census
 import pytest
 import varied
@@ -143,9 +145,12 @@ def test_status_tells_of_an_etcd_member_that_has_no_room_to_rejoin(separate):
             status = until(rig.status, "status answers")
             return {entry["node"]: entry["etcd_fault"] for entry in status["nodes"] if entry["etcd_fault"]}
 
-        with trial.fault(f"fill the disk of {node}, and kill it"):
-            rig.disks[node].fill()
+        with trial.fault(f"kill {node}, and fill its disk and the room that its member had kept"):
             kill(rig.pids([node]))
+            for kept in ("etcd/reserve", "etcd/data/member/wal/*.tmp"):
+                for file in rig.data(node).glob(kept):
+                    os.truncate(file, 0)
+            rig.disks[node].fill()
         rig.start([node])
         until(lambda: "full" in faults().get(node, ""), "status tells why the member has no vote")
         until(lambda: "etcd member has no vote" in rig.call("status").stdout, "the table tells too")
