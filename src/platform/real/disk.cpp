@@ -148,8 +148,12 @@ Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
   std::error_code error;
   for (fs::directory_iterator at(folder, error), end; !error && at != end; at.increment(error)) {
     if (struct stat status{}; ::lstat(at->path().c_str(), &status) == 0 && is_foreign(status)) continue;
-    if (at->is_regular_file(error)) files.push_back({at->path().filename(), at->file_size(error)});
-    if (error) break;
+    // A link that leads nowhere, or a file that has just gone, must not hide the others.
+    if (struct stat status{}; ::stat(at->path().c_str(), &status) == 0) {
+      if (S_ISREG(status.st_mode)) files.push_back({at->path().filename(), std::uint64_t(status.st_size)});
+    } else if (std::error_code ignored; errno != ENOENT && !at->is_symlink(ignored)) {
+      return system_failure("look at", at->path());
+    }
   }
   if (error) return failure("cannot list " + folder.string() + ": " + error.message());
   std::ranges::sort(files, {}, &Disk::File::name);

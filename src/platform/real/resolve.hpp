@@ -3,7 +3,7 @@
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/post.hpp>
-#include <memory>
+#include <functional>
 #include <optional>
 
 #include "platform/real/address.hpp"
@@ -27,24 +27,8 @@ inline Tcp::endpoint preferred_endpoint(const Tcp::resolver::results_type& found
   return found.begin()->endpoint();
 }
 
-// Calls done(std::optional<Tcp::endpoint>) later.
-template <class Done>
-void resolve(boost::asio::io_context& io, const Address& address, Done done) {
-  if (const auto endpoint = numeric_endpoint(address)) {
-    boost::asio::post(io, [endpoint, done = std::move(done)]() mutable { done(endpoint); });
-    return;
-  }
-  const auto resolver = std::make_shared<Tcp::resolver>(io);
-  const auto shared = std::make_shared<Done>(std::move(done));
-  try {
-    resolver->async_resolve(
-        address.host, std::to_string(address.port), Tcp::resolver::numeric_service,
-        [resolver, shared](boost::system::error_code error, const Tcp::resolver::results_type& found) {
-          (*shared)(error ? std::nullopt : std::optional(preferred_endpoint(found)));
-        });
-  } catch (const boost::system::system_error&) {  // it has no thread
-    boost::asio::post(io, [shared] { (*shared)(std::optional<Tcp::endpoint>()); });
-  }
-}
+using Resolved = std::function<void(const std::optional<Tcp::endpoint>&)>;
+// Calls `done` later. A name that is slow to look up holds up no other.
+void resolve(boost::asio::io_context& io, const Address& address, Resolved done);
 
 }  // namespace tidewright::platform

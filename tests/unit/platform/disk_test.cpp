@@ -33,6 +33,15 @@ TEST_F(RealDisk, AppendsReadsListsAndRemoves) {
   EXPECT_FALSE(await<Bytes>(&Disk::read, "log", 0, 1));
 }
 
+TEST_F(RealDisk, ALinkThatLeadsNowhereHidesNoFile) {
+  ASSERT_TRUE(append("log", "tide"));
+  std::filesystem::create_symlink("purged/cache", folder / "cache");
+  std::filesystem::create_symlink("round", folder / "round");
+  const auto files = await<std::vector<Disk::File>>(&Disk::list);
+  ASSERT_TRUE(files);
+  EXPECT_EQ(files->size(), 1u);
+}
+
 TEST_F(RealDisk, DoesNotCallAFileDurableThatWasRemovedBehindItsBack) {
   ASSERT_TRUE(append("log", "tide"));
   std::filesystem::remove(folder / "log");
