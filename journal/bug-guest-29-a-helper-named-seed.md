@@ -12,5 +12,5 @@
 **Fix.** Only a helper is called. If that test objects, the file is compiled without optimisation, to see whether it calls a member of that
 name. If so it is compiled again, with a test that objects only to the engine's own lists of arguments.
 
-**Cost.** Such a physics is compiled three times, and one with a mistaken `seed` twice. Beside a helper that is called, a `seed` that also
-lacks an argument goes unnoticed.
+**Cost.** Such a physics is compiled three times, and one with a mistaken `seed` twice. Beside a helper that is called, a mistaken `seed` goes
+unnoticed if it is a template too, or has an unusual list of arguments.

@@ -164,6 +164,8 @@ HELPERS = {
     "private": ("private: void record(auto& to, double x) const { to = x; } public:", "record(X, 1)"),
     "of-a-state": ("static void record(State& s) { s.mass = 1; }", "record(p.state); X = p.state.mass"),
     "both": ("static int seed(const tw::Vec&) { return 1; } void record(auto& x) const { x = seed({}); }", "record(X)"),
+    "of-a-private-base": ("", "X = seed(1)", "struct B { static int seed(auto n) { return n; } };", ": private B"),
+    "of-a-generator": ("", "X = 1", "", ": private std::mt19937"),
     "inherited": ("", "X = seed(1)", "namespace { template <class T> struct B { T seed(auto n) const { return n; } }; }", ": B<int>"),
 }
 
@@ -180,6 +182,15 @@ MISTAKES = {
     "beside-other-seeds": (WRONG_SEED, "Dice d; d.seed(p.id); std::mt19937 m; m.seed(d.face)"),
     "beside-a-helper": (WRONG_SEED + "static auto seed(auto n) { return n / 2; }", "p.state.mass = seed(2.0)"),
     "beside-a-record": ("void seed(auto& p) const {} static void record(auto&) {}", "record(p)"),
+    "beside-a-virtual-class": (
+        "void seed(tw::Particle<State>&) const {}",
+        "Loaded d; d.seed(1)",
+        "struct Loaded { virtual ~Loaded() = default; void seed(int) {} };",
+    ),
+    "short-beside-a-helper": ("void seed(tw::Particle<State>&, const tw::Field&) const {} static void seed(auto) {}", "seed(1)"),
+    "of-a-private-base": ("", "", "struct B { void seed(auto&, tw::Random&) const {} };", ": private B"),
+    "of-two-bases": ("", "", "template <int> struct B { void seed(auto&, tw::Random&) const {} };", ": B<1>, B<2>"),
+    "protected": ("", "", "class B { protected: void seed(auto&, tw::Random&) const {} };", ": B"),
     "out-of-line": ("void seed(tw::Particle<State>&) const;", "", "", "", "void Helped::seed(tw::Particle<State>&) const {}"),
 }
 

@@ -158,6 +158,54 @@ constexpr bool can_call_record() {
 constexpr bool calls_own_seed = false;
 constexpr bool calls_own_record = false;
 
+// In braces, an argument suits no helper's template.
+template <class P, class... Arguments>
+concept seed_takes = requires(P& p, Arguments&... arguments) {
+  p.seed({arguments}...);
+};
+template <class P, class... Arguments>
+concept record_takes = requires(P& p, Arguments&... arguments) {
+  p.record({arguments}...);
+};
+
+// A type and its bases. A call on the type itself misses what is in a private base, or in two.
+template <class... Each>
+struct Types {};
+template <class P>
+struct Family {
+#ifdef __clang__  // which only lints this
+  using type = Types<P>;
+#else
+  using type = Types<P, __bases(P)...>;
+#endif
+};
+
+template <class State, class... P>
+constexpr bool has_seed(Types<P...>) {
+  using One = Particle<State>;
+  if constexpr (calls_own_seed) {
+    return ((seed_takes<P, One> || seed_takes<P, One, Field> || seed_takes<P, One, Random> ||
+             seed_takes<P, Random, One> || seed_takes<P, One, Field, Random> ||
+             seed_takes<P, One, Random, Parameters> || seed_takes<P, One, Field, Random, Parameters>) ||
+            ...);
+  } else {
+    return ((can_call_seed<P, One>() || can_call_seed<P, AnyOfOurs<State>>() ||
+             can_call_seed<P, Anything, AnyOfOurs<State>>()) ||
+            ...);
+  }
+}
+template <class State, class... P>
+constexpr bool has_record(Types<P...>) {
+  using One = Particle<State>;
+  if constexpr (calls_own_record) {
+    return ((record_takes<P, One, Recorder> || record_takes<P, One, Field, Recorder>) || ...);
+  } else {
+    return ((can_call_record<P, One>() || can_call_record<P, AnyOfOurs<State>>() ||
+             can_call_record<P, Anything, AnyOfOurs<State>>()) ||
+            ...);
+  }
+}
+
 template <bool seed_is_wrong, bool record_is_wrong>
 struct OptionalFunctions {
   static_assert(!seed_is_wrong,
@@ -205,27 +253,11 @@ struct Adapter {
   static constexpr bool names_record = !requires { &WithOptionalNames<P>::record; };
   // Only TIDEWRIGHT_PHYSICS may ask these two, since the compiler remembers its first answer.
   static constexpr bool hides_seed() {
-    if constexpr (!seeds && std::is_final_v<P> && calls_own_seed) {
-      // In braces, an argument suits no helper's template.
-      return requires(P & p, One & one, Random & random) { p.seed({one}, {random}); }
-      || requires(P & p, One & one, Field & field, Random & random) { p.seed({one}, {field}, {random}); }
-      || requires(P & p, One & one, Random & random, Parameters & start) { p.seed({one}, {random}, {start}); }
-      || requires(P & p, One & one, Field & field, Random & random, Parameters & start) {
-        p.seed({one}, {field}, {random}, {start});
-      };
-    } else if constexpr (!seeds && std::is_final_v<P>) {
-      return can_call_seed<P, One>() || can_call_seed<P, AnyOfOurs<State>>() ||
-             can_call_seed<P, Anything, AnyOfOurs<State>>();
-    }
+    if constexpr (!seeds && std::is_final_v<P>) return has_seed<State>(typename Family<P>::type());
     return false;
   }
   static constexpr bool hides_record() {
-    if constexpr (!records && std::is_final_v<P> && calls_own_record) {
-      return requires(P & p, One & one, Field & field, Recorder & out) { p.record({one}, {field}, {out}); };
-    } else if constexpr (!records && std::is_final_v<P>) {
-      return can_call_record<P, One>() || can_call_record<P, AnyOfOurs<State>>() ||
-             can_call_record<P, Anything, AnyOfOurs<State>>();
-    }
+    if constexpr (!records && std::is_final_v<P>) return has_record<State>(typename Family<P>::type());
     return false;
   }
   static constexpr std::array<bool, sizeof(State)> compared = compared_bytes<State>();
