@@ -109,12 +109,19 @@ Worst class first. Each entry names its test in full.
 | [durable-26](bug-durable-26-true-disks-wiped.md) | after one start on empty folders, each true disk is wiped as it returns | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-27](bug-durable-27-a-repair-that-differs.md) | a repair that differs is served, and fails a done job | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [durable-28](bug-durable-28-a-done-job-needs-etcd.md) | a done job is gone if etcd's disks are | lost data | `unit/control/deeds_test.cpp` | fixed |
+| [durable-33](bug-durable-33-a-copy-of-the-folder.md) | `up` takes the processes of a copy of its folder for its own | lost data | `system/test_folders.py` | fixed |
+| [durable-50](bug-durable-50-a-log-is-given-up-when-etcd-is-killed.md) | the only log with a write is given up if etcd ends three times on it | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-51](bug-durable-51-a-log-that-cannot-be-read-just-now.md) | a log that cannot be read just now is taken for a short or a damaged one | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-52](bug-durable-52-data-set-aside-for-a-log-that-is-lost.md) | data that was set aside does not count, though the log that was to replace it is lost | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-53](bug-durable-53-two-foundings-of-0.4.0.md) | jobs of 0.4.0 are given up for another founding that has the same id | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-55](bug-durable-55-two-machines-on-one-data-folder.md) | two machines can use one data folder on a shared filesystem | lost data | `system/test_deploy.py` | fixed |
 | [promises-06](bug-promises-06-cancelled-jobs-are-not-repaired.md) | a cancelled or failed job's results are never repaired | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
+| [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
-| [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | open |
+| [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
 | [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
 | [files-02](bug-files-02-redirect-taken-for-absence.md) | a redirect makes Zarr chunks count as absent | wrong answer | `system/test_absence.py` | fixed |
 | [files-03](bug-files-03-listing-leaves-out-chunks.md) | a Zarr store on S3 with `//` in its URL is read as all fill values | wrong answer | `system/test_absence.py` | fixed |
@@ -123,12 +130,20 @@ Worst class first. Each entry names its test in full.
 | [files-10](bug-files-10-member-takes-anothers-scalar.md) | a member whose scalar is missing takes another's | wrong answer | `system/test_files_meaning.py` | fixed |
 | [files-12](bug-files-12-zarr-range-without-type.md) | packed winds that `nccopy` made into Zarr are all taken for missing | wrong answer | `system/test_files_meaning.py` | fixed |
 | [files-15](bug-files-15-grib-names-by-centre.md) | one centre's name for a GRIB parameter is given to another's | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-17](bug-files-17-formats-fill-value-taken-for-wind.md) | a format's own fill value of -9999 is taken for wind | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-18](bug-files-18-run-begins-after-a-missing-file.md) | a run without a start begins late if the first file in braces is missing | wrong answer | `system/test_absence.py` | fixed |
+| [files-19](bug-files-19-missing-level-in-braces.md) | a missing file of one level is passed over | wrong answer | `system/test_absence.py` | fixed |
+| [files-20](bug-files-20-scalar-with-members-wind-without.md) | a wind without members takes the first member of a scalar | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-21](bug-files-21-grib-names-by-table.md) | one table's name for a GRIB parameter is given to another's | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-22](bug-files-22-forecast-period-not-found.md) | a forecast's period is not found in a Zarr store that cannot be listed | wrong answer | `system/test_files_meaning.py` | fixed |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-16](bug-guest-16-the-sign-of-a-zero.md) | the kernels and the sampler differ in the sign of a zero | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-19](bug-guest-19-a-final-physics.md) | a `final` physics' `seed` is never called | wrong answer | `unit/physics/bad_physics_test.cpp` | fixed |
 | [guest-22](bug-guest-22-a-private-seed-of-a-final-type.md) | a private `seed` or `record` of a `final` physics is never called | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-23](bug-guest-23-complex-division.md) | complex numbers are divided by each node's own library | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-31](bug-guest-31-a-seed-in-a-private-base.md) | a `final` physics' `seed` in a private base is never called | wrong answer | `system/test_compiling.py` | fixed |
 | [ocean-01](bug-ocean-01-steps-cut-a-corner-of-land.md) | steps on a C-grid cut across a corner of land | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-02](bug-ocean-02-stranded-at-fold-and-pole.md) | particles on a coast are stranded at a fold and near a pole | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-03](bug-ocean-03-rounded-into-the-sea-floor.md) | particles are rounded into the sea floor | wrong answer | `system/test_ocean_coasts.py` | fixed |
@@ -145,6 +160,15 @@ Worst class first. Each entry names its test in full.
 | [ocean-15](bug-ocean-15-gap-is-one-vast-cell.md) | a gap in a C-grid's longitudes is one vast cell | wrong answer | `system/test_ocean_files.py` | fixed |
 | [ocean-16](bug-ocean-16-negative-depths-with-nemo-w.md) | negative depths turn NEMO's w round | wrong answer | `system/test_ocean_files.py` | fixed |
 | [ocean-19](bug-ocean-19-region-seeds-in-small-holes.md) | a region puts seeds in a mesh's small holes | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-20](bug-ocean-20-rough-points-open-a-fold.md) | rough points open a fold | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-21](bug-ocean-21-half-blank-points-at-a-fold.md) | a fold whose repeated points are blank is a slit | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-22](bug-ocean-22-point-on-the-pole-has-no-east.md) | a map's point on the pole gets an east that the file never gave | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-23](bug-ocean-23-pole-on-a-fold.md) | joining a fold turns the wind at a pole that lies on it | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-24](bug-ocean-24-pole-that-moves-nothing-scrambles-a-row.md) | a rotated pole that moves nothing scrambles the row at the true one | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-26](bug-ocean-26-slit-at-a-repeated-row.md) | a last row that nearly repeats the first leaves a slit | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-27](bug-ocean-27-tripolar-grid-on-its-side.md) | a tripolar grid on its side is traced with x and y exchanged | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-29](bug-ocean-29-gap-at-high-latitudes.md) | at high latitudes, a gap in a C-grid's longitudes is still one cell | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-30](bug-ocean-30-two-gaps-hide-each-other.md) | two gaps in an axis hide each other | wrong answer | `system/test_files_refused.py` | fixed |
 | [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
 | [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -163,11 +187,24 @@ Worst class first. Each entry names its test in full.
 | [python-30](bug-python-30-ice-taken-for-the-current.md) | the drift of ice or waves is taken for a current of unknown name | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-31](bug-python-31-corners-of-the-language.md) | some integers are rounded, a list's own indexing is lost, and deep code has no clear refusal | wrong answer | `system/test_python_language.py` | fixed |
 | [python-32](bug-python-32-rounded-parameter.md) | a job file's whole parameter above 2^53 is rounded | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-34](bug-python-34-marks-that-xarray-leaves.md) | a Dataset's missing values are traced as wind if xarray does not mask them | wrong answer | `system/test_datasets.py` | fixed |
+| [python-35](bug-python-35-packed-dataset-without-its-file.md) | a packed Dataset's invalid values are traced if its file has gone | wrong answer | `system/test_datasets.py` | fixed |
+| [python-36](bug-python-36-calendar-shifts-a-dataset.md) | `calendar=` shifts a Dataset's times by days or months | wrong answer | `system/test_datasets.py` | fixed |
+| [python-37](bug-python-37-dates-among-the-scalars.md) | a physics reads a Dataset's dates and durations in other units than the file's | wrong answer | `system/test_datasets.py` | fixed |
+| [python-39](bug-python-39-recorded-dates-become-nat.md) | a recorded date beyond numpy's years becomes NaT | wrong answer | `system/test_python_results.py` | fixed |
+| [python-41](bug-python-41-record-a-step-away.md) | `Job.dataset(time=)` also gives records that are a step away | wrong answer | `system/test_python_results.py` | fixed |
+| [python-42](bug-python-42-wrapper-of-a-built-in-step.md) | a function that wraps `tw.rk4` takes the same branch for every particle | wrong answer | `system/test_python_language.py` | fixed |
+| [python-43](bug-python-43-debug-rounds-a-starting-value.md) | `debug` rounds a whole starting value above 2^53 | wrong answer | `system/test_python_language.py` | fixed |
+| [python-44](bug-python-44-change-within-a-parameter.md) | a change within a parameter stays for later runs | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-45](bug-python-45-column-in-capitals.md) | a column of seeds such as `Mass` is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-46](bug-python-46-ice-and-other-spellings.md) | the drift of ice is still taken for a current in `meters per second` | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-47](bug-python-47-containers-of-the-users-own.md) | a named tuple's `count`, and a container's own `in`, differ from Python's | wrong answer | `system/test_python_language.py` | fixed |
+| [python-48](bug-python-48-labels-of-a-table-and-an-array.md) | seeds in a table get each other's values from an xarray array | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
-| [science-02](bug-science-02-seed-runs-again-when-going-on.md) | going on seeds the old particles again, also python-03 | wrong answer | `system/test_going_on.py` | fixed |
-| [science-03](bug-science-03-renamed-variables-lost-when-going-on.md) | going on from an export loses the variables that it renamed, also python-12 | wrong answer | `system/test_going_on.py` | fixed |
+| [science-02](bug-science-02-seed-runs-again-when-going-on.md) | going on seeds the old particles again (also python-03) | wrong answer | `system/test_going_on.py` | fixed |
+| [science-03](bug-science-03-renamed-variables-lost-when-going-on.md) | going on from an export loses the variables that it renamed (also python-12) | wrong answer | `system/test_going_on.py` | fixed |
 | [science-04](bug-science-04-seeds-above-the-top-hybrid-level.md) | a seed above the top hybrid level is accepted, and moved | wrong answer | `system/test_going_on.py` | fixed |
 | [science-05](bug-science-05-height-above-the-top-level.md) | a `height` above the top level is accepted, and the particle is mirrored | wrong answer | `system/test_going_on.py` | fixed |
 | [science-06](bug-science-06-diffusion-drifts-to-the-poles.md) | horizontal diffusion drifts to the poles | wrong answer | `system/test_well_mixed.py` | fixed |
@@ -175,15 +212,20 @@ Worst class first. Each entry names its test in full.
 | [science-08](bug-science-08-mixing-above-the-top-level.md) | convection mixes up to a cloud top that lies above the top level | wrong answer | `system/test_well_mixed.py` | fixed |
 | [science-09](bug-science-09-export-borrows-wrong-units.md) | an export labels a recorded wind with the wrong units | wrong answer | `system/test_export_safety.py` | fixed |
 | [science-10](bug-science-10-plot-adds-up-concentrations.md) | `plot` adds up the times and layers of a grid named "concentration" | wrong answer | `system/test_plot.py` | fixed |
-| [science-11](bug-science-11-naming-a-physics-drops-parameters.md) | `--set physics.name` drops the parameters, also python-28 | wrong answer | `system/test_nothing_ignored.py` | fixed |
+| [science-11](bug-science-11-naming-a-physics-drops-parameters.md) | `--set physics.name` drops the parameters (also python-28) | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [science-12](bug-science-12-keys-that-name-nothing.md) | keys that name nothing, and bad values, are ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [science-13](bug-science-13-parts-take-kilometres-for-metres.md) | `tw.atmosphere` takes kilometres for metres | wrong answer | `system/test_well_mixed.py` | fixed |
 | [science-14](bug-science-14-seed-rows-taken-for-comments.md) | a seed row whose first cell begins with `#` is skipped | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [science-18](bug-science-18-going-on-from-a-part-renumbers.md) | going on from an export made with `--ids` renumbers the particles | wrong answer | `system/test_going_on.py` | fixed |
 | [science-19](bug-science-19-large-integers-rounded-when-going-on.md) | whole numbers above 2^53 are rounded when a job goes on | wrong answer | `system/test_going_on.py` | fixed |
 | [science-24](bug-science-24-set-false-is-true.md) | `--set physics.parameters.decays=False` switches it on | wrong answer | `system/test_nothing_ignored.py` | fixed |
-| [science-25](bug-science-25-python-rounds-integers.md) | Python rounds large whole numbers, also python-17 | wrong answer | `system/test_python_results.py` | fixed |
+| [science-25](bug-science-25-python-rounds-integers.md) | Python rounds large whole numbers (also python-17) | wrong answer | `system/test_python_results.py` | fixed |
 | [science-26](bug-science-26-gap-hides-a-height.md) | a release whose height a gap hides starts at a random level | wrong answer | `system/test_going_on.py` | fixed |
+| [science-28](bug-science-28-own-walk-drifts-to-the-poles.md) | a user's own random walk drifts to the poles | wrong answer | `system/test_well_mixed.py` | fixed |
+| [science-29](bug-science-29-long-vertical-jumps-unmix-the-air.md) | vertical jumps of kilometres unmix the air | wrong answer | `system/test_well_mixed.py` | fixed |
+| [science-33](bug-science-33-export-saved-again-is-misread.md) | going on from an export that was saved again misreads it | wrong answer | `system/test_going_on.py` | fixed |
+| [science-34](bug-science-34-seed-file-rounds-whole-numbers.md) | a seed file's whole numbers above 2^53 are rounded | wrong answer | `system/test_going_on.py` | fixed |
+| [science-35](bug-science-35-grid-by-a-recorded-z.md) | a grid by a recorded `z` has the units of the field's levels | wrong answer | `system/test_export_safety.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
 | [guest-05](bug-guest-05-what-a-reader-may-send.md) | a reader can grow a node by gigabytes, and forge its log | security | `unit/platform/network_test.cpp` | fixed |
@@ -192,10 +234,13 @@ Worst class first. Each entry names its test in full.
 | [guest-11](bug-guest-11-one-message-takes-a-gigabyte.md) | one message from a reader or a physics fills a gigabyte | security | `system/test_workers.py` | fixed |
 | [guest-12](bug-guest-12-bucket-name-picks-the-host.md) | a bucket's name sends the AWS key id and token to any host | security | `system/test_absence.py` | fixed |
 | [guest-21](bug-guest-21-any-user-can-hold-a-lock.md) | any local user can hold a cluster's locks | security | `system/test_folders.py` | fixed |
+| [guest-24](bug-guest-24-code-beside-a-copied-program.md) | a program in `/tmp` runs what a stranger has put beside it | security | `system/test_installation.py` | fixed |
+| [guest-25](bug-guest-25-a-strangers-lock.md) | a user who once opened a folder can still hold its lock | security | `system/test_folders.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
 | [core-05](bug-core-05-grid-with-many-shards.md) | a job with a grid deadlocks at 1,024 shards a node | hang or crash | `sim/stories/headway_test.cpp` | fixed |
+| [core-13](bug-core-13-a-recount-seeds-a-whole-shard.md) | a recount's slow `seed` keeps other jobs waiting | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
@@ -205,14 +250,20 @@ Worst class first. Each entry names its test in full.
 | [durable-23](bug-durable-23-full-etcd.md) | a full etcd never recovers | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-24](bug-durable-24-survey-round-a-cut.md) | with one cut link the cluster does not come back from a power cut | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-25](bug-durable-25-name-server-away.md) | a name server that is away at start ends the node for good | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-30](bug-durable-30-shards-that-share-a-hash.md) | lost shards that share a hash are not traced again | hang or crash | `unit/control/catalog_test.cpp` | open |
-| [durable-31](bug-durable-31-greatest-log-at-the-end-of-a-row.md) | five members do not come back if the greatest log is linked to only one other | hang or crash | `faults/test_harmed_members.py` | open |
+| [durable-30](bug-durable-30-shards-that-share-a-hash.md) | lost shards that share a hash are not traced again | hang or crash | `unit/control/catalog_test.cpp` | fixed |
+| [durable-31](bug-durable-31-greatest-log-at-the-end-of-a-row.md) | five members do not come back if the greatest log is linked to only one other | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-32](bug-durable-32-surveys-of-long-logs.md) | five members with long logs never finish comparing them | hang or crash | `system/test_etcd_members.py` | fixed |
+| [durable-38](bug-durable-38-names-that-are-slow-to-look-up.md) | retired nodes whose names are slow to look up stop the cluster at its next fault | hang or crash | `unit/platform/resolve_test.cpp` | fixed |
+| [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
+| [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
 | [guest-03](bug-guest-03-workers-of-ended-threads.md) | `tw.trace` fails a sound physics on a machine with many cores | hang or crash | `unit/physics/bits_test.cpp` | fixed |
 | [guest-13](bug-guest-13-a-node-without-workers.md) | one node that cannot keep a worker stops the job, with no reason | hang or crash | `system/test_workers.py` | fixed |
 | [guest-17](bug-guest-17-forged-columns.md) | a forged column makes `export` abort | hang or crash | `unit/physics/bad_physics_test.cpp` | fixed |
+| [guest-26](bug-guest-26-crashes-and-wall-clocks.md) | a job crashes every node if their clocks disagree | hang or crash | `system/test_crashes.py` | fixed |
+| [guest-27](bug-guest-27-last-words-of-a-removed-program.md) | a job crashes every node if the program has been removed | hang or crash | `system/test_crashes.py` | fixed |
 | [ocean-18](bug-ocean-18-large-mesh-of-axes.md) | a very large mesh crashes the command | hang or crash | `system/test_ocean_files.py` | fixed |
+| [promises-13](bug-promises-13-a-living-member-is-forgotten.md) | a node that is out of descriptors takes its living member of etcd for gone | hang or crash | `system/test_etcd_members.py` | fixed |
 | [python-18](bug-python-18-seeding-outlives-delete.md) | a Python `seed` keeps every thread after `delete` | hang or crash | `system/test_python_processes.py` | fixed |
 | [python-19](bug-python-19-trace-from-threads.md) | `tw.trace` from several threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
 | [python-20](bug-python-20-dataset-in-threads.md) | a job's dataset in dask's threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
@@ -220,9 +271,12 @@ Worst class first. Each entry names its test in full.
 | [races-02](bug-races-02-hung-reads-stop-all-jobs.md) | hung reads of a few jobs stop all reading on a node | hang or crash | `unit/supply/sharing_test.cpp` | fixed |
 | [races-03](bug-races-03-a-limit-on-threads.md) | one job aborts every node that has a limit on threads | hang or crash | `system/test_workers.py` | fixed |
 | [scale-01](bug-scale-01-crowded-machine.md) | with many nodes to a core, coordinators depose each other and the job all but stops | hang or crash | `unit/control/crowd_test.cpp` | fixed |
+| [scale-03](bug-scale-03-a-hung-coordinators-last-words.md) | a coordinator that hangs in a crowd is borne long after the crowd has gone | hang or crash | `unit/control/crowd_test.cpp` | fixed |
 | [science-16](bug-science-16-values-naming-a-coordinate-crash.md) | `particles.values` that names a coordinate crashes the client | hang or crash | `system/test_nothing_ignored.py` | fixed |
 | [science-17](bug-science-17-full-disk-crashes-a-netcdf-export.md) | a NetCDF export onto a full disk ends in SIGSEGV | hang or crash | `system/test_export_safety.py` | fixed |
 | [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
+| [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
+| [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
 | [core-06](bug-core-06-recount-memory.md) | a recount ignores `--particle-memory` | other promise | `sim/stories/headway_test.cpp` | fixed |
 | [core-07](bug-core-07-many-legs.md) | nothing bounds the number of legs | other promise | `unit/job/job_file_test.cpp` | fixed |
 | [core-08](bug-core-08-sum-shard-memory.md) | sum shards take several times their stated memory | other promise | `system/test_memory.py` | fixed |
@@ -230,27 +284,49 @@ Worst class first. Each entry names its test in full.
 | [core-10](bug-core-10-spread-overflows.md) | the spread overflows or vanishes for legal weights | other promise | `system/test_grids.py` | fixed |
 | [core-11](bug-core-11-hung-mesh-gives-no-reason.md) | a filesystem that hangs under a mesh gives no reason | other promise | `system/test_ocean_bits.py` | fixed |
 | [core-12](bug-core-12-long-pause.md) | a long pause releases particles again and again | other promise | `sim/stories/headway_test.cpp` | fixed |
+| [core-14](bug-core-14-locations-outgrow-a-frame.md) | a job with a million scattered copies cannot be located | other promise | `unit/control/catalog_test.cpp` | fixed |
 | [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
 | [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |
+| [durable-34](bug-durable-34-figures-of-a-cancelled-job.md) | a job that is cancelled while a holder is away shows too little for good | other promise | `unit/control/deeds_test.cpp` | fixed |
+| [durable-35](bug-durable-35-slurm-and-wind-without-a-stamp.md) | Slurm's script never traces wind from a server that gives no stamp | other promise | `system/test_slurm.py` | fixed |
+| [durable-36](bug-durable-36-slurm-and-a-job-that-is-gone.md) | Slurm's script cannot trace a job file again once its job is gone | other promise | `system/test_slurm.py` | fixed |
+| [durable-37](bug-durable-37-a-paused-job-holds-back-third-copies.md) | one paused job keeps every done job from its third copy | other promise | `unit/control/deeds_test.cpp` | fixed |
+| [durable-39](bug-durable-39-a-link-that-leads-nowhere.md) | one dangling link in a data folder takes the node out | other promise | `unit/platform/disk_test.cpp` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |
 | [files-13](bug-files-13-sparse-netcdf4-called-damaged.md) | a sound, sparse NetCDF-4 file is called damaged | other promise | `system/test_files_meaning.py` | fixed |
 | [files-14](bug-files-14-excuse-taken-for-a-change.md) | an excuse that is not a web page fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
 | [files-16](bug-files-16-hung-mesh-gives-no-reason.md) | a job whose mesh lies on a store that hangs gives no reason | other promise | `system/test_kept_wind.py` | fixed |
+| [files-24](bug-files-24-picture-or-redirect-taken-for-a-change.md) | a picture, or a redirect to a plain file, fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
+| [files-25](bug-files-25-wrong-clock-blamed-on-keys.md) | a wrong clock is blamed on the AWS keys | other promise | `system/test_absence.py` | fixed |
+| [files-26](bug-files-26-newer-hdf5-called-damaged.md) | a sound file in a newer format of HDF5 is called damaged | other promise | `system/test_files_meaning.py` | fixed |
+| [files-27](bug-files-27-sound-braces-refused.md) | braces that name other spellings or other variables are refused | other promise | `system/test_absence.py` | fixed |
 | [guest-07](bug-guest-07-exists-and-perror.md) | `std::filesystem::exists` and `perror` fail a job | other promise | `unit/physics/guest_test.cpp` | fixed |
 | [guest-14](bug-guest-14-a-node-without-seccomp.md) | a node without seccomp fails the job | other promise | `system/test_workers.py` | fixed |
 | [guest-18](bug-guest-18-a-mode-left-on.md) | a float mode left on after a fill value fails another particle | other promise | `unit/physics/guest_test.cpp` | fixed |
 | [guest-20](bug-guest-20-a-trial-that-meets-a-fill-value.md) | a first step that meets a fill value is not forgiven | other promise | `system/test_workers.py` | fixed |
+| [guest-28](bug-guest-28-a-library-being-replaced.md) | a sound file is called damaged while a library is being replaced | other promise | `system/test_installation.py` | fixed |
+| [guest-29](bug-guest-29-a-helper-named-seed.md) | a `final` physics with a helper named `seed` or `record` is refused | other promise | `system/test_compiling.py` | fixed |
+| [guest-30](bug-guest-30-many-columns-of-seeds.md) | seeds with over 32 columns are refused | other promise | `system/test_trace_arguments.py` | fixed |
 | [ocean-14](bug-ocean-14-zarr-mesh-away.md) | a Zarr mesh that is out of reach fails its job | other promise | `system/test_ocean_bits.py` | fixed |
 | [ocean-17](bug-ocean-17-sound-jobs-refused.md) | three sound jobs on meshes are refused | other promise | `system/test_ocean_files.py` | fixed |
+| [ocean-25](bug-ocean-25-seam-along-y-refused.md) | a seam along y that lacks its last cells is refused | other promise | `system/test_ocean_seams.py` | fixed |
+| [ocean-28](bug-ocean-28-plain-lon-beside-a-pole-refused.md) | `lon` beside a rotated pole is refused where there is no doubt | other promise | `system/test_ocean_files.py` | fixed |
 | [python-22](bug-python-22-named-temperature.md) | a Dataset's named temperature is dropped | other promise | `system/test_trace_arguments.py` | fixed |
 | [python-23](bug-python-23-wait-outlives-python.md) | `wait` outlives a killed Python | other promise | `system/test_python_processes.py` | fixed |
 | [python-24](bug-python-24-false-warning.md) | parameters that are used draw a warning that they are not | other promise | `system/test_trace_arguments.py` | fixed |
 | [python-26](bug-python-26-untaken-branches.md) | branches that are not taken count against the limit on work | other promise | `unit/physics/program_test.cpp` | fixed |
 | [python-27](bug-python-27-dropped-seeds.md) | the list of dropped seeds is lost | other promise | `system/test_trace_arguments.py` | fixed |
 | [python-29](bug-python-29-interrupted-submit.md) | an interrupt during `tw.trace`'s submit leaves the job running | other promise | `system/test_python_processes.py` | fixed |
+| [python-38](bug-python-38-attributes-of-a-dataset.md) | a Dataset with an attribute such as `None` cannot be traced | other promise | `system/test_datasets.py` | fixed |
+| [python-40](bug-python-40-going-on-in-a-model-calendar.md) | a padded result in a model calendar cannot be continued | other promise | `system/test_python_results.py` | fixed |
 | [races-05](bug-races-05-cache-takes-the-last-inodes.md) | the disk cache takes the last inodes | other promise | `system/test_kept_wind.py` | fixed |
+| [scale-02](bug-scale-02-every-chunk-lists-the-disk.md) | each chunk costs a node as much as listing all that it holds | other promise | `unit/control/jobs_test.cpp` | fixed |
 | [science-21](bug-science-21-many-releases-cannot-be-submitted.md) | a job with 14,000 releases cannot be submitted | other promise | `system/test_going_on.py` | fixed |
 | [science-27](bug-science-27-short-runs-on-dated-files.md) | a short run on dated files is refused as no whole number of steps | other promise | `system/test_nothing_ignored.py` | fixed |
+| [science-30](bug-science-30-killed-export-on-nfs-leaves-no-store.md) | on NFS, an export that is killed as it replaces a store leaves none | other promise | `system/test_export_safety.py` | fixed |
+| [science-31](bug-science-31-half-the-rows-can-go-on.md) | only half of the promised 67 million trajectories can go on | other promise | `unit/control/jobs_test.cpp` | fixed |
+| [science-32](bug-science-32-first-particles-of-each-member-refused.md) | the first particles of each member cannot go on | other promise | `system/test_going_on.py` | fixed |
+| [science-36](bug-science-36-metres-above-ground-refused.md) | a boundary layer in "m AGL" is refused | other promise | `system/test_well_mixed.py` | fixed |

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/sim/stories/headway_test.cpp::ALegOfOverAnHourIsSteppedOnce`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** With legs of 5,000 s and no records, a job of 5.6 hours had stored nothing after 24.
 

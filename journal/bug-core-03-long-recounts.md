@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/sim/stories/headway_test.cpp::ALongRecountIsLeftToFinish`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** With a grid, legs of 5,000 s and one node lost, leg 0 was recounted 16 times in 24 hours.
 

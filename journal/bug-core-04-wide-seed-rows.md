@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_memory.py::test_a_shard_of_wide_seed_rows_is_cut_to_fit_an_order`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** A job that went on from one with 240 variables stayed `running` with no step, and held up later jobs with seed files. durable-16, science-15 and promises-10 have the same cause.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/sim/stories/headway_test.cpp::AJobWithAGridEndsThoughItsShardsMustWaitForHomes`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** 2,046 shards and 4 sum shards on two nodes stopped for good at leg 24. promises-09 has the same cause.
 

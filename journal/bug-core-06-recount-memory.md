@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/sim/stories/headway_test.cpp::ARecountIsOrderedInWavesThatFitTheParticleMemory`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** One kill took a node with 16 MiB for particles to 336 MiB, and each leg was counted four times. promises-08 has the same cause.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/job/job_file_test.cpp::LengthensLegsThatWouldBeTooMany`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** 20 million steps with `leg_steps = 1` took 1,141 MiB on a node.
 

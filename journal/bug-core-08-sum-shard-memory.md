@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_memory.py::test_full_sum_shards_stay_within_their_memory`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** With a grid of 1,900² cells, a node with two sum shards took over 320 MiB, where 245 are allowed.
 

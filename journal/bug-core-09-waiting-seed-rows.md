@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_memory.py::test_shards_that_wait_for_room_do_not_all_hold_their_seed_rows`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** Eight million rows took nodes with 16 MiB for particles to 270 MiB.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_grids.py::test_the_spread_is_scaled_exactly_with_weights_whose_squares_no_double_holds`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** With weights of 1e160 a grid could not be exported, and with 1e-170 its spread was 0.
 

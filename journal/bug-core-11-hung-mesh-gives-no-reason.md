@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_ocean_bits.py::test_a_filesystem_that_hangs_under_the_mesh_pauses_the_job`
+- Found by: the independent review of the data path in 0.4.0
 
 **How it showed.** The job stood still as `running`, where a hung file of wind pauses it and is named.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/sim/stories/headway_test.cpp::ALongPauseReleasesNothingAgain`
+- Found by: an independent review, by reading
 
 **How it showed.** An independent review suspected it by reading, and the story shows it.
 

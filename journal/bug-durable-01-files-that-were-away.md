@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/unit/store/recovery_test.cpp`, `Scrub.FilesThatWereAwayAreKeptAndCountAgain`; `tests/faults/test_soak.py::test_files_that_come_and_go_under_load`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** A done job's files were moved away for 8 s and put back. At the next write of any job, every node unlinked them.
 

@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_another_clusters_folder_is_refused`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** After a power cut one node started on its folder from an earlier cluster. Its term was the highest,
 so the others copied it.

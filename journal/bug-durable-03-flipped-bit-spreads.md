@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_a_damaged_leader_is_not_copied_but_replaced`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** Each restart copied the leader's file, damage and all, and removed a sound copy. In the end no job
 could be read. promises-04 has the same cause.

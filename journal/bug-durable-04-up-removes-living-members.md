@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_up_and_down_find_processes_that_have_no_pid_files`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** With the pid files of a running cluster gone, `up` removed all three voters, and etcd never started
 again. `down` removed pid files that it could not match, and exited 0.

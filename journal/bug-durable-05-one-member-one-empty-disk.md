@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/unit/control/deeds_test.cpp`, `Deeds.NodesThatStayUpGiveANewOrOlderRegistryAllThatItLacks`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** Of two nodes, the one that ran etcd came back with an empty disk. It founded a new registry, and the done job on the other node was denied.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/unit/control/deeds_test.cpp`, `Deeds.NodesThatStayUpGiveANewOrOlderRegistryAllThatItLacks` and `Deeds.EveryJobThatWasDoneOutlastsRandomLosses`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** etcd started from an older log. Nodes that had stayed up took the lead in turn, and each ignored its own election (also promises-12).
 

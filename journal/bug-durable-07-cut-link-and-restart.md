@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/faults/test_harmed_members.py::test_a_restart_beside_a_cut_link_does_not_end_the_quorum`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** Two running members could not reach each other, and the third, which reached both, was never started.
 

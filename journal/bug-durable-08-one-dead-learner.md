@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_of_five_one_that_is_lost_while_it_rejoins_keeps_no_other_out`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** A machine was lost while it rejoined. Each member that restarted gave up its seat and never got one,
 until the cluster was down. promises-01 has the same cause.

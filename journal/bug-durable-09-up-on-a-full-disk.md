@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/faults/test_harmed_members.py::test_up_starts_the_nodes_though_a_member_has_no_room`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** On a disk that results had filled, `up` failed after a minute, so no job could be read or deleted.
 

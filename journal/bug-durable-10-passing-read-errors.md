@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/unit/store/recovery_test.cpp`, `Scrub.ChunksThatCouldNotBeReadCountAgainOnceTheyCan`; `tests/faults/test_soak.py::test_files_that_come_and_go_under_load`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** After 7 s without descriptors, every node had dropped all its chunks until its next restart. A reader could cause that (guest-15).
 

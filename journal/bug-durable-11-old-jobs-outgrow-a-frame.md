@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/unit/control/deeds_test.cpp`, `History.NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** After 2,000 jobs that printed, each node that took the lead aborted on a frame of over 16 MiB, at every start.
 

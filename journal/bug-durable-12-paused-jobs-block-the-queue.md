@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/control/turns_test.cpp::JobsThatArePausedForTheirOwnInputHoldNoOtherUp`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** With eight jobs paused for a missing wind file, a ninth that needed none stayed `queued`. promises-07 has the same cause.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/faults/test_harmed_members.py::test_a_member_rejoins_on_a_disk_that_another_program_has_nearly_filled`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** With 50 MiB free a member voted, but after a restart it had neither a seat nor room for a copy.
 

@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_a_learner_with_the_greatest_log_does_not_cost_the_last_voter_its_own`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** Power failed during a rejoin, and the leader's disk was lost. The learner had one entry more than the
 last voter, which was started blank. promises-02 has the same cause.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_slurm.py::test_a_job_whose_file_or_physics_has_changed_is_traced_anew`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** With the same STATE and another job file, the output held the first job's trajectories, and the
 script exited 0.

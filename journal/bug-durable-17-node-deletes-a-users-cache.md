@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_a_node_leaves_a_users_files_in_a_folder_named_cache`, `DiskCacheTest.RemovesOnlyWhatItMade`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** `DATA/cache/thesis.txt` was gone once a node had started.
 

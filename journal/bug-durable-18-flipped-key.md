@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_up_replaces_a_member_that_has_a_damaged_key`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** A coordinator that happened to ask the damaged member said that there was no such job. promises-05
 has the same cause.

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/control/deeds_test.cpp`, `Deeds.ADefinitionIsServedWithoutTheRegistryAfterARestart`; `tests/system/test_deeds.py::test_a_done_job_is_read_without_etcd_after_a_restart`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** All nodes were up and held the chunks. With etcd stopped, `read` exited 1 for any job older than the last restart (also promises-03).
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/store/recovery_test.cpp`, `Recovery.AnUnmarkedChunkOnAFullDiskCanBeReadAndCopied`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** Power loss took each file's last mark. With full disks the intact chunks before it could not be read.
 

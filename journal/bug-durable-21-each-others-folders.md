@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_members_on_each_others_folders_say_so`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** With three folders moved round by one machine there was no quorum, and no word of why.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_a_member_that_is_paused_while_it_rejoins_is_promoted_later`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** It stayed a learner, while its node said that it voted.
 

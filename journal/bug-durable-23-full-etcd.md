@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_a_full_etcd_is_relieved`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** At its quota etcd took no write, not even `delete` or a new lead, and never would again.
 

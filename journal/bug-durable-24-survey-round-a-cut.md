@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/faults/test_harmed_members.py::test_logs_are_compared_round_a_cut_link`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** All nodes were up, and two waited for each other for good.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_a_node_that_cannot_look_up_its_name_may_be_started_again`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** The node exited 2, after which neither systemd nor trace.sbatch starts it again.
 

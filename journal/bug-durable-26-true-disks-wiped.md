@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_etcd_members.py::test_true_folders_outlast_a_start_on_empty_ones`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** Nodes that started once on empty folders founded a new etcd. Each true folder then "rejoined" it, and
 was removed.

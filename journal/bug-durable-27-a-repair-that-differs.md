@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/unit/control/deeds_test.cpp`, `Repair.ResultsThatComeOutDifferentlyAreNeverStoredAndDoneStands`; `tests/system/test_deeds.py::test_results_that_are_traced_again_from_changed_wind_are_not_served`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** A bit of the wind changed unseen, and the holders of a done job were paused. `read` gave other records with exit 0, and the job was then failed for good.
 

@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/unit/control/deeds_test.cpp`, `Deeds.*`; `tests/system/test_deeds.py::test_jobs_come_back_to_a_new_etcd_as_they_were`
+- Found by: the independent review of durability and etcd in 0.4.0
 
 **How it showed.** With the folders of all three members lost, `up` made a new registry, and said that there was no such job. Its chunks could be neither read nor freed.
 

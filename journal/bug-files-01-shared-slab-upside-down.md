@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/unit/supply/sharing_test.cpp::Sharing.RandomReadingsOfOneFileDoNotMix`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** Two jobs ran together on a file whose y descends, one as a map and one with `projection = "ignore"`. The second was `done` with mirrored winds. Same cause: core-01.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_absence.py::test_a_redirect_to_something_else_is_no_proof_that_a_chunk_is_absent`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** A few requests of `submit` were sent to `/maintenance/`, and the job was `done` with fill values for those chunks.
 

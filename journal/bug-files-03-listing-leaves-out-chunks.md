@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_absence.py::test_what_a_listing_leaves_out_is_asked_about`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** With `//`, `/./` or `/../` in the URL, the metadata was found and no chunk was. The job was `done` in a calm.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_a_slow_link_is_not_a_store_that_hangs`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** Behind a busy link, a job was paused for a store that "does not answer", and read the file up to seven times.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_absence.py::test_a_page_of_excuses_is_not_an_empty_folder`, `tests/system/test_absence.py::test_a_folder_that_is_away_is_not_passed_over`, `FileStore.APatternPassesOverNothingThatMayBeThere`, `tests/system/test_absence.py::test_braces_may_name_what_would_add_no_time_and_no_member`, `tests/system/test_absence.py::test_but_not_what_might`, `tests/system/test_absence.py::test_braces_may_offer_a_choice_of_meshes`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** A day's folder had no permission, was a dangling link, was answered by a page of excuses, or was named in braces and missing. The wind was interpolated across the hole.
 

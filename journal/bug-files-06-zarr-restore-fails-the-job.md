@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_a_zarr_store_that_is_being_put_back_pauses_the_job`, `Zarr.ADocumentThatIsOnItsWayBackIsAway`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** A job failed for good if a node looked while `.zattrs` was missing, or `.zarray` was still empty.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_so_does_a_large_chunk_with_time_last`, `Pieces.EachValueMayBeARunOfItsOwn`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** A node with 256 MiB for the field peaked at 948 MiB.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_a_file_that_is_chunked_for_time_series_stays_within_the_memory`, `Sharing.OfAPieceThatHoldsManyTimesOnlyThoseOfTheRunAreKept`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** With chunks of (8760, 1, 4, 4), no step was taken in ten minutes, no coordinator answered, and nodes held four times their memory.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_files_meaning.py::test_gribs_dates_and_steps_are_counted_in_the_jobs_calendar`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** With `calendar = "noleap"`, a run on 20 January had the winds of 8 January.
 

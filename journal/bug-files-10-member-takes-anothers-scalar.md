@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_files_meaning.py::test_only_the_controls_scalar_serves_other_members`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** Of two members, one lacked its temperature, and was traced with the other's.
 

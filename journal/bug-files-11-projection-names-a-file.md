@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/system/test_files_meaning.py::test_a_files_projection_cannot_name_another_file`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** A `grid_mapping` with `+init=/any/path:1`, `+file=` or `+model=` had that path opened.
 

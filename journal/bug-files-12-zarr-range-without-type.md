@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_files_meaning.py::test_a_range_of_unpacked_values_is_not_mistaken_in_zarr`, `tests/system/test_files_meaning.py::test_nor_is_it_mistaken_where_the_wind_is_mostly_calm`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** Shorts with `valid_range = -125.f, 160.f`, copied to Zarr, left every particle where it started.
 

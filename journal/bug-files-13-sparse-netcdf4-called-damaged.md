@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_files_meaning.py::test_a_large_netcdf4_file_with_many_chunks_unwritten_is_read`, `tests/system/test_files_meaning.py::test_a_chunk_that_a_damaged_index_hides_is_not_taken_for_unwritten`
+- Found by: the independent review of the reading of winds in 0.4.0
 
 **How it showed.** A file of 800,000 chunks, a quarter of them unwritten, was refused: "reading it never ends".
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_absence.py::test_an_excuse_with_an_etag_is_not_a_changed_object`, `tests/system/test_kept_wind.py::test_so_does_an_excuse_in_json_for_one_of_its_documents`
+- Found by: an independent review, by reading
 
 **How it showed.** An independent review suspected it. One answer of plain text or JSON, with status 200 and an ETag, failed the job.
 

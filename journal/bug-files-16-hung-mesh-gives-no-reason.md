@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_a_mesh_whose_store_hangs_pauses_the_job`
+- Found by: a developer, while mending files-04
 
 **How it showed.** While mending files-04. A job on a mesh stayed `running` when its store hung, where one on a plain grid paused and said why.
 

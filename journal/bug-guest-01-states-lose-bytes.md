@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/unit/physics/state_test.cpp::State.OfAnyLayoutKeepsEveryNumber`, `tests/unit/physics/state_test.cpp::State.ThatDiffersBetweenRunsIsNoticedWhateverItsPadding`, `tests/unit/physics/state_test.cpp::State.MayHaveAnythingInTheSpareBytesOfALongDouble`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** With `struct { struct { double mass; int number; } bins[8]; bool wet; double age; }`, the first mass became 7.6e-322, in
 `reference` and on a cluster, with exit 0.

@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_nothing_is_taken_from_the_current_folder`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** An `importlib.py` in the current folder was run, as the caller.
 

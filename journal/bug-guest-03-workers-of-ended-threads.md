@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/unit/physics/bits_test.cpp::Reference.LosesNothingWithTheWorkersOfThreadsThatHaveEnded`, `tests/system/test_workers.py::test_threads_take_turns_with_the_workers_that_they_can_have`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** `reference --threads 64` on an ensemble exited 1, with "the physics' worker keeps being killed".
 

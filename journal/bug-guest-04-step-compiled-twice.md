@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/unit/physics/bits_test.cpp::Bits.DoNotDependOnWhatTheCompilerInlines`, `tests/unit/physics/bits_test.cpp::Bits.OfWideVectorsThatArePassedToAFunction`, `tests/system/test_compiling.py::test_a_grid_sums_the_very_values_that_are_recorded`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** A function with `std::pow` on floats gave 517 of 2,000 trajectories other bits on a cluster. A physics that passed
 32-byte vectors crashed there (guest-10, the same cause).

@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/unit/platform/network_test.cpp::RealNetwork.AReadersLongFrameIsCutShort`, `tests/unit/platform/network_test.cpp::RealNetwork.AReadersHelloCannotForgeALog`, `tests/unit/platform/network_test.cpp::RealNetwork.ReadersGetAQuarterOfTheDescriptorsAndLittleMemory`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** 48 frames with long names left a node 721 MiB larger. A long version went into the log whole. A reader could also take
 all of a node's descriptors (as in guest-15).

@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/unit/physics/guest_test.cpp::Guest.CannotHoldMoreMemoryByMakingItReadOnly`, `tests/unit/physics/guest_test.cpp::Guest.IsWeighedWhileItSeemsIdle`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** A physics filled 256 MiB, made it read-only, and went on like that past 3 GiB.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/physics/guest_test.cpp::Guest.MayAskWhetherAFileExistsAndPrintAnError`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** Both failed a job with a forbidden system call, though a physics may print, and ask whether a file exists.
 

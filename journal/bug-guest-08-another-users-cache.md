@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/system/test_compiling.py::test_what_another_user_could_have_written_is_not_used`, `tests/system/test_compiling.py::test_the_cache_is_private_and_an_entry_is_of_no_use_under_another_name`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** With `XDG_CACHE_HOME` in a folder open to all, another user swapped an entry, and `reference` ran that code.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_compiling.py::test_a_header_that_is_saved_meanwhile_does_not_reach_the_cache`, `tests/system/test_compiling.py::test_a_caller_that_ignores_its_children_hears_of_a_mistake`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** A header changed from 3 to 4 just after the preprocessor's pass. Every later job with 3 recorded 4.
 

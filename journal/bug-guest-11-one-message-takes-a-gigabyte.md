@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/system/test_workers.py::test_a_forged_answer_takes_little_of_a_nodes_memory`, `tests/unit/platform/network_test.cpp::RealNetwork.AReadersLongFrameIsCutShort`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** A message of 16 MiB took a node to 926 MiB from a reader, and to 1,201 MiB from a worker.
 

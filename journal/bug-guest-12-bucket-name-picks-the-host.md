@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/system/test_absence.py::test_a_buckets_name_cannot_lead_to_another_host`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** `s3://127%2e0%2e0%2e1:PORT#/w.nc` sent a signed request to that host.
 

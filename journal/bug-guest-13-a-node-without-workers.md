@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_workers.py::test_one_node_finishes_what_the_others_cannot_step`, `tests/system/test_workers.py::test_a_job_that_no_node_can_step_pauses_and_resumes`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** With the workers of one node in four killed as they started, the job stayed `running` for good, with no reason and
 nothing in a log.

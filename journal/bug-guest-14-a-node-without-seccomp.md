@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_workers.py::test_nodes_without_seccomp_pause_a_job_until_another_joins`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** One such node in three failed the job.
 

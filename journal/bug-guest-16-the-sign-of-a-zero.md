@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/unit/physics/bits_test.cpp::Bits.OfAZeroAtTheStartOfAnUnevenAxis`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** At x = -0.0, on an uneven axis that begins at 0, with -0.0 in the file, a cluster recorded -0 and `reference` 0.
 

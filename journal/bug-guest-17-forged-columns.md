@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/unit/physics/bad_physics_test.cpp::Submission.RefusesColumnsThatNoRecordCouldHave`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** A physics changed its column's type to 7. The job was done, and `export` aborted.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/unit/physics/bad_physics_test.cpp::Submission.RefusesTheSameMistakesInAFinalType`
+- Found by: the independent review of C++ physics and security in 0.4.0
 
 **How it showed.** In `struct Smoke final`, a `seed` without `const` was passed over, with exit 0.
 

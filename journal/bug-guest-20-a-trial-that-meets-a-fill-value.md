@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_workers.py::test_a_first_step_that_meets_a_fill_value_is_forgiven_too`
+- Found by: the work on 0.5.0; it was not recorded whether by a developer or a review
 
 **How it showed.** Particle 0's first step met a fill value, and then crashed on the nodes but not at `submit`. The job failed.
 

@@ -3,6 +3,7 @@
 - Class: security
 - State: fixed
 - Test: `tests/system/test_folders.py::test_no_other_user_can_open_a_folder_to_take_its_lock`, `tests/system/test_folders.py::test_a_folder_that_the_user_made_is_closed_too`
+- Found by: the work on 0.5.0; it was not recorded whether by a developer or a review
 
 **How it showed.** By reading: whoever can open a folder can lock it, and so keep `up`, `node` and `down` waiting.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_compiling.py::test_a_private_seed_of_a_final_type_is_refused`, `tests/unit/physics/bad_physics_test.cpp::Submission.RefusesTheSameMistakesInAFinalType`
+- Found by: a developer, while mending guest-19
 
 **How it showed.** While mending guest-19. With `class Smoke final`, whose `step` is public and whose `seed` is not, every State stays zero,
 and the job exits 0. Without `final` it is refused.

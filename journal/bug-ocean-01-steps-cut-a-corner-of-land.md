@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_coasts.py::test_random_coasts`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** In an eddy with no divergence and steps of a fifth of a cell, 13 to 40 of 10,000 particles ended inside an island, and stayed there
 as `reached_end`.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_coasts.py::test_sliding_keeps_its_speed_over_a_fold_and_near_a_pole`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** Of 200 particles that slid along a coast, 110 were put ashore at a fold, and all 200 within 5° of either pole.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_coasts.py::test_sliding_along_the_sea_floor`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** With w dt / dz over 0.5, particles went 4 to 8 km instead of 86.4, and ended at the floor's z. In cells of half a metre they stuck
 on coasts too.

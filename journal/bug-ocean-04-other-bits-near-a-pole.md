@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_bits.py::test_the_same_bits_where_a_polar_position_is_in_a_plain_cell`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** On a polar stereographic grid, 11 of 500 trajectories differed from `reference`. A physics that went over the pole had latitudes of
 103.9 recorded. With the review's trial fix, a mesh of very long cells still gave three digests.

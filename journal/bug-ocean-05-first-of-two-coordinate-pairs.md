@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_two_pairs_of_coordinates`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** POP's `UVEL`, written by xarray with `coordinates = "TLAT TLONG ULAT ULONG"`, was put on the T points, up to 33 km wrong.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_each_variable_is_held_to_the_mesh`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** A V file cut one column off gave 3.7 km of error with exit 0. With wide cells, even u passed when the mesh was a row off.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_nominal_axes_are_not_taken_for_true_ones`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** All of 200 Arctic paths were wrong, by up to 582 km, when `geolon_c` and `geolat_c` were in another file.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_placeholders_on_land_do_not_cover_the_sea`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** A row of corners that held the grid's first point made long land cells over the sea, in which 96 of 2,000 particles stopped. ROMS's
 blank tiles and NEMO's blank halo columns did the like.

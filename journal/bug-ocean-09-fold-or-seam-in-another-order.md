@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_a_seam_and_a_fold_in_any_order`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** On a tripolar A-grid stored from north to south, or as (i, j), particles ended as `left_domain` in mid-ocean. python-25 is the
 same, after `Dataset.transpose()`.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_an_empty_copy_at_the_fold`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** Where the repeated half of the fold's row had fill values, particles were held up by as much as 420 km, or ended as `missing_data`
 on an A-grid.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_a_pole_that_regridding_left_behind_rotates_nothing`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** Regridded output that kept its `rotated_pole` was moved from 20-129 E to 76-193 E, with exit 0.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_nemos_w_is_upward_in_every_file`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** If only some files gave w a `standard_name`, a particle sank in an upward current.
 

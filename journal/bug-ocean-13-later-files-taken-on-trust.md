@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_later_files_are_held_to_the_first`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** Winds along the grid in the first file and eastward in the rest gave 716 km of error. CROCO's files of another region gave 23 km.
 

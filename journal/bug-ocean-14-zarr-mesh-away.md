@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_ocean_bits.py::test_a_zarr_mesh_that_is_away_pauses_the_job`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** Nodes that started while the store, or one chunk of `glamf`, was away failed the job for good.
 

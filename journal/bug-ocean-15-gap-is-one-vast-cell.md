@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_a_gap_in_the_longitudes_is_no_cell`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** With files that had 0-100 and 250-359 E, a particle was traced to 179 E.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_negative_depths_are_refused_beside_an_unnamed_w`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** From -50, an upward current took a particle to -75.9.
 

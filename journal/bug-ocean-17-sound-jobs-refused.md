@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_seeds_at_the_outermost_points`
+- Found by: the independent review of meshes in 0.4.0
 
 **How it showed.** Seeds at a mesh's own edge points were outside the grid. A scalar with no levels was refused beside currents with one. A global
 C-grid of 72 columns was called tripolar.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_ocean_files.py::test_a_region_puts_no_seed_in_a_small_hole`
+- Found by: the work on 0.5.0; it was not recorded whether by a developer or a review
 
 **How it showed.** On a mesh with scattered missing points, a `region` was accepted, and some of its particles began in no cell. They took one step in
 the wind of some cell nearby, and most ended as `left_domain`.

@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/unit/control/deeds_test.cpp`, `Repair.AJobThatIsNotBeingTracedKeepsTwoCopiesOfWhatItStored`
+- Found by: the independent review of the promises, under faults in 0.4.0
 
 **How it showed.** Four disks were replaced one at a time. A cancelled job lost all its records, and `stored_until` still said that they were stored twice.
 

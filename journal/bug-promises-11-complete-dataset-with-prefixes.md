@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_results.py::test_no_page_of_a_complete_dataset_may_be_a_prefix`
+- Found by: the independent review of the promises, under faults in 0.4.0
 
 **How it showed.** `job.dataset(partial=True)` of a done job, loaded when the client reached only a node that never heard of the end, had
 none of its 63,000 records.

@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_a_failures_text_is_cut_short`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** A program whose `fail` had a text of 2 MB left its job paused for ever. With 5.5 MB, two of three nodes aborted, and did
 so again at each `up`.

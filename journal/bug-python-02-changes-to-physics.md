@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_changes_reach_a_python_physics`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `tw.trace(f, ..., changes={"physics.parameters.k": 5.0})` traced with the default. `physics.name` and unknown keys
 vanished too.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_limits_that_no_longer_describe_a_datasets_values_are_not_applied`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** After `fillna`, `where`, `astype` or `t - 273.15`, every particle ended at once as `missing_data`. A time with
 `valid_min` was refused.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_the_vertical_wind_is_found_in_any_file`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** With w in `data_0.nc`, and u and v in `data_1.nc`, particles kept their level. So too if w's entry had braces, or was a
 URL.

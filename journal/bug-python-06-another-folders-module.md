@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_a_physics_file_gets_its_own_neighbours`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `tw.trace("low/physics.py")` and then `tw.trace("high/physics.py")` both used low's `settings.py`.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_results.py::test_every_form_of_a_moment_selects_its_record`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `time="2020-01-02T12"` gave midnight, and a mask as `trajectory` gave trajectories 0 and 1. Records 0.01 s apart could be
 missed.

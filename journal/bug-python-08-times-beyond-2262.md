@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_results.py::test_times_beyond_numpys_years_are_kept`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** In a run of centuries with any padded row, the later records had a position and no time.
 

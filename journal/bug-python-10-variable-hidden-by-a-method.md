@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_a_method_of_the_field_never_passes_for_a_variable`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** The variable was 280 K and listed in `scalars`, and the physics got the standard atmosphere's 251.9.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_seeds_are_paired_by_their_dimensions_and_labels`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** With x and y on (i, j) and mass on (j, i), six of nine particles got another's mass.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_a_job_with_a_physics_file_gets_the_seeds_starting_values`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** With a C++ physics, masses of 7 and 9 became 1 and 1. With a `.py` file whose keyword is `depth`, that column became z.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_language.py::test_expressions_are_worked_out_as_and_when_python_would`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `zip` of two lists of draws swapped them. A generator after `for ... in` ran to its end first, even past a `break`.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_language.py::test_lambdas_on_one_line_are_told_apart`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `f = lambda x: x + 1; g = lambda x: x * 100` gave `g(3) == 4`.
 

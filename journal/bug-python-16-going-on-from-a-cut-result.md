@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_going_on_from_a_result_that_was_cut_short_ends_no_living_particle`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** From `ds.isel(obs=slice(3))`, a particle that was alive at the cut, and would stop later, ended at once.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_a_slow_seed_keeps_no_other_job_waiting`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** With a slow `seed` and a million particles, every stepping thread stayed busy after `delete`, and no other job moved.
 

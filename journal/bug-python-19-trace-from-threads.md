@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_threads_trace_and_read_at_once`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** Four threads, with a file or a Dataset, died of SIGSEGV within seconds.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_netcdf_is_used_only_under_xarrays_lock`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `job.dataset(chunks=...).to_netcdf(...)` with eight threads ended in a double free, or not at all.
 

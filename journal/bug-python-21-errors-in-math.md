@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_language.py::test_math_fails_the_job_just_where_it_raises`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `math.sin(inf)`, `log(-inf)`, `acos(inf)` and `fmod(inf, 3)` gave NaN, and `log(2, 0)` gave -0.0.
 

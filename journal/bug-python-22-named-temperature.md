@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_a_dataset_keeps_the_variables_that_its_options_name`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** `temperature="tk"` was refused as missing, for a Dataset that has it.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_no_command_outlives_a_python_that_is_killed`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** After SIGTERM or SIGKILL of Python in `tw.trace(cluster=)`, `tidewright wait` stayed until the job ended.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_a_parameter_of_a_job_file_is_used_as_given_and_draws_no_warning`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** Every parameter of a `.py` physics in a job file drew "the physics did not ask for".
 

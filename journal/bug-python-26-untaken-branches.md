@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/physics/program_test.cpp::Program.OnlyWhatALaneRunsCountsAsItsWork`
+- Found by: the independent review of the Python package in 0.4.0
 
 **How it showed.** A loop of 100,000 short turns failed as "50 million operations".
 

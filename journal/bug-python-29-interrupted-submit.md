@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_an_interrupt_just_as_the_job_has_become_durable_cancels_it`
+- Found by: an independent review, by reading
 
 **How it showed.** An independent review suspected it, and the test shows it.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_trace_arguments.py::test_the_drift_of_ice_is_not_taken_for_a_current_of_unknown_name`
+- Found by: an independent review, by reading
 
 **How it showed.** An independent review suspected it, and the test shows it.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_language.py::test_what_is_too_deep_or_has_its_own_indexing_is_refused_with_its_line`
+- Found by: the work on 0.5.0; it was not recorded whether by a developer or a review
 
 **How it showed.** `np.floor`, `np.fmod` and `3 ** -n` rounded integers above 2^53. A list's subclass lost its `__getitem__` at an index
 that differs between particles. 200 `elif`s raised a bare `RecursionError`.

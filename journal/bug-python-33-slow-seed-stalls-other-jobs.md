@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_python_processes.py::test_a_slow_seed_keeps_no_other_job_waiting`
+- Found by: an independent review of the fix of python-18
 
 **How it showed.** While 16,000 particles with a `seed` of a million turns were being seeded, a job of under a second had not ended after
 100 s. An independent review of python-18 found it.

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_the_disk_cache_does_not_serve_the_damage_of_a_file_that_has_been_restored`, `tests/system/test_kept_wind.py::test_nor_that_of_an_object_that_has_been_restored_with_its_etag`, `Sharing.AFileThatIsReplacedWithItsSizeAndTimeIsReadAgainForANewJob`, `Sharing.WhatAJobThatHasEndedReadIsNotServed`
+- Found by: the independent review of threads, caches and clocks in 0.4.0
 
 **How it showed.** A file was restored with `cp -p`, and new jobs still got its zeros from the disk cache. The slabs in memory had the same flaw.
 

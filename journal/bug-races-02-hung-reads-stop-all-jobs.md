@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/unit/supply/sharing_test.cpp::Sharing.TheHungReadsOfDeletedJobsDoNotStopOthers`
+- Found by: the independent review of threads, caches and clocks in 0.4.0
 
 **How it showed.** After five jobs on a filesystem that hung, a job on a sound file stayed `running` at 0%.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_workers.py::test_nodes_and_clients_make_do_with_the_threads_that_they_have`
+- Found by: the independent review of threads, caches and clocks in 0.4.0
 
 **How it showed.** Under a limit of 64 threads, a job with 80 members on a web server ended every node with an uncaught `std::system_error`.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_nothing_is_shared_from_a_server_that_gives_no_stamp`
+- Found by: the independent review of threads, caches and clocks in 0.4.0
 
 **How it showed.** `latest.nc` was replaced by a forecast of the same size. While any other job on files ran, the new job got the old slabs.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_kept_wind.py::test_the_disk_cache_leaves_inodes_for_results`
+- Found by: the independent review of threads, caches and clocks in 0.4.0
 
 **How it showed.** On a disk with few inodes the cache took them all, and the job stayed paused.
 

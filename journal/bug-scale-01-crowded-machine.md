@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/unit/control/crowd_test.cpp::SlowsAJobDownButMovesNeitherTheLeadNorHomes`
+- Found by: the independent review of many nodes on one machine in 0.4.0
 
 **How it showed.** 400 nodes on 4 cores had stored 0.15% of the jet after 143 s, with four changes of coordinator and 1,205 living nodes called absent.
 

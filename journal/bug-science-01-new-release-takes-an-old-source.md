@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_sources_keep_their_names_along_a_chain`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** A release added in the second job got the number 0, and the export listed only its name, so the first job's air was booked as the new release's.
 

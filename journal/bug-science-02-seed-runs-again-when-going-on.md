@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_pythons_seed_leaves_old_particles_as_they_were`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** Python's `@seed` multiplied a size a second time, or undid a day's decay.
 

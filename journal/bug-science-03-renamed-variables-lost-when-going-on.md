@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_every_value_comes_back_exactly_or_is_refused`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** `status`, `PM2.5` and `δ13C` started again at their defaults. From a Dataset, a keyword whose units are a date's came back as other numbers.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_seeds_above_the_top_hybrid_level`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** With only a model's lower levels, seeds at 300 and 200 hPa were both at 573 hPa after one step.
 

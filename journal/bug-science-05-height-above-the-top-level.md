@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_a_height_above_the_top_level`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** A release at 25,000 m, in winds up to 100 hPa, was at 12,500 m from the first step on.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_export_safety.py::test_a_variable_is_not_labelled_with_units_that_it_is_not_in`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** A `w` in hPa/s was labelled `Pa s-1`.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_plot.py::test_what_is_drawn_of_a_grid_does_not_depend_on_its_name`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** The map showed ten times the concentration, or three times the footprint.
 

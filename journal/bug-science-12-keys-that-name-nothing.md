@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_nothing_ignored.py::test_units_must_be_those_of_something`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** `[field.units] U = "cm/s"` did nothing for `u`. Without `file`, any `outside`, `dropped` or `values` passed.
 

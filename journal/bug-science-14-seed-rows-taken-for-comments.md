@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_nothing_ignored.py::test_a_row_is_not_taken_for_a_comment`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** Sondes `A`, `#2` and `C` gave two trajectories.
 

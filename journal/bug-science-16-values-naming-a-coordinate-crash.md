@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_nothing_ignored.py::test_a_coordinate_may_be_a_starting_value_too`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** SIGSEGV, with `values = ["z"]`.
 

@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_export_safety.py::test_a_netcdf_export_without_room_fails_cleanly`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** The message was printed, and then the client died of the signal.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_a_part_of_a_job_is_not_renumbered`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** Trajectories 3, 4 and 5 became 0, 1 and 2.
 

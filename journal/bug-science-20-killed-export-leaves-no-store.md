@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_export_safety.py::test_a_kill_while_a_store_is_replaced_never_loses_both`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** After a kill between two renames, `OUT` was gone, and the next export removed the old store with the remains.
 

@@ -3,6 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_a_cluster_takes_thousands_of_releases`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** After 12 s, exit 1: "etcd is still writing this job".
 

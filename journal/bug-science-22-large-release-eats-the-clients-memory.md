@@ -3,6 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_a_large_release_takes_no_room_in_the_client`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** Ten old particles and a release of 200 million ran out of memory.
 

@@ -3,6 +3,7 @@
 - Class: lost data
 - State: fixed
 - Test: `tests/system/test_export_safety.py::test_a_store_with_a_users_work_is_not_replaced`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** A store that xarray had written from an export was replaced, with exit 0. So was an export to which a user had added a variable or a file.
 

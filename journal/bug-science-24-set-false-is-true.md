@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_nothing_ignored.py::test_a_text_does_not_pass_for_true`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** A Python physics got the text "False", and took the branch.
 

@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_python_results.py::test_whole_numbers_are_never_rounded`
+- Found by: the independent review of the atmosphere, grids and exports in 0.4.0
 
 **How it showed.** A recorded `2**60 + p.id` was the same for all particles in Python, though the file was right.
 

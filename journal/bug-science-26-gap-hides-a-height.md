@@ -3,6 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_going_on.py::test_a_height_that_a_gap_hides_ends_the_particle`
+- Found by: an independent review of the fixes
 
 **How it showed.** With a fill value in the temperature under it, a release at 5,000 m started at 50 and at 390 hPa, and was traced to the end with exit 0. An independent review found it.
 
