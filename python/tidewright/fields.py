@@ -239,6 +239,7 @@ def _write(
         for name, variable in dataset.data_vars.items()
         if variable.ndim >= max(4, dataset[wind[0]].ndim)
         and name not in used
+        and variable.attrs.get("standard_name") != "air_pressure"  # it shows that the levels' labels are nominal
         and not any(
             word in _TEMPERATURES or _is_surface_pressure(word) for word in (name, variable.attrs.get("standard_name"))
         )

@@ -24,6 +24,8 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     """`seeds` is None, rows of x, y and z, or anything with named columns. A lone value is for all seeds."""
     given: dict[str, tuple[str, Any]] = {}
     named = [*_named(seeds), *more.items()]
+    taken = {name if name in keywords else ALIASES.get(name.lower()) for name, _ in named} | {None}
+    named += [(n, each) for n, each in _labels(seeds) if (n if n in keywords else ALIASES.get(n.lower())) not in taken]
     lacking = [keyword for keyword in keywords if keyword not in dict(named)]
     for name, values in named:
         ours = name if name in keywords else ALIASES.get(name.lower())
@@ -50,17 +52,32 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
 
 def other_numbers(seeds: Any) -> list[str]:
     """The columns that could be starting values."""
-    named = dict(_named(seeds))
+    named = dict(_labels(seeds) + _named(seeds))
     if hasattr(seeds, "variables"):  # its other variables may be of any shape
         size = max((each.size for name, each in named.items() if ALIASES.get(name.lower()) in ("x", "y")), default=1)
         named = {name: each for name, each in named.items() if name in seeds.data_vars or each.size == size}
-    return [name for name, each in named.items() if name.lower() not in ALIASES and np.asarray(each).dtype.kind in "biuf"]
+    return [name for name, each in named.items() if name.lower() not in ALIASES and _holds_numbers(each)]
+
+
+def _holds_numbers(column: Any) -> bool:
+    """A table that was transposed has them as objects, and one that was read carelessly as text."""
+    values = np.asarray(column)
+    if values.dtype.kind not in "OUS":
+        return values.dtype.kind in "biuf"
+    try:
+        return bool(np.isfinite(values.astype(np.float64)).any())
+    except (TypeError, ValueError, OverflowError):
+        return False
 
 
 def doubtful_names(seeds: Any) -> list[str]:
-    """The columns that give a place, unless a physics has a keyword of that name."""
+    """The columns that give a place or hold no numbers, unless a physics has a keyword of that name."""
     never_keywords = ("x", "y", "z", "lon", "lat", "time")
-    return [name for name, _ in _named(seeds) if name.lower() in ALIASES and name not in never_keywords]
+    return [
+        name
+        for name, each in dict(_labels(seeds) + _named(seeds)).items()
+        if name not in never_keywords and (name.lower() in ALIASES or not _holds_numbers(each))
+    ]
 
 
 def floats_in(columns: Columns | None) -> list[str]:
@@ -80,6 +97,12 @@ def _named(seeds: Any) -> list[tuple[str, Any]]:
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
         raise BadInput(f"seeds: the shape is {rows.shape}; give (n, 3), or (n, 2) for a single level")
     return list(zip("xyz", rows.T))
+
+
+def _labels(seeds: Any) -> list[tuple[str, Any]]:
+    """The named levels of a DataFrame's index. Each stands for a column, unless there is one that says the same."""
+    names = seeds.index.names if hasattr(seeds, "iloc") and hasattr(seeds, "columns") else []
+    return [(name, seeds.index.get_level_values(at)) for at, name in enumerate(names) if isinstance(name, str)]
 
 
 def _has_dimensions(seeds: Any) -> bool:

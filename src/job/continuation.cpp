@@ -4,6 +4,7 @@
 
 #include <bit>
 #include <cmath>
+#include <fstream>
 #include <ranges>
 #include <sstream>
 
@@ -79,8 +80,11 @@ class Export {
     const field::File file = checked(dataset::find_file(*objects_, format, origin.name));
     container_ = checked(dataset::open_container(buffered_, format, file, {{"time"}, true}));
     std::vector<std::string> names;
-    for (const Array& array : container_->arrays()) names.push_back(array.name);
+    const std::shared_ptr<const dataset::Container> listed = container_;
+    for (const Array& array : listed->arrays()) names.push_back(array.name);
     container_ = checked(dataset::open_container(buffered_, format, file, {names, true, true}));
+    if (format == field::Format::zarr)
+      for (const Array& array : listed->arrays()) check_whole(array);
     const Array& time = array("time");
     if (time.dimensions.size() != 2 || time.dimensions[0].name != "trajectory" ||
         dataset::values_in(time.shape()) == 0)
@@ -110,6 +114,29 @@ class Export {
   }
 
  private:
+  // Zarr takes a lost chunk for fill values. Other writers leave such chunks out, but an export has them all,
+  // and is known by how its documents begin.
+  void check_whole(const Array& listed) const {
+    const std::filesystem::path store = origin_.name;
+    const auto require = [&](const std::string& key) {
+      if (std::error_code ignored; !std::filesystem::exists(store / key, ignored))
+        origin_.refuse(fmt::format("it has lost its file {}; restore that, or export the job again", key));
+    };
+    const Array* own = container_->find(listed.name);
+    if (!own) require(listed.name + "/.zarray");
+    const std::string_view mark = "{\n \"zarr_format\": 2,\n \"shape\"";
+    std::string start(mark.size(), ' ');
+    std::ifstream(store / listed.name / ".zarray").read(start.data(), std::ssize(start));
+    if (!own || start != mark || own->dimensions.empty()) return;
+    require(".zattrs");
+    require(own->name + "/.zattrs");
+    for (std::uint64_t band = 0; band * own->piece[0] < own->dimensions[0].length; ++band) {
+      dataset::Shape place(own->dimensions.size());
+      place[0] = band;
+      require(fmt::format("{}/{}", own->name, fmt::join(place, ".")));
+    }
+  }
+
   // NaN if the export does not say, as one of 0.4.0 does not of its end.
   double setting(const std::string& name) const {
     const auto found = container_->attributes().find("tidewright_" + name);
@@ -415,6 +442,8 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
     Seed& seed = seeds[row];
     if (endings[row] == 0 || !std::isfinite(seed.position[0] + seed.position[1] + seed.position[2]))
       earlier.refuse("its job had not finished; export it again once it is done");
+    if (std::isnan(times[row]))
+      earlier.refuse(fmt::format("trajectory {} has no time; restore it, or export the job again", row));
     if (endings[row] != static_cast<double>(Ending::reached_end)) {
       seed.release = Seed::ended;
       continue;

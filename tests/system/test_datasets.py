@@ -6,7 +6,7 @@ import pandas as pd
 import pytest
 import tidewright as tw
 import xarray as xr
-from python_fields import QUIET, box
+from python_fields import QUIET, box, globe
 
 DAY = {"x": [2e5, 8e5], "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
 PACKING = {"dtype": "i2", "scale_factor": 2.0**-10, "add_offset": -16.0, "_FillValue": -32768}
@@ -118,3 +118,52 @@ def test_dates_that_came_from_no_file_keep_their_days_in_another_calendar():
 
 def test_attributes_that_no_file_can_hold_do_no_harm():
     assert statuses(box().assign_attrs(made=None, checked=True, by={"name": "me"})) == [REACHED_END, REACHED_END]
+
+
+@pytest.mark.parametrize("fill", [np.nan, -999.0])
+@pytest.mark.parametrize("kind", ["f4", "f8"])
+def test_the_librarys_mark_is_missing_in_a_file_that_was_saved_again(tmp_path, kind, fill):
+    opened = xr.load_dataset(with_a_hole(tmp_path / "a.nc", kind, -1, netCDF4.default_fillvals[kind]))
+    opened.to_netcdf(again := tmp_path / "b.nc", encoding={"u": {"_FillValue": fill}})
+    opened.to_zarr(store := tmp_path / "b.zarr", zarr_format=2)
+    for form in (again, store, xr.load_dataset(again)):
+        assert statuses(form) == [MISSING_DATA, REACHED_END]
+
+
+def test_a_pressure_for_each_point_shows_that_a_datasets_levels_are_nominal():
+    field = globe(pres=(7e4, "Pa"))
+    field.pres.attrs["standard_name"] = "air_pressure"
+    with pytest.raises(tw.BadInput, match="a pressure for each point"):
+        tw.trace(tw.rk4, field, lon=0, lat=0, z=500, runtime="1h", step="1h", **QUIET)
+
+
+def test_a_series_as_long_as_the_levels_is_not_their_coefficients():
+    assert statuses(box().assign(a=("time", np.ones(4)))) == [REACHED_END, REACHED_END]
+    with pytest.raises(tw.BadInput, match="their coefficients"):
+        statuses(box().assign(a=(("time", "n"), np.ones((4, 4)))))
+
+
+@pytest.mark.parametrize(
+    ("words", "sign"),
+    [
+        ("vertical velocity, positive up", -1),
+        ("w (+ve up)", -1),
+        ("Upwelling velocity", -1),
+        ("w, positive upward (downward is negative)", -1),
+        ("upward velocity (negative = down)", -1),
+        ("upwelling/downwelling, up positive", -1),
+        ("w (-ve up)", 1),
+        ("w-velocity, positive-down", 1),
+        ("w, integrated from the bottom up", 1),
+        ("upward or downward velocity", None),
+        ("upward velocity, positive down", None),
+    ],
+)
+def test_a_description_says_which_way_a_vertical_wind_points(words, sign):
+    field = box()
+    field.z.attrs["positive"], field.w.attrs["long_name"] = "down", words
+    if sign is None:
+        with pytest.raises(tw.BadInput, match="which way it points"):
+            statuses(field)
+    else:
+        assert tw.trace(tw.rk4, field, **DAY | {"z": 500}).z[0, -1] == pytest.approx(500 + sign * 86.4)

@@ -226,6 +226,20 @@ def test_an_export_that_was_saved_again_means_the_same(folder, change, suffix):
     np.testing.assert_allclose(got, expected, rtol=1e-6)
 
 
+@pytest.mark.parametrize("lost", ["time/0.0", "mass/0.0", "mass/.zarray", "mass/.zattrs", ".zattrs"])
+def test_an_export_that_has_lost_a_file_is_refused(folder, lost):
+    tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.zarr")
+    (folder / "0.zarr" / lost).unlink()
+    assert f"lost its file {lost};" in tidewright("reference", hour_job(folder, 1, "0.zarr", physics=STILL), expect=2).stderr
+
+
+def test_so_is_a_copy_that_has_lost_its_times(folder):
+    tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
+    xr.load_dataset(folder / "0.nc", decode_times=False).to_zarr(folder / "0.zarr", zarr_format=2)
+    (folder / "0.zarr/time/0.0").unlink()
+    assert "has no time" in tidewright("reference", hour_job(folder, 1, "0.zarr", physics=STILL), expect=2).stderr
+
+
 def test_a_large_release_takes_no_room_in_the_client(folder, cluster):
     tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
     job = hour_job(folder, 1, "0.nc", release=[releases("big")[0] | {"count": 4_000_000_000}], physics=STILL)

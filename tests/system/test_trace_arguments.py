@@ -375,3 +375,27 @@ def test_the_labels_of_a_table_are_compared_with_those_of_a_dimension_of_their_n
     assert last(tw.trace(tw.physics(tw.rk4, mass=0.0), box(), table, mass=mass, **run), "mass") == 2
     with pytest.raises(tw.BadInput, match="their site in different orders"):
         tw.trace(tw.physics(tw.rk4, mass=0.0), box(), table, mass=mass[::-1], **run)
+
+
+def masses_in_reference(folder, seeds):
+    (folder / "carry.py").write_text("import tidewright as tw\n@tw.physics(mass=1.0)\ndef carry(p, field, dt):\n    pass\n")
+    return tw.reference(JOB | {"physics": {"source": folder / "carry.py"}}, seeds=seeds).mass.values[:, -1].tolist()
+
+
+def test_a_column_of_objects_gives_starting_values_to_a_physics_in_a_file(tmp_path):
+    table = pd.DataFrame({"x": 0.5, "y": 0.5, "z": 0.5, "mass": [3.0, 500], "kind": "city"}).astype(object)
+    assert masses_in_reference(tmp_path, table) == [3, 500]
+    with pytest.raises(tw.BadInput, match="`mass` must hold plain numbers"):
+        masses_in_reference(tmp_path, table.assign(mass=[3.0, "heavy"]))
+
+
+def test_a_tables_named_index_counts_as_a_column(tmp_path):
+    def releases(seeds, **more):
+        return tw.trace(tw.rk4, box(), seeds, **DAY | {"x": None, "y": None}, **more).time.values[:, 0].tolist()
+
+    table = pd.DataFrame({"x": 5e5, "y": 5e5, "time": pd.date_range("2020-01-01", periods=2, freq="6h")})
+    for seeds in (table.set_index("time"), table.set_index("time", drop=False), table.set_index(["x", "time"])):
+        assert releases(seeds) == releases(table)
+    assert len(set(releases(table.set_index("time"), time="2020-01-01"))) == 1
+    weighed = pd.DataFrame({"x": 0.5, "y": 0.5, "z": 0.5, "mass": [3.0, 500]})
+    assert masses_in_reference(tmp_path, weighed.set_index("mass")) == [3, 500]

@@ -192,6 +192,9 @@ Result<double> direction_of(const Survey& wind, int axis) {
           fmt::format("\"{}\" has negative depths, which may be heights; set its `positive` to \"up\", or "
                       "change their sign",
                       wind.axes[2].name));
+    if (toward == up_or_down && conversion(wind.axes[2].units, "m"))
+      return wind.refuse(
+          R"(its long_name leaves in doubt which way it points; set its `positive` to "up" or "down")");
     const bool opposed = (toward == "up" && positive == "down") || (toward == "down" && positive == "up");
     return opposed && conversion(wind.axes[2].units, "m") ? -1 : 1;
   }

@@ -51,6 +51,8 @@ std::string hint_in_other_arrays(const Variable& variable, std::size_t levels) {
       continue;
     }
     const bool fits = std::ranges::any_of(other.dimensions, [&](const Dimension& dimension) {
+      // The wind may have as many times or members by chance.
+      if (spans(variable.array(), &dimension)) return false;
       return levels > 1 && (dimension.length == levels || dimension.length == levels + 1);
     });
     // Another kind of level, which other variables are on, says nothing of ours.

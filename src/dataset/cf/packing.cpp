@@ -41,12 +41,12 @@ Result<Attribute> numbers_in(const Array& array, const std::string& name) {
   return attribute;
 }
 
-// Whether all these floats lie in [least, most], and none is `fill`.
+// Whether all these floats lie in [least, most], and none is `fill` or `other_fill`.
 [[gnu::target_clones("avx2", "default")]] bool all_valid(const float* values, float least, float most,
-                                                         float fill) {
+                                                         float fill, float other_fill) {
   int valid = -1;
   for (std::size_t i = 0; i < block; ++i)
-    valid &= -static_cast<int>((values[i] >= least) & (values[i] <= most) & (values[i] != fill));
+    valid &= -static_cast<int>((values[i] >= least) & (values[i] <= most) & (values[i] != fill) & (values[i] != other_fill));
   return valid != 0;
 }
 
@@ -99,8 +99,9 @@ double Packing::in_own_type(double stored) const {
 
 Result<> Packing::read_missing(const Array& array) {
   // What was never written reads as the default. All 256 bytes may be in use, and with another sign the
-  // default lies in the middle of the range.
-  if (!array.has("_FillValue") && size_of(type_) > 1 && !sign_differs_) missing_ = {default_fill(type_)};
+  // default lies in the middle of the range. Among floats it is never data, and it stays there when a tool
+  // saves the file again with a fill value of its own.
+  if ((is_real(type_) || !array.has("_FillValue")) && size_of(type_) > 1 && !sign_differs_) missing_ = {default_fill(type_)};
   for (const char* name : {"_FillValue", "missing_value", stored_fill}) {
     const Result<Attribute> attribute = numbers_in(array, name);
     TW_TRY(attribute);
@@ -171,13 +172,13 @@ template <class Raw>
   const double scale = scale_, offset = offset_;
   // The usual case: plain floats, read to where they belong.
   const bool unchanged = std::is_same_v<Raw, float> && raw == reinterpret_cast<std::byte*>(to) &&
-                         scale == 1 && offset == 0 && missing_.size() == 1;
+                         scale == 1 && offset == 0 && missing_.size() <= 2;
   Raw packed[block] = {};
   Wide values[block];
   float unpacked[block];
   for (std::size_t first = 0; first < count; first += block) {
     const std::size_t size = std::min(block, count - first);
-    if (unchanged && size == block && all_valid(to + first, least, most, missing_.front())) continue;
+    if (unchanged && size == block && all_valid(to + first, least, most, missing_.front(), missing_.back())) continue;
     std::memcpy(packed, raw + first * sizeof(Raw), size * sizeof(Raw));
     for (std::size_t i = 0; i < block; ++i) values[i] = static_cast<Wide>(packed[i]);
     for (Wide& value : values) value = (value >= least) & (value <= most) ? value : nan;

@@ -152,6 +152,48 @@ Result<std::vector<double>> read_members(const Variable& variable) {
   return places;
 }
 
+// A letter for each word of a description that tells a direction (U, D; u, d if bare) or a sign (+, -), and a
+// dot for whatever keeps two of them apart.
+std::string outline_of(std::string text) {
+  boost::ireplace_all(text += ' ', "+ve", "+");
+  for (const char* negative : {" -ve", "(-ve"}) boost::ireplace_all(text, negative, " . negative ");
+  boost::replace_all(text, "+", " positive ");
+  for (const char* stop : {",", ";", "(", ")", "[", "]", "."}) boost::replace_all(text, stop, " . ");
+  std::vector<std::string> words;
+  boost::split(words, text, boost::is_any_of(" \t\n=:_/-"));
+  std::string outline;
+  for (const std::string& word : words) {
+    if (is_any_of(word, {"", "is", "are", "if", "for", "when", "means", "values", "in", "the"})) continue;
+    outline += has_any_of(word, {"upward", "upwell"})       ? 'U'
+               : has_any_of(word, {"downward", "downwell"}) ? 'D'
+               : is_any_of(word, {"up"})                    ? 'u'
+               : is_any_of(word, {"down"})                  ? 'd'
+               : is_any_of(word, {"positive", "pos"})       ? '+'
+               : is_any_of(word, {"negative", "neg"})       ? '-'
+                                                            : '.';
+  }
+  return outline;
+}
+
+std::string direction_described(const std::string& text) {
+  const std::string outline = outline_of(text);
+  const auto is_sign = [](char c) { return c == '+' || c == '-'; };
+  const auto way_of = [](char c) { return c == 'U' || c == 'u' ? 1 : c == 'D' || c == 'd' ? 2 : 0; };
+  int with_sign = 0, alone = 0;  // 1 for up and 2 for down, or both
+  for (std::size_t at = 0; at < outline.size(); ++at) {
+    const char word = outline[at], next = outline[at + 1];
+    if (const int way = is_sign(word) ? way_of(next) : is_sign(next) ? way_of(word) : 0) {
+      with_sign |= word == '-' || next == '-' ? 3 - way : way;
+      ++at;
+    } else if (word == 'U' || word == 'D' || std::ranges::any_of(outline, is_sign)) {
+      alone |= way_of(word);
+    }
+  }
+  if (with_sign == 0 && alone != 0 && outline.find('-') != outline.npos) return up_or_down;
+  constexpr std::array names = {"", "up", "down", up_or_down};
+  return names[with_sign != 0 && alone == 3 ? with_sign : with_sign | alone];
+}
+
 Result<std::string> read_direction(const Variable& variable) {
   const std::string meaning = variable.array().text("standard_name");
   const std::string positive = variable.array().text("positive");
@@ -169,10 +211,7 @@ Result<std::string> read_direction(const Variable& variable) {
   }
   if (meaning.ends_with("x_wind") || has_any_of("_" + meaning, {"_x_velocity", "_x_sea_"})) return "x";
   if (meaning.ends_with("y_wind") || has_any_of("_" + meaning, {"_y_velocity", "_y_sea_"})) return "y";
-  const std::string words = variable.array().text("long_name");
-  const bool up = has_any_of(words, {"upward"}), down = has_any_of(words, {"downward"});
-  if (toward.empty() && up != down) return up ? "up" : "down";
-  return toward;
+  return toward.empty() ? direction_described(variable.array().text("long_name")) : toward;
 }
 
 }  // namespace
