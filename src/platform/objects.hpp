@@ -58,7 +58,7 @@ class Objects {
   }
   // The paths of the objects and folders that match a shell pattern, with *, ?, [] and {}, sorted.
   // A URL with no wildcard is returned as it is, whether it exists or not. It is an error if a folder on the
-  // way cannot be looked into.
+  // way cannot be looked into: `bad_input` if that is because a web server has no index page for it.
   virtual Result<Globbed> glob(const std::string& pattern) = 0;
   // Fills all of `to` with the pinned object's bytes from `offset`, or fails. A range that ends beyond
   // object.bytes is a `failure`. After an error `to` holds anything.

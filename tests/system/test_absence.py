@@ -2,7 +2,9 @@
 
 import collections
 import email.utils
+import re
 import shutil
+import threading
 import time
 import tomllib
 from dataclasses import replace
@@ -294,3 +296,81 @@ def test_braces_may_offer_a_choice_of_meshes(tmp_path):
     seeds = exact_winds(region=((80, 120), (-20, 20), (300, 900)))
     digests = {Reference(write_job(tmp_path, seeds, files=["w.nc"], wind=["u", "v"], mesh=mesh)).digest for mesh in ("grid.nc", "{grid,mesh}.nc")}
     assert len(digests) == 1
+
+
+@pytest.mark.parametrize("kind", ["text/plain", "application/json"])
+@pytest.mark.parametrize("times", [1, 3, 1000])
+def test_an_excuse_is_not_pinned_as_a_chunk(winds, kind, times):
+    folder, job, digest = winds
+    chunk, left = f"/{max((folder / 'all.zarr/u').rglob('[0-9]*')).relative_to(folder)}", iter(range(times))
+
+    def intercept(request):
+        is_busy = request.path == chunk and next(left, None) is not None
+        return is_busy and request.reply(200, b'{"error": "busy, try again"}', Content_Type=kind)
+
+    with stores.unreliable(folder) as server:
+        server.intercept = intercept
+        done = run(job, f"{server.url}/all.zarr", expect=0 if times < 1000 else 2)
+    assert (digest if times < 1000 else "with a message") in done.stderr
+
+
+def test_a_server_may_call_everything_text_and_ignore_ranges(winds):
+    def intercept(request):
+        path = winds[0] / request.path.lstrip("/")
+        return path.is_file() and request.reply(200, path.read_bytes(), Content_Type="text/plain")
+
+    with stores.unreliable(winds[0]) as server:
+        server.intercept = intercept
+        assert winds[2] in run(winds[1], f"{server.url}/all.zarr").stderr
+
+
+@pytest.mark.parametrize(("page", "times"), [("<html><pre>{}</pre></html>", 1), ("<pre>{}</pre>", 1000), ("<html>{}", 1)])
+@pytest.mark.parametrize("within_tag", [0, 4])
+def test_an_index_that_is_cut_short_is_asked_for_again(winds, page, times, within_tag):
+    text, left = page.format("".join(f'<a href="{day}/">{day}/</a>' for day in range(4))), iter(range(times))
+
+    def intercept(request):
+        if request.path != "/days/":
+            return False
+        request.close_connection = True
+        end = None if next(left, None) is None else text.index('<a href="2') + within_tag
+        return request.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n{text[:end]}".encode())
+
+    with stores.unreliable(winds[0]) as server:
+        server.intercept = intercept
+        done = run(winds[1], f"{server.url}/days/*/w.nc", expect=0 if times == 1 else 2)
+    assert (winds[2] if times == 1 else "incomplete") in done.stderr
+
+
+@pytest.mark.parametrize("version", [2, 3])
+def test_arrays_that_nothing_names_are_found_in_a_store_that_is_hard_to_list(tmp_path, version):
+    values = exact_winds()
+    data, job = as_dataset(values), write_job(tmp_path, values)
+    telling = data.assign(hybm=("level", np.linspace(0, 1, data.level.size)))
+    for name in ("w.zarr", "run[1]/w.zarr"):
+        write_zarr(tmp_path / name, telling, version, consolidated=False)
+    write_zarr(tmp_path / "stale.zarr", data, version)
+    shutil.copytree(tmp_path / "w.zarr/hybm", tmp_path / "stale.zarr/hybm")
+    with stores.unreliable(tmp_path) as server:
+        for pattern in (r"run\\[1\\]/w.zarr", "stale.zarr", f"{server.url}/w.zarr"):
+            assert "hybm" in run(job, pattern, expect=2).stderr
+        server.intercept = lambda request: request.path.endswith("/") and request.reply(503)
+        assert "503" in run(job, f"{server.url}/w.zarr", expect=2).stderr
+
+
+@pytest.mark.parametrize("first", ["/v/c/", "/lat/c/", "/level/zarr.json"])
+@pytest.mark.parametrize("requests", [1, 5, 1000])
+def test_a_store_that_is_away_for_a_moment_has_no_absent_chunks(winds, first, requests):
+    folder, job, digest = winds
+    left, is_away = iter(range(requests)), threading.Event()
+
+    def intercept(request):
+        if first in request.path:
+            is_away.set()
+        return is_away.is_set() and next(left, None) is not None and request.reply(404)
+
+    with stores.unreliable(folder) as server:
+        server.intercept = intercept
+        done = run(job, f"{server.url}/all.zarr", expect=None)
+    assert is_away.is_set()
+    assert digest in done.stderr or (done.returncode == 2 and re.search("was away|has gone", done.stderr)), done.stderr

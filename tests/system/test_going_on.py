@@ -180,7 +180,7 @@ def test_a_part_of_a_job_is_not_renumbered(folder):
     assert records(hour_job(folder, 1, "front.nc")).trajectory.max() == 2
 
 
-@pytest.mark.parametrize("form", ["nc", "dataset"])
+@pytest.mark.parametrize("form", ["nc", "zarr", "dataset"])
 def test_the_first_particles_of_each_member_keep_their_ids(folder, form):
     @tw.physics(born_as=-1)
     def tagged(p, field, dt):
@@ -194,6 +194,8 @@ def test_the_first_particles_of_each_member_keep_their_ids(folder, form):
         part = first.sel(trajectory=numbers)
         if form == "nc":
             part.to_netcdf(part := folder / "part.nc")
+        if form == "zarr":
+            part.drop_encoding().to_zarr(part := folder / "part.zarr", mode="w", zarr_format=2)
         return tw.trace(tagged, [winds] * members, continue_from=part, start="2020-01-01T01:00", **run)
 
     winds, run = [folder / "a.nc"], {"runtime": "1h", "step": "30min", "progress": False}

@@ -149,6 +149,16 @@ def test_an_object_that_changes_fails_the_job(cluster, winds, server, pattern, c
     assert "has changed" in cluster("wait", job_id, expect=1).stderr
 
 
+def test_a_file_that_is_being_restored_behind_a_server_pauses_the_job(cluster, winds, server):
+    job_id = submit_and_pause(cluster, winds[1], server, "all.nc", 404)
+    whole = shutil.copy2(server.root / "all.nc", server.root / "kept")
+    os.truncate(server.root / "all.nc", whole.stat().st_size - 1)
+    server.fault_with_password = None
+    until(lambda: "404" not in cluster.status(job_id)["reason"] != "", "it sees the short file")
+    whole.rename(server.root / "all.nc")
+    assert cluster.wait(job_id)["digest"] == winds[2].digest
+
+
 def test_the_disk_cache_serves_later_jobs_and_outlives_a_restart(start_cluster, winds, server):
     _, job, reference = winds
     cluster = start_cluster(3, cache_disk="16MiB")

@@ -75,6 +75,34 @@ Result<std::vector<Found>> find_by_listing(platform::Objects& objects,
   return all;
 }
 
+// Each error may take seconds, so the first ends it.
+Result<> ask_about_absent(platform::Objects& objects, const std::vector<std::string>& paths,
+                          std::vector<Found>& all) {
+  std::vector<std::size_t> unknown;
+  for (std::size_t i = 0; i < all.size(); ++i)
+    if (!all[i]) unknown.push_back(i);
+  std::vector<Result<Found>> found(unknown.size());
+  std::atomic<bool> failed = false;
+  const auto ask = [&](std::size_t u) {
+    if (!failed && !(found[u] = objects.stat(paths[unknown[u]]))) failed = true;
+  };
+  in_parallel(unknown.size(), threads_max, ask, platform::is_url(paths.front()) ? 2 : 256);
+  for (std::size_t u = 0; u < unknown.size(); ++u) {
+    TW_TRY(found[u]);
+    all[unknown[u]] = std::move(*found[u]);
+  }
+  return {};
+}
+
+Result<> check_presence(platform::Objects& objects, const std::string& array) {
+  for (const char* key : {"/zarr.json", "/.zarray"}) {
+    const Result<Found> document = objects.stat(array + key);
+    TW_TRY(document);
+    if (*document) return {};
+  }
+  return unavailable(array + " cannot be read: its metadata has gone");
+}
+
 }  // namespace
 
 std::string Pin::path_of(const ObjectGrid& grid, std::uint64_t number) const {
@@ -96,20 +124,16 @@ Result<Pin::Group> Pin::look_up(platform::Objects& objects, const ObjectGrid& gr
     if (listed) all = std::move(*listed);
   }
 
-  // A listing may lag, or spell the keys otherwise than the URL does. Each error may take seconds, so the
-  // first ends it.
-  std::vector<std::size_t> unknown;
-  for (std::size_t i = 0; i < count; ++i)
-    if (!all[i]) unknown.push_back(i);
-  std::vector<Result<Found>> found(unknown.size());
-  std::atomic<bool> failed = false;
-  const auto ask = [&](std::size_t u) {
-    if (!failed && !(found[u] = objects.stat(paths[unknown[u]]))) failed = true;
-  };
-  in_parallel(unknown.size(), threads_max, ask, is_url ? 2 : 256);
-  for (std::size_t u = 0; u < unknown.size(); ++u) {
-    TW_TRY(found[u]);
-    all[unknown[u]] = std::move(*found[u]);
+  // A listing may lag, or spell the keys otherwise than the URL does.
+  TW_TRY(ask_about_absent(objects, paths, all));
+  if (expected || metadata_hash_ == 0) return all;  // the latter has no document of its own
+  // While a store is away, all its chunks seem absent. So they are asked about again once it is seen to be
+  // there, until no more turn up.
+  for (std::size_t absent = 0, before = SIZE_MAX;; before = absent) {
+    absent = static_cast<std::size_t>(std::ranges::count(all, false, &Found::has_value));
+    if (absent == 0 || absent == before) break;
+    TW_TRY(check_presence(objects, grid.folder));
+    TW_TRY(ask_about_absent(objects, paths, all));
   }
   return all;
 }
@@ -183,6 +207,10 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
       return unavailable(
           found->path +
           " has been written since the job was submitted; restore it with its time, or submit again");
+  // A web server's stamps do not tell which is the later.
+  if (is_url && !grid.folder.starts_with("s3://"))
+    return unavailable(one_from(first) +
+                       " has been written since the job was submitted; restore it with its time, or submit again");
   return failure(one_from(first) +
                  " has changed since the job was submitted; submit again once the store is final");
 }

@@ -9,6 +9,7 @@
 
 #include "base/arithmetic.hpp"
 #include "base/schema.hpp"
+#include "dataset/parallel.hpp"
 #include "dataset/pieces/pieces.hpp"
 #include "dataset/recent.hpp"
 #include "dataset/zarr/pin.hpp"
@@ -18,12 +19,36 @@ namespace tidewright::dataset::zarr {
 namespace {
 
 constexpr std::uint64_t document_bytes_max = 64 * MiB, shards_bytes_max = 4 * MiB;
-constexpr std::size_t arrays_max = 4096;
+constexpr std::size_t arrays_max = 4096, threads_max = 16;
+
+// Arrays that bear on what a wind means though no attribute names them. They are asked for by name if a store
+// cannot be listed.
+constexpr std::string_view telling_names =
+    "mask_rho lon_rho lat_rho lon_psi lat_psi lon_u lat_u lon_v lat_v x_rho y_rho x_psi y_psi grid glamf gphif "
+    "XG YG lat latitude nav_lon nav_lat geolon geolat geolon_c geolat_c TLONG TLAT ULONG ULAT XLONG XLAT "
+    "rotated_pole rotated_latitude_longitude crs spatial_ref projection Lambert_Conformal polar_stereographic "
+    "hyam hybm hyai hybi a b ap ak bk pk akm bkm a_bnds ap_bnds b_bnds vct_a vct_b P0 p0 ps PS sp aps PSFC lnsp "
+    "surface_pressure surface_air_pressure pres pressure air_pressure reftime reference_time init_time";
 
 // A name comes from the store's own metadata, and must not lead out of the store.
 bool is_plain_name(const std::string& name) {
   return !name.empty() && name.size() < 256 && !name.starts_with('.') &&
          name.find_first_of(std::string_view("/\\?#%\0", 6)) == name.npos;
+}
+
+// A pattern for all that a folder holds. Each kind of store has its own way to make a sign plain.
+std::string pattern_within(const std::string& folder) {
+  const bool is_url = platform::is_url(folder);
+  std::string pattern = folder.substr(0, is_url ? folder.find('/', folder.find("//") + 2) : 0);
+  for (const char c : folder.substr(pattern.size())) {
+    if (std::string_view("*?[]{}\\").find(c) == std::string_view::npos)
+      pattern += c;
+    else if (!is_url)
+      pattern += {'\\', c};
+    else
+      pattern += folder.starts_with("s3://") ? fmt::format("[\\{}]", c) : fmt::format("%{:02X}", int{c});
+  }
+  return pattern + "/*";
 }
 
 struct Shard {
@@ -39,6 +64,7 @@ class Store final : public Container {
     const auto root = objects.stat(path_ + "/zarr.json");
     TW_TRY(root);
     is_version_3_ = root->has_value();
+    if (!is_version_3_) absent_.push_back("zarr.json");
     Result<> added;
     for (const std::string& name : purpose.variables)
       if (added) added = add_array(objects, name);
@@ -51,6 +77,8 @@ class Store final : public Container {
     // A store that has been pinned had sound documents. One that is being put back is short for a while.
     if (!added && !file.pins.empty()) return unavailable(added.error().message);
     TW_TRY(added);
+    if (file.pins.empty()) TW_TRY(confirm_absent(objects, absent_));
+    absent_ = {};
     for (const auto& [name, bytes] : file.pins) TW_TRY(hold_to_pin(name, bytes, purpose));
     return {};
   }
@@ -87,9 +115,38 @@ class Store final : public Container {
     std::optional<Pin> pin;
   };
 
-  Result<std::optional<std::string>> read_document(platform::Objects& objects, const std::string& key) const {
+  // Those of the keys that are there.
+  Result<std::vector<std::string>> present_among(platform::Objects& objects,
+                                                 const std::vector<std::string>& keys) const {
+    std::vector<Result<std::optional<platform::Object>>> found(keys.size());
+    std::atomic<bool> failed = false;
+    const auto ask = [&](std::size_t k) {
+      if (!failed && !(found[k] = objects.stat(path_ + "/" + keys[k]))) failed = true;
+    };
+    in_parallel(keys.size(), threads_max, ask, platform::is_url(path_) ? 4 : 256);
+    std::vector<std::string> present;
+    for (std::size_t k = 0; k < keys.size(); ++k) {
+      TW_TRY(found[k]);
+      if (*found[k]) present.push_back(keys[k]);
+    }
+    return present;
+  }
+
+  // While a store is away, all its keys seem absent. So they are asked about again once it is seen to be there.
+  Result<> confirm_absent(platform::Objects& objects, const std::vector<std::string>& keys) const {
+    if (keys.empty()) return {};
+    const Result<bool> is_there = is_store(objects, path_);
+    TW_TRY(is_there);
+    const auto present = present_among(objects, keys);
+    TW_TRY(present);
+    if (*is_there && present->empty()) return {};
+    return unavailable(path_ + " was away for a moment, or is being written; submit again");
+  }
+
+  Result<std::optional<std::string>> read_document(platform::Objects& objects, const std::string& key) {
     const auto object = objects.stat(path_ + "/" + key);
     TW_TRY(object);
+    if (!*object) absent_.push_back(key);
     if (!*object) return std::nullopt;
     if ((*object)->bytes > document_bytes_max) return damaged((*object)->path, "it is absurdly large");
     std::string text((*object)->bytes, '\0');
@@ -111,7 +168,7 @@ class Store final : public Container {
     stored_.push_back({std::move(metadata.storage), hash});
   }
 
-  // Only those that are text.
+  // Only those that are text, or one number.
   Result<> add_attributes(platform::Objects& objects) {
     const std::string key = is_version_3_ ? "zarr.json" : ".zattrs";
     const auto text = read_document(objects, key);
@@ -119,8 +176,10 @@ class Store final : public Container {
     return interpreting(key, [&] {
       const Json root = parse_json(text->value_or("{}"));
       const Json all = is_version_3_ ? root.value("attributes", Json::object()) : root;
-      for (const auto& [name, value] : all.items())
+      for (const auto& [name, value] : all.items()) {
         if (value.is_string()) attributes_[name] = Attribute::of(value.get<std::string>());
+        if (value.is_number()) attributes_[name] = {{}, {value.get<double>()}, Type::f64};
+      }
     });
   }
 
@@ -159,7 +218,7 @@ class Store final : public Container {
       all = std::move(is_version_3_ ? root["consolidated_metadata"]["metadata"] : root["metadata"]);
     }));
     if (!is_group) return bad_input(path_ + " is one array; name its group in [field] files");
-    if (!all.is_object()) TW_TRY(add_by_listing(objects));
+    TW_TRY(add_by_listing(objects, all));
     for (const char* usual :
          {"time", "valid_time", "step", "forecast_period", "forecast_reference_time", "lon", "longitude"})
       if (!all.is_object() || all.contains(is_version_3_ ? usual : fmt::format("{}/.zarray", usual)))
@@ -178,13 +237,36 @@ class Store final : public Container {
     });
   }
 
-  Result<> add_by_listing(platform::Objects& objects) {
-    if (path_.find_first_of("*?[]{}\\") != path_.npos) return {};
-    const Result<platform::Globbed> found = objects.glob(path_ + "/*");
+  // Those that the consolidated copy lacks, if there is one: it may be older than they are.
+  Result<> add_by_listing(platform::Objects& objects, const Json& consolidated) {
+    const bool is_web = platform::is_url(path_) && !path_.starts_with("s3://");
+    if (consolidated.is_object() && is_web) return {};
+    const Result<platform::Globbed> found = objects.glob(pattern_within(path_));
+    if (!found && consolidated.is_object()) return {};
     // A web server need not have index pages, nor a folder let itself be listed.
-    if (!found && !path_.starts_with("s3://")) return {};
+    if (!found && (!platform::is_url(path_) || found.error().kind == Error::Kind::bad_input))
+      return add_by_asking(objects);
     TW_TRY(found);
-    for (const std::string& path : found->paths) TW_TRY(add_array(objects, path.substr(path.rfind('/') + 1)));
+    for (const std::string& path : found->paths) {
+      const std::string name = path.substr(path.rfind('/') + 1);
+      if (name != "zarr.json" && !consolidated.contains(is_version_3_ ? name : name + "/.zarray"))
+        TW_TRY(add_array(objects, name));
+    }
+    return {};
+  }
+
+  Result<> add_by_asking(platform::Objects& objects) {
+    std::vector<std::string> keys;
+    boost::split(keys, telling_names, boost::is_any_of(" "));
+    for (std::string& key : keys) key += is_version_3_ ? "/zarr.json" : "/.zarray";
+    const auto present = present_among(objects, keys);
+    TW_TRY(present);
+    for (const std::string& key : keys) {
+      if (std::ranges::count(*present, key) == 0)
+        absent_.push_back(key);
+      else
+        TW_TRY(add_array(objects, key.substr(0, key.find('/'))));
+    }
     return {};
   }
 
@@ -232,6 +314,7 @@ class Store final : public Container {
     const ObjectGrid grid = grid_of(array);
     const auto object = pin ? pin->find(means.objects, grid, place) : means.objects.stat(grid.path_of(place));
     TW_TRY(object);
+    if (!pin && !*object) TW_TRY(confirm_absent(means.objects, {array.name + "/" + storage.key_of(place)}));
     Shard shard{*object};
     if (!shard.object || !storage.sharded) return shard;
 
@@ -284,6 +367,7 @@ class Store final : public Container {
   const std::string path_;
   bool is_version_3_ = false;
   std::set<std::string> tried_, without_attributes_;
+  std::vector<std::string> absent_;  // the documents that were not found, while the store is being opened
   std::vector<Stored> stored_;
   std::size_t pin_bytes_ = 0;
   mutable Recent<std::pair<std::size_t, Shape>, Shard> shards_{shards_bytes_max};

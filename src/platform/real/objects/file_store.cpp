@@ -19,7 +19,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr std::int64_t second_ns = 1'000'000'000;
-constexpr std::size_t differing_max = 4096;
 constexpr std::size_t beat_bytes = 1 * MiB;
 
 // Tools that copy a file with its time, such as tar, may keep only the whole seconds.
@@ -173,26 +172,10 @@ Result<> FileStore::check(const Object& pinned, int descriptor) {
   const Object found = object_of(pinned.path, status);
   if (found.bytes == pinned.bytes && same_time(found.stamp, pinned.stamp)) return {};
 
-  const auto patience = found.bytes < pinned.bytes ? patience_.while_short : patience_.for_its_time;
-  if (found.bytes <= pinned.bytes && time_left_alone(found) < patience)
-    return unavailable(fmt::format("{} cannot be read: it is being written, and has {} of its {} bytes",
-                                   pinned.path, found.bytes, pinned.bytes));
+  TW_TRY(restorations_.wait_for(pinned, found));
   return failure(fmt::format(
       "{} has changed since the job was submitted (its {} differs); submit again once the files are final",
       pinned.path, found.bytes == pinned.bytes ? "modification time" : "size"));
-}
-
-// By our own sightings, since a file server's clock may be far from ours.
-std::chrono::nanoseconds FileStore::time_left_alone(const Object& found) {
-  const auto now = std::chrono::steady_clock::now();
-  const std::lock_guard lock(mutex_);
-  if (differing_.size() >= differing_max)
-    std::erase_if(differing_,
-                  [&](const auto& seen) { return now - seen.second.last > patience_.while_short; });
-  Sighting& sighting = differing_[found.path];
-  if (sighting.object != found) sighting = {found, now};
-  sighting.last = now;
-  return now - sighting.since;
 }
 
 }  // namespace tidewright::platform

@@ -1,16 +1,13 @@
 // Objects that are files.
 #pragma once
 
-#include <map>
-#include <mutex>
-
-#include "platform/real/objects/objects.hpp"
+#include "platform/real/objects/restorations.hpp"
 
 namespace tidewright::platform {
 
 class FileStore final : public Objects {
  public:
-  explicit FileStore(RestorePatience patience) : patience_(patience) {}
+  explicit FileStore(RestorePatience patience) : restorations_(patience) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override;
   Result<Globbed> glob(const std::string& pattern) override;
@@ -18,17 +15,9 @@ class FileStore final : public Objects {
   Result<Object> as_it_is_here(const Object& object) override;
 
  private:
-  struct Sighting {
-    Object object;
-    std::chrono::steady_clock::time_point since, last;
-  };
-
   Result<> check(const Object& pinned, int descriptor);
-  std::chrono::nanoseconds time_left_alone(const Object& found);
 
-  const RestorePatience patience_;
-  std::mutex mutex_;
-  std::map<std::string, Sighting> differing_;
+  Restorations restorations_;
 };
 
 }  // namespace tidewright::platform

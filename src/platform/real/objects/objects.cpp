@@ -8,7 +8,7 @@ namespace {
 
 class AllStores final : public Objects {
  public:
-  explicit AllStores(RestorePatience patience) : files_(patience) {}
+  explicit AllStores(RestorePatience patience) : files_(patience), web_(patience) {}
 
   Result<std::optional<Object>> stat(const std::string& path) override { return store_of(path).stat(path); }
   Result<std::vector<Object>> list(const std::string& prefix) override {

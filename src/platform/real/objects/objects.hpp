@@ -8,7 +8,7 @@
 
 namespace tidewright::platform {
 
-// A file that differs from its pin may be on its way back, by `cp -p`. It is `unavailable`, and not changed,
+// A file, also behind a web server, that differs from its pin may be on its way back, by `cp -p`. It is `unavailable`, and not changed,
 // until it has been left alone for this long.
 struct RestorePatience {
   std::chrono::milliseconds while_short{}, for_its_time{};

@@ -130,8 +130,8 @@ Result<std::vector<std::string>> WebStore::names_in(const std::string& folder, c
     });
     std::erase_if(names, differs);
     if (page) return names;
-    return unavailable(page.error().message +
-                       "; a wildcard needs the server's index page, and {a,b} does not");
+    if (page.error().kind != Error::Kind::bad_input) return tl::unexpected(page.error());
+    return bad_input(page.error().message + "; a wildcard needs the server's index page, and {a,b} does not");
   }
   Result<Listing> listing = list_bucket(folder + part.substr(0, part.find_first_of("*?[\\")), false);
   TW_TRY(listing);

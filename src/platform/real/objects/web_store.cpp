@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <xxhash.h>
 
-#include <boost/algorithm/string/case_conv.hpp>
+#include <boost/algorithm/string.hpp>
 #include <charconv>
 #include <ctime>
 #include <random>
@@ -53,6 +53,41 @@ bool is_web_page(const HttpResponse& response) {
   return response.header("content-type").starts_with("text/html");
 }
 
+// So may be a text or a picture. But some servers give such a type to all that they do not know.
+bool may_be_note(const HttpResponse& response) {
+  const std::string type = response.header("content-type");
+  return response.status == 200 && (type.starts_with("text/") || type.starts_with("image/") ||
+                                    type.find("json") != type.npos || type.find("xml") != type.npos);
+}
+
+// By the first bytes of a body that may be a note. Zarr's documents are the only texts that are read.
+bool is_note_for(const std::string& path, const HttpResponse& response, ByteView body) {
+  if (path.ends_with(".json") || path.substr(path.rfind('/')).starts_with("/.z")) return false;
+  const auto is_of_text = [](std::byte b) { return b >= std::byte{' '} || std::isspace(static_cast<int>(b)) != 0; };
+  const auto is_letter = [](std::byte b) { return std::isalpha(static_cast<int>(b)) != 0; };
+  const bool is_worded = std::ranges::count_if(body, is_letter) > std::ssize(body) / 3 &&
+                         std::ranges::count_if(body, [](std::byte b) { return b >= std::byte{0x7f}; }) <=
+                             std::ssize(body) / 16;
+  return response.header("content-type").starts_with("image/") ||
+         (std::ranges::all_of(body, is_of_text) && is_worded);
+}
+
+// A page with no length ends where its connection did, and a proxy passes that on as whole.
+enum class Wholeness : std::uint8_t { whole, unsure, cut };
+
+Wholeness wholeness_of(const HttpResponse& response, const std::string& text) {
+  const std::string page = boost::to_lower_copy(text);
+  if (!response.header("content-length").empty() || boost::contains(page, "</html>")) return Wholeness::whole;
+  const auto is_open = [&](const std::string& start, const std::string& end) {
+    const std::size_t at = page.rfind(start);
+    return at != page.npos && page.find(end, at) == page.npos;
+  };
+  // The ends of <html> and <body> may be left out.
+  const bool is_cut = is_open("<", ">") || is_open("<pre", "</pre") || is_open("<table", "</table") ||
+                      is_open("<ul", "</ul") || is_open("<title", "</title");
+  return is_cut ? Wholeness::cut : Wholeness::unsure;
+}
+
 // The last part of a URL's path, with the slash that may follow it.
 std::string last_name_of(std::string_view url) {
   url = url.substr(0, url.find_first_of("?#"));
@@ -78,10 +113,7 @@ std::string advice_on_denial(const HttpRequest& request, const HttpResponse& res
 Result<std::uint64_t> vet(const HttpResponse& response, const Object& object, std::uint64_t offset) {
   const Claim claim(response);
   const bool size_differs = claim.object_bytes && *claim.object_bytes != object.bytes;
-  const std::string type = response.header("content-type");
-  const bool is_note = response.status == 200 && claim.object_bytes != object.bytes &&
-                       (type.starts_with("text/") || type.starts_with("image/") ||
-                        type.find("json") != type.npos || type.find("xml") != type.npos);
+  const bool is_note = may_be_note(response) && claim.object_bytes != object.bytes;
   if (!is_web_page(response) && !is_note &&
       ((claim.stamp != 0 && claim.stamp != object.stamp) ||
        (size_differs && !response.header("content-range").empty())))
@@ -201,9 +233,16 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
     TW_TRY(request);
     request->head = by_head;
     request->range = by_head ? "" : "0-0";
-    const auto response = attempt(
-        path, *request, [](const HttpResponse&, ByteView) { return false; }, tries);
+    bool is_note = false;
+    const auto glance = [&](const HttpResponse& answer, ByteView body) {
+      is_note = may_be_note(answer) && is_note_for(path, answer, body);
+      return false;
+    };
+    const auto response = attempt(path, *request, glance, tries);
     TW_TRY(response);
+    // A note that is made up on the spot cannot be had in ranges. Only its body tells it from an object.
+    is_note |= by_head && may_be_note(*response) && response->header("accept-ranges") != "bytes" &&
+               response->header("content-length") != "0";
     const long status = response->status;
     // A web server sends whoever asks for a folder to its index.
     const bool is_absent = status == 404 || status == 410;
@@ -215,6 +254,8 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
       tries.note("the server redirects to something else", true);
     else if (is_success(*response) && is_web_page(*response))
       tries.note("the server answered with a web page", true);
+    else if (is_note)
+      tries.note("the server answered with a message", true);
     else if (const Claim claim(*response);
              is_success(*response) && claim.object_bytes && response->broken.empty())
       return Object{path, *claim.object_bytes, claim.stamp, claim.stamp == 0 ? std::random_device()() : 0};
@@ -252,12 +293,18 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     if (response->status == 416) position = vet(*response, object, offset);  // it may have shrunk
     if (position && !*position) {
       // An excuse may be a plain file, which is served in ranges and with an ETag of its own.
-      if (!keeps_name(*request, *response) && Claim(*response).object_bytes != object.bytes)
+      const Claim claim(*response);
+      if (!keeps_name(*request, *response) && claim.object_bytes != object.bytes) {
         tries.note("the server redirects to something of another size", true);
-      else if (position->error().kind == Error::Kind::failure)
+      } else if (position->error().kind == Error::Kind::failure) {
+        // S3 shows only whole objects. An answer about a short one may lack its stamp.
+        const std::uint64_t bytes = claim.object_bytes.value_or(object.bytes);
+        if (!is_s3(object.path))
+          TW_TRY(restorations_.wait_for(object, {object.path, bytes, bytes < object.bytes ? 0 : claim.stamp}));
         return tl::unexpected(position->error());
-      else
+      } else {
         tries.note(position->error().message, true);
+      }
     }
     if (!to.empty() && !tries.rest()) return tries.error();
   }
@@ -266,6 +313,7 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
 
 Result<std::string> WebStore::get_text(const std::string& path, const std::string& query,
                                        const std::function<bool(const std::string&, bool)>& will_do) {
+  std::optional<std::size_t> last_size;
   for (Tries tries(path);;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
@@ -278,11 +326,19 @@ Result<std::string> WebStore::get_text(const std::string& path, const std::strin
     };
     const auto response = attempt(path, *request, take, tries);
     TW_TRY(response);
-    if (response->status == 200 && response->broken.empty() && text.size() <= text_bytes_max) {
-      if (will_do(text, !keeps_name(*request, *response))) return text;
-      tries.note("the server's answer is not a list of what it holds", true);
+    const long status = response->status;
+    bool has_none = (status >= 400 && status < 500 && status != 408 && status != 429) || status == 501;
+    if (status == 200 && response->broken.empty() && text.size() <= text_bytes_max) {
+      const Wholeness wholeness = is_s3(path) ? Wholeness::whole : wholeness_of(*response, text);
+      const bool is_repeated = std::exchange(last_size, text.size()) == text.size();
+      if (wholeness == Wholeness::whole || (wholeness == Wholeness::unsure && is_repeated)) {
+        if (will_do(text, !keeps_name(*request, *response))) return text;
+        tries.note("the server's answer is not a list of what it holds", true);
+        has_none = true;
+      }
     }
-    if (!tries.rest()) return tries.error();
+    if (tries.rest()) continue;
+    return has_none && !is_s3(path) ? bad_input(tries.error().value().message) : tries.error();
   }
 }
 

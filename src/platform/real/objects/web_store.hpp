@@ -3,13 +3,15 @@
 // range.
 #pragma once
 
-#include "platform/objects.hpp"
 #include "platform/real/objects/aws.hpp"
+#include "platform/real/objects/restorations.hpp"
 
 namespace tidewright::platform {
 
 class WebStore final : public Objects {
  public:
+  explicit WebStore(RestorePatience patience) : restorations_(patience) {}
+
   Result<std::optional<Object>> stat(const std::string& path) override;
   Result<std::vector<Object>> list(const std::string& prefix) override;
   Result<Globbed> glob(const std::string& pattern) override;
@@ -27,6 +29,7 @@ class WebStore final : public Objects {
   Result<HttpResponse> attempt(const std::string& path, HttpRequest request, const BodySink& sink,
                                Tries& tries);
   // It asks again until the text `will_do`, which is told whether a redirect led to another name.
+  // `bad_input` if a web server has no such text to give.
   Result<std::string> get_text(const std::string& path, const std::string& query,
                                const std::function<bool(const std::string&, bool)>& will_do);
   Result<Listing> list_bucket(const std::string& prefix, bool recursively);
@@ -36,6 +39,7 @@ class WebStore final : public Objects {
 
   Http http_;
   Aws aws_;
+  Restorations restorations_;
 };
 
 inline bool is_s3(std::string_view path) { return path.starts_with("s3://"); }
