@@ -3,7 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_absence.py::test_a_run_that_begins_with_the_data_needs_the_first_file`
-- Found by: a developer, trying to break the fix of files-05
+- Found by: a developer, trying to break the fix of files-05; also an independent tester of the clients
 
 **How it showed.** With `{jan,feb,mar}.nc`, no `[time] start` and January's file lost, the run began in February, and was done.
 

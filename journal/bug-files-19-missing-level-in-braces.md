@@ -3,7 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_absence.py::test_a_level_that_braces_name_must_be_there`
-- Found by: a developer, trying to break the fix of files-05
+- Found by: a developer, trying to break the fix of files-05; also an independent tester of the clients
 
 **How it showed.** GRIB files split by level were named as `{200,300,500,850}.grib`, and one was lost. The wind was interpolated across that level, and the job was done.
 

@@ -3,7 +3,7 @@
 - Class: wrong answer
 - State: fixed
 - Test: `tests/system/test_datasets.py::test_marks_that_xarray_leaves_among_the_values_are_missing`
-- Found by: a developer, comparing Datasets with their files
+- Found by: a developer, comparing Datasets with their files; also an independent tester of the clients
 
 **How it showed.** A file's particle ended as `missing_data`. With the file's Dataset it flew off at 1e37 m/s, or at -99 m/s, and ended as
 `left_domain`.

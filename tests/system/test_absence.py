@@ -331,14 +331,14 @@ def test_an_index_that_is_cut_short_is_asked_for_again(winds, page, times, withi
 
     def intercept(request):
         if request.path != "/days/":
-            return False
+            return index_page(request)
         request.close_connection = True
         end = None if next(left, None) is None else text.index('<a href="2') + within_tag
         return request.wfile.write(f"HTTP/1.0 200 OK\r\n\r\n{text[:end]}".encode())
 
     with stores.unreliable(winds[0]) as server:
         server.intercept = intercept
-        done = run(winds[1], f"{server.url}/days/*/w.nc", expect=0 if times == 1 else 2)
+        done = run(winds[1], f"{server.url}/days/*/*.nc", expect=0 if times == 1 else 2)
     assert (winds[2] if times == 1 else "incomplete") in done.stderr
 
 

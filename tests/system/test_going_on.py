@@ -13,6 +13,7 @@ from model_levels import records, write_job
 NO_FILE = {"file": None}
 STILL = {"name": "atmosphere", "parameters": {"horizontal_diffusivity": 0, "vertical_diffusivity": 0}}
 FIELD = {"files": ["a.nc"]}
+ALL_CHUNKS = {"zarr_format": 2, "write_empty_chunks": True}
 
 
 @pytest.fixture
@@ -195,7 +196,8 @@ def test_the_first_particles_of_each_member_keep_their_ids(folder, form):
         if form == "nc":
             part.to_netcdf(part := folder / "part.nc")
         if form == "zarr":
-            part.drop_encoding().to_zarr(part := folder / "part.zarr", mode="w", zarr_format=2)
+            encoding = {"time": {"units": "seconds since 1970-01-01", "dtype": "f8"}}
+            part.drop_encoding().to_zarr(part := folder / "part.zarr", mode="w", encoding=encoding, **ALL_CHUNKS)
         return tw.trace(tagged, [winds] * members, continue_from=part, start="2020-01-01T01:00", **run)
 
     winds, run = [folder / "a.nc"], {"runtime": "1h", "step": "30min", "progress": False}
@@ -237,7 +239,7 @@ def test_an_export_that_has_lost_a_file_is_refused(folder, lost):
 
 def test_so_is_a_copy_that_has_lost_its_times(folder):
     tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
-    xr.load_dataset(folder / "0.nc", decode_times=False).to_zarr(folder / "0.zarr", zarr_format=2)
+    xr.load_dataset(folder / "0.nc", decode_times=False).to_zarr(folder / "0.zarr", **ALL_CHUNKS)
     (folder / "0.zarr/time/0.0").unlink()
     assert "has no time" in tidewright("reference", hour_job(folder, 1, "0.zarr", physics=STILL), expect=2).stderr
 

@@ -46,7 +46,8 @@ Result<Attribute> numbers_in(const Array& array, const std::string& name) {
                                                          float fill, float other_fill) {
   int valid = -1;
   for (std::size_t i = 0; i < block; ++i)
-    valid &= -static_cast<int>((values[i] >= least) & (values[i] <= most) & (values[i] != fill) & (values[i] != other_fill));
+    valid &= -static_cast<int>((values[i] >= least) & (values[i] <= most) & (values[i] != fill) &
+                               (values[i] != other_fill));
   return valid != 0;
 }
 
@@ -101,7 +102,8 @@ Result<> Packing::read_missing(const Array& array) {
   // What was never written reads as the default. All 256 bytes may be in use, and with another sign the
   // default lies in the middle of the range. Among floats it is never data, and it stays there when a tool
   // saves the file again with a fill value of its own.
-  if ((is_real(type_) || !array.has("_FillValue")) && size_of(type_) > 1 && !sign_differs_) missing_ = {default_fill(type_)};
+  if ((is_real(type_) || !array.has("_FillValue")) && size_of(type_) > 1 && !sign_differs_)
+    missing_ = {default_fill(type_)};
   for (const char* name : {"_FillValue", "missing_value", stored_fill}) {
     const Result<Attribute> attribute = numbers_in(array, name);
     TW_TRY(attribute);
@@ -178,7 +180,8 @@ template <class Raw>
   float unpacked[block];
   for (std::size_t first = 0; first < count; first += block) {
     const std::size_t size = std::min(block, count - first);
-    if (unchanged && size == block && all_valid(to + first, least, most, missing_.front(), missing_.back())) continue;
+    if (unchanged && size == block && all_valid(to + first, least, most, missing_.front(), missing_.back()))
+      continue;
     std::memcpy(packed, raw + first * sizeof(Raw), size * sizeof(Raw));
     for (std::size_t i = 0; i < block; ++i) values[i] = static_cast<Wide>(packed[i]);
     for (Wide& value : values) value = (value >= least) & (value <= most) ? value : nan;

@@ -209,8 +209,9 @@ Result<std::shared_ptr<const Pin::Group>> Pin::check_group(platform::Objects& ob
           " has been written since the job was submitted; restore it with its time, or submit again");
   // A web server's stamps do not tell which is the later.
   if (is_url && !grid.folder.starts_with("s3://"))
-    return unavailable(one_from(first) +
-                       " has been written since the job was submitted; restore it with its time, or submit again");
+    return unavailable(
+        one_from(first) +
+        " has been written since the job was submitted; restore it with its time, or submit again");
   return failure(one_from(first) +
                  " has changed since the job was submitted; submit again once the store is final");
 }

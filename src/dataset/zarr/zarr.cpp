@@ -24,10 +24,13 @@ constexpr std::size_t arrays_max = 4096, threads_max = 16;
 // Arrays that bear on what a wind means though no attribute names them. They are asked for by name if a store
 // cannot be listed.
 constexpr std::string_view telling_names =
-    "mask_rho lon_rho lat_rho lon_psi lat_psi lon_u lat_u lon_v lat_v x_rho y_rho x_psi y_psi grid glamf gphif "
+    "mask_rho lon_rho lat_rho lon_psi lat_psi lon_u lat_u lon_v lat_v x_rho y_rho x_psi y_psi grid glamf "
+    "gphif "
     "XG YG lat latitude nav_lon nav_lat geolon geolat geolon_c geolat_c TLONG TLAT ULONG ULAT XLONG XLAT "
-    "rotated_pole rotated_latitude_longitude crs spatial_ref projection Lambert_Conformal polar_stereographic "
-    "hyam hybm hyai hybi a b ap ak bk pk akm bkm a_bnds ap_bnds b_bnds vct_a vct_b P0 p0 ps PS sp aps PSFC lnsp "
+    "rotated_pole rotated_latitude_longitude crs spatial_ref projection Lambert_Conformal "
+    "polar_stereographic "
+    "hyam hybm hyai hybi a b ap ak bk pk akm bkm a_bnds ap_bnds b_bnds vct_a vct_b P0 p0 ps PS sp aps PSFC "
+    "lnsp "
     "surface_pressure surface_air_pressure pres pressure air_pressure reftime reference_time init_time";
 
 // A name comes from the store's own metadata, and must not lead out of the store.
@@ -132,7 +135,8 @@ class Store final : public Container {
     return present;
   }
 
-  // While a store is away, all its keys seem absent. So they are asked about again once it is seen to be there.
+  // While a store is away, all its keys seem absent. So they are asked about again once it is seen to be
+  // there.
   Result<> confirm_absent(platform::Objects& objects, const std::vector<std::string>& keys) const {
     if (keys.empty()) return {};
     const Result<bool> is_there = is_store(objects, path_);

@@ -8,8 +8,8 @@
 
 namespace tidewright::platform {
 
-// A file, also behind a web server, that differs from its pin may be on its way back, by `cp -p`. It is `unavailable`, and not changed,
-// until it has been left alone for this long.
+// A file, also behind a web server, that differs from its pin may be on its way back, by `cp -p`. It is
+// `unavailable`, and not changed, until it has been left alone for this long.
 struct RestorePatience {
   std::chrono::milliseconds while_short{}, for_its_time{};
 };

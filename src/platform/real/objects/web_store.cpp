@@ -63,11 +63,13 @@ bool may_be_note(const HttpResponse& response) {
 // By the first bytes of a body that may be a note. Zarr's documents are the only texts that are read.
 bool is_note_for(const std::string& path, const HttpResponse& response, ByteView body) {
   if (path.ends_with(".json") || path.substr(path.rfind('/')).starts_with("/.z")) return false;
-  const auto is_of_text = [](std::byte b) { return b >= std::byte{' '} || std::isspace(static_cast<int>(b)) != 0; };
+  const auto is_of_text = [](std::byte b) {
+    return b >= std::byte{' '} || std::isspace(static_cast<int>(b)) != 0;
+  };
   const auto is_letter = [](std::byte b) { return std::isalpha(static_cast<int>(b)) != 0; };
-  const bool is_worded = std::ranges::count_if(body, is_letter) > std::ssize(body) / 3 &&
-                         std::ranges::count_if(body, [](std::byte b) { return b >= std::byte{0x7f}; }) <=
-                             std::ssize(body) / 16;
+  const bool is_worded =
+      std::ranges::count_if(body, is_letter) > std::ssize(body) / 3 &&
+      std::ranges::count_if(body, [](std::byte b) { return b >= std::byte{0x7f}; }) <= std::ssize(body) / 16;
   return response.header("content-type").starts_with("image/") ||
          (std::ranges::all_of(body, is_of_text) && is_worded);
 }
@@ -300,7 +302,8 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
         // S3 shows only whole objects. An answer about a short one may lack its stamp.
         const std::uint64_t bytes = claim.object_bytes.value_or(object.bytes);
         if (!is_s3(object.path))
-          TW_TRY(restorations_.wait_for(object, {object.path, bytes, bytes < object.bytes ? 0 : claim.stamp}));
+          TW_TRY(
+              restorations_.wait_for(object, {object.path, bytes, bytes < object.bytes ? 0 : claim.stamp}));
         return tl::unexpected(position->error());
       } else {
         tries.note(position->error().message, true);
