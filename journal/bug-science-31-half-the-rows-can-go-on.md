@@ -3,7 +3,7 @@
 - Class: other promise
 - State: fixed
 - Test: `tests/unit/control/jobs_test.cpp::Jobs.SeedsThatWouldFillTheRegistryAreRefusedUntilAJobIsDeleted`
-- Found by: a developer, following a lead of the review of science-22
+- Found by: an independent tester of the core, whose 4,097th job with a seed file of one row was refused; and a developer, following a lead of the review of science-22
 
 **How it showed.** A job that went on from `"atmosphere"` was refused above 33 million rows. And 4,096 jobs with one row each used up the room of all seed files (`Jobs.ASmallSeedFileTakesLittleRoom`).
 

@@ -7,23 +7,31 @@
 #include "store/replicator.hpp"
 #include "store/scrubber.hpp"
 #include "store/server.hpp"
+#include "store/watched_disk.hpp"
 
 namespace tidewright::store {
+namespace {
+
+constexpr const char* hung = "its disk has not answered for a minute";
+
+}  // namespace
 
 struct Store::Parts final : platform::Network::Receiver {
   Parts(platform::Platform given, ClusterId cluster)
-      : platform(given),
-        announcement(given.clock.alarm([this] { announce(); })),
-        shelf(given, [this] { changed(); }),
-        scrubber(given.clock, shelf),
-        courier(given, shelf,
+      : disk(given.disk, given.clock, [this] { on_hang_or_answer(); }),
+        platform{given.clock,      given.network, disk,         given.registry,
+                 given.background, given.objects, given.random, given.log},
+        announcement(platform.clock.alarm([this] { announce(); })),
+        shelf(platform, [this] { changed(); }),
+        scrubber(platform.clock, shelf),
+        courier(platform, shelf,
                 [this](const Ticket& ticket, const Verdict& verdict) { on_verdict(ticket, verdict); }),
-        replicator(given.clock, courier, [this] { changed(); }),
-        repairer(given.clock, shelf, courier),
-        finder(given, shelf),
-        server(given.network, shelf),
-        papers(given, shelf, cluster, [this] { changed(); }),
-        remakes(given, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
+        replicator(platform.clock, courier, [this] { changed(); }),
+        repairer(platform.clock, shelf, courier),
+        finder(platform, shelf),
+        server(platform.network, shelf),
+        papers(platform, shelf, cluster, [this] { changed(); }),
+        remakes(platform, shelf.log(), std::bind_front(&Parts::keep_proven, this), [this] { changed(); }) {
     shelf.on_listing([this](const Log::Listing& listing) {
       papers.on_listing(listing);
       remakes.on_listing(listing);
@@ -98,6 +106,19 @@ struct Store::Parts final : platform::Network::Receiver {
     changed();
   }
 
+  void on_hang_or_answer() {
+    platform.log.warn("store: {}", disk.has_hung() ? hung : "its disk answers again");
+    all_have_changed = true;
+    changed();
+  }
+
+  // A disk that hangs may answer again, so its chunks are still offered. But they do not count.
+  std::vector<Holding> as_reported(std::vector<Holding> synced, const std::vector<Holding>& unsynced) const {
+    for (Holding& holding : synced) holding.synced = !disk.has_hung();
+    for (const Holding& holding : unsynced) synced.emplace_back(holding).synced = false;
+    return synced;
+  }
+
   void changed() {
     ++changes;
     if (!announcement->is_set()) announcement->set({});
@@ -106,6 +127,8 @@ struct Store::Parts final : platform::Network::Receiver {
     if (listener) listener();
   }
 
+  WatchedDisk disk;
+  bool all_have_changed = false;
   platform::Platform platform;
   std::function<void()> listener;
   std::uint64_t changes = 0;
@@ -204,18 +227,16 @@ std::vector<JobId> Store::jobs() const {
 std::vector<Holding> Store::holdings() const { return parts_->shelf.inventory().holdings(); }
 
 std::vector<Holding> Store::readable() const {
-  std::vector<Holding> all = holdings();
-  for (const Holding& holding : parts_->shelf.unsynced().holdings()) all.emplace_back(holding).synced = false;
-  return all;
+  return parts_->as_reported(holdings(), parts_->shelf.unsynced().holdings());
 }
 
 std::map<ShardKey, std::vector<Holding>> Store::take_changed() {
   std::map<ShardKey, std::vector<Holding>> changed;
-  for (const ShardKey& shard : parts_->shelf.take_changed()) {
-    std::vector<Holding>& all = changed[shard] = parts_->shelf.inventory().holdings(shard);
-    for (const Holding& holding : parts_->shelf.unsynced().holdings(shard))
-      all.emplace_back(holding).synced = false;
-  }
+  if (std::exchange(parts_->all_have_changed, false))
+    for (const Holding& holding : readable()) changed[{holding.job, holding.shard}].push_back(holding);
+  Shelf& shelf = parts_->shelf;
+  for (const ShardKey& shard : shelf.take_changed())
+    changed[shard] = parts_->as_reported(shelf.inventory().holdings(shard), shelf.unsynced().holdings(shard));
   return changed;
 }
 
@@ -224,7 +245,7 @@ DiskHealth Store::health() const {
   return {.free_bytes = parts_->platform.disk.free_bytes(),
           .held_bytes = shelf.inventory().bytes(),
           .checked = shelf.checked() && parts_->papers.loaded(),
-          .fault = shelf.fault()};
+          .fault = parts_->disk.has_hung() ? hung : shelf.fault()};
 }
 
 std::map<JobId, Error> Store::troubles() const {

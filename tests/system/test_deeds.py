@@ -6,6 +6,7 @@ import re
 import shutil
 import signal
 import struct
+import subprocess
 import tomllib
 
 import golden
@@ -13,7 +14,7 @@ import numpy as np
 import pytest
 import tomli_w
 import wind_files
-from harness import GatedJob, Reference, tidewright, tracks, until, write_job
+from harness import BINARY, GatedJob, Reference, command_line, tidewright, tracks, until, write_job
 from test_grids import smoke_job
 from test_grids_cluster import digest
 
@@ -68,6 +69,22 @@ def test_a_done_job_is_read_without_etcd_after_a_restart(start_cluster, tmp_path
     for pid in cluster.etcd_pids():
         os.kill(pid, signal.SIGKILL)
     assert cluster.read(job_id) == Reference(job).csv
+
+
+@pytest.mark.xfail(strict=True, reason="durable-41: a node that has heard no coordinator since its start answers nothing")
+def test_a_done_job_is_read_from_nodes_that_start_while_etcd_is_down(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    job_id = cluster.trace(job := write_job(tmp_path))
+    lines = [command_line(pid) for pid in cluster.pids()]
+    cluster.down()
+    nodes = [subprocess.Popen([BINARY, *line[1:]]) for line in lines]
+    try:
+        until(lambda: "no node answers" not in cluster("status", expect=None).stderr, "the nodes are up")
+        assert cluster.read(job_id) == Reference(job).csv
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()
 
 
 def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cluster, tmp_path):

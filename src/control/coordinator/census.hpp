@@ -14,6 +14,7 @@ struct NodeFacts {
   Duration as_of{};
   NodeStatus status;
   bool cannot_store = false;  // some chunk of its own
+  Duration joined_at{};       // its process did; 0 if before this coordinator's time
 };
 
 struct Census {

@@ -72,7 +72,7 @@ void Nodes::join(NodeId node, membership::Member member) {
   post(node, std::move(member));
   last_join_at_ = watch_.now();
   lines_[node] = {.joined_at = last_join_at_};
-  facts_[node] = {};
+  facts_[node] = {.joined_at = last_join_at_};
   detector_.admit(node, Standing::present, last_join_at_ + first_report_within);
   listener_.on_new_incarnation(node);
   recount();

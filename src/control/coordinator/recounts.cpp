@@ -93,11 +93,20 @@ bool Recounts::is_due(std::uint32_t member, const HomesByPart& homes, const Cata
   return due;
 }
 
+// One lost shard spoils a whole attempt, so a node that keeps restarting must have no part in it.
+std::vector<NodeId> Recounts::counters(const Census& census) const {
+  std::vector<NodeId> present, steady;
+  for (NodeId node = 0; node < census.view.members.size(); ++node) {
+    if (!census.view.present(node)) continue;
+    present.push_back(node);
+    if (census.nodes[node].joined_at <= first_due_at_.value_or(census.now)) steady.push_back(node);
+  }
+  return 2 * steady.size() >= present.size() ? steady : present;
+}
+
 // In orders. Members share the nodes' room.
 std::uint32_t Recounts::wave_size(const Census& census, std::size_t members) const {
-  const std::size_t present =
-      std::ranges::count(census.view.members, membership::Standing::present, &membership::Member::standing);
-  return std::max<std::size_t>(present * outline_.plan.recount_shards / members, 1);
+  return std::max<std::size_t>(counters(census).size() * outline_.plan.recount_shards / members, 1);
 }
 
 bool Recounts::has_wave_passed(std::uint32_t member, const Census& census, const Survey& survey) const {
@@ -115,6 +124,7 @@ void Recounts::reconcile(const Catalog& catalog, const Census& census, const Sur
     const bool due = is_due(member, homes, catalog, census, survey);
     Member& state = members_[member];
     if (due) {
+      if (!first_due_at_) first_due_at_ = census.now;
       std::uint32_t serial = state.recount.serial, legs = 1;
       for (const auto& [part, home] : homes) {
         serial = std::max(serial, home.progress.recount.serial);
@@ -147,9 +157,9 @@ void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census&
                      const SeedSource& seeds, OrdersByNode& orders) {
   Member& state = members_[member];
   const std::uint32_t serial = state.recount.serial, shards = outline_.shards_per_member();
-  std::vector<NodeId> present, alive;
+  const std::vector<NodeId> steady = counters(census);
+  std::vector<NodeId> alive;
   for (NodeId node = 0; node < census.view.members.size(); ++node) {
-    if (census.view.present(node)) present.push_back(node);
     if (census.view.alive(node)) alive.push_back(node);
   }
   for (; state.orders_left > 0 && state.wave_left > 0; --state.orders_left, --state.wave_left) {
@@ -171,9 +181,10 @@ void Recounts::order(std::uint32_t member, const Catalog& catalog, const Census&
     // A holder need not fetch the checkpoint, but a few may hold all of a wave.
     std::vector<NodeId> able = order.holders;
     std::erase_if(able, [&](NodeId node) {
-      return !census.view.present(node) || orders[node].trace.size() >= outline_.plan.recount_shards;
+      return !std::ranges::binary_search(steady, node) ||
+             orders[node].trace.size() >= outline_.plan.recount_shards;
     });
-    const std::vector<NodeId>& choice = !able.empty() ? able : !present.empty() ? present : alive;
+    const std::vector<NodeId>& choice = !able.empty() ? able : !steady.empty() ? steady : alive;
     orders[choice[(shard + serial) % choice.size()]].trace.push_back(std::move(order));
   }
 }

@@ -47,6 +47,7 @@ class Recounts {
   bool is_finished(std::uint32_t member, std::uint32_t part, const Catalog& catalog) const;
   bool is_due(std::uint32_t member, const HomesByPart& homes, const Catalog& catalog, const Census& census,
               const Survey& survey);
+  std::vector<NodeId> counters(const Census& census) const;
   std::uint32_t wave_size(const Census& census, std::size_t members) const;
   bool has_wave_passed(std::uint32_t member, const Census& census, const Survey& survey) const;
   void order(std::uint32_t member, const Catalog& catalog, const Census& census, const SeedSource& seeds,
@@ -57,6 +58,7 @@ class Recounts {
   spdlog::logger& log_;
   std::map<NodeId, std::vector<job::SumProgress>> reported_;
   std::map<std::uint32_t, Member> members_;
+  std::optional<Duration> first_due_at_;
 };
 
 }  // namespace tidewright::control

@@ -69,6 +69,26 @@ TEST(Headway, ALongRecountIsLeftToFinish) {
   EXPECT_EQ(recounts, 1U);
 }
 
+TEST(Headway, ANodeThatKeepsRestartingIsKeptOutOfRecounts) {
+  Scenario scenario =
+      slow_scenario({"a", "b", "c", "d"}, sample_job(job_text(256, 16, 1, 400) + std::string(grid)), 1min);
+  scenario.extra_time = 20min;
+  std::uint32_t recounts = 0;
+  const Findings findings = tell(scenario, [&](const Stage& stage) {
+    for (Duration at = 10s; at < 15min; at += 8s) {
+      stage.world.after(at, [stage] { stage.cluster.machine(3).kill(); });
+      stage.world.after(at + 100ms, [stage] { stage.cluster.start(3); });
+    }
+    watch_pulses(stage, [&](const control::Pulse& pulse) {
+      for (const control::Traced& traced : pulse.beat.traced)
+        for (const auto& [member, summing] : traced.pulse.summing) recounts = summing.recount.serial;
+    });
+  });
+  EXPECT_SOUND(findings);
+  EXPECT_GE(recounts, 1U);
+  EXPECT_LE(recounts, 4U);
+}
+
 TEST(Headway, ASlowSeedTakesTurnsInARecountToo) {
   const Scenario scenario =
       scenario_of({"a", "b", "c"}, heavy_sample_job(job_text(96, 32, 1, 32) + std::string(grid)), 6s);

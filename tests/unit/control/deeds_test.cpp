@@ -347,6 +347,37 @@ TEST(Repair, APausedJobKeepsNoOtherFromItsThirdCopy) {
   EXPECT_EQ(cluster.least_copies(2, shards, legs), 3);
 }
 
+void set_latency(Cluster& cluster, std::size_t node, std::chrono::duration<double> latency) {
+  cluster.nodes[node].machine->running()->disk.slow_down(latency / cluster.world.conditions.disk.latency);
+}
+
+TEST(Repair, CopiesOnADiskThatHangsDoNotCountUntilItAnswers) {
+  Cluster cluster(3);
+  const job::Digest digest = finish(cluster, 1);
+  for (const std::size_t node : {1, 2}) set_latency(cluster, node, 200s);
+  cluster.world.run_for(55s);
+  EXPECT_EQ(cluster.status(1).state, JobState::done);
+  cluster.world.run_for(30s);
+  EXPECT_EQ(cluster.status(1).state, JobState::repairing);
+  EXPECT_NE(cluster.status(1).reason.find("has not answered"), std::string::npos) << cluster.status(1).reason;
+  for (const std::size_t node : {1, 2}) set_latency(cluster, node, 1ms);
+  cluster.world.run_for(300s);
+  EXPECT_EQ(cluster.status(1).state, JobState::done);
+  expect_done(cluster, 1, digest);
+}
+
+TEST(Repair, WhatADiskThatHangsHeldIsCopiedFromTheOther) {
+  for (std::size_t hung = 0; hung < 4; ++hung) {
+    Cluster cluster(4);
+    finish(cluster, 1);
+    set_latency(cluster, hung, 1h);
+    cluster.world.run_for(120s);
+    EXPECT_EQ(cluster.status(1).state, JobState::done);
+    cluster.nodes[hung].machine->kill();
+    EXPECT_GE(cluster.least_copies(1, shards, legs), 2) << hung;
+  }
+}
+
 // The simulated network stops the test at a frame that a real one would refuse.
 TEST(History, NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting) {
   constexpr JobId jobs = 2500;
