@@ -91,9 +91,12 @@ struct Beat {
   Pace pace;
   std::uint32_t reached = 0;   // as in the vigil
   bool yielding = false;       // the coordinator would like to be replaced
+  bool informed = true;        // or else it may not yet know of a repair that is under way
   std::vector<Traced> traced;  // the jobs that every node should have started
 
-  void serialize(auto& archive) { archive(epoch, coordinator, round, pace, reached, yielding, traced); }
+  void serialize(auto& archive) {
+    archive(epoch, coordinator, round, pace, reached, yielding, informed, traced);
+  }
 };
 
 // From the coordinator to a relay, with a directive for each node behind it; and then to each of those.

@@ -20,14 +20,18 @@ std::string_view name_of(JobState state) {
   return "unknown";
 }
 
+std::size_t character_at(std::string_view text, std::size_t at) {
+  if (at >= text.size()) return text.size();
+  for (int back = 0; back < 3 && at > 0 && (static_cast<unsigned char>(text[at]) & 0xc0) == 0x80; ++back)
+    --at;
+  return at;
+}
+
 std::string abridged(std::string text) {
   if (text.size() <= reason_bytes_max) return text;
-  const auto character_at = [&](std::size_t at) {
-    for (int back = 0; back < 3 && (static_cast<unsigned char>(text[at]) & 0xc0) == 0x80; ++back) --at;
-    return at;
-  };
   constexpr std::size_t kept = reason_bytes_max / 2 - 8;
-  return text.substr(0, character_at(kept)) + " [...] " + text.substr(character_at(text.size() - kept));
+  return text.substr(0, character_at(text, kept)) + " [...] " +
+         text.substr(character_at(text, text.size() - kept));
 }
 
 std::string job_id_text(JobId id) { return fmt::format("{:016x}", id); }

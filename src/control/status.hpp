@@ -22,6 +22,8 @@ inline bool has_ended(JobState state) { return state == JobState::done || state 
 // A reason goes into every pulse, into etcd and to every node. A long one loses its middle.
 constexpr std::size_t reason_bytes_max = 8 * KiB;
 std::string abridged(std::string text);
+// Where the UTF-8 character begins that has this byte.
+std::size_t character_at(std::string_view text, std::size_t at);
 
 // Sixteen hex digits.
 std::string job_id_text(JobId id);

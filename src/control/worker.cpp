@@ -11,7 +11,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
     const auto found = pulse.definitions.find(id);
     if (found != pulse.definitions.end() && !started_.contains(id)) remember(id, found->second);
   }
-  start_and_stop(pulse.beat.traced);
+  start_and_stop(pulse.beat);
   if (std::exchange(erased_as_of_, bulletin_.version()) != bulletin_.version()) erase_deleted();
   if (std::exchange(buried_as_of_, bulletin_.version()) != bulletin_.version()) {
     for (const JobId job : bulletin_.deleted()) store_.bury(job);
@@ -51,15 +51,15 @@ void Worker::remember(JobId id, ByteView definition) {
   }
 }
 
-void Worker::start_and_stop(const std::vector<Traced>& traced) {
-  std::set<JobId> wanted;
-  std::vector<JobId> repairs;
-  for (const Traced& each : traced) {
-    wanted.insert(each.status.id);
-    if (each.status.state == JobState::repairing || each.status.state == JobState::done)
-      repairs.push_back(each.status.id);
+void Worker::start_and_stop(const Beat& beat) {
+  // To stop a repair loses all that it has traced.
+  std::erase_if(repairs_, [&](JobId job) { return beat.informed || bulletin_.is_deleted(job); });
+  std::set<JobId> wanted(repairs_.begin(), repairs_.end());
+  for (const Traced& each : beat.traced) {
+    const bool is_repair = each.status.state == JobState::repairing || each.status.state == JobState::done;
+    if (wanted.insert(each.status.id).second && is_repair) repairs_.push_back(each.status.id);
   }
-  AtWork::set_repairs(repairs);
+  AtWork::set_repairs(repairs_);
   std::erase_if(started_, [&](const auto& job) {
     if (wanted.contains(job.first)) return false;
     log_.info("job {}: stopping", job_id_text(job.first));

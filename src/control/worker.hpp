@@ -29,7 +29,7 @@ class Worker {
 
  private:
   void remember(JobId id, ByteView definition);
-  void start_and_stop(const std::vector<Traced>& traced);
+  void start_and_stop(const Beat& beat);
   void erase_deleted();
   void feed_chunks();
   void feed_deeds();
@@ -41,6 +41,7 @@ class Worker {
   Tracer& tracer_;
 
   std::map<JobId, job::SharedJob> started_;
+  std::vector<JobId> repairs_;  // of those
   // Kept after a job ends, so that its results can be read while etcd is down.
   struct Remembered {
     JobId id;

@@ -105,6 +105,17 @@ void Remakes::stumble(const std::string& why) {
   retry_->set(retry_interval);
 }
 
+// No other disk can stand in for this one, so the shards must have other homes.
+std::map<JobId, Error> Remakes::troubles(bool disk_has_stalled) const {
+  std::map<JobId, Error> all = troubles_;
+  if (!disk_has_stalled) return all;
+  const Error trouble{Error::Kind::unavailable,
+                      "results that are traced again cannot be kept: its disk does not answer"};
+  for (const Arrival& arrival : arrivals_) all.try_emplace(arrival.run->job, trouble);
+  for (const SharedRun& run : releasing_) all.try_emplace(run->job, trouble);
+  return all;
+}
+
 void Remakes::release_more() {
   for (; !proven_.empty() && releasing_.size() < releases_max; proven_.pop_front())
     release_next(releasing_.emplace_back(proven_.front()));

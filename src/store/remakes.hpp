@@ -26,7 +26,7 @@ class Remakes {
   // Removes what an earlier process left.
   void on_listing(const Log::Listing& listing);
 
-  const std::map<JobId, Error>& troubles() const { return troubles_; }
+  std::map<JobId, Error> troubles(bool disk_has_stalled) const;
 
  private:
   struct Spool {

@@ -177,3 +177,10 @@ def test_run_does_it_all_and_leaves_only_the_export(tmp_path, out):
         "scratch",
         out,
     }
+
+
+def test_a_long_name_is_cut_between_characters(cluster, tmp_path):
+    name = "a" + "\u00f8" * 150
+    job_id = cluster.trace(write_job(tmp_path), "--set", f'name="{name}"')
+    assert cluster.status(job_id)["name"] == name[:100]
+    assert name[:100] in cluster("status", job_id).stdout

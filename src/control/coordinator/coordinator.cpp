@@ -185,7 +185,8 @@ void Coordinator::pulse() {
   OrdersByNode orders = reconcile();
 
   Beat beat{.coordinator = self_.incarnation,
-            .yielding = is_slow() || tenure_.unanswered_for() > yield_after + pace.slack};
+            .yielding = is_slow() || tenure_.unanswered_for() > yield_after + pace.slack,
+            .informed = informed_};
   std::vector<Nodes::Definition> definitions;
   for (auto& [id, supervisor] : supervisors_) {
     if (!supervisor.is_traced()) continue;
@@ -309,17 +310,18 @@ OrdersByNode Coordinator::reconcile() {
     const JobId job = id;
     supervisor.reconcile(
         census, leave, [&](std::uint32_t shard) { return seeds_of(job, shard, seeds_sent); }, orders);
-    // A job that cannot move may stay so for good.
-    busy_ |= supervisor.state() == JobState::running ||
-             (supervisor.state() == JobState::repairing &&
-              (!informed_ || leave.checking || supervisor.catalog().has_single_copies()));
+    busy_ |= !has_ended(supervisor.state());
+    // A job that cannot move may stay so for good, and must not hold back the spares of others.
+    if (supervisor.state() == JobState::running ||
+        (supervisor.state() == JobState::repairing &&
+         (!informed_ || leave.checking || supervisor.catalog().has_single_copies())))
+      busy_at_ = census.now;
     const bool unsure = supervisor.state() == JobState::repairing && outlook_.forming;
     if (!unsure && !nodes_->editor().has_posted(id, supervisor.state(), supervisor.reason())) {
       announce(supervisor.status());
     }
     if (supervisor.state() == JobState::deleted && supervisor.catalog().is_empty()) supervisors_.erase(id);
   }
-  if (busy_) busy_at_ = census.now;
   return orders;
 }
 

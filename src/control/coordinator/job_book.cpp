@@ -227,7 +227,7 @@ void JobBook::submit(JobId id, const job::Job& job, Done done) {
   if (Result<> room = check_room(id, record); !room) return done(room);
 
   record.status = {.id = id,
-                   .name = job.name.substr(0, 200),
+                   .name = job.name.substr(0, character_at(job.name, 200)),
                    .trajectories = job.trajectories(),
                    .submitted_at = platform_.clock.calendar_seconds(),
                    .stored_until = job.timeline.start,

@@ -71,7 +71,9 @@ void Nodes::join(NodeId node, membership::Member member) {
   member.standing = Standing::present;
   post(node, std::move(member));
   last_join_at_ = watch_.now();
-  lines_[node] = {.joined_at = last_join_at_};
+  // One that keeps dying before it has checked its disk must not hold up repairs for ever.
+  const bool is_checking = !facts_[node].status.ready && facts_[node].joined_at > 0s;
+  lines_[node] = {.checking_since = is_checking ? lines_[node].checking_since : last_join_at_};
   facts_[node] = {.joined_at = last_join_at_};
   detector_.admit(node, Standing::present, last_join_at_ + first_report_within);
   listener_.on_new_incarnation(node);
@@ -261,7 +263,7 @@ bool Nodes::all_ready() const {
 bool Nodes::any_checking() const {
   const Duration now = watch_.now();
   for (NodeId node = 0; node < facts_.size(); ++node) {
-    if (view().alive(node) && !facts_[node].status.ready && now - lines_[node].joined_at < checking_max)
+    if (view().alive(node) && !facts_[node].status.ready && now - lines_[node].checking_since < checking_max)
       return true;
   }
   return false;

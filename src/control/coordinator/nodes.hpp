@@ -69,7 +69,7 @@ class Nodes {
  private:
   struct Line {
     NodeId relay = no_node;  // by which its last report came
-    Duration joined_at{}, reported_at{};
+    Duration checking_since{}, reported_at{};
     std::uint64_t serial = 0, inventory = 0;
     std::uint64_t version_sent = 0;
     Duration version_sent_in{};                     // a round

@@ -57,6 +57,9 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
     return retire(node);
   }
   if (has_started(node) && activity->counts.steps < nodes_[node].counts.steps) retire(node);
+  // An earlier coordinator began it.
+  if (state_ == JobState::repairing && reason_ == checking_disks && !activity->shards.empty())
+    recomputing_ = true;
   std::optional<Error> trouble = activity->trouble;
   if (!activity->printed.empty() &&
       (printed_.contains(node) || printed_.size() < printing_nodes_max + (trouble ? 2 : 0)))

@@ -378,6 +378,55 @@ TEST(Repair, WhatADiskThatHangsHeldIsCopiedFromTheOther) {
   }
 }
 
+// Returns once the nodes have begun to trace the job again.
+void lose_all_results(Cluster& cluster, std::uint32_t shards_of_job, std::uint32_t legs_of_job) {
+  cluster.submit(1, shards_of_job, legs_of_job);
+  ASSERT_TRUE(cluster.await(1, JobState::done, 100s));
+  cut_power(cluster);
+  for (Cluster::Node& node : cluster.nodes) remove_files(node, ".chunks");
+  start_the_stopped(cluster);
+  ASSERT_TRUE(cluster.await([&] { return !cluster.nodes.back().tracer->orders.empty(); }, 20s));
+}
+
+TEST(Repair, ItGoesOnUnderANewCoordinator) {
+  Cluster cluster(4);
+  lose_all_results(cluster, 8, 20s / PretendTracer::leg_time);
+  cluster.world.run_for(2s);
+  cluster.nodes[cluster.view().coordinator].machine->kill();
+  ASSERT_TRUE(cluster.await(1, JobState::done, 100s));
+  for (const Cluster::Node& node : cluster.nodes) {
+    if (node.machine->running() == nullptr) continue;
+    std::set<std::uint32_t> begun;
+    for (const ledger::TraceOrder& order : node.tracer->orders) EXPECT_TRUE(begun.insert(order.shard).second);
+  }
+}
+
+TEST(Repair, AHomeWhoseDiskHangsIsPassedOver) {
+  Cluster cluster(4);
+  lose_all_results(cluster, 8, 2s / PretendTracer::leg_time);
+  set_latency(cluster, 3, 1h);
+  EXPECT_TRUE(cluster.await(1, JobState::done, 40s));
+}
+
+TEST(Repair, ANodeThatKeepsDyingAsItChecksItsDiskHoldsNoneUp) {
+  Cluster cluster(4);
+  finish(cluster, 1);
+  cluster.world.run_for(20s);
+  const NodeId restless = (cluster.view().coordinator + 1) % 4;
+  cluster.nodes[restless].machine->kill();
+  for (int restart = 0; restart < 30; ++restart) {
+    cluster.start(restless);
+    set_latency(cluster, restless, 2s);
+    if (restart == 3) {
+      for (NodeId node = 0; node < 4; ++node)
+        if (node != restless) remove_files(cluster.nodes[node], ".chunks");
+    }
+    cluster.world.run_for(4s);
+    cluster.nodes[restless].machine->kill();
+  }
+  EXPECT_GE(cluster.least_copies(1, shards, legs), 2);
+}
+
 // The simulated network stops the test at a frame that a real one would refuse.
 TEST(History, NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting) {
   constexpr JobId jobs = 2500;
