@@ -53,11 +53,13 @@ struct JobRecord {
 // What nodes keep as the record in a job's deed.
 struct KeptRecord {
   JobRecord record;
-  Bytes outcomes;  // of a done job, as Catalog::outcomes() gives them
+  Bytes outcomes;                      // of a done job, as Catalog::outcomes() gives them
+  std::vector<std::string> addresses;  // for a done job: of the nodes that were alive when this was written
 
   void fields(auto& visit) {
     visit(1, record);
     visit(2, outcomes);
+    visit(3, addresses);
   }
 };
 

@@ -1,5 +1,6 @@
 """A job stands on the disks that hold its results: without etcd's, and without its wind."""
 
+import contextlib
 import ctypes
 import os
 import re
@@ -71,20 +72,43 @@ def test_a_done_job_is_read_without_etcd_after_a_restart(start_cluster, tmp_path
     assert cluster.read(job_id) == Reference(job).csv
 
 
-@pytest.mark.xfail(strict=True, reason="durable-41: a node that has heard no coordinator since its start answers nothing")
-def test_a_done_job_is_read_from_nodes_that_start_while_etcd_is_down(start_cluster, tmp_path):
-    cluster = start_cluster(3)
-    job_id = cluster.trace(job := write_job(tmp_path))
-    lines = [command_line(pid) for pid in cluster.pids()]
-    cluster.down()
+@contextlib.contextmanager
+def started_without_etcd(cluster, lines):
     nodes = [subprocess.Popen([BINARY, *line[1:]]) for line in lines]
     try:
         until(lambda: "no node answers" not in cluster("status", expect=None).stderr, "the nodes are up")
-        assert cluster.read(job_id) == Reference(job).csv
+        yield
     finally:
         for node in nodes:
             node.kill()
             node.wait()
+
+
+@pytest.mark.parametrize("nodes", [3, 8])
+def test_a_done_job_is_read_from_nodes_that_start_while_etcd_is_down(start_cluster, tmp_path, nodes):
+    cluster = start_cluster(nodes)
+    job_id = cluster.trace(job := write_job(tmp_path))
+    lines = [command_line(pid) for pid in cluster.pids()]
+    cluster.down()
+    with started_without_etcd(cluster, lines):
+        assert cluster.read(job_id) == Reference(job).csv
+
+
+@pytest.mark.parametrize("started", [1, 2])
+def test_but_an_old_disk_does_not_bring_a_deleted_one_back(start_cluster, tmp_path, started):
+    cluster = start_cluster(2)
+    job_id = cluster.trace(write_job(tmp_path))
+    cluster.down()
+    shutil.copytree(cluster.node_folder(0) / "data", tmp_path / "old")
+    cluster.up().wait(job_id)
+    cluster("delete", job_id)
+    until(lambda: not list(cluster.folder.glob(f"nodes/*/data/{job_id}*")), "its files are gone")
+    lines = [command_line(pid) for pid in cluster.pids()]
+    cluster.down()
+    shutil.rmtree(cluster.node_folder(0) / "data")
+    shutil.copytree(tmp_path / "old", cluster.node_folder(0) / "data")
+    with started_without_etcd(cluster, lines[:started]):
+        assert cluster("read", job_id, expect=1 if started == 1 else 2).stdout == ""
 
 
 def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cluster, tmp_path):
