@@ -9,6 +9,6 @@
 
 **Cause.** The rows counted as the same within 2% of a cell, but were not made so.
 
-**Fix.** They are made to meet exactly, as a fold's halves are.
+**Fix.** They are made to meet exactly, as a fold's halves are. Since ocean-32, the repeat is dropped instead.
 
 **Cost.** Other bits beside such a seam.

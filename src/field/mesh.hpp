@@ -61,7 +61,8 @@ struct MeshSource {
   // last.
   std::optional<std::int32_t> fold;
   std::optional<ClosedFold> closed_fold;
-  bool repeats_first_row = false;  // after the last, if it goes round along y and lacks the cells between
+  bool repeats_first_row = false;  // after the last, if it goes round along y
+  std::int32_t first_row = 0;      // that is kept, if it does
 
   bool has_added_row() const { return fold || repeats_first_row; }
 
@@ -78,6 +79,7 @@ struct MeshSource {
     visit(10, reverses_rows);
     visit(11, closed_fold);
     visit(12, repeats_first_row);
+    visit(13, first_row);
   }
 };
 

@@ -25,7 +25,9 @@ std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int
   const Axis& axis = field.axes[a];
   const Offsets offsets = field.variables[variable].offsets.value_or(Offsets{});
   const auto n = static_cast<std::int32_t>(axis.points.size());
-  const std::int32_t begin = a == 0 ? offsets.first_column : 0, own_length = length(field, variable, a);
+  const std::int32_t first_row = a == 1 && field.mesh ? field.mesh->source.first_row : 0;
+  const std::int32_t begin = a == 0 ? offsets.first_column : first_row,
+                     own_length = length(field, variable, a);
   const bool has_added_row = a == 1 && field.mesh && field.mesh->source.has_added_row();
   const bool goes_round = axis.period > 0 || (has_added_row && field.mesh->source.repeats_first_row);
   const std::int32_t count = has_added_row ? n - 1 : n;

@@ -206,6 +206,21 @@ def test_a_globe_that_is_not_what_it_seems(tmp_path, change, told):
     refused(write_job(tmp_path, winds), "a.nc", told)
 
 
+@pytest.mark.parametrize(
+    ("longitudes", "told"),
+    [
+        ([*range(18), 100, *range(200, 217)], "a gap from 17 to 100"),
+        ([0, *range(50, 84), 150], "a gap from 0 to 50"),
+        ([*range(0, 100, 20), *range(100, 120), *range(140, 360, 20)], None),  # coarse, with a fine part
+    ],
+)
+def test_a_lone_column_hides_no_gap(tmp_path, longitudes, told):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        file["lon"][:] = longitudes
+    job = write_job(tmp_path, winds)
+    refused(job, "a.nc", told) if told else tidewright("describe", job)
+
+
 def test_longitudes_that_merely_repeat_the_axis_are_no_reason_to_refuse(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
         add_curved_longitudes(file, bend=0)

@@ -310,6 +310,12 @@ def test_a_gap_in_the_longitudes_is_no_cell_in_the_far_north(tmp_path):
     assert 99 < traced(write_job(tmp_path, field, [[99, 67.5]]))[:, 2].max() < 100.2
 
 
+def test_nor_is_one_whose_latitudes_differ_in_their_last_bits(tmp_path):
+    sea = a_grid(lambda i, j: vectors(i + 29 * (i > 100), j + 55), 171, 25, False)
+    sea.lat.values += 1e-5 * np.random.default_rng(0).uniform(-1, 1, sea.lat.shape)
+    assert 99 < traced(write_job(tmp_path, saved(tmp_path, sea), [[99, 67.5]]))[:, 2].max() < 100.2
+
+
 def test_a_coarse_global_c_grid_is_not_tripolar(tmp_path):
     field = saved(tmp_path, c_grid_on_axes(np.arange(0, 360, 5), np.arange(-78, 79, 4)))
     assert len(traced(write_job(tmp_path, field, [[359.9, -40]]))) == DAYS + 1
@@ -348,6 +354,13 @@ def test_a_pole_that_leaves_no_doubt_needs_no_key(tmp_path):
     sea = a_grid(rotated, 80, 70, False).drop_vars(["lon", "lat"]).rename(x="lon", y="lat").assign(pole=POLE)
     sea["lon"], sea["lat"] = axis("lon", range(-40, 40), "degrees"), axis("lat", range(-35, 35), "degrees", standard_name="grid_latitude")
     assert error_km(tmp_path, saved(tmp_path, sea), seeds_through(rotated, (15, 65), (15, 55))) < A_GRID_KM
+
+
+@pytest.mark.parametrize(("name", "long_name"), [("lat", "unrotated latitude"), ("lon", "Non-rotated longitude")])
+def test_an_unrotated_axis_is_not_rotated(tmp_path, name, long_name):
+    sea = on_axes().assign(pole=POLE)
+    sea[name].attrs["long_name"] = long_name
+    refused(tmp_path, saved(tmp_path, sea), "seems to be a true longitude", seeds=ON_AXES)
 
 
 def test_a_pole_that_moves_nothing_keeps_the_winds_at_the_true_one(tmp_path):

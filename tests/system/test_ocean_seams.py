@@ -16,12 +16,15 @@ from ocean_files import (
     tripolar,
     turned,
     vectors,
+    write_job,
     write_nemo,
 )
 from test_ocean import A_GRID_KM, C_GRID_KM, OVER_FOLD, OVER_POLE, axis, refused
 from test_ocean_files import edit
 from test_ocean_maps import CELL_KM, SPHERE, STEREOGRAPHIC, stereographic
+from wind_files import traced
 
+ROUGH_KM = 30  # a grid that is rough throughout, and has no repeats, errs by 24
 AT_FOLD = seeds_through(tripolar, (25, 95), (38, 42), 200)
 # The row of the last points, and whether they are an A-grid's or the corners of a C-grid's cells.
 FOLDS = [(grid, last_row) for grid in "AC" for last_row in (0, 0.5, 1)]
@@ -86,6 +89,63 @@ def test_a_last_row_that_nearly_repeats_the_first_leaves_no_slit(tmp_path):
     sea = a_grid(lambda i, j: ring(i, np.minimum(j, 119.985)), 40, 121, True)
     sea.u[-1], sea.v[-1] = sea.u[0], sea.v[0]
     assert error_km(tmp_path, saved(tmp_path, sea), seeds_through(ring, (16, 24), (-1, 1), 200)) < 3 * C_GRID_KM
+
+
+def write_changed(folder, grid, shape, columns, rows, change):
+    """`change` gets the longitudes and latitudes of an A-grid with winds along it, or of a C-grid's corners."""
+    if grid == "A":
+        sea = a_grid(shape, columns, rows, True)
+        change(sea.lon.values, sea.lat.values)
+        return saved(folder, sea)
+    field = write_nemo(folder, shape, columns, rows)
+    edit(folder / "mesh.nc", lambda mesh: change(mesh.glamf.values, mesh.gphif.values))
+    return field
+
+
+@pytest.mark.parametrize("grid", "AC")
+@pytest.mark.parametrize(("shape", "columns", "rows"), [(tripolar, 241, 41), (tripolar, 242, 41), (ring, 40, 121)])
+def test_repeats_at_a_seam_may_be_rough(tmp_path, grid, shape, columns, rows):
+    def roughen(lon, lat):
+        points = vectors(lon, lat)
+        cell = np.minimum(*[np.linalg.norm(np.gradient(points, axis=a), axis=-1, keepdims=True) for a in (0, 1)])
+        lon[:], lat[:] = degrees(points + 0.05 * cell * np.random.default_rng(3).uniform(-1, 1, points.shape))
+
+    seeds = seeds_through(ring, (16, 24), (-1, 1), 150) if shape is ring else AT_FOLD
+    assert error_km(tmp_path, write_changed(tmp_path, grid, shape, columns, rows, roughen), seeds) < ROUGH_KM
+
+
+def test_a_thin_last_cell_is_no_repeat(tmp_path):
+    sea = a_grid(lambda i, j: ring(j, np.minimum(i, 119.8)), 121, 40, False)
+    sea.u[:, :-1] = sea.v[:, :-1] = 0
+    rows = traced(write_job(tmp_path, saved(tmp_path, sea), np.c_[degrees(ring(np.r_[20], np.r_[119.8]))]))
+    assert np.abs(rows[-1, 2:4] - rows[0, 2:4]).max() > 0.01
+
+
+@pytest.mark.parametrize("grid", "AC")
+@pytest.mark.parametrize(("rows", "halo"), [(122, [0, -1]), (121, [-1]), (121, [0])])
+def test_a_seam_along_y_whose_halo_is_blank(tmp_path, start_cluster, grid, rows, halo):
+    def blank(lon, lat):
+        lon[halo] = lat[halo] = np.nan
+
+    assert error_km(tmp_path, write_changed(tmp_path, grid, ring, 40, rows, blank), OVER_SEAM) < 3 * C_GRID_KM
+    if (grid, rows) == ("C", 122):
+        cluster, job = start_cluster(2), tmp_path / "job.toml"
+        assert cluster.wait(cluster.submit(job, "--set", "tuning.brick=[13, 8]"))["digest"] == Reference(job).digest
+
+
+def test_a_seam_along_y_whose_halo_has_no_currents(tmp_path):
+    sea = a_grid(ring, 40, 122, True)
+    sea.u[[0, -1]] = sea.v[[0, -1]] = 0
+    assert error_km(tmp_path, saved(tmp_path, sea), OVER_SEAM) < 3 * C_GRID_KM
+
+
+@pytest.mark.parametrize("blank", [np.s_[-1, np.r_[:45, 80:120]], np.s_[-4:, np.r_[:25, 95:120]], np.s_[-1, np.r_[120:160, 195:240]]])
+def test_blank_points_leave_the_rest_of_an_open_fold_joined(tmp_path, blank):
+    def blanked(lon, lat):
+        lon[blank] = lat[blank] = np.nan
+
+    field = write_changed(tmp_path, "A", lambda i, j: tripolar(i, j - 0.5), 240, 41, blanked)
+    assert error_km(tmp_path, field, seeds_through(tripolar, (60, 65), (39.5, 40.5))) < 5 * A_GRID_KM
 
 
 @pytest.mark.parametrize("columns", [240, 242])

@@ -189,14 +189,19 @@ std::vector<double> find_pole(const Variable& variable) {
   return found;
 }
 
+bool has_rotated_name(const Array& axis, const char* short_name) {
+  const std::string names = axis.name + " " + axis.text("long_name");
+  const bool denies = has_any_of(names, {"unrotated", "un-rotated", "nonrotated", "non-rotated",
+                                         "non rotated", "not rotated", "derotated", "de-rotated"});
+  return has_any_of(names, {short_name}) || (has_any_of(names, {"rotated"}) && !denies);
+}
+
 bool is_called_rotated(const Array& axis) {
-  return axis.text("standard_name") == "grid_longitude" ||
-         has_any_of(axis.name + axis.text("long_name"), {"rlon", "rotated"});
+  return axis.text("standard_name") == "grid_longitude" || has_rotated_name(axis, "rlon");
 }
 
 bool is_called_rotated_latitude(const Array* axis) {
-  return axis && (axis->text("standard_name") == "grid_latitude" ||
-                  has_any_of(axis->name + axis->text("long_name"), {"rlat", "rotated"}));
+  return axis && (axis->text("standard_name") == "grid_latitude" || has_rotated_name(*axis, "rlat"));
 }
 
 bool moves_nothing(const std::vector<double>& pole) {

@@ -43,17 +43,19 @@ bool goes_round(const std::vector<double>& ascending) {
 // 360. Taken as uneven points, it would be interpolated across the rest of the globe.
 std::optional<std::size_t> find_gap(const std::vector<double>& ascending) {
   constexpr double degrees_min = 20, cells_min = 10;
-  std::vector<std::pair<double, std::size_t>> cells;
-  for (std::size_t i = 0; i + 1 < ascending.size(); ++i)
-    cells.emplace_back(ascending[i + 1] - ascending[i], i);
-  for (std::size_t i = 1; i + 1 < cells.size(); ++i)  // there may be several
-    if (cells[i].first >=
-        std::max({degrees_min, cells_min * cells[i - 1].first, cells_min * cells[i + 1].first}))
-      return i;
-  std::ranges::sort(cells, std::greater());
-  if (cells.size() < 2 || cells[0].first < std::max(degrees_min, cells_min * cells[1].first))
-    return std::nullopt;
-  return cells[0].second;
+  const std::ptrdiff_t cells = std::ssize(ascending) - 1;
+  const auto width = [&](std::ptrdiff_t i) {
+    return i < 0 || i >= cells ? NAN : ascending[i + 1] - ascending[i];
+  };
+  for (std::ptrdiff_t i = 0; i < cells; ++i) {
+    if (width(i) < degrees_min) continue;
+    const auto is_fine = [&](std::ptrdiff_t other) { return cells_min * width(other) <= width(i); };
+    // A lone point may lie beyond a gap. More wide cells than that are a coarse part of the grid.
+    for (const int way : {-1, 1})
+      if (is_fine(i - way) && (std::isnan(width(i + way)) || is_fine(i + way) || is_fine(i + 2L * way)))
+        return i;
+  }
+  return std::nullopt;
 }
 
 // Levels can agree over the standard surface pressure, and over no other.

@@ -273,9 +273,9 @@ class MeshFinder {
   // allow.
   Result<bool> close_seam_and_fold(Sheet& sheet, Winds winds) const {
     if (!trim_seam(sheet)) {
-      const std::optional<bool> is_closed = find_seam_along_y(sheet);
-      if (!is_closed) return false;
-      if (winds != Winds::east_and_north) return close_along_y(sheet, *is_closed).map([] { return false; });
+      const std::optional<Rows> round = find_seam_along_y(sheet);
+      if (!round) return false;
+      if (winds != Winds::east_and_north) return close_along_y(sheet, *round).map([] { return false; });
       swap_axes(sheet);
       if (!trim_seam(sheet)) return false;
     }
@@ -296,16 +296,16 @@ class MeshFinder {
   }
 
   // With winds along the grid, x and y stay as the files have them.
-  Result<> close_along_y(Sheet& sheet, bool is_closed) const {
-    if (u_.curved && !u_.curved->says_which_is_x && is_an_ocean_along_y(sheet, is_closed))
+  Result<> close_along_y(Sheet& sheet, Rows round) const {
+    if (u_.curved && !u_.curved->says_which_is_x && is_an_ocean_along_y(sheet, round.count < sheet.rows))
       return u_.refuse(fmt::format(
           R"(its grid goes round the globe along "{}", so it is in doubt which dimension is x; put them in )"
           R"(the model's own order, or give their coordinates the `axis` "X" and "Y")",
           u_.dimension_names[1]));
-    sheet.source.repeats_first_row =
-        !is_closed && std::ranges::all_of(surveys_, [&](const std::optional<Survey>& survey) {
-          return std::cmp_greater_equal(length(*survey, 1), sheet.rows);
-        });
+    sheet.source.repeats_first_row = std::ranges::all_of(surveys_, [&](const std::optional<Survey>& survey) {
+      return std::cmp_greater_equal(length(*survey, 1), round.first + round.count);
+    });
+    if (sheet.source.repeats_first_row) keep_rows(sheet, round);
     return {};
   }
 

@@ -6,7 +6,7 @@ namespace tidewright::dataset {
 namespace {
 
 constexpr double same_point = 0.02;  // of a cell
-constexpr double on_fold = 0.25;     // likewise. Rows that stop short of a fold are a whole cell apart
+constexpr double rough_copy = 0.25;  // likewise. Rows that stop short of a fold are a whole cell apart
 constexpr std::size_t end_rows = 8;  // enough to tell a seam or a fold
 
 // From a point of the last row to the nearest in some row that is not a neighbour by its number.
@@ -61,7 +61,7 @@ std::optional<std::int32_t> find_half_blank_fold(const Sheet& sheet, std::size_t
   if (std::ranges::none_of(std::span(&sheet.at(0, last), sheet.columns), is_missing)) return std::nullopt;
   const std::optional<std::int32_t> sum = vote_on_fold(sheet, last - 1, 0);
   const bool is_midway =
-      sum && mostly_below(on_fold, sheet.columns, [&](std::size_t i) {
+      sum && mostly_below(rough_copy, sheet.columns, [&](std::size_t i) {
         const double near = sheet.distance(sheet.at(i, last), sheet.at(i, last - 1));
         return std::abs(sheet.distance(sheet.at(i, last), sheet.at(mirror(sheet, *sum, i), last - 1)) / near -
                         1);
@@ -69,15 +69,31 @@ std::optional<std::int32_t> find_half_blank_fold(const Sheet& sheet, std::size_t
   return is_midway ? sum : std::nullopt;
 }
 
-// A last row that repeats the first but for rounding would leave a slit.
-void join_last_row_to_first(Sheet& sheet) {
-  const std::size_t last = sheet.rows - 1;
-  for (std::size_t i = 0; i < sheet.columns && sheet.rows >= end_rows; ++i) {
-    field::MeshPoint& own = sheet.at(i, last);
-    const field::MeshPoint& first = sheet.at(i, 0);
-    const double miss = sheet.distance(own, first) / sheet.distance(own, sheet.at(i, last - 1));
-    if (miss > 1e-10 && miss < same_point) own = {first.x, first.y, own.u_closed, own.v_closed};
+// Where blank points face a part of an open fold, the probes there find nothing near, and must not count.
+std::optional<std::int32_t> find_partly_blank_open_fold(const Sheet& sheet, std::size_t last) {
+  if (std::ranges::none_of(std::span(&sheet.at(0, last), sheet.columns), is_missing)) return std::nullopt;
+  const auto cell = [&](std::size_t i) { return sheet.distance(sheet.at(i, last), sheet.at(i, last - 1)); };
+  std::map<std::size_t, std::size_t> votes;
+  for (std::size_t probe = 0; probe < probes; ++probe)
+    if (const Across across = look_across(sheet, probe, last, 0); across.distance < 1.5 * cell(across.from))
+      ++votes[(across.from + across.to) % sheet.columns];
+  if (votes.empty()) return std::nullopt;
+  const std::size_t sum = std::ranges::max_element(votes, {}, [](auto vote) { return vote.second; })->first;
+  const bool is_next_row = mostly_below(0.5, sheet.columns, [&](std::size_t i) {
+    return std::abs(sheet.distance(sheet.at(i, last - 1), sheet.at(mirror(sheet, sum, i), last)) / cell(i) -
+                    2);
+  });
+  return is_next_row ? std::optional<std::int32_t>(sum) : std::nullopt;
+}
+
+// Whether there is a cell, however thin, between this column and the first in every row.
+bool stops_short(const Sheet& sheet, std::size_t column, std::size_t first) {
+  for (std::size_t j = 0; j < sheet.rows; ++j) {
+    const field::MeshPoint& before = sheet.at(column - 1, j);
+    if (sheet.distance(before, sheet.at(column, j)) > sheet.distance(before, sheet.at(first, j)) + 1e-12)
+      return false;
   }
+  return true;
 }
 
 }  // namespace
@@ -110,7 +126,9 @@ bool trim_seam(Sheet& sheet) {
     return true;
   };
   for (std::size_t repeats = 1; repeats <= repeats_max && begin + repeats + 3 < end; ++repeats)
-    if (is_within(same_point, end - repeats)) return keep(repeats);
+    if (is_within(repeats == 1 && stops_short(sheet, end - 1, begin) ? same_point : rough_copy,
+                  end - repeats))
+      return keep(repeats);
   const bool comes_back = mostly_below(1, sheet.rows, [&](std::size_t j) {
     return sheet.distance(sheet.at(begin, j), sheet.at(end - 1, j)) /
            sheet.distance(sheet.at(begin, j), sheet.at(end - 2, j));
@@ -118,7 +136,7 @@ bool trim_seam(Sheet& sheet) {
   return comes_back && is_within(1.5, end - 1) && keep(0);
 }
 
-std::optional<bool> find_seam_along_y(const Sheet& sheet) {
+std::optional<Rows> find_seam_along_y(const Sheet& sheet) {
   Sheet ends{sheet.columns, std::min(sheet.rows, 2 * end_rows), {}, sheet.units};
   for (std::size_t j = 0; j < ends.rows; ++j) {
     const field::MeshPoint* row = &sheet.at(0, j < end_rows ? j : sheet.rows - ends.rows + j);
@@ -126,7 +144,17 @@ std::optional<bool> find_seam_along_y(const Sheet& sheet) {
   }
   swap_axes(ends);
   const std::size_t before = ends.columns;
-  return trim_seam(ends) ? std::optional(ends.columns < before) : std::nullopt;
+  if (!trim_seam(ends)) return std::nullopt;
+  return Rows{static_cast<std::size_t>(ends.source.first_column), sheet.rows - (before - ends.columns)};
+}
+
+void keep_rows(Sheet& sheet, Rows rows) {
+  sheet.source.first_row = static_cast<std::int32_t>(rows.first);
+  sheet.points.erase(
+      sheet.points.begin(),
+      sheet.points.begin() + sheet.source.first_row * static_cast<std::ptrdiff_t>(sheet.columns));
+  sheet.rows = rows.count;
+  sheet.points.resize(sheet.rows * sheet.columns);
 }
 
 void swap_axes(Sheet& sheet) {
@@ -179,7 +207,7 @@ Fold trim_fold(Sheet& sheet) {
     });
   };
   for (std::size_t rows_back = 0; rows_back <= rows_back_max; ++rows_back) {
-    if (!is_within(on_fold, rows_back)) continue;
+    if (!is_within(rough_copy, rows_back)) continue;
     sheet.keep(0, sheet.columns, last + 1 - rows_back / 2);
     const std::optional<std::int32_t> sum = find_fold(sheet, rows_back % 2);
     if (!sum) return Fold::none;  // all of the row is at a pole
@@ -202,19 +230,19 @@ Fold trim_fold(Sheet& sheet) {
                          if (std::isnan(across.distance)) return across.distance;
                          return std::min(apart, sheet.columns - apart) == sheet.columns / probes ? 0.0 : 1.0;
                        });
-  if (is_ring || !is_within(1.5, 0)) return Fold::none;
+  if (is_ring || !(is_within(1.5, 0) || find_partly_blank_open_fold(sheet, last))) return Fold::none;
   sheet.keep(0, sheet.columns, last + 1);
   return Fold::open;
 }
 
 std::optional<std::int32_t> find_fold(const Sheet& sheet, std::size_t rows_back) {
-  return vote_on_fold(sheet, sheet.rows - 1, rows_back);
+  const std::optional<std::int32_t> sum = vote_on_fold(sheet, sheet.rows - 1, rows_back);
+  return sum || rows_back > 0 ? sum : find_partly_blank_open_fold(sheet, sheet.rows - 1);
 }
 
 void join_edges(Sheet& sheet) {
   const std::size_t last = sheet.rows - 1;
   const std::optional<std::int32_t> fold = sheet.source.fold;
-  join_last_row_to_first(sheet);
   if (sheet.source.has_added_row()) {
     sheet.points.resize(++sheet.rows * sheet.columns);
     for (std::size_t i = 0; i < sheet.columns; ++i)
@@ -227,7 +255,7 @@ void join_edges(Sheet& sheet) {
     const field::MeshPoint other = sheet.at(across, last - closed->rows_back);
     const bool is_copy = closed->rows_back > 0 || across < i;
     if (is_missing(own) ||
-        (is_copy && sheet.distance(own, other) < 2 * on_fold * sheet.distance(own, sheet.at(i, last - 1))))
+        (is_copy && sheet.distance(own, other) < 2 * rough_copy * sheet.distance(own, sheet.at(i, last - 1))))
       own = {other.x, other.y, own.u_closed, own.v_closed};
   }
 }

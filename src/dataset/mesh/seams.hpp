@@ -7,8 +7,12 @@ namespace tidewright::dataset {
 
 // Says whether the last column meets the first, and drops the columns that repeat others.
 bool trim_seam(Sheet& sheet);
-// Nothing unless the last row meets the first. Otherwise, whether they overlap, so that no cell is lacking.
-std::optional<bool> find_seam_along_y(const Sheet& sheet);
+struct Rows {
+  std::size_t first, count;
+};
+// Nothing unless the last row meets the first. Otherwise, the rows that go round once.
+std::optional<Rows> find_seam_along_y(const Sheet& sheet);
+void keep_rows(Sheet& sheet, Rows rows);
 // It goes round along y, and has a fold or, if that will do, covers much of the globe. Models lay such grids
 // out along x.
 bool is_an_ocean_along_y(const Sheet& sheet, bool needs_fold);

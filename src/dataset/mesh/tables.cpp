@@ -38,8 +38,10 @@ Result<GridTables> read_grid_tables(platform::Objects& objects, const field::Des
   if (source.reverses_rows) reverse_rows(*sheet);
   const std::size_t columns = field.axes[0].points.size(),
                     rows = field.axes[1].points.size() - (source.has_added_row() ? 1 : 0);
-  if (source.first_column < 0 || source.first_column + columns > sheet->columns || rows > sheet->rows)
+  if (source.first_column < 0 || source.first_column + columns > sheet->columns || source.first_row < 0 ||
+      source.first_row + rows > sheet->rows)
     return changed();
+  keep_rows(*sheet, {static_cast<std::size_t>(source.first_row), rows});
   sheet->keep(source.first_column, columns, rows);
   join_edges(*sheet);
   if (hash_of(*sheet, field) != field.mesh->hash) return changed();

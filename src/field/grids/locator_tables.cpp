@@ -284,7 +284,7 @@ void Locator::drop_long_cells() {
         const double side = side_from(column, row, axis);
         const Pair apart = point(column + 1 - axis, row + axis) - point(column, row);
         // Along a parallel a gap is as wide at any latitude. But a pole's longitudes mean nothing.
-        const bool is_parallel = apart[1] == 0 && std::abs(point(column, row)[1]) < 89.9;
+        const bool is_parallel = std::abs(apart[1]) < 0.01 * side && std::abs(point(column, row)[1]) < 89.9;
         const double degrees = is_parallel ? std::abs(within_half_a_turn(apart[0])) : side;
         for (const int way : {-1, 1}) {
           const double next = side_from(column + way * (1 - axis), row + way * axis, axis);
