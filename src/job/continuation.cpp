@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <boost/algorithm/string/find.hpp>
 #include <cmath>
 #include <fstream>
 #include <ranges>
@@ -10,6 +11,7 @@
 
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/cf/variable.hpp"
 #include "dataset/formats.hpp"
 #include "job/buried.hpp"
 #include "job/places.hpp"
@@ -42,6 +44,7 @@ struct LastRecords {
   // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
   double start = NAN, end = NAN, every = NAN;
   std::vector<bool> is_full;
+  std::vector<std::string> reshaped;  // variables whose last values cannot be told
 };
 
 template <class T>
@@ -90,17 +93,22 @@ class Export {
         dataset::values_in(time.shape()) == 0)
       refuse_kind();
     rows_ = time.dimensions[0].length;
-    for_each_row(time, [&](std::span<const double> times) {
-      const std::size_t records =
-          std::ranges::find_if(times, [](double t) { return std::isnan(t); }) - times.begin();
-      lasts_.push_back(std::max<std::size_t>(records, 1) - 1);
-    });
+    read_times(time);
   }
 
   LastRecords last_records() {
-    LastRecords found{last("ensemble_member"), last("time"), last("status")};
+    LastRecords found{last("ensemble_member"), times_, last("status")};
+    for (const std::size_t row : doubtful_)
+      if (found.endings[row] > static_cast<double>(Ending::reached_end))
+        origin_.refuse(fmt::format(
+            "the last time of trajectory {} may be its _FillValue of 0; save it with another", row));
     for (const Array& each : container_->arrays()) {
-      if ((each.dimensions == array("time").dimensions || is_transposed(each)) && each.name != "time")
+      if (dataset::cf::is_any_of(each.name, {"trajectory", "obs", "ensemble_member", "status"}) &&
+          !has_records(each))
+        continue;
+      if (!has_records(each))
+        found.reshaped.push_back(recorded_name(each));
+      else if (each.name != "time")
         found.variables.push_back({recorded_name(each), each.text("units"), last(each.name)});
     }
     const auto names = container_->attributes().find("tidewright_releases");
@@ -114,6 +122,43 @@ class Export {
   }
 
  private:
+  // The seconds in one of its units, and the time from which it counts.
+  std::pair<double, double> clock_of(const Array& time) const {
+    const std::string units = time.text("units");
+    const auto since = boost::ifind_first(units, " since ");
+    if (since.empty()) return {1, 0};
+    const auto unit_s = dataset::cf::conversion(std::string(units.begin(), since.begin()), "s");
+    const auto date = field::parse_date(std::string(since.end(), units.end()));
+    const auto calendar = field::calendar_named(time.has("calendar") ? time.text("calendar") : "standard");
+    const auto epoch = date && calendar ? field::seconds_since_1970(*date, *calendar) : std::nullopt;
+    if (!unit_s || !epoch)
+      origin_.refuse(fmt::format(R"(its times are in "{}"; save them in "seconds since 1970-01-01")", units));
+    return {*unit_s, *epoch};
+  }
+
+  // Finds each row's last record, which the padding of its times follows.
+  void read_times(const Array& time) {
+    constexpr double time_max = 9e18;  // xarray pads whole numbers with the least, and does not say so
+    const auto [unit_s, epoch] = clock_of(time);
+    const double every = setting("record_every");
+    const bool may_pad_with_zeros = std::ranges::count(time.numbers("_FillValue"), 0) > 0 ||
+                                    std::ranges::count(time.numbers("missing_value"), 0) > 0;
+    for_each_row(time, [&, unit_s = unit_s, epoch = epoch](std::span<const double> times) {
+      const auto is_time = [&](std::size_t obs) { return std::abs(times[obs]) < time_max; };
+      std::size_t last = 0;
+      for (; is_time(last) && last + 1 < times.size() && is_time(last + 1); ++last) {
+        if (!may_pad_with_zeros || times[last + 1] != 0) continue;
+        // It may be a time too, if a record was due then.
+        const double intervals = -times[last] * unit_s / every;
+        if (times[last] == 0 || intervals < 0 || intervals > 1 + 1e-6) break;
+      }
+      if (may_pad_with_zeros && last > 0 && times[last] == 0 && is_time(times.size() - 1))
+        doubtful_.push_back(lasts_.size());
+      lasts_.push_back(last);
+      times_.push_back(is_time(last) ? epoch + times[last] * unit_s : NAN);
+    });
+  }
+
   // Zarr takes a lost chunk for fill values. Other writers leave such chunks out, but an export has them all,
   // and is known by how its documents begin.
   void check_whole(const Array& listed) const {
@@ -178,6 +223,10 @@ class Export {
     return std::ranges::equal(values.dimensions, array("time").dimensions | std::views::reverse);
   }
 
+  bool has_records(const Array& values) const {
+    return values.dimensions == array("time").dimensions || is_transposed(values);
+  }
+
   const Array& array(const std::string& name) const {
     const Array* found = container_->find(name);
     if (!found || found->type == dataset::Type::other || !found->refusal.empty()) refuse_kind();
@@ -218,7 +267,7 @@ class Export {
   // An export has none, but one that was saved again may be packed, or have a number for its padding.
   std::optional<dataset::cf::Packing> packing_of(const Array& values) const {
     const auto has_number = [&](const char* fill) {
-      return dataset::is_real(values.type) &&
+      return (dataset::is_real(values.type) || values.name == "time") &&
              std::ranges::any_of(values.numbers(fill), [](double each) { return std::abs(each) > 0; });
     };
     if (!values.has("scale_factor") && !values.has("add_offset") && !values.has("_Unsigned") &&
@@ -229,6 +278,10 @@ class Export {
 
   void for_each_row(const Array& values, auto take) {
     const std::optional<dataset::cf::Packing> packing = packing_of(values);
+    const bool is_time = values.name == "time";
+    const double unwritten = dataset::is_real(values.type) || (is_time && !values.has("_FillValue"))
+                                 ? dataset::default_fill(values.type)
+                                 : NAN;
     const std::uint64_t rows = values.dimensions[0].length, width = dataset::values_in(values.shape()) / rows,
                         size = dataset::size_of(values.type);
     const std::uint64_t most = std::max<std::uint64_t>(values_at_once / width, 1);
@@ -242,9 +295,14 @@ class Export {
       checked(container_->read({*objects_, pages_}, values, {&selection, 1}));
       for (std::size_t at = 0; at < bytes.size(); take(row)) {
         for (double& value : row) {
-          value = dataset::with_type(values.type,
-                                     [&]<class T>(T) { return starting_value(load<T>(&bytes[at])); });
-          if (packing) value = packing->unpack(value);
+          value = dataset::with_type(values.type, [&]<class T>(T) {
+            const T stored = load<T>(&bytes[at]);
+            return is_time ? static_cast<double>(stored) : starting_value(stored);
+          });
+          if (packing)
+            value = packing->unpack(value);
+          else if (value == unwritten)
+            value = NAN;
           at += size;
         }
       }
@@ -258,6 +316,8 @@ class Export {
   std::shared_ptr<const dataset::Container> container_;
   std::uint64_t rows_ = 0;
   std::vector<std::size_t> lasts_;
+  std::vector<double> times_;          // of those records
+  std::vector<std::size_t> doubtful_;  // rows whose last record may be padding
 };
 
 double value_at(const std::byte* place, Column::Type type) {
@@ -364,6 +424,16 @@ void check_exact(const Origin& earlier, LastRecords::Variable& variable, const P
   std::ranges::fill(variable.values, Seed::too_long);  // so that the first particle shows it
 }
 
+// Likewise. A user's own variables may have any shape.
+void mark_reshaped(const Origin& earlier, LastRecords& last, const Physics& physics) {
+  for (const std::string& name : last.reshaped) {
+    if (std::ranges::count(last.variables, name, &LastRecords::Variable::name) > 0) continue;
+    if (std::ranges::count(physics.keywords, name) > 0)
+      earlier.refuse(fmt::format("its '{}' {}", name, Seed::reshaped_text));
+    last.variables.push_back({name, "", std::vector(last.times.size(), Seed::reshaped)});
+  }
+}
+
 // The status tells how a trajectory ended, which may have been after the records that a user has kept. It had
 // ended by the new start only if its job had, or if padding stands for a record that was due by then.
 void check_uncut(const Origin& earlier, const LastRecords& last, const Timeline& timeline) {
@@ -432,6 +502,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
   seeds.resize(last.members.size());
   read_positions(earlier, last, job, seeds);
   seeding.earlier_sources = sources_of(earlier, last, has_releases);
+  mark_reshaped(earlier, last, job.physics);
   for (LastRecords::Variable& variable : last.variables) {
     check_exact(earlier, variable, job.physics);
     seeding.columns.push_back(variable.name);

@@ -34,13 +34,18 @@ std::string why_outside(const Seed& seed, const field::Description& field) {
   return why_off_grid(field, {seed.position[0], seed.position[0]}, {seed.position[1], seed.position[1]});
 }
 
-// Whether it is written as a whole number of 64 bits, and `value` is not that number.
+// Whether it is written as a whole number, and `value` is not that number. Beyond 64 bits, a double's digits
+// that are padded with zeros, such as a count of molecules, stand for that double.
 bool was_rounded(std::string_view text, double value) {
   if (!(std::abs(value) >= 0x1p53)) return false;
   if (text.starts_with('+') || text.starts_with('-')) text.remove_prefix(1);
   std::uint64_t whole = 0;
   const auto [rest, error] = std::from_chars(text.begin(), text.end(), whole);
-  return error == std::errc() && rest == text.end() && static_cast<long double>(whole) != std::abs(value);
+  if (rest != text.end()) return false;
+  if (error == std::errc()) return static_cast<long double>(whole) != std::abs(value);
+  text.remove_prefix(text.find_first_not_of('0'));
+  return text.find_last_not_of('0') >= std::numeric_limits<double>::max_digits10 &&
+         text != fmt::format("{:.0f}", std::abs(value));
 }
 
 Result<Seed> seed_of(const Row& row, const Job& job, Releases& known) {

@@ -2,8 +2,7 @@
 // the jump back, so each follows a great circle, and none crosses a wall.
 #include <fmt/format.h>
 
-#include <boost/algorithm/string/predicate.hpp>
-#include <cstring>
+#include <boost/algorithm/string.hpp>
 
 #include "field/air.hpp"
 #include "job/grids.hpp"
@@ -18,11 +17,27 @@ namespace maths = field::maths;
 constexpr double hop_max = 300, hops_max = 256;
 constexpr double wander_max = 100'000;  // metres; it mixes any column through
 
-// Without any, metres are all that they could be taken for.
-bool are_metres(std::string units) {
-  for (const char* datum : {" agl", " a.g.l.", " above ground", " above the ground", " above ground level"})
-    if (boost::iends_with(units, datum)) units.resize(units.size() - std::strlen(datum));
-  return units.empty() || job::metres_in(units) == 1;
+// If these are metres, the words after them, which say from where they count: "agl" for "m (A.G.L.)". Without
+// any units, metres are all that they could be taken for.
+std::optional<std::string> datum_of_metres(std::string units) {
+  if (units.empty() || job::metres_in(units) == 1) return "";
+  if (units.find_first_of("0123456789/^*") != units.npos) return std::nullopt;
+  boost::to_lower(units, std::locale::classic());
+  boost::erase_all(units, ".");
+  boost::erase_first(units, "geopotential");
+  const auto is_no_letter = [](char c) { return c >= ' ' && (c < 'a' || c > 'z'); };
+  boost::trim_if(units, is_no_letter);
+  if (units == "magl" || units == "masl" || units == "mamsl") return units.substr(1);
+  const auto end = std::ranges::find_if(units, is_no_letter);
+  if (job::metres_in({units.begin(), end}) != 1) return std::nullopt;
+  return std::string(end, units.end());
+}
+
+bool are_metres_above_ground(const std::string& units) {
+  const std::optional<std::string> datum = datum_of_metres(units);
+  const auto says = [&](const char* word) { return boost::contains(*datum, word); };
+  return datum && (says("ground") ||
+                   std::ranges::none_of(std::array{"sea", "asl", "msl", "geoid", "ellipsoid"}, says));
 }
 
 }  // namespace
@@ -30,7 +45,7 @@ bool are_metres(std::string units) {
 void FieldView::check_axis(int axis) const {
   if (axes_checked_[axis]) return;
   const field::Axis& along = field_.axes[axis];
-  if (along.points.size() > 1 && !are_metres(along.units))
+  if (along.points.size() > 1 && !datum_of_metres(along.units))
     complaint_.misuse(
         fmt::format("diffused along an axis in {:.200}, but diffusivities need axes in metres, degrees or a "
                     "pressure; convert "
@@ -42,7 +57,7 @@ void FieldView::check_axis(int axis) const {
 void FieldView::check_metres(std::string_view variable) const {
   if (std::ranges::count(variables_checked_, variable) > 0) return;
   const std::string& units = field_.variables[variable_named(variable)].units;
-  if (!are_metres(units))
+  if (!are_metres_above_ground(units))
     complaint_.misuse(
         fmt::format("took '{:.200}' for metres above the ground, but it is in {:.200}; name another "
                     "variable, or give its "

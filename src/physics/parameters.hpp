@@ -64,6 +64,8 @@ class StartingValues final : public Parameters {
     const double value = values_[std::ranges::find(names_, name) - names_.begin()];
     if (job::Seed::is_too_long(value))
       complaint_.misuse(fmt::format("takes up '{:.200}', but that {}", name, job::Seed::too_long_text));
+    if (job::Seed::is_reshaped(value))
+      complaint_.misuse(fmt::format("takes up '{:.200}', but that {}", name, job::Seed::reshaped_text));
     return value;
   }
   [[noreturn]] void refuse(std::string_view name) const {

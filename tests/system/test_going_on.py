@@ -133,9 +133,9 @@ def test_every_value_comes_back_exactly_or_is_refused(folder, cluster, form):
 
 
 def test_a_seed_files_whole_numbers_are_exact_or_refused(folder):
-    def first_record(tag, expect, **sections):
+    def first_record(tag, expect, column="tag", **sections):
         job = hour_job(folder, 0, **sections)
-        (folder / "seeds.csv").write_text(f"x,y,z,tag\n5,45,5e4,{tag}\n")
+        (folder / "seeds.csv").write_text(f"x,y,z,{column}\n5,45,5e4,{tag}\n")
         done = tidewright("reference", job, expect=expect)
         return done.stderr if expect else done.stdout.split()[1]
 
@@ -143,6 +143,9 @@ def test_a_seed_files_whole_numbers_are_exact_or_refused(folder):
     takes = {"physics": {"source": "counter.cpp", "parameters": {"takes_tag": True}}, "particles": {"values": ["tag"]}}
     assert "2^53" in first_record(2**60 + 1, 2, **takes)
     assert "2^53" in first_record(-(2**53) - 1, 2, **takes)
+    assert "2^53" in first_record(2**64 + 1, 2, **takes)
+    for amount in (2**70, 602_214_076 * 10**15):
+        first_record(amount, 0, physics=STILL, particles={"values": ["mass"]}, column="mass")
     assert first_record(2**60, 0, **takes).endswith(f",{2**60}")
     first_record(2**60 + 1, 0, **takes | {"physics": {"source": "counter.cpp"}})
     for default, tag, expect in ((0, 2**53, 0), (0, 2**53 + 1, 2), (0, 2**60 + 1, 2), (0.0, 2**60 + 1, 0)):
@@ -211,7 +214,7 @@ def test_the_first_particles_of_each_member_keep_their_ids(folder, form):
 
 @pytest.mark.filterwarnings("ignore")
 @pytest.mark.parametrize("suffix", ["nc", "zarr"])
-@pytest.mark.parametrize("change", ["packed", "padded", "transposed"])
+@pytest.mark.parametrize("change", ["packed", "padded", "transposed", "zeros", "unmarked", "whole times", "other units", "extra"])
 def test_an_export_that_was_saved_again_means_the_same(folder, change, suffix):
     model.write_cf(folder / "a.nc")
     physics = STILL | {"parameters": STILL["parameters"] | {"half_life_days": 0.1}}
@@ -223,11 +226,33 @@ def test_an_export_that_was_saved_again_means_the_same(folder, change, suffix):
         encoding = {"mass": {"dtype": "i4", "scale_factor": 1e-7, "add_offset": 0.5, "_FillValue": -1}}
     elif change == "padded":
         encoding = {name: {"_FillValue": -999.0} for name in ("time", "lon", "lat", "z", "mass")}
+    elif change == "zeros":
+        encoding = {name: {"_FillValue": 0.0} for name in ("time", "lon", "lat", "z", "mass")}
+    elif change == "unmarked":  # as a plain copy with netCDF4 is
+        run = run.assign({name: run[name].fillna(9.969209968386869e36) for name in ("time", "lon", "lat", "z", "mass")})
+    elif change == "whole times":
+        encoding = {"time": {"dtype": "i8", "_FillValue": -1}}
+    elif change == "other units":
+        run = xr.load_dataset(folder / "0.nc").drop_encoding()
+    elif change == "extra":
+        run = run.assign(least=run.mass.min("obs"), total=run.mass.sum())
     else:
         run["mass"] = run.mass.T
     run.to_netcdf(folder / "1.nc", encoding=encoding) if suffix == "nc" else run.to_zarr(folder / "1.zarr", encoding=encoding)
     expected, got = (records(hour_job(folder, 1, earlier, physics=physics)) for earlier in ("0.nc", f"1.{suffix}"))
     np.testing.assert_allclose(got, expected, rtol=1e-6)
+
+
+@pytest.mark.parametrize("reshape", [lambda mass: mass.min("obs"), lambda mass: mass.expand_dims("k")])
+def test_a_variable_of_another_shape_cannot_be_taken_up(folder, reshape):
+    (folder / "p.py").write_text("import tidewright as tw\n@tw.physics(mass=1.0)\ndef rest(p, field, dt):\n    pass\n")
+    decays = STILL | {"parameters": STILL["parameters"] | {"half_life_days": 0.1}}
+    tidewright("reference", hour_job(folder, 0, physics=decays), "-o", folder / "0.nc")
+    run = xr.load_dataset(folder / "0.nc", decode_times=False).drop_encoding()
+    run.assign(mass=reshape(run.mass)).to_netcdf(folder / "1.nc")
+    for physics in (decays, {"source": "p.py"}):
+        message = tidewright("reference", hour_job(folder, 1, "1.nc", physics=physics), expect=2).stderr
+        assert "'mass'" in message and "(trajectory, obs)" in message
 
 
 @pytest.mark.parametrize("lost", ["time/0.0", "mass/0.0", "mass/.zarray", "mass/.zattrs", ".zattrs"])

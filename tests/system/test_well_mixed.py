@@ -208,9 +208,19 @@ def test_a_users_physics_cannot_take_kilometres_for_metres(tmp_path, part, suffi
         assert (done.returncode == 0) if needed == "m" else (done.returncode in (1, 2) and "in km" in done.stderr), done.stderr
 
 
-@pytest.mark.parametrize(("units", "code"), [("m AGL", 0), ("metres above ground level", 0), ("km agl", 1), ("m asl", 1)])
+ABOVE_GROUND = ["m AGL", "metres above ground level", "m (AGL)", "m a.g.l", "m_agl", "m above surface", "mAGL", "[m]"]
+OTHER_UNITS = ["km agl", "m asl", "m (a.m.s.l.)", "m above sea level", "m s-1", "ft_agl"]
+
+
+@pytest.mark.parametrize(("units", "code"), [(units, 0) for units in ABOVE_GROUND] + [(units, 1) for units in OTHER_UNITS])
 def test_metres_may_say_that_they_are_above_the_ground(tmp_path, units, code):
     write_calm(tmp_path, blh=units)
     (tmp_path / "mine.py").write_text(f"import tidewright as tw\n@tw.physics()\ndef mix(p, field, dt):\n    {PARTS['layer'][0]}\n")
     job = calm_job(tmp_path, {"source": "mine.py"}, {"count": 3}, field={"surface_pressure": "ps", "scalars": ["blh"]})
     tidewright("reference", job, expect=code)
+
+
+def test_levels_in_metres_may_count_from_anywhere(tmp_path):
+    write_calm(tmp_path, units="m asl")
+    (tmp_path / "mine.py").write_text(f"import tidewright as tw\n@tw.physics()\ndef mix(p, field, dt):\n    {PARTS['up'][0]}\n")
+    tidewright("reference", calm_job(tmp_path, {"source": "mine.py"}, {"count": 3}))
