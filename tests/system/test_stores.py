@@ -127,7 +127,10 @@ def submit_and_pause(cluster, job, server, pattern, fault):
         """It is also paused, for another reason, whenever a busy disk holds etcd up for a few seconds."""
         status = cluster.status(job_id)
         assert status["state"] not in ("done", "failed"), status
-        return status["state"] == "paused" and server.url in status["reason"]
+        if status["state"] != "paused" or "etcd has no quorum" in status["reason"]:
+            return False
+        assert server.url in status["reason"], status
+        return True
 
     until(is_paused_for_the_store, "it pauses, and names the store")
     return job_id
