@@ -374,3 +374,30 @@ def test_a_store_that_is_away_for_a_moment_has_no_absent_chunks(winds, first, re
         done = run(job, f"{server.url}/all.zarr", expect=None)
     assert is_away.is_set()
     assert digest in done.stderr or (done.returncode == 2 and re.search("was away|has gone", done.stderr)), done.stderr
+
+
+NOTE = {"Content_Type": "text/plain", "ETag": '"note"', "Accept_Ranges": "bytes"}
+
+
+@pytest.mark.parametrize(
+    ("method", "status", "headers", "times"),
+    [
+        ("GET", 206, NOTE | {"Content_Range": "bytes 0-3/4"}, 4),
+        ("GET", 416, {"Content_Range": "bytes */4"}, 2),
+        ("HEAD", 200, NOTE, 1),
+        ("HEAD", 302, {"Location": "/busy.txt"}, 1),
+        ("HEAD GET", 302, {"Location": "/busy.txt"}, 3),
+    ],
+)
+def test_a_note_that_is_served_in_ranges_is_neither_a_change_nor_the_object(winds, method, status, headers, times):
+    left = iter(range(times))
+
+    def intercept(request):
+        if request.path == "/busy.txt":
+            return request.reply(206 if "Range" in request.headers else 200, b"busy", **NOTE, Content_Range="bytes 0-3/4")
+        is_busy = request.path == "/days/1/w.nc" and request.command in method and next(left, None) is not None
+        return is_busy and request.reply(status, b"busy", **headers)
+
+    with stores.unreliable(winds[0]) as server:
+        server.intercept = intercept
+        assert winds[2] in run(winds[1], f"{server.url}/days/{{0,1,2,3}}/w.nc").stderr

@@ -17,6 +17,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr int failures_max = 8, timeouts_max = 3;
+// An excuse can look just like a changed object, but it passes.
+constexpr int signs_of_change_min = 3;
 constexpr auto first_rest = 20ms;
 constexpr std::size_t text_bytes_max = 64 * MiB;
 // From a server that ignores ranges, an object is read from its start each time.
@@ -56,13 +58,18 @@ bool is_web_page(const HttpResponse& response) {
 // So may be a text or a picture. But some servers give such a type to all that they do not know.
 bool may_be_note(const HttpResponse& response) {
   const std::string type = response.header("content-type");
-  return response.status == 200 && (type.starts_with("text/") || type.starts_with("image/") ||
-                                    type.find("json") != type.npos || type.find("xml") != type.npos);
+  return is_success(response) && (type.starts_with("text/") || type.starts_with("image/") ||
+                                  type.find("json") != type.npos || type.find("xml") != type.npos);
 }
 
-// By the first bytes of a body that may be a note. Zarr's documents are the only texts that are read.
+// Zarr's documents are the only texts that are read.
+bool is_document(const std::string& path) {
+  return path.ends_with(".json") || path.substr(path.rfind('/')).starts_with("/.z");
+}
+
+// By the first bytes of a body that may be a note.
 bool is_note_for(const std::string& path, const HttpResponse& response, ByteView body) {
-  if (path.ends_with(".json") || path.substr(path.rfind('/')).starts_with("/.z")) return false;
+  if (is_document(path)) return false;
   const auto is_of_text = [](std::byte b) {
     return b >= std::byte{' '} || std::isspace(static_cast<int>(b)) != 0;
   };
@@ -72,6 +79,19 @@ bool is_note_for(const std::string& path, const HttpResponse& response, ByteView
       std::ranges::count_if(body, [](std::byte b) { return b >= std::byte{0x7f}; }) <= std::ssize(body) / 16;
   return response.header("content-type").starts_with("image/") ||
          (std::ranges::all_of(body, is_of_text) && is_worded);
+}
+
+// Of an answer to HEAD. Only its body tells a note from an object.
+bool needs_a_glance(const std::string& path, const HttpResponse& response, bool is_astray) {
+  if (response.status != 200 || response.header("content-length") == "0") return false;
+  return is_astray ||
+         (may_be_note(response) && (!is_document(path) || response.header("accept-ranges") != "bytes"));
+}
+
+// Of a body that reads as a note. One that comes in ranges may be a chunk whose bytes happen to be letters.
+bool is_no_chunk(const HttpResponse& response) {
+  return may_be_note(response) &&
+         (response.status == 200 || response.header("content-type").starts_with("image/"));
 }
 
 // A page with no length ends where its connection did, and a proxy passes that on as whole.
@@ -112,10 +132,12 @@ std::string advice_on_denial(const HttpRequest& request, const HttpResponse& res
 }
 
 // Where the body begins in the object, if it can be trusted to hold the object's byte at `offset`.
-Result<std::uint64_t> vet(const HttpResponse& response, const Object& object, std::uint64_t offset) {
+Result<std::uint64_t> vet(const HttpResponse& response, ByteView body, const Object& object,
+                          std::uint64_t offset) {
   const Claim claim(response);
   const bool size_differs = claim.object_bytes && *claim.object_bytes != object.bytes;
-  const bool is_note = may_be_note(response) && claim.object_bytes != object.bytes;
+  const bool is_note = may_be_note(response) && claim.object_bytes != object.bytes &&
+                       (response.status == 200 || is_note_for(object.path, response, body));
   if (!is_web_page(response) && !is_note &&
       ((claim.stamp != 0 && claim.stamp != object.stamp) ||
        (size_differs && !response.header("content-range").empty())))
@@ -234,23 +256,22 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
     request->head = by_head;
-    request->range = by_head ? "" : "0-0";
-    bool is_note = false;
+    request->range = by_head ? "" : "0-255";
+    bool is_worded = false;
     const auto glance = [&](const HttpResponse& answer, ByteView body) {
-      is_note = may_be_note(answer) && is_note_for(path, answer, body);
+      is_worded = is_success(answer) && is_note_for(path, answer, body);
       return false;
     };
     const auto response = attempt(path, *request, glance, tries);
     TW_TRY(response);
-    // A note that is made up on the spot cannot be had in ranges. Only its body tells it from an object.
-    is_note |= by_head && may_be_note(*response) && response->header("accept-ranges") != "bytes" &&
-               response->header("content-length") != "0";
+    const bool is_astray = !response->final_url.empty() && !keeps_name(*request, *response);
+    const bool is_note = by_head ? needs_a_glance(path, *response, is_astray)
+                                 : is_worded && (is_astray || is_no_chunk(*response));
     const long status = response->status;
     // A web server sends whoever asks for a folder to its index.
     const bool is_absent = status == 404 || status == 410;
     const bool is_folder = (is_absent || is_success(*response) || status == 403) &&
                            keeps_name(*request, *response, path.ends_with('/') ? "" : "/");
-    const bool is_astray = !response->final_url.empty() && !keeps_name(*request, *response);
     if (is_folder || (is_absent && !is_astray)) return std::nullopt;
     if (is_astray && (is_absent || response->final_url.ends_with('/')))
       tries.note("the server redirects to something else", true);
@@ -272,6 +293,7 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
 Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<std::byte> to) {
   if (offset > object.bytes || to.size() > object.bytes - offset)
     return failure(object.path + " is damaged: it refers to bytes beyond its end");
+  int signs_of_change = 0;
   for (Tries tries(object.path); !to.empty();) {
     Result<HttpRequest> request = request_for(object.path);
     TW_TRY(request);
@@ -279,7 +301,7 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     std::optional<Result<std::uint64_t>> position;  // of the body's next byte in the object
     const auto take = [&](const HttpResponse& response, ByteView body) {
       if (!is_success(response) || to.empty()) return false;
-      if (!position) position = vet(response, object, offset);
+      if (!position) position = vet(response, body, object, offset);
       if (!*position) return false;
       const std::size_t skipped = std::min<std::uint64_t>(offset - **position, body.size());
       const std::size_t taken = std::min(body.size() - skipped, to.size());
@@ -292,13 +314,13 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
     };
     const auto response = attempt(object.path, *request, take, tries);
     TW_TRY(response);
-    if (response->status == 416) position = vet(*response, object, offset);  // it may have shrunk
+    if (response->status == 416) position = vet(*response, {}, object, offset);  // it may have shrunk
     if (position && !*position) {
       // An excuse may be a plain file, which is served in ranges and with an ETag of its own.
       const Claim claim(*response);
       if (!keeps_name(*request, *response) && claim.object_bytes != object.bytes) {
         tries.note("the server redirects to something of another size", true);
-      } else if (position->error().kind == Error::Kind::failure) {
+      } else if (position->error().kind == Error::Kind::failure && ++signs_of_change >= signs_of_change_min) {
         // S3 shows only whole objects. An answer about a short one may lack its stamp.
         const std::uint64_t bytes = claim.object_bytes.value_or(object.bytes);
         if (!is_s3(object.path))
