@@ -399,3 +399,53 @@ def test_a_container_that_has_its_own_test_for_members_is_refused():
         p.inside = 0.5 in band and 2 not in band
 
     assert traced(look_once).inside[0, -1] == 1
+
+
+class Band(tuple):
+    def __contains__(self, x):
+        return self[0] <= x <= self[1]
+
+    def __add__(self, other):
+        return Band((self[0] + other[0], self[1] + other[1]))
+
+    def __bool__(self):
+        return self[0] > 0
+
+
+BANDS = [Band((0.0, 0.25)), Band((0.25, 2.0))]
+
+
+def band_by_branch(p):
+    return BANDS[1] if p.x > 0 else BANDS[0]
+
+
+def band_by_index(p):
+    return BANDS[int(p.x > 0)]
+
+
+def band_by_loop(p):
+    band = (p.x, p.y)
+    for _ in range(p.id + 1):
+        band = BANDS[1]
+    return band
+
+
+@pytest.mark.parametrize("choose", [band_by_branch, band_by_index, band_by_loop])
+def test_a_container_that_is_chosen_per_particle_does_not_lose_its_own_methods_in_silence(choose):
+    def member(p, field, dt):
+        p.seen = p.x in choose(p)
+
+    def added(p, field, dt):
+        p.seen = (choose(p) + BANDS[1])[0]
+
+    def truth(p, field, dt):
+        p.seen = 1.0 if choose(p) else 0.0
+
+    def element(p, field, dt):
+        low, high = choose(p)
+        p.seen = low + high + choose(p)[1]
+
+    for step in (member, added, truth):
+        with pytest.raises(tw.BadInput, match="(?s)line .*own.* cannot be compiled"):
+            traced(tw.physics(step, seen=0.0))
+    assert traced(tw.physics(element, seen=0.0)).seen[0, -1] == 4.25

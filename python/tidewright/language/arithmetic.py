@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 
 from .api import Misuse
-from .builder import Builder, Float32, Kind, Row, Unusable, Value, describe, kind_of, parts_of
+from .builder import Builder, Float32, Kind, Row, Unusable, Value, describe, kind_of, own_methods, parts_of, type_for
 
 Fold = Callable[[Any, Any], Any]
 
@@ -148,7 +148,7 @@ class Arithmetic(Builder):
             raise Misuse("this has a __getitem__ of its own, which cannot be compiled; make a plain list or array of it")
         if isinstance(sequence, Row):
             row = sequence
-        elif known(sequence):
+        elif known(sequence) and not _has_rows_with_methods(sequence):
             entries = array_of(sequence)
             kind = Kind({"b": Kind.BOOL, "f": Kind.FLOAT}.get(entries.dtype.kind, Kind.INT))
             row = Row(self.table(entries.astype("<f8" if kind == Kind.FLOAT else "<i8")), kind, 0, entries.shape)
@@ -163,7 +163,7 @@ class Arithmetic(Builder):
 
     def _choose(self, items: Any, index: Value) -> Any:
         if all(isinstance(item, tuple | list) and len(item) == len(items[0]) for item in items):
-            return tuple(self._choose(column, index) for column in zip(*items))
+            return type_for(tuple, items)(self._choose(column, index) for column in zip(*items))
         chosen = items[0]
         for place, item in enumerate(items[1:], 1):
             chosen = self.select(self.compare("==", index, place), item, chosen)
@@ -176,6 +176,11 @@ def _has_its_own_indexing(table: Any) -> bool:
         return type(table).__getitem__ is not usual or any(map(_has_its_own_indexing, table))
     is_numpys = type(table).__module__.startswith("numpy")
     return isinstance(table, np.ndarray) and not is_numpys and type(table).__getitem__ is not np.ndarray.__getitem__
+
+
+def _has_rows_with_methods(table: Any) -> bool:
+    rows = [row for row in table if isinstance(row, list | tuple)] if isinstance(table, list | tuple) else []
+    return any(own_methods(row.__class__) or _has_rows_with_methods(row) for row in rows)
 
 
 def array_of(table: Any) -> Any:

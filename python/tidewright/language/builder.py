@@ -7,9 +7,11 @@ The key of a function's variable is a tuple.
 
 import contextlib
 import enum
+import functools
 import struct
 from collections.abc import Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
+from types import FunctionType
 from typing import Any, NoReturn
 
 import numpy as np
@@ -147,19 +149,47 @@ def _same(a: Any, b: Any) -> bool:
     return bits_of(a) == bits_of(b) if isinstance(a, float) else isinstance(a, int | str) and a == b
 
 
+class Chosen:
+    """A container that differs between particles. It is a plain one, but its own methods are not taken for those."""
+
+    def refuse(self, *_: Any) -> NoReturn:
+        raise Misuse("this differs between particles, so its own special methods cannot be compiled; write them out")
+
+
+_SPECIAL = "contains add radd bool len iter reversed getitem missing eq ne lt le gt ge".split()
+
+
+@functools.cache
+def own_methods(kind: type) -> frozenset[str]:
+    """Those that Python would call in place of a plain container's."""
+    names = [f"__{name}__" for name in _SPECIAL] + ["get"]
+    return frozenset(name for name in names if isinstance(getattr(kind, name, None), FunctionType))
+
+
+@functools.cache
+def _lacking(container: type, methods: frozenset[str]) -> type:
+    return type(container.__name__, (container, Chosen), dict.fromkeys(methods, Chosen.refuse)) if methods else container
+
+
+def type_for(container: type, items: Iterable[Any]) -> Any:
+    """The type of what stands for any of these tuples, lists or dicts."""
+    return _lacking(container, frozenset().union(*(own_methods(item.__class__) for item in items)))
+
+
 def _columns(items: list[Any]) -> tuple[Callable[[list[Any]], Any], list[list[Any]]] | None:
     """If all are containers of one shape: how to make another, and their elements side by side."""
     first = items[0]
     for container in (tuple, list):
         if all(isinstance(item, container) and len(item) == len(first) for item in items):
-            return container, [list(column) for column in zip(*items)]
+            return type_for(container, items), [list(column) for column in zip(*items)]
     if any(isinstance(item, Maybe) for item in items):
         maybes = [item if isinstance(item, Maybe) else Maybe(True, item) for item in items]
         return lambda parts: Maybe(*parts), [[item.is_set for item in maybes], [item.value for item in maybes]]
     if all(isinstance(item, Float32) for item in items):
         return lambda values: Float32(*values), [[item.number for item in items]]
     if all(isinstance(item, dict) and list(item) == list(first) for item in items):
-        return lambda values: dict(zip(first, values)), [[item[key] for item in items] for key in first]
+        kind = type_for(dict, items)
+        return lambda values: kind(zip(first, values)), [[item[key] for item in items] for key in first]
     return None
 
 
@@ -374,13 +404,21 @@ class _Changing:
     kind: Kind
 
 
+def _has_methods_for(shape: Any, value: Any) -> bool:
+    its, wanted = own_methods(shape.__class__), own_methods(value.__class__)
+    if not isinstance(shape, tuple | list | dict) or type(shape) is type(value):
+        return True
+    return wanted <= its if isinstance(shape, Chosen) else not its | wanted
+
+
 def _widen(shape: Any, value: Any) -> Any:
     """The shape itself, if it has room for the value."""
     if isinstance(shape, Unusable) or _same(shape, value):
         return shape
     if columns := _columns([shape, value]):
         wider = [_widen(*column) for column in columns[1]]
-        return shape if all(new is old for new, (old, _) in zip(wider, columns[1])) else columns[0](wider)
+        has_room = all(new is old for new, (old, _) in zip(wider, columns[1]))
+        return shape if has_room and _has_methods_for(shape, value) else columns[0](wider)
     old, new = shape.kind if isinstance(shape, _Changing) else kind_of(shape), kind_of(value)
     if old is None or new is None:
         return value if isinstance(value, Unusable) else MIXED

@@ -20,7 +20,7 @@ import numpy as np
 from ..command import BadInput
 from . import api, library
 from .api import Misuse
-from .builder import UNSET, Block, Float32, Kind, Maybe, Names, Row, Unusable, Value, describe, kind_of
+from .builder import UNSET, Block, Chosen, Float32, Kind, Maybe, Names, Row, Unusable, Value, describe, kind_of
 from .arithmetic import Arithmetic, known, plain
 from .physics import Physics
 from .source import Source, source_of
@@ -219,7 +219,8 @@ class Expressions:
         owner = self.visit(node.value)
         if isinstance(owner, Value | Row | Unusable | Float32) or node.attr == "_engine":
             self.refuse(f"`.{node.attr}` cannot be compiled here; use a function of math or numpy")
-        if type(owner) is tuple and node.attr in ("count", "index"):  # named tuples become plain where paths meet
+        # Named tuples become plain where paths meet.
+        if (type(owner) is tuple or isinstance(owner, Chosen)) and node.attr in ("count", "index"):
             self.refuse(f"`.{node.attr}` of this tuple cannot be compiled; take an element by its place, as in [0]")
         return getattr(owner, node.attr)
 
@@ -277,7 +278,8 @@ class Expressions:
     def _binary(self, operator: ast.operator, a: Any, b: Any) -> Any:
         if type(operator) not in _SYMBOLS:
             self.refuse("this operator cannot be compiled; write out the sum")
-        if isinstance(a, tuple | list) and isinstance(operator, ast.Add) and isinstance(b, type(a)):
+        kind = type(a).__bases__[0] if isinstance(a, Chosen) else type(a)
+        if isinstance(a, tuple | list) and isinstance(operator, ast.Add) and isinstance(b, kind):
             return a + b  # type: ignore[operator]
         if isinstance(a, tuple | list):
             self.refuse(
