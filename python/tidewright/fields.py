@@ -16,8 +16,9 @@ import xarray as xr
 from .command import BadInput
 from .fills import note_fills
 from .job_file import escaped
-from .limits import settle_limits
+from .limits import blank_plain_marks, check_other_packings, settle_limits
 from .netcdf import open_raw, write
+from .origins import Origin, origins_of
 
 # East, north and the vertical. Names that are known come first, and then CF's standard names.
 _NAMES = [
@@ -38,6 +39,8 @@ _STANDARD_NAMES = [
 ]
 _NOT_THE_FLOW = r"_ice_|stokes|tendency|shear|geostrophic|bolus|due_to"  # unless a file has nothing else
 _SPEED_UNITS = r"(?i)(/|per) ?s|s(ec\w*)?(\^|\*\*)?[{(]?-1|^(knot|kt)s?$"
+_RATE_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?)[ ./*_]*(per[ _])?(s|min|h|d)"
+_FLOW_WORDS = r"(?i)veloc|current|flow|speed|wind|ward|zonal|meridional|\b[uv]\b"
 _VERTICAL_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?|h?pa|pascals?|mb|\w*bars?)[ ./*]*(per )?(s|min|h|d)"
 _VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel"
 # A field's vertical coordinate and built-in physics may need these, without the job's naming them.
@@ -159,11 +162,21 @@ def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
     return {
         str(name): _Variable(
             str(variable.attrs.get("standard_name", "")),
-            bool(re.search(_SPEED_UNITS, str(variable.attrs.get("units", "")))),
+            _may_be_speed(variable, dataset),
             _may_be_vertical(variable),
         )
         for name, variable in dataset.data_vars.items()
     }
+
+
+def _may_be_speed(variable: xr.DataArray, dataset: xr.Dataset) -> bool:
+    """Ice also melts in cm/day, and much has no units. So those need another sign."""
+    name, units, said = str(variable.name), *(str(variable.attrs.get(key, "")) for key in ("units", "long_name"))
+    if units:
+        is_rate = re.match(_RATE_UNITS, units) and (not said or re.search(_FLOW_WORDS, f"{name} {said}"))
+        return bool(is_rate or re.search(_SPEED_UNITS, units))
+    has_twin = any(name[:at] + chr(ord(c) + 1) + name[at + 1 :] in dataset for at, c in enumerate(name) if c in "uU")
+    return variable.ndim >= 3 and bool(has_twin or re.search(_FLOW_WORDS, f"{name} {said}"))
 
 
 def _may_be_vertical(variable: xr.DataArray) -> bool:
@@ -234,6 +247,7 @@ def _write(
     encodings = [dataset.encoding, *(each.encoding for each in dataset.variables.values())]
     # Coordinates remember them when changed values do not.
     sources = dict.fromkeys(str(each["source"]) for each in encodings if "source" in each)
+    is_from_zarr = any("fill_value" in each for each in encodings)  # they do not remember where a store is
     unused = [
         name
         for name, variable in dataset.data_vars.items()
@@ -251,8 +265,15 @@ def _write(
         words = (key, variable.attrs.get("standard_name"))
         is_sampled = key in copy.data_vars and (key in sampled or any(map(_is_surface_pressure, words)))
         own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))
-        note_fills(str(key), variable, own_first if is_sampled else [])
+        origins = origins_of(str(key), dataset, own_first) if is_sampled else []
+        note_fills(variable, origins)
         settle_limits(str(key), variable, is_sampled, own_first, copy.indexes)
+        if key in wind:
+            check_other_packings(str(key), variable, origins)
+            if is_from_zarr and not origins and "dtype" not in variable.encoding:
+                blank_plain_marks(variable)
+        if is_sampled:
+            _recall_units_of_time(str(key), variable, origins, sources)
         encoding = _encoding_of_times(str(key), variable, is_sampled, options)
         _forget_packing(variable)
         if encoding is None:
@@ -289,6 +310,23 @@ def _calendar_of(variable: xr.Variable) -> str:
     if variable.dtype.kind == "O" and variable.size:
         return str(getattr(variable.values.flat[0], "calendar", ""))
     return "proleptic_gregorian" if variable.dtype.kind == "M" else ""
+
+
+def _recall_units_of_time(name: str, variable: xr.Variable, origins: Sequence[Origin], sources: Iterable[str]) -> None:
+    """A physics reads the file's own numbers. Dates that came from no file are seconds since 1970."""
+    is_date = bool(_calendar_of(variable))
+    if "units" in variable.encoding or not (is_date or variable.dtype.kind == "m"):
+        return
+    pattern = r"\w+ since .*" if is_date else r"(day|hour|minute|\w*second)s?"
+    said = {(str(each.stored.get("units")), str(each.stored.get("calendar", "standard"))) for each in origins}
+    said = {each for each in said if re.fullmatch(pattern, each[0])}
+    if len(said) == 1:
+        variable.encoding = variable.encoding | dict(zip(("units", "calendar"), said.pop()))
+    elif said or not is_date or not all(map(os.path.exists, sources)):
+        raise BadInput(
+            f"field: `{name}` holds {'dates' if is_date else 'durations'}, and nothing tells in which units a physics "
+            f"is to read them; make numbers of them, or set ds[{name!r}].encoding['units']"
+        )
 
 
 def _encoding_of_times(

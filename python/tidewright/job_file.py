@@ -73,8 +73,8 @@ def changed(job: Mapping[str, Any], changes: Mapping[str, Any] | None) -> dict[s
         for section in sections:
             if isinstance(inner.get(section), Physics):
                 inner[section] = {"source": inner[section]}
-            if isinstance(inner.get(section), dict):  # within a parameter, it is still the caller's own
-                inner[section] = copy.copy(inner[section])
+            if section in inner:  # within a parameter, it is still the caller's own
+                inner[section] = (copy.copy if isinstance(inner[section], dict) else copy.deepcopy)(inner[section])
             inner = inner.setdefault(section, {})
         if key == "physics.name":  # as with --set, it replaces the job's own physics
             inner.pop("source", None)

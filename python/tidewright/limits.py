@@ -15,9 +15,11 @@ import xarray as xr
 from .command import BadInput
 from .fills import FILLS, PACKING, numbers_in, scale_and_offset
 from .netcdf import open_raw
+from .origins import Origin, is_all_of
 
 _KEYS = ("valid_range", "valid_min", "valid_max")
 _MARK, _MARKS_MAX = r"99+(\.9+)?|888+|777+|3276[678]", 4
+_HEAP_MIN = 8  # points
 
 
 class _File(NamedTuple):
@@ -71,6 +73,39 @@ def settle_limits(
         f"field: `{name}` has values such as {outside[0]:g} beyond its {key}, which may date from before a change. "
         f"If they are good, write del ds[{name!r}].attrs[{key!r}]; if they are missing, make them NaN with .where()"
     )
+
+
+def blank_plain_marks(wind: xr.Variable) -> None:
+    """For a wind that has forgotten its store's fill value. No wind blows at -9999 or 1e20, far from all else."""
+    if wind.dtype.kind in "iuf":
+        _blank(wind, _marks_among(_beyond(wind, -998, 998)))
+
+
+def check_other_packings(name: str, wind: xr.Variable, origins: Sequence[Origin]) -> None:
+    """Files that were joined may each be packed in their own way, and only the first one's marks can be unpacked.
+
+    But wind thins out towards its extremes, so a heap of one value at an extreme may be another file's mark.
+    """
+    if not origins or wind.attrs.keys() & PACKING or wind.dtype.kind != "f":
+        return
+    if any(each.is_all_of_it or not _is_packed(each.stored) for each in origins):
+        return
+    if all("_FillValue" in each.stored and each.stored.keys().isdisjoint(_KEYS) for each in origins):
+        return  # xarray has masked all that is missing
+    known = np.hstack([[0], *(wind.attrs.get(key, []) for key in FILLS)])
+    for part in wind if wind.ndim > 2 else [wind]:
+        values, counts = np.unique(part.values, return_counts=True)
+        is_unknown = np.isfinite(values) & ~np.isin(values, known)
+        values, counts = values[is_unknown], counts[is_unknown]
+        for end, inwards in [(0, counts), (-1, counts[::-1])] if len(values) else []:
+            is_heap = inwards[0] >= max(_HEAP_MIN, 4 * inwards[1:2].sum())
+            others = np.delete(values, end) if len(values) > 1 else values  # a heap alone may be the user's own
+            if is_heap and not any(_can_be_stored(others, each.stored) for each in origins):
+                raise BadInput(
+                    f"field: `{name}` is {values[end]:g} at many points. That may mark what is missing in a file which "
+                    "is packed otherwise than the first that it was joined with. Give the files' paths. Or if those "
+                    "values are missing, make them NaN with .where(); if they are good, write ds.drop_encoding()"
+                )
 
 
 def _limits_of(attributes: Mapping[Any, Any], stored: Any) -> dict[str, Any]:
@@ -144,16 +179,9 @@ def _look_into(
             for part in stored if stored.ndim > 2 else [stored]:
                 if len(left):
                     left = left[~np.isin(left, part.values.astype(left.dtype))]
-            is_all_of_it = variable.size <= stored.size and _has_the_labels(raw[other], labels)
+            is_all_of_it = is_all_of(variable, raw[other], labels)
             found.append(_File(stored.encoding, outside, np.setdiff1d(outside, left), is_all_of_it))
             if other == name or len(outside) and not len(left):
                 return found[-1]
         return found[0] if found else None
     return None
-
-
-def _has_the_labels(stored: xr.DataArray, labels: Mapping[Any, Any]) -> bool:
-    with contextlib.suppress(ValueError, TypeError):
-        its = xr.decode_cf(stored.coords.to_dataset()).indexes
-        return all(labels[axis].isin(its[axis]).all() for axis in its.keys() & labels.keys())
-    return False

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
+import netCDF4
 import xarray as xr
 from xarray.backends import NetCDF4DataStore, locks
 from xarray.backends.common import ArrayWriter
@@ -49,6 +50,14 @@ def open_raw(path: StrPath) -> xr.Dataset:
         return xr.open_dataset(path, engine="zarr", decode_cf=False)
     with LOCK:
         return xr.open_dataset(path, engine="netcdf4", decode_cf=False, lock=LOCK)
+
+
+def own_fill(path: StrPath, name: str) -> Any:
+    """What is read where a variable was never written. None unless it is a value that only HDF5 knows of."""
+    with LOCK, netCDF4.Dataset(path) as file:
+        variable = file[name]
+        fill = None if "_FillValue" in variable.ncattrs() else variable.get_fill_value()
+        return None if fill is None or fill == netCDF4.default_fillvals.get(variable.dtype.str[1:]) else fill
 
 
 def write(dataset: xr.Dataset, path: Path, encoding: Mapping[str, Any] | None = None) -> None:

@@ -1,6 +1,7 @@
 """Seeds as people have them, turned into the file that the command line takes."""
 
 import difflib
+import re
 from collections.abc import Collection, Mapping
 from pathlib import Path
 from typing import Any
@@ -114,7 +115,7 @@ def _aligned(columns: Columns, is_one_dataset: bool) -> Columns:
     """Values are paired by their places, so those that have named dimensions or labels must agree on the order."""
     many = {name: each for name, each in columns.items() if np.size(each) > 1}
     arrays = {name: each for name, each in many.items() if hasattr(each, "dims")}
-    aligned, labels = dict(columns), dict[Any, Any]()
+    aligned = dict(columns)
     for name, each in arrays.items():
         first, like = next(iter(arrays.items()))
         if set(each.dims) == set(like.dims) and len(arrays) == len(many):
@@ -124,18 +125,25 @@ def _aligned(columns: Columns, is_one_dataset: bool) -> Columns:
                 f"seeds: `{first}` lies on {like.dims} and `{name}` on {each.dims}; "
                 "give all the same dimensions, as xarray.broadcast does"
             )
-    for name, each in many.items():
-        indexes = getattr(each, "indexes", {})
-        if hasattr(each, "iloc"):  # pandas' labels may also be those of a dimension of their name
-            indexes = dict.fromkeys(["index", each.index.name or "index"], each.index)
-        for dimension, index in indexes.items():
-            first, its = labels.setdefault(dimension, (name, index))
-            if not index.equals(its) and len(index) == len(its) and index.isin(its).all():
-                raise BadInput(
-                    f"seeds: `{first}` and `{name}` have their {dimension} in different orders; "
-                    "sort them alike, or give their .values"
-                )
+    _compare_labels(many)
     return aligned
+
+
+def _compare_labels(columns: Columns) -> None:
+    """pandas' labels, whatever their name, may be those of any dimension."""
+    seen: list[tuple[str, Any, Any]] = []
+    for name, each in columns.items():
+        indexes = {None: each.index} if hasattr(each, "iloc") else getattr(each, "indexes", {})
+        for dimension, index in indexes.items():
+            rivals = [(first, its) for first, along, its in seen if along == dimension or None in (along, dimension)]
+            for first, its in rivals:
+                if not index.equals(its) and len(index) == len(its) and index.isin(its).all():
+                    raise BadInput(
+                        f"seeds: `{first}` and `{name}` have their {dimension or its.name or 'index'} in different "
+                        "orders; sort them alike, or give their .values"
+                    )
+            if not any(along == dimension and index.equals(its) for _, along, its in seen):
+                seen.append((name, dimension, index))
 
 
 def _checked(name: str, given: Any, meaning: str) -> Any:
@@ -148,10 +156,14 @@ def _checked(name: str, given: Any, meaning: str) -> Any:
         if values.dtype.kind in "mMc":
             raise TypeError
         numbers = values if values.dtype.kind in "biu" else values.astype(np.float64)
-    except (TypeError, ValueError):
+    except (TypeError, ValueError, OverflowError):
         raise BadInput(f"seeds: `{name}` must hold plain numbers, and holds {values.dtype}") from None
     if meaning in ("x", "y", "z") and not np.isfinite(numbers).all():
         raise BadInput(f"seeds: `{name}` is not finite for seed {np.argmin(np.isfinite(numbers))}; remove that seed")
+    if meaning not in ("x", "y", "z") and numbers.dtype.kind == "f" and (np.abs(numbers) >= 2**53).any():
+        texts = [str(each) for each in np.asarray(given, object).flat]
+        if all(re.fullmatch(r"[+-]?\d+", text) for text in texts) and any(int(text) != float(text) for text in texts):
+            return np.array(list(map(int, texts)), object).reshape(numbers.shape)  # the physics may need them whole
     return numbers
 
 

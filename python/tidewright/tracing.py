@@ -207,7 +207,7 @@ def _sorted(
 def _program(physics: Physics, parameters: Mapping[str, Any], columns: Columns | None, plain: bool) -> str:
     if plain:  # the tracer needs only to know the keywords
         for name, values in (columns or {}).items():
-            is_whole = type(physics.keywords().get(name)) is int and values.dtype.kind in "iu"
+            is_whole = type(physics.keywords().get(name)) is int and values.dtype.kind in "iuO"
             if is_whole and any(x != float(x) for x in values.tolist()):
                 raise BadInput(f"seeds: `{name}` has whole numbers that a double would round; give them in two parts")
         return compile_physics(Physics([], physics.keywords()))

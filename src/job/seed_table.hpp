@@ -21,6 +21,7 @@ class SeedTable {
   explicit SeedTable(std::string path);
   ~SeedTable();
 
+  const std::vector<std::string>& names() const { return names_; }
   // The place of a column that will be read.
   std::optional<std::size_t> use(const std::string& name);
   // False at the end. The cells last until the next call.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <boost/algorithm/string/predicate.hpp>
 #include <charconv>
 #include <cmath>
 #include <fstream>
@@ -141,6 +142,22 @@ void refuse_or_drop_buried(const Section& particles, const std::string& path, co
   std::ranges::sort(dropped);
 }
 
+// Other columns are ignored, but "Mass" is surely meant for "mass". "R" and "r" often mean different things.
+void check_capitals(const Section& particles, const std::string& path, const SeedTable& table,
+                    const std::vector<std::string>& keywords) {
+  const auto has = [](const auto& names, const std::string& name) {
+    return std::ranges::count(names, name) > 0;
+  };
+  for (const std::string& keyword : keywords) {
+    if (keyword.size() == 1 || has(table.names(), keyword)) continue;
+    for (const std::string& name : table.names())
+      if (boost::iequals(name, keyword) && name != "time" && !has(keywords, name))
+        particles.refuse(
+            "file", fmt::format("{}: the physics has no `{}`; did you mean `{}`? If not, drop the column",
+                                path, name, keyword));
+  }
+}
+
 // Also finds which of the physics' keywords the file gives. Adds the numbers of the rows that it drops.
 std::vector<Seed> read_seed_file(const Section& particles, const std::string& path, Job& job,
                                  std::vector<std::size_t>& dropped) {
@@ -154,6 +171,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
   }
   try {
     SeedTable table(path);
+    check_capitals(particles, path, table, job.physics.keywords);
     std::ranges::copy_if(job.physics.keywords, std::back_inserter(job.seeding.columns),
                          [&](const std::string& keyword) { return table.use(keyword).has_value(); });
     for (const std::string& name :

@@ -1,11 +1,15 @@
 """A Dataset is traced as the file that it came from, whatever xarray has decoded or left alone."""
 
+import contextlib
+
+import h5py
 import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
 import tidewright as tw
 import xarray as xr
+import zarr
 from python_fields import QUIET, box, globe
 
 DAY = {"x": [2e5, 8e5], "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
@@ -167,3 +171,71 @@ def test_a_description_says_which_way_a_vertical_wind_points(words, sign):
             statuses(field)
     else:
         assert tw.trace(tw.rk4, field, **DAY | {"z": 500}).z[0, -1] == pytest.approx(500 + sign * 86.4)
+
+
+@pytest.mark.parametrize(("kind", "fill", "is_mark"), [("f4", -9999, True), ("f4", 1e20, True), ("i2", 999, True), ("f4", 0, False)])
+@pytest.mark.parametrize("name", ["a.zarr", "a.nc"])
+def test_a_formats_own_fill_value_is_missing_as_in_its_file(tmp_path, name, kind, fill, is_mark):
+    data, path = box(), tmp_path / name
+    if name == "a.zarr":
+        data.drop_vars("u").to_zarr(path, consolidated=False, zarr_format=3)
+        u = zarr.open_group(path).create_array("u", shape=data.u.shape, dtype=kind, fill_value=fill, dimension_names=data.u.dims)
+        u[..., 4:], u.attrs["units"] = -1, "m/s"
+    else:
+        data.drop_vars("u").to_netcdf(path)
+        with h5py.File(path, "a") as file:
+            u = file.create_dataset("u", data.u.shape, kind, fillvalue=fill)
+            u[..., 4:], u.attrs["units"] = -1, "m/s"
+            for dimension, axis in zip(u.dims, data.u.dims):
+                dimension.attach_scale(file[axis])
+    opened = xr.load_dataset(path, **({"engine": "zarr", "consolidated": False} if name == "a.zarr" else {}))
+    for form in (path, opened, opened.where(opened.x >= 0), opened.assign(u=opened.u.assign_attrs(missing_value=77))):
+        assert statuses(form) == [MISSING_DATA if is_mark else REACHED_END, REACHED_END]
+
+
+def test_the_marks_of_a_variable_that_was_renamed_and_changed_are_missing(tmp_path):
+    opened = xr.load_dataset(with_a_hole(tmp_path / "a.nc", "i2", -100, -32767, scale_factor=0.01))
+    assert statuses(opened.rename(u="U", v="V", w="W").where(opened.x >= 0)) == [MISSING_DATA, REACHED_END]
+
+
+@pytest.mark.parametrize(("mark", "limits"), [(-32767, {}), (32000, {"valid_range": np.int16([-30000, 30000])})])
+@pytest.mark.parametrize("scale", [5e-5, 1.3e-4])
+def test_files_that_are_packed_in_their_own_ways_are_refused_if_they_may_have_marks(tmp_path, mark, limits, scale):
+    def part(name, times, scale, west=None):
+        field = box().isel(time=times)
+        codes = np.random.default_rng(1).normal(0, 7000, field.u.shape).clip(-29000, 29000).astype("i2")
+        codes[..., :4] = west or codes[..., :4]
+        field.assign(u=(field.u.dims, codes, {"units": "m/s", "scale_factor": scale} | limits)).to_netcdf(tmp_path / name)
+        return xr.load_dataset(tmp_path / name)
+
+    first = part("a.nc", [0], 1e-4)
+    assert statuses(xr.concat([first, part("b.nc", [1, 2], scale)], "time")) == [REACHED_END, REACHED_END]
+    joined = xr.concat([first, part("c.nc", [1, 2], scale, mark)], "time")
+    with pytest.raises(tw.BadInput, match="packed otherwise"):
+        statuses(joined)
+    assert statuses(joined.where(abs(joined.u - mark * scale) > 1e-6)) == [MISSING_DATA, REACHED_END]
+
+
+@pytest.mark.parametrize("units", ["days since 2000-01-01", "hours"])
+def test_dates_and_durations_keep_the_files_numbers_after_a_change(tmp_path, units):
+    @tw.physics(seen=0.0)
+    def look(p, field, dt):
+        p.seen = field.age(p)
+
+    box(age=(48.0, units)).to_netcdf(path := tmp_path / "a.nc")
+    opened = xr.load_dataset(path, decode_timedelta=True)
+    assert tw.trace(look, opened.where(opened.x >= 0), **DAY).seen[0, -1] == 48
+    path.unlink()
+    with pytest.raises(tw.BadInput, match="`age` holds d.* in which units"):
+        tw.trace(look, opened.where(opened.x >= 0), **DAY)
+
+
+@pytest.mark.xfail(strict=True, reason="python-59")
+def test_an_invalid_value_of_another_packing_that_the_first_could_hold_is_not_wind(tmp_path):
+    for day, (code, scale) in enumerate([(-1000, 1e-3), (32000, 5e-4)]):
+        field = box().isel(time=[day])
+        attributes = {"units": "m/s", "scale_factor": scale, "valid_range": np.int16([-30000, 30000])}
+        field.assign(u=(field.u.dims, np.full(field.u.shape, code, "i2"), attributes)).to_netcdf(tmp_path / f"{day}.nc")
+    joined = xr.concat([xr.load_dataset(tmp_path / f"{day}.nc") for day in range(2)], "time")
+    with contextlib.suppress(tw.BadInput):
+        assert statuses(joined) == [MISSING_DATA, MISSING_DATA]

@@ -1,5 +1,6 @@
 """Nothing that is given to tw.trace, tw.reference or Cluster.submit is dropped, or taken for something else."""
 
+import collections
 import sys
 
 import netCDF4
@@ -399,3 +400,59 @@ def test_a_tables_named_index_counts_as_a_column(tmp_path):
     assert len(set(releases(table.set_index("time"), time="2020-01-01"))) == 1
     weighed = pd.DataFrame({"x": 0.5, "y": 0.5, "z": 0.5, "mass": [3.0, 500]})
     assert masses_in_reference(tmp_path, weighed.set_index("mass")) == [3, 500]
+
+
+def test_nor_is_a_column_with_other_capitals_dropped_if_the_physics_is_a_file(tmp_path):
+    table = pd.DataFrame({"x": [0.5], "y": 0.5, "z": 0.5, "Mass": 7.0})
+    with pytest.raises(tw.BadInput, match="no `Mass`; did you mean `mass`"):
+        masses_in_reference(tmp_path, table)
+    assert masses_in_reference(tmp_path, table.assign(mass=3.0)) == [3]
+
+
+def test_a_tables_labels_are_compared_with_those_of_any_dimension():
+    table = pd.DataFrame({"x": [4e5, 5e5], "y": 5e5}, index=["a", "b"])
+    physics, run = tw.physics(tw.rk4, mass=0.0), DAY | {"x": None, "y": None}
+    mass = xr.DataArray([2.0, 3], {"site": ["a", "b"]})
+    for seeds, masses in [(table, mass), (table.rename_axis("site").to_xarray(), pd.Series({"a": 2.0, "b": 3.0}))]:
+        assert last(tw.trace(physics, box(), seeds, mass=masses, **run), "mass") == 2
+        with pytest.raises(tw.BadInput, match="their site in different orders"):
+            tw.trace(physics, box(), seeds, mass=masses[::-1], **run)
+
+
+@pytest.mark.parametrize(
+    ("attributes", "is_current"),
+    [({"units": units}, True) for units in ("km/h", "km day-1", "m s⁻¹", "meter_per_second")]
+    + [({}, True), ({"units": "cm/day", "long_name": "basal ice melt"}, False), ({"units": "1"}, False)],
+)
+def test_ice_is_not_traced_beside_what_may_be_a_current(attributes, is_current):
+    field = box(ucur=(1.0, ""), vcur=(1.0, "")).drop_vars("w").rename(u="ui", v="vi")
+    field.ui.attrs["standard_name"], field.vi.attrs["standard_name"] = "sea_ice_x_velocity", "sea_ice_y_velocity"
+    field.ucur.attrs = field.vcur.attrs = attributes
+    if is_current:
+        with pytest.raises(tw.BadInput, match="^wind: say which"):
+            tw.trace(tw.rk4, field, **DAY)
+    else:
+        assert last(tw.trace(tw.rk4, field, **DAY), "x") == 5e5 - 86400
+
+
+@pytest.mark.parametrize("tag", [np.array([2**60 + 1], object), 2**70 + 1, str(2**60 + 1)])
+@pytest.mark.parametrize("plain", [False, True])
+def test_a_whole_starting_value_is_not_rounded_whatever_holds_it(tag, plain):
+    @tw.physics(tag=0, digit=0, seen=0.0)
+    def last_digit(p, field, dt):
+        p.digit = p.tag % 10
+
+    with pytest.raises(tw.BadInput, match="tag"):
+        tw.trace(last_digit, box(), tag=tag, plain=plain, **DAY)
+    assert last(tw.trace(last_digit, box(), seen=tag, plain=plain, **DAY), "seen") == float(np.ravel(tag)[0])
+
+
+@pytest.mark.parametrize("kind", [collections.UserDict, collections.ChainMap])
+def test_a_change_leaves_the_callers_parameter_alone_whatever_its_type(kind):
+    @tw.physics(seen=0.0)
+    def decay(p, field, dt, rates=None):
+        p.seen = rates["decay"]
+
+    rates = kind({"decay": 1.0})
+    result = tw.trace(decay, box(), parameters={"rates": rates}, changes={"physics.parameters.rates.decay": 5.0}, **DAY)
+    assert (last(result, "seen"), rates["decay"]) == (5, 1)

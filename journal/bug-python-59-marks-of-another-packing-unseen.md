@@ -1,0 +1,14 @@
+# python-59: some missing values of joined files that are packed differently cannot be seen
+
+- Class: wrong answer
+- State: open
+- Test: `tests/system/test_datasets.py::test_an_invalid_value_of_another_packing_that_the_first_could_hold_is_not_wind`
+- Found by: an independent tester of the fixes to Python and files
+
+**How it showed.** The second file had half the first's `scale_factor`, and only codes beyond its `valid_range`. Their Dataset was traced at 16 m/s.
+
+**Cause.** xarray keeps nothing of the second file but its values. The Dataset is the same, in every respect, as that of sound files with a wind of 16 m/s.
+
+**Fix.** None is possible without refusing sound Datasets. python-51 refuses those that show a sign. It does not see fewer than eight marks in a snapshot, invalid values that all differ, those of a scalar, or any if the first file has gone. Give the files' paths.
+
+**Cost.** None.
