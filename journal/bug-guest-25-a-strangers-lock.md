@@ -15,4 +15,4 @@ either lock looks at the other, so the user's own processes still exclude each o
 exclude earlier versions, nor outlast the emptying of the folder.
 
 **Cost.** A holder that the kernel does not show, as in another container, still counts as the user's own. 0.5.0 does not know of the spare
-lock.
+lock. This fix caused guest-32.

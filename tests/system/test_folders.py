@@ -5,9 +5,11 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
+from pathlib import Path
 
 import pytest
-from harness import Cluster, command_line, tidewright
+from harness import BINARY, Cluster, command_line, tidewright
 
 STRANGER = 61001
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
@@ -81,6 +83,31 @@ def test_a_strangers_lock_stops_nothing_and_ours_still_holds(start_cluster, kind
         cluster.up()
         assert "another process is using" in tidewright(*second, expect=None).stderr
     assert "another process is using" in tidewright(*second, expect=None).stderr
+
+
+@needs_root
+@pytest.mark.parametrize("holder", ["own", "stranger"])
+def test_a_holder_that_proc_hides_is_still_told_from_a_stranger(holder):
+    """hidepid hides the user's own processes too, if they have another group."""
+    hiding = ["unshare", "-m", "sh", "-c", 'mount -t proc -o hidepid=2 proc /proc && exec "$@"', "sh"]
+    if subprocess.run([*hiding, "true"], capture_output=True, check=False).returncode != 0:
+        pytest.skip("/proc cannot be mounted here")
+    user = STRANGER if holder == "own" else STRANGER + 1
+    with tempfile.TemporaryDirectory(dir="/tmp") as name:  # which that user can reach
+        folder = Path(name)
+        os.chown(folder, user, user)
+        become = ["setpriv", f"--reuid={user}", f"--regid={STRANGER + 2}", "--clear-groups"]
+        program = [*hiding, *become, shutil.copy(BINARY, folder)]
+
+        def run(*words):
+            how = {"cwd": folder, "capture_output": True, "text": True, "timeout": 60}
+            return subprocess.run([*program, *words, "--cluster", "c.toml"], check=False, **how)
+
+        assert run("init", "--etcd", "127.0.0.1:4100").returncode == 0
+        with locked_by_a_stranger(folder, "LOCK_EX"):
+            # It is no address of this machine, so a node that gets the lock ends too.
+            said = run("node", "--data", folder, "--listen", "192.0.2.1:4100").stderr
+    assert ("another process is using" if holder == "own" else "cannot listen") in said
 
 
 def contents(folder):

@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <optional>
 #include <sstream>
 #include <system_error>
@@ -23,6 +24,14 @@ namespace {
 // Any user who can open a folder can hold its lock. While one does, this file in it is locked instead.
 constexpr char spare_lock[] = "spare.lock";
 
+// Whether a process that /proc does not show is another user's, or has ended. `hidepid` hides the user's own
+// too, if they have another group, but the right to signal one goes by its user alone.
+bool is_out_of_reach(pid_t pid) {
+  std::error_code ignored;
+  const bool has_our_pids = fs::read_symlink("/proc/self", ignored) == std::to_string(::getpid());
+  return has_our_pids && pid > 0 && ::kill(pid, 0) != 0 && (errno == EPERM || errno == ESRCH);
+}
+
 // False if the kernel does not show who has it, as for a process in another container.
 bool only_strangers_hold(int folder) {
   struct stat status {};
@@ -32,11 +41,13 @@ bool only_strangers_hold(int folder) {
   std::istringstream lines(read_text("/proc/locks").value_or(""));
   bool is_held = false;
   for (std::string line; std::getline(lines, line);) {
-    std::string ignored, kind, pid, file;
+    std::string ignored, kind, file;
+    pid_t pid = 0;
     std::istringstream(line) >> ignored >> kind >> ignored >> ignored >> pid >> file;
     if (kind != "FLOCK" || file != wanted) continue;
-    const Result<std::string> holder = read_text("/proc/" + pid + "/status");
-    if (!holder && errno != ENOENT && errno != EPERM) return false;  // else it has ended, or is hidden
+    const Result<std::string> holder = read_text(fmt::format("/proc/{}/status", pid));
+    // In a folder that is not ours, it might be the owner's.
+    if (!holder && !(status.st_uid == ::geteuid() && is_out_of_reach(pid))) return false;
     for (const uid_t user : {uid_t{0}, status.st_uid, ::geteuid()})
       if (holder && holder->find(fmt::format("\nUid:\t{}\t", user)) != std::string::npos) return false;
     is_held = true;
