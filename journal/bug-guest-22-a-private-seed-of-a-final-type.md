@@ -15,4 +15,4 @@ private or protected `seed` or `record` is refused like one with a wrong signatu
 promises this only of the names written there, so the tests must watch later versions of g++.
 
 **Cost.** In a final physics with no proper `seed` or `record`, a helper of that name is refused if it could be one: that is, if its first
-or second argument can be a State, a `Vec` or another of the engine's types. guest-29 mends that.
+or second argument can be a State, a `Vec` or another of the engine's types. That is guest-29.

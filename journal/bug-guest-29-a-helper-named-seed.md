@@ -1,16 +1,17 @@
 # guest-29: a `final` physics with a helper named `seed` or `record` is refused
 
 - Class: other promise
-- State: fixed
-- Test: `tests/system/test_compiling.py::test_a_final_type_may_call_a_helper_named_seed_or_record`, `tests/system/test_compiling.py::test_a_seed_that_nothing_calls_is_no_helper`
+- State: open
+- Test: `tests/system/test_compiling.py::test_a_final_type_may_call_a_helper_named_seed_or_record`
 - Found by: a developer, attacking the fix of guest-22
 
-**How it showed.** 0.5.0 refused a final type with a helper such as `template <class R> void seed(R&, int)`, or failed to compile it.
+**How it showed.** 0.5.0 refused a final type with a helper such as `template <class R> void seed(R&, int)`, or failed to compile it. 0.4.0
+traced it. Since guest-31 such a helper is refused in a private base too.
 
-**Cause.** No signature tells such a helper from a mistaken `seed`, so the test of guest-19 objected to both.
+**Cause.** No signature tells such a helper from a mistaken `seed`, so the test of guest-19 objects to both.
 
-**Fix.** Only a helper is called. If that test objects, the file is compiled without optimisation, to see whether it calls a member of that
-name. If so it is compiled again, with a test that objects only to the engine's own lists of arguments.
+**Fix.** None: rename the helper. A first fix looked in the compiler's assembly for a call of that member, and took one that is called for a
+helper. But `step` may call a mistaken `seed` too, which gave wrong answers (guest-33), so it was undone. Defining `final` away would refuse
+more helpers, and `-fno-access-control` tells only whether a member can be called, not whether it was meant for the engine.
 
-**Cost.** Such a physics is compiled three times, and one with a mistaken `seed` twice. Beside a helper that is called, a mistaken `seed` goes
-unnoticed if it is a template too, or has an unusual list of arguments.
+**Cost.** A helper is refused if its first or second argument can be a State, a `Vec` or another of the engine's types.

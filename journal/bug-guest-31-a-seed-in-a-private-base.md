@@ -12,4 +12,4 @@ exit 0. So was a `record`. Without `final` both are refused.
 
 **Fix.** The test is made of each base too, as g++ lists them.
 
-**Cost.** A final physics that means to leave its base's `seed` or `record` unused must have its own, as any other must.
+**Cost.** A final physics that means to leave its base's `seed` or `record` unused must have its own, as any other must. A generator's is excused (guest-34).

@@ -21,7 +21,6 @@
 #include <span>
 #include <string_view>
 #include <type_traits>
-#include <typeinfo>
 
 #include "detail/forward.hpp"
 

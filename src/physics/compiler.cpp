@@ -173,24 +173,6 @@ std::optional<std::string> entry_for(const fs::path& compiler, const std::string
                              hash_of(preprocessed)));
 }
 
-// Whether assembly that was not optimised calls a member of that name, of a class whose type it describes.
-bool calls_member(const std::string& assembly, std::string_view name) {
-  std::vector<std::string> members, callees;
-  for (std::string& line : split(assembly, "\n")) {
-    if (line.starts_with("_ZTS") && line.ends_with(':')) {
-      const std::size_t wrapping = line[4] == 'N' ? 1 : 0;  // N and E, around a name with a scope
-      members.push_back(fmt::format("{}{}{}", line.substr(4 + wrapping, line.size() - 5 - 2 * wrapping),
-                                    name.size(), name));
-    } else if (line.starts_with("\tcall\t_ZN")) {
-      callees.push_back(line.erase(0, line.find_first_not_of("VKRO", line.find('N') + 1)));
-    }
-  }
-  return std::ranges::any_of(callees, [&](const std::string& callee) {
-    return std::ranges::any_of(members,
-                               [&](const std::string& member) { return callee.starts_with(member); });
-  });
-}
-
 Bytes bytes_in(std::string_view text) {
   const ByteView bytes = std::as_bytes(std::span(text));
   return {bytes.begin(), bytes.end()};
@@ -249,26 +231,6 @@ struct Compilation::Run {
     std::ranges::copy(linking_options(), std::back_inserter(arguments));
     return start(arguments);
   }
-
-  // For a final physics whose `seed` or `record` was refused, and may be a helper: see entry.hpp.
-  bool start_again_with_helpers() {
-    const fs::path& folder = scratch.path();
-    const std::string log = read_file(folder / "log"), text = read_file(folder / "physics.ii");
-    if (log.find("TidewrightCheck") == log.npos && log.find("::hides_") == log.npos) return false;
-    const auto rewrite = [&](const std::vector<std::string>& helpers) {
-      std::string changed = text;
-      for (const std::string& name : helpers)
-        boost::replace_first(changed, "calls_own_" + name + " = false", "calls_own_" + name + " = true");
-      return write_file(folder / "physics.ii", changed);
-    };
-    std::vector<std::string> helpers = {"seed", "record"};
-    if (!rewrite(helpers) || !start({folder / "physics.ii", "-O0", "-S", "-o", folder / "physics.s"}))
-      return false;
-    const Result<std::string> assembly = take("physics.s");
-    std::erase_if(helpers,
-                  [&](const std::string& name) { return !assembly || !calls_member(*assembly, name); });
-    return !helpers.empty() && rewrite(helpers) && start_compiling();
-  }
 };
 
 Compilation::Compilation(const std::string& source, const std::string& path) {
@@ -297,8 +259,7 @@ Compilation::~Compilation() { library(); }
 const Result<Bytes>& Compilation::library() {
   const std::unique_ptr<Run> run = std::move(run_);
   if (!run) return library_;
-  Result<std::string> library = run->take("physics.so");
-  if (!library && run->start_again_with_helpers()) library = run->take("physics.so");
+  const Result<std::string> library = run->take("physics.so");
   if (library && run->entry) keep_library(*run->entry, *library);
   return library_ = library.map(bytes_in);
 }

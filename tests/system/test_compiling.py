@@ -159,20 +159,29 @@ def write_helped(folder, members, step, before="", bases="", after=""):
 
 
 HELPERS = {
+    "of-a-generator": ("", "X = 1", "", ": private std::mt19937"),
+    "variadic": ("", "X = 1", "struct B { template <class... A> void seed(A&&...) {} };", ": private B"),
+    "of-a-sequence": ("", "X = 1", "struct B { void seed() {} template <class S> void seed(S&) {} };", ": private B"),
+    "of-a-number": ("static auto seed(std::integral auto n) { return n / 2; }", "X = seed(2)"),
+    "of-any-generator": ("static int seed(std::uniform_random_bit_generator auto&) { return 1; }", "std::mt19937 m; X = seed(m)"),
+    "of-a-vector": ("template <class T> static T record(const std::vector<T>& v) { return v[0]; }", "X = record<int>({1})"),
+    "of-any-precision": ("template <class T> static T seed(const tw::Vec&) { return 1; }", "X = seed<float>({})"),
+}
+LOOKALIKES = {
     "template": ("template <class R> void seed(R& r, int n) const { r.seed(n); }", "Dice d; seed(d, 1); X = d.face"),
     "deduced": ("static auto seed(auto n) { return n / 2; }", "X = seed(2.0)"),
     "private": ("private: void record(auto& to, double x) const { to = x; } public:", "record(X, 1)"),
     "of-a-state": ("static void record(State& s) { s.mass = 1; }", "record(p.state); X = p.state.mass"),
     "both": ("static int seed(const tw::Vec&) { return 1; } void record(auto& x) const { x = seed({}); }", "record(X)"),
     "of-a-private-base": ("", "X = seed(1)", "struct B { static int seed(auto n) { return n; } };", ": private B"),
-    "of-a-generator": ("", "X = 1", "", ": private std::mt19937"),
     "inherited": ("", "X = seed(1)", "namespace { template <class T> struct B { T seed(auto n) const { return n; } }; }", ": B<int>"),
 }
+REFUSED = pytest.mark.xfail(strict=True, reason="guest-29: nothing tells this helper from a mistake")
 
 
-@pytest.mark.parametrize("helper", HELPERS)
+@pytest.mark.parametrize("helper", [*HELPERS, *(pytest.param(each, marks=REFUSED) for each in LOOKALIKES)])
 def test_a_final_type_may_call_a_helper_named_seed_or_record(tmp_path, helper):
-    members, step, *more = HELPERS[helper]
+    members, step, *more = (HELPERS | LOOKALIKES)[helper]
     job = write_helped(tmp_path, members, step.replace("X", "p.position[0]"), *more)
     assert tidewright("reference", job).stdout.splitlines()[-1].split(",")[2] == "1"
 
@@ -198,6 +207,47 @@ MISTAKES = {
 @pytest.mark.parametrize("mistake", MISTAKES)
 def test_a_seed_that_nothing_calls_is_no_helper(tmp_path, mistake):
     assert "seed must be" in tidewright("reference", write_helped(tmp_path, *MISTAKES[mistake]), expect=2).stderr
+
+
+ONE, AGAIN = "tw::Particle<State>&", "tw::Random* r = nullptr; if (p.id == 99) seed(p, *r)"
+CALLED = {
+    "private": ("private: void seed(auto&, tw::Random&) const {} public:", AGAIN),
+    "of-a-private-base": ("", AGAIN, "struct B { template <class S> void seed(tw::Particle<S>&, tw::Random&) const {} };", ": private B"),
+    "beside-a-getter": (f"void seed({ONE}, const tw::Parameters&) const {{}} int seed() const {{ return 1; }}", "seed()"),
+}
+
+
+@pytest.mark.parametrize("mistake", CALLED)
+def test_a_mistaken_seed_is_refused_though_step_calls_one(tmp_path, mistake):
+    assert "seed must be" in tidewright("reference", write_helped(tmp_path, *CALLED[mistake]), expect=2).stderr
+
+
+@pytest.mark.parametrize("name", ["seed", "record"])
+@pytest.mark.parametrize(
+    "form",
+    [
+        f"void NAME({ONE}, tw::Random&) &&",
+        f"private: void NAME({ONE}, tw::Random&) const&&",
+        f"void NAME({ONE}&, tw::Random&) const",
+        "template <class S> void NAME(tw::Batch<S>&) const",
+        "template <class S> void NAME(tw::Random&, tw::Particle<S>&) const",
+        f"void NAME({ONE}, std::same_as<tw::Random> auto&)",
+        f"template <class Real> void NAME({ONE}, tw::Random&) const",
+        f"private: template <int n> void NAME({ONE}, tw::Random&) const",
+        pytest.param(
+            f"template <class K, class V> void NAME({ONE}, std::pair<K, V>&) const",
+            marks=pytest.mark.xfail(strict=True, reason="guest-36: no call that is tried suits this template"),
+        ),
+    ],
+)
+def test_a_mistake_that_no_plain_call_suits_is_refused(tmp_path, form, name):
+    job = write_helped(tmp_path, form.replace("NAME", name) + " {} public:", "")
+    assert f"{name} must be" in tidewright("reference", job, expect=2).stderr
+
+
+def test_a_generator_in_a_private_base_excuses_no_seed_beside_it(tmp_path):
+    base = "struct B { void seed() {} void seed(auto&, tw::Random&) const {} };"
+    assert "seed must be" in tidewright("reference", write_helped(tmp_path, "", "", base, ": private B"), expect=2).stderr
 
 
 def test_complex_numbers_are_not_divided_by_the_machines_own_library(tmp_path):

@@ -136,37 +136,54 @@ struct AnyOfOurs {
             class = std::enable_if_t<is_ours<Bare> || std::is_same_v<Bare, State>>>
   operator T&() const;
 };
-template <class P, class... Arguments>
-constexpr bool can_call_seed() {
-  if constexpr (requires(P & p, Arguments & ... arguments) { p.seed(arguments...); })
-    return true;
-  else if constexpr (sizeof...(Arguments) < 6)
-    return can_call_seed<P, Arguments..., Anything>();
-  return false;
-}
-template <class P, class... Arguments>
-constexpr bool can_call_record() {
-  if constexpr (requires(P & p, Arguments & ... arguments) { p.record(arguments...); })
-    return true;
-  else if constexpr (sizeof...(Arguments) < 6)
-    return can_call_record<P, Arguments..., Anything>();
-  return false;
+template <class T>
+T&& some();  // never called
+
+// `plain` also finds a member that is marked `&&`, and `spelt_out` a template whose argument must be given.
+struct SeedCalls {
+  template <class P, class... A>
+  static constexpr bool plain() {
+    if constexpr (requires { some<P&>().seed(some<A>()...); }) return true;
+    return requires { some<P>().seed(some<A>()...); };
+  }
+  template <class P, class... A>
+  static constexpr bool spelt_out() {
+    if constexpr (requires { some<P&>().template seed<double>(some<A>()...); }) return true;
+    return requires { some<P&>().template seed<1>(some<A>()...); };
+  }
+};
+struct RecordCalls {
+  template <class P, class... A>
+  static constexpr bool plain() {
+    if constexpr (requires { some<P&>().record(some<A>()...); }) return true;
+    return requires { some<P>().record(some<A>()...); };
+  }
+  template <class P, class... A>
+  static constexpr bool spelt_out() {
+    if constexpr (requires { some<P&>().template record<double>(some<A>()...); }) return true;
+    return requires { some<P&>().template record<1>(some<A>()...); };
+  }
+};
+
+// With these arguments, and any more.
+template <class Calls, class P, bool may_spell_out, class... A>
+constexpr bool can_call() {
+  bool can = Calls::template plain<P, A...>();
+  if constexpr (may_spell_out) can = can || Calls::template spelt_out<P, A...>();
+  if constexpr (sizeof...(A) < 6) can = can || can_call<Calls, P, may_spell_out, A..., Anything&>();
+  return can;
 }
 
-// No signature tells a helper from a mistake, but only a helper is called. If the test above objects, the
-// engine looks whether the physics calls a member of that name, and rewrites these (see compiler.cpp).
-constexpr bool calls_own_seed = false;
-constexpr bool calls_own_record = false;
-
-// In braces, an argument suits no helper's template.
-template <class P, class... Arguments>
-concept seed_takes = requires(P& p, Arguments&... arguments) {
-  p.seed({arguments}...);
-};
-template <class P, class... Arguments>
-concept record_takes = requires(P& p, Arguments&... arguments) {
-  p.record({arguments}...);
-};
+// A template deduces nothing from what only converts to our types, so those are tried themselves too.
+template <class Calls, class P, class State>
+constexpr bool can_call_with_ours() {
+  using One = Particle<State>;
+  return can_call<Calls, P, false, AnyOfOurs<State>&>() ||
+         can_call<Calls, P, false, Anything&, AnyOfOurs<State>&>() || can_call<Calls, P, true, One&>() ||
+         can_call<Calls, P, false, One>() || can_call<Calls, P, false, Batch<State>&>() ||
+         can_call<Calls, P, false, Anything&, One&>() || can_call<Calls, P, true, One&, Random&>() ||
+         can_call<Calls, P, true, One&, Field&, Random&>();
+}
 
 // A type and its bases. A call on the type itself misses what is in a private base, or in two.
 template <class... Each>
@@ -180,30 +197,20 @@ struct Family {
 #endif
 };
 
-template <class State, class... P>
-constexpr bool has_seed(Types<P...>) {
-  using One = Particle<State>;
-  if constexpr (calls_own_seed) {
-    return ((seed_takes<P, One> || seed_takes<P, One, Field> || seed_takes<P, One, Random> ||
-             seed_takes<P, Random, One> || seed_takes<P, One, Field, Random> ||
-             seed_takes<P, One, Random, Parameters> || seed_takes<P, One, Field, Random, Parameters>) ||
-            ...);
-  } else {
-    return ((can_call_seed<P, One>() || can_call_seed<P, AnyOfOurs<State>>() ||
-             can_call_seed<P, Anything, AnyOfOurs<State>>()) ||
-            ...);
-  }
+// A generator of random numbers has a `seed` that may take nothing, and often one that takes anything. Those
+// change it, so of such a base only the `const` members are suspect.
+template <class Base>
+using Suspect =
+    std::conditional_t<SeedCalls::plain<Base>() && !SeedCalls::plain<const Base>(), const Base, Base>;
+
+template <class State, class P, class... Bases>
+constexpr bool has_seed(Types<P, Bases...>) {
+  return (can_call_with_ours<SeedCalls, P, State>() || ... ||
+          can_call_with_ours<SeedCalls, Suspect<Bases>, State>());
 }
 template <class State, class... P>
 constexpr bool has_record(Types<P...>) {
-  using One = Particle<State>;
-  if constexpr (calls_own_record) {
-    return ((record_takes<P, One, Recorder> || record_takes<P, One, Field, Recorder>) || ...);
-  } else {
-    return ((can_call_record<P, One>() || can_call_record<P, AnyOfOurs<State>>() ||
-             can_call_record<P, Anything, AnyOfOurs<State>>()) ||
-            ...);
-  }
+  return (can_call_with_ours<RecordCalls, P, State>() || ...);
 }
 
 template <bool seed_is_wrong, bool record_is_wrong>
@@ -288,10 +295,7 @@ struct Adapter {
       ::new (physics) P();
     }
   }
-  static void destroy(void* physics) {
-    if constexpr (calls_own_seed) asm("" : : "r"(&typeid(P)));  // which shows the engine P's name and bases
-    static_cast<P*>(physics)->~P();
-  }
+  static void destroy(void* physics) { static_cast<P*>(physics)->~P(); }
 
   static void seed(const void* physics, Bunch& bunch, int i, const Field& field, const Parameters& start) {
     if constexpr (std::is_default_constructible_v<State>) new (static_cast<State*>(bunch.states) + i) State();
