@@ -17,6 +17,15 @@ std::size_t Container::memory_bytes() const {
   return bytes;
 }
 
+std::vector<std::string> labels_in(std::string_view characters, std::size_t count) {
+  std::vector<std::string> labels;
+  for (std::size_t i = 0; i < count; ++i) {
+    const std::size_t each = characters.size() / count;
+    labels.push_back(Attribute::of(characters.substr(i * each, each)).text);
+  }
+  return labels;
+}
+
 tl::unexpected<Error> damaged(const std::string& path, const std::string& what) {
   return failure(fmt::format("{} is damaged: {}; fetch it again", path, what));
 }

@@ -45,6 +45,9 @@ class Container {
   // `array` is one of arrays(), of numbers and with no refusal, and the selections lie within it.
   // `unavailable` if an object cannot be read just now, and `failure` if it has changed or is damaged.
   virtual Result<> read(Means means, const Array& array, std::span<const Selection> selections) const = 0;
+  // The strings in an array of text, one for each place along its first dimension. None if they cannot be
+  // made out.
+  virtual Result<std::vector<std::string>> labels(Means, const Array&) const { return {}; }
   // For File::pins, where the array's pieces are objects of their own.
   virtual Result<Bytes> pin(platform::Objects&, const Array&, const Needed&) const { return Bytes{}; }
   // The most that it will come to hold.
@@ -58,6 +61,10 @@ class Container {
 };
 
 using OpenContainer = Result<std::shared_ptr<const Container>>;
+
+// Cuts characters into `count` labels of one length, and takes off their padding.
+std::vector<std::string> labels_in(std::string_view characters, std::size_t count);
+constexpr std::size_t labels_bytes_max = 16 * MiB;  // of one array
 
 // The error for bytes that make no sense.
 tl::unexpected<Error> damaged(const std::string& path, const std::string& what);

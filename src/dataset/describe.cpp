@@ -113,10 +113,11 @@ class Describer {
     return std::move(looked_into_[file % files_at_once]);
   }
 
-  Result<> add_pattern(const std::string& pattern, std::size_t end_file, const Match& match) {
+  Result<> add_pattern(const std::string& pattern, std::size_t end_file, Match match) {
     const auto first_file = static_cast<std::uint32_t>(field_.files.files.size());
     std::vector<Records> records(names_.size());
     std::vector<std::string> others;
+    numbers_by_label_.clear();
     while (field_.files.files.size() < end_file) {
       Result<Contents> contents = next_file();
       TW_TRY(contents);
@@ -139,7 +140,25 @@ class Describer {
       return bad_input(fmt::format("{} makes over {} members; split the job", shown(pattern), members_max));
     for (const std::optional<double> number : numbers)
       TW_TRY(add_member(pattern, number, numbers.contains(0.0), records));
-    return check_missing(field_, match, numbers.rbegin()->has_value());
+    if (match.missing.empty()) return {};
+    field_.calendar = name_of(calendar());
+    std::set<std::string> wind_paths;
+    for (std::size_t v = 0; v < request_.wind.size(); ++v)
+      for (const auto& [number, its_records] : records[v])
+        for (const Record& record : its_records)
+          wind_paths.insert(paths_[record.file].begin(), paths_[record.file].end());
+    const auto has_wind = [&](const Paths& paths) { return wind_paths.contains(paths.front()); };
+    if (!request_.start && !std::ranges::all_of(match.files, has_wind))
+      TW_TRY(add_hidden_openers(objects_, request_, wind_paths, match));
+    return check_missing(field_, match, numbers.rbegin()->has_value(), lone_level_hpa());
+  }
+
+  std::optional<double> lone_level_hpa() const {
+    const cf::Coordinate& level = firsts_[0]->lone_level ? *firsts_[0]->lone_level : firsts_[0]->axes[2];
+    const std::optional<double> factor = cf::conversion(level.units, "hPa");
+    return request_.format == field::Format::grib && factor && level.points.size() == 1
+               ? std::optional(*factor * level.points[0])
+               : std::nullopt;
   }
 
   Result<> add_member(const std::string& pattern, std::optional<double> number, bool has_control,
@@ -214,6 +233,20 @@ class Describer {
     });
   }
 
+  // A label keeps the number of the place where it was first seen. Labels that are all new count by their
+  // places, since they may name the variable or the date too.
+  std::vector<double> member_numbers(const Survey& found) {
+    std::vector<double> numbers = found.members;
+    const bool are_known = std::ranges::any_of(
+        found.member_labels, [&](const std::string& label) { return numbers_by_label_.contains(label); });
+    for (std::size_t m = 0; m < found.member_labels.size(); ++m) {
+      const std::size_t if_new = are_known ? numbers_by_label_.size() : m;
+      numbers[m] =
+          static_cast<double>(numbers_by_label_.try_emplace(found.member_labels[m], if_new).first->second);
+    }
+    return numbers;
+  }
+
   Result<> add_file(Contents contents, std::vector<Records>& records) {
     const auto file = static_cast<std::uint32_t>(field_.files.files.size());
     field_.files.files.push_back(std::move(contents.file));
@@ -227,9 +260,10 @@ class Describer {
         if (is_new) alike->second.first = found;
         alike->second.files.insert(file);
       }
-      for (std::uint32_t m = 0; m < std::max<std::size_t>(found.members.size(), 1); ++m)
+      const std::vector<double> members = member_numbers(found);
+      for (std::uint32_t m = 0; m < std::max<std::size_t>(members.size(), 1); ++m)
         for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
-          records[v][found.members.empty() ? std::nullopt : std::optional(found.members[m])].push_back(
+          records[v][members.empty() ? std::nullopt : std::optional(members[m])].push_back(
               {found.times.seconds[i], file, *layout, i, m});
     }
     return {};
@@ -405,6 +439,7 @@ class Describer {
   std::optional<Survey> first_;                // the first of them with times, which sets the calendar
   std::size_t dated_ = 0;                      // the first variable with times, if any has
   std::set<std::string> given_units_;          // the names in [field.units] that some file has
+  std::map<std::string, std::size_t> numbers_by_label_;  // of the present pattern's members
   Directions directions_;
   field::Description field_;
 };

@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <charconv>
+#include <cmath>
+
 #include "dataset/cf/variable.hpp"
+#include "field/calendar.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -114,6 +118,53 @@ std::map<std::size_t, Names> words_for_levels(const Match& match) {
   return known;
 }
 
+// If it has two digits or more.
+std::optional<int> number_in(const std::string& word) {
+  int number = 0;
+  const bool is_number = std::from_chars(word.data(), word.data() + word.size(), number).ec == std::errc();
+  return is_number && word.size() > 1 ? std::optional(number) : std::nullopt;
+}
+
+// Whether every file's name has the `number_of` its snapshots at one place, and `name` is one of them with
+// another number there, which is below `limit`.
+bool has_another_number(const field::Description& field, const std::string& name, int limit,
+                        const auto& number_of) {
+  const std::vector<std::string> words = words_in(name);
+  const auto has_it_at = [&](std::size_t place) {
+    bool has_twin = false;
+    for (std::size_t t = 0; t < field.times.size(); ++t) {
+      std::vector<std::string> known = words_in(home_of(field, name, 0, t));
+      if (place >= known.size() || known[place] == words[place] || number_in(known[place]) != number_of(t))
+        return false;
+      known[place] = words[place];
+      has_twin |= known == words;
+    }
+    return has_twin;
+  };
+  for (std::size_t place = 0; place < words.size(); ++place)
+    if (number_in(words[place]).value_or(limit) < limit && has_it_at(place)) return true;
+  return false;
+}
+
+// As "jan_12z.nc" beside "jan_00z.nc" and "feb_00z.nc", whose steps are even without it.
+bool names_another_hour(const field::Description& field, const std::string& name) {
+  const field::Calendar calendar = field::calendar_named(field.calendar).value_or(field::Calendar::standard);
+  const auto date_of = [&](std::size_t t) { return date_at(field.times[t], calendar); };
+  const field::Date first = date_of(0), last = date_of(field.times.size() - 1);
+  // The 12 in the names of December's noons may be the month.
+  if (field.times.back() - field.times.front() < 86400 ||
+      (first.seconds == 3600 * first.month && last.seconds == 3600 * last.month))
+    return false;
+  return has_another_number(field, name, 24, [&](std::size_t t) { return date_of(t).seconds / 3600; });
+}
+
+// As "jan_850.grib" beside "jan_500.grib". A smaller number may well be a date.
+bool names_another_level(const field::Description& field, const std::string& name,
+                         std::optional<double> level_hpa) {
+  return level_hpa > 31 &&
+         has_another_number(field, name, 1100, [&](std::size_t) { return std::round(*level_hpa); });
+}
+
 bool may_hold_level(const std::map<std::size_t, Names>& levels, const std::string& name) {
   const std::vector<std::string> words = words_in(name);
   return std::ranges::any_of(levels, [&](const auto& place) {
@@ -123,7 +174,8 @@ bool may_hold_level(const std::map<std::size_t, Names>& levels, const std::strin
 
 }  // namespace
 
-Result<> check_missing(const field::Description& field, const Match& match, bool numbered) {
+Result<> check_missing(const field::Description& field, const Match& match, bool numbered,
+                       std::optional<double> lone_level_hpa) {
   if (match.missing.empty()) return {};
   // "w.nc4" is only another name for "w.nc".
   Names stems, missing;
@@ -136,10 +188,12 @@ Result<> check_missing(const field::Description& field, const Match& match, bool
   const std::map<std::size_t, Names> levels = words_for_levels(match);
   std::set<std::tuple<std::string, bool, bool>> kinds;
   for (const std::string& name : missing) {
-    const bool is_opener = match.openers.contains(name), is_level = may_hold_level(levels, name);
-    if (kinds.emplace(without_numbers(name), is_opener, is_level).second &&
+    const bool is_opener = match.openers.contains(name);
+    const bool is_amid = may_hold_level(levels, name) || names_another_level(field, name, lone_level_hpa) ||
+                         names_another_hour(field, name);
+    if (kinds.emplace(without_numbers(name), is_opener, is_amid).second &&
         may_hold_whole_wind(field, name, missing) &&
-        (numbered || is_level || may_hold_times(field, name, stems.size() - found.size(), is_opener)))
+        (numbered || is_amid || may_hold_times(field, name, stems.size() - found.size(), is_opener)))
       return bad_input(fmt::format(
           "{} is missing, and may hold times, levels or members of the wind; restore it, or take it "
           "out of the braces in [field] files",

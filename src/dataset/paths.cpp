@@ -7,6 +7,7 @@
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
 #include "dataset/parallel.hpp"
+#include "platform/real/objects/patterns.hpp"
 
 namespace tidewright::dataset {
 namespace {
@@ -79,6 +80,7 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
             fmt::format("no file matches \"{}\", the pattern of member {}; correct [field] files",
                         shown(request, pattern), member));
       for (std::string& path : found->paths) matches[member].files.push_back({std::move(path)});
+      if (!found->missing.empty()) matches[member].lacking.push_back(pattern);
       std::ranges::move(found->missing, std::back_inserter(matches[member].missing));
       if (!request.start)
         std::ranges::move(request.runtime < 0 ? found->trailing : found->leading,
@@ -86,6 +88,28 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
     }
   }
   return matches;
+}
+
+Result<> add_hidden_openers(platform::Objects& objects, const Request& request,
+                            const std::set<std::string>& wind_paths, Match& match) {
+  for (const std::string& pattern : match.lacking) {
+    Result<std::vector<std::string>> alternatives = platform::expand_braces(pattern);
+    TW_TRY(alternatives);
+    if (request.runtime < 0) std::ranges::reverse(*alternatives);
+    std::vector<std::string> missing;
+    for (const std::string& alternative : *alternatives) {
+      // Only a pattern with braces tells what is missing.
+      const Result<platform::Globbed> found = expand(objects, request, alternative + "{,}");
+      TW_TRY(found);
+      if (std::ranges::any_of(found->paths,
+                              [&](const std::string& path) { return wind_paths.contains(path); })) {
+        match.openers.insert(missing.begin(), missing.end());
+        break;
+      }
+      missing.insert(missing.end(), found->missing.begin(), found->missing.end());
+    }
+  }
+  return {};
 }
 
 std::optional<Matches> join_levels(platform::Objects& objects, const Request& request, const Matches& alone) {

@@ -15,6 +15,7 @@ struct Match {
   std::vector<Paths> files;
   std::vector<std::string> missing;  // as in platform::Globbed
   std::set<std::string> openers;     // those of them with which a run that has no start would have begun
+  std::vector<std::string> lacking;  // the patterns that name them
 
   bool operator==(const Match&) const = default;
 };
@@ -24,6 +25,10 @@ using Matches = std::vector<Match>;
 // The paths that match one pattern.
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern);
+
+// Adds the openers that only files of other variables kept from being first. `wind_paths` are the rest.
+Result<> add_hidden_openers(platform::Objects& objects, const Request& request,
+                            const std::set<std::string>& wind_paths, Match& match);
 
 // Each file stands alone. `bad_input` if a pattern matches nothing.
 Result<Matches> match_patterns(platform::Objects& objects, const Request& request);

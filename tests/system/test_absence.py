@@ -112,7 +112,7 @@ def choices(tmp_path_factory):
     data = as_dataset(values)
     numbered = data.assign_coords(number=((), 0, {"standard_name": "realization"}))
     files = {"all": data, "control": numbered, "00z": data.isel(time=[0, 3]), "early": data.isel(time=[0, 1]), "late": data.isel(time=[2, 3])}
-    files |= {name: numbered[[name]] for name in "uvw"}
+    files |= {name: numbered[[name]] for name in "uvw"} | {"rain": data[["u"]].rename(u="rain")}
     for t, month in enumerate(["jan", "feb", "mar", "apr"]):
         files |= {month: data.isel(time=[t])} | {f"{month}/{name}": data[[name]].isel(time=[t]) for name in "uvw"}
         files |= {f"{name}/{t}": data[[name]].isel(time=[t]) for name in "uvw"}
@@ -148,6 +148,10 @@ def test_other_spellings_and_other_variables_are_not_taken_for_members(choices, 
         ("{gone,early,late}.nc", "2h", False),
         ("{early,late,gone}.nc", "-2h", False),
         ("{gone,jan,feb,mar}/*.nc", "2h", False),
+        ("{rain,gone,early,late}.nc", "2h", False),
+        ("{early,late,gone,rain}.nc", "-2h", False),
+        ("{rain,early,late,gone}.nc", "2h", True),
+        ("{rain,early,gone,late}.nc", "2h", True),
         ("{early,late,gone}.nc", "2h", True),
         ("{gone,early,late}.nc", "-2h", True),
         ("{early,late}.{nc4,nc}", "2h", True),
@@ -175,6 +179,30 @@ def test_a_level_that_braces_name_must_be_there(tmp_path):
     for pattern in ("{0,1}_{200,300,500,850,1000}.grib", "{0,1,2}_{200,300,500,850,1000}.grib"):
         job = write_job(tmp_path, values, source="grib", files=[pattern])
         assert "is missing, and may hold" in tidewright("reference", job, expect=2).stderr
+
+
+def test_so_must_the_others_if_one_level_is_left(tmp_path):
+    values = exact_winds()
+    values = replace(values, axes=values.axes | {"time": 3 * 3600.0 * np.arange(4)})
+    messages = np.array(grib_messages(values), object).reshape(2, 2, 5, 3)
+    for part in range(2):
+        (tmp_path / f"{part}_500.grib").write_bytes(b"".join(messages[part, :, list(values.axes["level"]).index(500)].ravel()))
+    job = lambda pattern: write_job(tmp_path, values, source="grib", wind=["u", "v"], files=[pattern])
+    assert Reference(job("{0,1,2}_500.grib")).digest == Reference(job("*.grib")).digest
+    assert "is missing, and may hold" in tidewright("reference", job("{0,1}_{300,500,850}.grib"), expect=2).stderr
+
+
+@pytest.mark.parametrize(
+    ("there", "gone"), [("00z", "12z"), pytest.param("midnight", "noon", marks=pytest.mark.xfail(strict=True, reason="files-46"))]
+)
+def test_an_hour_of_the_day_that_braces_name_must_be_there(tmp_path, there, gone):
+    values = exact_winds()
+    values = replace(values, axes=values.axes | {"time": 86400.0 * np.arange(4)})
+    for part in range(2):
+        write(tmp_path / f"{part}_{there}.nc", values, records=[2 * part, 2 * part + 1])
+    job = write_job(tmp_path, values)
+    assert Reference(job).digest in run(job, f"{{0,1,2}}_{there}.nc").stderr
+    assert "is missing, and may hold" in run(job, f"{{0,1}}_{{{there},{gone}}}.nc", expect=2).stderr
 
 
 def test_a_folder_that_is_away_is_not_passed_over(winds, tmp_path):

@@ -325,3 +325,49 @@ def test_flawed_zarr(tmp_path, key, value, word):
     document = write_zarr(tmp_path / "a.zarr", as_dataset(winds := globe_winds())) / "v/zarr.json"
     document.write_text(json.dumps(json.loads(document.read_text()) | {key: value}))
     refused(write_job(tmp_path, winds, source="zarr", files=["a.zarr"]), "a.zarr", word)
+
+
+def labelled(data, names, labels, kind):
+    """Some variables of the members with these labels, in that order."""
+    part = data[list(names)].sel(number=list(labels))
+    return part.rename(number="member").assign_coords(model=("member", list(labels))).drop_vars("member") if kind == "auxiliary" else part
+
+
+@pytest.mark.parametrize("kind", ["strings", "characters", "classic", "auxiliary", "zarr 2", "zarr 3", "zarr 2 objects", "zarr 3 objects"])
+def test_members_are_paired_by_their_labels(tmp_path, kind):
+    winds, labels = exact_winds(), ["warm", "control", "cold"]
+    data = as_dataset(winds, exact_winds(2), exact_winds(3), numbers=labels)
+    data.drop_vars("number").to_netcdf(tmp_path / "all.nc")
+    truth = Reference(write_job(tmp_path, winds, files=["all.nc"])).digest
+
+    def job_with(part):
+        for name, each in {"a": labelled(data, "uw", labels, kind), "b": part}.items():
+            if "zarr" in kind:
+                each = each.assign_coords(number=each.number.values.astype(object if "objects" in kind else str))
+                each.number.encoding["chunks"] = (2,)
+                write_zarr(tmp_path / f"{name}.part", each, version=int(kind[5]))
+            else:
+                encoding = {"number": {"dtype": "S1"}} if kind == "characters" else {}
+                each.to_netcdf(tmp_path / f"{name}.part", format="NETCDF3_64BIT" if kind == "classic" else "NETCDF4", encoding=encoding)
+        return write_job(tmp_path, winds, files=["*.part"], source="zarr" if "zarr" in kind else "netcdf")
+
+    assert Reference(job_with(labelled(data, "v", labels[::-1], kind))).digest == truth
+    renamed = lambda *new: labelled(data.assign_coords(number=list(new)), "v", new, kind)
+    assert Reference(job_with(renamed("v1", "v3", "v2"))).digest == truth
+    refused(job_with(renamed("warm", "control", "wet")), "lacks the member")
+
+
+@pytest.mark.parametrize(("name", "dimensions"), [("time", ["time"]), ("valid_time", ["time"]), ("valid_time", [])])
+@pytest.mark.parametrize(("hours_later", "step"), [(-1, None), (0, 12)])
+def test_a_variable_keeps_its_own_time_beside_anothers(tmp_path, name, dimensions, hours_later, step):
+    winds = exact_winds()
+    truth = Reference(write_job(tmp_path, winds, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
+    for record, seconds in enumerate(winds.axes["time"]):
+        as_dataset(winds).isel(time=[record]).rename(time="t").to_netcdf(tmp_path / f"{record}.nc")
+        with edit(tmp_path / f"{record}.nc") as file:
+            file.createDimension("time", 1)
+            add(file, name, dimensions, seconds + 3600 * hours_later, units=file["t"].units, standard_name="time")
+            add(file, "rain", dimensions, 0, coordinates=name)
+            if step:
+                add(file, "step", [], step, units="hours")
+    assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth

@@ -6,6 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <numeric>
+#include <set>
 
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/packing.hpp"
@@ -152,6 +153,20 @@ Result<std::vector<double>> read_members(const Variable& variable) {
   return places;
 }
 
+// The first strings along their dimension that tell them all apart.
+Result<std::vector<std::string>> read_member_labels(const Variable& variable) {
+  const Dimension* along = variable.dimension(member);
+  if (!along || along->length == 1 || variable.coordinate(member)) return {};
+  for (const Array* other : variable.attached()) {
+    if (other->type != Type::other || other->dimensions.empty() || other->dimensions[0] != *along) continue;
+    Result<std::vector<std::string>> labels = variable.labels_of(*other);
+    TW_TRY(labels);
+    if (labels->size() == along->length && std::set(labels->begin(), labels->end()).size() == along->length)
+      return labels;
+  }
+  return {};
+}
+
 // A letter for each word of a description that tells a direction (U, D; u, d if bare) or a sign (+, -), and a
 // dot for whatever keeps two of them apart.
 std::string outline_of(std::string text) {
@@ -259,6 +274,7 @@ Result<Survey> survey(Variable variable) {
   else
     TW_TRY(keep(read_times(variable), found.times));
   TW_TRY(keep(read_members(variable), found.members));
+  TW_TRY(keep(read_member_labels(variable), found.member_labels));
   TW_TRY(keep(read_direction(variable), found.toward));
   return found;
 }

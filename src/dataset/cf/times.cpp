@@ -31,13 +31,16 @@ bool is_surely_valid_time(const Array& coordinate) {
 class Candidates {
  public:
   explicit Candidates(const Variable& variable) : variable_(variable) {
-    std::vector<const Array*> all = variable.attached();
+    const auto consider_if_it_fits = [&](const Array* other) {
+      if (other->type != Type::other && fits(*other)) consider(*other);
+    };
+    std::ranges::for_each(variable.attached(), consider_if_it_fits);
+    own_ = is_full(valid) ? valid : is_full(unmarked) ? unmarked : nullptr;
+    if (own_ != nullptr && !has_any_of(variable.units_of(*own_), {" since "})) own_ = nullptr;
     // Tools often drop the `coordinates` attribute, and keep what it named.
     for (const Array& other : variable.container().arrays())
       if (is_any_of(other.name, {"time", "valid_time", "step", "forecast_period"}) || is_start(other))
-        all.push_back(&other);
-    for (const Array* other : all)
-      if (other->type != Type::other && fits(*other)) consider(*other);
+        consider_if_it_fits(&other);
   }
 
   // Has a value for each snapshot.
@@ -47,8 +50,30 @@ class Candidates {
   }
 
   const Array *valid = nullptr, *start = nullptr, *period = nullptr, *unmarked = nullptr;
+  const Array* anothers = nullptr;  // a time that has been passed over, since the variable has its own
 
  private:
+  static bool names(const Array& array, const Array& coordinate) {
+    std::vector<std::string> listed;
+    boost::split(listed, array.text("coordinates"), boost::is_any_of(" \t\n,"));
+    return std::ranges::count(listed, coordinate.name) > 0;
+  }
+
+  // It lies along none of the variable's dimensions, or only variables with other times name it.
+  bool is_anothers(const Array& coordinate) const {
+    if (own_ == nullptr || std::ranges::count(variable_.attached(), &coordinate) > 0) return false;
+    if (!coordinate.dimensions.empty())
+      return std::ranges::none_of(coordinate.dimensions,
+                                  [&](const Dimension& d) { return spans(variable_.array(), &d); });
+    bool is_named = false;
+    for (const Array& other : variable_.container().arrays()) {
+      if (!names(other, coordinate)) continue;
+      if (names(other, *own_) || spans(other, variable_.dimension(time))) return false;
+      is_named = true;
+    }
+    return is_named;
+  }
+
   // It varies along the variable's dimension of time, or not at all.
   bool fits(const Array& coordinate) const {
     const Dimension* along = variable_.dimension(time);
@@ -66,12 +91,17 @@ class Candidates {
                          : is_start(coordinate)                             ? start
                          : is_surely_valid_time(coordinate)                 ? valid
                                                                             : unmarked;
+    if ((&kind == &valid || &kind == &unmarked) && is_anothers(coordinate)) {
+      anothers = &coordinate;
+      return;
+    }
     const bool preferred = is_full(&coordinate) && (!is_full(kind) || coordinate.name == "valid_time" ||
                                                     (is_own && kind->name != "valid_time"));
     if (kind == nullptr || preferred) kind = &coordinate;
   }
 
   const Variable& variable_;
+  const Array* own_ = nullptr;  // the dates that the variable itself names, unless they are only starts
 };
 
 const Array* choose(const Candidates& found) {
@@ -192,7 +222,14 @@ Result<Times> read_times(const Variable& variable) {
                           [&](const Dimension& dimension) { return spans(*found.period, &dimension); });
   const bool is_a_start = coordinate == found.start || !is_full ||
                           (along_a_dimension && coordinate->dimensions != found.period->dimensions);
-  if (!is_a_start && std::ranges::any_of(*periods, std::identity{})) return unsure();
+  if (!is_a_start && std::ranges::any_of(*periods, std::identity{})) {
+    // Another variable's time may show which it is.
+    if (found.anothers == nullptr || !found.is_full(found.anothers)) return unsure();
+    Result<Times> others = read_dates(variable, *found.anothers);
+    TW_TRY(others);
+    const double lead = others->seconds.front() - times->seconds.front();
+    return lead == 0 || lead == periods->front() ? others : unsure();
+  }
   std::vector<double>& seconds = times->seconds;
   if (!is_full) seconds.assign(periods->size(), double{seconds.front()});
   for (std::size_t i = 0; i < seconds.size(); ++i) seconds[i] += (*periods)[i % periods->size()];

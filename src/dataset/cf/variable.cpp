@@ -7,6 +7,7 @@
 
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
+#include "dataset/zarr_labels.hpp"
 
 namespace tidewright::dataset::cf {
 namespace {
@@ -178,6 +179,11 @@ Result<> Variable::add_samples(const Array& coordinate, std::vector<double>& sam
       return static_cast<double>(load<decltype(zero)>(bytes.data()));
     })));
   return {};
+}
+
+Result<std::vector<std::string>> Variable::labels_of(const Array& text) const {
+  return request_.format == field::Format::zarr ? zarr_labels(means_, path_, text)
+                                                : container_.labels(means_, text);
 }
 
 Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {

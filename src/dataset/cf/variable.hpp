@@ -46,6 +46,7 @@ class Variable {
   bool is_forecast_period(const Array& coordinate) const;
   // Unpacked. It refuses missing values.
   Result<std::vector<double>> values_of(const Array& coordinate) const;
+  Result<std::vector<std::string>> labels_of(const Array& text) const;  // as Container::labels()
   // Adds a few values from along its diagonal. Those that are missing are NaN.
   Result<> add_samples(const Array& coordinate, std::vector<double>& samples) const;
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {

@@ -114,6 +114,16 @@ class Classic final : public Container {
     return read_pieces(means, array, std::endian::big, locate, selections, platform::is_url(object_.path));
   }
 
+  Result<std::vector<std::string>> labels(Means means, const Array& array) const override {
+    const std::uint64_t bytes = values_in(array.shape());
+    if (bytes == 0 || bytes > labels_bytes_max) return {};
+    std::string characters(bytes, '\0');
+    const Selection all{Shape(array.dimensions.size()), array.shape(),
+                        reinterpret_cast<std::byte*>(characters.data())};
+    TW_TRY(read(means, array, {&all, 1}));
+    return labels_in(characters, array.dimensions.at(0).length);
+  }
+
  private:
   struct Extent {
     std::uint64_t offset = 0, bytes = 0;  // of the first piece

@@ -68,6 +68,11 @@ class Hdf5 final : public Container {
                        selections);
   }
 
+  Result<std::vector<std::string>> labels(Means means, const Array& array) const override {
+    return helper::ask<std::vector<std::string>>(read_labels, question(array, 0), object_.path,
+                                                 ranges_of(means.objects, object_));
+  }
+
   std::size_t memory_bytes() const override {
     std::size_t chunks = 0;
     for (const Array& array : arrays_) chunks += std::min(values_in(places_of(array)), pages_bytes_max);

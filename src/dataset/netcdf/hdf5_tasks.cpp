@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/wire.hpp"
+#include "dataset/container.hpp"
 #include "dataset/netcdf/hdf5_library.hpp"
 #include "dataset/pieces/pieces.hpp"
 
@@ -181,6 +182,24 @@ class Variable {
     demand(H5Dread(copy, type_, H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()) >= 0,
            "a chunk will not decompress");
     return values;
+  }
+
+  std::vector<std::string> labels() const {
+    const std::uint64_t count = values_in(array.shape()), bytes = values_in({count, H5Tget_size(type_)});
+    if (H5Tget_class(type_) != H5T_STRING || array.dimensions.empty() || bytes == 0 ||
+        bytes > labels_bytes_max)
+      return {};
+    if (H5Tis_variable_str(type_) <= 0) {
+      std::string characters(bytes, '\0');
+      if (H5Dread(id_, type_, H5S_ALL, H5S_ALL, H5P_DEFAULT, characters.data()) < 0) return {};
+      return labels_in(characters, array.dimensions[0].length);
+    }
+    std::vector<char*> texts(count);
+    if (H5Dread(id_, type_, H5S_ALL, H5S_ALL, H5P_DEFAULT, texts.data()) < 0) return {};
+    std::vector<std::string> all;
+    for (const char* text : texts) all.push_back(Attribute::of(text != nullptr ? text : "").text);
+    H5Dvlen_reclaim(type_, Id(H5Dget_space(id_)), H5P_DEFAULT, texts.data());
+    return all;
   }
 
   Array array;
@@ -366,6 +385,10 @@ Bytes list_variables(ByteView asked) {
 Bytes index_page(ByteView question) {
   return with_variable(question,
                        [](const Variable& v, std::uint64_t page) { return wire::encode(v.page(page)); });
+}
+
+Bytes read_labels(ByteView question) {
+  return with_variable(question, [](const Variable& v, std::uint64_t) { return wire::encode(v.labels()); });
 }
 
 Bytes decode_chunk(ByteView question) {

@@ -45,5 +45,6 @@ using Variables = std::vector<std::pair<Array, Storage>>;
 Bytes list_variables(ByteView question);  // answers Variables
 Bytes index_page(ByteView question);      // answers a Page
 Bytes decode_chunk(ByteView question);    // answers its values, bare
+Bytes read_labels(ByteView question);     // answers as Container::labels() does
 
 }  // namespace tidewright::dataset::netcdf

@@ -106,8 +106,8 @@ Scratch::Scratch(Pages& pages, std::size_t bytes) : size_(bytes) {
     memory_.reset(new float[floats], std::default_delete<float[]>());
 }
 
-Result<ByteView> decode(std::span<const Codec> codecs, ByteView bytes, std::size_t decoded_bytes,
-                        std::size_t value_bytes, Pages& pages, Scratch& room) {
+Result<ByteView> decode_up_to(std::span<const Codec> codecs, ByteView bytes, std::size_t decoded_bytes,
+                              std::size_t value_bytes, Pages& pages, Scratch& room) {
   for (; !codecs.empty(); codecs = codecs.first(codecs.size() - 1)) {
     const Codec codec = codecs.back();
     if (codec == Codec::fletcher32 || codec == Codec::crc32c) {
@@ -133,7 +133,13 @@ Result<ByteView> decode(std::span<const Codec> codecs, ByteView bytes, std::size
     }
     room = std::move(next);
   }
-  if (bytes.size() != decoded_bytes) return failure("has the wrong size");
+  return bytes;
+}
+
+Result<ByteView> decode(std::span<const Codec> codecs, ByteView stored, std::size_t decoded_bytes,
+                        std::size_t value_bytes, Pages& pages, Scratch& room) {
+  Result<ByteView> bytes = decode_up_to(codecs, stored, decoded_bytes, value_bytes, pages, room);
+  if (bytes && bytes->size() != decoded_bytes) return failure("has the wrong size");
   return bytes;
 }
 

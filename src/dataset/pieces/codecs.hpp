@@ -29,6 +29,9 @@ class Scratch {
 // Returns exactly `decoded_bytes`, which lie in `stored` or in `room`. The error only says what is wrong.
 Result<ByteView> decode(std::span<const Codec> codecs, ByteView stored, std::size_t decoded_bytes,
                         std::size_t value_bytes, Pages& pages, Scratch& room);
+// The same, if only a bound is known.
+Result<ByteView> decode_up_to(std::span<const Codec> codecs, ByteView stored, std::size_t decoded_bytes,
+                              std::size_t value_bytes, Pages& pages, Scratch& room);
 
 // Gathers `count` values whose bytes lie `plane_bytes` apart.
 void unshuffle(const std::byte* from, std::size_t plane_bytes, std::size_t value_bytes, std::size_t count,

@@ -1,0 +1,14 @@
+# files-45: a loss in braces that looks like a choice
+
+- Class: wrong answer
+- State: open
+- Test: `tests/system/test_absence.py::test_an_hour_of_the_day_that_braces_name_must_be_there[midnight-noon]` (expected to fail)
+- Found by: a developer, following a lead of the fix of files-05
+
+**How it showed.** With `{0,1}_{midnight,noon}.nc` and both files of noon lost, the wind is interpolated from midnight to midnight. Likewise with `{0,1}_{low,high}.grib` and one level left.
+
+**Cause.** Braces may offer a choice. `{0,1}_{final,draft}.nc` with no drafts is sound, and 0.4.0 traced it rightly. The two cases can have the same bytes in the same files, and differ only in what a word means.
+
+**Fix.** None is possible without refusing the sound case. files-42 and files-43 catch the names that give the hour or the level as a number. To be sure that every file is there, list them: `files = [["a.nc", "b.nc"]]`.
+
+**Cost.** None.
