@@ -3,7 +3,7 @@
 import re
 from pathlib import Path
 
-from harness import Reference, tidewright, write_job
+from harness import Reference, tidewright, until, write_job
 
 FIELD_MIB, PARTICLE_MIB, OVERHEAD_MIB = 16, 64, 128
 
@@ -68,3 +68,14 @@ def test_full_sum_shards_stay_within_their_memory(start_cluster, tmp_path):
     assert max(map(peak_mib, cluster.pids())) <= 4 + 48 + OVERHEAD_MIB + 2 * 32
     exports = [cluster("export", job_id, "--grid=g", "-o", tmp_path / "a.nc"), tidewright("reference", job, "--fast", "--grid=g", "-o", tmp_path / "b.nc")]
     assert len({re.search(r"^digest (\w+)$", done.stderr, re.MULTILINE)[1] for done in exports}) == 1
+
+
+def test_shards_that_have_not_begun_take_no_memory(start_cluster, tmp_path):
+    """The coordinator once kept 290 bytes for each of them, which is 520 MiB for each of these jobs."""
+    job = write_job(tmp_path, particles={"count": 1_900_000_000}, tuning={"shard_size": 1000})
+    cluster = start_cluster(2, threads=1, field_memory=f"{FIELD_MIB}MiB", particle_memory=f"{PARTICLE_MIB}MiB")
+    for _ in range(2):
+        job_id = cluster.submit(job)
+        until(lambda: all(job_id in log.read_text() for log in cluster.folder.glob("nodes/*/log")), "all nodes have the job")
+        cluster("cancel", job_id)
+    assert max(map(peak_mib, cluster.pids())) <= FIELD_MIB + PARTICLE_MIB + OVERHEAD_MIB

@@ -27,7 +27,7 @@ Catalog::Catalog(std::uint32_t shards, std::uint32_t legs)
 
 void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::Holding> holdings) {
   if (shard >= shards_.size()) return;
-  std::vector<Copy>& copies = shards_[shard].copies;
+  std::vector<Copy>& copies = shards_.edit(shard).copies;
   std::erase_if(copies, [&](const Copy& copy) { return copy.node == node; });
   const std::size_t others = copies.size();
   for (const store::Holding& holding : holdings) {
@@ -43,7 +43,7 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
     holder_changes_ += has_holdings(node) ? 0 : 1;
     shards_of_[node].insert(shard);
   } else if (const auto held = shards_of_.find(node); held != shards_of_.end()) {
-    std::erase(shards_[shard].compared, node);
+    std::erase(shards_.edit(shard).compared, node);
     held->second.erase(shard);
     if (held->second.empty()) shards_of_.erase(held);
   }
@@ -60,7 +60,8 @@ void Catalog::on_standing_change(NodeId node) {
 }
 
 void Catalog::on_hosts_change() {
-  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard) touch(shard);
+  for (std::uint32_t shard = 0; shard < shards_.size(); ++shard)
+    if (!shards_[shard].copies.empty()) touch(shard);
 }
 
 void Catalog::set_done() {
@@ -96,8 +97,8 @@ bool Catalog::contradicts(std::uint32_t shard, const Copy& one, const Copy& othe
 
 // Backwards from the confirmed end: a true copy tells the outcome at which the true legs before it end.
 void Catalog::judge(std::uint32_t shard) {
-  if (confirmed_.empty()) return;
-  std::vector<Copy>& copies = shards_[shard].copies;
+  if (confirmed_.empty() || shards_[shard].copies.empty()) return;
+  std::vector<Copy>& copies = shards_.edit(shard).copies;
   std::ranges::stable_sort(copies, std::greater(), &Copy::end_leg);
   std::map<std::uint32_t, std::uint64_t> outcome_at{{legs_, confirmed_[shard]}};
   for (Copy& copy : copies) {
@@ -132,7 +133,7 @@ std::vector<NodeId> Catalog::holders() const {
 }
 
 void Catalog::touch(std::uint32_t shard) {
-  if (!std::exchange(shards_[shard].stale, true)) stale_.push_back(shard);
+  if (!std::exchange(shards_.edit(shard).stale, true)) stale_.push_back(shard);
 }
 
 void Catalog::count(const Cover& cover, int sign) {
@@ -157,7 +158,7 @@ void Catalog::count(const Cover& cover, int sign) {
 bool Catalog::refresh(const membership::View& view, bool several_hosts) {
   const bool was_stale = !stale_.empty();
   for (const std::uint32_t index : std::exchange(stale_, {})) {
-    Shard& shard = shards_[index];
+    Shard& shard = shards_.edit(index);
     std::array<std::uint32_t, 4> first_with{legs_, legs_, legs_, legs_};
     Cover cover;
     for (const Stretch& stretch : stretches(index, view, several_hosts)) {
@@ -204,7 +205,7 @@ std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& v
   std::vector<Leftover> found;
   while (!uneven_.empty() && found.size() < leftovers_at_once) {
     const std::uint32_t index = uneven_.extract(uneven_.begin()).value();
-    Shard& shard = shards_[index];
+    Shard& shard = shards_.edit(index);
     const std::vector<NodeId> before = shard.compared;
     for (const Copy& copy : shard.copies) {
       if (copy.is_true.value_or(copy.end_leg == legs_) || !view.alive(copy.node) ||
@@ -227,7 +228,7 @@ std::vector<Catalog::Leftover> Catalog::take_leftovers(const membership::View& v
 }
 
 void Catalog::compare_again(std::uint32_t shard) {
-  if (!std::exchange(shards_[shard].compared, {}).empty()) uneven_.insert(shard);
+  if (!std::exchange(shards_.edit(shard).compared, {}).empty()) uneven_.insert(shard);
 }
 
 std::uint32_t Catalog::reach_of(NodeId node, std::uint32_t shard) const {

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "control/coordinator/sparse.hpp"
 #include "control/status.hpp"
 
 namespace tidewright::control {
@@ -110,7 +111,7 @@ class Catalog {
   void count(const Cover& cover, int sign);
 
   std::uint32_t legs_;
-  std::vector<Shard> shards_;
+  Sparse<Shard> shards_;
   std::map<NodeId, std::set<std::uint32_t>> shards_of_;
   std::vector<std::uint32_t> stale_;
   std::set<std::uint32_t> uneven_;  // shards that may have leftovers

@@ -18,8 +18,9 @@ constexpr Duration stuck_after = other_target_after * (targets_max + 1);
 void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry,
                   OrdersByNode& orders) {
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
-    Shard& shard = shards_[index];
     const std::uint32_t leg = catalog.cover(index).first_single;
+    if (leg == legs_ && shards_[index].leg == legs_) continue;
+    Shard& shard = shards_.edit(index);
     if (leg != shard.leg) {
       shard = {.leg = leg, .since = census.now};
       moved_at_ = census.now;
@@ -59,10 +60,11 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
 }
 
 bool Copies::is_overdue(const Census& census) const {
-  return std::ranges::any_of(shards_, [&](const Shard& shard) {
-    return shard.first_ordered_at &&
-           census.now - *shard.first_ordered_at > other_target_after + census.pace.slack;
-  });
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    const std::optional<Duration>& ordered_at = shards_[index].first_ordered_at;
+    if (ordered_at && census.now - *ordered_at > other_target_after + census.pace.slack) return true;
+  }
+  return false;
 }
 
 std::vector<std::uint32_t> Copies::take_stuck(const Census& census) {

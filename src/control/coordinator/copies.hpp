@@ -7,7 +7,8 @@ namespace tidewright::control {
 
 class Copies {
  public:
-  Copies(JobId id, std::uint32_t shards, std::uint32_t legs) : id_(id), legs_(legs), shards_(shards) {}
+  Copies(JobId id, std::uint32_t shards, std::uint32_t legs)
+      : id_(id), legs_(legs), shards_(shards, {.leg = legs}) {}
 
   // With `hurry`, nothing else keeps the job from being done, and there is no grace.
   void mend(const Catalog& catalog, const Homes& homes, const Census& census, bool hurry,
@@ -23,7 +24,7 @@ class Copies {
 
  private:
   struct Shard {
-    std::uint32_t leg = ~0U;  // its first with one copy
+    std::uint32_t leg = 0;  // its first with one copy
     Duration since{};
     std::optional<Duration> first_ordered_at;
     Duration ordered_at{};
@@ -31,7 +32,7 @@ class Copies {
 
   JobId id_;
   std::uint32_t legs_;
-  std::vector<Shard> shards_;
+  Sparse<Shard> shards_;
   Duration moved_at_{};  // when some shard's first leg with one copy last changed
   Duration spares_at_{};
 };

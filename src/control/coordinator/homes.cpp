@@ -124,12 +124,12 @@ void Homes::report(NodeId node, const std::vector<std::uint32_t>& shards, const 
   std::ranges::sort(sorted);
   for (const std::uint32_t index : before) {
     if (index >= shards_.size() || std::ranges::binary_search(sorted, index)) continue;
-    std::erase(shards_[index].homes, node);
-    shards_[index].left_at = census.now;
+    std::erase(shards_.edit(index).homes, node);
+    shards_.edit(index).left_at = census.now;
   }
   for (const std::uint32_t index : sorted) {
     if (index >= shards_.size()) continue;
-    Shard& shard = shards_[index];
+    Shard& shard = shards_.edit(index);
     if (std::ranges::count(shard.homes, node) == 0) shard.homes.push_back(node);
     if (shard.chosen == node) shard.ordered = false;
   }
@@ -145,7 +145,9 @@ void Homes::set_stocked(NodeId node, bool is_stocked) {
 
 void Homes::forget(NodeId node) {
   reported_.erase(node);
-  for (Shard& shard : shards_) {
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index].homes.empty() && shards_[index].chosen != node) continue;
+    Shard& shard = shards_.edit(index);
     std::erase(shard.homes, node);
     if (shard.chosen == node) shard = {.homes = shard.homes};
   }
@@ -183,11 +185,11 @@ void Homes::bear_slowness_longer(Shard& shard, const Census& census) {
 
 void Homes::abandon_extra_homes(std::uint32_t index, const Catalog& catalog, const Census& census,
                                 OrdersByNode& orders) {
-  Shard& shard = shards_[index];
   const Catalog::Cover& cover = catalog.cover(index);
   const bool stored = std::min(cover.first_missing, cover.first_single) == outline_.legs();
-  if (shard.homes.size() < (stored ? 1U : 2U)) return;
+  if (shards_[index].homes.size() < (stored ? 1U : 2U)) return;
 
+  Shard& shard = shards_.edit(index);
   std::vector<NodeId> living = shard.homes;
   std::erase_if(living, [&](NodeId home) { return !census.view.alive(home); });
   if (!stored) {
@@ -215,9 +217,11 @@ bool Homes::cluster_has_grown(std::size_t present, Duration now) {
 }
 
 bool Homes::has_a_home_of_sums(std::uint32_t member) const {
-  return std::ranges::any_of(
-      std::span(shards_).subspan(outline_.sum_shard(member, 0), outline_.plan.sum_parts),
-      [](const Shard& shard) { return shard.ordered || !shard.homes.empty(); });
+  for (std::uint32_t part = 0; part < outline_.plan.sum_parts; ++part) {
+    const Shard& shard = shards_[outline_.sum_shard(member, 0) + part];
+    if (shard.ordered || !shard.homes.empty()) return true;
+  }
+  return false;
 }
 
 // If a home has left a done job's shard unmended, the leg that it began from may be another run's.
@@ -275,9 +279,11 @@ std::optional<ledger::TraceOrder> Homes::order_for(std::uint32_t index, const Ca
 // knows whether it has passed the hole or is filling it, and it ignores the order in the second case.
 void Homes::recall_to_hole(std::uint32_t index, const Catalog& catalog, const Census& census,
                            const SeedSource& seeds, OrdersByNode& orders) {
-  Shard& shard = shards_[index];
   const Catalog::Cover& cover = catalog.cover(index);
-  if (cover.first_missing >= cover.reached || catalog.is_done()) return shard.holed_at.reset();
+  const bool is_holed = cover.first_missing < cover.reached && !catalog.is_done();
+  if (!is_holed && !shards_[index].holed_at) return;
+  Shard& shard = shards_.edit(index);
+  if (!is_holed) return shard.holed_at.reset();
   if (!shard.holed_at) shard.holed_at = census.now;
   const Duration grace = repair_grace + census.pace.slack;
   if (census.now - *shard.holed_at < grace) return;
@@ -304,20 +310,23 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     recall_to_hole(index, catalog, census, seeds, orders);
     abandon_extra_homes(index, catalog, census, orders);
-    Shard& shard = shards_[index];
+    // A shard that only waits for its turn is not edited, and so takes no memory.
+    const Shard& seen = shards_[index];
     if (index >= outline_.particle_shards() && sums_wait[outline_.member_of_shard(index)]) {
-      for (const NodeId home : shard.homes) orders[home].abandon.emplace_back(id_, index);
+      for (const NodeId home : seen.homes) orders[home].abandon.emplace_back(id_, index);
       continue;
     }
-    if (catalog.cover(index).first_single == legs) shard.afresh = false;
-    if (catalog.cover(index).first_missing == legs) shard.remade_since.reset();
+    if (seen.afresh && catalog.cover(index).first_single == legs) shards_.edit(index).afresh = false;
+    if (seen.remade_since && catalog.cover(index).first_missing == legs)
+      shards_.edit(index).remade_since.reset();
     const std::uint32_t first_leg = first_to_trace(index, catalog);
     if (first_leg == legs || (first_leg == 0 && waits[outline_.member_of_shard(index)])) continue;
     const bool slow = std::ranges::any_of(
-        shard.homes, [&](NodeId home) { return census.view.alive(home) && !census.view.present(home); });
-    shard.slow_since = slow ? std::optional(shard.slow_since.value_or(census.now)) : std::nullopt;
-    const bool homeless = needs_home(shard, census, present > 0);
-    if (!homeless && !(spread && shard.homes.size() == 1 && !shard.ordered && first_leg + 2 < legs)) continue;
+        seen.homes, [&](NodeId home) { return census.view.alive(home) && !census.view.present(home); });
+    if (slow != seen.slow_since.has_value())
+      shards_.edit(index).slow_since = slow ? std::optional(census.now) : std::nullopt;
+    const bool homeless = needs_home(seen, census, present > 0);
+    if (!homeless && !(spread && seen.homes.size() == 1 && !seen.ordered && first_leg + 2 < legs)) continue;
     if (!chooser) chooser.emplace(*this, census.view);
     if (chooser->are_all_stocked(index)) continue;
     // A member's sum shards can end only together, so none of them waits once one has a place.
@@ -326,10 +335,11 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
       lacks_room_ |= homeless && !is_of_sums;
       continue;
     }
-    if (!homeless && !chooser->relieve(shard.homes.front(), index)) continue;
+    if (!homeless && !chooser->relieve(seen.homes.front(), index)) continue;
 
     std::optional<ledger::TraceOrder> order = order_for(index, catalog, census, seeds);
     if (!order) continue;
+    Shard& shard = shards_.edit(index);
     if (homeless) bear_slowness_longer(shard, census);
     const NodeId last = homeless ? shard.chosen : shard.homes.front();
     shard.chosen = last == no_node && first_leg == 0 ? chooser->choose_first(index)

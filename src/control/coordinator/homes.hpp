@@ -23,7 +23,7 @@ class Homes {
   void set_stocked(NodeId node, bool is_stocked);
   void forget(NodeId node);
   // Its next home traces it from the seeds: some leg lies only where no other disk can get it.
-  void start_afresh(std::uint32_t shard) { shards_[shard].afresh = true; }
+  void start_afresh(std::uint32_t shard) { shards_.edit(shard).afresh = true; }
 
   // A move loses the leg in hand, so a home is left alone until it has been slow for as long as a leg takes.
   // Otherwise slowness that wanders from node to node would throw away every leg.
@@ -73,7 +73,7 @@ class Homes {
 
   JobId id_;
   const job::Job& outline_;
-  std::vector<Shard> shards_;
+  Sparse<Shard> shards_;
   std::map<NodeId, std::vector<std::uint32_t>> reported_;
   std::optional<std::size_t> dealt_among_;  // the fewest present nodes among which shards have been dealt
   std::size_t present_ = 0;
