@@ -253,7 +253,8 @@ std::optional<JobStatus> Client::recorded_status(JobId id) {
 }
 
 // Without etcd. A majority proves nothing, since any two nodes that reach etcd can finish a job. But a done
-// job is on two nodes, so it is not done if all nodes but one lack some shard's last leg.
+// job is on two nodes, so it is not done if all nodes but one lack some shard's last leg. They may
+// have lost it, though, so none may have its end in a deed either, as two do before it is done.
 void Client::canvass(Snapshot& snapshot) {
   const JobId id = snapshot.status.id;
   const auto addresses = node_addresses();
@@ -272,6 +273,7 @@ void Client::canvass(Snapshot& snapshot) {
   for (std::uint32_t first = 0; first < job.shards(); first += ask::Locate::shards_max) {
     const control::Locations held =
         RollCall(*enquirer_, *addresses).locate(id, first, first + ask::Locate::shards_max);
+    if (held.may_be_done) return;
     witnesses = std::min(witnesses, held.nodes.size());
     for (const control::Locations::Copy& copy : held.copies) {
       if (copy.end_leg == job.legs()) finished_shards.insert(copy.shard);

@@ -19,6 +19,8 @@ constexpr Duration retry_after = 60ms;     // to one that has said "not now", or
 constexpr Duration fall_back_after = 2500ms;
 constexpr Duration unreachable_after = 5s;
 constexpr Duration give_up_after = 12s;
+constexpr std::size_t large_request_bytes_min = 32 * KiB;
+constexpr std::size_t slowest_link_bytes_each_second = 8 * KiB;
 
 template <class... Kinds>
 bool is_one_of(const control::Question& question) {
@@ -47,14 +49,20 @@ class Enquirer::Enquiry {
     const Duration patience = lately_orphaned() ? 2 * ask_around_after : fall_back_after;
     if (!lately_orphaned()) owner_.registry_answered_ = false;
     while (!go_on || go_on()) {
-      send_what_is_due();
-      const Duration pause = std::min({coordinator_due_, others_due_, now() + 100ms}) - now();
+      // What is arriving may be the answer, and more answers would only share the link with it.
+      const Instant turn_began = now();
+      const bool is_receiving = owner_.connection_.network().is_receiving();
+      if (!is_receiving) send_what_is_due();
+      const Duration pause =
+          is_receiving ? 100ms : std::min({coordinator_due_, others_due_, now() + 100ms}) - now();
       owner_.connection_.run_until(
           [&] { return !owner_.replies_.empty() || !owner_.broken_.empty() || owner_.looked_up_; },
           std::max<Duration>(pause, 1ms));
       if (auto reply = read_replies()) return outcome({std::move(reply->answer)});
 
-      const Duration waited = now() - began_;
+      if (is_receiving || (upload_.copies > 0 && on_the_link_ < upload_time_max_))
+        on_the_link_ += now() - turn_began;
+      const Duration waited = now() - began_ - on_the_link_;
       if (waited > patience && (fallback_ || is_one_of<ask::Locate>(question_))) {
         owner_.fell_back_at_ = now();
         owner_.is_crowded_ = fallback_ && fallback_->crowded;
@@ -99,7 +107,17 @@ class Enquirer::Enquiry {
   }
 
   void send_to_coordinator() {
-    owner_.send(owner_.coordinator_, question_, true);
+    // Nothing tells how far a large request has got, but a small one behind it is answered once it is there.
+    if (upload_.is_under_way || now() < upload_.again_at) {
+      owner_.send(owner_.coordinator_, ask::Shape{}, false);
+      return;
+    }
+    const std::size_t bytes = owner_.send(owner_.coordinator_, question_, true);
+    if (bytes >= large_request_bytes_min) {
+      // The small one may overtake it by way of another node, so each copy gets longer than the last.
+      upload_ = {true, upload_.copies + 1, now() + repeat_after * (1 << 2 * std::min(upload_.copies, 4))};
+      upload_time_max_ = 1s * (bytes / slowest_link_bytes_each_second);
+    }
     if (auto* deletion = std::get_if<ask::Delete>(&question_)) deletion->repeated = true;
   }
 
@@ -109,6 +127,7 @@ class Enquirer::Enquiry {
     owner_.epoch_ = epoch;
     if (coordinator == owner_.coordinator_) return;
     owner_.coordinator_ = coordinator;
+    upload_ = {};
     // Nodes may disagree for a while, and must not send it to and fro at full speed.
     coordinator_due_ = redirections_++ < 2 ? now() : std::min(coordinator_due_, now() + retry_after);
   }
@@ -120,13 +139,17 @@ class Enquirer::Enquiry {
       others_due_ = std::min(others_due_, now() + retry_after);
       if (!owner_.coordinator_.empty() && peer == owner_.connection_.network().peer(owner_.coordinator_)) {
         coordinator_due_ = std::min(coordinator_due_, now() + 4 * retry_after);
+        // On taking a way round, what is on the direct way may yet arrive.
+        if (owner_.connection_.network().reachability().detour_to(peer) == nullptr) upload_ = {};
       }
     }
     for (auto& [sent, reply] : std::exchange(owner_.replies_, {})) {
       heard_ = true;
       hear_of(reply.coordinator, control::epoch_of(reply.version));
       const bool from_coordinator = reply.coordinator == sent.address;
+      if (sent.address == owner_.coordinator_) upload_.is_under_way = false;
       if (!sent.in_earnest) continue;
+      if (sent.address == owner_.coordinator_) upload_ = {};
       if (from_coordinator) coordinator_due_ = now() + retry_after;
       const auto* error = std::get_if<Error>(&reply.answer);
       if (error != nullptr && error->kind == Error::Kind::unavailable) {
@@ -159,6 +182,15 @@ class Enquirer::Enquiry {
   const Instant began_;
   Instant coordinator_due_, others_due_;
   std::size_t rounds_ = 0, redirections_ = 0;
+
+  // A large request that the present coordinator has not answered, and that is not known to be lost.
+  struct Upload {
+    bool is_under_way = false;
+    int copies = 0;
+    Instant again_at{};
+  } upload_;
+  Duration upload_time_max_{};
+  Duration on_the_link_{};  // the time that large frames have taken, which is not held against the cluster
 
   bool heard_ = false;
   std::string excuse_;
@@ -211,7 +243,7 @@ std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& 
         return std::ranges::count(broken_, connection_.network().peer(sent.second.address)) > 0;
       });
     };
-    connection_.run_until(settled, 1s);
+    wait_a_moment(settled);
     // Those behind a cut link have been found another way by now.
     const std::vector<platform::Peer> broken = std::exchange(broken_, {});
     for (const auto& [number, sent] : std::exchange(sent_, {})) {
@@ -219,7 +251,7 @@ std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& 
       if (std::ranges::count(broken, peer) > 0 && connection_.network().reaches(peer))
         send(sent.address, question, true);
     }
-    connection_.run_until(settled, 1s);
+    wait_a_moment(settled);
     for (auto& [sent, reply] : replies_) answers.push_back(std::move(reply.answer));
   }
   return answers;
@@ -247,6 +279,14 @@ bool Enquirer::is_undisputed(const control::ClusterStatus& deed) {
   return true;
 }
 
+// And for as long as an answer is arriving.
+void Enquirer::wait_a_moment(const std::function<bool()>& is_settled) {
+  const Instant until = connection_.clock().now() + 1s;
+  while (!connection_.run_until(is_settled, 100ms) &&
+         (connection_.network().is_receiving() || connection_.clock().now() < until)) {
+  }
+}
+
 void Enquirer::learn_contacts(const membership::View& view) {
   constexpr std::size_t contacts_max = 16;
   for (const membership::Member& member : view.members) {
@@ -258,13 +298,14 @@ void Enquirer::learn_contacts(const membership::View& view) {
   }
 }
 
-void Enquirer::send(const std::string& address, control::Question question, bool in_earnest) {
+std::size_t Enquirer::send(const std::string& address, control::Question question, bool in_earnest) {
   sent_[++numbers_] = {address, in_earnest};
   platform::Network& network = connection_.network();
   const platform::Peer peer = network.peer(address);
-  if (!network.send(peer, platform::Channel::control, control::frame_of({numbers_, std::move(question)}))) {
-    broken_.push_back(peer);
-  }
+  Bytes frame = control::frame_of({numbers_, std::move(question)});
+  const std::size_t bytes = frame.size();
+  if (!network.send(peer, platform::Channel::control, std::move(frame))) broken_.push_back(peer);
+  return bytes;
 }
 
 void Enquirer::look_up_coordinator() {

@@ -41,7 +41,9 @@ class Enquirer final : private platform::Network::Receiver {
 
   void on_frame(platform::Peer from, ByteView frame) override;
   void on_broken(platform::Peer peer) override;
-  void send(const std::string& address, control::Question question, bool in_earnest);
+  // Returns the size of the request.
+  std::size_t send(const std::string& address, control::Question question, bool in_earnest);
+  void wait_a_moment(const std::function<bool()>& is_settled);
   void look_up_coordinator();
   bool is_undisputed(const control::ClusterStatus& deed);
   void learn_contacts(const membership::View& view);

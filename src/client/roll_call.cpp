@@ -49,6 +49,7 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
       if (own->nodes.contains(no_node)) continue;
       all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
       all.nodes.merge(own->nodes);
+      all.may_be_done |= own->may_be_done;
       end = std::min(end, own->more_from.value_or(end));
     }
     std::erase_if(all.copies,

@@ -123,10 +123,11 @@ struct Locations {
   std::map<NodeId, membership::Member> nodes;  // every node named above
   bool several_hosts = false;                  // are alive, so two copies must be on two of them
   std::optional<std::uint32_t> more_from;      // this shard and later ones must be asked for again
+  bool may_be_done = false;                    // a node's own: its deed says that all was once stored twice
 
   // Leaves out the last shards, though never the first, if a frame would not hold them.
   void cut_to_page(std::size_t copies_max = 200'000);
-  void serialize(auto& archive) { archive(copies, nodes, several_hosts, more_from); }
+  void serialize(auto& archive) { archive(copies, nodes, several_hosts, more_from, may_be_done); }
 };
 
 }  // namespace tidewright::control

@@ -182,6 +182,10 @@ Answer Worker::locate(const ask::Locate& question, NodeId self, const membership
     }
   }
   locations.cut_to_page();
+  if (const auto filed = store_.deeds().find(question.job); filed != store_.deeds().end()) {
+    const store::Rank rank = filed->second.stamp.rank;
+    locations.may_be_done = rank == store::Rank::finished || rank == store::Rank::done;
+  }
   return locations;
 }
 

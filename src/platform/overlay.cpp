@@ -12,6 +12,7 @@ constexpr std::uint64_t envelope_mark = ~std::uint64_t{0};
 // Every living node is within two links of the coordinator, and so within four of any other.
 constexpr std::size_t relays_max = 3;
 constexpr std::size_t far_clients_max = 1024;  // the oldest is forgotten, and asks again
+constexpr Duration pause_in_frame_max = std::chrono::seconds(2);
 
 bool is_client(const std::string& name) { return name.starts_with('#'); }
 
@@ -30,7 +31,8 @@ struct Overlay::Envelope {
 };
 
 Overlay::Overlay(Clock& clock, Network& direct, std::string address, std::uint64_t random)
-    : direct_(direct),
+    : clock_(clock),
+      direct_(direct),
       name_(address.empty() ? "#" + std::to_string(random) : std::move(address)),
       table_(clock, *this) {
   for (std::size_t channel = 0; channel < channel_count; ++channel) {
@@ -127,7 +129,17 @@ Overlay::Arrivals& Overlay::poll(Peer peer) {
   const bool heard = direct_.heard_from(peer), whole = std::exchange(arrivals.whole_frame, false);
   arrivals.count += heard ? 1 : 0;
   arrivals.part_of_frame |= heard && !whole;
+  if (heard && !whole) arrivals.part_came_at = clock_.now();
   return arrivals;
+}
+
+bool Overlay::is_receiving() {
+  bool is_any = false;
+  for (const auto& [peer, arrivals] : arrivals_) {
+    const std::optional<Instant> came_at = poll(peer).part_came_at;
+    is_any |= came_at && clock_.now() - *came_at < pause_in_frame_max;
+  }
+  return is_any;
 }
 
 bool Overlay::is_arriving(Peer peer) { return std::exchange(poll(peer).part_of_frame, false); }
@@ -141,6 +153,7 @@ void Overlay::receive(Peer from, Channel channel, ByteView frame, bool read_only
   if (const auto arrivals = arrivals_.find(from); arrivals != arrivals_.end()) {
     arrivals->second.whole_frame = true;
     arrivals->second.part_of_frame = false;
+    arrivals->second.part_came_at.reset();
   }
   std::optional<Envelope> taken = take_envelope(frame);
   if (!taken) {
@@ -229,6 +242,8 @@ void Overlay::deliver(Peer from, Channel channel, ByteView frame, bool read_only
 // Every channel hears of a break, and one is enough.
 void Overlay::Inlet::on_broken(Peer peer) {
   if (channel != Channel::control) return;
+  if (const auto arrivals = owner->arrivals_.find(peer); arrivals != owner->arrivals_.end())
+    arrivals->second.part_came_at.reset();
   for (const Peer loser : owner->table_.on_broken(peer)) owner->report_broken(loser);
 }
 

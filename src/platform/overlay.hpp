@@ -24,6 +24,8 @@ class Overlay final : public Network, private Reachability::Owner {
   bool reaches(Peer peer) const { return table_.reaches(peer); }
   // Pings it, and so learns whether it answers.
   void check(Peer peer);
+  // Whether a frame is part of the way in, from any node, and still moving. Ask several times a second.
+  bool is_receiving();
 
   // Taking a way round counts as a break, since what was on the old way is lost.
   void listen(Channel channel, Receiver& receiver) override;
@@ -58,6 +60,7 @@ class Overlay final : public Network, private Reachability::Owner {
     std::uint64_t count = 0;
     std::uint64_t told = 0;  // of the count of this peer's first stop
     bool whole_frame = false, part_of_frame = false;
+    std::optional<Instant> part_came_at;  // of a frame that is not yet whole
   };
 
   bool probe(const std::string& address, const Path& relays, Probe probe) override;
@@ -77,6 +80,7 @@ class Overlay final : public Network, private Reachability::Owner {
   void deliver(Peer from, Channel channel, ByteView frame, bool read_only);
   void report_broken(Peer peer);
 
+  Clock& clock_;
   Network& direct_;
   const std::string name_;
   Reachability table_;

@@ -1,4 +1,5 @@
 // What a reader is told when it can reach only part of the cluster, or when results have been lost.
+#include "client/enquirer.hpp"
 #include "client/results.hpp"
 #include "control/messages.hpp"
 #include "sim/cluster/user.hpp"
@@ -104,6 +105,79 @@ TEST(Reading, AllNodesButOneCanShowThatAJobIsUnfinished) {
     EXPECT_FALSE(results->complete());
     EXPECT_FALSE(results->may_be_done());
     EXPECT_NE(results->status().reason.find("etcd"), std::string::npos);
+  });
+}
+
+TEST(Reading, AHolderThatHasLostItsChunksDoesNotShowThatAJobIsUnfinished) {
+  visit(plain_scenario({"a", "b"}), [](client::Client& client, JobId id, const Stage& stage) {
+    // The coordinator records the end, and is heard no more.
+    const auto is_done = [=] { return stage.onlooker.jobs().at(id).state == control::JobState::done; };
+    auto& on_commit = stage.world.registry.on_commit;
+    const auto usual = on_commit;
+    on_commit = [=](const auto& transaction) {
+      usual(transaction);
+      if (is_done() && !std::exchange(stage.world.registry.down, true)) cut_link(stage, 0, 1);
+    };
+    while (!is_done()) sleep(client, 10ms);
+    on_commit = usual;
+    stage.cluster.machine(0).kill();
+    stage.durability.damage(1, [](Drive& drive) {
+      for (const auto& [name, file] : Drive::Files(drive.files()))
+        if (name.ends_with(".chunks")) drive.remove(name);
+    });
+    sleep(client, 20s);
+    const auto results = client::Results::open(client, id);
+    stage.cluster.start(0);
+    ASSERT_TRUE(results);
+    EXPECT_TRUE(results->complete() || results->may_be_done());
+  });
+}
+
+// The frames that `is_large` picks take 20 s each to leave their machine. Returns the count of them.
+std::shared_ptr<int> slow_down(const Stage& stage, const std::function<bool(control::Message&)>& is_large) {
+  const auto count = std::make_shared<int>();
+  stage.world.fabric.weigh = [=](platform::Channel channel, ByteView frame) {
+    auto message = channel == platform::Channel::control
+                       ? control::decode(platform::Overlay::contents_of(frame))
+                       : std::nullopt;
+    if (!message || !is_large(*message)) return frame.size();
+    ++*count;
+    return 20 * MiB;
+  };
+  return count;
+}
+
+Scenario with_slow_links() {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.conditions.network.bytes_per_second = MiB;
+  scenario.conditions.network.queue_bytes_max = GiB;
+  return scenario;
+}
+
+TEST(Asking, ALargeRequestGetsThroughASlowLink) {
+  visit(with_slow_links(), [](client::Client& client, JobId id, const Stage& stage) {
+    while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
+    const auto copies = slow_down(stage, [](control::Message& message) {
+      const auto* request = std::get_if<control::Request>(&message);
+      return request != nullptr && std::holds_alternative<control::ask::UploadSeeds>(request->question);
+    });
+    const std::vector<job::Seed> seeds(control::plain_seeds_per_piece);
+    client::Enquirer enquirer(client.connection());
+    EXPECT_TRUE(enquirer.ask(control::ask::UploadSeeds{id + 1, 0, seeds}));
+    EXPECT_EQ(*copies, 1);
+    client.connection().network().stop_listening(platform::Channel::control);
+  });
+}
+
+TEST(Asking, ALargeAnswerGetsThroughASlowLink) {
+  visit(with_slow_links(), [](client::Client& client, JobId id, const Stage& stage) {
+    while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
+    const auto copies = slow_down(stage, [](control::Message& message) {
+      const auto* reply = std::get_if<control::Reply>(&message);
+      return reply != nullptr && std::holds_alternative<job::Job>(reply->answer);
+    });
+    EXPECT_TRUE(client.definition(id));
+    EXPECT_LE(*copies, 2);
   });
 }
 
