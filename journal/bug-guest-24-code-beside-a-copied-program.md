@@ -13,4 +13,4 @@ another user had made them. The Python package took `/tmp/build/bin/tidewright` 
 **Fix.** Such a file is passed over if part of the way to it lies in a folder that is open to all, and belongs to neither the user, root nor
 the program's owner. That holds for ecCodes' tables too.
 
-**Cost.** None.
+**Cost.** None. The bundle's libraries are guest-37.

@@ -97,3 +97,17 @@ def test_the_package_takes_no_strangers_program_for_its_own(open_folder, tmp_pat
     script = "from tidewright.command import program; print(program(), end='')"
     found = subprocess.run([sys.executable, "-Pc", script], env=environment, capture_output=True, text=True, check=True)
     assert (found.stdout == str(beside)) == (owner == 0)
+
+
+@needs_root
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="guest-37: the loader looks in ../lib, whoever made it")
+def test_a_program_taken_out_of_the_bundle_loads_no_strangers_library(open_folder, tmp_path):
+    subprocess.run([ROOT / "tools/bundle", BINARY.parents[1], tmp_path / "bundle"], check=True)
+    (open_folder / "mine").mkdir()
+    program = (tmp_path / "bundle/bin/tidewright").rename(open_folder / "mine/tidewright")
+    shutil.rmtree(tmp_path / "bundle")
+    subprocess.run([program, "--version"], check=True)
+    (open_folder / "lib").mkdir()
+    (open_folder / "lib/libgcc_s.so.1").write_text("no library, so loading it fails")
+    os.chown(open_folder / "lib", STRANGER, STRANGER)
+    assert subprocess.run([program, "--version"], check=False).returncode == 0
