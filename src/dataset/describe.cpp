@@ -142,15 +142,22 @@ class Describer {
       TW_TRY(add_member(pattern, number, numbers.contains(0.0), records));
     if (match.missing.empty()) return {};
     field_.calendar = name_of(calendar());
-    std::set<std::string> wind_paths;
-    for (std::size_t v = 0; v < request_.wind.size(); ++v)
-      for (const auto& [number, its_records] : records[v])
-        for (const Record& record : its_records)
-          wind_paths.insert(paths_[record.file].begin(), paths_[record.file].end());
-    const auto has_wind = [&](const Paths& paths) { return wind_paths.contains(paths.front()); };
-    if (!request_.start && !std::ranges::all_of(match.files, has_wind))
-      TW_TRY(add_hidden_openers(objects_, request_, wind_paths, match));
+    if (!request_.start) TW_TRY(add_hidden_openers(objects_, request_, openings_of(records[0]), match));
     return check_missing(field_, match, numbers.rbegin()->has_value(), lone_level_hpa());
+  }
+
+  std::map<std::string, double> openings_of(const Records& records) const {
+    std::map<std::string, double> openings;
+    for (const auto& [number, its_records] : records) {
+      for (const Record& record : its_records) {
+        const double time = request_.runtime < 0 ? -record.time : record.time;
+        for (const std::string& path : paths_[record.file]) {
+          double& opening = openings.try_emplace(path, time).first->second;
+          opening = std::min(opening, time);
+        }
+      }
+    }
+    return openings;
   }
 
   std::optional<double> lone_level_hpa() const {

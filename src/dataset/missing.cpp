@@ -21,14 +21,6 @@ std::string as_deep_as(const std::string& other, const std::string& path) {
   return path.substr(0, end) + (other.ends_with('/') ? "/" : "");
 }
 
-std::string without_numbers(std::string path) {
-  std::ranges::replace_if(
-      path, [](unsigned char c) { return std::isdigit(c) != 0; }, '0');
-  const auto repeats = std::ranges::unique(path, [](char a, char b) { return a == '0' && b == '0'; });
-  path.erase(repeats.begin(), repeats.end());
-  return path;
-}
-
 std::string without_format(const std::string& path) {
   const std::size_t dot = path.rfind('.');
   const bool has_format =
@@ -59,7 +51,7 @@ std::string home_of(const field::Description& field, const std::string& name, st
 }
 
 // A hole goes unseen only if every component of the wind has it. So where u's files are named as v's but for
-// a word, two names that are missing must differ in just that.
+// a word, `name` must be u's, and v's must be missing too.
 bool may_hold_whole_wind(const field::Description& field, const std::string& name, const Names& missing) {
   Names homes;
   for (std::uint32_t v = 0; v < field.wind_components; ++v) homes.insert(home_of(field, name, v, 0));
@@ -75,10 +67,18 @@ bool may_hold_whole_wind(const field::Description& field, const std::string& nam
   // What lies between two such words, as in "u/12z_u.nc", may differ in the names that are missing.
   if (of_u.empty() || of_v.empty() || words_in(of_u).size() > 1 || words != words_at(field.times.size() - 1))
     return true;
-  for (const std::string& other : missing)
-    for (std::size_t at = other.find(of_u); at != other.npos; at = other.find(of_u, at + 1))
-      if (missing.contains(std::string(other).replace(at, of_u.size(), of_v))) return true;
+  for (std::size_t at = name.find(of_u); at != name.npos; at = name.find(of_u, at + 1))
+    if (missing.contains(std::string(name).replace(at, of_u.size(), of_v))) return true;
   return false;
+}
+
+// As "omega.nc" beside "wind.nc".
+bool names_another_variable(const std::string& name, const std::string& home) {
+  const std::vector<std::string> known = words_in(home);
+  return std::ranges::any_of(words_in(name), [&](const std::string& word) {
+    return std::ranges::count(known, word) == 0 &&
+           cf::is_any_of(word, {"w", "omega", "wap", "wo", "t", "temp", "temperature", "q", "sp", "ps"});
+  });
 }
 
 // If `count` files or folders are missing, of which `name` is one.
@@ -94,28 +94,41 @@ bool may_hold_times(const field::Description& field, const std::string& name, st
     homes.insert(home_of(field, name, 0, t));
   }
   // The times of "12z.nc" may lie between those of "00z.nc".
-  if (homes.size() == 1) return without_numbers(*homes.begin()) == without_numbers(name);
+  if (homes.size() == 1)
+    return (is_opener && field.times.size() > 1 && !names_another_variable(name, *homes.begin())) ||
+           without_numbers(*homes.begin()) == without_numbers(name);
   // Even steps, as even as months, hide holes only if each of them has one.
   return is_opener || most > 1.2 * least || (!has_inner_step && count + 1 >= homes.size());
 }
 
-// The words that the names of files have, by the places at which those that are split by level differ.
-std::map<std::size_t, Names> words_for_levels(const Match& match) {
-  std::map<std::size_t, Names> known;
-  std::set<std::size_t> places;
+// The names of files that are split by level. A level may take several words, as "1.5" does.
+struct Levels {
+  std::set<std::size_t> places;  // of the words in which they differ
+  std::set<std::vector<std::string>> known;
+
+  std::vector<std::string> level_in(const std::string& name) const {
+    const std::vector<std::string> words = words_in(name);
+    std::vector<std::string> level;
+    for (const std::size_t place : places)
+      if (place < words.size()) level.push_back(words[place]);
+    return level;
+  }
+};
+
+Levels levels_of(const Match& match) {
+  Levels levels;
   for (const Paths& paths : match.files) {
-    if (paths.size() == 1) continue;
     const std::vector<std::string> first = words_in(paths.front());
     for (const std::string& path : paths) {
       const std::vector<std::string> words = words_in(path);
-      for (std::size_t w = 0; w < std::min(words.size(), first.size()); ++w) {
-        known[w].insert(words[w]);
-        if (words[w] != first[w]) places.insert(w);
-      }
+      for (std::size_t w = 0; w < std::min(words.size(), first.size()); ++w)
+        if (words[w] != first[w]) levels.places.insert(w);
     }
   }
-  std::erase_if(known, [&](const auto& place) { return !places.contains(place.first); });
-  return known;
+  for (const Paths& paths : match.files)
+    for (const std::string& path : paths)
+      if (paths.size() > 1) levels.known.insert(levels.level_in(path));
+  return levels;
 }
 
 // If it has two digits or more.
@@ -165,14 +178,23 @@ bool names_another_level(const field::Description& field, const std::string& nam
          has_another_number(field, name, 1100, [&](std::size_t) { return std::round(*level_hpa); });
 }
 
-bool may_hold_level(const std::map<std::size_t, Names>& levels, const std::string& name) {
-  const std::vector<std::string> words = words_in(name);
-  return std::ranges::any_of(levels, [&](const auto& place) {
-    return place.first < words.size() && !place.second.contains(words[place.first]);
-  });
+// A folder's name may end before the level's does.
+bool may_hold_level(const Levels& levels, const std::string& name) {
+  const std::vector<std::string> level = levels.level_in(name);
+  const auto nearest = levels.known.lower_bound(level);
+  return !level.empty() &&
+         (nearest == levels.known.end() || std::ranges::mismatch(level, *nearest).in1 != level.end());
 }
 
 }  // namespace
+
+std::string without_numbers(std::string path) {
+  std::ranges::replace_if(
+      path, [](unsigned char c) { return std::isdigit(c) != 0; }, '0');
+  const auto repeats = std::ranges::unique(path, [](char a, char b) { return a == '0' && b == '0'; });
+  path.erase(repeats.begin(), repeats.end());
+  return path;
+}
 
 Result<> check_missing(const field::Description& field, const Match& match, bool numbered,
                        std::optional<double> lone_level_hpa) {
@@ -185,14 +207,14 @@ Result<> check_missing(const field::Description& field, const Match& match, bool
   for (const std::string& name : match.missing)
     if (!found.contains(without_format(name))) missing.insert(name), stems.insert(without_format(name));
 
-  const std::map<std::size_t, Names> levels = words_for_levels(match);
+  const Levels levels = levels_of(match);
   std::set<std::tuple<std::string, bool, bool>> kinds;
   for (const std::string& name : missing) {
     const bool is_opener = match.openers.contains(name);
     const bool is_amid = may_hold_level(levels, name) || names_another_level(field, name, lone_level_hpa) ||
                          names_another_hour(field, name);
-    if (kinds.emplace(without_numbers(name), is_opener, is_amid).second &&
-        may_hold_whole_wind(field, name, missing) &&
+    if (may_hold_whole_wind(field, name, missing) &&
+        kinds.emplace(without_numbers(name), is_opener, is_amid).second &&
         (numbered || is_amid || may_hold_times(field, name, stems.size() - found.size(), is_opener)))
       return bad_input(fmt::format(
           "{} is missing, and may hold times, levels or members of the wind; restore it, or take it "

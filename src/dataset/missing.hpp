@@ -5,6 +5,9 @@
 
 namespace tidewright::dataset {
 
+// With a 0 for each run of digits.
+std::string without_numbers(std::string path);
+
 // `bad_input` unless the files of the field's last member show that those which the match lacks would have
 // added no times, no levels, and no members if those are `numbered`. A wind that may be split by level, and
 // has only one, has a `lone_level_hpa`.

@@ -6,6 +6,7 @@
 
 #include "dataset/formats.hpp"
 #include "dataset/grib/grib.hpp"
+#include "dataset/missing.hpp"
 #include "dataset/parallel.hpp"
 #include "platform/real/objects/patterns.hpp"
 
@@ -91,8 +92,22 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
 }
 
 Result<> add_hidden_openers(platform::Objects& objects, const Request& request,
-                            const std::set<std::string>& wind_paths, Match& match) {
+                            const std::map<std::string, double>& openings, Match& match) {
+  const auto opening_of = [&](const platform::Globbed& found) {
+    double first = INFINITY;
+    for (const std::string& path : found.paths)
+      if (const auto its = openings.find(path); its != openings.end()) first = std::min(first, its->second);
+    return first;
+  };
+  // "t_0.nc" is as free of wind as "t_1.nc".
+  std::set<std::string> others;
+  for (const Paths& paths : match.files) others.insert(without_numbers(paths.front()));
+  for (const auto& [path, opening] : openings) others.erase(without_numbers(path));
+
   for (const std::string& pattern : match.lacking) {
+    const Result<platform::Globbed> all = expand(objects, request, pattern);
+    TW_TRY(all);
+    if (std::isinf(opening_of(*all))) continue;
     Result<std::vector<std::string>> alternatives = platform::expand_braces(pattern);
     TW_TRY(alternatives);
     if (request.runtime < 0) std::ranges::reverse(*alternatives);
@@ -101,13 +116,14 @@ Result<> add_hidden_openers(platform::Objects& objects, const Request& request,
       // Only a pattern with braces tells what is missing.
       const Result<platform::Globbed> found = expand(objects, request, alternative + "{,}");
       TW_TRY(found);
-      if (std::ranges::any_of(found->paths,
-                              [&](const std::string& path) { return wind_paths.contains(path); })) {
-        match.openers.insert(missing.begin(), missing.end());
+      if (const double opening = opening_of(*found); !std::isinf(opening)) {
+        if (opening != opening_of(*all)) missing = all->missing;  // their order tells nothing
         break;
       }
       missing.insert(missing.end(), found->missing.begin(), found->missing.end());
     }
+    for (const std::string& name : missing)
+      if (!others.contains(without_numbers(name))) match.openers.insert(name);
   }
   return {};
 }

@@ -1,6 +1,7 @@
 // From the patterns of a request to the paths of its files.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "dataset/cf/request.hpp"
@@ -26,9 +27,11 @@ using Matches = std::vector<Match>;
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
                                  const std::string& pattern);
 
-// Adds the openers that only files of other variables kept from being first. `wind_paths` are the rest.
+// Adds the openers that only files of other variables, or braces out of the order of time, kept from being
+// first. `openings` has the files of the wind's first component, each with the time at which the run would
+// come to it, negated if that goes backward.
 Result<> add_hidden_openers(platform::Objects& objects, const Request& request,
-                            const std::set<std::string>& wind_paths, Match& match);
+                            const std::map<std::string, double>& openings, Match& match);
 
 // Each file stands alone. `bad_input` if a pattern matches nothing.
 Result<Matches> match_patterns(platform::Objects& objects, const Request& request);

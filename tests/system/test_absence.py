@@ -113,6 +113,7 @@ def choices(tmp_path_factory):
     numbered = data.assign_coords(number=((), 0, {"standard_name": "realization"}))
     files = {"all": data, "control": numbered, "00z": data.isel(time=[0, 3]), "early": data.isel(time=[0, 1]), "late": data.isel(time=[2, 3])}
     files |= {name: numbered[[name]] for name in "uvw"} | {"rain": data[["u"]].rename(u="rain")}
+    files |= {f"{name}_{half}": data[[name]].isel(time=[2 * half, 2 * half + 1]) for name in "uvw" for half in range(2)}
     for t, month in enumerate(["jan", "feb", "mar", "apr"]):
         files |= {month: data.isel(time=[t])} | {f"{month}/{name}": data[[name]].isel(time=[t]) for name in "uvw"}
         files |= {f"{name}/{t}": data[[name]].isel(time=[t]) for name in "uvw"}
@@ -156,6 +157,13 @@ def test_other_spellings_and_other_variables_are_not_taken_for_members(choices, 
         ("{gone,early,late}.nc", "-2h", True),
         ("{early,late}.{nc4,nc}", "2h", True),
         ("{omega,u,v,w}/{0,1,2,3}.nc", "2h", True),
+        ("{gone,late}.nc", "2h", False),
+        ("{early,gone}.nc", "-2h", False),
+        ("{apr,feb,gone,mar}.nc", "2h", False),
+        ("{mar,gone,jan,feb}.nc", "-2h", False),
+        ("{w,v,u}/{gone,1,2,3}.nc", "2h", False),
+        ("{omega,u,v,w}_{0,1,2}.nc", "2h", True),
+        ("{w,v,u}_{0,1,2}.nc", "2h", True),
     ],
 )
 def test_a_run_that_begins_with_the_data_needs_the_first_file(choices, pattern, runtime, is_sound):
@@ -203,6 +211,20 @@ def test_an_hour_of_the_day_that_braces_name_must_be_there(tmp_path, there, gone
     job = write_job(tmp_path, values)
     assert Reference(job).digest in run(job, f"{{0,1,2}}_{there}.nc").stderr
     assert "is missing, and may hold" in run(job, f"{{0,1}}_{{{there},{gone}}}.nc", expect=2).stderr
+
+
+def test_a_level_whose_name_has_a_decimal_point_must_be_there_too(tmp_path):
+    values = exact_winds()
+    values = replace(values, axes=values.axes | {"time": 3 * 3600.0 * np.arange(4)})
+    messages = np.array(grib_messages(values), object).reshape(2, 2, 5, 3)
+    for part, z in np.ndindex(2, 5):
+        (tmp_path / f"{part}_{z / 2}.grib").write_bytes(b"".join(messages[part, :, z].ravel()))
+    truth = Reference(write_job(tmp_path, values, source="grib", files=["*.grib"])).digest
+    job = write_job(tmp_path, values, source="grib", files=["{0,1,2}_{0.0,0.5,1.0,1.5,2.0}.grib"])
+    assert Reference(job).digest == truth
+    for path in tmp_path.glob("*_1.0.grib"):
+        path.unlink()
+    assert "is missing, and may hold" in tidewright("reference", job, expect=2).stderr
 
 
 def test_a_folder_that_is_away_is_not_passed_over(winds, tmp_path):

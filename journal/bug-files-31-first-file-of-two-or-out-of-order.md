@@ -1,0 +1,14 @@
+# files-31: a run begins late if the first of two files is lost, or braces are out of order
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_absence.py::test_a_run_that_begins_with_the_data_needs_the_first_file`
+- Found by: an independent tester of the fixes to Python and files
+
+**How it showed.** With no `[time] start`, `{jan,feb}.nc` without January began in February. So did `{apr,feb,jan,mar}.nc`.
+
+**Cause.** Beside a single file, a missing name counted only if it differed by a number. And braces were taken to be in the order of time.
+
+**Fix.** A name before the first counts beside a single file too, unless it is that of a usual variable, such as `omega.nc`. If the first file of the wind that braces name is not the one with which the run begins, their order tells nothing, and every missing name counts. Braces that seem to be in order are still believed: `{feb,jan,mar}.nc` without January cannot be told from `{feb,rain,mar}.nc` without rain.
+
+**Cost.** That of files-18: without a start, `{draft,final}.nc` is refused if `draft.nc` is missing, since it cannot be told from `{jan,feb}.nc`. Give the start.
