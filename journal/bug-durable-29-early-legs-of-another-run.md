@@ -20,3 +20,7 @@ Chunks that 0.5.0 or 0.4.0 stored cannot be given links afterwards: if two runs 
 
 **Cost.** 16 bytes for each chunk, which 0.5.0 cannot go on from, and a new version of the protocol. A read of a done job asks one more question, whose answer has 8 bytes for each shard.
 A read of one time of a grid needs the member's later legs to be there too.
+
+**Review.** An independent tester mixed two runs' disks in 30 trials, and read no wrong record or grid. It found three faults, which are mended.
+The export of an ensemble's grid fetched the links again for each sheet, and took over 100 s and not 17 for 4,000 legs; they are now kept, at 8 bytes a chunk.
+A false copy had one turn to be replaced, and now has another after each change (`CatalogTest.LegsThatTheNextWereNotBegunFromAreAConflictAndDoNotCountOnceItIsDone`). The third is durable-46.

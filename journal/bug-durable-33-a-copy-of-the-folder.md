@@ -13,3 +13,5 @@ And a backup that was started beside the real cluster, to get a deleted job back
 **Fix.** Before it starts anything, `up` looks at each port that is taken and whose process it cannot find in this folder. If that answers with the cluster's keys, `up` refuses.
 
 **Cost.** None, unless a port is taken by another program: then one question.
+
+**Review.** An independent tester found that a member of etcd which had no leader was overlooked, since it refused the question. It is now asked for its seats, which it gives without one. The test has that case.

@@ -12,3 +12,5 @@
 **Fix.** A link that cannot be followed, or a file that has just gone, is left out. Any other error still fails the listing, so that a disk is not taken for a new one.
 
 **Cost.** None.
+
+**Review.** An independent tester found that a node with `--cache-disk` still would not start. It now warns, and does without the cache (`tests/system/test_kept_wind.py::test_a_node_does_without_a_cache_whose_link_leads_nowhere`).

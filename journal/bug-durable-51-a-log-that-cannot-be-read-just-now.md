@@ -16,3 +16,5 @@ names the file. After 30 s the member is suspect, and is done without if most me
 **Why it is safe.** It only adds waiting. Data that cannot be read is still taken to have a history, so it is set aside and not removed.
 
 **Cost.** A bad sector in one log delays a start without a quorum by 30 s.
+
+**Review.** An independent tester found that this fix made a member that was still running, with a bad sector in its log, hold up the sound ones for ever. After 30 s it is now suspect as a stopped one is. It is left running, since it votes by the true log in its memory (`test_a_running_member_whose_log_cannot_be_read_holds_up_no_sound_ones`).

@@ -18,3 +18,5 @@ other, it is stopped before anything else is started. Its old data then counts a
 or of another founding is never told in this way.
 
 **Cost.** None.
+
+**Review.** An independent tester lost the write again with the members of `up`, which outlive it: the next `up` did not know what had been set aside. For a running member that it did not start, and that has not voted, it now reads that from the disk (`test_data_that_an_earlier_up_set_aside_counts_too`).

@@ -86,8 +86,13 @@ Result<> run_node(NodeOptions options) {
   if (options.settings.host.empty()) options.settings.host = address->host;
   const auto data = deploy::claim_folder(options.data, deploy::check_data_folder);
   TW_TRY(data);
-  if (options.settings.cache_disk_bytes > 0) TW_TRY(deploy::claim_folder(*data / "cache"));
+  std::error_code ignored;
+  const bool cache_is_gone =
+      fs::is_symlink(*data / "cache", ignored) && !fs::exists(*data / "cache", ignored);
+  if (options.settings.cache_disk_bytes > 0 && !cache_is_gone) TW_TRY(deploy::claim_folder(*data / "cache"));
   TW_TRY(start_log(options.log));
+  if (cache_is_gone && std::exchange(options.settings.cache_disk_bytes, 0) > 0)
+    spdlog::warn("{} is a link that leads nowhere, so there is no disk cache", (*data / "cache").string());
   options.settings.crashes = node::read_crash_notes(*data, options.settings.address);
   node::keep_crash_notes(
       *data, {deploy::own_program(), "crashed", "--cluster", options.cluster_file, options.settings.address});
@@ -107,7 +112,6 @@ Result<> run_node(NodeOptions options) {
   if (cluster->etcd.front().node.empty() &&
       share_a_disk(*data, fs::path(options.cluster_file).replace_filename("etcd"))) {
     // The members that `up` starts lie beside the cluster file. A small disk has little left beside them.
-    std::error_code ignored;
     options.settings.spared_disk_bytes = std::clamp<std::uint64_t>(
         fs::space(*data, ignored).capacity / 16, 16 * MiB, deploy::EtcdSupervisor::rejoining_bytes);
   }

@@ -44,7 +44,7 @@ Result<> Results::fetch_ends() const {
 // A sheet needs only a few legs, but only the last one can prove them.
 Result<> Results::fetch_proofs_of_sums(std::uint32_t member) const {
   TW_TRY(fetch_ends());
-  if (proofs_->ends->empty() || (!proofs_->of_sums.empty() && proofs_->member == member)) return {};
+  if (proofs_->ends->empty() || proofs_->of_sums.contains(member)) return {};
   std::vector<Reader::Piece> pieces;
   for (std::uint32_t part = 0; part < job_->plan.sum_parts; ++part) {
     const std::uint32_t shard = job_->sum_shard(member, part);
@@ -58,8 +58,7 @@ Result<> Results::fetch_proofs_of_sums(std::uint32_t member) const {
       std::ranges::transform(legs, std::back_inserter(parts.emplace_back()), &store::Slices::Leg::outcome);
     });
   }));
-  proofs_->member = member;
-  proofs_->of_sums = std::move(parts);
+  proofs_->of_sums[member] = std::move(parts);
   return {};
 }
 
@@ -87,7 +86,8 @@ Result<sums::Entries> Results::sheet(sums::Sheet sheet) const {
     for (std::uint32_t leg = job_->leg_of(first_step); leg < end_leg; leg += legs_at_once) {
       Reader::Piece piece{job_->sum_shard(sheet.member, part), slice, leg,
                           std::min(leg + legs_at_once, end_leg)};
-      if (!proofs_->of_sums.empty()) piece.outcome = proofs_->of_sums[part].at(piece.end_leg - 1);
+      if (!proofs_->of_sums.empty())
+        piece.outcome = proofs_->of_sums.at(sheet.member)[part].at(piece.end_leg - 1);
       pieces.push_back(piece);
     }
   }

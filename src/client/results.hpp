@@ -40,8 +40,8 @@ class Results {
   // What was confirmed, fetched when it is first needed. Copies of this object share it.
   struct Proofs {
     std::optional<store::Outcomes> ends;
-    std::uint32_t member = 0;
-    std::vector<std::vector<std::uint64_t>> of_sums;  // of that member: each part's outcome after each leg
+    // By member: each part's outcome after each leg.
+    std::map<std::uint32_t, std::vector<std::vector<std::uint64_t>>> of_sums;
   };
   Result<> fetch_ends() const;
   Result<> fetch_proofs_of_sums(std::uint32_t member) const;

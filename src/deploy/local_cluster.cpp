@@ -188,7 +188,7 @@ Result<> check_no_twin(const fs::path& folder, const ClusterFile& cluster, const
   EtcdAdmin admin(loop, cluster);
   for (std::size_t i = 0; i < cluster.etcd.size(); ++i) {
     const std::string& address = cluster.etcd[i].client;
-    if (is_anothers("etcd", i, address) && admin.status(i)) return refusal(address);
+    if (is_anothers("etcd", i, address) && (admin.seats(i) || admin.status(i))) return refusal(address);
   }
   for (std::size_t i = 0; i < settings.ports.size(); ++i) {
     const std::string address = loopback(settings.ports[i]);

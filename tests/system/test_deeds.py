@@ -180,11 +180,11 @@ def put_the_other_first_leg_everywhere(cluster, old):
     cluster.up()
 
 
-def hide_first_legs(cluster):
+def hide_chunks(cluster, is_lost):
     for file in cluster.folder.glob("nodes/*/data/*.chunks"):
         content = bytearray(file.read_bytes())
         for header in re.finditer(b"TwChunk2", bytes(content)):
-            if struct.unpack_from("<I", content, header.start() + 36) == (0,):
+            if is_lost(*struct.unpack_from("<II", content, header.start() + 32)):
                 content[header.start()] ^= 1
         file.write_bytes(content)
 
@@ -195,7 +195,7 @@ def test_records_and_grids_are_the_confirmed_ones_though_every_disk_has_another_
     grid = digest(cluster.up(), "export", job_id, out=tmp_path / "a.nc")
     cluster.down()
     if true_legs == "lost":
-        hide_first_legs(cluster)
+        hide_chunks(cluster, lambda shard, leg: leg == 0)
         (tmp_path / "differs").touch()
     put_the_other_first_leg_everywhere(cluster, old)
     assert tracks(cluster("read", job_id, "--ids", "0:1").stdout)[0] == tracks(records)[0]
@@ -203,6 +203,20 @@ def test_records_and_grids_are_the_confirmed_ones_though_every_disk_has_another_
     assert cluster.read(job_id) == records
     cluster.wait(job_id)
     cluster("verify", job_id)
+
+
+def test_lost_sums_are_not_counted_again_from_a_run_that_differed_for_ever(start_cluster, tmp_path):
+    cluster, job_id, _, old = done_unlike_its_first_leg(start_cluster, tmp_path)
+    grid = digest(cluster.up(3), "export", job_id, out=tmp_path / "a.nc")
+    cluster.down()
+    for file in cluster.node_folder(2).glob("data/*.chunks"):
+        file.unlink()
+    for number, file in enumerate(old[0].glob("*.chunks")):
+        shutil.copy(file, cluster.node_folder(2) / "data" / f"{job_id}-{number + 1:08x}.chunks")
+    hide_chunks(cluster, lambda shard, leg: shard >= 10 and leg > 0)
+    (tmp_path / "differs").touch()
+    cluster.up().wait(job_id)
+    assert digest(cluster, "export", job_id, out=tmp_path / "b.nc") == grid
 
 
 def test_a_read_of_a_whole_job_checks_its_digest(start_cluster, tmp_path):

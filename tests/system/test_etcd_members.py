@@ -253,6 +253,51 @@ def test_the_only_log_with_a_write_is_waited_for_while_it_cannot_be_read(members
     assert_all_have_the_last_write(cluster)
 
 
+def test_a_running_member_whose_log_cannot_be_read_holds_up_no_sound_ones(members):
+    cluster = members(3).start_all()
+    (log,) = cluster.etcd_folder(0).glob("data/member/wal/*.wal")
+    log.rename(cluster.folder / "aside")  # its etcd has it open, and goes on
+    log.mkdir()
+    cluster.kill([1, 2])
+    cluster.start([1, 2])
+    until(lambda: cluster.etcd.votes(1) and cluster.etcd.votes(2), "the sound ones vote")
+
+
+def test_data_that_an_earlier_up_set_aside_counts_too(start_cluster):
+    cluster = start_cluster(2)
+    etcd = Etcd(cluster.file)
+    etcd.await_votes()
+    folders = [cluster.folder / f"etcd/{member}" for member in range(3)]
+
+    def pid(member):
+        return int((folders[member] / "pid").read_text())
+
+    def kill(*pids):
+        for each in pids:
+            os.kill(each, signal.SIGKILL)
+        until(lambda: not any(map(command_line, pids)), "they have gone")
+
+    kill(*cluster.pids(), pid(2))
+    until(lambda: etcd.call(0, "/v3/kv/put", {"key": encoded(LATE), "value": encoded(LATE)}), "it is written")
+    leader = etcd.leader()
+    other = 1 - leader
+    kill(pid(other))
+    etcd.call(leader, "/v3/kv/deleterange", {"key": encoded(b"nothing")})  # so that its log is the greatest
+    kill(pid(leader))
+    host, port = etcd.members[2]["peer"].split(":")
+    # So 2, which lacks the write, is not the one to be filled. An election takes the leader a second or more.
+    with socket.create_server((host, int(port))), subprocess.Popen([BINARY, "up", "--dir", cluster.folder]) as up:
+        while not ((folders[other] / "data.old").exists() and (folders[other] / "data/member/wal").exists()):
+            assert up.poll() is None
+            time.sleep(0.001)
+        up.kill()
+        kill(pid(leader))
+    shutil.rmtree(folders[leader])
+    cluster.up()
+    etcd.await_votes()
+    assert [etcd.value(member, LATE) for member in range(3)] == [LATE] * 3
+
+
 def test_data_that_was_set_aside_counts_if_the_log_that_was_to_replace_it_is_lost(members):
     cluster = members(3).start_all()
     cluster.kill([2])

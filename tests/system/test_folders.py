@@ -6,6 +6,7 @@ import shutil
 import signal
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
 import pytest
@@ -194,14 +195,16 @@ def test_etcd_of_another_format_is_refused(folder, line, told):
     assert told in up(folder) and told in node(folder)
 
 
-@pytest.mark.parametrize("alive", ["all", "etcd", "nodes"])
+@pytest.mark.parametrize("alive", ["all", "etcd", "nodes", "one member"])
 def test_a_copy_of_a_folder_is_not_started_while_the_other_answers(start_cluster, tmp_path, alive):
     cluster = start_cluster(2)
     cluster.down()
     copy = Cluster(shutil.copytree(cluster.folder, tmp_path / "copy"))
     cluster.up()
-    for pid in {"all": cluster.pids()[:1], "etcd": cluster.pids(), "nodes": cluster.etcd_pids()}[alive]:
+    nodes, members = cluster.pids(), cluster.etcd_pids()
+    for pid in {"all": nodes[:1], "etcd": nodes, "nodes": members, "one member": nodes + members[1:]}[alive]:
         os.kill(pid, signal.SIGKILL)
+    time.sleep(5 if alive == "one member" else 0)  # until it has no leader
     try:
         assert "a copy of" in tidewright("up", "--dir", copy.folder, expect=2).stderr
         assert not list(copy.folder.glob("*/*/pid"))

@@ -242,3 +242,13 @@ def test_a_node_stops_although_a_read_hangs(start_cluster, tmp_path):
             is_back.set()
         cluster.up(env={"HOME": str(tmp_path)})
         assert cluster.wait(job_id)["digest"] == Reference(job).digest
+
+
+def test_a_node_does_without_a_cache_whose_link_leads_nowhere(start_cluster, tmp_path):
+    write(tmp_path / "w.nc", exact_winds(), format=PLAIN)
+    job, cluster = write_job(tmp_path, exact_winds()), start_cluster(2, cache_disk="16MiB")
+    cluster.down()
+    cache = cluster.node_folder(0) / "data/cache"
+    shutil.rmtree(cache)
+    cache.symlink_to(tmp_path / "purged/cache")
+    assert cluster.up().wait(cluster.submit(job))["digest"] == Reference(job).digest

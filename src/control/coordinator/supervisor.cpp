@@ -248,7 +248,7 @@ void Supervisor::reconcile_done(const Census& census, const Leave& leave, const 
                                 OrdersByNode& orders) {
   const auto [missing, short_of_two, short_of_three] = catalog_.shortfall();
   if (missing == 0 || !leave.informed) holed_at_.reset();
-  if (leave.informed && !leave.checking && is_as_confirmed())
+  if (leave.informed && !leave.checking && (is_as_confirmed() || catalog_.is_confirmed()))
     copies_.compare_leftovers(catalog_, census, orders);
   if (short_of_two == 0 && (differs_ || !leave.deed_is_safe)) {
     traced_ = recomputing_ = false;

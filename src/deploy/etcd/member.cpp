@@ -95,7 +95,11 @@ Sighting EtcdMember::sighting() {
   const bool running = process_.running(), falls_back = !running && old_data_is_better();
   const fs::path folder = falls_back ? old_data() : process_.data();
   const DataFolder data = DataFolder::read(folder);
-  const bool unread = !data.readable || (!running && !falls_back && !DataFolder::read(old_data()).readable);
+  // The members of `up` outlive it, so an earlier one may have started this blank.
+  const bool may_be_blank = running && last_start_ == decltype(last_start_)() && !may_have_voted();
+  if (may_be_blank) set_aside_ = old_data_is_better() ? DataFolder::read(old_data()).log : LogEnd();
+  const bool unread = !data.readable ||
+                      ((may_be_blank || (!running && !falls_back)) && !DataFolder::read(old_data()).readable);
   unread_since_ = unread ? std::optional(unread_since_.value_or(now)) : std::nullopt;
   const bool as_known = !running && !falls_back, failing = as_known && is_failing();
   const bool led = data.log && data.log->has_been_led(), in_quorum = running && in_quorum_;
@@ -112,8 +116,8 @@ Sighting EtcdMember::sighting() {
           .refused = !check_folder(),
           .in_quorum = in_quorum,
           .passes = passes_,
-          .suspect = !running &&
-                     (unread ? now - *unread_since_ > patience_with_reading : failing || database.malformed),
+          .suspect = unread ? now - *unread_since_ > patience_with_reading
+                            : !running && (failing || database.malformed),
           .resting = as_known && failed_starts_ >= failed_starts_max,
           .unread = unread,
           .set_aside = running ? set_aside_ : std::nullopt,

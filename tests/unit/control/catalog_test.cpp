@@ -150,6 +150,15 @@ TEST_F(CatalogTest, LegsThatTheNextWereNotBegunFromAreAConflictAndDoNotCountOnce
   const std::vector<Catalog::Leftover> leftovers = catalog.take_leftovers(view);
   ASSERT_EQ(leftovers.size(), 1U);
   EXPECT_EQ(std::pair(leftovers[0].node, leftovers[0].source), std::pair(NodeId{2}, NodeId{3}));
+
+  // One turn may replace only the end of it.
+  const auto run = [&](std::uint32_t first, std::uint32_t end, std::uint64_t variant) {
+    return store::Holding{
+        1, 0, first, end, {.digest = {variant}, .steps = end}, true, outcome(first, variant)};
+  };
+  catalog.replace(2, 0, std::array{run(0, 2, 1), run(2, 3, 0)});
+  cover();
+  EXPECT_EQ(catalog.take_leftovers(view).size(), 1U);
 }
 
 TEST(Catalog, EveryLostShardOfADoneJobCanBeProven) {
