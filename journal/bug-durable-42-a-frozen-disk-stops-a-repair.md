@@ -11,4 +11,4 @@
 
 **Fix.** A home that has such chunks to write or read back tells of trouble once its disk has not answered for 5 to 10 s, and its shards move.
 
-**Cost.** Those shards begin again.
+**Cost.** Those shards begin again, which caused core-20. A home now bears a stall for longer as the repair goes on.

@@ -33,6 +33,7 @@ void Remakes::expect(ChunkKey last, std::uint64_t outcome) {
   Shard& shard = shards_[{last.job, last.shard}];
   shard.last_leg = last.leg;
   shard.outcome = outcome;
+  begun_at_.try_emplace(last.job, platform_.clock.now());
 }
 
 void Remakes::break_off(JobId job, std::uint32_t shard) {
@@ -105,14 +106,18 @@ void Remakes::stumble(const std::string& why) {
   retry_->set(retry_interval);
 }
 
-// No other disk can stand in for this one, so the shards must have other homes.
-std::map<JobId, Error> Remakes::troubles(bool disk_has_stalled) const {
+// No other disk can stand in for this one, so the shards must have other homes. There they begin again, so a
+// stall is borne until it has lasted as long as the repair had before it.
+std::map<JobId, Error> Remakes::troubles(platform::Duration disk_stalled_for) const {
   std::map<JobId, Error> all = troubles_;
-  if (!disk_has_stalled) return all;
+  if (disk_stalled_for == 0s) return all;
   const Error trouble{Error::Kind::unavailable,
                       "results that are traced again cannot be kept: its disk does not answer"};
-  for (const Arrival& arrival : arrivals_) all.try_emplace(arrival.run->job, trouble);
-  for (const SharedRun& run : releasing_) all.try_emplace(run->job, trouble);
+  const auto waits = [&](JobId job) {
+    if (2 * disk_stalled_for >= platform_.clock.now() - begun_at_.at(job)) all.try_emplace(job, trouble);
+  };
+  for (const Arrival& arrival : arrivals_) waits(arrival.run->job);
+  for (const SharedRun& run : releasing_) waits(run->job);
   return all;
 }
 
@@ -149,6 +154,7 @@ void Remakes::stop(JobId job) {
     return run->dropped = true;
   };
   std::erase_if(shards_, [job](const auto& shard) { return shard.first.first == job; });
+  begun_at_.erase(job);
   std::erase_if(arrivals_, [&](const Arrival& arrival) { return drop(arrival.run); });
   std::erase_if(proven_, drop);
   std::erase_if(releasing_, drop);

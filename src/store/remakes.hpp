@@ -26,7 +26,7 @@ class Remakes {
   // Removes what an earlier process left.
   void on_listing(const Log::Listing& listing);
 
-  std::map<JobId, Error> troubles(bool disk_has_stalled) const;
+  std::map<JobId, Error> troubles(platform::Duration disk_stalled_for) const;
 
  private:
   struct Spool {
@@ -70,6 +70,7 @@ class Remakes {
   Later later_;
 
   std::map<std::pair<JobId, std::uint32_t>, Shard> shards_;
+  std::map<JobId, platform::Instant> begun_at_;
   std::deque<Arrival> arrivals_;  // homes bound what they have outstanding
   bool writing_ = false;
   std::shared_ptr<Spool> spool_;

@@ -249,7 +249,7 @@ DiskHealth Store::health() const {
 }
 
 std::map<JobId, Error> Store::troubles() const {
-  std::map<JobId, Error> troubles = parts_->remakes.troubles(parts_->disk.has_stalled());
+  std::map<JobId, Error> troubles = parts_->remakes.troubles(parts_->disk.stalled_for());
   for (const auto& [job, reason] : parts_->replicator.blocked())
     troubles[job] = {Error::Kind::unavailable, reason};
   for (const auto& [job, message] : parts_->differences) troubles[job] = {Error::Kind::failure, message};

@@ -14,7 +14,10 @@ class WatchedDisk final : public platform::Disk {
   WatchedDisk(platform::Disk& disk, platform::Clock& clock, std::function<void()> changed)
       : disk_(disk), changed_(std::move(changed)), alarm_(clock.alarm([this] { look(); })) {}
 
-  bool has_stalled() const { return std::max(reads_.looks, changes_.looks) > 1; }  // for 5 s at least
+  // At the least.
+  platform::Duration stalled_for() const {
+    return (std::max({reads_.looks, changes_.looks, 1U}) - 1) * between_looks;
+  }
   bool has_hung() const { return has_hung_; }
 
   void list(Done<std::vector<File>> done) override { disk_.list(watched(changes_, std::move(done))); }

@@ -408,6 +408,27 @@ TEST(Repair, AHomeWhoseDiskHangsIsPassedOver) {
   EXPECT_TRUE(cluster.await(1, JobState::done, 40s));
 }
 
+TEST(Repair, DisksThatStallInTurnDoNotKeepItAtItsStart) {
+  Cluster cluster(3);
+  lose_all_results(cluster, 6, 80s / PretendTracer::leg_time);
+  ASSERT_TRUE(cluster.await(1, JobState::repairing, 20s));
+  for (std::size_t turn = 0; turn < 30 && cluster.status(1).state != JobState::done; ++turn) {
+    set_latency(cluster, turn % 3, 24s);  // for the calls of the next 10 s
+    cluster.world.run_for(10s);
+    set_latency(cluster, turn % 3, 1ms);
+    cluster.world.run_for(10s);
+  }
+  EXPECT_EQ(cluster.status(1).state, JobState::done);
+}
+
+TEST(Repair, AHomeWhoseDiskHangsLateIsPassedOverToo) {
+  Cluster cluster(4);
+  lose_all_results(cluster, 8, 60s / PretendTracer::leg_time);
+  cluster.world.run_for(40s);
+  set_latency(cluster, 3, 1h);
+  EXPECT_TRUE(cluster.await(1, JobState::done, 150s));
+}
+
 TEST(Repair, ANodeThatKeepsDyingAsItChecksItsDiskHoldsNoneUp) {
   Cluster cluster(4);
   finish(cluster, 1);
