@@ -41,7 +41,7 @@ void Catalog::replace(NodeId node, std::uint32_t shard, std::span<const store::H
   judge(shard);
   // What is left of a false run may have a true source only now.
   for (const Copy& copy : copies)
-    if (copy.is_true == false) std::erase(shards_[shard].compared, copy.node);
+    if (copy.is_true == false) std::erase(shards_.edit(shard).compared, copy.node);
   if (copies.size() > others) {
     holder_changes_ += has_holdings(node) ? 0 : 1;
     shards_of_[node].insert(shard);
