@@ -205,9 +205,7 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
   // With no coordinator's catalog to go by, each node is asked what it holds.
   const auto addresses = node_addresses();
   TW_TRY(addresses);
-  const auto unjoined =
-      enquirer_->named_in_deed().empty() ? RollCall::Unjoined::ignored : RollCall::Unjoined::counted;
-  control::Locations all = RollCall(*enquirer_, *addresses, unjoined).locate(id, first_shard, end_shard);
+  control::Locations all = RollCall(*enquirer_, *addresses).locate(id, first_shard, end_shard);
   std::ranges::stable_sort(all.copies, {}, &control::Locations::Copy::shard);
   for (const auto& [node, member] : all.nodes)
     all.several_hosts |= member.host != all.nodes.begin()->second.host;
@@ -215,7 +213,6 @@ Result<control::Locations> Client::locate(JobId id, std::uint32_t first_shard, s
 }
 
 Result<std::vector<std::string>> Client::node_addresses() {
-  if (!enquirer_->named_in_deed().empty()) return enquirer_->named_in_deed();
   return cluster_as_told(~JobId{0}).map(
       [](const control::ClusterStatus& cluster) { return addresses_in(cluster.view); });
 }

@@ -71,11 +71,6 @@ class Enquirer::Enquiry {
       }
       if (waited > (heard_ || owner_.registry_answered_ ? give_up_after : unreachable_after)) break;
     }
-    if (deed_ && !fallback_ && !owner_.registry_answered_ && now() - began_ > give_up_after &&
-        owner_.is_undisputed(*deed_)) {
-      owner_.fell_back_at_ = now();
-      return outcome({deed_->jobs.front(), false, false});
-    }
     return unavailable(explanation());
   }
 
@@ -156,9 +151,6 @@ class Enquirer::Enquiry {
         if (!error->message.empty()) excuse_ = error->message;
       } else if (reply.confirmed || never_changes(reply.answer)) {
         return std::move(reply);
-      } else if (auto* deed = std::get_if<control::ClusterStatus>(&reply.answer);
-                 deed != nullptr && is_one_of<ask::Status>(question_)) {
-        deed_ = std::move(*deed);
       } else if (!fallback_ || reply.version >= fallback_->version) {
         fallback_ = std::move(reply);
         fallback_from_coordinator_ = from_coordinator;
@@ -196,8 +188,6 @@ class Enquirer::Enquiry {
   std::string excuse_;
   std::optional<control::Reply> fallback_;
   bool fallback_from_coordinator_ = false;
-  // The last resort, since a cluster that is only starting will soon know better.
-  std::optional<control::ClusterStatus> deed_;
 };
 
 Enquirer::Enquirer(Connection& connection)
@@ -217,7 +207,6 @@ Result<Enquirer::Outcome> Enquirer::ask(control::Question question, const GoOn& 
   sent_.clear();
   replies_.clear();
   is_crowded_ = false;
-  if (is_one_of<ask::Status>(question)) named_in_deed_.clear();
   auto outcome = Enquiry(*this, std::move(question)).run(go_on);
   // The epoch that it knows may be void, if etcd is new or has gone back in time.
   if (!outcome || !outcome->confirmed) epoch_ = 0;
@@ -255,28 +244,6 @@ std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& 
     for (auto& [sent, reply] : replies_) answers.push_back(std::move(reply.answer));
   }
   return answers;
-}
-
-// The deed may be on an old disk, and any one node may be alone in knowing what became of the job since.
-bool Enquirer::is_undisputed(const control::ClusterStatus& deed) {
-  if (deed.jobs.size() != 1 || deed.view.members.empty()) return false;
-  const control::JobStatus& job = deed.jobs.front();
-  const auto is_same = [&](const control::JobStatus& other) {
-    return other.state == control::JobState::done && other.digest == job.digest;
-  };
-  const auto agrees = [&](const control::Answer& answer) {
-    if (const auto* other = std::get_if<control::ClusterStatus>(&answer))
-      return std::ranges::all_of(other->jobs, is_same);
-    const auto* error = std::get_if<Error>(&answer);
-    return error != nullptr && error->kind == Error::Kind::unavailable;
-  };
-  std::vector<std::string> addresses(deed.view.members.size());
-  std::ranges::transform(deed.view.members, addresses.begin(), &membership::Member::address);
-  const std::vector<control::Answer> answers = ask_each(addresses, ask::Status{job.id});
-  if (!is_same(job) || answers.size() != addresses.size() || !std::ranges::all_of(answers, agrees))
-    return false;
-  named_in_deed_ = std::move(addresses);
-  return true;
 }
 
 // And for as long as an answer is arriving.

@@ -25,8 +25,6 @@ class Enquirer final : private platform::Network::Receiver {
   std::vector<control::Answer> ask_each(const std::vector<std::string>& addresses,
                                         const control::Question& question);
   bool has_heard() const { return has_heard_; }  // from any node, ever
-  // The nodes that a deed names, if the last status had to be taken from one. None of them has a view.
-  const std::vector<std::string>& named_in_deed() const { return named_in_deed_; }
   // Whether etcd answered when it was last asked who coordinates, which precedes any unconfirmed outcome.
   bool registry_answered() const { return registry_answered_; }
   // Whether the last outcome came from a node that has its coordinator still, but in a crowd.
@@ -45,7 +43,6 @@ class Enquirer final : private platform::Network::Receiver {
   std::size_t send(const std::string& address, control::Question question, bool in_earnest);
   void wait_a_moment(const std::function<bool()>& is_settled);
   void look_up_coordinator();
-  bool is_undisputed(const control::ClusterStatus& deed);
   void learn_contacts(const membership::View& view);
 
   Connection& connection_;
@@ -54,7 +51,6 @@ class Enquirer final : private platform::Network::Receiver {
   std::string coordinator_;
   control::Epoch epoch_ = 0;  // the latest that it has heard of
   bool has_heard_ = false;
-  std::vector<std::string> named_in_deed_;
   platform::Instant fell_back_at_;
 
   std::uint64_t numbers_ = 0;

@@ -44,9 +44,7 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
     all.nodes.clear();  // a node counts only if it has told of every page
     for (auto& answer : enquirer_.ask_each(addresses_, control::ask::Locate{id, first, end_shard, true})) {
       auto* own = std::get_if<control::Locations>(&answer);
-      if (own == nullptr || own->nodes.size() != 1) continue;
-      if (unjoined_ == Unjoined::counted) renumber(*own);
-      if (own->nodes.contains(no_node)) continue;
+      if (own == nullptr) continue;
       all.copies.insert(all.copies.end(), own->copies.begin(), own->copies.end());
       all.nodes.merge(own->nodes);
       all.may_be_done |= own->may_be_done;
@@ -58,15 +56,6 @@ control::Locations RollCall::locate(JobId id, std::uint32_t first_shard, std::ui
     for (const auto& [node, member] : all.nodes) addresses_.push_back(member.address);
   }
   return all;
-}
-
-// By its place among the addresses, so that it has the same number each time.
-void RollCall::renumber(control::Locations& own) {
-  const membership::Member member = own.nodes.begin()->second;
-  const auto node = static_cast<NodeId>(std::ranges::find(numbered_, member.address) - numbered_.begin());
-  if (node == numbered_.size()) numbered_.push_back(member.address);
-  own.nodes = {{node, member}};
-  for (Copy& copy : own.copies) copy.node = node;
 }
 
 // One at a time, since it may be megabytes.

@@ -8,12 +8,8 @@ namespace tidewright::client {
 // A node that does not answer is not asked again, so it is waited for only once.
 class RollCall {
  public:
-  // A node that has not joined since it started may have an old disk. Its chunks can be read, since each is
-  // proved, but what it lacks shows nothing.
-  enum class Unjoined { ignored, counted };
-
-  RollCall(Enquirer& enquirer, std::vector<std::string> addresses, Unjoined unjoined = Unjoined::ignored)
-      : enquirer_(enquirer), addresses_(std::move(addresses)), unjoined_(unjoined) {}
+  RollCall(Enquirer& enquirer, std::vector<std::string> addresses)
+      : enquirer_(enquirer), addresses_(std::move(addresses)) {}
 
   // The copies are in no order. `nodes` has all that answered, be they holders or not.
   control::Locations locate(JobId id, std::uint32_t first_shard, std::uint32_t end_shard);
@@ -25,14 +21,11 @@ class RollCall {
   std::optional<control::Confirmed> outcomes(const control::ask::Outcomes& question);
 
  private:
-  void renumber(control::Locations& own);
   template <class T>
   std::optional<T> ask_holders_first(const control::Question& question, const control::Locations& held);
 
   Enquirer& enquirer_;
   std::vector<std::string> addresses_;
-  Unjoined unjoined_;
-  std::vector<std::string> numbered_ = addresses_;  // for those that are counted, by NodeId
 };
 
 }  // namespace tidewright::client

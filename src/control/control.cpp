@@ -354,21 +354,6 @@ class Control::Parts final : public platform::Network::Receiver {
                                      Confirmed{std::move(kept->outcomes)}});
           });
     }
-    // A node that has heard no coordinator since it started knows only its deeds. They may be old, so it also
-    // tells whom else the client must ask.
-    if (const auto* status = std::get_if<ask::Status>(&request.question);
-        status != nullptr && !coordinator_ && bulletin_.version() == 0 &&
-        !store_.buried().contains(status->job) && store_.deeds().contains(status->job) &&
-        store_.deeds().at(status->job).stamp.rank >= store::Rank::finished) {
-      return store_.read_deed(status->job, [this, from, request](const store::Deed& deed) {
-        const auto kept = stored::decode<KeptRecord>(deed.record);
-        if (!kept) return pass_on(from, request);
-        ClusterStatus then;
-        then.jobs = {kept->record.status};
-        for (const std::string& address : kept->addresses) then.view.members.push_back({address});
-        links_.reply(from, Reply{request.number, false, 0, lead_address_, std::move(then)});
-      });
-    }
     pass_on(from, std::move(request));
   }
 
@@ -381,7 +366,7 @@ class Control::Parts final : public platform::Network::Receiver {
       if (!held) return coordinator_->on_request(from, std::move(request));
     }
     links_.reply(from, Reply{request.number, false, bulletin_.version(), lead_address_,
-                             worker_.answer(request.question, id_, self_), is_led_in_a_crowd()});
+                             worker_.answer(request.question, id_), is_led_in_a_crowd()});
   }
 
   platform::Platform platform_;

@@ -53,13 +53,11 @@ struct JobRecord {
 // What nodes keep as the record in a job's deed.
 struct KeptRecord {
   JobRecord record;
-  Bytes outcomes;                      // of a done job, as Catalog::outcomes() gives them
-  std::vector<std::string> addresses;  // for a done job: of the nodes that were alive when this was written
+  Bytes outcomes;  // of a done job, as Catalog::outcomes() gives them
 
   void fields(auto& visit) {
     visit(1, record);
     visit(2, outcomes);
-    visit(3, addresses);
   }
 };
 

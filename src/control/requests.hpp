@@ -43,8 +43,7 @@ struct Submit {
 
   void serialize(auto& archive) { archive(job, definition); }
 };
-// Answer: JobStatus. A node that has only the job's deed to go by gives a ClusterStatus instead, with that
-// job and the nodes that the deed names.
+// Answer: JobStatus.
 struct Status {
   JobId job = 0;
   bool linger = false;  // answer when the job ends, or else in a quarter of a second
@@ -76,7 +75,6 @@ struct Outcomes {
   void serialize(auto& archive) { archive(job, results); }
 };
 // Answer: Locations. A node that is not the coordinator lists its own copies, and only if `own`.
-// One that has not joined since it started calls itself no_node.
 struct Locate {
   static constexpr std::uint32_t shards_max = 32768;  // to ask for at once
 

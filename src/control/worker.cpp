@@ -139,7 +139,7 @@ void Worker::describe_store(Report& report) {
   for (auto& [job, trouble] : report.store_troubles) trouble.message = abridged(std::move(trouble.message));
 }
 
-Answer Worker::answer(const Question& question, NodeId self, const membership::Member& member) const {
+Answer Worker::answer(const Question& question, NodeId self) const {
   if (const auto* status = std::get_if<ask::Status>(&question)) {
     const auto known = bulletin_.jobs().find(status->job);
     if (store_.buried().contains(status->job)) return no_such_job(status->job);
@@ -152,9 +152,7 @@ Answer Worker::answer(const Question& question, NodeId self, const membership::M
     if (known != remembered_.end()) return *known->job;
   } else if (const auto* where = std::get_if<ask::Locate>(&question); where != nullptr && where->own) {
     // One that is still checking its disk would seem to witness that a job has got no further.
-    const std::vector<membership::Member>& members = bulletin_.view()->members;
-    if (store_.health().checked)
-      return self < members.size() ? locate(*where, self, members[self]) : locate(*where, no_node, member);
+    if (self < bulletin_.view()->members.size() && store_.health().checked) return locate(*where, self);
   } else if (const auto* page = std::get_if<ask::Cluster>(&question); page && bulletin_.version() != 0) {
     ClusterStatus cluster{.view = *bulletin_.view()};
     cluster.nodes.resize(cluster.view.members.size());
@@ -173,8 +171,8 @@ Answer Worker::answer(const Question& question, NodeId self, const membership::M
   return Error{Error::Kind::unavailable, ""};
 }
 
-Answer Worker::locate(const ask::Locate& question, NodeId self, const membership::Member& member) const {
-  Locations locations{.nodes = {{self, member}}};
+Answer Worker::locate(const ask::Locate& question, NodeId self) const {
+  Locations locations{.nodes = {{self, bulletin_.view()->members[self]}}};
   for (const store::Holding& holding : store_.readable()) {
     if (holding.job == question.job && holding.shard >= question.first_shard &&
         holding.shard < question.end_shard) {

@@ -25,7 +25,7 @@ class Worker {
 
   bool remembers(JobId job) const { return std::ranges::count(remembered_, job, &Remembered::id) > 0; }
   // What this node can tell a client by itself.
-  Answer answer(const Question& question, NodeId self, const membership::Member& member) const;
+  Answer answer(const Question& question, NodeId self) const;
 
  private:
   void remember(JobId id, ByteView definition);
@@ -33,7 +33,7 @@ class Worker {
   void erase_deleted();
   void feed_chunks();
   void feed_deeds();
-  Answer locate(const ask::Locate& question, NodeId self, const membership::Member& member) const;
+  Answer locate(const ask::Locate& question, NodeId self) const;
 
   spdlog::logger& log_;
   const Bulletin& bulletin_;

@@ -168,10 +168,6 @@ bool Deeds::send(const Supervisor& job, const JobRecord& record, Stamp stamp) {
     if (outcomes) content.outcomes = *outcomes;
     if (!outcomes && job.is_as_confirmed()) content.outcomes = job.catalog().outcomes();  // one of 0.4.0
   }
-  if (stamp.rank == Rank::finished || stamp.rank == Rank::done) {
-    for (NodeId node = 0; node < census.view.members.size(); ++node)
-      if (census.view.alive(node)) content.addresses.push_back(census.view.members[node].address);
-  }
   whole.deed.record = part.deed.record = stored::encode(content);
   for (Filing* filing : {&whole, &part}) {
     if (filing->nodes.empty()) continue;
