@@ -12,3 +12,6 @@
 **Fix.** It begins again only once the node has finished a check.
 
 **Cost.** None.
+
+**Review.** An independent tester found that if that node had been the coordinator, it took the lead back at each start, and no job moved at all.
+A node now succeeds its own earlier process at once only if it has checked its disk (`Repair.NorDoesItStayTheCoordinator`). After a restart of all, the first coordinator may come a second later.

@@ -78,6 +78,7 @@ class Control::Parts final : public platform::Network::Receiver {
     election_.emplace(
         platform_, watch_, self_, [this](const Lead& lead, Epoch epoch) { on_lead(lead, epoch); },
         [this] { start_anew(); });
+    if (store_.is_checked()) election_->note_disk_checked();
     election_->tick(true, beat_.pace);
   }
 
@@ -120,6 +121,7 @@ class Control::Parts final : public platform::Network::Receiver {
     // A coordinator that has heard of a later one must find out which of them is void.
     const bool discontented =
         coordinator_ ? heard_.epoch > lead_epoch_ : unheard || beat_.yielding || refuses(lead_address_);
+    if (store_.is_checked()) election_->note_disk_checked();
     election_->tick(discontented, pace, is_dead ? 0s : strain_.value());
   }
 

@@ -143,7 +143,8 @@ void Election::consider(const std::vector<Registry::Entry>& entries) {
 const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
   const Duration now = watch_.now();
   if (lead.address.empty()) return "there is none";
-  if (lead.address == self_.address) return "it was an earlier process at this address";
+  // One that keeps dying as it checks its disk would lead for ever, and never get as far as giving an order.
+  if (lead.address == self_.address && has_checked_disk_) return "it was an earlier process at this address";
   if (now - vigil_since_ > stale_after(vigil)) return "it has stopped writing to etcd";
   if (vigil.yielding && punctual_) return "it runs slowly, and has asked to be replaced";
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.

@@ -30,6 +30,7 @@ class Election {
   void check_roster(std::shared_ptr<const membership::View> view, Duration heard_at);
   // Called several times a beat.
   void tick(bool discontented, const Pace& pace, Duration own_strain = {});
+  void note_disk_checked() { has_checked_disk_ = true; }
   // As the registry last had it. A node that has not joined has no other way to know.
   std::size_t nodes_seen() const { return nodes_seen_; }
 
@@ -60,6 +61,7 @@ class Election {
   std::optional<std::uint32_t> place_;  // in the succession; nothing until it has joined
   std::uint32_t reached_ = 0, nodes_seen_ = 0;
   bool punctual_ = true;
+  bool has_checked_disk_ = false;
 
   std::optional<Duration> discontented_since_;
   bool waiting_ = false;  // for the registry

@@ -240,11 +240,13 @@ std::map<ShardKey, std::vector<Holding>> Store::take_changed() {
   return changed;
 }
 
+bool Store::is_checked() const { return parts_->shelf.checked() && parts_->papers.loaded(); }
+
 DiskHealth Store::health() const {
   const Shelf& shelf = parts_->shelf;
   return {.free_bytes = parts_->platform.disk.free_bytes(),
           .held_bytes = shelf.inventory().bytes(),
-          .checked = shelf.checked() && parts_->papers.loaded(),
+          .checked = is_checked(),
           .fault = parts_->disk.has_hung() ? hung : shelf.fault()};
 }
 

@@ -87,6 +87,7 @@ class Store final : public Keeper {
   // All that is readable of each shard that has changed since the last call, which may be nothing.
   std::map<ShardKey, std::vector<Holding>> take_changed();
   DiskHealth health() const;
+  bool is_checked() const;  // as in that
   // `unavailable` while one of a job's chunks can find no two disks; `failure`, for good, once two
   // different chunks were seen under one key; and until it is stopped, once a shard was not as expected.
   std::map<JobId, Error> troubles() const;

@@ -448,6 +448,21 @@ TEST(Repair, ANodeThatKeepsDyingAsItChecksItsDiskHoldsNoneUp) {
   EXPECT_GE(cluster.least_copies(1, shards, legs), 2);
 }
 
+TEST(Repair, NorDoesItStayTheCoordinator) {
+  Cluster cluster(4);
+  finish(cluster, 1);
+  cluster.world.run_for(20s);
+  const NodeId restless = cluster.view().coordinator;
+  for (int restart = 0; restart < 10; ++restart) {
+    cluster.nodes[restless].machine->kill();
+    cluster.start(restless);
+    cluster.world.run_until([&] { return cluster.nodes[restless].store->disk().has_value(); }, 1s);
+    set_latency(cluster, restless, 1h);
+    cluster.world.run_for(4s);
+  }
+  EXPECT_NE(cluster.nodes[(restless + 1) % 4].tracer->view->coordinator, restless);
+}
+
 // The simulated network stops the test at a frame that a real one would refuse.
 TEST(History, NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting) {
   constexpr JobId jobs = 2500;
