@@ -110,16 +110,29 @@ Worst class first. Each entry names its test in full.
 | [durable-27](bug-durable-27-a-repair-that-differs.md) | a repair that differs is served, and fails a done job | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [durable-28](bug-durable-28-a-done-job-needs-etcd.md) | a done job is gone if etcd's disks are | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [durable-33](bug-durable-33-a-copy-of-the-folder.md) | `up` takes the processes of a copy of its folder for its own | lost data | `system/test_folders.py` | fixed |
+| [durable-40](bug-durable-40-a-disk-that-hangs.md) | copies on a disk that hangs count for ever | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [durable-50](bug-durable-50-a-log-is-given-up-when-etcd-is-killed.md) | the only log with a write is given up if etcd ends three times on it | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-51](bug-durable-51-a-log-that-cannot-be-read-just-now.md) | a log that cannot be read just now is taken for a short or a damaged one | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-52](bug-durable-52-data-set-aside-for-a-log-that-is-lost.md) | data that was set aside does not count, though the log that was to replace it is lost | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-53](bug-durable-53-two-foundings-of-0.4.0.md) | jobs of 0.4.0 are given up for another founding that has the same id | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-55](bug-durable-55-two-machines-on-one-data-folder.md) | two machines can use one data folder on a shared filesystem | lost data | `system/test_deploy.py` | fixed |
+| [guest-32](bug-guest-32-a-hidden-holder.md) | under `hidepid`, two of a user's nodes run on one data folder | lost data | `system/test_folders.py` | fixed |
 | [promises-06](bug-promises-06-cancelled-jobs-are-not-repaired.md) | a cancelled or failed job's results are never repaired | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
 | [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
 | [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
 | [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
+| [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [clients-06](bug-clients-06-datasets-nominal-levels.md) | model levels pass for pressures if the field is a Dataset | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-07](bug-clients-07-going-on-from-a-holed-export.md) | going on from a Zarr export that has lost a file gives other particles | wrong answer | `system/test_going_on.py` | fixed |
+| [clients-08](bug-clients-08-positive-up-in-a-description.md) | a vertical wind whose `long_name` says "positive up" carries particles down | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-09](bug-clients-09-unlisted-zarr-loses-arrays.md) | a Zarr store that cannot be listed loses its land mask or its hybrid coefficients | wrong answer | `system/test_absence.py` | fixed |
+| [clients-11](bug-clients-11-index-cut-short.md) | an index page that is cut short drops files | wrong answer | `system/test_absence.py` | fixed |
+| [clients-13](bug-clients-13-zarr-store-away-at-submit.md) | a Zarr store that is away for a moment at `submit` gets fill values for its chunks | wrong answer | `system/test_absence.py` | fixed |
+| [clients-15](bug-clients-15-index-of-seeds-dropped.md) | a DataFrame's index of release times is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [clients-16](bug-clients-16-zarr-exports-numbers-unread.md) | going on from a Zarr export does not see its job's clock or members | wrong answer | `system/test_going_on.py` | fixed |
+| [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
 | [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
@@ -136,6 +149,14 @@ Worst class first. Each entry names its test in full.
 | [files-20](bug-files-20-scalar-with-members-wind-without.md) | a wind without members takes the first member of a scalar | wrong answer | `system/test_files_meaning.py` | fixed |
 | [files-21](bug-files-21-grib-names-by-table.md) | one table's name for a GRIB parameter is given to another's | wrong answer | `system/test_files_meaning.py` | fixed |
 | [files-22](bug-files-22-forecast-period-not-found.md) | a forecast's period is not found in a Zarr store that cannot be listed | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-31](bug-files-31-first-file-of-two-or-out-of-order.md) | a run begins late if the first of two files is lost, or braces are out of order | wrong answer | `system/test_absence.py` | fixed |
+| [files-33](bug-files-33-level-with-a-decimal-point.md) | a lost level is passed over if the names of levels have a decimal point | wrong answer | `system/test_absence.py` | fixed |
+| [files-40](bug-files-40-labelled-members-paired-by-place.md) | members that strings label are paired by their place | wrong answer | `system/test_files_misread.py` | fixed |
+| [files-41](bug-files-41-anothers-time.md) | a variable takes another variable's time | wrong answer | `system/test_files_misread.py` | fixed |
+| [files-42](bug-files-42-missing-hour-in-braces.md) | a whole hour of the day is missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
+| [files-43](bug-files-43-one-level-left-in-braces.md) | all levels but one are missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
+| [files-44](bug-files-44-first-file-behind-another-variable.md) | a run begins late if another variable's file is named before the missing first one | wrong answer | `system/test_absence.py` | fixed |
+| [files-45](bug-files-45-braces-that-may-be-a-choice.md) | a loss in braces that looks like a choice | wrong answer | `system/test_absence.py` | open |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
@@ -144,6 +165,9 @@ Worst class first. Each entry names its test in full.
 | [guest-22](bug-guest-22-a-private-seed-of-a-final-type.md) | a private `seed` or `record` of a `final` physics is never called | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-23](bug-guest-23-complex-division.md) | complex numbers are divided by each node's own library | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-31](bug-guest-31-a-seed-in-a-private-base.md) | a `final` physics' `seed` in a private base is never called | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-33](bug-guest-33-a-seed-that-step-calls.md) | a `final` physics' mistaken `seed` is passed over if `step` calls any `seed` | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-35](bug-guest-35-a-seed-that-no-plain-call-suits.md) | a `final` physics' `seed` is passed over if it is marked `&&`, or is a mistaken template | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-36](bug-guest-36-a-template-that-no-call-suits.md) | a `final` physics' `seed` is passed over if it is a template that deduces from a foreign type | wrong answer | `system/test_compiling.py` | open |
 | [ocean-01](bug-ocean-01-steps-cut-a-corner-of-land.md) | steps on a C-grid cut across a corner of land | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-02](bug-ocean-02-stranded-at-fold-and-pole.md) | particles on a coast are stranded at a fold and near a pole | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-03](bug-ocean-03-rounded-into-the-sea-floor.md) | particles are rounded into the sea floor | wrong answer | `system/test_ocean_coasts.py` | fixed |
@@ -169,6 +193,12 @@ Worst class first. Each entry names its test in full.
 | [ocean-27](bug-ocean-27-tripolar-grid-on-its-side.md) | a tripolar grid on its side is traced with x and y exchanged | wrong answer | `system/test_ocean_seams.py` | fixed |
 | [ocean-29](bug-ocean-29-gap-at-high-latitudes.md) | at high latitudes, a gap in a C-grid's longitudes is still one cell | wrong answer | `system/test_ocean_files.py` | fixed |
 | [ocean-30](bug-ocean-30-two-gaps-hide-each-other.md) | two gaps in an axis hide each other | wrong answer | `system/test_files_refused.py` | fixed |
+| [ocean-31](bug-ocean-31-rough-repeats-open-a-seam.md) | rough repeats leave a seam and a fold open | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-32](bug-ocean-32-blank-halo-along-y.md) | a seam along y with a blank halo stays open | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-33](bug-ocean-33-blanks-open-the-rest-of-a-fold.md) | blank points at an open fold leave the rest of it open | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-34](bug-ocean-34-gap-on-a-rough-parallel.md) | a gap is a cell if its latitudes differ in the last bit | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-35](bug-ocean-35-lone-column-hides-a-gap.md) | a lone column hides a gap in an axis | wrong answer | `system/test_files_refused.py` | fixed |
+| [ocean-36](bug-ocean-36-unrotated-taken-for-rotated.md) | an "unrotated" axis is taken for a rotated one | wrong answer | `system/test_ocean_files.py` | fixed |
 | [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
 | [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -200,6 +230,16 @@ Worst class first. Each entry names its test in full.
 | [python-46](bug-python-46-ice-and-other-spellings.md) | the drift of ice is still taken for a current in `meters per second` | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-47](bug-python-47-containers-of-the-users-own.md) | a named tuple's `count`, and a container's own `in`, differ from Python's | wrong answer | `system/test_python_language.py` | fixed |
 | [python-48](bug-python-48-labels-of-a-table-and-an-array.md) | seeds in a table get each other's values from an xarray array | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-50](bug-python-50-formats-fill-in-a-dataset.md) | the fill value of Zarr 3 or HDF5 is wind in a Dataset | wrong answer | `system/test_datasets.py` | fixed |
+| [python-51](bug-python-51-joined-files-packed-differently.md) | missing values are wind in a Dataset of files that are each packed in their own way | wrong answer | `system/test_datasets.py` | fixed |
+| [python-52](bug-python-52-capitals-with-a-physics-file.md) | a column `Mass` is still dropped if the physics is named by its file | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-53](bug-python-53-chosen-container-loses-its-methods.md) | a container's own `in`, `+` and truth are lost once it is chosen per particle | wrong answer | `system/test_python_language.py` | fixed |
+| [python-54](bug-python-54-units-of-time-after-where.md) | a physics reads dates and durations in other units after `where` | wrong answer | `system/test_datasets.py` | fixed |
+| [python-55](bug-python-55-labels-of-other-names.md) | seeds get each other's values if their labels have different names | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-56](bug-python-56-ice-beside-other-speeds.md) | ice is traced beside a current in km/h, or with no units | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-57](bug-python-57-whole-objects-rounded.md) | a whole starting value is rounded if it is an object, or has over 64 bits | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-58](bug-python-58-change-stays-in-a-mapping.md) | a change stays in a parameter that is a mapping but no dict | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-59](bug-python-59-marks-of-another-packing-unseen.md) | some missing values of joined files that are packed differently cannot be seen | wrong answer | `system/test_datasets.py` | open |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
@@ -226,6 +266,9 @@ Worst class first. Each entry names its test in full.
 | [science-33](bug-science-33-export-saved-again-is-misread.md) | going on from an export that was saved again misreads it | wrong answer | `system/test_going_on.py` | fixed |
 | [science-34](bug-science-34-seed-file-rounds-whole-numbers.md) | a seed file's whole numbers above 2^53 are rounded | wrong answer | `system/test_going_on.py` | fixed |
 | [science-35](bug-science-35-grid-by-a-recorded-z.md) | a grid by a recorded `z` has the units of the field's levels | wrong answer | `system/test_export_safety.py` | fixed |
+| [science-37](bug-science-37-other-padding-is-misread.md) | going on misreads other padding and units of time | wrong answer | `system/test_going_on.py` | fixed |
+| [science-38](bug-science-38-reshaped-variable-starts-again.md) | a variable of another shape starts again | wrong answer | `system/test_going_on.py` | fixed |
+| [science-39](bug-science-39-whole-numbers-beyond-64-bits.md) | a seed file's whole numbers beyond 64 bits are rounded | wrong answer | `system/test_going_on.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
 | [guest-05](bug-guest-05-what-a-reader-may-send.md) | a reader can grow a node by gigabytes, and forge its log | security | `unit/platform/network_test.cpp` | fixed |
@@ -236,11 +279,14 @@ Worst class first. Each entry names its test in full.
 | [guest-21](bug-guest-21-any-user-can-hold-a-lock.md) | any local user can hold a cluster's locks | security | `system/test_folders.py` | fixed |
 | [guest-24](bug-guest-24-code-beside-a-copied-program.md) | a program in `/tmp` runs what a stranger has put beside it | security | `system/test_installation.py` | fixed |
 | [guest-25](bug-guest-25-a-strangers-lock.md) | a user who once opened a folder can still hold its lock | security | `system/test_folders.py` | fixed |
+| [guest-37](bug-guest-37-a-strangers-libraries.md) | the bundle's program, copied alone to `/tmp/x`, loads a stranger's `/tmp/lib` | security | `system/test_installation.py` | open |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
 | [core-05](bug-core-05-grid-with-many-shards.md) | a job with a grid deadlocks at 1,024 shards a node | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-13](bug-core-13-a-recount-seeds-a-whole-shard.md) | a recount's slow `seed` keeps other jobs waiting | hang or crash | `sim/stories/headway_test.cpp` | fixed |
+| [core-20](bug-core-20-stalls-keep-a-repair-at-its-start.md) | disks that stall in turn keep a repair at 0% for ever | hang or crash | `unit/control/deeds_test.cpp` | fixed |
+| [core-30](bug-core-30-a-node-that-keeps-restarting-spoils-recounts.md) | one node that keeps restarting stops a job with a grid | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
@@ -254,6 +300,10 @@ Worst class first. Each entry names its test in full.
 | [durable-31](bug-durable-31-greatest-log-at-the-end-of-a-row.md) | five members do not come back if the greatest log is linked to only one other | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-32](bug-durable-32-surveys-of-long-logs.md) | five members with long logs never finish comparing them | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-38](bug-durable-38-names-that-are-slow-to-look-up.md) | retired nodes whose names are slow to look up stop the cluster at its next fault | hang or crash | `unit/platform/resolve_test.cpp` | fixed |
+| [durable-42](bug-durable-42-a-frozen-disk-stops-a-repair.md) | one frozen disk stops the repair of a done job | hang or crash | `unit/control/deeds_test.cpp` | fixed |
+| [durable-43](bug-durable-43-a-new-coordinator-drops-a-repair.md) | each change of coordinator throws away a done job's repair | hang or crash | `unit/control/deeds_test.cpp` | fixed |
+| [durable-45](bug-durable-45-a-node-that-dies-as-it-checks.md) | a node that keeps dying as it checks its disk holds up all repairs | hang or crash | `unit/control/deeds_test.cpp` | fixed |
+| [durable-46](bug-durable-46-sums-counted-from-a-false-checkpoint.md) | a done job's lost sums are counted again from another run's checkpoints, for ever | hang or crash | `system/test_deeds.py` | fixed |
 | [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
@@ -277,6 +327,9 @@ Worst class first. Each entry names its test in full.
 | [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
 | [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
 | [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
+| [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
+| [clients-12](bug-clients-12-restoring-behind-a-server.md) | restoring a file behind a web server fails the job that waits for it | other promise | `system/test_stores.py` | fixed |
+| [clients-14](bug-clients-14-series-taken-for-coefficients.md) | a series in time is taken for the coefficients of hybrid levels | other promise | `system/test_datasets.py` | fixed |
 | [core-06](bug-core-06-recount-memory.md) | a recount ignores `--particle-memory` | other promise | `sim/stories/headway_test.cpp` | fixed |
 | [core-07](bug-core-07-many-legs.md) | nothing bounds the number of legs | other promise | `unit/job/job_file_test.cpp` | fixed |
 | [core-08](bug-core-08-sum-shard-memory.md) | sum shards take several times their stated memory | other promise | `system/test_memory.py` | fixed |
@@ -285,6 +338,8 @@ Worst class first. Each entry names its test in full.
 | [core-11](bug-core-11-hung-mesh-gives-no-reason.md) | a filesystem that hangs under a mesh gives no reason | other promise | `system/test_ocean_bits.py` | fixed |
 | [core-12](bug-core-12-long-pause.md) | a long pause releases particles again and again | other promise | `sim/stories/headway_test.cpp` | fixed |
 | [core-14](bug-core-14-locations-outgrow-a-frame.md) | a job with a million scattered copies cannot be located | other promise | `unit/control/catalog_test.cpp` | fixed |
+| [core-32](bug-core-32-slow-client-link.md) | a large request or answer never gets through a slow link | other promise | `sim/stories/reading_test.cpp` | fixed |
+| [core-33](bug-core-33-memory-for-every-shard.md) | the coordinator keeps 290 bytes for each shard of every job | other promise | `system/test_memory.py` | fixed |
 | [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
 | [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |
@@ -293,6 +348,8 @@ Worst class first. Each entry names its test in full.
 | [durable-36](bug-durable-36-slurm-and-a-job-that-is-gone.md) | Slurm's script cannot trace a job file again once its job is gone | other promise | `system/test_slurm.py` | fixed |
 | [durable-37](bug-durable-37-a-paused-job-holds-back-third-copies.md) | one paused job keeps every done job from its third copy | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-39](bug-durable-39-a-link-that-leads-nowhere.md) | one dangling link in a data folder takes the node out | other promise | `unit/platform/disk_test.cpp` | fixed |
+| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | open |
+| [durable-44](bug-durable-44-a-name-cut-in-a-character.md) | a job's long name is cut within a character | other promise | `system/test_job_life.py` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |
@@ -303,13 +360,16 @@ Worst class first. Each entry names its test in full.
 | [files-25](bug-files-25-wrong-clock-blamed-on-keys.md) | a wrong clock is blamed on the AWS keys | other promise | `system/test_absence.py` | fixed |
 | [files-26](bug-files-26-newer-hdf5-called-damaged.md) | a sound file in a newer format of HDF5 is called damaged | other promise | `system/test_files_meaning.py` | fixed |
 | [files-27](bug-files-27-sound-braces-refused.md) | braces that name other spellings or other variables are refused | other promise | `system/test_absence.py` | fixed |
+| [files-30](bug-files-30-note-in-ranges-taken-for-a-change.md) | a note in ranges, or a redirect at the look-up, fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
+| [files-32](bug-files-32-anothers-pair-refuses-a-name.md) | sound braces are refused for a variable that is absent, if a later day is too | other promise | `system/test_absence.py` | fixed |
 | [guest-07](bug-guest-07-exists-and-perror.md) | `std::filesystem::exists` and `perror` fail a job | other promise | `unit/physics/guest_test.cpp` | fixed |
 | [guest-14](bug-guest-14-a-node-without-seccomp.md) | a node without seccomp fails the job | other promise | `system/test_workers.py` | fixed |
 | [guest-18](bug-guest-18-a-mode-left-on.md) | a float mode left on after a fill value fails another particle | other promise | `unit/physics/guest_test.cpp` | fixed |
 | [guest-20](bug-guest-20-a-trial-that-meets-a-fill-value.md) | a first step that meets a fill value is not forgiven | other promise | `system/test_workers.py` | fixed |
 | [guest-28](bug-guest-28-a-library-being-replaced.md) | a sound file is called damaged while a library is being replaced | other promise | `system/test_installation.py` | fixed |
-| [guest-29](bug-guest-29-a-helper-named-seed.md) | a `final` physics with a helper named `seed` or `record` is refused | other promise | `system/test_compiling.py` | fixed |
+| [guest-29](bug-guest-29-a-helper-named-seed.md) | a `final` physics with a helper named `seed` or `record` is refused | other promise | `system/test_compiling.py` | open |
 | [guest-30](bug-guest-30-many-columns-of-seeds.md) | seeds with over 32 columns are refused | other promise | `system/test_trace_arguments.py` | fixed |
+| [guest-34](bug-guest-34-a-generator-as-a-base.md) | a `final` physics with a generator as its private base is refused | other promise | `system/test_compiling.py` | fixed |
 | [ocean-14](bug-ocean-14-zarr-mesh-away.md) | a Zarr mesh that is out of reach fails its job | other promise | `system/test_ocean_bits.py` | fixed |
 | [ocean-17](bug-ocean-17-sound-jobs-refused.md) | three sound jobs on meshes are refused | other promise | `system/test_ocean_files.py` | fixed |
 | [ocean-25](bug-ocean-25-seam-along-y-refused.md) | a seam along y that lacks its last cells is refused | other promise | `system/test_ocean_seams.py` | fixed |
@@ -330,3 +390,4 @@ Worst class first. Each entry names its test in full.
 | [science-31](bug-science-31-half-the-rows-can-go-on.md) | only half of the promised 67 million trajectories can go on | other promise | `unit/control/jobs_test.cpp` | fixed |
 | [science-32](bug-science-32-first-particles-of-each-member-refused.md) | the first particles of each member cannot go on | other promise | `system/test_going_on.py` | fixed |
 | [science-36](bug-science-36-metres-above-ground-refused.md) | a boundary layer in "m AGL" is refused | other promise | `system/test_well_mixed.py` | fixed |
+| [science-40](bug-science-40-more-ways-to-say-metres.md) | metres in "m (AGL)" and the like are refused | other promise | `system/test_well_mixed.py` | fixed |
