@@ -75,6 +75,8 @@ One file for each key decision: the problem, the options and their numbers, what
 - [A judge that shares nothing with the engine](the-differential-test.md)
 - [The promise check](the-promise-check.md)
 - [The promise checks of 0.5.0](promise-checks-of-0.5.0.md)
+- [The promise checks of 0.6.0](promise-checks-of-0.6.0.md)
+- [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
 

@@ -1,0 +1,35 @@
+# Leads, and what became of them
+
+The reviews of 0.4.0 left suspicions that had no script. Later testers left more. Bugs are in [the index](README.md#the-bugs-of-040-and-those-found-while-mending-them).
+
+## Settled
+
+| Lead | Outcome |
+|---|---|
+| The reviews' sections "Suspected" | Mostly mended in 0.5.0. The rest became files-17, 21, 23 to 26, guest-24 to 26, science-31, durable-53 and 54. |
+| Stored legs of a job that is queued, or an older version's, are not repaired | Mended with promises-06. |
+| A mesh of very long cells gives three digests | Mended with ocean-04. 240 more random meshes gave the same output plain and fast. They were not run on a cluster. |
+| `test_meshes` failed once | [A second possible cause](tests-that-raced.md) was found in the test, and mended. Which it was is not known. |
+| The test of a store that answers 503 failed once | Not in 360 runs under load. A stall of etcd gives that failure, and the test now allows for it. |
+| A hung coordinator is borne for twenty minutes | scale-03, once the crowd has gone. While it lasts, a hung coordinator looks like a starved one. |
+| `flock` on a shared filesystem | durable-55, shown with FUSE. No real NFS was tried. |
+| The parents of new folders are not synced | They are, by `strace`. |
+| A kill while etcd is defragmented | Five kills of all three members lost nothing. Power loss was not tried. |
+| A file is rewritten within a second, at one size | That is a change which keeps the pin, as [reading.md](../docs/reading.md) says. |
+| A `region` is checked at 101 by 101 places only | ocean-19 draws again. 3,000 seeds on a mesh full of holes were all in cells. |
+| A node that cannot load HDF5 or ecCodes fails the job | It is passed over: 8 of 8 jobs were done. |
+| Under systemd, a worker that is killed for memory stops its node | By systemd's manual it would, so the unit now has `OOMPolicy=continue`. It was not run. |
+
+## Not settled
+
+- A particle was once seen stranded at eORCA1's fold. 40,000 particles there did not repeat it, and the case is lost.
+- On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. That was not run again, nor were the slow jobs on 102 machines, which cannot be.
+- With one member of etcd on an old disk, and a job's holders all away, `read` may take a done job for unfinished.
+- With 30 million rows of seeds, a member of etcd needed 88 s to vote, and it is stopped after 90.
+- A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed.
+- Under links that keep being reset, jobs with grids crawl through recounts.
+- While jobs come back from their deeds, `status` lists only some.
+- `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
+- Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.
+- Some seeds of the simulator give another trace in another process, probably since their jobs name a temporary folder.
+- Two first runs of Slurm's script on one STATE, and a volume that is mounted over a running node's folder, were not tried.
