@@ -149,7 +149,8 @@ void Homes::forget(NodeId node) {
     if (shards_[index].homes.empty() && shards_[index].chosen != node) continue;
     Shard& shard = shards_.edit(index);
     std::erase(shard.homes, node);
-    if (shard.chosen == node) shard = {.homes = shard.homes};
+    if (shard.chosen == node)
+      shard = {.homes = shard.homes, .lost_by = node, .shunned = shard.lost_by == node ? node : no_node};
   }
 }
 
@@ -341,7 +342,8 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     if (!order) continue;
     Shard& shard = shards_.edit(index);
     if (homeless) bear_slowness_longer(shard, census);
-    const NodeId last = homeless ? shard.chosen : shard.homes.front();
+    NodeId last = homeless ? shard.chosen : shard.homes.front();
+    if (last == no_node) last = shard.shunned;  // a node that keeps dying is always the least loaded
     shard.chosen = last == no_node && first_leg == 0 ? chooser->choose_first(index)
                                                      : chooser->choose(index, order->holders, last);
     shard.chosen_leg = homeless ? first_leg : legs;  // the old home is to leave, however far it has got

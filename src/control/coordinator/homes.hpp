@@ -43,6 +43,8 @@ class Homes {
   struct Shard {
     std::vector<NodeId> homes;  // by their own account
     NodeId chosen = no_node;    // the last to be ordered, or to be preferred to another
+    // The last home that lost it by starting anew, and the same if that was twice running.
+    NodeId lost_by = no_node, shunned = no_node;
     std::uint32_t chosen_leg = 0;
     bool ordered = false;  // and not yet seen at work
     Duration chosen_at{};

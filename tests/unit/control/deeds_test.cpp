@@ -463,6 +463,27 @@ TEST(Repair, NorDoesItStayTheCoordinator) {
   EXPECT_NE(cluster.nodes[(restless + 1) % 4].tracer->view->coordinator, restless);
 }
 
+TEST(Repair, ACoordinatorThatKeepsDyingAsItChecksItsDiskHoldsNoneUp) {
+  for (std::uint64_t seed = 1; seed <= 8; ++seed) {
+    Cluster cluster(4, seed);
+    finish(cluster, 1);
+    cluster.world.run_for(20s);
+    const std::string address = cluster.view().members[cluster.view().coordinator].address;
+    const std::size_t restless = std::stoul(address.substr(address.find(':') + 1)) - 1;
+    for (int restart = 0; restart < 30; ++restart) {
+      cluster.nodes[restless].machine->kill();
+      if (restart == 0) {
+        for (Cluster::Node& node : cluster.nodes) remove_files(node, ".chunks");
+      }
+      cluster.start(restless);
+      set_latency(cluster, restless, 10s);
+      cluster.world.run_for(4s);
+    }
+    cluster.nodes[restless].machine->kill();
+    EXPECT_GE(cluster.least_copies(1, shards, legs), 2) << seed;
+  }
+}
+
 // The simulated network stops the test at a frame that a real one would refuse.
 TEST(History, NoNumberOfJobsNorLengthOfTextsKeepsAClusterFromStarting) {
   constexpr JobId jobs = 2500;
