@@ -288,6 +288,7 @@ Worst class first. Each entry names its test in full.
 | [core-05](bug-core-05-grid-with-many-shards.md) | a job with a grid deadlocks at 1,024 shards a node | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-13](bug-core-13-a-recount-seeds-a-whole-shard.md) | a recount's slow `seed` keeps other jobs waiting | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-20](bug-core-20-stalls-keep-a-repair-at-its-start.md) | disks that stall in turn keep a repair at 0% for ever | hang or crash | `unit/control/deeds_test.cpp` | fixed |
+| [core-22](bug-core-22-a-shard-goes-back-to-a-dying-node.md) | a shard is given again and again to a node that keeps dying | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [core-30](bug-core-30-a-node-that-keeps-restarting-spoils-recounts.md) | one node that keeps restarting stops a job with a grid | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |

@@ -28,6 +28,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - With 30 million rows of seeds, a member of etcd needed 88 s to vote, and it is stopped after 90.
 - A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed.
 - Under links that keep being reset, jobs with grids crawl through recounts.
+- By reading, two nodes that keep dying could pass a shard between them, and a coordinator that never lives for 3 s may never begin a repair.
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.
