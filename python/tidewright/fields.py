@@ -158,10 +158,15 @@ def _matches(name: str) -> list[str]:
     return sorted(glob.glob(pattern))
 
 
+def _meaning_of(variable: xr.DataArray | xr.Variable) -> str:
+    """As the program reads it. Fortran pads its texts."""
+    return str(variable.attrs.get("standard_name", "")).partition("\0")[0].strip()
+
+
 def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
     return {
         str(name): _Variable(
-            str(variable.attrs.get("standard_name", "")),
+            _meaning_of(variable),
             _may_be_speed(variable, dataset),
             _may_be_vertical(variable),
         )
@@ -253,16 +258,14 @@ def _write(
         for name, variable in dataset.data_vars.items()
         if variable.ndim >= max(4, dataset[wind[0]].ndim)
         and name not in used
-        and variable.attrs.get("standard_name") != "air_pressure"  # it shows that the levels' labels are nominal
-        and not any(
-            word in _TEMPERATURES or _is_surface_pressure(word) for word in (name, variable.attrs.get("standard_name"))
-        )
+        and _meaning_of(variable) != "air_pressure"  # it shows that the levels' labels are nominal
+        and not any(word in _TEMPERATURES or _is_surface_pressure(word) for word in (name, _meaning_of(variable)))
     ]
     copy = dataset.drop_vars(unused).copy()
     copy.encoding, copy.attrs = {}, _writable(copy.attrs)
     counted = {}
     for key, variable in copy.variables.items():
-        words = (key, variable.attrs.get("standard_name"))
+        words = (key, _meaning_of(variable))
         is_sampled = key in copy.data_vars and (key in sampled or any(map(_is_surface_pressure, words)))
         own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))
         origins = origins_of(str(key), dataset, own_first) if is_sampled else []

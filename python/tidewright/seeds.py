@@ -28,11 +28,12 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     taken = {name if name in keywords else ALIASES.get(name.lower()) for name, _ in named} | {None}
     named += [(n, each) for n, each in _labels(seeds) if (n if n in keywords else ALIASES.get(n.lower())) not in taken]
     lacking = [keyword for keyword in keywords if keyword not in dict(named)]
+    # An index of another name may be a mere label, so only its capitals make it a near miss.
+    named += [(name, each) for name, each in _labels(seeds) if name not in dict(named) and _alike(name, lacking)]
     for name, values in named:
         ours = name if name in keywords else ALIASES.get(name.lower())
         if not ours:
-            alike = [keyword for keyword in lacking if len(name) > 1 and keyword.lower() == name.lower()]
-            if near := alike or difflib.get_close_matches(name, keywords, 1, cutoff=0.8):
+            if near := _alike(name, lacking) or difflib.get_close_matches(name, keywords, 1, cutoff=0.8):
                 raise BadInput(f"seeds: the physics has no `{name}`; did you mean `{near[0]}`? If not, drop the column")
             continue
         if ours in given:
@@ -49,6 +50,11 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     if 0 in shape:
         raise BadInput("seeds: there are none")
     return {name: np.broadcast_to(values.ravel(), int(np.prod(shape))) for name, values in columns.items()}
+
+
+def _alike(name: str, keywords: Collection[str]) -> list[str]:
+    """Those that differ from it only in capitals. Single letters may well mean different things."""
+    return [keyword for keyword in keywords if len(name) > 1 and keyword.lower() == name.lower()]
 
 
 def other_numbers(seeds: Any) -> list[str]:

@@ -164,6 +164,7 @@ def test_other_spellings_and_other_variables_are_not_taken_for_members(choices, 
         ("{w,v,u}/{gone,1,2,3}.nc", "2h", False),
         ("{omega,u,v,w}_{0,1,2}.nc", "2h", True),
         ("{w,v,u}_{0,1,2}.nc", "2h", True),
+        pytest.param("{feb,gone,mar,apr}.nc", "2h", False, marks=pytest.mark.xfail(strict=True, reason="files-45")),
     ],
 )
 def test_a_run_that_begins_with_the_data_needs_the_first_file(choices, pattern, runtime, is_sound):
@@ -201,7 +202,7 @@ def test_so_must_the_others_if_one_level_is_left(tmp_path):
 
 
 @pytest.mark.parametrize(
-    ("there", "gone"), [("00z", "12z"), pytest.param("midnight", "noon", marks=pytest.mark.xfail(strict=True, reason="files-46"))]
+    ("there", "gone"), [("00z", "12z"), pytest.param("midnight", "noon", marks=pytest.mark.xfail(strict=True, reason="files-45"))]
 )
 def test_an_hour_of_the_day_that_braces_name_must_be_there(tmp_path, there, gone):
     values = exact_winds()
@@ -451,3 +452,97 @@ def test_a_note_that_is_served_in_ranges_is_neither_a_change_nor_the_object(wind
     with stores.unreliable(winds[0]) as server:
         server.intercept = intercept
         assert winds[2] in run(winds[1], f"{server.url}/days/{{0,1,2,3}}/w.nc").stderr
+
+
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-24")
+
+
+def with_coefficient(folder, name, consolidated=False):
+    """A job, and w.zarr, whose levels only that array shows to be hybrid."""
+    data = as_dataset(values := exact_winds())
+    write_zarr(folder / "w.zarr", data.assign({name: ("level", np.linspace(0, 1, data.level.size))}), 2, consolidated)
+    return write_job(folder, values)
+
+
+@pytest.mark.parametrize(
+    ("name", "index"),
+    [
+        *((name, (404, b"")) for name in ("bp", "a_half", "b_half", "ap_half", "c3h", "c4h", "znu")),
+        ("hybm", (200, EXCUSE)),
+        ("hybm", (500, b"")),
+        pytest.param("my_hybm", (404, b""), marks=UNSEEN),
+    ],
+)
+def test_coefficients_are_asked_for_by_name_if_a_store_has_no_index(tmp_path, name, index):
+    job = with_coefficient(tmp_path, name)
+    with stores.unreliable(tmp_path) as server:
+        server.intercept = lambda request: request.path.endswith("/") and request.reply(*index)
+        assert f'"{name}" looks like' in run(job, f"{server.url}/w.zarr", expect=None).stderr
+
+
+@UNSEEN
+def test_stale_metadata_on_a_web_server_hides_no_coefficients(tmp_path):
+    job = with_coefficient(tmp_path, "hybm")
+    shutil.copy(write_zarr(tmp_path / "old.zarr", as_dataset(exact_winds()), 2) / ".zmetadata", tmp_path / "w.zarr")
+    with stores.unreliable(tmp_path) as server:
+        server.intercept = index_page
+        assert "hybm" in run(job, f"{server.url}/w.zarr", expect=None).stderr
+
+
+def test_a_consolidated_store_may_hold_a_broken_array_that_nothing_needs(winds, tmp_path):
+    store = write_zarr(tmp_path / "w.zarr", as_dataset(exact_winds()), 2)
+    (store / "t").mkdir()
+    (store / "t/.zarray").touch()
+    assert winds[2] in run(winds[1], str(store)).stderr
+    (store / "loop").symlink_to("loop")
+    assert winds[2] in run(winds[1], str(store)).stderr
+    (store / "t").rename(store / "hybm")
+    assert "hybm" in run(winds[1], str(store), expect=2).stderr
+
+
+@pytest.mark.parametrize("headers", [{}, {"Content_Type": "application/octet-stream"}])
+@pytest.mark.parametrize("when", range(3))
+def test_nor_is_one_excuse_pinned_that_has_no_telling_type(winds, headers, when):
+    folder, job, digest = winds
+    chunk, turns = f"/{max((folder / 'all.zarr/u').rglob('[0-9]*')).relative_to(folder)}", iter(range(when + 1))
+
+    def intercept(request):
+        return request.path == chunk and next(turns, None) == when and request.reply(200, b'{"error": "busy"}', **headers)
+
+    with stores.unreliable(folder) as server:
+        server.intercept = intercept
+        assert digest in run(job, f"{server.url}/all.zarr").stderr
+
+
+DAYS = "".join(f'<a href="{day}/">{day}/</a>\n' for day in (0, 2, 3, 1))
+
+
+@pytest.mark.parametrize(("start", "times"), [("<html><pre>", 1), ("<html>", 1), pytest.param("<html><pre>", 1000, marks=UNSEEN)])
+def test_an_index_that_is_cut_short_may_come_with_a_length(winds, start, times):
+    page, left = f"{start}{DAYS}</pre></html>".encode(), iter(range(times))
+
+    def intercept(request):
+        if request.path != "/days/":
+            return index_page(request)
+        return request.reply(200, page if next(left, None) is None else page[: page.index(b'<a href="1')])
+
+    with stores.unreliable(winds[0]) as server:
+        server.intercept = intercept
+        done = run(winds[1], f"{server.url}/days/*/*.nc", expect=None)
+    assert winds[2] in done.stderr or (times > 1 and "incomplete" in done.stderr)
+
+
+@pytest.mark.parametrize(("page", "is_chunked"), [("<ul>{}", True), ("<body><pre>{}</body>", False), ("<pre>{}</pre>{} us", False)])
+def test_a_whole_index_may_be_sloppy_or_vary_in_size(winds, page, is_chunked):
+    turns = iter(range(1000))
+
+    def intercept(request):
+        if request.path != "/days/":
+            return index_page(request)
+        text, request.close_connection = page.format(DAYS, 10 ** next(turns)), True
+        rest = f"Transfer-Encoding: chunked\r\n\r\n{len(text):x}\r\n{text}\r\n0\r\n\r\n" if is_chunked else f"\r\n{text}"
+        return request.wfile.write(f"HTTP/1.1 200 OK\r\nConnection: close\r\n{rest}".encode())
+
+    with stores.unreliable(winds[0]) as server:
+        server.intercept = intercept
+        assert winds[2] in run(winds[1], f"{server.url}/days/*/*.nc").stderr

@@ -134,9 +134,10 @@ def test_the_librarys_mark_is_missing_in_a_file_that_was_saved_again(tmp_path, k
         assert statuses(form) == [MISSING_DATA, REACHED_END]
 
 
-def test_a_pressure_for_each_point_shows_that_a_datasets_levels_are_nominal():
+@pytest.mark.parametrize("meaning", ["air_pressure", "air_pressure "])
+def test_a_pressure_for_each_point_shows_that_a_datasets_levels_are_nominal(meaning):
     field = globe(pres=(7e4, "Pa"))
-    field.pres.attrs["standard_name"] = "air_pressure"
+    field.pres.attrs["standard_name"] = meaning
     with pytest.raises(tw.BadInput, match="a pressure for each point"):
         tw.trace(tw.rk4, field, lon=0, lat=0, z=500, runtime="1h", step="1h", **QUIET)
 
@@ -161,6 +162,21 @@ def test_a_series_as_long_as_the_levels_is_not_their_coefficients():
         ("w, integrated from the bottom up", 1),
         ("upward or downward velocity", None),
         ("upward velocity, positive down", None),
+        ("vertical velocity in the Benguela upwelling system", 1),
+        ("vertical velocity, upwelling test case", 1),
+        ("vertical velocity of the Benguela upwelling", None),
+        ("w, positive into the ocean, upwelling run", None),
+        ("upward velocity; negative values indicate downwelling", -1),
+        ("Vertical velocity (upward, negative for sinking)", -1),
+        ("upward velocity in the downwelling experiment", -1),
+        ("upward velocity under coastal downwelling", -1),
+        ('vertical velocity (positive "up")', -1),
+        ("vertical velocity (up)", -1),
+        ("vertical velocity (>0 up)", -1),
+        ("vertical velocity (m/s up)", None),
+        ("vertical velocity, positive towards the surface", None),
+        ("vertical velocity, positive along z", 1),
+        ("Eulerian + bolus vertical velocity after spin-up, up to 1 km", 1),
     ],
 )
 def test_a_description_says_which_way_a_vertical_wind_points(words, sign):
@@ -239,3 +255,31 @@ def test_an_invalid_value_of_another_packing_that_the_first_could_hold_is_not_wi
     joined = xr.concat([xr.load_dataset(tmp_path / f"{day}.nc") for day in range(2)], "time")
     with contextlib.suppress(tw.BadInput):
         assert statuses(joined) == [MISSING_DATA, MISSING_DATA]
+
+
+def test_a_vertical_wind_is_found_by_a_standard_name_that_is_padded():
+    field = box().rename(w="rise")
+    field.rise.attrs["standard_name"] = "upward_air_velocity "
+    assert tw.trace(tw.rk4, field, **DAY).z[0, -1] == pytest.approx(50 + 86.4)
+
+
+FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-25: xarray keeps no sign of it")
+
+
+@FORGOTTEN
+def test_a_mark_that_arithmetic_has_changed_is_not_wind(tmp_path):
+    opened = xr.load_dataset(with_a_hole(tmp_path / "a.nc", "i2", -100, -32767, scale_factor=0.01))
+    with contextlib.suppress(tw.BadInput):
+        assert statuses(opened.assign(u=(opened.u * 0.9).assign_attrs(units="m/s"))) == [MISSING_DATA, REACHED_END]
+
+
+@FORGOTTEN
+def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path):
+    @tw.physics(seen=0.0)
+    def look(p, field, dt):
+        p.seen = field.salt(p)
+
+    box(salt=(-9999.0, "1")).to_zarr(path := tmp_path / "a.zarr", consolidated=False, zarr_format=3, encoding={"salt": {"fill_value": -9999.0}})
+    opened = xr.load_dataset(path, engine="zarr", consolidated=False)
+    with contextlib.suppress(tw.BadInput):
+        assert not tw.trace(look, opened.where(opened.x >= 0), **DAY).seen[0, -1] < 0

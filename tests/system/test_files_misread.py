@@ -371,3 +371,33 @@ def test_a_variable_keeps_its_own_time_beside_anothers(tmp_path, name, dimension
             if step:
                 add(file, "step", [], step, units="hours")
     assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-26")
+@pytest.mark.parametrize("labels", [["v cold", "v warm"], ["cold"], ["cold", "cold", "warm"], "sharded"], ids=str)
+def test_members_whose_labels_cannot_be_matched_are_not_paired_by_their_places(tmp_path, labels):
+    winds, is_sharded = exact_winds(), labels == "sharded"
+    labels = ["cold", "warm"] if is_sharded else labels
+    own = ["warm", "cold", "cold"][: max(len(labels), 2)]
+    data = as_dataset(winds, *map(exact_winds, range(2, len(own) + 1)), numbers=own)
+    other = data[["v"]].isel(number=slice(-1, -1 - len(labels), -1)).assign_coords(number=labels)
+    if is_sharded:
+        other.number.encoding |= {"chunks": (1,), "shards": (2,)}
+    for name, part in {"a": data[["u", "w"]], "b": other, "all": data}.items():
+        write_zarr(tmp_path / f"{name}.zarr", part)
+    truth = Reference(write_job(tmp_path, winds, source="zarr", files=["all.zarr"])).digest
+    done = tidewright("reference", write_job(tmp_path, winds, source="zarr", files=["{a,b}.zarr"]), expect=None)
+    assert done.returncode == 2 or truth in done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27")
+def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path):
+    winds = exact_winds()
+    truth = Reference(write_job(tmp_path, winds, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
+    for record, seconds in enumerate(winds.axes["time"]):
+        as_dataset(winds).isel(time=[record]).rename(time="t").to_netcdf(tmp_path / f"{record}.nc")
+        with edit(tmp_path / f"{record}.nc") as file:
+            add(file, "valid_time", [], seconds - 3600, units=file["t"].units)
+            add(file, "rain", [], 0)
+    done = tidewright("reference", write_job(tmp_path, winds, end_h=6), expect=None)
+    assert done.returncode == 2 or truth in done.stderr

@@ -401,3 +401,11 @@ def test_seeds_that_are_kept_are_in_the_air_at_the_times_that_they_then_get(fold
     particles = {"outside": "drop", "release": ["2020-01-01T00:00:00Z", "2020-01-01T06:00:00Z"]}
     first = records(write_job(folder, [(3, 42, 50e3), *seeds, *[(3, 42, 50e3)] * 3], particles=particles)).groupby("trajectory").first()
     assert (first.z <= [model.column("ps", 3, 42, time - model.START) + 0.2 for time in first.time]).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-25: xarray leaves out chunks that are all NaN")
+def test_a_copy_of_an_export_that_has_lost_a_variables_chunk_is_refused(folder):
+    tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
+    xr.load_dataset(folder / "0.nc", decode_times=False).to_zarr(folder / "0.zarr", **ALL_CHUNKS)
+    (folder / "0.zarr/mass/0.0").unlink()
+    assert tidewright("reference", hour_job(folder, 1, "0.zarr", physics=STILL), expect=None).returncode == 2

@@ -1,6 +1,7 @@
 """Physics in Python: the compiler against Python itself, and against the same physics in C++."""
 
 import collections
+import contextlib
 import functools
 import itertools
 import math
@@ -14,6 +15,7 @@ import python_programs
 import tidewright as tw
 import xarray as xr
 from harness import ROOT, Reference, tidewright, write_job
+from python_fields import QUIET, globe
 from tidewright.language.physics import load
 
 GYRE = {"source": "double-gyre", "cells": [64, 32], "interval": 0.25}
@@ -449,3 +451,54 @@ def test_a_container_that_is_chosen_per_particle_does_not_lose_its_own_methods_i
         with pytest.raises(tw.BadInput, match="(?s)line .*own.* cannot be compiled"):
             traced(tw.physics(step, seen=0.0))
     assert traced(tw.physics(element, seen=0.0)).seen[0, -1] == 4.25
+
+
+@pytest.mark.filterwarnings("ignore::PendingDeprecationWarning")
+def test_a_row_of_a_matrix_is_not_taken_for_a_row_of_an_array():
+    table = np.matrix([[1.0, 2, 3], [4, 5, 6]])
+
+    def row(p, field, dt):
+        p.seen = len(table[p.id % 2])
+
+    def element(p, field, dt):
+        p.seen = table[p.id % 2, 1]
+
+    with pytest.raises(tw.BadInput, match="np.matrix"):
+        traced(tw.physics(row, seen=0.0))
+    assert traced(tw.physics(element, seen=0.0)).seen[1, -1] == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-28")
+def test_a_variable_named_height_is_not_passed_over_for_the_method():
+    @tw.physics(seen=0.0)
+    def look(p, field, dt):
+        p.seen = field.height(p)
+
+    field = globe(height=(7.0, "m"), sp=(1e5, "Pa"))
+    field["sp"] = field.sp.isel(level=0, drop=True)
+    with contextlib.suppress(tw.BadInput):
+        assert tw.trace(look, field, lon=0, lat=0, z=500, runtime="1h", step="1h", surface_pressure="sp", **QUIET).seen[0, -1] == 7
+
+
+class Bearing(float):
+    def __add__(self, other):
+        return (float(self) + other) % 360
+
+
+NORTH, MARKS = Bearing(360), (math.nan, -99.0)
+
+
+def turned(p, field, dt):
+    p.seen = NORTH + p.x
+
+
+def marked(p, field, dt):
+    p.seen = MARKS[p.id % 2] in MARKS
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-29")
+@pytest.mark.parametrize("step", [turned, marked])
+def test_a_number_keeps_its_class_and_its_identity(step):
+    physics = tw.physics(step, seen=0.0)
+    with contextlib.suppress(tw.BadInput):
+        assert_same_bits(traced(physics), traced(physics, plain=True))

@@ -456,3 +456,13 @@ def test_a_change_leaves_the_callers_parameter_alone_whatever_its_type(kind):
     rates = kind({"decay": 1.0})
     result = tw.trace(decay, box(), parameters={"rates": rates}, changes={"physics.parameters.rates.decay": 5.0}, **DAY)
     assert (last(result, "seen"), rates["decay"]) == (5, 1)
+
+
+def test_an_index_that_is_a_keyword_but_for_its_capitals_is_not_dropped(tmp_path):
+    table = pd.DataFrame({"x": 5e5, "y": 5e5, "z": 50, "Mass": [3.0, 500]}).set_index("Mass")
+    physics, run = tw.physics(tw.rk4, mass=1.0), {"runtime": "1d", "step": "6h"} | QUIET
+    with pytest.raises(tw.BadInput, match="did you mean `mass`"):
+        tw.trace(physics, box(), table, **run)
+    assert last(tw.trace(physics, box(), table, mass=2.0, **run), "mass") == 2
+    with pytest.raises(tw.BadInput, match="did you mean `mass`"):
+        masses_in_reference(tmp_path, table.assign(x=0.5, y=0.5, z=0.5))

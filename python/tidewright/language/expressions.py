@@ -262,6 +262,9 @@ class Expressions:
                 self.b.fail("used an index that is out of range")
         if isinstance(sequence, Mapping):
             self.refuse("a dict's key must be the same for all particles; use a list or an array")
+        is_pair = isinstance(index, tuple) and len(index) == 2
+        if isinstance(sequence, np.matrix) and sequence.shape[1] > 1 and not is_pair:
+            self.refuse("a row of an np.matrix is a matrix too; write table[i, j], or use np.asarray(table)")
         for each in index if isinstance(index, tuple) and isinstance(sequence, np.ndarray | Row) else [index]:
             if kind_of(each) == Kind.BOOL and isinstance(sequence, np.ndarray):
                 self.refuse("numpy takes a truth for a mask, and not for an index; write int(...)")

@@ -167,49 +167,74 @@ Result<std::vector<std::string>> read_member_labels(const Variable& variable) {
   return {};
 }
 
-// A letter for each word of a description that tells a direction (U, D; u, d if bare) or a sign (+, -), and a
-// dot for whatever keeps two of them apart.
-std::string outline_of(std::string text) {
-  boost::ireplace_all(text += ' ', "+ve", "+");
+// The words of a description that matter, with a "." between its clauses and at each end. A sign that is not
+// spelt out becomes "+" or "neg".
+std::vector<std::string> words_of(std::string text) {
+  boost::ireplace_all(text += " .", "+ve", " positive ");
   for (const char* negative : {" -ve", "(-ve"}) boost::ireplace_all(text, negative, " . negative ");
-  boost::replace_all(text, "+", " positive ");
+  for (const char* positive : {"+", ">0", "> 0"}) boost::replace_all(text, positive, " + ");
+  for (const char* negative : {"<0", "< 0"}) boost::replace_all(text, negative, " neg ");
   for (const char* stop : {",", ";", "(", ")", "[", "]", "."}) boost::replace_all(text, stop, " . ");
   std::vector<std::string> words;
-  boost::split(words, text, boost::is_any_of(" \t\n=:_/-"));
-  std::string outline;
-  for (const std::string& word : words) {
-    if (is_any_of(word, {"", "is", "are", "if", "for", "when", "means", "values", "in", "the"})) continue;
-    outline += has_any_of(word, {"upward", "upwell"})       ? 'U'
-               : has_any_of(word, {"downward", "downwell"}) ? 'D'
-               : is_any_of(word, {"up"})                    ? 'u'
-               : is_any_of(word, {"down"})                  ? 'd'
-               : is_any_of(word, {"positive", "pos"})       ? '+'
-               : is_any_of(word, {"negative", "neg"})       ? '-'
-                                                            : '.';
-  }
-  return outline;
+  boost::split(words, ". " + text, boost::is_any_of(" \t\n=:_/-\"'`"));
+  std::erase_if(words, [](const std::string& word) {
+    return is_any_of(word, {"", "is", "are", "if", "for", "when", "means", "values", "in", "the", "indicate",
+                            "indicates", "denote", "denotes"});
+  });
+  return words;
 }
 
-std::string direction_described(const std::string& text) {
-  const std::string outline = outline_of(text);
-  const auto is_sign = [](char c) { return c == '+' || c == '-'; };
-  const auto way_of = [](char c) { return c == 'U' || c == 'u' ? 1 : c == 'D' || c == 'd' ? 2 : 0; };
-  int with_sign = 0, alone = 0;  // 1 for up and 2 for down, or both
-  for (std::size_t at = 0; at < outline.size(); ++at) {
-    const char word = outline[at], next = outline[at + 1];
-    if (const int way = is_sign(word) ? way_of(next) : is_sign(next) ? way_of(word) : 0) {
-      with_sign |= word == '-' || next == '-' ? 3 - way : way;
+// Sets of directions.
+constexpr int upward = 1, downward = 2, both_ways = upward | downward;
+
+int way_of(const std::string& word) {
+  if (has_any_of(word, {"upward", "upwell"}) || is_any_of(word, {"up", "rising"})) return upward;
+  return has_any_of(word, {"downward", "downwell"}) || is_any_of(word, {"down", "sinking"}) ? downward : 0;
+}
+
+int sign_of(const std::string& word) {
+  return is_any_of(word, {"positive", "pos", "+"}) ? 1 : is_any_of(word, {"negative", "neg"}) ? -1 : 0;
+}
+
+// What a direction with no sign beside it tells. "Upwelling" and "up" also occur in the names of places and
+// runs.
+enum class Weight : std::uint8_t { none, hint, statement };
+
+Weight weight_of(const std::string& before, const std::string& word, const std::string& after) {
+  if (has_any_of(word, {"ward"})) return Weight::statement;
+  if (is_any_of(word, {"rising", "sinking"}) || is_any_of(before, {"bottom", "top", "spin", "set", "warm"}) ||
+      is_any_of(after, {"to", "system", "region", "zone", "season", "test", "case", "run", "experiment"}))
+    return Weight::none;
+  const bool is_alone = before == "." && after == "." && is_any_of(word, {"up", "down"});
+  return is_alone || is_any_of(after, {"velocity", "speed", "rate"}) ? Weight::statement : Weight::hint;
+}
+
+// A mere hint turns no wind round: it leaves a doubt, unless the axis runs that way too.
+std::string direction_described(const std::string& text, const std::string& axis_positive) {
+  const std::vector<std::string> words = words_of(text);
+  int with_sign = 0, stated = 0, hinted = 0;
+  bool has_lone_negative = false;
+  for (std::size_t at = 1; at + 1 < words.size(); ++at) {
+    const std::string &word = words[at], &next = words[at + 1];
+    if (const int way = sign_of(word) != 0 ? way_of(next) : sign_of(next) != 0 ? way_of(word) : 0) {
+      with_sign |= sign_of(word) + sign_of(next) < 0 ? both_ways - way : way;
       ++at;
-    } else if (word == 'U' || word == 'D' || std::ranges::any_of(outline, is_sign)) {
-      alone |= way_of(word);
+    } else if (way_of(word) != 0) {
+      const Weight weight = weight_of(words[at - 1], word, next);
+      stated |= weight == Weight::statement ? way_of(word) : 0;
+      hinted |= weight == Weight::hint ? way_of(word) : 0;
+    } else if (is_any_of(word, {"positive", "negative"}) && !is_any_of(next, {"along", "z", "definite"})) {
+      has_lone_negative |= sign_of(word) < 0;
+      hinted = both_ways;  // it names a direction in words that we do not know
     }
   }
-  if (with_sign == 0 && alone != 0 && outline.find('-') != outline.npos) return up_or_down;
+  if (with_sign == 0 && stated == 0) return hinted == 0 || hinted == way_of(axis_positive) ? "" : up_or_down;
+  if (with_sign == 0 && has_lone_negative) return up_or_down;
   constexpr std::array names = {"", "up", "down", up_or_down};
-  return names[with_sign != 0 && alone == 3 ? with_sign : with_sign | alone];
+  return names[with_sign != 0 && stated == both_ways ? with_sign : with_sign | stated];
 }
 
-Result<std::string> read_direction(const Variable& variable) {
+Result<std::string> read_direction(const Variable& variable, const Coordinate& level) {
   const std::string meaning = variable.array().text("standard_name");
   const std::string positive = variable.array().text("positive");
   std::string toward = has_any_of(positive, {"up"}) ? "up" : has_any_of(positive, {"down"}) ? "down" : "";
@@ -226,7 +251,7 @@ Result<std::string> read_direction(const Variable& variable) {
   }
   if (meaning.ends_with("x_wind") || has_any_of("_" + meaning, {"_x_velocity", "_x_sea_"})) return "x";
   if (meaning.ends_with("y_wind") || has_any_of("_" + meaning, {"_y_velocity", "_y_sea_"})) return "y";
-  return toward.empty() ? direction_described(variable.array().text("long_name")) : toward;
+  return toward.empty() ? direction_described(variable.array().text("long_name"), level.positive) : toward;
 }
 
 }  // namespace
@@ -275,7 +300,7 @@ Result<Survey> survey(Variable variable) {
     TW_TRY(keep(read_times(variable), found.times));
   TW_TRY(keep(read_members(variable), found.members));
   TW_TRY(keep(read_member_labels(variable), found.member_labels));
-  TW_TRY(keep(read_direction(variable), found.toward));
+  TW_TRY(keep(read_direction(variable, found.axes[z]), found.toward));
   return found;
 }
 

@@ -22,16 +22,20 @@ constexpr std::uint64_t document_bytes_max = 64 * MiB, shards_bytes_max = 4 * Mi
 constexpr std::size_t arrays_max = 4096, threads_max = 16;
 
 // Arrays that bear on what a wind means though no attribute names them. They are asked for by name if a store
-// cannot be listed.
+// cannot be listed. They include the names of coefficients in cf/levels.cpp.
 constexpr std::string_view telling_names =
     "mask_rho lon_rho lat_rho lon_psi lat_psi lon_u lat_u lon_v lat_v x_rho y_rho x_psi y_psi grid glamf "
     "gphif "
     "XG YG lat latitude nav_lon nav_lat geolon geolat geolon_c geolat_c TLONG TLAT ULONG ULAT XLONG XLAT "
     "rotated_pole rotated_latitude_longitude crs spatial_ref projection Lambert_Conformal "
     "polar_stereographic "
-    "hyam hybm hyai hybi a b ap ak bk pk akm bkm a_bnds ap_bnds b_bnds vct_a vct_b P0 p0 ps PS sp aps PSFC "
-    "lnsp "
+    "hyam hybm hyai hybi a b ap bp ak bk pk akm bkm a_bnds ap_bnds b_bnds a_half ap_half b_half vct_a vct_b "
+    "c3h c4h znu P0 p0 ps PS sp aps PSFC lnsp "
     "surface_pressure surface_air_pressure pres pressure air_pressure reftime reference_time init_time";
+
+bool is_telling(const std::string& name) {
+  return boost::contains(fmt::format(" {} ", telling_names), " " + name + " ");
+}
 
 // A name comes from the store's own metadata, and must not lead out of the store.
 bool is_plain_name(const std::string& name) {
@@ -251,12 +255,22 @@ class Store final : public Container {
     if (!found && (!platform::is_url(path_) || found.error().kind == Error::Kind::bad_input))
       return add_by_asking(objects);
     TW_TRY(found);
+    std::set<std::string> listed;
     for (const std::string& path : found->paths) {
       const std::string name = path.substr(path.rfind('/') + 1);
-      if (name != "zarr.json" && !consolidated.contains(is_version_3_ ? name : name + "/.zarray"))
-        TW_TRY(add_array(objects, name));
+      listed.insert(name);
+      if (name == "zarr.json" || consolidated.contains(is_version_3_ ? name : name + "/.zarray")) continue;
+      const Result<> added = add_array(objects, name);
+      if (added) continue;
+      // What is being added to a consolidated store does no harm, unless something needs it.
+      const bool may_pass = platform::is_url(path_) && added.error().kind == Error::Kind::unavailable;
+      if (!consolidated.is_object() || is_telling(name) || may_pass) return added;
+      tried_.erase(name);
     }
-    return {};
+    // A page that lacks what we have found is no index, whatever links it has.
+    const auto is_listed = [&](const Array& array) { return listed.contains(array.name); };
+    const bool is_index = !arrays_.empty() && std::ranges::all_of(arrays_, is_listed);
+    return is_web && !is_index ? add_by_asking(objects) : Result<>();
   }
 
   Result<> add_by_asking(platform::Objects& objects) {

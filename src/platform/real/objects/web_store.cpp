@@ -20,7 +20,7 @@ constexpr int failures_max = 8, timeouts_max = 3;
 // An excuse can look just like a changed object, but it passes.
 constexpr int signs_of_change_min = 3;
 constexpr auto first_rest = 20ms;
-constexpr std::size_t text_bytes_max = 64 * MiB;
+constexpr std::size_t text_bytes_max = 64 * MiB, note_bytes_max = 64 * KiB;
 // From a server that ignores ranges, an object is read from its start each time.
 constexpr std::uint64_t unranged_bytes_max = 64 * MiB;
 
@@ -94,20 +94,34 @@ bool is_no_chunk(const HttpResponse& response) {
          (response.status == 200 || response.header("content-type").starts_with("image/"));
 }
 
-// A page with no length ends where its connection did, and a proxy passes that on as whole.
+// A page with no length ends where its connection did, and a proxy passes that on as whole, even with a
+// length.
 enum class Wholeness : std::uint8_t { whole, unsure, cut };
 
 Wholeness wholeness_of(const HttpResponse& response, const std::string& text) {
   const std::string page = boost::to_lower_copy(text);
-  if (!response.header("content-length").empty() || boost::contains(page, "</html>")) return Wholeness::whole;
+  if (boost::contains(page, "</html>") || boost::contains(page, "</body>")) return Wholeness::whole;
   const auto is_open = [&](const std::string& start, const std::string& end) {
     const std::size_t at = page.rfind(start);
     return at != page.npos && page.find(end, at) == page.npos;
   };
-  // The ends of <html> and <body> may be left out.
-  const bool is_cut = is_open("<", ">") || is_open("<pre", "</pre") || is_open("<table", "</table") ||
-                      is_open("<ul", "</ul") || is_open("<title", "</title");
+  // The ends of <html> and <body> may be left out. Some servers leave out that of a list too, and say where
+  // the page ends.
+  const bool is_framed = !(response.header("content-length") + response.header("transfer-encoding")).empty();
+  const bool is_list_open =
+      is_open("<pre", "</pre") || is_open("<table", "</table") || is_open("<ul", "</ul");
+  const bool is_cut = is_open("<", ">") || is_open("<title", "</title") || (is_list_open && !is_framed);
   return is_cut ? Wholeness::cut : Wholeness::unsure;
+}
+
+// How many links a page has, and what follows the last, but for numbers such as the time of day.
+std::string ending_of(const std::string& page) {
+  std::size_t links = 0, last = 0;
+  for (std::size_t at = page.find("href="); at != page.npos; at = page.find("href=", at + 1))
+    ++links, last = at;
+  std::string rest = page.substr(last);
+  std::erase_if(rest, boost::is_digit());
+  return fmt::format("{} {}", links, rest);
 }
 
 // The last part of a URL's path, with the slash that may follow it.
@@ -252,6 +266,7 @@ Result<HttpResponse> WebStore::attempt(const std::string& path, HttpRequest requ
 
 Result<std::optional<Object>> WebStore::stat(const std::string& path) {
   Tries tries(path);
+  std::optional<std::uint64_t> last_bytes;
   for (bool by_head = true;;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
@@ -280,8 +295,15 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
     else if (is_note)
       tries.note("the server answered with a message", true);
     else if (const Claim claim(*response);
-             is_success(*response) && claim.object_bytes && response->broken.empty())
-      return Object{path, *claim.object_bytes, claim.stamp, claim.stamp == 0 ? std::random_device()() : 0};
+             is_success(*response) && claim.object_bytes && response->broken.empty()) {
+      // A note may have any type. So what is as small, and has no stamp, must come twice with the same size.
+      const bool is_first = !last_bytes;
+      if (claim.stamp != 0 || *claim.object_bytes > note_bytes_max ||
+          std::exchange(last_bytes, claim.object_bytes) == claim.object_bytes)
+        return Object{path, *claim.object_bytes, claim.stamp, claim.stamp == 0 ? std::random_device()() : 0};
+      if (is_first) continue;
+      tries.note("the server gives it another size each time", true);
+    }
     // Some servers answer GET only.
     if (by_head && (status == 200 || status == 400 || status == 403 || status == 405 || status == 501))
       by_head = false;
@@ -338,7 +360,7 @@ Result<> WebStore::read(const Object& object, std::uint64_t offset, std::span<st
 
 Result<std::string> WebStore::get_text(const std::string& path, const std::string& query,
                                        const std::function<bool(const std::string&, bool)>& will_do) {
-  std::optional<std::size_t> last_size;
+  std::optional<std::string> last_ending;
   for (Tries tries(path);;) {
     Result<HttpRequest> request = request_for(path);
     TW_TRY(request);
@@ -352,10 +374,11 @@ Result<std::string> WebStore::get_text(const std::string& path, const std::strin
     const auto response = attempt(path, *request, take, tries);
     TW_TRY(response);
     const long status = response->status;
-    bool has_none = (status >= 400 && status < 500 && status != 408 && status != 429) || status == 501;
+    // Some servers answer 500 for every folder. It is believed only at the last try.
+    bool has_none = status >= 400 && status <= 501 && status != 408 && status != 429;
     if (status == 200 && response->broken.empty() && text.size() <= text_bytes_max) {
       const Wholeness wholeness = is_s3(path) ? Wholeness::whole : wholeness_of(*response, text);
-      const bool is_repeated = std::exchange(last_size, text.size()) == text.size();
+      const bool is_repeated = std::exchange(last_ending, ending_of(text)) == ending_of(text);
       if (wholeness == Wholeness::whole || (wholeness == Wholeness::unsure && is_repeated)) {
         if (will_do(text, !keeps_name(*request, *response))) return text;
         tries.note("the server's answer is not a list of what it holds", true);

@@ -1,0 +1,14 @@
+# clients-18: `positive "up"` and "(up)" in a `long_name` are passed over
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_datasets.py::test_a_description_says_which_way_a_vertical_wind_points`
+- Found by: an independent tester of the fixes to the clients
+
+**How it showed.** On an axis of depth these, "(>0 up)" and "positive towards the surface" all made the particle sink.
+
+**Cause.** Quotes were taken for letters. A bare "up", and a "positive" with no known direction beside it, were ignored.
+
+**Fix.** The first three are read. Another bare "up" or "down" is a hint, as in clients-17. A "positive" or "negative" with no known direction is refused, unless it names the axis, as in "positive along z".
+
+**Cost.** Bits change for such files. "positive into the ocean" needs the attribute `positive`, even if the wind runs along its axis.
