@@ -16,6 +16,15 @@ If nothing has changed for 10 s, a member that runs, lacks that log and reaches 
 fetches the holder's files from the holder's node, and writes its own member's id into the log. There is then one more
 holder, a link nearer to the rest. `test_five_in_a_row_keep_a_long_log_that_only_their_ends_have` does so with a log of two files.
 
+That took 36 s, and takes 19 s without two waits that served nothing:
+
+- The first copy does not wait for the 10 s if those that run are no majority, and every other voter has made way since the holder
+  began to answer. No election can come of that.
+- A node that asked an unreachable holder for the seats did nothing else for 5 s, each time and before it asked the next. It now asks all
+  at once, does not wait again for a silent one if another has answered, and begins anew if a survey shows a new holder.
+
+durable-56 and durable-58 are this bug with one more fault.
+
 **Why it is safe.**
 
 - The copy is a state that Raft could have reached: the holder's entries, as if they had been sent. The member forgets its own

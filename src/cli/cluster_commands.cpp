@@ -16,6 +16,7 @@
 #include "node/crash_notes.hpp"
 #include "node/serve.hpp"
 #include "platform/real/address.hpp"
+#include "platform/real/services.hpp"
 
 namespace tidewright::cli {
 namespace {
@@ -86,6 +87,8 @@ Result<> run_node(NodeOptions options) {
   if (options.settings.host.empty()) options.settings.host = address->host;
   const auto data = deploy::claim_folder(options.data, deploy::check_data_folder);
   TW_TRY(data);
+  const auto lock = platform::lock_against_other_machines(*data);
+  TW_TRY(lock);
   std::error_code ignored;
   const bool cache_is_gone =
       fs::is_symlink(*data / "cache", ignored) && !fs::exists(*data / "cache", ignored);

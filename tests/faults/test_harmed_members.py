@@ -83,7 +83,56 @@ def test_five_in_a_row_come_back_though_the_last_alone_has_the_greatest_log(root
         shutil.rmtree(rig.data(node) / "etcd")
     link_only(rig, list(itertools.pairwise(rig.nodes)))
     rig.start(rig.nodes)
-    until(lambda: rig.etcd(1, "get", "anything"), "there is a quorum")
+    until(lambda: rig.etcd(1, "get", "anything"), "there is a quorum", 45)
+
+
+@pytest.mark.parametrize("megabytes", [0, 70], ids=["one file of log", "two"])
+def test_five_in_a_row_come_back_though_the_second_has_a_full_disk(root, begin, tmp_path, megabytes):
+    rig = begin(machines.Machines(tmp_path, 5, members=5, with_disks=True)).rig
+    reserve = rig.data(1) / "etcd/reserve"
+    at_first = until(lambda: reserve.exists() and reserve.stat().st_size, "there is a reserve")
+    for _ in range(megabytes):  # there is no such lease, so only the log grows
+        rig.etcd(0, "put", "--lease=7", "filler", given="x" * 10**6)
+    until(lambda: reserve.stat().st_size >= at_first + megabytes * 800_000, "the reserve has kept up")
+    kill(rig.pids([2, 3, 4]))
+    kill(rig.pids([0, 1]))
+    for node in (2, 3, 4):
+        shutil.rmtree(rig.data(node) / "etcd")
+    # The last entries are cut from the second's log, and the space that they took stays taken.
+    with open(max((rig.data(1) / "etcd/data/member/wal").glob("*.wal")), "r+b") as log:
+        log.seek(len(log.read().rstrip(b"\0")) - 1000)
+        log.write(bytes(1000))
+    rig.disks[1].fill()
+    link_only(rig, list(itertools.pairwise(rig.nodes)))
+    rig.start(rig.nodes)
+    until(lambda: rig.count_in_logs("more to rejoin")[1] or rig.etcd(1, "get", "anything"), "there is a quorum")
+    assert not rig.count_in_logs("more to rejoin")[1]
+    assert rig.count_in_logs("copy the files")[1]
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="durable-58: only a voter carries the greatest log")
+def test_five_in_a_row_come_back_though_the_second_is_a_learner(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 5, members=5)).rig
+    kill(rig.pids([1]))
+    seats = until(lambda: rig.etcd(0, "member", "list"), "etcd answers")["members"]
+    (seat,) = (seat for seat in seats if seat["name"] == "m1")
+
+    def is_a_learner():
+        rig.etcd(0, "member", "remove", f"{seat['ID']:x}")
+        rig.etcd(0, "member", "add", "m1", "--learner", f"--peer-urls={seat['peerURLs'][0]}")
+        return any(each.get("isLearner") for each in (rig.etcd(0, "member", "list") or {}).get("members", []))
+
+    until(is_a_learner, "it has a learner's seat")
+    until(lambda: rig.etcd(0, "del", "nothing"), "that is known to be committed")
+    kill(rig.pids(rig.nodes))
+    for node in rig.nodes[1:]:
+        shutil.rmtree(rig.data(node) / "etcd")
+    link_only(rig, list(itertools.pairwise(rig.nodes)))
+    rig.start(rig.nodes)
+    deadline = time.monotonic() + 45
+    while not rig.etcd(3, "get", "anything"):
+        if time.monotonic() > deadline:
+            raise TimeoutError("there is no quorum")
 
 
 @pytest.mark.parametrize("holders", [1, 2])

@@ -106,6 +106,21 @@ def test_another_clusters_folder_is_refused(members, job, labelled):
     assert cluster.start_all().reads(done[0]) == done
 
 
+def test_a_second_machine_on_a_data_folder_takes_no_part_in_etcd(members, tmp_path, monkeypatch):
+    library = tmp_path / "nfs.so"
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("nfs.c")], check=True)
+    monkeypatch.setenv("LD_PRELOAD", str(library))
+    cluster = members(3)
+    cluster.start([0, 2])
+    until(lambda: all("waits for the node at" in cluster.log(node) for node in (0, 2)), "two wait for the third")
+    cluster.node_folder(1).mkdir()
+    (cluster.node_folder(1) / "data").symlink_to(cluster.node_folder(0) / "data")
+    cluster.start([1])
+    assert cluster.processes[1].wait(PATIENCE_S) == 1
+    assert "another machine is using" in cluster.log(1)
+    assert not any("starts a new cluster" in cluster.log(node) for node in cluster.all)
+
+
 def test_a_node_that_was_out_of_descriptors_still_knows_its_member(members, job):
     cluster = members(3).start_all()
     done, pid = cluster.traced(job), cluster.processes[0].pid

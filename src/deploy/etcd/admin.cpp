@@ -1,5 +1,6 @@
 #include "deploy/etcd/admin.hpp"
 
+#include <map>
 #include <numeric>
 
 #include "control/keys.hpp"
@@ -23,7 +24,11 @@ constexpr const char* turn_lease = "1";
 }  // namespace
 
 EtcdAdmin::EtcdAdmin(platform::EventLoop& loop, const platform::ClusterFile& cluster)
-    : loop_(loop), members_(cluster.etcd), last_read_(members_.size()), gateway_(loop, cluster.credentials) {}
+    : loop_(loop),
+      members_(cluster.etcd),
+      last_read_(members_.size()),
+      was_silent_(members_.size()),
+      gateway_(loop, cluster.credentials) {}
 
 std::optional<std::size_t> EtcdAdmin::first_in_quorum(const std::vector<std::size_t>& members) {
   const std::vector<std::size_t> found = probe(members, 1);
@@ -64,8 +69,40 @@ std::vector<std::size_t> EtcdAdmin::probe(const std::vector<std::size_t>& member
 Result<std::vector<Seat>> EtcdAdmin::seats(std::size_t member) {
   auto list = call(members_[member].peer, "/members", nullptr, call_timeout);
   TW_TRY(list);
+  return seats_in(std::move(*list));
+}
+
+std::optional<EtcdAdmin::Seating> EtcdAdmin::first_seating(const std::vector<std::size_t>& members,
+                                                           const std::function<bool()>& is_moot) {
+  const auto replies = std::make_shared<std::map<std::size_t, Result<std::vector<Seat>>>>();
+  for (const std::size_t member : members) {
+    gateway_.call(members_[member].peer, {"/members", nullptr, call_timeout},
+                  [this, replies, member](EtcdGateway::Reply reply) {
+                    was_silent_[member] = reply.outcome != EtcdGateway::Outcome::answered;
+                    replies->emplace(member, was_silent_[member] ? unavailable(reply.problem)
+                                                                 : seats_in(std::move(reply.body)));
+                  });
+  }
+  const auto has_told = [&](std::size_t member) { return replies->contains(member) && replies->at(member); };
+  const auto is_awaited = [&](std::size_t member) {
+    return !replies->contains(member) && !was_silent_[member];
+  };
+  const auto is_decided = [&] {
+    const auto first = std::ranges::find_if(members, has_told);
+    if (first != members.end()) return std::none_of(members.begin(), first, is_awaited);
+    return replies->size() == members.size();
+  };
+  while (!is_decided() && !loop_.run_until(is_decided, probe_wait)) {
+    if (loop_.stopped() || is_moot()) return std::nullopt;
+  }
+  const auto first = std::ranges::find_if(members, has_told);
+  if (first == members.end()) return std::nullopt;
+  return Seating{*first, *replies->at(*first)};
+}
+
+Result<std::vector<Seat>> EtcdAdmin::seats_in(Json list) const {
   std::vector<Seat> seats;
-  for (Json& entry : *list) {
+  for (Json& entry : list) {
     const bool sound = entry.is_object() && entry["id"].is_number_unsigned();
     const auto found = std::ranges::find_if(members_, [&](const auto& each) {
       return sound && entry["peerURLs"] == Json::array({peer_url(each)});

@@ -15,6 +15,11 @@ class EtcdAdmin {
     std::uint64_t database_bytes = 0, used_bytes = 0;
   };
 
+  struct Seating {
+    std::size_t member = 0;  // that told them
+    std::vector<Seat> seats;
+  };
+
   EtcdAdmin(platform::EventLoop& loop, const platform::ClusterFile& cluster);
 
   // The first of these members to complete a linearizable read, which proves that it has caught up
@@ -25,6 +30,10 @@ class EtcdAdmin {
   std::vector<std::size_t> everyone() const;
   // As that member knows them. It needs no quorum.
   Result<std::vector<Seat>> seats(std::size_t member);
+  // The same, from the first of these that answers. All are asked at once, and one that gave no answer the
+  // last time is not waited for once another has. A long wait is given up as soon as it `is_moot`.
+  std::optional<Seating> first_seating(const std::vector<std::size_t>& members,
+                                       const std::function<bool()>& is_moot);
   Result<Status> status(std::size_t member);
   Result<std::vector<std::string>> first_jobs(std::size_t through);  // see Database
 
@@ -41,6 +50,7 @@ class EtcdAdmin {
 
  private:
   std::vector<std::size_t> probe(const std::vector<std::size_t>& members, std::size_t enough);
+  Result<std::vector<Seat>> seats_in(Json list) const;
   Result<Json> call(const std::string& address, const char* path, const Json& body,
                     platform::Duration timeout);
   Result<> order(std::size_t through, const char* path, const Json& body);
@@ -48,6 +58,7 @@ class EtcdAdmin {
   platform::EventLoop& loop_;
   std::vector<platform::ClusterFile::EtcdMember> members_;
   std::vector<std::chrono::steady_clock::time_point> last_read_;  // by member
+  std::vector<bool> was_silent_;                                  // likewise
   platform::EtcdGateway gateway_;
 };
 

@@ -106,19 +106,26 @@ std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes) {
 
 std::uint64_t database_bytes_in(const fs::path& data) { return size_of(data / "member/snap/db"); }
 
-void reserve_room(const fs::path& reserve, const fs::path& data) {
+// They need room for themselves and for one more segment: first to rewrite each, and then as etcd's next.
+std::uint64_t as_database_bytes(std::uint64_t files_bytes) {
+  return (files_bytes - std::min(files_bytes, segment_bytes)) / 2;
+}
+
+void reserve_room(const fs::path& reserve, const fs::path& data, bool may_copy_files) {
   std::uint64_t written = 0;
   for (const Slack& slack : slack_in(data)) written += slack.from;
   const std::uint64_t lacking = 2 * database_bytes_in(data) + std::min(written, segment_bytes) + margin_bytes;
-  const std::uint64_t wanted = (lacking + growth_bytes) / MiB * MiB;
+  const std::uint64_t least = (lacking + growth_bytes) / MiB * MiB;
+  const std::uint64_t wanted = least + (may_copy_files ? segment_bytes : 0);
   const std::uint64_t held = size_of(reserve);
   if (wanted == held) return;
   const platform::Descriptor file(::open(reserve.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
   std::error_code ignored;
-  if (wanted < held) {
-    fs::resize_file(reserve, wanted, ignored);
-  } else if (file && free_bytes_at(data) > wanted - held + bytes_to_rejoin(0)) {
-    ::fallocate(file.get(), 0, 0, off_t(wanted));
+  if (wanted < held) fs::resize_file(reserve, wanted, ignored);
+  for (const std::uint64_t size : {wanted, least}) {
+    if (!file || size <= held || free_bytes_at(data) <= size - held + bytes_to_rejoin(0)) continue;
+    ::fallocate(file.get(), 0, 0, off_t(size));
+    return;
   }
 }
 

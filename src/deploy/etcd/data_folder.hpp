@@ -40,9 +40,13 @@ Result<> discard_data(const std::filesystem::path& data);
 // What a member needs free to copy a database of this size.
 std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes);
 std::uint64_t database_bytes_in(const std::filesystem::path& data);
+// The size of a database that needs as much room as a copy of another member's files of this size.
+std::uint64_t as_database_bytes(std::uint64_t files_bytes);
 
 // The file `reserve` holds the part of that room which etcd has not claimed. It takes only what is free.
-void reserve_room(const std::filesystem::path& reserve, const std::filesystem::path& data);
+// One that `may_copy_files` also holds room for the older of the two files that another's log may have.
+void reserve_room(const std::filesystem::path& reserve, const std::filesystem::path& data,
+                  bool may_copy_files);
 // Whether etcd may fail here for lack of room, whatever its data.
 bool is_nearly_full(const std::filesystem::path& folder);
 // For a member that is stopped, and is to start on its data: gives up the reserve, and its log's next file.

@@ -128,6 +128,18 @@ LogEnd log_on_offer(std::span<const Sighting> members, std::size_t member) {
   return founding && could_lead(members[member], *founding) ? members[member].log : LogEnd();
 }
 
+bool no_majority_can_start(std::span<const Sighting> members, std::span<const Sighting> before,
+                           const std::vector<bool>& voters) {
+  if (voters.empty() || before.empty()) return false;
+  std::size_t running = 0;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (!voters[i]) continue;
+    if (!members[i].running && members[i].passes <= before[i].passes) return false;
+    running += members[i].running;
+  }
+  return 2 * running <= std::size_t(std::ranges::count(voters, true));
+}
+
 bool should_copy(std::span<const Sighting> members, const std::vector<bool>& voters, std::size_t member,
                  bool reaches_every_holder) {
   // Of three voters, it and the holder are a majority.

@@ -63,7 +63,12 @@ LogEnd greatest_log(std::span<const Sighting> members);
 bool has_greatest_log(std::span<const Sighting> members, std::size_t member);
 LogEnd log_on_offer(std::span<const Sighting> members, std::size_t member);  // zero if it could not lead
 
-// For a member that runs, and reaches a holder of the greatest log, though no leader has come of it for long.
+// Whether the voters that run are too few, and every other has made way since `before`, when a holder of the
+// greatest log already answered. There is then no election to wait for.
+bool no_majority_can_start(std::span<const Sighting> members, std::span<const Sighting> before,
+                           const std::vector<bool>& voters);
+
+// For a member that runs, and reaches a holder of the greatest log, though no leader comes of it.
 // Whether it should take a copy of that log, so that it can lead those who reach no holder, or only some.
 bool should_copy(std::span<const Sighting> members, const std::vector<bool>& voters, std::size_t member,
                  bool reaches_every_holder);

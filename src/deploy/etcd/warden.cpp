@@ -24,6 +24,14 @@ void keep_first(Result<>& kept, Result<> next) {
 
 bool is_awake(EtcdMember& ward) { return ward.process().running() && !ward.process().paused(); }
 
+std::vector<std::size_t> running_holders(const std::vector<Sighting>& members) {
+  std::vector<std::size_t> holders;
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    if (members[i].running && has_greatest_log(members, i)) holders.push_back(i);
+  }
+  return holders;
+}
+
 }  // namespace
 
 Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, std::span<EtcdMember> wards,
@@ -174,18 +182,23 @@ Result<> Warden::tend_without_quorum() {
   TW_TRY(members);
   discount_suspects(*members);
 
-  const std::vector<Seat> seats = settled_seats(*members);
+  const auto settled = settled_seats(*members);
+  TW_TRY(settled);
+  const std::vector<Seat>& seats = *settled;
   std::vector<bool> voters(seats.empty() ? 0 : member_count_);
   for (const Seat& seat : seats) voters[seat.member] = !seat.learner;
   const bool stuck = is_stuck(*members);
+  // A second try waits in any case.
+  const bool in_vain =
+      outage_->stops == 0 && no_majority_can_start(*members, outage_->as_source_answered, voters);
   // Those that reach different holders of the greatest log give none of them a majority.
-  if (stuck && wards_.size() == 1 && is_awake(wards_.front())) {
+  if ((stuck || in_vain) && wards_.size() == 1 && is_awake(wards_.front())) {
     EtcdMember& ward = wards_.front();
     const bool reaches_all = reaches_every_greatest_log(*members);
     const auto seat = std::ranges::find(seats, ward.index(), &Seat::member);
     if (courier_ && should_copy(*members, voters, ward.index(), reaches_all))
       return copy_greatest_log(ward, *members, *seat);
-    if (!reaches_all) voters.clear();
+    if (stuck && !reaches_all) voters.clear();
   }
   const std::vector<Start> starts = choose_starts(*members, voters, stuck);
   Result<> result;
@@ -267,7 +280,7 @@ Result<> Warden::copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>
   TW_TRY(files);
   std::uint64_t bytes = 0;
   for (const Courier::File& file : *files) bytes += file.bytes;
-  TW_TRY(prepare_to_be_filled(ward, members, bytes / 2));  // which allows for it twice
+  TW_TRY(prepare_to_be_filled(ward, members, as_database_bytes(bytes)));
   const Result<> copied = ward.take_copy(
       {seat.id, members[source].founding}, members[source].log,
       [&](const std::filesystem::path& data) { return courier_->fetch(source, *files, data); });
@@ -299,31 +312,39 @@ Result<> Warden::explain_wait(const std::vector<Sighting>& members) {
 }
 
 // The seats according to a voter that has the greatest log and has been running for a while, if any has.
-std::vector<Seat> Warden::settled_seats(const std::vector<Sighting>& members) {
+Result<std::vector<Seat>> Warden::settled_seats(const std::vector<Sighting>& members) {
   auto& since = outage_->greatest_running_since;
-  bool out_of_reach = false;
-  for (std::size_t i = 0; i < members.size(); ++i) {
-    if (!members[i].running || !has_greatest_log(members, i)) continue;
-    auto seats = admin_.seats(i);
-    out_of_reach = !seats;
-    if (!seats) continue;
+  std::vector<std::size_t> holders = running_holders(members);
+  bool has_news = false;
+  // A new holder may be within reach, and the others take seconds to prove that they are not.
+  const auto look_for_news = [&, known = holders] {
+    auto now = survey_();
+    if (now) discount_suspects(*now);
+    return has_news = now && !std::ranges::includes(known, running_holders(*now));
+  };
+  while (const auto told = admin_.first_seating(holders, look_for_news)) {
+    const auto& [i, seats] = *told;
+    std::erase(holders, i);
     if (!since) since = SteadyClock::now();
-    const auto own = std::ranges::find(*seats, members[i].seat, &Seat::id);
-    if (own != seats->end() && (own->learner || own->member != i)) continue;  // it is about to be stopped
-    outage_->source = i;
-    return SteadyClock::now() - *since < settling_time ? std::vector<Seat>() : *seats;
+    const auto own = std::ranges::find(seats, members[i].seat, &Seat::id);
+    if (own != seats.end() && (own->learner || own->member != i)) continue;  // it is about to be stopped
+    if (std::exchange(outage_->source, i) != i || outage_->as_source_answered.empty())
+      outage_->as_source_answered = members;
+    return SteadyClock::now() - *since < settling_time ? std::vector<Seat>() : seats;
   }
   since.reset();
+  outage_->as_source_answered.clear();
+  if (has_news) return unavailable("etcd has no quorum yet");
+  const bool out_of_reach = !holders.empty();
   // A member that cannot be filled from there must not be the one that all wait for.
   if (out_of_reach && wards_.size() == 1 && SteadyClock::now() - outage_->last_change > settling_time)
     wards_.front().make_way();
-  return {};
+  return std::vector<Seat>();
 }
 
 bool Warden::reaches_every_greatest_log(const std::vector<Sighting>& members) {
-  return std::ranges::all_of(admin_.everyone(), [&](std::size_t i) {
-    return !members[i].running || !has_greatest_log(members, i) || admin_.seats(i);
-  });
+  return std::ranges::all_of(running_holders(members),
+                             [&](std::size_t i) { return admin_.seats(i).has_value(); });
 }
 
 bool Warden::is_stuck(const std::vector<Sighting>& members) {

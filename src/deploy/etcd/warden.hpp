@@ -37,7 +37,7 @@ class Warden {
 
   Result<> tend_without_quorum();
   Result<> stop_if_it_cannot_vote(EtcdMember& ward);
-  std::vector<Seat> settled_seats(const std::vector<Sighting>& members);
+  Result<std::vector<Seat>> settled_seats(const std::vector<Sighting>& members);
   bool reaches_every_greatest_log(const std::vector<Sighting>& members);
   Result<> copy_greatest_log(EtcdMember& ward, const std::vector<Sighting>& members, const Seat& seat);
   Result<> prepare_to_be_filled(EtcdMember& ward, const std::vector<Sighting>& members,
@@ -71,7 +71,8 @@ class Warden {
     std::optional<Time> greatest_running_since;
     std::vector<std::pair<bool, LogEnd>> last_seen;
     unsigned stops = 0;
-    std::size_t source = 0;  // the holder of the greatest log that last told the seats
+    std::size_t source = 0;                    // the holder of the greatest log that last told the seats
+    std::vector<Sighting> as_source_answered;  // for the first time; empty if it does not now
   };
   std::optional<Outage> outage_;
 };

@@ -160,43 +160,12 @@ Result<std::vector<Disk::File>> list_files(const fs::path& folder) {
   return files;
 }
 
-// On these a folder's lock binds only its own machine, and a file's binds all. One that cannot lock files, or
-// has no room for another, is used without.
-Result<Descriptor> lock_against_other_machines(const fs::path& folder) {
-  constexpr std::array<std::uint32_t, 7> shared_kinds{0x6969 /* NFS */,
-                                                      0xff534d42 /* CIFS */,
-                                                      0xfe534d42 /* SMB */,
-                                                      0x65735546 /* FUSE */,
-                                                      0x0bd00bd0 /* Lustre */,
-                                                      0x47504653 /* GPFS */,
-                                                      0x19830326 /* BeeGFS */};
-  struct statfs status {};
-  if (::statfs(folder.c_str(), &status) != 0 ||
-      std::ranges::count(shared_kinds, std::uint32_t(status.f_type)) == 0)
-    return Descriptor(-1);
-  const fs::path path = folder / "lock";
-  Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
-  struct flock lock {};
-  lock.l_type = F_WRLCK;
-  const auto deadline = std::chrono::steady_clock::now() + lock_patience;
-  while (file && ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
-    if (std::chrono::steady_clock::now() > deadline) {
-      return unavailable("another machine is using " + folder.string() + "; if that has crashed, remove " +
-                         path.string());
-    }
-    std::this_thread::sleep_for(20ms);
-  }
-  return file;
-}
-
 class FolderDisk final : public Disk {
  public:
-  FolderDisk(EventLoop& loop, const fs::path& folder, FolderLock lock, Descriptor wider_lock,
-             std::uint64_t spared_bytes)
+  FolderDisk(EventLoop& loop, const fs::path& folder, FolderLock lock, std::uint64_t spared_bytes)
       : folder_(folder),
         spared_bytes_(spared_bytes),
         lock_(std::move(lock)),
-        wider_lock_(std::move(wider_lock)),
         writer_(folder),
         changes_(make_background(loop)),
         reads_(make_background(loop)) {}
@@ -237,19 +206,47 @@ class FolderDisk final : public Disk {
   fs::path folder_;
   std::uint64_t spared_bytes_;
   FolderLock lock_;
-  Descriptor wider_lock_;
   Writer writer_;
   std::unique_ptr<Background> changes_, reads_;
 };
 
 }  // namespace
 
+// On these a folder's lock binds only its own machine, and a file's binds all. One that cannot lock files, or
+// has no room for another, is used without.
+Result<Descriptor> lock_against_other_machines(const fs::path& folder) {
+  constexpr std::array<std::uint32_t, 7> shared_kinds{0x6969 /* NFS */,
+                                                      0xff534d42 /* CIFS */,
+                                                      0xfe534d42 /* SMB */,
+                                                      0x65735546 /* FUSE */,
+                                                      0x0bd00bd0 /* Lustre */,
+                                                      0x47504653 /* GPFS */,
+                                                      0x19830326 /* BeeGFS */};
+  struct statfs status {};
+  if (::statfs(folder.c_str(), &status) != 0 ||
+      std::ranges::count(shared_kinds, std::uint32_t(status.f_type)) == 0)
+    return Descriptor(-1);
+  const auto on_this_machine = lock_folder(folder, lock_patience);  // so that another is not blamed for it
+  TW_TRY(on_this_machine);
+  const fs::path path = folder / "lock";
+  Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
+  struct flock lock {};
+  lock.l_type = F_WRLCK;
+  const auto deadline = std::chrono::steady_clock::now() + lock_patience;
+  while (file && ::fcntl(file.get(), F_OFD_SETLK, &lock) != 0 && (errno == EAGAIN || errno == EACCES)) {
+    if (std::chrono::steady_clock::now() > deadline) {
+      return unavailable("another machine is using " + folder.string() + "; if that has crashed, remove " +
+                         path.string());
+    }
+    std::this_thread::sleep_for(20ms);
+  }
+  return file;
+}
+
 Result<std::unique_ptr<Disk>> make_disk(EventLoop& loop, const fs::path& folder, std::uint64_t spared_bytes) {
   auto lock = lock_folder(folder, lock_patience);
   TW_TRY(lock);
-  auto wider_lock = lock_against_other_machines(folder);
-  TW_TRY(wider_lock);
-  return std::make_unique<FolderDisk>(loop, folder, std::move(*lock), std::move(*wider_lock), spared_bytes);
+  return std::make_unique<FolderDisk>(loop, folder, std::move(*lock), spared_bytes);
 }
 
 }  // namespace tidewright::platform

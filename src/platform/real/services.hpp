@@ -9,6 +9,7 @@
 #include "platform/platform.hpp"
 #include "platform/real/cluster_file.hpp"
 #include "platform/real/event_loop.hpp"
+#include "platform/real/files.hpp"
 
 namespace tidewright::platform {
 
@@ -19,6 +20,10 @@ Result<std::unique_ptr<Network>> make_node_network(EventLoop& loop, const Cluste
                                                    const std::string& address, spdlog::logger& log);
 // Does not listen: nodes answer over the connections that it makes.
 std::unique_ptr<Network> make_client_network(EventLoop& loop, const ClusterFile& cluster);
+
+// On a shared filesystem, fails if another machine is using the folder, and keeps others out while the result
+// is kept. Take it before anything in the folder is touched.
+Result<Descriptor> lock_against_other_machines(const std::filesystem::path& folder);
 
 // Creates the folder if need be, and fails if another process is using it. Subfolders are ignored.
 // `spared_bytes` are left for another program, and do not count as free.

@@ -113,6 +113,18 @@ TEST(StartRule, ALogIsCopiedByTheNodesOnlyWhereEtcdCannotDoIt) {
   EXPECT_FALSE(should_copy(std::vector<Sighting>{holder, behind, holder}, all_three, 1, false));
 }
 
+TEST(StartRule, AnElectionIsAwaitedUntilAllThatCouldMakeAMajorityHaveMadeWay) {
+  const Sighting holder{.running = true, .log = {2, 9}}, behind{.running = true};
+  const Sighting once{.passes = 1}, twice{.passes = 2};
+  const std::vector<bool> all_five(5, true);
+  const std::vector before{holder, once, once, once, once};
+  EXPECT_TRUE(no_majority_can_start(std::vector{holder, behind, twice, twice, twice}, before, all_five));
+  EXPECT_FALSE(no_majority_can_start(std::vector{holder, behind, twice, once, twice}, before, all_five));
+  EXPECT_FALSE(no_majority_can_start(std::vector{holder, behind, behind, twice, twice}, before, all_five));
+  EXPECT_FALSE(no_majority_can_start(std::vector{holder, behind, twice, twice, twice}, before, unknown));
+  EXPECT_FALSE(no_majority_can_start(std::vector{holder, behind, twice, twice, twice}, {}, all_five));
+}
+
 TEST(StartRule, OneThatIsCutOffFromTheGreatestLogMakesWay) {
   std::vector<Sighting> members{
       {.running = true, .log = {2, 9}}, {.running = true, .log = {2, 5}}, {.log = {2, 8}}};

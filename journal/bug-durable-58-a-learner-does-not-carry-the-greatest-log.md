@@ -1,0 +1,18 @@
+# durable-58: five members do not come back if the greatest log is linked only to a learner
+
+- Class: hang or crash
+- State: open
+- Test: `tests/faults/test_harmed_members.py::test_five_in_a_row_come_back_though_the_second_is_a_learner` (expected to fail)
+- Found by: an independent tester of the fixes to etcd's members
+
+**How it showed.** As durable-31, but the holder's one neighbour was rejoining when all stopped. There was no quorum, and the logs said only
+"etcd has no quorum yet". It came 5 s after the links were mended. Nothing is lost. Three members cannot come to this.
+
+**Cause.** Only a voter is started without a quorum, and only a voter copies the files. The others learn the seats, and fetch the files,
+only from a holder that they reach directly.
+
+**Fix.** None yet. To let the learner copy is not enough: it cannot lead, so it never counts as a holder, and `stop_if_it_cannot_vote` stops
+it. Its node would have to pass on the seats and the files between two others, and a member would have to copy without having run. That
+is a new path through the code that sets data aside, against a pause that ends when a link is mended.
+
+**Cost.** After a stop of all, such a cluster waits until the holder has a link to a voter.
