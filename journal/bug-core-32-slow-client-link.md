@@ -12,3 +12,6 @@
 **Fix.** While part of a frame keeps arriving, the client neither asks again nor counts the time. Behind a request of 32 KiB or more it sends a small one, and repeats the large one only when that is answered or the connection breaks, at growing intervals. The wait is not counted, up to a second for each 8 KiB.
 
 **Cost.** A coordinator that takes a large request and then says nothing, and has no successor, is waited for that much longer: a minute for a piece of seeds, and 13 for the largest definition.
+
+**Review.** An independent tester found that this fix let one holder on a slow link hold up a read: any frame that was arriving kept the next question from being sent, even slices that had been had elsewhere.
+Only a frame counts now that comes from a node which has been asked, and which began after that (`Asking.ALargeFrameFromAnotherNodeHoldsUpNoQuestion`).

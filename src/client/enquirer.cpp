@@ -51,7 +51,7 @@ class Enquirer::Enquiry {
     while (!go_on || go_on()) {
       // What is arriving may be the answer, and more answers would only share the link with it.
       const Instant turn_began = now();
-      const bool is_receiving = owner_.connection_.network().is_receiving();
+      const bool is_receiving = owner_.may_answer_be_arriving();
       if (!is_receiving) send_what_is_due();
       const Duration pause =
           is_receiving ? 100ms : std::min({coordinator_due_, others_due_, now() + 100ms}) - now();
@@ -246,11 +246,19 @@ std::vector<control::Answer> Enquirer::ask_each(const std::vector<std::string>& 
   return answers;
 }
 
+bool Enquirer::may_answer_be_arriving() {
+  platform::Overlay& network = connection_.network();
+  return std::ranges::any_of(sent_, [&](const auto& entry) {
+    const Sent& sent = entry.second;
+    return sent.in_earnest && !sent.was_sending && network.is_receiving(network.peer(sent.address));
+  });
+}
+
 // And for as long as an answer is arriving.
 void Enquirer::wait_a_moment(const std::function<bool()>& is_settled) {
   const Instant until = connection_.clock().now() + 1s;
   while (!connection_.run_until(is_settled, 100ms) &&
-         (connection_.network().is_receiving() || connection_.clock().now() < until)) {
+         (may_answer_be_arriving() || connection_.clock().now() < until)) {
   }
 }
 
@@ -266,9 +274,9 @@ void Enquirer::learn_contacts(const membership::View& view) {
 }
 
 std::size_t Enquirer::send(const std::string& address, control::Question question, bool in_earnest) {
-  sent_[++numbers_] = {address, in_earnest};
-  platform::Network& network = connection_.network();
+  platform::Overlay& network = connection_.network();
   const platform::Peer peer = network.peer(address);
+  sent_[++numbers_] = {address, in_earnest, network.is_receiving(peer)};
   Bytes frame = control::frame_of({numbers_, std::move(question)});
   const std::size_t bytes = frame.size();
   if (!network.send(peer, platform::Channel::control, std::move(frame))) broken_.push_back(peer);

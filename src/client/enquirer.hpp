@@ -33,7 +33,8 @@ class Enquirer final : private platform::Network::Receiver {
  private:
   struct Sent {
     std::string address;
-    bool in_earnest;  // or else only to learn who coordinates
+    bool in_earnest;   // or else only to learn who coordinates
+    bool was_sending;  // something else, such as slices that a reader has had from another node since
   };
   class Enquiry;
 
@@ -41,6 +42,7 @@ class Enquirer final : private platform::Network::Receiver {
   void on_broken(platform::Peer peer) override;
   // Returns the size of the request.
   std::size_t send(const std::string& address, control::Question question, bool in_earnest);
+  bool may_answer_be_arriving();
   void wait_a_moment(const std::function<bool()>& is_settled);
   void look_up_coordinator();
   void learn_contacts(const membership::View& view);

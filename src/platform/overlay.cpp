@@ -133,13 +133,9 @@ Overlay::Arrivals& Overlay::poll(Peer peer) {
   return arrivals;
 }
 
-bool Overlay::is_receiving() {
-  bool is_any = false;
-  for (const auto& [peer, arrivals] : arrivals_) {
-    const std::optional<Instant> came_at = poll(peer).part_came_at;
-    is_any |= came_at && clock_.now() - *came_at < pause_in_frame_max;
-  }
-  return is_any;
+bool Overlay::is_receiving(Peer from) {
+  const std::optional<Instant> came_at = poll(first_stop(from)).part_came_at;
+  return came_at && clock_.now() - *came_at < pause_in_frame_max;
 }
 
 bool Overlay::is_arriving(Peer peer) { return std::exchange(poll(peer).part_of_frame, false); }

@@ -24,8 +24,9 @@ class Overlay final : public Network, private Reachability::Owner {
   bool reaches(Peer peer) const { return table_.reaches(peer); }
   // Pings it, and so learns whether it answers.
   void check(Peer peer);
-  // Whether a frame is part of the way in, from any node, and still moving. Ask several times a second.
-  bool is_receiving();
+  // Whether a frame is part of the way in, on the way from this peer, and still moving. Ask several times a
+  // second.
+  bool is_receiving(Peer from);
 
   // Taking a way round counts as a break, since what was on the old way is lost.
   void listen(Channel channel, Receiver& receiver) override;

@@ -181,6 +181,27 @@ TEST(Asking, ALargeAnswerGetsThroughASlowLink) {
   });
 }
 
+TEST(Asking, ALargeFrameFromAnotherNodeHoldsUpNoQuestion) {
+  visit(with_slow_links(), [](client::Client& client, JobId id, const Stage& stage) {
+    while (stage.onlooker.jobs().at(id).state != control::JobState::done) sleep(client, 1s);
+    const membership::View view = client.cluster_status().value().view;
+    slow_down(stage, [](control::Message& message) {
+      const auto* reply = std::get_if<control::Reply>(&message);
+      return reply != nullptr && std::holds_alternative<job::Job>(reply->answer);
+    });
+    platform::Overlay& network = client.connection().network();
+    const platform::Peer slow = network.peer(view.members[(view.coordinator + 1) % 3].address);
+    network.send(slow, platform::Channel::control, control::frame_of({~0ULL, control::ask::Definition{id}}));
+    for (int second = 0; second < 8; ++second) {
+      sleep(client, 1s);
+      network.heard_from(slow);  // as a reader does
+      const platform::Instant asked_at = client.connection().clock().now();
+      EXPECT_TRUE(client.status(id));
+      EXPECT_LT(client.connection().clock().now() - asked_at, 1s);
+    }
+  });
+}
+
 TEST(Reading, ACoordinatorThatMayHaveRecordedDoneDoesNotDenyIt) {
   visit(plain_scenario({"a", "b", "c"}), [](client::Client& client, JobId id, const Stage& stage) {
     // The write takes effect, and its answer is lost.
