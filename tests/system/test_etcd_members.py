@@ -126,8 +126,7 @@ def test_a_node_that_was_out_of_descriptors_still_knows_its_member(members, job)
     done, pid = cluster.traced(job), cluster.processes[0].pid
     usual = resource.prlimit(pid, resource.RLIMIT_NOFILE)
     resource.prlimit(pid, resource.RLIMIT_NOFILE, (3, usual[1]))
-    until(lambda: "Too many open files" in cluster.log(0), "it has noticed")
-    time.sleep(3)  # for it to look at its member
+    time.sleep(7)  # it looks at its member every two seconds
     resource.prlimit(pid, resource.RLIMIT_NOFILE, usual)
     assert not re.search("member, process .* has stopped", cluster.log(0))
     until(lambda: not any(node["etcd_fault"] for node in cluster.status()["nodes"]), "all members are known to vote")
@@ -339,11 +338,24 @@ def test_data_that_was_set_aside_counts_if_the_log_that_was_to_replace_it_is_los
     assert_all_have_the_last_write(cluster)
 
 
-@pytest.mark.parametrize("true_ones", [[0], [0, 1]], ids=["with a quorum", "without"])
-def test_jobs_of_0_4_0_are_not_given_up_for_another_founding_with_the_same_id(members, job, true_ones):
+@pytest.mark.parametrize(
+    "true_ones, only_logged",
+    [([0], False), ([0, 1], False), ([0], True)],
+    ids=["with a quorum", "without", "only in the log"],
+)
+def test_jobs_of_0_4_0_are_not_given_up_for_another_founding_with_the_same_id(members, job, true_ones, only_logged):
     cluster = members(3, etcd_options="--initial-cluster-token=as-in-0.4.0").start_all()
+    if only_logged:
+        os.kill(pid := cluster.member_pid(0), signal.SIGSTOP)
+        until(lambda: "State:\tT" in Path(f"/proc/{pid}/status").read_text(), "it does not write")
+        without_jobs = cluster.database(0).read_bytes()
+        os.kill(pid, signal.SIGCONT)
     done = cluster.traced(job)
+    if only_logged:
+        until(lambda: cluster.etcd.value(0, f"jobs/{done[0]}".encode()), "it has the job")
     cluster.kill(cluster.all)
+    if only_logged:  # etcd writes its database some time after its log
+        cluster.database(0).write_bytes(without_jobs)
     true = [cluster.node_folder(node) / "true" for node in cluster.all]
     for node in cluster.all:
         as_written_by_0_4_0(cluster.etcd_folder(node))

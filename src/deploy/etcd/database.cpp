@@ -10,6 +10,7 @@
 
 #include "base/bytes.hpp"
 #include "control/keys.hpp"
+#include "deploy/etcd/raft_log.hpp"
 #include "platform/real/files.hpp"
 
 namespace tidewright::deploy {
@@ -175,6 +176,20 @@ class Walk {
 
 Database Database::read(const std::filesystem::path& etcd_data, std::uint64_t log_index) {
   return Walk(etcd_data / "member/snap/db", log_index).read_all();
+}
+
+Result<std::vector<std::string>> first_jobs_in_log(const std::filesystem::path& etcd_data) {
+  // In each of etcd's requests a key is the first field, and follows its length.
+  const std::size_t key_bytes = control::keys::record(0).size();
+  const std::string mark = std::string{'\x0a', char(key_bytes)} + control::keys::jobs;
+  std::vector<std::string> keys;
+  TW_TRY(visit_committed_entries(etcd_data, [&](std::string_view entry) {
+    const std::size_t at = entry.find(mark);
+    if (at == std::string_view::npos || keys.size() == Database::first_jobs_max) return;
+    const std::string_view key = entry.substr(at + 2, key_bytes);
+    if (std::ranges::count(keys, key) == 0) keys.emplace_back(key);
+  }));
+  return keys;
 }
 
 }  // namespace tidewright::deploy

@@ -8,6 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "base/result.hpp"
+
 namespace tidewright::deploy {
 
 struct Database {
@@ -21,5 +23,8 @@ struct Database {
   // entry.
   static Database read(const std::filesystem::path& etcd_data, std::uint64_t log_index);
 };
+
+// The first keys of jobs' records that the log names. etcd writes its database only some time after its log.
+Result<std::vector<std::string>> first_jobs_in_log(const std::filesystem::path& etcd_data);
 
 }  // namespace tidewright::deploy

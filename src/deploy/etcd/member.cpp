@@ -201,7 +201,8 @@ Result<> EtcdMember::check_term(std::uint64_t term) const {
 Result<> EtcdMember::check_jobs(const std::function<Result<std::vector<std::string>>()>& known) const {
   const fs::path data = old_data_is_better() ? old_data() : process_.data();
   if (read_label(data).value_or(std::nullopt)) return {};
-  const auto own = Database::read(data, std::numeric_limits<std::uint64_t>::max()).first_jobs;
+  auto own = Database::read(data, std::numeric_limits<std::uint64_t>::max()).first_jobs;
+  if (own && own->empty()) own = first_jobs_in_log(data).value_or(*own);
   if (!own || own->empty()) return {};
   const auto theirs = known();
   TW_TRY(theirs);

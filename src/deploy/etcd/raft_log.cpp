@@ -20,7 +20,7 @@ namespace {
 namespace fs = std::filesystem;
 
 // From etcd's wal and walpb packages. A file is a series of protocol buffers, each after its length.
-enum class RecordType : std::uint8_t { owner = 1, entry = 2, checksum = 4, snapshot = 5 };
+enum class RecordType : std::uint8_t { owner = 1, entry = 2, state = 3, checksum = 4, snapshot = 5 };
 constexpr std::uint64_t record_bytes_max = 16 * MiB;
 
 struct Record {
@@ -196,6 +196,25 @@ Result<std::optional<LogEnd>> read_log_end(const fs::path& etcd_data) {
     end = std::max(end, *found);
   }
   return end;
+}
+
+Result<> visit_committed_entries(const fs::path& etcd_data,
+                                 const std::function<void(std::string_view)>& visit) {
+  auto segments = segments_in(etcd_data);
+  TW_TRY(segments);
+  std::ranges::reverse(*segments);
+  std::uint64_t committed = 0;
+  for (const fs::path& path : *segments) {
+    TW_TRY(visit_records(path, [&](const Record& record) {
+      if (record.is(RecordType::state)) committed = number_in(record.data, 3);
+    }));
+  }
+  for (const fs::path& path : *segments) {
+    TW_TRY(visit_records(path, [&](const Record& record) {
+      if (record.is(RecordType::entry) && number_in(record.data, 3) <= committed) visit(record.data);
+    }));
+  }
+  return {};
 }
 
 Result<> change_log_owner(const fs::path& etcd_data, LogOwner owner) {

@@ -5,7 +5,9 @@
 #include <compare>
 #include <cstdint>
 #include <filesystem>
+#include <functional>
 #include <optional>
+#include <string_view>
 
 #include "base/result.hpp"
 
@@ -25,6 +27,11 @@ struct LogEnd {
 // The last entry before any torn or damaged record. Nothing if there is a log that has none.
 // An error if the disk does not give its bytes just now, which says nothing of what they are.
 Result<std::optional<LogEnd>> read_log_end(const std::filesystem::path& etcd_data);
+
+// Each entry that the log knows to be committed, as etcd encodes it, oldest first. One that was replaced
+// before that may be among them.
+Result<> visit_committed_entries(const std::filesystem::path& etcd_data,
+                                 const std::function<void(std::string_view)>& visit);
 
 // etcd's own ids, which stand at the head of each file of a log. Zero if none can be read.
 struct LogOwner {
