@@ -15,3 +15,10 @@ helper. But `step` may call a mistaken `seed` too, which gave wrong answers (gue
 more helpers, and `-fno-access-control` tells only whether a member can be called, not whether it was meant for the engine.
 
 **Cost.** A helper is refused if its first or second argument can be a State, a `Vec` or another of the engine's types.
+
+0.5.0 traced these too, which stay refused after guest-38, since each has the very signature of a mistake:
+
+- a template whose argument must be given and that takes a particle, such as `template <int k> void record(Particle&, double)`, unless it only
+  makes that type from a constant particle. So does one that takes anything by reference, or two of anything;
+- a private base with `template <class Q> void seed(Q&&)` that neither has a `seed()` which changes it, nor draws numbers (`result_type` and
+  `operator()`), nor is the base of one that draws them.

@@ -158,7 +158,14 @@ def write_helped(folder, members, step, before="", bases="", after=""):
     return write_job(folder, code=code, particles={"count": 1})
 
 
+DRAWS = "using result_type = unsigned; unsigned operator()() { return 4; }"
+BY_ANY = "template <class Q> void seed(Q&&) {}"
 HELPERS = {
+    "cast": ("template <class Out, class In> static Out record(In x) { return Out(x); }", "X = record<float>(1)"),
+    "salted": ("template <int salt> static auto seed(auto id) { return id * 0 + salt; }", "X = seed<1>(p.id)"),
+    "of-a-particle": ("template <class G> static G seed(const tw::Particle<State>& p) { return G(p.id); }", "X = seed<std::mt19937>(p)() > 0"),
+    "of-what-draws": ("", "X = 1", f"struct B {{ {DRAWS} {BY_ANY} int seed() const {{ return 1; }} }};", ": private B"),
+    "of-a-generators-base": ("", "X = 1", f"struct A {{ {BY_ANY} }}; struct B : A {{ {DRAWS} }};", ": private B"),
     "of-a-generator": ("", "X = 1", "", ": private std::mt19937"),
     "variadic": ("", "X = 1", "struct B { template <class... A> void seed(A&&...) {} };", ": private B"),
     "of-a-sequence": ("", "X = 1", "struct B { void seed() {} template <class S> void seed(S&) {} };", ": private B"),
@@ -168,6 +175,8 @@ HELPERS = {
     "of-any-precision": ("template <class T> static T seed(const tw::Vec&) { return 1; }", "X = seed<float>({})"),
 }
 LOOKALIKES = {
+    "slot": ("template <int k> static void record(tw::Particle<State>& p, double x) { p.position[k] = x; }", "record<0>(p, 1)"),
+    "of-what-draws-nothing": ("", "X = 1", f"struct B {{ {BY_ANY} }};", ": private B"),
     "template": ("template <class R> void seed(R& r, int n) const { r.seed(n); }", "Dice d; seed(d, 1); X = d.face"),
     "deduced": ("static auto seed(auto n) { return n / 2; }", "X = seed(2.0)"),
     "private": ("private: void record(auto& to, double x) const { to = x; } public:", "record(X, 1)"),
@@ -199,6 +208,8 @@ MISTAKES = {
     "short-beside-a-helper": ("void seed(tw::Particle<State>&, const tw::Field&) const {} static void seed(auto) {}", "seed(1)"),
     "of-a-private-base": ("", "", "struct B { void seed(auto&, tw::Random&) const {} };", ": private B"),
     "of-two-bases": ("", "", "template <int> struct B { void seed(auto&, tw::Random&) const {} };", ": B<1>, B<2>"),
+    "of-what-draws": ("", "", f"struct B {{ {DRAWS} {BY_ANY} void seed(auto&, tw::Random&) {{}} }};", ": private B"),
+    "short-of-what-draws": ("", "", f"struct B {{ {DRAWS} template <class S> void seed(tw::Particle<S>&) {{}} }};", ": private B"),
     "protected": ("", "", "class B { protected: void seed(auto&, tw::Random&) const {} };", ": B"),
     "out-of-line": ("void seed(tw::Particle<State>&) const;", "", "", "", "void Helped::seed(tw::Particle<State>&) const {}"),
 }
@@ -233,6 +244,9 @@ def test_a_mistaken_seed_is_refused_though_step_calls_one(tmp_path, mistake):
         "template <class S> void NAME(tw::Random&, tw::Particle<S>&) const",
         f"void NAME({ONE}, std::same_as<tw::Random> auto&)",
         f"template <class Real> void NAME({ONE}, tw::Random&) const",
+        f"template <class Real> void NAME({ONE}) const",
+        "template <class Real> void NAME(auto&) const",
+        f"template <class Real> void NAME(const {ONE}, const tw::Field&, tw::Recorder&) const",
         f"private: template <int n> void NAME({ONE}, tw::Random&) const",
         pytest.param(
             f"template <class K, class V> void NAME({ONE}, std::pair<K, V>&) const",

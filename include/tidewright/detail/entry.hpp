@@ -140,6 +140,7 @@ template <class T>
 T&& some();  // never called
 
 // `plain` also finds a member that is marked `&&`, and `spelt_out` a template whose argument must be given.
+// `makes` finds one that returns the type that it is given.
 struct SeedCalls {
   template <class P, class... A>
   static constexpr bool plain() {
@@ -150,6 +151,10 @@ struct SeedCalls {
   static constexpr bool spelt_out() {
     if constexpr (requires { some<P&>().template seed<double>(some<A>()...); }) return true;
     return requires { some<P&>().template seed<1>(some<A>()...); };
+  }
+  template <class P, class A>
+  static constexpr bool makes() {
+    return requires { some<double&>() = some<P&>().template seed<double>(some<A>()); };
   }
 };
 struct RecordCalls {
@@ -163,6 +168,10 @@ struct RecordCalls {
     if constexpr (requires { some<P&>().template record<double>(some<A>()...); }) return true;
     return requires { some<P&>().template record<1>(some<A>()...); };
   }
+  template <class P, class A>
+  static constexpr bool makes() {
+    return requires { some<double&>() = some<P&>().template record<double>(some<A>()); };
+  }
 };
 
 // With these arguments, and any more.
@@ -174,15 +183,29 @@ constexpr bool can_call() {
   return can;
 }
 
+// A particle that does not suit a parameter which takes anything by value, as helpers take numbers.
+template <class State>
+struct Uncopied : Particle<State> {
+  Uncopied(const Uncopied&) = delete;
+};
+
+// A template whose argument must be given is a helper if it only makes such a value of a constant particle.
+template <class Calls, class P, class One>
+constexpr bool can_spell_out() {
+  if constexpr (Calls::template spelt_out<P, One&>())
+    if constexpr (!Calls::template makes<P, const One>()) return true;
+  return can_call<Calls, P, true, One&, Anything&>();
+}
+
 // A template deduces nothing from what only converts to our types, so those are tried themselves too.
 template <class Calls, class P, class State>
 constexpr bool can_call_with_ours() {
   using One = Particle<State>;
   return can_call<Calls, P, false, AnyOfOurs<State>&>() ||
-         can_call<Calls, P, false, Anything&, AnyOfOurs<State>&>() || can_call<Calls, P, true, One&>() ||
+         can_call<Calls, P, false, Anything&, AnyOfOurs<State>&>() || can_call<Calls, P, false, One&>() ||
          can_call<Calls, P, false, One>() || can_call<Calls, P, false, Batch<State>&>() ||
          can_call<Calls, P, false, Anything&, One&>() || can_call<Calls, P, true, One&, Random&>() ||
-         can_call<Calls, P, true, One&, Field&, Random&>();
+         can_call<Calls, P, true, One&, Field&, Random&>() || can_spell_out<Calls, P, Uncopied<State>>();
 }
 
 // A type and its bases. A call on the type itself misses what is in a private base, or in two.
@@ -197,16 +220,29 @@ struct Family {
 #endif
 };
 
-// A generator of random numbers has a `seed` that may take nothing, and often one that takes anything. Those
-// change it, so of such a base only the `const` members are suspect.
+// A generator of random numbers has a `seed` that may take nothing, or else draws numbers and is seeded by
+// any one thing. Those change it, so of such a base only the `const` members are suspect.
 template <class Base>
-using Suspect =
-    std::conditional_t<SeedCalls::plain<Base>() && !SeedCalls::plain<const Base>(), const Base, Base>;
+constexpr bool draws_numbers = requires(Base& base, typename Base::result_type number) {
+  number = base();
+};
+template <class Base, class... Bases>
+constexpr bool is_generator() {
+  if constexpr (SeedCalls::plain<Base>() && !SeedCalls::plain<const Base>())
+    return true;
+  else if constexpr (((draws_numbers<Bases> && std::is_base_of_v<Base, Bases>) || ...))
+    return SeedCalls::plain<Base, OptionalNames&>() &&
+           !can_call<SeedCalls, Base, true, Anything&, Anything&>();
+  else
+    return false;
+}
+template <class Base, class... Bases>
+using Suspect = std::conditional_t<is_generator<Base, Bases...>(), const Base, Base>;
 
 template <class State, class P, class... Bases>
 constexpr bool has_seed(Types<P, Bases...>) {
   return (can_call_with_ours<SeedCalls, P, State>() || ... ||
-          can_call_with_ours<SeedCalls, Suspect<Bases>, State>());
+          can_call_with_ours<SeedCalls, Suspect<Bases, Bases...>, State>());
 }
 template <class State, class... P>
 constexpr bool has_record(Types<P...>) {
