@@ -5,10 +5,10 @@
 - Test: `tests/system/test_absence.py::test_coefficients_are_asked_for_by_name_if_a_store_has_no_index`, `tests/system/test_absence.py::test_stale_metadata_on_a_web_server_hides_no_coefficients`, `tests/system/test_absence.py::test_an_index_that_is_cut_short_may_come_with_a_length` (expected to fail)
 - Found by: a developer, going through the limits of clients-09 and clients-11
 
-**How it showed.** Hybrid levels pass for pressures if their coefficients have an unusual name on a server with no working index, or are missing from a store's stale consolidated metadata on a web server. Files drop out of a wildcard if the index is cut at the same place twice running, between tags, and a proxy passes it on as whole.
+**How it showed.** Hybrid levels pass for pressures if their coefficients have an unusual name on a server with no working index, or are missing from a store's stale consolidated metadata on such a server. Files drop out of a wildcard if the index is cut at the same place twice running, between tags, and a proxy passes it on as whole.
 
 **Cause.** The server's list is all there is to go by. The first and the last case give the same answers as a sound server with fewer files.
 
-**Fix.** None for those two without refusing sound stores. For stale metadata, every consolidated store on the web would have to be listed, or asked about 80 names, whenever it is opened; that has not been tried. Consolidate a store after each change, and name files in braces.
+**Fix.** None for those two without refusing sound stores. Stale metadata is mended where there is an index (clients-30). Without one, only asking for the usual names is left. But a bucket that may not be listed denies every key that it lacks, so its sound stores would be refused; and if errors are passed over, the answer depends on luck. Consolidate a store after each change, and name files in braces.
 
 **Cost.** None.

@@ -480,13 +480,26 @@ def test_coefficients_are_asked_for_by_name_if_a_store_has_no_index(tmp_path, na
         assert f'"{name}" looks like' in run(job, f"{server.url}/w.zarr", expect=None).stderr
 
 
-@UNSEEN
-def test_stale_metadata_on_a_web_server_hides_no_coefficients(tmp_path):
+@pytest.mark.parametrize("has_index", [True, pytest.param(False, marks=UNSEEN)])
+def test_stale_metadata_on_a_web_server_hides_no_coefficients(tmp_path, has_index):
     job = with_coefficient(tmp_path, "hybm")
     shutil.copy(write_zarr(tmp_path / "old.zarr", as_dataset(exact_winds()), 2) / ".zmetadata", tmp_path / "w.zarr")
     with stores.unreliable(tmp_path) as server:
-        server.intercept = index_page
+        server.intercept = index_page if has_index else lambda request: request.path.endswith("/") and request.reply(404, b"")
         assert "hybm" in run(job, f"{server.url}/w.zarr", expect=None).stderr
+
+
+@pytest.mark.parametrize("version", [2, 3])
+@pytest.mark.parametrize("index", [(403, b""), (404, b""), (200, EXCUSE), (200, b'<body><a href="u/">u</a><a href="README">README</a></body>')])
+def test_a_consolidated_store_needs_no_working_index(winds, tmp_path, version, index):
+    write_zarr(tmp_path / "w.zarr", as_dataset(exact_winds()), version, True)
+
+    def intercept(request):
+        return request.reply(403, b"") if "README" in request.path else request.path.endswith("/") and request.reply(*index)
+
+    with stores.unreliable(tmp_path) as server:
+        server.intercept = intercept
+        assert winds[2] in run(winds[1], f"{server.url}/w.zarr").stderr
 
 
 def test_a_consolidated_store_may_hold_a_broken_array_that_nothing_needs(winds, tmp_path):

@@ -248,29 +248,32 @@ class Store final : public Container {
   // Those that the consolidated copy lacks, if there is one: it may be older than they are.
   Result<> add_by_listing(platform::Objects& objects, const Json& consolidated) {
     const bool is_web = platform::is_url(path_) && !path_.starts_with("s3://");
-    if (consolidated.is_object() && is_web) return {};
     const Result<platform::Globbed> found = objects.glob(pattern_within(path_));
     if (!found && consolidated.is_object()) return {};
     // A web server need not have index pages, nor a folder let itself be listed.
     if (!found && (!platform::is_url(path_) || found.error().kind == Error::Kind::bad_input))
       return add_by_asking(objects);
     TW_TRY(found);
-    std::set<std::string> listed;
-    for (const std::string& path : found->paths) {
-      const std::string name = path.substr(path.rfind('/') + 1);
-      listed.insert(name);
-      if (name == "zarr.json" || consolidated.contains(is_version_3_ ? name : name + "/.zarray")) continue;
+    std::vector<std::string> listed;
+    for (const std::string& path : found->paths) listed.push_back(path.substr(path.rfind('/') + 1));
+    const auto is_consolidated = [&](const std::string& name) {
+      return consolidated.contains(is_version_3_ ? name : name + "/.zarray");
+    };
+    if (is_web && consolidated.is_object() && std::ranges::none_of(listed, is_consolidated)) return {};
+    for (const std::string& name : listed) {
+      if (name == "zarr.json" || is_consolidated(name)) continue;
       const Result<> added = add_array(objects, name);
       if (added) continue;
       // What is being added to a consolidated store does no harm, unless something needs it.
-      const bool may_pass = platform::is_url(path_) && added.error().kind == Error::Kind::unavailable;
+      // A web server may answer anything about a link that leads to no array.
+      const bool may_pass = path_.starts_with("s3://") && added.error().kind == Error::Kind::unavailable;
       if (!consolidated.is_object() || is_telling(name) || may_pass) return added;
       tried_.erase(name);
     }
     // A page that lacks what we have found is no index, whatever links it has.
-    const auto is_listed = [&](const Array& array) { return listed.contains(array.name); };
+    const auto is_listed = [&](const Array& array) { return std::ranges::count(listed, array.name) > 0; };
     const bool is_index = !arrays_.empty() && std::ranges::all_of(arrays_, is_listed);
-    return is_web && !is_index ? add_by_asking(objects) : Result<>();
+    return is_web && !is_index && !consolidated.is_object() ? add_by_asking(objects) : Result<>();
   }
 
   Result<> add_by_asking(platform::Objects& objects) {
