@@ -5,10 +5,10 @@
 - Test: `tests/system/test_files_misread.py::test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds` (expected to fail)
 - Found by: a developer, going through the limits of files-41
 
-**How it showed.** Each file had one snapshot at `t`, and a scalar `valid_time` of an hour before, which was the rain's. No variable named it, or the wind did too. The wind was dated an hour early.
+**How it showed.** Each file had one snapshot at `t`, and a scalar `valid_time` of an hour later, which was the rain's. No variable named it, or the wind did too. The wind was dated an hour late.
 
 **Cause.** A forecast whose `coordinates` attribute was dropped looks the same, and there `valid_time` is right.
 
-**Fix.** None is possible without refusing those. Drop or rename the stray variable.
+**Fix.** None is possible without refusing those (`test_a_valid_time_may_have_lost_its_mention`). An earlier time that the wind does not name can be no forecast's, and is refused (clients-32). Drop or rename the stray variable.
 
 **Cost.** None.

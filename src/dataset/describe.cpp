@@ -118,6 +118,7 @@ class Describer {
     std::vector<Records> records(names_.size());
     std::vector<std::string> others;
     numbers_by_label_.clear();
+    loosely_labelled_.clear();
     while (field_.files.files.size() < end_file) {
       Result<Contents> contents = next_file();
       TW_TRY(contents);
@@ -131,6 +132,7 @@ class Describer {
             fmt::format("{}: variable \"{}\" is missing from this and every file that matches \"{}\"; "
                         "correct [field] files, or name one of: {}",
                         path_of(first_file), names_[v], pattern, fmt::join(others, ", ")));
+    TW_TRY(check_loose_labels());
     std::set<std::optional<double>> numbers;
     for (std::size_t v = 0; v < request_.wind.size(); ++v)
       for (const auto& [number, its_records] : records[v])
@@ -254,6 +256,26 @@ class Describer {
     return numbers;
   }
 
+  // Labels that give no numbers may still show that places pair the wrong members.
+  Result<> check_loose_labels() const {
+    std::map<std::multiset<std::string>, std::string> paths;
+    for (const auto& [labels, where] : loosely_labelled_) {
+      const auto& [path, name] = where;
+      if (labels.size() == 1 && numbers_by_label_.contains(labels[0]))
+        return cf::refusal(
+            path, name,
+            fmt::format("it has only the member \"{}\" of several; give it all the members, or "
+                        "no dimension for them",
+                        labels[0]));
+      if (const auto [other, is_new] = paths.try_emplace({labels.begin(), labels.end()}, path); !is_new)
+        return cf::refusal(path, name,
+                           fmt::format("its members' labels repeat, and are in another order in {}; give the "
+                                       "members numbers",
+                                       other->second));
+    }
+    return {};
+  }
+
   Result<> add_file(Contents contents, std::vector<Records>& records) {
     const auto file = static_cast<std::uint32_t>(field_.files.files.size());
     field_.files.files.push_back(std::move(contents.file));
@@ -267,6 +289,9 @@ class Describer {
         if (is_new) alike->second.first = found;
         alike->second.files.insert(file);
       }
+      // One member's scalar, such as the control's land, may serve all.
+      if (found.loose_labels.size() > (v < request_.wind.size() ? 0 : 1))
+        loosely_labelled_.try_emplace(found.loose_labels, found.path, found.name);
       const std::vector<double> members = member_numbers(found);
       for (std::uint32_t m = 0; m < std::max<std::size_t>(members.size(), 1); ++m)
         for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
@@ -447,6 +472,8 @@ class Describer {
   std::size_t dated_ = 0;                      // the first variable with times, if any has
   std::set<std::string> given_units_;          // the names in [field.units] that some file has
   std::map<std::string, std::size_t> numbers_by_label_;  // of the present pattern's members
+  // The first file and variable with each of its Survey::loose_labels.
+  std::map<std::vector<std::string>, std::pair<std::string, std::string>> loosely_labelled_;
   Directions directions_;
   field::Description field_;
 };

@@ -30,7 +30,9 @@ std::optional<Strings> read_as_bytes(const std::string& name, const std::string&
                                      bool is_version_3) {
   try {
     Json json = zarr::parse_json(document);
-    Json& codecs = json[is_version_3 ? "codecs" : "filters"];
+    Json& outer = json[is_version_3 ? "codecs" : "filters"];
+    const bool is_sharded = !outer.empty() && outer.at(0).value("name", "") == "sharding_indexed";
+    Json& codecs = is_sharded ? outer.at(0).at("configuration").at("codecs") : outer;
     const char* key = is_version_3 ? "name" : "id";
     const bool have_lengths = !codecs.empty() && codecs.at(0).value(key, "").starts_with("vlen-");
     if (have_lengths) codecs.erase(0);
@@ -70,6 +72,24 @@ std::vector<std::string> cut_evenly(ByteView bytes, std::size_t count) {
   return labels;
 }
 
+// One of a shard's chunks. Empty if it was never written.
+Result<ByteView> chunk_in(ByteView shard, const zarr::Storage& storage, std::uint64_t place, Pages& pages) {
+  constexpr std::size_t word = sizeof(std::uint64_t);
+  const std::size_t index_bytes = 2 * word * storage.object_chunks[0],
+                    stored_bytes = index_bytes + 4 * storage.index_codecs.size();
+  if (stored_bytes > shard.size()) return failure("is too short for its index");
+  Scratch room;
+  const Result<ByteView> index = decode(
+      storage.index_codecs, storage.index_at_start ? shard.first(stored_bytes) : shard.last(stored_bytes),
+      index_bytes, word, pages, room);
+  TW_TRY(index);
+  const auto offset = load<std::uint64_t>(&(*index)[2 * word * place]),
+             size = load<std::uint64_t>(&(*index)[2 * word * place + word]);
+  if (offset == UINT64_MAX && size == UINT64_MAX) return ByteView();
+  if (offset > shard.size() || size > shard.size() - offset) return failure("refers to bytes beyond its end");
+  return shard.subspan(offset, size);
+}
+
 }  // namespace
 
 Result<std::vector<std::string>> zarr_labels(Means means, const std::string& store, const Array& array) {
@@ -86,21 +106,30 @@ Result<std::vector<std::string>> zarr_labels(Means means, const std::string& sto
   if (!strings) return {};
   const auto& [stored, storage] = strings->metadata;
   const Shape shape = stored.shape();
-  if (!stored.refusal.empty() || storage.sharded || shape != array.shape() || shape.size() > 2 ||
-      (shape.size() == 2 && (strings->have_lengths || stored.piece[1] < shape[1])) ||
+  if (!stored.refusal.empty() || shape != array.shape() || shape.size() > 2 ||
+      (shape.size() == 2 &&
+       (strings->have_lengths || stored.piece[1] < shape[1] || storage.object_chunks[1] > 1)) ||
       stored.piece[0] > chunk_labels_max)
     return {};
 
   std::vector<std::string> labels;
   std::size_t bytes_left = labels_bytes_max;
-  for (Shape place(shape.size()); labels.size() < shape[0]; ++place[0]) {
+  Result<std::string> object;
+  Shape place(shape.size());
+  for (std::uint64_t number = 0; labels.size() < shape[0]; ++number) {
+    place[0] = number / storage.object_chunks[0];
+    const std::uint64_t within = number % storage.object_chunks[0];
     const std::string path = folder + storage.key_of(place);
-    const Result<std::string> chunk = read_whole(means.objects, path);
-    TW_TRY(chunk);
+    if (within == 0) object = read_whole(means.objects, path);
+    TW_TRY(object);
+    if (object->empty()) return {};
+    const ByteView whole = std::as_bytes(std::span(*object));
+    const Result<ByteView> chunk = storage.sharded ? chunk_in(whole, storage, within, means.pages) : whole;
+    if (!chunk) return damaged(path, "it " + chunk.error().message);
     if (chunk->empty()) return {};
     Scratch room;
-    const Result<ByteView> bytes = decode_up_to(storage.codecs, std::as_bytes(std::span(*chunk)),
-                                                labels_bytes_max, 1, means.pages, room);
+    const Result<ByteView> bytes =
+        decode_up_to(storage.codecs, *chunk, labels_bytes_max, 1, means.pages, room);
     if (!bytes) return damaged(path, "it " + bytes.error().message);
     if (bytes->size() > bytes_left) return {};
     bytes_left -= bytes->size();

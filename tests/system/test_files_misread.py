@@ -373,8 +373,34 @@ def test_a_variable_keeps_its_own_time_beside_anothers(tmp_path, name, dimension
     assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-26")
-@pytest.mark.parametrize("labels", [["v cold", "v warm"], ["cold"], ["cold", "cold", "warm"], "sharded"], ids=str)
+@pytest.mark.parametrize(("kind", "chunk", "shard"), [(str, 1, 2), (object, 1, 3), (object, 2, 4), (str, 3, 3)])
+def test_labels_are_read_from_shards(tmp_path, kind, chunk, shard):
+    winds, labels = exact_winds(), np.array(["warm", "control", "cold"], kind)
+    data = as_dataset(winds, exact_winds(2), exact_winds(3)).assign_coords(number=labels)
+    other = data[["v"]].isel(number=[2, 0, 1])
+    other.number.encoding |= {"chunks": (chunk,), "shards": (shard,)}
+    for name, part in {"a": data[["u", "w"]], "b": other, "all": data}.items():
+        write_zarr(tmp_path / f"{name}.zarr", part)
+    assert (tmp_path / "b.zarr/number/zarr.json").read_text().count("sharding_indexed") == 1
+    truth = Reference(write_job(tmp_path, winds, source="zarr", files=["all.zarr"])).digest
+    assert Reference(write_job(tmp_path, winds, source="zarr", files=["{a,b}.zarr"])).digest == truth
+
+
+@pytest.mark.parametrize("labels", [["cold"], ["warm", "cold", "cold"]], ids=str)
+def test_labels_that_repeat_or_stand_alone_may_agree(tmp_path, labels):
+    winds = exact_winds()
+    data = as_dataset(winds, exact_winds(2), exact_winds(3), numbers=[0, 1, 2]).isel(number=slice(len(labels)))
+    data.to_netcdf(tmp_path / "all.nc")
+    for name, variables in {"a": ["u", "w"], "b": ["v"]}.items():
+        data[variables].assign_coords(number=labels).to_netcdf(tmp_path / f"{name}.nc")
+    truth = Reference(write_job(tmp_path, winds, files=["all.nc"])).digest
+    assert Reference(write_job(tmp_path, winds, files=["{a,b}.nc"])).digest == truth
+
+
+UNMATCHED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-26")
+
+
+@pytest.mark.parametrize("labels", [pytest.param(["v cold", "v warm"], marks=UNMATCHED), ["cold"], ["cold", "cold", "warm"], "sharded"], ids=str)
 def test_members_whose_labels_cannot_be_matched_are_not_paired_by_their_places(tmp_path, labels):
     winds, is_sharded = exact_winds(), labels == "sharded"
     labels = ["cold", "warm"] if is_sharded else labels
@@ -390,14 +416,26 @@ def test_members_whose_labels_cannot_be_matched_are_not_paired_by_their_places(t
     assert done.returncode == 2 or truth in done.stderr
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27")
-def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path):
+@pytest.mark.parametrize("hours_later", [0, 6])
+def test_a_valid_time_may_have_lost_its_mention(tmp_path, hours_later):
     winds = exact_winds()
     truth = Reference(write_job(tmp_path, winds, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
     for record, seconds in enumerate(winds.axes["time"]):
         as_dataset(winds).isel(time=[record]).rename(time="t").to_netcdf(tmp_path / f"{record}.nc")
         with edit(tmp_path / f"{record}.nc") as file:
-            add(file, "valid_time", [], seconds - 3600, units=file["t"].units)
+            add(file, "valid_time", [], seconds, units=file["t"].units)
+            file["t"][0] = seconds - 3600 * hours_later
+    assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+
+
+@pytest.mark.parametrize("hours_later", [-1, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27"))])
+def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path, hours_later):
+    winds = exact_winds()
+    truth = Reference(write_job(tmp_path, winds, start_h=1, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
+    for record, seconds in enumerate(winds.axes["time"]):
+        as_dataset(winds).isel(time=[record]).rename(time="t").to_netcdf(tmp_path / f"{record}.nc")
+        with edit(tmp_path / f"{record}.nc") as file:
+            add(file, "valid_time", [], seconds + 3600 * hours_later, units=file["t"].units)
             add(file, "rain", [], 0)
-    done = tidewright("reference", write_job(tmp_path, winds, end_h=6), expect=None)
+    done = tidewright("reference", write_job(tmp_path, winds, start_h=1, end_h=6), expect=None)
     assert done.returncode == 2 or truth in done.stderr

@@ -153,16 +153,22 @@ Result<std::vector<double>> read_members(const Variable& variable) {
   return places;
 }
 
-// The first strings along their dimension that tell them all apart.
-Result<std::vector<std::string>> read_member_labels(const Variable& variable) {
+// The first strings along their dimension that tell them all apart, or else the first that there are.
+Result<> read_member_labels(const Variable& variable, Survey& found) {
   const Dimension* along = variable.dimension(member);
-  if (!along || along->length == 1 || variable.coordinate(member)) return {};
+  if (!along || variable.coordinate(member)) return {};
   for (const Array* other : variable.attached()) {
     if (other->type != Type::other || other->dimensions.empty() || other->dimensions[0] != *along) continue;
     Result<std::vector<std::string>> labels = variable.labels_of(*other);
+    if (!labels && along->length == 1 && labels.error().kind != Error::Kind::unavailable) continue;
     TW_TRY(labels);
-    if (labels->size() == along->length && std::set(labels->begin(), labels->end()).size() == along->length)
-      return labels;
+    if (labels->size() != along->length) continue;
+    if (along->length > 1 && std::set(labels->begin(), labels->end()).size() == along->length) {
+      found.member_labels = std::move(*labels);
+      found.loose_labels.clear();
+      break;
+    }
+    if (found.loose_labels.empty()) found.loose_labels = std::move(*labels);
   }
   return {};
 }
@@ -299,7 +305,7 @@ Result<Survey> survey(Variable variable) {
   else
     TW_TRY(keep(read_times(variable), found.times));
   TW_TRY(keep(read_members(variable), found.members));
-  TW_TRY(keep(read_member_labels(variable), found.member_labels));
+  TW_TRY(read_member_labels(variable, found));
   TW_TRY(keep(read_direction(variable, found.axes[z]), found.toward));
   return found;
 }

@@ -31,6 +31,7 @@ struct Survey {
   Times times;
   std::vector<double> members;              // their numbers, in the file's order; empty if it gives none
   std::vector<std::string> member_labels;   // if those numbers are only places, and it has strings for them
+  std::vector<std::string> loose_labels;    // or else strings that repeat, or the label of its only member
   std::array<std::int8_t, 5> dimensions{};  // as in Layout
 
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {

@@ -192,6 +192,25 @@ bool says_forecast(const Array& array) {
   return is_any_of(array.text("GRIB_dataType"), {"fc", "cf", "pf"}) || (!lead.empty() && lead[0] != 0);
 }
 
+// A valid time that the variable does not name outranks its own, which may be a forecast's start. But nothing
+// is valid before it starts.
+Result<> check_stray(const Variable& variable, const Candidates& found, const Times& valid) {
+  constexpr double rounding_s = 300;  // of a date in a float
+  const auto is_named = [&](const Array* other) {
+    return std::ranges::count(variable.attached(), other) > 0;
+  };
+  if (found.start || found.period || !found.valid->dimensions.empty() || is_named(found.valid) ||
+      !found.is_full(found.unmarked) || !is_named(found.unmarked))
+    return {};
+  const Result<Times> own = read_dates(variable, *found.unmarked);
+  if (!own && own.error().kind == Error::Kind::unavailable) return tl::unexpected(own.error());
+  if (!own || own->calendar != valid.calendar || own->seconds.front() <= valid.seconds.front() + rounding_s)
+    return {};
+  return variable.refuse(fmt::format(
+      "\"{}\" is before its own time \"{}\", and may be another variable's; drop the one that is not its own",
+      found.valid->name, found.unmarked->name));
+}
+
 }  // namespace
 
 const Array* time_coordinate(const Variable& variable) { return choose(Candidates(variable)); }
@@ -202,6 +221,7 @@ Result<Times> read_times(const Variable& variable) {
   Result<Times> times = read_dates(variable, *coordinate);
   TW_TRY(times);
   const bool is_full = found.is_full(coordinate);
+  if (is_full && coordinate == found.valid) TW_TRY(check_stray(variable, found, *times));
   if (is_full && (coordinate == found.valid || (coordinate == found.unmarked && found.start))) return times;
 
   const auto unsure = [&] {
