@@ -9,6 +9,6 @@
 
 **Cause.** The call is refused as ambiguous only if `scalars` lists the variable.
 
-**Fix.** None: a physics that means the method is sound, and many files have such a variable. Write `field.scalar("height", p)`.
+**Fix.** None is possible. The documents define `field.height(p)` as the method, and a job that means it has the same physics, files and settings as one that means the variable. So any refusal, even only for a variable on the wind's whole grid, refuses a sound job: models write their levels' heights under that name. Write `field.scalar("height", p)`.
 
 **Cost.** None.

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import enum
 import functools
 import itertools
 import math
@@ -485,7 +486,7 @@ class Bearing(float):
         return (float(self) + other) % 360
 
 
-NORTH, MARKS = Bearing(360), (math.nan, -99.0)
+NORTH, SOUTH, MARKS = Bearing(360), Bearing(180), (math.nan, -99.0)
 
 
 def turned(p, field, dt):
@@ -496,9 +497,28 @@ def marked(p, field, dt):
     p.seen = MARKS[p.id % 2] in MARKS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-29")
-@pytest.mark.parametrize("step", [turned, marked])
-def test_a_number_keeps_its_class_and_its_identity(step):
+def chosen(p, field, dt):
+    p.seen = (NORTH, SOUTH)[p.id % 2] + p.x
+
+
+@pytest.mark.parametrize("step", [turned, pytest.param(chosen, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-29"))])
+def test_a_number_keeps_its_class(step):
     physics = tw.physics(step, seen=0.0)
     with contextlib.suppress(tw.BadInput):
         assert_same_bits(traced(physics), traced(physics, plain=True))
+
+
+def test_nan_is_not_looked_for_in_vain():
+    with pytest.raises(tw.TidewrightError, match="looked for NaN"):
+        traced(tw.physics(marked, seen=0.0))
+
+
+def test_numbers_of_other_classes_serve_where_their_own_operators_are_not_needed():
+    flags, array = enum.IntFlag("Flags", "A B"), np.array(MARKS)
+
+    @tw.physics(seen=0.0)
+    def step(p, field, dt):
+        p.seen = NORTH * p.x + (NORTH + 1) + float(NORTH) + (flags.B & p.id) + (p.x < NORTH)
+        p.seen += (math.nan in MARKS) + 2 * (p.x in MARKS) + 4 * (MARKS[p.id % 2] in array) + 8 * (p.x in (p.y, p.x))
+
+    assert_same_bits(traced(step), traced(step, plain=True))

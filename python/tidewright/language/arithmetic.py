@@ -6,6 +6,7 @@ this machine's own answer may differ from theirs in the last bit.
 
 import operator
 from collections.abc import Callable
+from types import FunctionType
 from typing import Any
 
 import numpy as np
@@ -46,6 +47,13 @@ def plain(x: Any) -> Any:
     return x.item() if is_scalar and x.dtype.kind in "biufU" else x
 
 
+def refuse_own(x: Any, name: str) -> None:
+    """Only a number's value is compiled, so this refuses one whose class has its own `__name__`."""
+    method = getattr(type(x), f"__{name}__", None)
+    if isinstance(x, int | float) and isinstance(method, FunctionType) and method.__module__ != "enum":
+        raise Misuse(f"this number has its own __{name}__, which cannot be compiled; call a function, or use float(...)")
+
+
 def widest(*numbers: Any) -> Kind:
     for x in numbers:
         if kind_of(x) is None:
@@ -79,6 +87,9 @@ class Arithmetic(Builder):
                 return fold(plain(a), plain(b))
             except (ArithmeticError, ValueError):  # perhaps no particle comes this way
                 pass
+        name = fold.__name__.rstrip("_")
+        refuse_own(a, name)
+        refuse_own(b, f"r{name}")
         if symbol == "/" and kind < Kind.FLOAT:
             self.demand(self.compare("!=", b, 0), "divided an integer by zero")
         if symbol in "&|^":
@@ -95,6 +106,8 @@ class Arithmetic(Builder):
         return result
 
     def _power(self, a: Any, b: Any) -> Any:
+        refuse_own(a, "pow")
+        refuse_own(b, "rpow")
         if widest(a, b) < Kind.FLOAT and not (known(b) and b < 0):
             return plain(a) ** plain(b) if known(a, b) and b < 1024 else self.ints("int_power", a, b)
         if known(b) and b == 2:
@@ -103,6 +116,7 @@ class Arithmetic(Builder):
 
     def negate(self, x: Any) -> Any:
         if widest(x) < Kind.FLOAT:
+            refuse_own(x, "neg")
             return self.binary("-", 0, x)
         return -x if known(x) else self.floats("negate", x)
 
@@ -110,9 +124,20 @@ class Arithmetic(Builder):
         fold, operation, swapped = _COMPARISONS[symbol]
         if known(a, b) and not any(isinstance(x, np.ndarray) for x in (a, b)):
             return bool(fold(plain(a), plain(b)))
+        refuse_own(a, fold.__name__)
+        refuse_own(b, _COMPARISONS[symbol.translate(str.maketrans("<>", "><"))][0].__name__)
         kind = max(widest(a, b), Kind.INT)
         values = [self.value(x, kind) for x in ((b, a) if swapped else (a, b))]
         return self.pure(operation if kind == Kind.FLOAT else f"int_{operation}", Kind.BOOL, *values)
+
+    def matches(self, a: Any, item: Any) -> Any:
+        """As `a in (item,)`, which finds a NaN only if it is the very same object."""
+        if a is item and known(a):
+            return True
+        if all(kind_of(x) == Kind.FLOAT and (not known(x) or np.isnan(x)) for x in (a, item)):
+            either_is_a_number = self.binary("|", self.compare("==", a, a), self.compare("==", item, item))
+            self.demand(either_is_a_number, "looked for NaN with `in`; use math.isnan")
+        return self.compare("==", a, item)
 
     def truth(self, x: Any) -> Any:
         if isinstance(x, Value):

@@ -21,7 +21,7 @@ from ..command import BadInput
 from . import api, library
 from .api import Misuse
 from .builder import UNSET, Block, Chosen, Float32, Kind, Maybe, Names, Row, Unusable, Value, describe, kind_of
-from .arithmetic import Arithmetic, known, plain
+from .arithmetic import Arithmetic, known, plain, refuse_own
 from .physics import Physics
 from .source import Source, source_of
 
@@ -295,10 +295,14 @@ class Expressions:
         if isinstance(node.op, ast.Not):
             return self.b.binary("^", self.b.truth(x), True)
         if isinstance(node.op, ast.Invert):
+            refuse_own(x, "invert")
             if kind_of(x) == Kind.BOOL:
                 self.refuse("`~` on a truth means one thing to Python and another to numpy; write `not`")
             return self.b.binary("^", x, -1)
-        return self.b.negate(x) if isinstance(node.op, ast.USub) else self.b.binary("*", x, 1)
+        if isinstance(node.op, ast.USub):
+            return self.b.negate(x)
+        refuse_own(x, "pos")
+        return self.b.binary("*", x, 1)
 
     def _compare(self, operator: ast.cmpop, a: Any, b: Any) -> Any:
         if isinstance(operator, ast.Is | ast.IsNot):
@@ -312,7 +316,8 @@ class Expressions:
                 if not known(a):
                     self.refuse("this has a __contains__ of its own, which cannot be compiled; write out its test")
                 return (a in b) != found
-            tests = [self.b.compare("==", a, x) for x in (b if isinstance(b, Mapping) else library.items_of(self.b, b))]
+            test = functools.partial(self.b.compare, "==") if isinstance(b, np.ndarray | Row) else self.b.matches
+            tests = [test(a, x) for x in (b if isinstance(b, Mapping) else library.items_of(self.b, b))]
             return self.b.binary("^", functools.reduce(functools.partial(self.b.binary, "|"), tests, False), found)
         return self.b.compare(_SYMBOLS[type(operator)], a, b)
 

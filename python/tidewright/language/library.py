@@ -9,7 +9,7 @@ import numpy as np
 
 from .api import Misuse
 from .builder import Float32, Kind, Row, Value
-from .arithmetic import Arithmetic, array_of, known, widest
+from .arithmetic import Arithmetic, array_of, known, refuse_own, widest
 
 Rule = Callable[..., Any]  # takes the Arithmetic, and then the function's own arguments
 
@@ -43,6 +43,7 @@ def _to_whole(operation: str) -> Rule:
 
 
 def _absolute(b: Arithmetic, x: Any, /) -> Any:
+    refuse_own(x, "abs")
     if known(x):
         return abs(b.binary("*", x, 1))
     return b.floats("absolute", x) if widest(x) == Kind.FLOAT else b.select(b.compare("<", x, 0), b.negate(x), x)
