@@ -12,3 +12,6 @@
 **Fix.** The file is asked. If nothing tells the units, durations are refused, and so are dates whose file has gone.
 
 **Cost.** Durations that came from no file need `encoding["units"]`.
+
+**Review.** An independent tester found that the dates of a Zarr store were still read wrongly. That is python-60.
+A developer who followed that up found that this fix read the user's own dates in the units of any dates that were left out of the Dataset. Units that are only guessed now count only for a variable with a `standard_name` or `long_name`. Other such dates are refused until they have `encoding["units"]`, since nothing tells them from renamed ones (`tests/system/test_datasets.py::test_dates_of_the_users_own_are_not_read_in_the_units_of_others`).

@@ -12,3 +12,5 @@
 **Fix.** Any length per time may be a speed, unless its description is of something else, such as melting. So may a field with no units, if it is described as a flow or is one of a pair of `u` and `v`.
 
 **Cost.** Ice beside such a variable needs `wind=`.
+
+**Review.** An independent tester found that this fix refused ice beside a thickness in "meters", whose last letter was read as seconds. That is mended, and the test has the case.

@@ -39,7 +39,7 @@ _STANDARD_NAMES = [
 ]
 _NOT_THE_FLOW = r"_ice_|stokes|tendency|shear|geostrophic|bolus|due_to"  # unless a file has nothing else
 _SPEED_UNITS = r"(?i)(/|per) ?s|s(ec\w*)?(\^|\*\*)?[{(]?-1|^(knot|kt)s?$"
-_RATE_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?)[ ./*_]*(per[ _])?(s|min|h|d)"
+_RATE_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?+)[ ./*_]*(per[ _])?(s|min|h|d)"
 _FLOW_WORDS = r"(?i)veloc|current|flow|speed|wind|ward|zonal|meridional|\b[uv]\b"
 _VERTICAL_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?|h?pa|pascals?|mb|\w*bars?)[ ./*]*(per )?(s|min|h|d)"
 _VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel"
@@ -253,6 +253,8 @@ def _write(
     # Coordinates remember them when changed values do not.
     sources = dict.fromkeys(str(each["source"]) for each in encodings if "source" in each)
     is_from_zarr = any("fill_value" in each for each in encodings)  # they do not remember where a store is
+    has_store = any(each.keys() & {"compressor", "compressors"} for each in encodings)  # of Zarr 2 as well
+    has_lost_file = has_store and not any(map(os.path.isdir, sources)) or not all(map(os.path.exists, sources))
     unused = [
         name
         for name, variable in dataset.data_vars.items()
@@ -276,7 +278,7 @@ def _write(
             if is_from_zarr and not origins and "dtype" not in variable.encoding:
                 blank_plain_marks(variable)
         if is_sampled:
-            _recall_units_of_time(str(key), variable, origins, sources)
+            _recall_units_of_time(str(key), variable, origins, has_lost_file)
         encoding = _encoding_of_times(str(key), variable, is_sampled, options)
         _forget_packing(variable)
         if encoding is None:
@@ -315,7 +317,7 @@ def _calendar_of(variable: xr.Variable) -> str:
     return "proleptic_gregorian" if variable.dtype.kind == "M" else ""
 
 
-def _recall_units_of_time(name: str, variable: xr.Variable, origins: Sequence[Origin], sources: Iterable[str]) -> None:
+def _recall_units_of_time(name: str, variable: xr.Variable, origins: Sequence[Origin], has_lost_file: bool) -> None:
     """A physics reads the file's own numbers. Dates that came from no file are seconds since 1970."""
     is_date = bool(_calendar_of(variable))
     if "units" in variable.encoding or not (is_date or variable.dtype.kind == "m"):
@@ -323,9 +325,10 @@ def _recall_units_of_time(name: str, variable: xr.Variable, origins: Sequence[Or
     pattern = r"\w+ since .*" if is_date else r"(day|hour|minute|\w*second)s?"
     said = {(str(each.stored.get("units")), str(each.stored.get("calendar", "standard"))) for each in origins}
     said = {each for each in said if re.fullmatch(pattern, each[0])}
-    if len(said) == 1:
+    is_described = variable.attrs.keys() & {"standard_name", "long_name"}  # or it may as well be the user's own
+    if len(said) == 1 and (is_described or not origins[0].is_guess):
         variable.encoding = variable.encoding | dict(zip(("units", "calendar"), said.pop()))
-    elif said or not is_date or not all(map(os.path.exists, sources)):
+    elif said or not is_date or has_lost_file:
         raise BadInput(
             f"field: `{name}` holds {'dates' if is_date else 'durations'}, and nothing tells in which units a physics "
             f"is to read them; make numbers of them, or set ds[{name!r}].encoding['units']"

@@ -4,6 +4,7 @@ It knows nothing of a format's own fill value, nor of a missing_value that is te
 """
 
 import contextlib
+import math
 import re
 import warnings
 from collections.abc import Mapping, Sequence
@@ -31,6 +32,8 @@ def note_fills(variable: xr.Variable, origins: Sequence[Origin]) -> None:
         if any(found) and (given := numbers_in(variable.attrs.get("missing_value", []), variable.dtype)).dtype.kind in "iuf":
             variable.attrs = variable.attrs | {"missing_value": np.hstack([given, *found])}
     elif len(marks := np.unique(np.hstack([[], *map(_unmasked, ways)]))):
+        if "dtype" not in variable.encoding and all(origin.is_guess for origin in origins):
+            marks = marks[[not _is_ordinary(mark) for mark in marks]]
         with np.errstate(all="ignore"):
             own = marks.astype(variable.dtype)
         if len(own := own[np.isfinite(own) if variable.dtype.kind == "f" else own == marks]):
@@ -62,6 +65,12 @@ def _own_mark(stored: Mapping[Any, Any]) -> list[float]:
     most = np.iinfo(kind).max
     is_mark = fill >= most - 1 or fill <= -most or kind.itemsize > 1 and has_one_digit
     return [fill] if is_mark and "_Unsigned" not in stored else []
+
+
+def _is_ordinary(mark: float) -> bool:
+    """Unpacked, a mark may be a round number such as 0 or 1, which a user's own variable may well hold."""
+    is_plain = _own_mark({"dtype": float, "fill_value": mark})
+    return not is_plain and math.isclose(mark, float(f"{mark:.4g}"), rel_tol=1e-7, abs_tol=1e-12)
 
 
 def _unmasked(stored: Mapping[Any, Any]) -> Any:

@@ -56,7 +56,8 @@ def own_fill(path: StrPath, name: str) -> Any:
     """What is read where a variable was never written. None unless it is a value that only HDF5 knows of."""
     with LOCK, netCDF4.Dataset(path) as file:
         variable = file[name]
-        fill = None if "_FillValue" in variable.ncattrs() else variable.get_fill_value()
+        can_tell = hasattr(variable, "get_fill_value")  # since netCDF4 1.7.2, but a system's own may be older
+        fill = variable.get_fill_value() if can_tell and "_FillValue" not in variable.ncattrs() else None
         return None if fill is None or fill == netCDF4.default_fillvals.get(variable.dtype.str[1:]) else fill
 
 

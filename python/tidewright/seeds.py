@@ -143,13 +143,20 @@ def _compare_labels(columns: Columns) -> None:
         for dimension, index in indexes.items():
             rivals = [(first, its) for first, along, its in seen if along == dimension or None in (along, dimension)]
             for first, its in rivals:
-                if not index.equals(its) and len(index) == len(its) and index.isin(its).all():
+                if _is_reordered(index, its):
                     raise BadInput(
                         f"seeds: `{first}` and `{name}` have their {dimension or its.name or 'index'} in different "
                         "orders; sort them alike, or give their .values"
                     )
             if not any(along == dimension and index.equals(its) for _, along, its in seen):
                 seen.append((name, dimension, index))
+
+
+def _is_reordered(index: Any, other: Any) -> bool:
+    if len(index) != len(other) or index.equals(other):
+        return False
+    index, other = index.to_flat_index(), other.to_flat_index()
+    return bool(index.isin(other).all() and other.isin(index).all())
 
 
 def _checked(name: str, given: Any, meaning: str) -> Any:

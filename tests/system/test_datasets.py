@@ -1,6 +1,7 @@
 """A Dataset is traced as the file that it came from, whatever xarray has decoded or left alone."""
 
 import contextlib
+import types
 
 import h5py
 import netCDF4
@@ -214,6 +215,27 @@ def test_the_marks_of_a_variable_that_was_renamed_and_changed_are_missing(tmp_pa
     assert statuses(opened.rename(u="U", v="V", w="W").where(opened.x >= 0)) == [MISSING_DATA, REACHED_END]
 
 
+@pytest.mark.parametrize("least", [0.0, -1.0, 2.5])
+def test_a_variable_of_the_users_own_is_not_missing_where_it_equals_anothers_mark(tmp_path, least):
+    @tw.physics(seen=7.0)
+    def look(p, field, dt):
+        p.seen = field.heating(p)
+
+    packing = {"dtype": "i2", "scale_factor": 2.0**-10, "add_offset": least + 32767 * 2.0**-10}
+    box(rain=(least, "mm")).to_netcdf(tmp_path / "a.nc", encoding={"rain": packing})
+    wind = xr.load_dataset(tmp_path / "a.nc")[["u", "v"]]
+    result = tw.trace(look, wind.assign(heating=(wind.u.dims, np.full(wind.u.shape, least))), **DAY)
+    assert result.status[0] == REACHED_END and result.seen[0, -1] == least
+
+
+def test_a_netcdf4_that_cannot_tell_the_fill_value_of_hdf5_will_do(tmp_path, monkeypatch):
+    file = dict.fromkeys("uvw", types.SimpleNamespace(ncattrs=list))
+    older = types.SimpleNamespace(Dataset=lambda path: contextlib.nullcontext(file))
+    monkeypatch.setattr("tidewright.netcdf.netCDF4", older)
+    opened = xr.load_dataset(with_a_hole(tmp_path / "a.nc", "i2", -100, -32767, scale_factor=0.01))
+    assert statuses(opened) == [MISSING_DATA, REACHED_END]
+
+
 @pytest.mark.parametrize(("mark", "limits"), [(-32767, {}), (32000, {"valid_range": np.int16([-30000, 30000])})])
 @pytest.mark.parametrize("scale", [5e-5, 1.3e-4])
 def test_files_that_are_packed_in_their_own_ways_are_refused_if_they_may_have_marks(tmp_path, mark, limits, scale):
@@ -244,6 +266,36 @@ def test_dates_and_durations_keep_the_files_numbers_after_a_change(tmp_path, uni
     path.unlink()
     with pytest.raises(tw.BadInput, match="`age` holds d.* in which units"):
         tw.trace(look, opened.where(opened.x >= 0), **DAY)
+
+
+def test_dates_of_the_users_own_are_not_read_in_the_units_of_others(tmp_path):
+    @tw.physics(seen=0.0)
+    def look(p, field, dt):
+        p.seen = field.onset(p)
+
+    data = box(age=(48.0, "days since 2000-01-01"))
+    data.age.attrs["long_name"] = "day of melting"
+    data.to_netcdf(tmp_path / "a.nc")
+    opened = xr.load_dataset(tmp_path / "a.nc")
+    assert tw.trace(look, opened.rename(age="onset").where(opened.x >= 0), **DAY).seen[0, -1] == 48
+    with pytest.raises(tw.BadInput, match="`onset` holds dates.* in which units"):
+        tw.trace(look, opened[["u", "v"]].assign(onset=(opened.age.dims, opened.age.values)), **DAY)
+
+
+@pytest.mark.parametrize("zarr_format", [2, 3])
+def test_dates_whose_store_is_forgotten_are_not_read_in_other_units(tmp_path, zarr_format):
+    @tw.physics(seen=0.0)
+    def look(p, field, dt):
+        p.seen = field.age(p)
+
+    box(age=(48.0, "days since 2000-01-01")).to_zarr(tmp_path / "a.zarr", zarr_format=zarr_format, consolidated=False)
+    opened = xr.load_dataset(tmp_path / "a.zarr", engine="zarr", consolidated=False)
+    assert tw.trace(look, opened, **DAY).seen[0, -1] == 48
+    masked = opened.where(opened.x >= 0)
+    with pytest.raises(tw.BadInput, match="`age` holds dates.* in which units"):
+        tw.trace(look, masked, **DAY)
+    masked["age"].encoding["units"] = "days since 2000-01-01"
+    assert tw.trace(look, masked, **DAY).seen[0, -1] == 48
 
 
 @pytest.mark.xfail(strict=True, reason="python-59")

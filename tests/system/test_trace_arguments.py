@@ -419,9 +419,22 @@ def test_a_tables_labels_are_compared_with_those_of_any_dimension():
             tw.trace(physics, box(), seeds, mass=masses[::-1], **run)
 
 
+def test_labels_that_are_no_reordering_of_each_other_are_paired_by_their_places():
+    def masses(x, mass):
+        return tw.trace(tw.physics(tw.rk4, mass=0.0), box(), **DAY | {"x": x}, mass=mass).mass.values[:, -1].tolist()
+
+    x = pd.Series([3e5, 4e5, 5e5, 6e5])
+    stacked = xr.DataArray([[1.0, 2], [3, 4]], {"a": [0, 1], "b": [0, 1]}).stack(p=("a", "b"))
+    assert masses(x.to_xarray(), stacked.to_series()) == masses(x, stacked) == [1, 2, 3, 4]
+    assert masses(x.to_xarray(), pd.Series([1.0, 2, 3, 4], [0, 1, 0, 1])) == [1, 2, 3, 4]
+    with pytest.raises(tw.BadInput, match="different orders"):
+        masses(stacked * 1e5, stacked.to_series()[::-1])
+
+
 @pytest.mark.parametrize(
     ("attributes", "is_current"),
     [({"units": units}, True) for units in ("km/h", "km day-1", "m s⁻¹", "meter_per_second")]
+    + [({"units": "meters/day"}, True), ({"units": "meters"}, False), ({"units": "kilometres"}, False)]
     + [({}, True), ({"units": "cm/day", "long_name": "basal ice melt"}, False), ({"units": "1"}, False)],
 )
 def test_ice_is_not_traced_beside_what_may_be_a_current(attributes, is_current):
