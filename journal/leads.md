@@ -19,6 +19,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A `region` is checked at 101 by 101 places only | ocean-19 draws again. 3,000 seeds on a mesh full of holes were all in cells. |
 | A node that cannot load HDF5 or ecCodes fails the job | It is passed over: 8 of 8 jobs were done. |
 | Under systemd, a worker that is killed for memory stops its node | By systemd's manual it would, so the unit now has `OOMPolicy=continue`. It was not run. |
+| `delete` is acknowledged though no disk can note it, and the job returns if etcd is then lost | It does. No record of the deletion has then survived, which is the limit that [storage.md](../docs/storage.md#deeds) states. |
 
 ## Not settled
 
@@ -29,6 +30,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed.
 - Under links that keep being reset, jobs with grids crawl through recounts.
 - By reading, two nodes that keep dying could pass a shard between them, and a coordinator that never lives for 3 s may never begin a repair.
+- By reading, a node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums. That needs sums that are not deterministic, and several faults.
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.

@@ -22,6 +22,9 @@ constexpr std::size_t cutting_bytes_wanted = 2 * MiB;  // about a millisecond
 constexpr std::uint8_t urgency_of_later_windows = 2;
 constexpr platform::Duration gathering_per_request = 500us, gathering_max = 50ms;
 
+// A file may be crashing each node that opens it. This lets the dying tell the coordinator, or its successor.
+constexpr platform::Duration losses_within = 5s, held_for = 3s, between_holds = 30s;
+
 constexpr NodeId here = no_node;
 
 field::Destination destination_of(const Pin& pin, field::BrickKey key, const field::Part& part) {
@@ -52,7 +55,10 @@ void Fetcher::set_view(std::shared_ptr<const membership::View> view, NodeId self
     return request.reader != here &&
            (!view_->present(request.reader) || view_->has_lost(request.reader, *before));
   };
-  for (const Ticket request : requests_where(is_lost))
+  const std::vector<Ticket> lost = requests_where(is_lost);
+  for (const Ticket request : lost)
+    if (view_->has_lost(requests_.at(request).reader, *before)) note_loss(request);
+  for (const Ticket request : lost)
     for (Need& need : withdraw(request)) queue(std::move(need));
   for (Batches& batches : std::array{std::exchange(unsent_, {}), std::exchange(gathered_, {})})
     for (auto& [batch, needs] : batches)
@@ -136,6 +142,8 @@ NodeId Fetcher::reader_of(const Job& job, const Need& need) const {
 void Fetcher::queue(Need need) {
   const Fetch& fetch = *need.fetch;
   const Job& job = *job_of(fetch);
+  if (job.held_at && platform_.clock.now() - *job.held_at < held_for)
+    return resting_.push_back(std::move(need));
   const Batch batch{fetch.urgency, job.shelf->id, fetch.key.member, fetch.key.snapshot, reader_of(job, need)};
   const bool can_wait = batch.urgency >= urgency_of_later_windows && batch.reader != here;
   (can_wait ? gathered_ : unsent_)[batch].push_back(std::move(need));
@@ -320,6 +328,18 @@ void Fetcher::move_on(Ticket request, const std::optional<Error>& error) {
   }
 }
 
+// Of the request's reader. After a second one, the job asks nobody for a while.
+void Fetcher::note_loss(Ticket ticket) {
+  const Request& request = requests_.at(ticket);
+  Job& job = jobs_.at(request.job);
+  const platform::Instant now = platform_.clock.now();
+  if (job.lost_reader != no_node && job.lost_reader != request.reader && now - job.lost_at < losses_within &&
+      (!job.held_at || now - *job.held_at > between_holds))
+    job.held_at = now;
+  job.lost_reader = request.reader;
+  job.lost_at = now;
+}
+
 std::vector<Ticket> Fetcher::requests_where(const std::function<bool(const Request&)>& condition) const {
   std::vector<Ticket> tickets;
   for (const auto& [first, request] : requests_)
@@ -360,7 +380,10 @@ void Fetcher::probe_readers() {
     if (probe.requests.empty()) continue;
     if (!platform_.network.send(peer, Channel::wind, wire::encode(Message{probe})) ||
         !platform_.network.reaches(peer))
-      for (const Ticket request : probe.requests) move_on(request);
+      for (const Ticket request : probe.requests) {
+        note_loss(request);
+        move_on(request);
+      }
   }
 }
 

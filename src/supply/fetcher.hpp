@@ -61,6 +61,9 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
     bool has_got_part = false;  // since the last tick, of a brick that had met an error
     std::size_t retries_left = 0;
     Owners owners;
+    NodeId lost_reader = no_node;  // the last that went while it was being asked
+    platform::Instant lost_at{};
+    std::optional<platform::Instant> held_at;
   };
   // Needs that agree in these go in one request.
   struct Batch {
@@ -100,6 +103,7 @@ class Fetcher final : private SlabServer::Asker, private platform::Network::Rece
   std::vector<Need> withdraw(Ticket request);
   void repeat(Ticket request);
   void move_on(Ticket request, const std::optional<Error>& error = {});
+  void note_loss(Ticket ticket);
   std::vector<Ticket> requests_where(const std::function<bool(const Request&)>& condition) const;
   void on_tick();
   void probe_readers();

@@ -126,5 +126,5 @@ def test_links_lead_somewhere(document):
 
 
 def test_the_journals_index_is_complete():
-    listed = re.findall(r"\]\((.*)\)", (ROOT / "journal/README.md").read_text())
+    listed = re.findall(r"\]\(([^)]*)\)", (ROOT / "journal/README.md").read_text())
     assert set(JOURNAL) == {f"journal/{name}" for name in ["README.md", *listed]}

@@ -260,6 +260,27 @@ TEST_F(SupplyTest, AnotherReadsForANodeThatTheViewCallsAbsent) {
   EXPECT_EQ(times_read(), 1);
 }
 
+TEST_F(SupplyTest, AfterTwoReadersHaveDiedNoThirdIsAskedForAWhile) {
+  const WindFiles files(1, {});
+  start(files, 12, 4);
+  std::set<NodeId> asked;
+  is_lost_ = [&](NodeId from, NodeId to, std::size_t bytes) {
+    if (from == 0 && bytes == 0) asked.insert(to);
+    return bytes == 0;
+  };
+  fetch(0, {});
+  // Each dies of being asked, and the coordinator sees that at once.
+  for (int round = 0; round < 2; ++round) {
+    ASSERT_FALSE(run_for(20ms));
+    for (const NodeId node : std::exchange(asked, {}))
+      view_.members[node].standing = membership::Standing::absent;
+    publish_view();
+  }
+  is_lost_ = [&](NodeId, NodeId to, std::size_t) { return !view_.present(to); };
+  EXPECT_FALSE(run_for(2s));
+  EXPECT_TRUE(run_for(2s));
+}
+
 TEST_F(SupplyTest, ASilentReaderIsLeftEvenIfTheViewKeepsIt) {
   const WindFiles files(1, {});
   start(files, 4, 4);

@@ -1,0 +1,14 @@
+# core-34: a file that crashes nodes can take nearly all of them
+
+- Class: hang or crash
+- State: fixed
+- Test: `tests/unit/supply/supply_test.cpp`, `SupplyTest.AfterTwoReadersHaveDiedNoThirdIsAskedForAWhile`; `tests/system/test_crashes.py::test_it_fails_with_no_restart_and_spares_the_other_nodes`
+- Found by: `make test`, in which the second of those failed once
+
+**How it showed.** Eleven of twelve nodes died before the job was failed. In 96 runs of that case, on 0.5.0 and since, six left three nodes or fewer, most of them after the coordinator had been among the first to die.
+
+**Cause.** When a reader died, its askers went at once to the next, and then read the file themselves. That is quicker than a dying node's word reaches the coordinator, let alone its successor.
+
+**Fix.** A node that has lost two readers within 5 s asks nobody for that job for 3 s. It does so once in 30 s at most. In 64 runs, five nodes or more were then left.
+
+**Cost.** If two nodes die together while they are being asked for wind, a job on files stands still for up to 3 s more.
