@@ -118,6 +118,8 @@ Worst class first. Each entry names its test in full.
 | [durable-52](bug-durable-52-data-set-aside-for-a-log-that-is-lost.md) | data that was set aside does not count, though the log that was to replace it is lost | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-53](bug-durable-53-two-foundings-of-0.4.0.md) | jobs of 0.4.0 are given up for another founding that has the same id | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-55](bug-durable-55-two-machines-on-one-data-folder.md) | two machines can use one data folder on a shared filesystem | lost data | `system/test_deploy.py` | fixed |
+| [durable-57](bug-durable-57-etcd-is-tended-before-the-folder-is-locked.md) | a second machine on one data folder takes part in etcd before it is refused | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-59](bug-durable-59-a-job-of-0-4-0-that-is-only-in-the-log.md) | a job of 0.4.0 that is only in etcd's log is given up for another founding | lost data | `system/test_etcd_members.py` | fixed |
 | [guest-32](bug-guest-32-a-hidden-holder.md) | under `hidepid`, two of a user's nodes run on one data folder | lost data | `system/test_folders.py` | fixed |
 | [promises-06](bug-promises-06-cancelled-jobs-are-not-repaired.md) | a cancelled or failed job's results are never repaired | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
@@ -134,6 +136,22 @@ Worst class first. Each entry names its test in full.
 | [clients-13](bug-clients-13-zarr-store-away-at-submit.md) | a Zarr store that is away for a moment at `submit` gets fill values for its chunks | wrong answer | `system/test_absence.py` | fixed |
 | [clients-15](bug-clients-15-index-of-seeds-dropped.md) | a DataFrame's index of release times is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [clients-16](bug-clients-16-zarr-exports-numbers-unread.md) | going on from a Zarr export does not see its job's clock or members | wrong answer | `system/test_going_on.py` | fixed |
+| [clients-17](bug-clients-17-upwelling-in-a-name.md) | "upwelling" anywhere in a `long_name` turns a vertical wind round | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-18](bug-clients-18-up-in-quotes-or-brackets.md) | `positive "up"` and "(up)" in a `long_name` are passed over | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-19](bug-clients-19-coefficients-lost-without-an-index.md) | a Zarr store on a server with no index still loses its hybrid coefficients | wrong answer | `system/test_absence.py` | fixed |
+| [clients-20](bug-clients-20-one-answer-is-believed.md) | a cut index with a length, or an excuse with no telling type, is believed | wrong answer | `system/test_absence.py` | fixed |
+| [clients-22](bug-clients-22-padded-standard-name.md) | a space after a Dataset's standard name hides it | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-23](bug-clients-23-index-with-other-capitals.md) | an index `Mass`, for the keyword `mass`, is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [clients-24](bug-clients-24-what-a-server-never-lists.md) | what a web server never lists is not seen | wrong answer | `system/test_absence.py` | open |
+| [clients-25](bug-clients-25-what-xarray-leaves-no-sign-of.md) | missing data of which xarray leaves no sign is taken for data | wrong answer | `system/test_datasets.py` | open |
+| [clients-26](bug-clients-26-labels-that-cannot-be-matched.md) | members whose labels cannot be matched are paired by their place | wrong answer | `system/test_files_misread.py` | open |
+| [clients-27](bug-clients-27-stray-valid-time.md) | a stray `valid_time` is taken for the wind's | wrong answer | `system/test_files_misread.py` | open |
+| [clients-28](bug-clients-28-variable-named-height.md) | `field.height(p)` passes over a variable `height` that the job does not list | wrong answer | `system/test_python_language.py` | open |
+| [clients-29](bug-clients-29-numbers-lose-their-class.md) | a number that is chosen per particle loses its class | wrong answer | `system/test_python_language.py` | open |
+| [clients-30](bug-clients-30-stale-metadata-on-the-web.md) | stale consolidated metadata on a web server hides an array | wrong answer | `system/test_absence.py` | fixed |
+| [clients-31](bug-clients-31-labels-that-were-passed-over.md) | members' labels are passed over if they are sharded, repeat or stand alone | wrong answer | `system/test_files_misread.py` | fixed |
+| [clients-32](bug-clients-32-a-valid-time-before-the-start.md) | a stray `valid_time` before the wind's own time is taken for it | wrong answer | `system/test_files_misread.py` | fixed |
+| [clients-33](bug-clients-33-a-numbers-own-operators.md) | a number's own operators are passed over, and `in` misses NaN | wrong answer | `system/test_python_language.py` | fixed |
 | [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
@@ -242,6 +260,7 @@ Worst class first. Each entry names its test in full.
 | [python-57](bug-python-57-whole-objects-rounded.md) | a whole starting value is rounded if it is an object, or has over 64 bits | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-58](bug-python-58-change-stays-in-a-mapping.md) | a change stays in a parameter that is a mapping but no dict | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-59](bug-python-59-marks-of-another-packing-unseen.md) | some missing values of joined files that are packed differently cannot be seen | wrong answer | `system/test_datasets.py` | open |
+| [python-60](bug-python-60-dates-of-a-forgotten-store.md) | a physics reads a Zarr store's dates in other units after `where` | wrong answer | `system/test_datasets.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
@@ -290,6 +309,7 @@ Worst class first. Each entry names its test in full.
 | [core-20](bug-core-20-stalls-keep-a-repair-at-its-start.md) | disks that stall in turn keep a repair at 0% for ever | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [core-22](bug-core-22-a-shard-goes-back-to-a-dying-node.md) | a shard is given again and again to a node that keeps dying | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [core-30](bug-core-30-a-node-that-keeps-restarting-spoils-recounts.md) | one node that keeps restarting stops a job with a grid | hang or crash | `sim/stories/headway_test.cpp` | fixed |
+| [core-34](bug-core-34-a-file-that-crashes-nodes-takes-nearly-all.md) | a file that crashes nodes can take nearly all of them | hang or crash | `unit/supply/supply_test.cpp` | fixed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
@@ -308,6 +328,8 @@ Worst class first. Each entry names its test in full.
 | [durable-45](bug-durable-45-a-node-that-dies-as-it-checks.md) | a node that keeps dying as it checks its disk holds up all repairs | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-46](bug-durable-46-sums-counted-from-a-false-checkpoint.md) | a done job's lost sums are counted again from another run's checkpoints, for ever | hang or crash | `system/test_deeds.py` | fixed |
 | [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
+| [durable-56](bug-durable-56-a-copy-of-etcds-files-on-a-full-disk.md) | a member on a full disk does not carry the greatest log to the others | hang or crash | `faults/test_harmed_members.py` | fixed |
+| [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members do not come back if the greatest log is linked only to a learner | hang or crash | `faults/test_harmed_members.py` | open |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
 | [guest-03](bug-guest-03-workers-of-ended-threads.md) | `tw.trace` fails a sound physics on a machine with many cores | hang or crash | `unit/physics/bits_test.cpp` | fixed |
@@ -333,6 +355,7 @@ Worst class first. Each entry names its test in full.
 | [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
 | [clients-12](bug-clients-12-restoring-behind-a-server.md) | restoring a file behind a web server fails the job that waits for it | other promise | `system/test_stores.py` | fixed |
 | [clients-14](bug-clients-14-series-taken-for-coefficients.md) | a series in time is taken for the coefficients of hybrid levels | other promise | `system/test_datasets.py` | fixed |
+| [clients-21](bug-clients-21-sound-stores-refused.md) | the checks of listings refuse sound stores | other promise | `system/test_absence.py` | fixed |
 | [core-06](bug-core-06-recount-memory.md) | a recount ignores `--particle-memory` | other promise | `sim/stories/headway_test.cpp` | fixed |
 | [core-07](bug-core-07-many-legs.md) | nothing bounds the number of legs | other promise | `unit/job/job_file_test.cpp` | fixed |
 | [core-08](bug-core-08-sum-shard-memory.md) | sum shards take several times their stated memory | other promise | `system/test_memory.py` | fixed |
@@ -373,6 +396,7 @@ Worst class first. Each entry names its test in full.
 | [guest-29](bug-guest-29-a-helper-named-seed.md) | a `final` physics with a helper named `seed` or `record` is refused | other promise | `system/test_compiling.py` | open |
 | [guest-30](bug-guest-30-many-columns-of-seeds.md) | seeds with over 32 columns are refused | other promise | `system/test_trace_arguments.py` | fixed |
 | [guest-34](bug-guest-34-a-generator-as-a-base.md) | a `final` physics with a generator as its private base is refused | other promise | `system/test_compiling.py` | fixed |
+| [guest-38](bug-guest-38-helpers-that-are-templates.md) | a `final` physics is refused for a template that is only a helper | other promise | `system/test_compiling.py` | fixed |
 | [ocean-14](bug-ocean-14-zarr-mesh-away.md) | a Zarr mesh that is out of reach fails its job | other promise | `system/test_ocean_bits.py` | fixed |
 | [ocean-17](bug-ocean-17-sound-jobs-refused.md) | three sound jobs on meshes are refused | other promise | `system/test_ocean_files.py` | fixed |
 | [ocean-25](bug-ocean-25-seam-along-y-refused.md) | a seam along y that lacks its last cells is refused | other promise | `system/test_ocean_seams.py` | fixed |
