@@ -12,3 +12,5 @@
 **Fix.** A change needs three answers that say so, and a body that reads as a note is never one. A look-up that is redirected to another name, or answered with the type of a note, is made again by GET, and judged by its first bytes.
 
 **Cost.** One more request to look up each such object, and two to find a change.
+
+**Review.** An independent tester found that the fix took an uncompressed chunk that begins with letters for a note, for ever, behind a server that redirects to other names. 0.5.0 traced it. What is sent as `octet-stream` is now no note, redirected or not. Test: `test_a_chunk_of_letters_may_be_kept_under_another_name`.

@@ -12,3 +12,5 @@
 **Fix.** The words in which levels differ are compared together.
 
 **Cost.** None.
+
+**Review.** An independent tester found that levels whose names differ in their number of words (0.5, 1, 1.5; pl850, sfc) shifted the words after them, so that the fix refused a day beyond the end of a series, which 0.5.0 traced. And it still passed over the lost folder `1/`, as the beginning of `1.5/`. Shorter names are now filled up, and a folder is compared with folders, in full. Test: `test_the_names_of_levels_may_differ_in_their_number_of_words`.

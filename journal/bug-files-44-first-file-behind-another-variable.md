@@ -12,3 +12,5 @@
 **Fix.** It looks at all before the first file that has wind.
 
 **Cost.** That of files-18: without a start, `{rain,snow,jan,feb}.nc` is refused if `snow.nc` is missing, as `{snow,jan,feb}.nc` was. Give the start.
+
+**Review.** An independent tester found that this fix and that of files-31 refused sound patterns without a start, such as a backward run on `{wind,rain}.nc`. The review of files-31 tells how that was mended.

@@ -12,3 +12,5 @@
 **Fix.** A repeat may miss by a quarter of a cell too. A last column that stops short of the first in every row is still a thin cell of its own.
 
 **Cost.** Other bits beside such a seam.
+
+**Review.** An independent tester found that the fix dropped two real columns as repeats, where the last cells were under an eighth as wide as the first. 0.5.0 was right. A column that stops short of the first in every row is now no rough repeat, however many follow it. Test: `test_fine_cells_before_a_coarse_first_one_are_no_repeats`.

@@ -12,3 +12,5 @@
 **Fix.** Any words may follow the metres. A boundary layer is refused only if they name the sea or the geoid.
 
 **Cost.** None.
+
+**Review.** An independent tester found that the fix let "meters per second" and "m of water equivalent" pass as metres, which 0.5.0 refused. Words that make another unit of them, such as "per", "squared" and "equivalent", are refused again. The test has both cases.

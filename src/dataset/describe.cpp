@@ -144,7 +144,10 @@ class Describer {
       TW_TRY(add_member(pattern, number, numbers.contains(0.0), records));
     if (match.missing.empty()) return {};
     field_.calendar = name_of(calendar());
-    if (!request_.start) TW_TRY(add_hidden_openers(objects_, request_, openings_of(records[0]), match));
+    if (firsts_[dated_]->steady)
+      match.openers.clear();
+    else if (!request_.start)
+      TW_TRY(add_hidden_openers(objects_, request_, openings_of(records[0]), match));
     return check_missing(field_, match, numbers.rbegin()->has_value(), lone_level_hpa());
   }
 

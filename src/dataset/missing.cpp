@@ -72,13 +72,27 @@ bool may_hold_whole_wind(const field::Description& field, const std::string& nam
   return false;
 }
 
-// As "omega.nc" beside "wind.nc".
-bool names_another_variable(const std::string& name, const std::string& home) {
-  const std::vector<std::string> known = words_in(home);
-  return std::ranges::any_of(words_in(name), [&](const std::string& word) {
-    return std::ranges::count(known, word) == 0 &&
-           cf::is_any_of(word, {"w", "omega", "wap", "wo", "t", "temp", "temperature", "q", "sp", "ps"});
+// Whether `name` has one of the words more often than `other` has.
+bool adds_any_of(const std::string& name, const std::string& other,
+                 std::initializer_list<std::string_view> telling) {
+  const std::vector<std::string> words = words_in(name), known = words_in(other);
+  return std::ranges::any_of(telling, [&](std::string_view word) {
+    return std::ranges::count(words, word) > std::ranges::count(known, word);
   });
+}
+
+// As "omega.nc" beside "jan.nc", or "rain.nc" beside "wind.nc".
+bool names_another_variable(const std::string& name, const std::string& home) {
+  return adds_any_of(name, home, {"w", "omega", "wap", "wo", "t", "temp", "temperature", "q", "sp", "ps"}) ||
+         adds_any_of(home, name, {"wind", "winds", "currents", "uv", "uvw", "u", "U", "ua", "uo", "uwnd"});
+}
+
+// As "scratch/wind.nc" beside "archive/wind.nc".
+bool names_another_copy(const std::string& name, const std::string& home) {
+  const std::initializer_list<std::string_view> places{"scratch", "archive", "cache",  "local",
+                                                       "remote",  "mirror",  "backup", "tmp",
+                                                       "work",    "home",    "data",   "shared"};
+  return adds_any_of(name, home, places) && adds_any_of(home, name, places);
 }
 
 // If `count` files or folders are missing, of which `name` is one.
@@ -95,19 +109,30 @@ bool may_hold_times(const field::Description& field, const std::string& name, st
   }
   // The times of "12z.nc" may lie between those of "00z.nc".
   if (homes.size() == 1)
-    return (is_opener && field.times.size() > 1 && !names_another_variable(name, *homes.begin())) ||
+    return (is_opener && field.times.size() > 1 && !names_another_variable(name, *homes.begin()) &&
+            !names_another_copy(name, *homes.begin())) ||
            without_numbers(*homes.begin()) == without_numbers(name);
   // Even steps, as even as months, hide holes only if each of them has one.
   return is_opener || most > 1.2 * least || (!has_inner_step && count + 1 >= homes.size());
 }
 
-// The names of files that are split by level. A level may take several words, as "1.5" does.
+// The names of files or folders that are split by level. A level may take several words, as "1.5" does.
 struct Levels {
   std::set<std::size_t> places;  // of the words in which they differ
   std::set<std::vector<std::string>> known;
+  // If some levels take fewer words than others, empty ones fill them up, so that what follows keeps its
+  // place.
+  std::size_t fill_at = SIZE_MAX, fill_to = 0;
+
+  std::vector<std::string> words_of(const std::string& name) const {
+    std::vector<std::string> words = words_in(name);
+    if (fill_at <= words.size() && words.size() < fill_to)
+      words.insert(words.begin() + static_cast<std::ptrdiff_t>(fill_at), fill_to - words.size(), "");
+    return words;
+  }
 
   std::vector<std::string> level_in(const std::string& name) const {
-    const std::vector<std::string> words = words_in(name);
+    const std::vector<std::string> words = words_of(name);
     std::vector<std::string> level;
     for (const std::size_t place : places)
       if (place < words.size()) level.push_back(words[place]);
@@ -115,19 +140,28 @@ struct Levels {
   }
 };
 
-Levels levels_of(const Match& match) {
+// In the paths as deep as `name`.
+Levels levels_of(const Match& match, const std::string& name) {
   Levels levels;
-  for (const Paths& paths : match.files) {
-    const std::vector<std::string> first = words_in(paths.front());
-    for (const std::string& path : paths) {
-      const std::vector<std::string> words = words_in(path);
-      for (std::size_t w = 0; w < std::min(words.size(), first.size()); ++w)
-        if (words[w] != first[w]) levels.places.insert(w);
-    }
-  }
-  for (const Paths& paths : match.files)
-    for (const std::string& path : paths)
-      if (paths.size() > 1) levels.known.insert(levels.level_in(path));
+  const auto for_each_pair = [&](const auto& visit) {
+    for (const Paths& paths : match.files)
+      for (const std::string& path : paths)
+        if (paths.size() > 1) visit(as_deep_as(name, paths.front()), as_deep_as(name, path));
+  };
+  for_each_pair([&](const std::string& front, const std::string& path) {
+    const std::vector<std::string> first = words_in(front), words = words_in(path);
+    if (words.size() == first.size()) return;
+    levels.fill_at =
+        std::min<std::size_t>(levels.fill_at, std::ranges::mismatch(words, first).in1 - words.begin());
+    levels.fill_to = std::max({levels.fill_to, words.size(), first.size()});
+  });
+  for_each_pair([&](const std::string& front, const std::string& path) {
+    const std::vector<std::string> first = levels.words_of(front), words = levels.words_of(path);
+    for (std::size_t w = 0; w < std::min(words.size(), first.size()); ++w)
+      if (words[w] != first[w]) levels.places.insert(w);
+  });
+  for_each_pair(
+      [&](const std::string&, const std::string& path) { levels.known.insert(levels.level_in(path)); });
   return levels;
 }
 
@@ -178,12 +212,9 @@ bool names_another_level(const field::Description& field, const std::string& nam
          has_another_number(field, name, 1100, [&](std::size_t) { return std::round(*level_hpa); });
 }
 
-// A folder's name may end before the level's does.
 bool may_hold_level(const Levels& levels, const std::string& name) {
   const std::vector<std::string> level = levels.level_in(name);
-  const auto nearest = levels.known.lower_bound(level);
-  return !level.empty() &&
-         (nearest == levels.known.end() || std::ranges::mismatch(level, *nearest).in1 != level.end());
+  return !level.empty() && !levels.known.contains(level);
 }
 
 }  // namespace
@@ -207,12 +238,14 @@ Result<> check_missing(const field::Description& field, const Match& match, bool
   for (const std::string& name : match.missing)
     if (!found.contains(without_format(name))) missing.insert(name), stems.insert(without_format(name));
 
-  const Levels levels = levels_of(match);
+  std::map<std::string, Levels> levels_by_depth;
   std::set<std::tuple<std::string, bool, bool>> kinds;
   for (const std::string& name : missing) {
+    const auto [levels, is_new] = levels_by_depth.try_emplace(as_deep_as(name, match.files.front().front()));
+    if (is_new) levels->second = levels_of(match, name);
     const bool is_opener = match.openers.contains(name);
-    const bool is_amid = may_hold_level(levels, name) || names_another_level(field, name, lone_level_hpa) ||
-                         names_another_hour(field, name);
+    const bool is_amid = may_hold_level(levels->second, name) ||
+                         names_another_level(field, name, lone_level_hpa) || names_another_hour(field, name);
     if (may_hold_whole_wind(field, name, missing) &&
         kinds.emplace(without_numbers(name), is_opener, is_amid).second &&
         (numbered || is_amid || may_hold_times(field, name, stems.size() - found.size(), is_opener)))

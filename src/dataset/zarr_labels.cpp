@@ -1,5 +1,6 @@
 #include "dataset/zarr_labels.hpp"
 
+#include <boost/locale/encoding_utf.hpp>
 #include <nlohmann/json.hpp>
 
 #include "dataset/zarr/metadata.hpp"
@@ -20,9 +21,28 @@ Result<std::string> read_whole(platform::Objects& objects, const std::string& pa
   return text;
 }
 
+// Of strings that are padded to one length.
+struct Padded {
+  std::uint64_t bytes = 0;  // of each, if the metadata says
+  bool is_utf32 = false, is_big_endian = false;
+};
+
+Padded padding_of(const Json& json, bool is_version_3) {
+  const Json& type = json.at(is_version_3 ? "data_type" : "dtype");
+  if (type.is_object())
+    return {type.value("configuration", Json::object()).value("length_bytes", std::uint32_t{0}),
+            type.value("name", "") == "fixed_length_utf32",
+            json.at("codecs").dump().find(R"("endian":"big")") != std::string::npos};
+  const std::string name = type;
+  if (is_version_3 || name.size() < 3) return {};
+  const bool is_utf32 = name[1] == 'U';
+  return {std::stoull(name.substr(2, 9)) * (is_utf32 ? 4 : 1), is_utf32, name[0] == '>'};
+}
+
 struct Strings {
   zarr::Metadata metadata;
   bool have_lengths = false;  // or else they are padded to one
+  Padded padded;
 };
 
 // Its chunks are named and compressed as those of bytes would be.
@@ -37,11 +57,12 @@ std::optional<Strings> read_as_bytes(const std::string& name, const std::string&
     const bool have_lengths = !codecs.empty() && codecs.at(0).value(key, "").starts_with("vlen-");
     if (have_lengths) codecs.erase(0);
     if (have_lengths && is_version_3) codecs.insert(codecs.begin(), "bytes");
+    const Padded padded = padding_of(json, is_version_3);
     json.update({{"data_type", "uint8"}, {"dtype", "|u1"}, {"fill_value", 0}});
     const Json attributes{{"_ARRAY_DIMENSIONS", std::vector(json.at("shape").size(), name)}};
     return Strings{
         is_version_3 ? zarr::read_version_3(name, json) : zarr::read_version_2(name, json, attributes),
-        have_lengths};
+        have_lengths, padded};
   } catch (const std::exception&) {
     return std::nullopt;
   }
@@ -60,12 +81,21 @@ std::vector<std::string> cut_by_lengths(ByteView bytes, std::size_t count) {
   return labels;
 }
 
-// Without their zeros, plain letters are the same in every encoding.
-std::vector<std::string> cut_evenly(ByteView bytes, std::size_t count) {
+std::string as_utf8(ByteView utf32, bool is_big_endian) {
+  std::u32string letters;
+  for (std::size_t at = 0; at + sizeof(char32_t) <= utf32.size(); at += sizeof(char32_t)) {
+    const auto letter = load<std::uint32_t>(&utf32[at]);
+    letters += is_big_endian ? __builtin_bswap32(letter) : letter;
+  }
+  return boost::locale::conv::utf_to_utf<char>(letters);
+}
+
+std::vector<std::string> cut_evenly(ByteView bytes, std::size_t count, const Padded& padded) {
   std::vector<std::string> labels;
   const std::size_t each = bytes.size() / count;
   for (std::size_t i = 0; i < count; ++i) {
     std::string label(reinterpret_cast<const char*>(bytes.data()) + i * each, each);
+    if (padded.is_utf32) label = as_utf8(bytes.subspan(i * each, each), padded.is_big_endian);
     std::erase(label, '\0');
     labels.push_back(Attribute::of(label).text);
   }
@@ -109,7 +139,7 @@ Result<std::vector<std::string>> zarr_labels(Means means, const std::string& sto
   if (!stored.refusal.empty() || shape != array.shape() || shape.size() > 2 ||
       (shape.size() == 2 &&
        (strings->have_lengths || stored.piece[1] < shape[1] || storage.object_chunks[1] > 1)) ||
-      stored.piece[0] > chunk_labels_max)
+      stored.piece[0] > chunk_labels_max || stored.piece[0] * strings->padded.bytes > labels_bytes_max)
     return {};
 
   std::vector<std::string> labels;
@@ -133,8 +163,9 @@ Result<std::vector<std::string>> zarr_labels(Means means, const std::string& sto
     if (!bytes) return damaged(path, "it " + bytes.error().message);
     if (bytes->size() > bytes_left) return {};
     bytes_left -= bytes->size();
-    const std::vector<std::string> some =
-        (strings->have_lengths ? cut_by_lengths : cut_evenly)(*bytes, stored.piece[0]);
+    const std::vector<std::string> some = strings->have_lengths
+                                              ? cut_by_lengths(*bytes, stored.piece[0])
+                                              : cut_evenly(*bytes, stored.piece[0], strings->padded);
     if (some.size() < stored.piece[0]) return damaged(path, "it is too short");
     labels.insert(labels.end(), some.begin(), some.end());
   }

@@ -30,7 +30,15 @@ std::optional<std::string> datum_of_metres(std::string units) {
   if (units == "magl" || units == "masl" || units == "mamsl") return units.substr(1);
   const auto end = std::ranges::find_if(units, is_no_letter);
   if (job::metres_in({units.begin(), end}) != 1) return std::nullopt;
-  return std::string(end, units.end());
+  std::string datum(end, units.end());
+  std::ranges::replace_if(datum, is_no_letter, ' ');
+  // Some words make another unit of them.
+  const auto says = [&](const char* words) { return boost::contains(datum + ' ', words); };
+  if (datum == " s" ||
+      std::ranges::any_of(std::array{" per ", " sec ", " second", " squared", " equiv", " of water", " we "},
+                          says))
+    return std::nullopt;
+  return datum;
 }
 
 bool are_metres_above_ground(const std::string& units) {

@@ -117,6 +117,7 @@ def choices(tmp_path_factory):
     for t, month in enumerate(["jan", "feb", "mar", "apr"]):
         files |= {month: data.isel(time=[t])} | {f"{month}/{name}": data[[name]].isel(time=[t]) for name in "uvw"}
         files |= {f"{name}/{t}": data[[name]].isel(time=[t]) for name in "uvw"}
+    files |= {"archive/wind": data} | {f"archive/{name}": data[[name]] for name in "uvw"}
     for name, part in files.items():
         (folder / name).parent.mkdir(exist_ok=True)
         part.to_netcdf(folder / f"{name}.nc")
@@ -164,6 +165,11 @@ def test_other_spellings_and_other_variables_are_not_taken_for_members(choices, 
         ("{w,v,u}/{gone,1,2,3}.nc", "2h", False),
         ("{omega,u,v,w}_{0,1,2}.nc", "2h", True),
         ("{w,v,u}_{0,1,2}.nc", "2h", True),
+        ("{scratch,archive}/wind.nc", "2h", True),
+        ("{gone,archive}/wind.nc", "2h", False),
+        ("archive/{wind,rain}.nc", "-2h", True),
+        ("archive/{WIND,wind}.nc", "2h", True),
+        ("archive/{u,v,w,uwnd,vwnd,wwnd}.nc", "-2h", True),
         pytest.param("{feb,gone,mar,apr}.nc", "2h", False, marks=pytest.mark.xfail(strict=True, reason="files-45")),
     ],
 )
@@ -226,6 +232,54 @@ def test_a_level_whose_name_has_a_decimal_point_must_be_there_too(tmp_path):
     for path in tmp_path.glob("*_1.0.grib"):
         path.unlink()
     assert "is missing, and may hold" in tidewright("reference", job, expect=2).stderr
+
+
+@pytest.mark.parametrize("levels", [["0.5", "1", "1.5", "2", "3"], ["pl300", "pl500", "pl700", "pl850", "sfc"]])
+@pytest.mark.parametrize("between", "_/")
+def test_the_names_of_levels_may_differ_in_their_number_of_words(tmp_path, levels, between):
+    values = exact_winds()
+    values = replace(values, axes=values.axes | {"time": 3 * 3600.0 * np.arange(4)})
+    messages = np.array(grib_messages(values), object).reshape(2, 2, 5, 3)
+    for part, z in np.ndindex(2, 5):
+        (path := tmp_path / f"{levels[z]}{between}{part}.grib").parent.mkdir(exist_ok=True)
+        path.write_bytes(b"".join(messages[part, :, z].ravel()))
+    job = lambda parts: write_job(tmp_path, values, source="grib", files=[f"{{{','.join(levels)}}}{between}{parts}.grib"])
+    assert Reference(job("{0,1}")).digest == Reference(job("{0,1,2}")).digest
+    for path in list(tmp_path.glob(f"{levels[1]}{between}*")):
+        path.unlink()
+    if between == "/":
+        (tmp_path / levels[1]).rmdir()
+    assert "is missing, and may hold" in tidewright("reference", job("*" if between == "/" else "{0,1}"), expect=2).stderr
+
+
+def test_a_steady_field_has_no_first_file_to_lose(tmp_path):
+    write(tmp_path / "mean.nc", values := exact_winds(), records=[0])
+    job = tomllib.loads((path := write_job(tmp_path, values, steady=True)).read_text())
+    path.write_text(tomli_w.dumps(job | {"time": {"runtime": "2h", "step": "600s"}}))
+    assert Reference(path).digest in run(path, "{gone,mean}.nc").stderr
+
+
+def test_a_chunk_of_letters_may_be_kept_under_another_name(tmp_path):
+    data = as_dataset(values := exact_winds())
+    data["u"] = data.u.copy(data=np.full(data.u.shape, 13.9, "f4"))  # "ff^A"
+    write_zarr(tmp_path / "all.zarr", data, version=2, compressors=None)
+    job = write_job(tmp_path, values, source="zarr", files=["all.zarr"])
+
+    def by_hash(request):
+        if not request.path.startswith("/blob/"):
+            is_file = (tmp_path / request.path[1:]).is_file()
+            return is_file and request.reply(302, Location="/blob/" + request.path.encode().hex())
+        whole = (tmp_path / bytes.fromhex(request.path[6:]).decode()[1:]).read_bytes()
+        headers = {"Content_Type": "application/octet-stream", "ETag": '"blob"'}
+        if "Range" not in request.headers:
+            return request.reply(200, whole, **headers)
+        first, last = map(int, re.findall(r"\d+", request.headers["Range"]))
+        part = whole[first : last + 1]
+        return request.reply(206, part, Content_Range=f"bytes {first}-{first + len(part) - 1}/{len(whole)}", **headers)
+
+    with stores.unreliable(tmp_path) as server:
+        server.intercept = by_hash
+        assert Reference(job).digest in run(job, f"{server.url}/all.zarr").stderr
 
 
 def test_a_folder_that_is_away_is_not_passed_over(winds, tmp_path):

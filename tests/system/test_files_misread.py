@@ -39,6 +39,17 @@ def test_a_forecast_is_valid_at_its_start_plus_its_step(tmp_path, given, listed)
     check(tmp_path, winds)
 
 
+@pytest.mark.parametrize(("valid", "start"), [("time", "analysis_time"), ("valid_time", "time")])
+def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start):
+    winds = exact_winds()
+    truth = Reference(write_job(tmp_path, winds, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
+    units = {"units": f"seconds since {winds.epoch}"}
+    for record, seconds in enumerate(winds.axes["time"]):
+        times = {valid: (valid, [seconds], units | {"standard_name": "time"}), start: ((), seconds - 3600, units)}
+        as_dataset(winds).isel(time=record, drop=True).assign_coords(times).to_netcdf(tmp_path / f"{record}.nc")
+    assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+
+
 def test_a_time_that_may_be_a_forecasts_start(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
         add(file, "step", [], 12, units="hours")
@@ -331,6 +342,19 @@ def labelled(data, names, labels, kind):
     """Some variables of the members with these labels, in that order."""
     part = data[list(names)].sel(number=list(labels))
     return part.rename(number="member").assign_coords(model=("member", list(labels))).drop_vars("member") if kind == "auxiliary" else part
+
+
+@pytest.mark.parametrize(("version", "type", "chunk"), [(2, "<U7", 2), (2, ">U7", 2), (3, "<U7", 2), (2, "<U7", 10**6)])
+def test_labels_may_be_beyond_ascii_or_in_a_huge_chunk(tmp_path, version, type, chunk):
+    winds, labels = exact_winds(), np.array(["wärmer", "control"])
+    data = as_dataset(winds, exact_winds(2), numbers=list(labels))
+    data.drop_vars("number").to_netcdf(tmp_path / "all.nc")
+    truth = Reference(write_job(tmp_path, winds, files=["all.nc"])).digest
+    padded = data[["u", "w"]].assign_coords(number=labels.astype(type))
+    padded.number.encoding["chunks"] = (chunk,)
+    write_zarr(tmp_path / "a.zarr", padded, version=version)
+    write_zarr(tmp_path / "b.zarr", data[["v"]].assign_coords(number=labels.astype(object)), version=version)
+    assert Reference(write_job(tmp_path, winds, files=["*.zarr"], source="zarr")).digest == truth
 
 
 @pytest.mark.parametrize("kind", ["strings", "characters", "classic", "auxiliary", "zarr 2", "zarr 3", "zarr 2 objects", "zarr 3 objects"])

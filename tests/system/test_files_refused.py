@@ -221,6 +221,16 @@ def test_a_lone_column_hides_no_gap(tmp_path, longitudes, told):
     refused(job, "a.nc", told) if told else tidewright("describe", job)
 
 
+@pytest.mark.parametrize(
+    ("latitudes", "told"), [([-90, *range(-8, 9), 90], None), ([*range(-90, -72), 90], "a gap from -73 to 90")]
+)
+def test_poles_may_be_added_to_a_grid(tmp_path, latitudes, told):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        file["lat"][:] = latitudes
+    job = write_job(tmp_path, winds)
+    refused(job, "a.nc", told) if told else tidewright("describe", job)
+
+
 def test_longitudes_that_merely_repeat_the_axis_are_no_reason_to_refuse(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
         add_curved_longitudes(file, bend=0)

@@ -121,6 +121,14 @@ def test_a_thin_last_cell_is_no_repeat(tmp_path):
     assert np.abs(rows[-1, 2:4] - rows[0, 2:4]).max() > 0.01
 
 
+def test_fine_cells_before_a_coarse_first_one_are_no_repeats(tmp_path):
+    places = np.r_[np.arange(118), np.arange(1180, 1200) / 10]
+    sea = a_grid(lambda i, j: ring(j, np.interp(i, np.arange(len(places)), places)), len(places), 40, False)
+    sea.u[:, 1:] = sea.v[:, 1:] = 0
+    rows = traced(write_job(tmp_path, saved(tmp_path, sea), np.c_[degrees(ring(np.r_[20], np.r_[0.1]))]))
+    assert np.abs(rows[-1, 2:4] - rows[0, 2:4]).max() > 0.01
+
+
 @pytest.mark.parametrize("grid", "AC")
 @pytest.mark.parametrize(("rows", "halo"), [(122, [0, -1]), (121, [-1]), (121, [0])])
 def test_a_seam_along_y_whose_halo_is_blank(tmp_path, start_cluster, grid, rows, halo):

@@ -209,7 +209,7 @@ def test_a_users_physics_cannot_take_kilometres_for_metres(tmp_path, part, suffi
 
 
 ABOVE_GROUND = ["m AGL", "metres above ground level", "m (AGL)", "m a.g.l", "m_agl", "m above surface", "mAGL", "[m]"]
-OTHER_UNITS = ["km agl", "m asl", "m (a.m.s.l.)", "m above sea level", "m s-1", "ft_agl"]
+OTHER_UNITS = ["km agl", "m asl", "m (a.m.s.l.)", "m above sea level", "m s-1", "ft_agl", "meters per second", "m of water equivalent"]
 
 
 @pytest.mark.parametrize(("units", "code"), [(units, 0) for units in ABOVE_GROUND] + [(units, 1) for units in OTHER_UNITS])

@@ -41,8 +41,8 @@ bool goes_round(const std::vector<double>& ascending) {
 
 // A region that spans the seam, cut from a global grid, often keeps that grid's order: 0 to 10, then 350 to
 // 360. Taken as uneven points, it would be interpolated across the rest of the globe.
-std::optional<std::size_t> find_gap(const std::vector<double>& ascending) {
-  constexpr double degrees_min = 20, cells_min = 10;
+std::optional<std::size_t> find_gap(const std::vector<double>& ascending, bool is_latitude) {
+  constexpr double degrees_min = 20, cells_min = 10, near_pole = 89.999;
   const std::ptrdiff_t cells = std::ssize(ascending) - 1;
   const auto width = [&](std::ptrdiff_t i) {
     return i < 0 || i >= cells ? NAN : ascending[i + 1] - ascending[i];
@@ -50,6 +50,12 @@ std::optional<std::size_t> find_gap(const std::vector<double>& ascending) {
   for (std::ptrdiff_t i = 0; i < cells; ++i) {
     if (width(i) < degrees_min) continue;
     const auto is_fine = [&](std::ptrdiff_t other) { return cells_min * width(other) <= width(i); };
+    // Poles may have been added to a grid. The cell at one is a gap only if it dwarfs all the others.
+    if (is_latitude && (ascending[i] < -near_pole || ascending[i + 1] > near_pole)) {
+      std::ptrdiff_t fine = 0;
+      for (std::ptrdiff_t other = 0; other < cells; ++other) fine += is_fine(other) ? 1 : 0;
+      if (fine + 1 < cells) continue;
+    }
     // A lone point may lie beyond a gap. More wide cells than that are a coarse part of the grid.
     for (const int way : {-1, 1})
       if (is_fine(i - way) && (std::isnan(width(i + way)) || is_fine(i + way) || is_fine(i + 2L * way)))
@@ -112,7 +118,7 @@ Result<> describe_grid(const Survey& first, double radius, field::Description& f
     if (std::ranges::adjacent_find(axis.points, std::greater_equal{}) != axis.points.end())
       return first.refuse(
           fmt::format("\"{}\" neither rises nor falls throughout; sort the file along it", coordinate.name));
-    if (const auto gap = sphere && a < 2 ? find_gap(axis.points) : std::nullopt)
+    if (const auto gap = sphere && a < 2 ? find_gap(axis.points, a == 1) : std::nullopt)
       return first.refuse(fmt::format(
           "\"{}\" has a gap from {} to {}; if it is one region, roll it so that the gap is at its ends",
           coordinate.name, axis.points[*gap], axis.points[*gap + 1]));

@@ -59,12 +59,22 @@ class Candidates {
     return std::ranges::count(listed, coordinate.name) > 0;
   }
 
-  // It lies along none of the variable's dimensions, or only variables with other times name it.
+  // Whether more than times and their bounds lie along it.
+  bool has_data(const Dimension& along) const {
+    return std::ranges::any_of(variable_.container().arrays(), [&](const Array& other) {
+      return spans(other, &along) && other.type != Type::other && other.name != along.name &&
+             variable_.role_of(other) != time && !has_any_of(other.name, {"bnds", "bounds"});
+    });
+  }
+
+  // It lies along another variable's dimension, or only variables with other times name it.
   bool is_anothers(const Array& coordinate) const {
     if (own_ == nullptr || std::ranges::count(variable_.attached(), &coordinate) > 0) return false;
     if (!coordinate.dimensions.empty())
       return std::ranges::none_of(coordinate.dimensions,
-                                  [&](const Dimension& d) { return spans(variable_.array(), &d); });
+                                  [&](const Dimension& d) { return spans(variable_.array(), &d); }) &&
+             (is_surely_valid_time(*own_) ||
+              std::ranges::any_of(coordinate.dimensions, [&](const Dimension& d) { return has_data(d); }));
     bool is_named = false;
     for (const Array& other : variable_.container().arrays()) {
       if (!names(other, coordinate)) continue;

@@ -126,8 +126,7 @@ bool trim_seam(Sheet& sheet) {
     return true;
   };
   for (std::size_t repeats = 1; repeats <= repeats_max && begin + repeats + 3 < end; ++repeats)
-    if (is_within(repeats == 1 && stops_short(sheet, end - 1, begin) ? same_point : rough_copy,
-                  end - repeats))
+    if (is_within(stops_short(sheet, end - repeats, begin) ? same_point : rough_copy, end - repeats))
       return keep(repeats);
   const bool comes_back = mostly_below(1, sheet.rows, [&](std::size_t j) {
     return sheet.distance(sheet.at(begin, j), sheet.at(end - 1, j)) /

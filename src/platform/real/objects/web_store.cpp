@@ -280,8 +280,10 @@ Result<std::optional<Object>> WebStore::stat(const std::string& path) {
     const auto response = attempt(path, *request, glance, tries);
     TW_TRY(response);
     const bool is_astray = !response->final_url.empty() && !keeps_name(*request, *response);
+    // An archive may keep its objects under other names, such as their hashes.
+    const bool is_binary = response->header("content-type").find("octet-stream") != std::string::npos;
     const bool is_note = by_head ? needs_a_glance(path, *response, is_astray)
-                                 : is_worded && (is_astray || is_no_chunk(*response));
+                                 : is_worded && ((is_astray && !is_binary) || is_no_chunk(*response));
     const long status = response->status;
     // A web server sends whoever asks for a folder to its index.
     const bool is_absent = status == 404 || status == 410;
