@@ -12,3 +12,5 @@
 **Fix.** The first three are read. Another bare "up" or "down" is a hint, as in clients-17. A "positive" or "negative" with no known direction is refused, unless it names the axis, as in "positive along z".
 
 **Cost.** Bits change for such files. "positive into the ocean" needs the attribute `positive`, even if the wind runs along its axis.
+
+**Review.** An independent tester found that this fix dropped a bare minus sign, so that "(- = down)" turned a wind round and "(+ up, - down)" was refused. A "-" beside a stop is now a sign. The test has those cases.

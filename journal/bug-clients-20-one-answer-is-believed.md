@@ -12,3 +12,5 @@
 **Fix.** A page with neither `</html>` nor `</body>` must come twice alike. So must the size of an object of up to 64 KiB that has neither ETag nor time.
 
 **Cost.** A second request for each of those.
+
+**Review.** An independent tester found that a whole page was refused if it ended with a token that changes. Only the counts of its links, and of the tags after them, must now come twice alike.

@@ -12,3 +12,5 @@
 **Fix.** It trims standard names.
 
 **Cost.** None.
+
+**Review.** An independent tester found that a standard name which is `bytes`, as h5py gives it, was not seen either. Every such attribute is now decoded first; the fix of python-38 would have written it as `b'...'`.

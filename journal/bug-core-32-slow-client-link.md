@@ -15,3 +15,5 @@
 
 **Review.** An independent tester found that this fix let one holder on a slow link hold up a read: any frame that was arriving kept the next question from being sent, even slices that had been had elsewhere.
 Only a frame counts now that comes from a node which has been asked, and which began after that (`Asking.ALargeFrameFromAnotherNodeHoldsUpNoQuestion`).
+
+**Review.** A second tester found a cost: if only the coordinator is slow, the client now waits for its answer, where another node would have been quicker. At 60 kB/s and with a definition of 0.9 MB, a `read` took 16 s and not 5.

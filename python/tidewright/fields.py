@@ -117,7 +117,7 @@ def _members_of(field: Any) -> list[Any]:
     if not items:
         raise BadInput("field: the list is empty; see whether its pattern matches any file")
     if all(isinstance(item, xr.Dataset) for item in items):
-        return items
+        return [_with_texts(item) for item in items]
     members = [items] if all(map(is_path, items)) else items
     if all(isinstance(member, list | tuple) and member and all(map(is_path, member)) for member in members):
         return [[os.fspath(path) for path in member] for member in members]
@@ -125,6 +125,17 @@ def _members_of(field: Any) -> list[Any]:
         "field: give an xarray.Dataset, a file, a pattern or a list of files; "
         "or for an ensemble a list of Datasets, or of lists of files"
     )
+
+
+def _with_texts(dataset: xr.Dataset) -> xr.Dataset:
+    """h5py gives attributes as bytes."""
+    copy = dataset.copy()
+    for each in (copy, *copy.variables.values()):
+        each.attrs = {
+            key: value.decode(errors="replace") if isinstance(value, bytes) and key != "_FillValue" else value
+            for key, value in each.attrs.items()
+        }
+    return copy
 
 
 def _pattern(name: str) -> str:
@@ -160,7 +171,8 @@ def _matches(name: str) -> list[str]:
 
 def _meaning_of(variable: xr.DataArray | xr.Variable) -> str:
     """As the program reads it. Fortran pads its texts."""
-    return str(variable.attrs.get("standard_name", "")).partition("\0")[0].strip()
+    meaning = variable.attrs.get("standard_name", "")
+    return (meaning.decode(errors="replace") if isinstance(meaning, bytes) else str(meaning)).partition("\0")[0].strip()
 
 
 def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
@@ -295,7 +307,7 @@ def _is_surface_pressure(name: object) -> bool:
 
 def _writable(attributes: Mapping[Any, Any]) -> dict[Any, Any]:
     return {
-        key: value if np.asarray(value).dtype.kind in "iufU" and np.ndim(value) < 2 else str(value)
+        key: value if np.asarray(value).dtype.kind in "iufSU" and np.ndim(value) < 2 else str(value)
         for key, value in attributes.items()
     }
 

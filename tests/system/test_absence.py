@@ -599,7 +599,7 @@ def test_an_index_that_is_cut_short_may_come_with_a_length(winds, start, times):
     assert winds[2] in done.stderr or (times > 1 and "incomplete" in done.stderr)
 
 
-@pytest.mark.parametrize(("page", "is_chunked"), [("<ul>{}", True), ("<body><pre>{}</body>", False), ("<pre>{}</pre>{} us", False)])
+@pytest.mark.parametrize(("page", "is_chunked"), [("<ul>{}", True), ("<body><pre>{}</body>", False), ("<pre>{}</pre>{} us", False), ("<pre>{}</pre><!-- {:x} -->", False)])
 def test_a_whole_index_may_be_sloppy_or_vary_in_size(winds, page, is_chunked):
     turns = iter(range(1000))
 

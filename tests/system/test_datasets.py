@@ -135,7 +135,7 @@ def test_the_librarys_mark_is_missing_in_a_file_that_was_saved_again(tmp_path, k
         assert statuses(form) == [MISSING_DATA, REACHED_END]
 
 
-@pytest.mark.parametrize("meaning", ["air_pressure", "air_pressure "])
+@pytest.mark.parametrize("meaning", ["air_pressure", "air_pressure ", np.bytes_(b"air_pressure")])
 def test_a_pressure_for_each_point_shows_that_a_datasets_levels_are_nominal(meaning):
     field = globe(pres=(7e4, "Pa"))
     field.pres.attrs["standard_name"] = meaning
@@ -173,6 +173,14 @@ def test_a_series_as_long_as_the_levels_is_not_their_coefficients():
         ("upward velocity under coastal downwelling", -1),
         ('vertical velocity (positive "up")', -1),
         ("vertical velocity (up)", -1),
+        ("vertical velocity (- = up)", 1),
+        ("vertical velocity (\u2212: down)", -1),
+        ("vertical velocity (+ down, - up)", 1),
+        ("vertical velocity (up +, down -)", -1),
+        ("vertical velocity - upward", -1),
+        ("upward velocity (-)", -1),
+        ("upward velocity (negative values mean descent)", -1),
+        ("vertical velocity during the ascent", 1),
         ("vertical velocity (>0 up)", -1),
         ("vertical velocity (m/s up)", None),
         ("vertical velocity, positive towards the surface", None),

@@ -178,6 +178,15 @@ Result<> read_member_labels(const Variable& variable, Survey& found) {
 std::vector<std::string> words_of(std::string text) {
   boost::ireplace_all(text += " .", "+ve", " positive ");
   for (const char* negative : {" -ve", "(-ve"}) boost::ireplace_all(text, negative, " . negative ");
+  // A dash lies between words, and a minus sign beside a stop.
+  boost::replace_all(text, "\u2212", "-");
+  for (std::size_t at = text.find('-', 1); at != text.npos; at = text.find('-', at + 1)) {
+    const std::size_t before = text.find_last_not_of(' ', at - 1),
+                      after = text.find_first_not_of(' ', at + 1);
+    if ((before != text.npos && boost::is_any_of("([,;=:")(text[before])) ||
+        boost::is_any_of(")],;=:")(text[after]))
+      text.replace(at, 1, " neg ");
+  }
   for (const char* positive : {"+", ">0", "> 0"}) boost::replace_all(text, positive, " + ");
   for (const char* negative : {"<0", "< 0"}) boost::replace_all(text, negative, " neg ");
   for (const char* stop : {",", ";", "(", ")", "[", "]", "."}) boost::replace_all(text, stop, " . ");
@@ -185,7 +194,7 @@ std::vector<std::string> words_of(std::string text) {
   boost::split(words, ". " + text, boost::is_any_of(" \t\n=:_/-\"'`"));
   std::erase_if(words, [](const std::string& word) {
     return is_any_of(word, {"", "is", "are", "if", "for", "when", "means", "values", "in", "the", "indicate",
-                            "indicates", "denote", "denotes"});
+                            "indicates", "denote", "denotes", "mean", "vertically", "going"});
   });
   return words;
 }
@@ -194,8 +203,12 @@ std::vector<std::string> words_of(std::string text) {
 constexpr int upward = 1, downward = 2, both_ways = upward | downward;
 
 int way_of(const std::string& word) {
-  if (has_any_of(word, {"upward", "upwell"}) || is_any_of(word, {"up", "rising"})) return upward;
-  return has_any_of(word, {"downward", "downwell"}) || is_any_of(word, {"down", "sinking"}) ? downward : 0;
+  if (has_any_of(word, {"upward", "upwell"}) || is_any_of(word, {"up", "rising", "ascent", "updraft"}))
+    return upward;
+  return has_any_of(word, {"downward", "downwell"}) ||
+                 is_any_of(word, {"down", "sinking", "descent", "downdraft"})
+             ? downward
+             : 0;
 }
 
 int sign_of(const std::string& word) {
@@ -208,7 +221,8 @@ enum class Weight : std::uint8_t { none, hint, statement };
 
 Weight weight_of(const std::string& before, const std::string& word, const std::string& after) {
   if (has_any_of(word, {"ward"})) return Weight::statement;
-  if (is_any_of(word, {"rising", "sinking"}) || is_any_of(before, {"bottom", "top", "spin", "set", "warm"}) ||
+  if (is_any_of(word, {"rising", "sinking", "ascent", "descent", "updraft", "downdraft"}) ||
+      is_any_of(before, {"bottom", "top", "spin", "set", "warm"}) ||
       is_any_of(after, {"to", "system", "region", "zone", "season", "test", "case", "run", "experiment"}))
     return Weight::none;
   const bool is_alone = before == "." && after == "." && is_any_of(word, {"up", "down"});

@@ -114,13 +114,14 @@ Wholeness wholeness_of(const HttpResponse& response, const std::string& text) {
   return is_cut ? Wholeness::cut : Wholeness::unsure;
 }
 
-// How many links a page has, and what follows the last, but for numbers such as the time of day.
+// How many links a page has, and how many tags follow the last. Their text may have the time of day, or a
+// token.
 std::string ending_of(const std::string& page) {
   std::size_t links = 0, last = 0;
   for (std::size_t at = page.find("href="); at != page.npos; at = page.find("href=", at + 1))
     ++links, last = at;
   std::string rest = page.substr(last);
-  std::erase_if(rest, boost::is_digit());
+  std::erase_if(rest, !boost::is_any_of("<>"));
   return fmt::format("{} {}", links, rest);
 }
 
