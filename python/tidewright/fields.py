@@ -171,8 +171,7 @@ def _matches(name: str) -> list[str]:
 
 def _meaning_of(variable: xr.DataArray | xr.Variable) -> str:
     """As the program reads it. Fortran pads its texts."""
-    meaning = variable.attrs.get("standard_name", "")
-    return (meaning.decode(errors="replace") if isinstance(meaning, bytes) else str(meaning)).partition("\0")[0].strip()
+    return str(variable.attrs.get("standard_name", "")).partition("\0")[0].strip()
 
 
 def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
