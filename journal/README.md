@@ -177,6 +177,7 @@ Worst class first. Each entry names its test in full.
 | [files-43](bug-files-43-one-level-left-in-braces.md) | all levels but one are missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
 | [files-44](bug-files-44-first-file-behind-another-variable.md) | a run begins late if another variable's file is named before the missing first one | wrong answer | `system/test_absence.py` | fixed |
 | [files-45](bug-files-45-braces-that-may-be-a-choice.md) | a loss in braces that looks like a choice | wrong answer | `system/test_absence.py` | open |
+| [files-51](bug-files-51-the-only-level-with-a-decimal-point.md) | a lost level is passed over if it alone has a decimal point | wrong answer | `system/test_absence.py` | open |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |

@@ -12,3 +12,5 @@
 **Fix.** None for those two without refusing sound stores. Stale metadata is mended where there is an index (clients-30). Without one, only asking for the usual names is left. But a bucket that may not be listed denies every key that it lacks, so its sound stores would be refused; and if errors are passed over, the answer depends on luck. Consolidate a store after each change, and name files in braces.
 
 **Cost.** None.
+
+**Review.** An independent tester showed that an index which answers 503 or 429 for some seconds at `submit` counts as none, for a store with consolidated metadata. To refuse would cost the sound stores whose folders always answer so.

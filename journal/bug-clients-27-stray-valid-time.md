@@ -12,3 +12,5 @@
 **Fix.** None is possible without refusing those (`test_a_valid_time_may_have_lost_its_mention`). An earlier time that the wind does not name can be no forecast's, and is refused (clients-32). Drop or rename the stray variable.
 
 **Cost.** None.
+
+**Review.** An independent tester showed the same with a `valid_time` of one value that has a dimension of its own, and is left from a variable that was dropped.

@@ -12,3 +12,5 @@
 **Fix.** It is listed, as those in folders and buckets are. A page that names none of its arrays is passed over, and so is a link that cannot be read, unless it has a telling name.
 
 **Cost.** One more request for each such store at submission. If the server answers for its folder with 5xx or a page that is no index, there are eight, over 2.5 s; if it stays silent, they take 84 s.
+
+**Review.** An independent tester found that the store is listed twice, so the cost is double: with a silent index, `submit` took 171 s and not 2.

@@ -14,3 +14,5 @@ folder, or to start etcd in it, unless a label already showed it to be another m
 **Fix.** A node takes that lock before it touches anything in the folder, and holds it until it ends.
 
 **Cost.** None.
+
+**Review.** An independent tester found the same on one machine, where the lock was still taken late (`test_nor_does_a_second_node_of_the_same_machine`). It is now tried first there too.

@@ -15,3 +15,5 @@ The test puts back the database from before the job. As in durable-53, this only
 
 **Cost.** Such a log is read twice more before it is replaced. A folder of 0.4.0 whose log names only jobs that etcd declined to record
 must be moved away by hand.
+
+**Review.** An independent tester found that the log was not asked if the database was damaged. It is now, if it still has its first file. The test has that case.

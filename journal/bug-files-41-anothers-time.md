@@ -13,4 +13,4 @@
 
 **Cost.** Bits change for such files. A scalar `valid_time` that no variable names, or that the wind names itself, still outranks an unmarked time: it cannot be told from the wind's own.
 
-**Review.** An independent tester found that the fix dated a wind at its forecast's start, if that was an unmarked scalar and the valid time had a dimension that the wind lacked. 0.5.0 was right. Such a time is now another's only if some other variable lies along it, or the wind's own is marked as valid. If another does, an unmarked scalar still counts as the wind's time: the two cases cannot be told apart. Test: `test_a_time_along_which_no_variable_lies_is_the_winds`.
+**Review.** An independent tester found that the fix dated a wind at its forecast's start, if that was an unmarked scalar and the valid time had a dimension that the wind lacked. 0.5.0 was right. Such a time is now another's only if some other variable lies along it, or the wind's own is marked as valid. A second tester found the same beside a `date(time)`, so an unmarked scalar now never outranks such a time, as in 0.5.0. What that leaves is clients-27. Test: `test_a_time_along_which_no_variable_lies_is_the_winds`.

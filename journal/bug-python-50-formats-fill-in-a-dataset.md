@@ -16,3 +16,5 @@
 **Review.** An independent tester found two faults that this fix had caused. Both are mended.
 A variable of the user's own got the marks of variables that were left out. Packed rain's default fill value unpacked to 0, so particles ended wherever the new variable was 0. A mark that is only guessed no longer counts if it is a round number (four digits at most) and not a plain mark such as -9999. So such a mark is a value in a variable that was both renamed and changed, as in 0.5.0 (`tests/system/test_datasets.py::test_a_variable_of_the_users_own_is_not_missing_where_it_equals_anothers_mark`).
 And with netCDF4 1.7.1, which lacks `get_fill_value`, a wind with no `_FillValue` raised `AttributeError`. The package now asks for 1.7.2. With an older one all the same, it works without HDF5's own fill value, as 0.5.0 did (`tests/system/test_datasets.py::test_a_netcdf4_that_cannot_tell_the_fill_value_of_hdf5_will_do`).
+
+**Review.** A second tester found a cost that stays. A user's own variable is missing where it equals, to five digits or more, the mark of a variable that was left out. `drop_encoding()` ends that. To pass such numbers would let -327.67 be wind again, which is worse.

@@ -14,3 +14,5 @@
 **Cost.** None.
 
 **Review.** An independent tester found that this fix made a MultiIndex beside plain labels raise pandas' `ValueError`, and refused the labels 0, 1, 0, 1 beside 0, 1, 2, 3. Labels are now compared flat, and are a reordering only if each set holds the other (`tests/system/test_trace_arguments.py::test_labels_that_are_no_reordering_of_each_other_are_paired_by_their_places`).
+
+**Review.** A second tester found that the same labels as pandas' nullable integers were refused. They are now compared one by one.

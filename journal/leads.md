@@ -32,6 +32,8 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - By reading, two nodes that keep dying could pass a shard between them, and a coordinator that never lives for 3 s may never begin a repair.
 - By reading, a node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums. That needs sums that are not deterministic, and several faults.
 - A lost folder `sfc/` among `{pl300,pl500,sfc}/*.grib` is passed over, as it may hold other variables only. Like files-45, it looks like a choice.
+- If one reader opened each file first, a file that crashes nodes would take only two (core-34).
+- The fix of clients-32 allows 300 s of rounding, which may be too little for single-precision days since the year 1.
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.

@@ -156,7 +156,7 @@ def _is_reordered(index: Any, other: Any) -> bool:
     if len(index) != len(other) or index.equals(other):
         return False
     index, other = index.to_flat_index(), other.to_flat_index()
-    return bool(index.isin(other).all() and other.isin(index).all())
+    return bool(index.isin(other).all() and other.isin(index).all()) and list(index) != list(other)
 
 
 def _checked(name: str, given: Any, meaning: str) -> Any:

@@ -234,7 +234,14 @@ def test_a_level_whose_name_has_a_decimal_point_must_be_there_too(tmp_path):
     assert "is missing, and may hold" in tidewright("reference", job, expect=2).stderr
 
 
-@pytest.mark.parametrize("levels", [["0.5", "1", "1.5", "2", "3"], ["pl300", "pl500", "pl700", "pl850", "sfc"]])
+@pytest.mark.parametrize(
+    "levels",
+    [
+        ["0.5", "1", "1.5", "2", "3"],
+        ["pl300", "pl500", "pl700", "pl850", "sfc"],
+        pytest.param(["1", "1.5", "2", "3", "4"], marks=pytest.mark.xfail(strict=True, reason="files-51: 1.5 is read as 1")),
+    ],
+)
 @pytest.mark.parametrize("between", "_/")
 def test_the_names_of_levels_may_differ_in_their_number_of_words(tmp_path, levels, between):
     values = exact_winds()

@@ -1,5 +1,6 @@
 """No sound member of etcd loses its seat or its data to a wrong folder, a second fault or a flipped bit."""
 
+import fcntl
 import os
 import re
 import resource
@@ -119,6 +120,18 @@ def test_a_second_machine_on_a_data_folder_takes_no_part_in_etcd(members, tmp_pa
     assert cluster.processes[1].wait(PATIENCE_S) == 1
     assert "another machine is using" in cluster.log(1)
     assert not any("starts a new cluster" in cluster.log(node) for node in cluster.all)
+
+
+def test_nor_does_a_second_node_of_the_same_machine(members):
+    cluster = members(3)
+    (data := cluster.node_folder(0) / "data").mkdir(0o700, parents=True)
+    fcntl.flock(held := os.open(data, os.O_RDONLY), fcntl.LOCK_EX)  # as a node that runs no etcd does
+    try:
+        cluster.start([0])
+        assert cluster.processes[0].wait(PATIENCE_S) == 1
+    finally:
+        os.close(held)
+    assert not (data / "etcd").exists()
 
 
 def test_a_node_that_was_out_of_descriptors_still_knows_its_member(members, job):
@@ -340,8 +353,8 @@ def test_data_that_was_set_aside_counts_if_the_log_that_was_to_replace_it_is_los
 
 @pytest.mark.parametrize(
     "true_ones, only_logged",
-    [([0], False), ([0, 1], False), ([0], True)],
-    ids=["with a quorum", "without", "only in the log"],
+    [([0], False), ([0, 1], False), ([0], True), ([0], "cut")],
+    ids=["with a quorum", "without", "only in the log", "and the database is cut"],
 )
 def test_jobs_of_0_4_0_are_not_given_up_for_another_founding_with_the_same_id(members, job, true_ones, only_logged):
     cluster = members(3, etcd_options="--initial-cluster-token=as-in-0.4.0").start_all()
@@ -355,7 +368,7 @@ def test_jobs_of_0_4_0_are_not_given_up_for_another_founding_with_the_same_id(me
         until(lambda: cluster.etcd.value(0, f"jobs/{done[0]}".encode()), "it has the job")
     cluster.kill(cluster.all)
     if only_logged:  # etcd writes its database some time after its log
-        cluster.database(0).write_bytes(without_jobs)
+        cluster.database(0).write_bytes(without_jobs[:5000] if only_logged == "cut" else without_jobs)
     true = [cluster.node_folder(node) / "true" for node in cluster.all]
     for node in cluster.all:
         as_written_by_0_4_0(cluster.etcd_folder(node))
@@ -384,6 +397,8 @@ def test_jobs_of_0_4_0_are_not_given_up_for_another_founding_with_the_same_id(me
     cluster.kill(cluster.all)
     for node in set(cluster.all) - set(true_ones):
         shutil.rmtree(cluster.etcd_folder(node))
+    if only_logged == "cut":
+        cluster.database(0).write_bytes(without_jobs)
     assert cluster.start_all().etcd.value(2, f"jobs/{done[0]}".encode())
 
 

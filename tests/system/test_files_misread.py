@@ -40,13 +40,14 @@ def test_a_forecast_is_valid_at_its_start_plus_its_step(tmp_path, given, listed)
 
 
 @pytest.mark.parametrize(("valid", "start"), [("time", "analysis_time"), ("valid_time", "time")])
-def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start):
+@pytest.mark.parametrize("others", [[], ["date"]])
+def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start, others):
     winds = exact_winds()
     truth = Reference(write_job(tmp_path, winds, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
     units = {"units": f"seconds since {winds.epoch}"}
     for record, seconds in enumerate(winds.axes["time"]):
         times = {valid: (valid, [seconds], units | {"standard_name": "time"}), start: ((), seconds - 3600, units)}
-        as_dataset(winds).isel(time=record, drop=True).assign_coords(times).to_netcdf(tmp_path / f"{record}.nc")
+        as_dataset(winds).isel(time=record, drop=True).assign_coords(times).assign(dict.fromkeys(others, (valid, [1]))).to_netcdf(tmp_path / f"{record}.nc")
     assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
 
 

@@ -427,6 +427,7 @@ def test_labels_that_are_no_reordering_of_each_other_are_paired_by_their_places(
     stacked = xr.DataArray([[1.0, 2], [3, 4]], {"a": [0, 1], "b": [0, 1]}).stack(p=("a", "b"))
     assert masses(x.to_xarray(), stacked.to_series()) == masses(x, stacked) == [1, 2, 3, 4]
     assert masses(x.to_xarray(), pd.Series([1.0, 2, 3, 4], [0, 1, 0, 1])) == [1, 2, 3, 4]
+    assert masses(x.to_xarray(), pd.Series([1.0, 2, 3, 4], pd.Index(range(4), "Int64"))) == [1, 2, 3, 4]
     with pytest.raises(tw.BadInput, match="different orders"):
         masses(stacked * 1e5, stacked.to_series()[::-1])
 

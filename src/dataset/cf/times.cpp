@@ -74,7 +74,8 @@ class Candidates {
       return std::ranges::none_of(coordinate.dimensions,
                                   [&](const Dimension& d) { return spans(variable_.array(), &d); }) &&
              (is_surely_valid_time(*own_) ||
-              std::ranges::any_of(coordinate.dimensions, [&](const Dimension& d) { return has_data(d); }));
+              (!own_->dimensions.empty() &&  // an unmarked scalar may be a forecast's start
+               std::ranges::any_of(coordinate.dimensions, [&](const Dimension& d) { return has_data(d); })));
     bool is_named = false;
     for (const Array& other : variable_.container().arrays()) {
       if (!names(other, coordinate)) continue;

@@ -202,7 +202,10 @@ Result<> EtcdMember::check_jobs(const std::function<Result<std::vector<std::stri
   const fs::path data = old_data_is_better() ? old_data() : process_.data();
   if (read_label(data).value_or(std::nullopt)) return {};
   auto own = Database::read(data, std::numeric_limits<std::uint64_t>::max()).first_jobs;
-  if (own && own->empty()) own = first_jobs_in_log(data).value_or(*own);
+  // Only a log that has its beginning has the first jobs.
+  std::error_code ignored;
+  if (own ? own->empty() : fs::exists(data / "member/wal/0000000000000000-0000000000000000.wal", ignored))
+    own = first_jobs_in_log(data).value_or(std::vector<std::string>());
   if (!own || own->empty()) return {};
   const auto theirs = known();
   TW_TRY(theirs);

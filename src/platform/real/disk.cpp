@@ -222,12 +222,12 @@ Result<Descriptor> lock_against_other_machines(const fs::path& folder) {
                                                       0x0bd00bd0 /* Lustre */,
                                                       0x47504653 /* GPFS */,
                                                       0x19830326 /* BeeGFS */};
+  const auto on_this_machine = lock_folder(folder, lock_patience);  // before anything in it is touched
+  TW_TRY(on_this_machine);
   struct statfs status {};
   if (::statfs(folder.c_str(), &status) != 0 ||
       std::ranges::count(shared_kinds, std::uint32_t(status.f_type)) == 0)
     return Descriptor(-1);
-  const auto on_this_machine = lock_folder(folder, lock_patience);  // so that another is not blamed for it
-  TW_TRY(on_this_machine);
   const fs::path path = folder / "lock";
   Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT | O_NOFOLLOW | O_CLOEXEC, 0600));
   struct flock lock {};
