@@ -328,6 +328,7 @@ Worst class first. Each entry names its test in full.
 | [durable-43](bug-durable-43-a-new-coordinator-drops-a-repair.md) | each change of coordinator throws away a done job's repair | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-45](bug-durable-45-a-node-that-dies-as-it-checks.md) | a node that keeps dying as it checks its disk holds up all repairs | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-46](bug-durable-46-sums-counted-from-a-false-checkpoint.md) | a done job's lost sums are counted again from another run's checkpoints, for ever | hang or crash | `system/test_deeds.py` | fixed |
+| [durable-47](bug-durable-47-two-blank-members-wait-for-each-other.md) | two of five members that start blank together hang each other | hang or crash | `system/test_etcd_members.py` | fixed |
 | [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-56](bug-durable-56-a-copy-of-etcds-files-on-a-full-disk.md) | a member on a full disk does not carry the greatest log to the others | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members do not come back if the greatest log is linked only to a learner | hang or crash | `faults/test_harmed_members.py` | open |

@@ -34,6 +34,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - A lost folder `sfc/` among `{pl300,pl500,sfc}/*.grib` is passed over, as it may hold other variables only. Like files-45, it looks like a choice.
 - If one reader opened each file first, a file that crashes nodes would take only two (core-34).
 - The fix of clients-32 allows 300 s of rounding, which may be too little for single-precision days since the year 1.
+- If all of etcd is killed in its first second, before it has settled its version, and only one of five members keeps its log, etcd refuses the blank ones and gets no quorum. That was seen in 3 of 72 such starts. No job can be there yet, so all its folders can be removed.
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.

@@ -25,3 +25,21 @@ Three testers also went at the core, the clients and the operator's tools with c
 | 599 jobs on files, HTTP and S3, under 20 kinds of fault | **One wrong digest**, by all signs clients-13 |
 
 Further testers then tried to break each fix. They found holes beside many, and several new bugs that the fixes had made. Two fixes were undone for that, of durable-41 and guest-29.
+
+## After the fixes
+
+Two runs at a time shared 32 cores with other work, at a load average of about 40. The first seven are of 82ebcf2, and the last two of 696e3a0. Those marked * used the check in `tests/promises`, which has eight more rounds than the frozen one.
+
+| Seed | Options | Faults | Jobs (done) | Reads: prefixes, whole | Exports: partial, whole | Grids | Records | Broken |
+|---|---|---|---|---|---|---|---|---|
+| 863101 | `--minutes 8` | 38 | 327 (287) | 466, 251 | 156, 418 | 166 | 110.1 million | None |
+| 863102 | `--minutes 8 --etcd 5 --nodes 7` | 37 | 383 (340) | 491, 296 | 155, 448 | 171 | 131.5 million | None |
+| 863103* | `--minutes 8` | 67 | 597 (566) | 375, 329 | 112, 656 | 183 | 117.6 million | None |
+| 863104 | `--minutes 3 --etcd 5 --nodes 7 --rounds lasting --lasting lasting_loss_while_rejoining` | 2 | 154 (134) | 210, 141 | 81, 186 | 71 | 58.8 million | None |
+| 863105 | `--minutes 3 --rounds without_etcd` | 10 | 168 (144) | 150, 131 | 51, 183 | 77 | 50.8 million | None |
+| 863106* | `--minutes 3 --rounds store_away,files_away,without_etcd` | 11 | 255 (238) | 118, 140 | 42, 272 | 59 | 50.6 million | None |
+| 863107* | `--minutes 2 --rounds without_etcd,etcd_lost --etcd 5 --nodes 7` | 14 | 187 (175) | 136, 116 | 46, 199 | 53 | 38.8 million | None |
+| 863108 | `--minutes 2` | 20 | 73 (68) | 120, 76 | 41, 91 | 38 | 25.5 million | None |
+| 863109* | `--minutes 2 --rounds damaged_member,wrong_folder,store_away,blackout` | 22 | 202 (192) | 120, 114 | 42, 222 | 62 | 44.6 million | None |
+
+Three of the rounds were drawn only once. Copies were counted after a power cut 29 times, all with three members of etcd. The check does not start nodes while etcd is down, so it does not meet durable-41.

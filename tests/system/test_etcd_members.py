@@ -528,3 +528,25 @@ def test_five_members_with_long_logs_come_back_from_a_stop_of_all(members):
     cluster.kill(cluster.all)
     cluster.start(cluster.all)
     until(lambda: all(cluster.etcd.votes(member) for member in cluster.all), "all of etcd votes")
+
+
+def test_a_second_member_starts_blank_only_once_the_first_has_a_log(members, job):
+    cluster = members(5).start_all()
+    until(lambda: (cluster.etcd.call(4, "/version", port="peer") or {}).get("etcdcluster", "").startswith("3."), "it has a version")
+    cluster.traced(job)
+    cluster.kill(cluster.all)
+    for node in range(4):
+        shutil.rmtree(cluster.etcd_folder(node) / "data")
+        (cluster.etcd_folder(node) / "gate").touch()
+    cluster.start(cluster.all)
+
+    def blank():
+        return sum("starts blank" in cluster.log_since_start(node) for node in cluster.all)
+
+    until(blank, "one starts blank")
+    time.sleep(2)  # far less than the wait after which it would be done without
+    started = blank()
+    for node in range(4):
+        (cluster.etcd_folder(node) / "gate").unlink()
+    assert started == 1
+    cluster.etcd.await_votes()

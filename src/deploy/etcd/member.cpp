@@ -120,6 +120,7 @@ Sighting EtcdMember::sighting() {
                             : !running && (failing || database.malformed),
           .resting = as_known && failed_starts_ >= failed_starts_max,
           .unread = unread,
+          .greeting = running && !unread && data.owner.seat == 0 && data.log == LogEnd(),
           .set_aside = running ? set_aside_ : std::nullopt,
           .first_jobs = database.first_jobs};
 }

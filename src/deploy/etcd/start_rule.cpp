@@ -38,6 +38,12 @@ std::vector<Start> choose_founders(std::span<const Sighting> members) {
 // Makes up a bare majority, one member at a time.
 void add_a_voter(std::span<const Sighting> members, std::vector<bool> voters, std::uint64_t founding,
                  bool stuck, std::vector<Start>& starts) {
+  const auto greeting = std::ranges::count(members, true, &Sighting::greeting);
+  if (greeting > 1 && stuck) {
+    starts[std::ranges::find(members, true, &Sighting::greeting) - members.begin()] = Start::stop;
+    return;
+  }
+  if (greeting > 0 && !stuck) return;
   // Whoever cannot reach the greatest log cannot learn who votes. It may be stopped, but not started.
   const bool known = !voters.empty();
   voters.resize(members.size(), true);

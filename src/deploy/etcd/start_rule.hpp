@@ -30,13 +30,16 @@ struct Sighting {
   bool suspect = false;        // its database is malformed, or it keeps failing for a cause that may pass
   bool resting = false;        // it has ended so often that it is not started on its own disk for a while
   bool unread = false;         // its disk does not give its log just now
+  // It runs, and has no log yet. Until then it listens but does not answer, and two such wait for each other
+  // for ever.
+  bool greeting = false;
   // If it was started blank, and has not caught up yet: the log that it had to offer before.
   std::optional<LogEnd> set_aside;
   std::optional<std::vector<std::string>> first_jobs;  // see Database
 
   void serialize(auto& archive) {
     archive(running, damaged, log, founding, seat, token, learner, refused, in_quorum, passes, suspect,
-            resting, unread, set_aside, first_jobs);
+            resting, unread, greeting, set_aside, first_jobs);
   }
 };
 

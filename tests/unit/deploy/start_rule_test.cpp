@@ -31,6 +31,17 @@ TEST(StartRule, TheGreatestLogStartsFirstAndTheLeastIsSpared) {
   EXPECT_EQ(choose_starts(members, {false, true, true}), (std::vector{wait, wait, blank}));
 }
 
+TEST(StartRule, TwoBlankMembersAreNotLeftToWaitForEachOther) {
+  const std::vector<bool> all_five(5, true);
+  std::vector<Sighting> members{
+      {.running = true, .greeting = true}, {}, {}, {}, {.running = true, .log = {2, 7}}};
+  EXPECT_EQ(choose_starts(members, all_five), std::vector(5, wait));
+  members[0].greeting = false;
+  EXPECT_EQ(choose_starts(members, all_five), (std::vector{wait, blank, wait, wait, wait}));
+  members[0] = members[1] = {.running = true, .greeting = true};
+  EXPECT_EQ(choose_starts(members, all_five, true), (std::vector{stop, wait, wait, wait, wait}));
+}
+
 TEST(StartRule, FoundersTakeTheTokenOfOneThatHasBegun) {
   std::vector<Sighting> members{{.token = 5}, {.token = 6}, {.token = 7}};
   EXPECT_EQ(founding_token(members), 5u);
