@@ -14,3 +14,4 @@
 **Cost.** Bits change for such files. "positive into the ocean" needs the attribute `positive`, even if the wind runs along its axis.
 
 **Review.** An independent tester found that this fix dropped a bare minus sign, so that "(- = down)" turned a wind round and "(+ up, - down)" was refused. A "-" beside a stop is now a sign. The test has those cases.
+A second tester found that "+/-" and ":-" then turned winds round, and so did "down (-)". The first two are read rightly, and the third is refused.

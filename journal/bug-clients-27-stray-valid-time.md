@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Review.** An independent tester showed the same with a `valid_time` of one value that has a dimension of its own, and is left from a variable that was dropped.
+**Review.** An independent tester showed the same with a `valid_time` of one value that has a dimension of its own, and is left from a variable that was dropped. That too is refused if it is the earlier.

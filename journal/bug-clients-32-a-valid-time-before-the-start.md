@@ -12,3 +12,5 @@
 **Fix.** Nothing is valid before it starts, so that is refused, unless the wind names the `valid_time` or the file has a step or a marked start.
 
 **Cost.** A file is refused too if that earlier time was the wind's. Name it in the wind's `coordinates`.
+
+**Review.** An independent tester found that a time with a dimension which the wind lacks escaped this. It is now refused too (`test_but_not_if_it_is_before_the_winds_own`).

@@ -35,6 +35,8 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - If one reader opened each file first, a file that crashes nodes would take only two (core-34).
 - The fix of clients-32 allows 300 s of rounding, which may be too little for single-precision days since the year 1.
 - If all of etcd is killed in its first second, before it has settled its version, and only one of five members keeps its log, etcd refuses the blank ones and gets no quorum. That was seen in 3 of 72 such starts. No job can be there yet, so all its folders can be removed.
+- A Dataset's attribute that is an array of bytes, and labels of seeds that hold `pd.NA`, raise a raw error or are not seen.
+- With four of five members of etcd wiped, one that is frozen as it starts holds up the rest until it goes on.
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.

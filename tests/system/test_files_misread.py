@@ -51,6 +51,15 @@ def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start
     assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
 
 
+def test_but_not_if_it_is_before_the_winds_own(tmp_path):
+    winds = exact_winds()
+    units = {"units": f"seconds since {winds.epoch}"}
+    for record, seconds in enumerate(winds.axes["time"]):
+        times = {"time": ("time", [seconds - 3600], units | {"standard_name": "time"}), "t": ((), seconds, units)}
+        as_dataset(winds).isel(time=record, drop=True).assign_coords(times).to_netcdf(tmp_path / f"{record}.nc")
+    refused(write_job(tmp_path, winds, end_h=6), "is before its own time")
+
+
 def test_a_time_that_may_be_a_forecasts_start(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
         add(file, "step", [], 12, units="hours")

@@ -180,10 +180,11 @@ std::vector<std::string> words_of(std::string text) {
   for (const char* negative : {" -ve", "(-ve"}) boost::ireplace_all(text, negative, " . negative ");
   // A dash lies between words, and a minus sign beside a stop.
   boost::replace_all(text, "\u2212", "-");
+  boost::replace_all(text, "+/-", "+");
   for (std::size_t at = text.find('-', 1); at != text.npos; at = text.find('-', at + 1)) {
     const std::size_t before = text.find_last_not_of(' ', at - 1),
                       after = text.find_first_not_of(' ', at + 1);
-    if ((before != text.npos && boost::is_any_of("([,;=:")(text[before])) ||
+    if ((before != text.npos && boost::is_any_of("([,;=")(text[before])) ||
         boost::is_any_of(")],;=:")(text[after]))
       text.replace(at, 1, " neg ");
   }
@@ -203,12 +204,8 @@ std::vector<std::string> words_of(std::string text) {
 constexpr int upward = 1, downward = 2, both_ways = upward | downward;
 
 int way_of(const std::string& word) {
-  if (has_any_of(word, {"upward", "upwell"}) || is_any_of(word, {"up", "rising", "ascent", "updraft"}))
-    return upward;
-  return has_any_of(word, {"downward", "downwell"}) ||
-                 is_any_of(word, {"down", "sinking", "descent", "downdraft"})
-             ? downward
-             : 0;
+  if (has_any_of(word, {"upward", "upwell"}) || is_any_of(word, {"up", "rising"})) return upward;
+  return has_any_of(word, {"downward", "downwell"}) || is_any_of(word, {"down", "sinking"}) ? downward : 0;
 }
 
 int sign_of(const std::string& word) {
@@ -221,8 +218,7 @@ enum class Weight : std::uint8_t { none, hint, statement };
 
 Weight weight_of(const std::string& before, const std::string& word, const std::string& after) {
   if (has_any_of(word, {"ward"})) return Weight::statement;
-  if (is_any_of(word, {"rising", "sinking", "ascent", "descent", "updraft", "downdraft"}) ||
-      is_any_of(before, {"bottom", "top", "spin", "set", "warm"}) ||
+  if (is_any_of(word, {"rising", "sinking"}) || is_any_of(before, {"bottom", "top", "spin", "set", "warm"}) ||
       is_any_of(after, {"to", "system", "region", "zone", "season", "test", "case", "run", "experiment"}))
     return Weight::none;
   const bool is_alone = before == "." && after == "." && is_any_of(word, {"up", "down"});
@@ -243,6 +239,8 @@ std::string direction_described(const std::string& text, const std::string& axis
       const Weight weight = weight_of(words[at - 1], word, next);
       stated |= weight == Weight::statement ? way_of(word) : 0;
       hinted |= weight == Weight::hint ? way_of(word) : 0;
+    } else if (word == "neg") {  // as in "down (-)"
+      has_lone_negative |= std::ranges::count(words, "up") + std::ranges::count(words, "down") > 0;
     } else if (is_any_of(word, {"positive", "negative"}) && !is_any_of(next, {"along", "z", "definite"})) {
       has_lone_negative |= sign_of(word) < 0;
       hinted = both_ways;  // it names a direction in words that we do not know

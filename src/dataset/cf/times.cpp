@@ -210,7 +210,9 @@ Result<> check_stray(const Variable& variable, const Candidates& found, const Ti
   const auto is_named = [&](const Array* other) {
     return std::ranges::count(variable.attached(), other) > 0;
   };
-  if (found.start || found.period || !found.valid->dimensions.empty() || is_named(found.valid) ||
+  const bool lies_along_it = std::ranges::any_of(
+      found.valid->dimensions, [&](const Dimension& d) { return spans(variable.array(), &d); });
+  if (found.start || found.period || lies_along_it || is_named(found.valid) ||
       !found.is_full(found.unmarked) || !is_named(found.unmarked))
     return {};
   const Result<Times> own = read_dates(variable, *found.unmarked);
