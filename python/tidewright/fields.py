@@ -130,7 +130,8 @@ def _members_of(field: Any) -> list[Any]:
 def _with_texts(dataset: xr.Dataset) -> xr.Dataset:
     """h5py gives attributes as bytes."""
     copy = dataset.copy()
-    for each in (copy, *copy.variables.values()):
+    parts: list[Any] = [copy, *copy.variables.values()]
+    for each in parts:
         each.attrs = {
             key: value.decode(errors="replace") if isinstance(value, bytes) and key != "_FillValue" else value
             for key, value in each.attrs.items()
