@@ -50,6 +50,8 @@ void Exchange::set_view(std::shared_ptr<const membership::View> view, NodeId sel
   batch_delay_ = batch_delay_for(nodes);
   for (const NodeId node : std::vector(linked_))
     if (!view_->alive(node)) reroute(*links_[node]);
+  // Patrols cease while only absent nodes owe an echo, and one of those may be back.
+  if (!linked_.empty()) wake_by(now_ + patrol_period);
 }
 
 void Exchange::set_batch_delay_min(Duration delay) {

@@ -146,6 +146,29 @@ TEST(Exchange, ALetterThatWaitsOnABrokenLinkToANodeThatAnswersIsNotDelivered) {
   EXPECT_LE(cluster.stations[0]->exchange.delivered_until(), sent);
 }
 
+TEST(Exchange, ALinkIsProbedAgainWhenItsNodeReturnsToTheView) {
+  Cluster cluster(2);
+  Exchange& exchange = cluster.stations[0]->exchange;
+  const auto show = [&](membership::Standing standing) {
+    auto view = std::make_shared<membership::View>();
+    view->members = {{.address = "n:0", .standing = membership::Standing::present},
+                     {.address = "n:1", .standing = standing}};
+    exchange.set_view(view, 0);
+  };
+  cluster.world.fabric.tap = [](auto, auto, platform::Channel channel, auto&) {
+    return channel != platform::Channel::exchange;
+  };
+  const platform::Instant sent = cluster.processes[0]->clock.now();
+  cluster.send(0, 1, 10);
+  cluster.world.run_for(1s);
+  show(membership::Standing::absent);
+  cluster.world.run_for(15s);
+  cluster.world.fabric.tap = {};
+  show(membership::Standing::present);
+  cluster.world.run_for(1s);
+  EXPECT_GT(exchange.delivered_until(), sent);
+}
+
 TEST(Exchange, ASlowAddresseeHoldsBackASenderInAnotherGroupAndLosesNothing) {
   Cluster cluster(400);
   cluster.world.conditions.network.byte_cpu_ns = 1;
