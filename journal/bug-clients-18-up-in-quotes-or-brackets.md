@@ -2,7 +2,7 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_datasets.py::test_a_description_says_which_way_a_vertical_wind_points`
+- Test: `tests/system/test_datasets.py::test_a_description_says_which_way_a_vertical_wind_points`, `tests/unit/dataset/direction_test.cpp`
 - Found by: an independent tester of the fixes to the clients
 
 **How it showed.** On an axis of depth these, "(>0 up)" and "positive towards the surface" all made the particle sink.
@@ -15,3 +15,7 @@
 
 **Review.** An independent tester found that this fix dropped a bare minus sign, so that "(- = down)" turned a wind round and "(+ up, - down)" was refused. A "-" beside a stop is now a sign. The test has those cases.
 A second tester found that "+/-" and ":-" then turned winds round, and so did "down (-)". The first two are read rightly, and the third is refused.
+
+**Rewritten.** A third tester found wrong signs for "(+ = descent)", "(+ downdraft)", "(down/up: +/-)", "(-/+ = up/down)" and ": - downward", and that "(positive for ascent)" was refused. Each round of new cases had broken others, because what was not understood was passed over. `src/dataset/cf/direction.cpp` now reads two forms: one sign beside one direction, and a direction that names the wind. Any other sign is refused, and so is a direction that is only mentioned, unless it agrees with the rest or with the axis. Signs and directions are still known by lists of English words, so a description with none of them is taken to say nothing.
+
+That costs some descriptions that were read rightly, such as "(+/- = up/down)", "velocity - upward", "upward velocity (-)" and, on an axis of depth, "integrated from the bottom up". They need the attribute `positive`, as the refusal says.

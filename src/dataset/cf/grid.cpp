@@ -1,4 +1,5 @@
 #include "dataset/cf/grid.hpp"
+#include "dataset/cf/direction.hpp"
 
 #include <fmt/format.h>
 

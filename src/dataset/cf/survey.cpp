@@ -8,6 +8,7 @@
 #include <numeric>
 #include <set>
 
+#include "dataset/cf/direction.hpp"
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
@@ -171,85 +172,6 @@ Result<> read_member_labels(const Variable& variable, Survey& found) {
     if (found.loose_labels.empty()) found.loose_labels = std::move(*labels);
   }
   return {};
-}
-
-// The words of a description that matter, with a "." between its clauses and at each end. A sign that is not
-// spelt out becomes "+" or "neg".
-std::vector<std::string> words_of(std::string text) {
-  boost::ireplace_all(text += " .", "+ve", " positive ");
-  for (const char* negative : {" -ve", "(-ve"}) boost::ireplace_all(text, negative, " . negative ");
-  // A dash lies between words, and a minus sign beside a stop.
-  boost::replace_all(text, "\u2212", "-");
-  boost::replace_all(text, "+/-", "+");
-  for (std::size_t at = text.find('-', 1); at != text.npos; at = text.find('-', at + 1)) {
-    const std::size_t before = text.find_last_not_of(' ', at - 1),
-                      after = text.find_first_not_of(' ', at + 1);
-    if ((before != text.npos && boost::is_any_of("([,;=")(text[before])) ||
-        boost::is_any_of(")],;=:")(text[after]))
-      text.replace(at, 1, " neg ");
-  }
-  for (const char* positive : {"+", ">0", "> 0"}) boost::replace_all(text, positive, " + ");
-  for (const char* negative : {"<0", "< 0"}) boost::replace_all(text, negative, " neg ");
-  for (const char* stop : {",", ";", "(", ")", "[", "]", "."}) boost::replace_all(text, stop, " . ");
-  std::vector<std::string> words;
-  boost::split(words, ". " + text, boost::is_any_of(" \t\n=:_/-\"'`"));
-  std::erase_if(words, [](const std::string& word) {
-    return is_any_of(word, {"", "is", "are", "if", "for", "when", "means", "values", "in", "the", "indicate",
-                            "indicates", "denote", "denotes", "mean", "vertically", "going"});
-  });
-  return words;
-}
-
-// Sets of directions.
-constexpr int upward = 1, downward = 2, both_ways = upward | downward;
-
-int way_of(const std::string& word) {
-  if (has_any_of(word, {"upward", "upwell"}) || is_any_of(word, {"up", "rising"})) return upward;
-  return has_any_of(word, {"downward", "downwell"}) || is_any_of(word, {"down", "sinking"}) ? downward : 0;
-}
-
-int sign_of(const std::string& word) {
-  return is_any_of(word, {"positive", "pos", "+"}) ? 1 : is_any_of(word, {"negative", "neg"}) ? -1 : 0;
-}
-
-// What a direction with no sign beside it tells. "Upwelling" and "up" also occur in the names of places and
-// runs.
-enum class Weight : std::uint8_t { none, hint, statement };
-
-Weight weight_of(const std::string& before, const std::string& word, const std::string& after) {
-  if (has_any_of(word, {"ward"})) return Weight::statement;
-  if (is_any_of(word, {"rising", "sinking"}) || is_any_of(before, {"bottom", "top", "spin", "set", "warm"}) ||
-      is_any_of(after, {"to", "system", "region", "zone", "season", "test", "case", "run", "experiment"}))
-    return Weight::none;
-  const bool is_alone = before == "." && after == "." && is_any_of(word, {"up", "down"});
-  return is_alone || is_any_of(after, {"velocity", "speed", "rate"}) ? Weight::statement : Weight::hint;
-}
-
-// A mere hint turns no wind round: it leaves a doubt, unless the axis runs that way too.
-std::string direction_described(const std::string& text, const std::string& axis_positive) {
-  const std::vector<std::string> words = words_of(text);
-  int with_sign = 0, stated = 0, hinted = 0;
-  bool has_lone_negative = false;
-  for (std::size_t at = 1; at + 1 < words.size(); ++at) {
-    const std::string &word = words[at], &next = words[at + 1];
-    if (const int way = sign_of(word) != 0 ? way_of(next) : sign_of(next) != 0 ? way_of(word) : 0) {
-      with_sign |= sign_of(word) + sign_of(next) < 0 ? both_ways - way : way;
-      ++at;
-    } else if (way_of(word) != 0) {
-      const Weight weight = weight_of(words[at - 1], word, next);
-      stated |= weight == Weight::statement ? way_of(word) : 0;
-      hinted |= weight == Weight::hint ? way_of(word) : 0;
-    } else if (word == "neg") {  // as in "down (-)"
-      has_lone_negative |= std::ranges::count(words, "up") + std::ranges::count(words, "down") > 0;
-    } else if (is_any_of(word, {"positive", "negative"}) && !is_any_of(next, {"along", "z", "definite"})) {
-      has_lone_negative |= sign_of(word) < 0;
-      hinted = both_ways;  // it names a direction in words that we do not know
-    }
-  }
-  if (with_sign == 0 && stated == 0) return hinted == 0 || hinted == way_of(axis_positive) ? "" : up_or_down;
-  if (with_sign == 0 && has_lone_negative) return up_or_down;
-  constexpr std::array names = {"", "up", "down", up_or_down};
-  return names[with_sign != 0 && stated == both_ways ? with_sign : with_sign | stated];
 }
 
 Result<std::string> read_direction(const Variable& variable, const Coordinate& level) {

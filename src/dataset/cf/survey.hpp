@@ -7,9 +7,6 @@
 
 namespace tidewright::dataset::cf {
 
-// Survey::toward, if a description can be read in both ways.
-constexpr const char* up_or_down = "up or down";
-
 struct Coordinate {
   std::string name;            // empty if the variable has no such dimension
   std::string units;           // may be empty for a single level

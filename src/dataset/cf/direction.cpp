@@ -1,0 +1,143 @@
+#include "dataset/cf/direction.hpp"
+
+#include <array>
+#include <boost/algorithm/string.hpp>
+
+#include "dataset/cf/variable.hpp"
+
+namespace tidewright::dataset::cf {
+namespace {
+
+// Sets of directions.
+constexpr int upward = 1, downward = 2, both_ways = upward | downward;
+
+int way_of(const std::string& word) {
+  if (has_any_of(word, {"upward", "upwell", "updra", "ascen"}) || is_any_of(word, {"up", "rising"}))
+    return upward;
+  const bool is_down = has_any_of(word, {"downward", "downwell", "downdra", "descen", "subsid"}) ||
+                       is_any_of(word, {"down", "sinking", "falling"});
+  return is_down ? downward : 0;
+}
+
+int sign_of(const std::string& word) {
+  if (has_any_of(word, {"negativ", "negatif"}) || is_any_of(word, {"neg", "minus"})) return -1;
+  return has_any_of(word, {"positiv", "positif"}) || is_any_of(word, {"pos", "plus"}) ? 1 : 0;
+}
+
+// It may bear on the wind's sign.
+bool is_telling(const std::string& word) {
+  return way_of(word) != 0 || sign_of(word) != 0 || is_any_of(word, {"-", "not", "zero"});
+}
+
+// The "+" or "-" at that place is spelt out if it is surely a sign. Else it may be a sum or a dash.
+std::string symbol_at(const std::string& text, std::size_t at) {
+  const auto is_letter = [](unsigned char c) { return std::isalnum(c) != 0; };
+  const char before = text[text.find_last_not_of(' ', at - 1)],
+             after = text[text.find_first_not_of(' ', at + 1)];
+  const bool is_plus = text[at] == '+', is_of_number = std::isdigit(static_cast<unsigned char>(after)) != 0;
+  if (text.compare(at + 1, 2, "ve") == 0 && !is_letter(text[at + 3]))
+    return is_plus ? "positive" : "negative";
+  // As in "z-wind" and "s**-1".
+  if (!is_plus && (is_letter(text[at - 1]) || boost::is_any_of("*^{")(text[at - 1])) &&
+      is_letter(text[at + 1]))
+    return "";
+  if (!is_of_number &&
+      (boost::is_any_of(is_plus ? "([,;=:" : "([,;=")(before) || boost::is_any_of(")],;=:")(after)))
+    return is_plus ? "positive" : "negative";
+  const bool is_prefix = text[at - 1] == ' ' && is_letter(text[at + 1]) && !is_of_number;  // as in "along -z"
+  return is_plus ? "plus" : is_prefix ? "minus" : "-";
+}
+
+// With a "." between clauses and at each end, and without those that only join a sign to a direction.
+std::vector<std::string> words_of(const std::string& description) {
+  std::string text = ". " + boost::to_lower_copy(description, std::locale::classic()) + " .", spelt;
+  for (const char* dash : {"\u2212", "\u2013", "\u2014"}) boost::replace_all(text, dash, "-");
+  for (const char* above : {">0", "> 0"}) boost::replace_all(text, above, " positive ");
+  for (const char* below : {"<0", "< 0"}) boost::replace_all(text, below, " negative ");
+  for (std::size_t at = 0; at < text.size(); ++at) {
+    if (boost::is_any_of("+-")(text[at]))
+      spelt += " " + symbol_at(text, at) + " ";
+    else if (boost::is_any_of(".,;()[]")(text[at]))
+      spelt += " . ";
+    else if (boost::is_any_of("<>")(text[at]))
+      spelt += " - ";
+    else
+      spelt += text[at];
+  }
+  std::vector<std::string> words;
+  boost::split(words, spelt, boost::is_any_of(" \t\r\n=:_/*{}\"'`"));
+  std::erase_if(words, [](const std::string& word) {
+    return is_any_of(word,
+                     {"",         "ve",        "w",      "0",       "1",        "is",         "are",  "if",
+                      "for",      "when",      "in",     "the",     "along",    "values",     "mean", "means",
+                      "indicate", "indicates", "denote", "denotes", "vertical", "vertically", "going"});
+  });
+  return words;
+}
+
+// The directions that a description gives a positive wind.
+struct Said {
+  int by_sign = 0, by_name = 0;
+  int mentioned = 0;  // these turn no wind round
+
+  // A run of telling words, between two others.
+  void hear(const std::string& before, std::vector<std::string> run, const std::string& after) {
+    if (run.size() == 1 && way_of(run[0]) != 0 && sign_of(run[0]) == 0)
+      return hear_direction(before, run[0], after);
+    std::erase(run, "-");
+    // As in "Eulerian + bolus", "not filtered" and "positive along z".
+    if (run.size() == 1 && (is_any_of(run[0], {"plus", "not", "zero"}) ||
+                            (run[0] == "positive" && is_any_of(after, {"z", "axis", "definite"}))))
+      return;
+    if (run.size() % 2 != 0) by_sign = both_ways;
+    for (std::size_t at = 0; at + 1 < run.size(); at += 2) {
+      const bool is_sign_first = sign_of(run[at]) != 0;
+      const std::string &sign = run[is_sign_first ? at : at + 1],
+                        &direction = run[is_sign_first ? at + 1 : at];
+      const int way = way_of(direction);
+      by_sign |= way == 0 || sign_of(sign) == 0 || sign == "minus" ? both_ways
+                 : sign_of(sign) > 0                               ? way
+                                                                   : both_ways - way;
+    }
+  }
+
+  void hear_direction(const std::string& before, const std::string& word, const std::string& after) {
+    const bool is_adverb = has_any_of(word, {"ward"}), is_bare = is_any_of(word, {"up", "down"});
+    // As in "spin-up", "up to" and "upwelling system".
+    if (!is_adverb &&
+        (is_any_of(before, {"spin", "set", "warm"}) ||
+         is_any_of(after, {"to", "system", "region", "zone", "season", "test", "case", "run", "experiment"})))
+      return;
+    const bool is_name =
+        is_adverb || (is_bare && before == "." && after == ".") ||
+        ((is_bare || has_any_of(word, {"well"})) && is_any_of(after, {"velocity", "speed", "rate"}));
+    (is_name ? by_name : mentioned) |= way_of(word);
+  }
+};
+
+// It speaks of a sign or a direction, and does not say which.
+bool is_vague(const std::string& word) {
+  return is_any_of(
+      word, {"sign", "negated", "reversed", "inverted", "flipped", "opposite", "against", "toward", "towards",
+             "into", "away", "inward", "outward", "deeper", "shallower", "increasing", "decreasing"});
+}
+
+}  // namespace
+
+std::string direction_described(const std::string& description, const std::string& axis_positive) {
+  const std::vector<std::string> words = words_of(description);
+  Said said;
+  for (auto end = words.begin();;) {
+    const auto begin = std::find_if(end, words.end(), is_telling);
+    if (begin == words.end()) break;
+    end = std::find_if_not(begin, words.end(), is_telling);
+    said.hear(begin[-1], {begin, end}, *end);
+  }
+  if (said.by_sign == 0 && std::ranges::any_of(words, is_vague)) return up_or_down;
+  const int stated = said.by_sign | said.by_name;
+  if (stated == 0) return said.mentioned == 0 || said.mentioned == way_of(axis_positive) ? "" : up_or_down;
+  constexpr std::array names = {"", "up", "down", up_or_down};
+  return names[stated | said.mentioned];
+}
+
+}  // namespace tidewright::dataset::cf

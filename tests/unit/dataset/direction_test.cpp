@@ -1,0 +1,90 @@
+#include "dataset/cf/direction.hpp"
+
+#include <gtest/gtest.h>
+
+namespace tidewright::dataset::cf {
+namespace {
+
+void expect_on_either_axis(const std::string& description, const std::string& direction) {
+  for (const char* axis : {"up", "down"})
+    EXPECT_EQ(direction_described(description, axis), direction)
+        << description << ", on an axis that runs " << axis;
+}
+
+TEST(Direction, IsNotFoundInWhatMostModelsWrite) {
+  for (const char* description :
+       {"",
+        "-",
+        "z-wind component",
+        "destaggered w-wind component",
+        "Vertical velocity [Pa s**-1]",
+        "w (m s-1)",
+        "w (m s^{-1})",
+        "w (m s^(-1))",
+        "w (m s\u22121)",
+        "w [1e+6 m s -1]",
+        "Vertical velocity (pressure) ( omega=dp/dt )",
+        "Vertical velocity (geometric) @ Isobaric surface",
+        "time-averaged vertical momentum component",
+        "Vertical Component of Velocity (r_units/s)",
+        "Gent-McWilliams velocity in the model +z direction",
+        "dia-surface velocity T-points",
+        "Residual (Eulerian + GM) vertical velocity",
+        " w-veloc. [93.0H]",
+        "vertical velocity defined at center (horizontally) and top (vertically) of cell",
+        "Vertical velocity (m/s) - monthly mean, 1993-2020",
+        "non-hydrostatic w at T+6 (not filtered)",
+        "vertical velocity at -100 m",
+        "w at the position of the tracer",
+        "w, positive along the z axis"})
+    expect_on_either_axis(description, "");
+}
+
+TEST(Direction, IsReadFromASignBesideItOrFromTheWindsName) {
+  for (const char* description :
+       {"Upward Water Velocity", "upward_sea_water_velocity", "Sea water upward velocity - daily mean",
+        "upward velocity (m s-1)", "w (m s-1 upward)", "Upwelling rate", "w (up)", "w (+ = ascent)",
+        "w (+ updraft)", "w (+ updraft, - downdraft)", "w (positive for ascent)", "w - positive up",
+        "Vertical velocity - upward positive", "w (positive up / negative down)", "w (-ve down)",
+        "w<0: sinking", "positive up (towards the surface)"})
+    expect_on_either_axis(description, "up");
+  for (const char* description : {"downward velocity", "w (+ = descent)", "w (+ downdraft)", "w (- = up)",
+                                  "w (negative for ascent)", "w, downwards is positive"})
+    expect_on_either_axis(description, "down");
+}
+
+TEST(Direction, IsInDoubtInAnyOtherForm) {
+  for (const char* description : {"w (up/down = +/-)",
+                                  "w (down/up: +/-)",
+                                  "w (-/+ = up/down)",
+                                  "w (-/+ = down/up)",
+                                  "w (+ / - = up / down)",
+                                  "w: - downward",
+                                  "w:- upward",
+                                  "w - upward",
+                                  "w (-1 = upward)",
+                                  "w (0 > w: upward)",
+                                  "w (below zero if upward)",
+                                  "w (negative/positive = up/down)",
+                                  "w (+ = to the surface)",
+                                  "w (-)",
+                                  "w, not positive up",
+                                  "minus upward velocity",
+                                  "upward velocity, sign reversed",
+                                  "velocity towards the surface",
+                                  "velocity along -z",
+                                  "w, negative along z",
+                                  "w, positive along gravity",
+                                  "w, positiv nach oben",
+                                  "updraft and downdraft"})
+    expect_on_either_axis(description, up_or_down);
+}
+
+TEST(Direction, ThatIsOnlyMentionedTurnsNoWindRound) {
+  EXPECT_EQ(direction_described("rate of descent", "down"), "");
+  EXPECT_EQ(direction_described("rate of descent", "up"), up_or_down);
+  EXPECT_EQ(direction_described("sinking velocity", "up"), up_or_down);
+}
+
+}  // namespace
+}  // namespace tidewright::dataset::cf
