@@ -120,6 +120,7 @@ bool may_hold_times(const field::Description& field, const std::string& name, st
 struct Levels {
   std::set<std::size_t> places;  // of the words in which they differ
   std::set<std::vector<std::string>> known;
+  Names names;
   // If some levels take fewer words than others, empty ones fill them up, so that what follows keeps its
   // place.
   std::size_t fill_at = SIZE_MAX, fill_to = 0;
@@ -160,8 +161,10 @@ Levels levels_of(const Match& match, const std::string& name) {
     for (std::size_t w = 0; w < std::min(words.size(), first.size()); ++w)
       if (words[w] != first[w]) levels.places.insert(w);
   });
-  for_each_pair(
-      [&](const std::string&, const std::string& path) { levels.known.insert(levels.level_in(path)); });
+  for_each_pair([&](const std::string&, const std::string& path) {
+    levels.known.insert(levels.level_in(path));
+    levels.names.insert(path);
+  });
   return levels;
 }
 
@@ -212,9 +215,22 @@ bool names_another_level(const field::Description& field, const std::string& nam
          has_another_number(field, name, 1100, [&](std::size_t) { return std::round(*level_hpa); });
 }
 
+// As "2.5_jan.grib" or "2p5_jan.grib" beside "2_jan.grib", if the 2 is a level.
+bool adds_a_fraction(const Levels& levels, const std::string& name) {
+  constexpr const char* digits = "0123456789";
+  for (std::size_t at = name.find_first_of(".p", 1); at != name.npos; at = name.find_first_of(".p", at + 1)) {
+    const std::string whole = name.substr(0, at);
+    const std::size_t end = std::min(name.find_first_not_of(digits, at + 1), name.size());
+    if (end > at + 1 && whole.find_last_of(digits) == at - 1 &&
+        levels.names.contains(whole + name.substr(end)) && levels.places.contains(words_in(whole).size() - 1))
+      return true;
+  }
+  return false;
+}
+
 bool may_hold_level(const Levels& levels, const std::string& name) {
   const std::vector<std::string> level = levels.level_in(name);
-  return !level.empty() && !levels.known.contains(level);
+  return !level.empty() && (!levels.known.contains(level) || adds_a_fraction(levels, name));
 }
 
 }  // namespace

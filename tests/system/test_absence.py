@@ -239,7 +239,8 @@ def test_a_level_whose_name_has_a_decimal_point_must_be_there_too(tmp_path):
     [
         ["0.5", "1", "1.5", "2", "3"],
         ["pl300", "pl500", "pl700", "pl850", "sfc"],
-        pytest.param(["1", "1.5", "2", "3", "4"], marks=pytest.mark.xfail(strict=True, reason="files-51: 1.5 is read as 1")),
+        ["1", "1.5", "2", "3", "4"],
+        ["z1m", "z1p25m", "z2m", "z3m", "z4m"],
     ],
 )
 @pytest.mark.parametrize("between", "_/")
