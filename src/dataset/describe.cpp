@@ -245,12 +245,25 @@ class Describer {
     });
   }
 
+  // Without the beginning and the end that all share, as "cold" of "v cold" and "v warm".
+  static std::vector<std::string> cores_of(std::vector<std::string> labels) {
+    for (int end = 0; end < 2; ++end) {
+      std::string shared = labels[0];
+      for (const std::string& label : labels)
+        shared.erase(std::ranges::mismatch(shared, label).in1, shared.end());
+      for (std::string& label : labels) std::ranges::reverse(label.erase(0, shared.size()));
+    }
+    return labels;
+  }
+
   // A label keeps the number of the place where it was first seen. Labels that are all new count by their
   // places, since they may name the variable or the date too.
   std::vector<double> member_numbers(const Survey& found) {
     std::vector<double> numbers = found.members;
     const bool are_known = std::ranges::any_of(
         found.member_labels, [&](const std::string& label) { return numbers_by_label_.contains(label); });
+    if (!are_known && found.member_labels.size() > 1)
+      loosely_labelled_.try_emplace(cores_of(found.member_labels), found.path, found.name);
     for (std::size_t m = 0; m < found.member_labels.size(); ++m) {
       const std::size_t if_new = are_known ? numbers_by_label_.size() : m;
       numbers[m] =
@@ -272,7 +285,7 @@ class Describer {
                         labels[0]));
       if (const auto [other, is_new] = paths.try_emplace({labels.begin(), labels.end()}, path); !is_new)
         return cf::refusal(path, name,
-                           fmt::format("its members' labels repeat, and are in another order in {}; give the "
+                           fmt::format("its members' labels are in another order in {}; give the "
                                        "members numbers",
                                        other->second));
     }

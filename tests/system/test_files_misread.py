@@ -434,7 +434,11 @@ def test_labels_that_repeat_or_stand_alone_may_agree(tmp_path, labels):
 UNMATCHED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-26")
 
 
-@pytest.mark.parametrize("labels", [pytest.param(["v cold", "v warm"], marks=UNMATCHED), ["cold"], ["cold", "cold", "warm"], "sharded"], ids=str)
+@pytest.mark.parametrize(
+    "labels",
+    [pytest.param(["cool", "hot"], marks=UNMATCHED), ["v cold", "v warm"], ["cold_v", "warm_v"], ["cold"], ["cold", "cold", "warm"], "sharded"],
+    ids=str,
+)
 def test_members_whose_labels_cannot_be_matched_are_not_paired_by_their_places(tmp_path, labels):
     winds, is_sharded = exact_winds(), labels == "sharded"
     labels = ["cold", "warm"] if is_sharded else labels
