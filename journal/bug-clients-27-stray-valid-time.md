@@ -9,7 +9,7 @@
 
 **Cause.** A forecast whose `coordinates` attribute was dropped looks the same, and there `valid_time` is right.
 
-**Fix.** None is possible without refusing those (`test_a_valid_time_may_have_lost_its_mention`). An earlier time that the wind does not name can be no forecast's, and is refused (clients-32). Drop or rename the stray variable.
+**Fix.** None is possible without refusing those (`test_a_valid_time_may_have_lost_its_mention`). An earlier time that the wind does not name can be no forecast's, and is refused (clients-32). So is a later one, if the wind's own time is marked as valid (files-53). Drop or rename the stray variable.
 
 **Cost.** None.
 

@@ -4,6 +4,7 @@ import json
 import random
 
 import h5py
+import netCDF4
 import numpy as np
 import pytest
 from harness import Reference, tidewright
@@ -49,6 +50,39 @@ def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start
         times = {valid: (valid, [seconds], units | {"standard_name": "time"}), start: ((), seconds - 3600, units)}
         as_dataset(winds).isel(time=record, drop=True).assign_coords(times).assign(dict.fromkeys(others, (valid, [1]))).to_netcdf(tmp_path / f"{record}.nc")
     assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+
+
+@pytest.mark.parametrize("hours_later", [-1, 0, 1])
+def test_a_valid_time_that_nothing_names_must_agree_with_a_time_that_is_marked(tmp_path, hours_later):
+    winds = exact_winds()
+    truth = Reference(write_job(tmp_path, winds, start_h=1, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
+    for record, seconds in enumerate(winds.axes["time"]):
+        as_dataset(winds).isel(time=[record]).to_netcdf(tmp_path / f"{record}.nc")
+        with edit(tmp_path / f"{record}.nc") as file:
+            file["time"].standard_name = "time"
+            add(file, "valid_time", [], seconds + 3600 * hours_later, units=file["time"].units)
+    if hours_later == 0:
+        assert Reference(write_job(tmp_path, winds, start_h=1, end_h=6)).digest == truth
+    else:
+        refused(write_job(tmp_path, winds, start_h=1, end_h=6), '"valid_time"', 'its own time "time"')
+
+
+@pytest.mark.parametrize("hours_before", [0, 3])
+def test_the_winds_own_time_may_be_rounded_beyond_its_valid_time(tmp_path, hours_before):
+    winds = exact_winds()
+    truth = Reference(write_job(tmp_path, winds, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
+    for record, seconds in enumerate(winds.axes["time"]):
+        as_dataset(winds).isel(time=record, drop=True).to_netcdf(tmp_path / f"{record}.nc")
+        with edit(tmp_path / f"{record}.nc") as file:
+            add(file, "valid_time", [], seconds - 3600 * hours_before, units=(units := f"seconds since {winds.epoch}"))
+            coarse = "days since 0001-01-01 00:30"  # a float has steps of 90 minutes
+            add(file, "t", [], netCDF4.date2num(netCDF4.num2date(seconds, units), coarse), "f4", units=coarse)
+            for name in "uvw":
+                file[name].coordinates = "t"
+    if hours_before == 0:
+        assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
+    else:
+        refused(write_job(tmp_path, winds, end_h=6), "is before its own time")
 
 
 def test_but_not_if_it_is_before_the_winds_own(tmp_path):

@@ -49,6 +49,8 @@ class Candidates {
     return coordinate != nullptr && values_in(coordinate->shape()) == (along ? along->length : 1);
   }
 
+  const Array* own() const { return own_; }
+
   const Array *valid = nullptr, *start = nullptr, *period = nullptr, *unmarked = nullptr;
   const Array* anothers = nullptr;  // a time that has been passed over, since the variable has its own
 
@@ -160,6 +162,12 @@ Result<> count_again(const Variable& variable, const Array& coordinate, Calendar
   return {};
 }
 
+// Of units such as "hours since 2020-01-01".
+std::optional<double> unit_s_of(const std::string& units) {
+  return conversion(
+      boost::trim_copy(std::string(units.begin(), boost::ifind_first(units, " since ").begin())), "s");
+}
+
 Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
   const std::string& given = variable.request().calendar;
   const std::string name = given.empty() ? coordinate.text("calendar") : given;
@@ -171,7 +179,7 @@ Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
 
   const std::string units = variable.units_of(coordinate);
   const auto since = boost::ifind_first(units, " since ");
-  const auto unit_s = conversion(boost::trim_copy(std::string(units.begin(), since.begin())), "s");
+  const auto unit_s = unit_s_of(units);
   const auto date = field::parse_date(std::string(since.end(), units.end()));
   // Programs disagree on whether these two calendars have a year 0.
   const bool doubtful =
@@ -203,25 +211,40 @@ bool says_forecast(const Array& array) {
   return is_any_of(array.text("GRIB_dataType"), {"fc", "cf", "pf"}) || (!lead.empty() && lead[0] != 0);
 }
 
+// How far the first of a coordinate's dates may be from the one that was meant.
+Result<double> rounding_s_of(const Variable& variable, const Array& dates) {
+  constexpr double least_s = 300;  // a double may have been a float
+  if (dates.type != Type::f32) return least_s;
+  const Result<std::vector<double>> values = variable.values_of(dates);
+  TW_TRY(values);
+  const auto value = static_cast<float>(std::abs(values->front()));
+  const double step = std::nextafter(value, INFINITY) - value;
+  return std::max(least_s, step / 2 * unit_s_of(variable.units_of(dates)).value_or(0));
+}
+
 // A valid time that the variable does not name outranks its own, which may be a forecast's start. But nothing
-// is valid before it starts.
+// is valid before it starts, and a time that is marked as valid is no start.
 Result<> check_stray(const Variable& variable, const Candidates& found, const Times& valid) {
-  constexpr double rounding_s = 300;  // of a date in a float
   const auto is_named = [&](const Array* other) {
     return std::ranges::count(variable.attached(), other) > 0;
   };
   const bool lies_along_it = std::ranges::any_of(
       found.valid->dimensions, [&](const Dimension& d) { return spans(variable.array(), &d); });
-  if (found.start || found.period || lies_along_it || is_named(found.valid) ||
-      !found.is_full(found.unmarked) || !is_named(found.unmarked))
+  const bool is_marked = found.own() != nullptr && is_surely_valid_time(*found.own());
+  const Array* dates = is_marked ? found.own() : found.unmarked;
+  if (found.start || found.period || lies_along_it || is_named(found.valid) || !found.is_full(dates) ||
+      !is_named(dates))
     return {};
-  const Result<Times> own = read_dates(variable, *found.unmarked);
+  const Result<Times> own = read_dates(variable, *dates);
   if (!own && own.error().kind == Error::Kind::unavailable) return tl::unexpected(own.error());
-  if (!own || own->calendar != valid.calendar || own->seconds.front() <= valid.seconds.front() + rounding_s)
-    return {};
+  if (!own || own->calendar != valid.calendar) return {};
+  const Result<double> rounding_s = rounding_s_of(variable, *dates);
+  TW_TRY(rounding_s);
+  const double lead_s = valid.seconds.front() - own->seconds.front();
+  if (lead_s >= -*rounding_s && (!is_marked || lead_s <= *rounding_s)) return {};
   return variable.refuse(fmt::format(
-      "\"{}\" is before its own time \"{}\", and may be another variable's; drop the one that is not its own",
-      found.valid->name, found.unmarked->name));
+      "\"{}\" is {} its own time \"{}\", and may be another variable's; drop the one that is not its own",
+      found.valid->name, lead_s < 0 ? "before" : "after", dates->name));
 }
 
 }  // namespace
