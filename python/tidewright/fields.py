@@ -128,15 +128,24 @@ def _members_of(field: Any) -> list[Any]:
 
 
 def _with_texts(dataset: xr.Dataset) -> xr.Dataset:
-    """h5py gives attributes as bytes."""
+    """h5py gives attributes as bytes, and some in arrays."""
     copy = dataset.copy()
     parts: list[Any] = [copy, *copy.variables.values()]
     for each in parts:
-        each.attrs = {
-            key: value.decode(errors="replace") if isinstance(value, bytes) and key != "_FillValue" else value
-            for key, value in each.attrs.items()
-        }
+        each.attrs = {key: value if key == "_FillValue" else _as_text(value) for key, value in each.attrs.items()}
     return copy
+
+
+def _as_text(value: Any) -> Any:
+    """Unchanged unless it is made of text. An array may hold one text, its letters, or several texts."""
+    if isinstance(value, bytes | bytearray):
+        return value.decode(errors="replace")
+    parts = value.ravel().tolist() if isinstance(value, np.ndarray) else value
+    if not isinstance(parts, list | tuple) or not parts or not all(isinstance(each, str | bytes) for each in parts):
+        return value
+    if getattr(value, "dtype", None) == np.dtype("S1"):
+        return _as_text(b"".join(parts))
+    return _as_text(parts[0]) if len(parts) == 1 else [_as_text(each) for each in parts]
 
 
 def _pattern(name: str) -> str:

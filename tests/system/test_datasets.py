@@ -331,6 +331,17 @@ def test_a_vertical_wind_is_found_by_a_standard_name_that_is_padded():
     assert tw.trace(tw.rk4, field, **DAY).z[0, -1] == pytest.approx(50 + 86.4)
 
 
+@pytest.mark.parametrize(
+    "form",
+    [np.array, lambda text: np.array([text]), lambda text: np.array([text], object), lambda text: [text.decode()], bytearray]
+    + [lambda text: np.frombuffer(text, "S1")],
+)
+def test_the_text_of_an_attribute_may_be_in_an_array(form):
+    field = box().rename(w="rise").assign_attrs(history=np.array([b"made", b"changed"]))
+    field.rise.attrs = {"standard_name": form(b"upward_air_velocity"), "units": form(b"cm/s")}
+    assert tw.trace(tw.rk4, field, **DAY).z[0, -1] == pytest.approx(50 + 0.864)
+
+
 FORGOTTEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-25: xarray keeps no sign of it")
 
 
