@@ -20,6 +20,8 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A node that cannot load HDF5 or ecCodes fails the job | It is passed over: 8 of 8 jobs were done. |
 | Under systemd, a worker that is killed for memory stops its node | By systemd's manual it would, so the unit now has `OOMPolicy=continue`. It was not run. |
 | `delete` is acknowledged though no disk can note it, and the job returns if etcd is then lost | It does. No record of the deletion has then survived, which is the limit that [storage.md](../docs/storage.md#deeds) states. |
+| The fix of clients-32 allows too little rounding for single-precision days since the year 1 | It did: files-52. |
+| A Dataset's attribute that is an array of bytes, and labels of seeds that hold `pd.NA` | Both gave wrong answers: python-61 and python-62. |
 
 ## Not settled
 
@@ -33,9 +35,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - By reading, a node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums. That needs sums that are not deterministic, and several faults.
 - A lost folder `sfc/` among `{pl300,pl500,sfc}/*.grib` is passed over, as it may hold other variables only. Like files-45, it looks like a choice.
 - If one reader opened each file first, a file that crashes nodes would take only two (core-34).
-- The fix of clients-32 allows 300 s of rounding, which may be too little for single-precision days since the year 1.
 - If all of etcd is killed in its first second, before it has settled its version, and only one of five members keeps its log, etcd refuses the blank ones and gets no quorum. That was seen in 3 of 72 such starts. No job can be there yet, so all its folders can be removed.
-- A Dataset's attribute that is an array of bytes, and labels of seeds that hold `pd.NA`, raise a raw error or are not seen.
 - With four of five members of etcd wiped, one that is frozen as it starts holds up the rest until it goes on.
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.

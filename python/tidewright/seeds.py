@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import Any
 
 import numpy as np
+import pandas as pd
 
 from .command import BadInput
 from .times import moment_text
@@ -155,8 +156,15 @@ def _compare_labels(columns: Columns) -> None:
 def _is_reordered(index: Any, other: Any) -> bool:
     if len(index) != len(other) or index.equals(other):
         return False
-    index, other = index.to_flat_index(), other.to_flat_index()
-    return bool(index.isin(other).all() and other.isin(index).all()) and list(index) != list(other)
+    ours, theirs = list(map(_comparable, index)), list(map(_comparable, other))
+    return set(ours) == set(theirs) and ours != theirs
+
+
+def _comparable(label: Any) -> Any:
+    """pd.NA, NaN and NaT do not equal themselves."""
+    if isinstance(label, tuple):
+        return tuple(map(_comparable, label))
+    return None if pd.isna(label) else label
 
 
 def _checked(name: str, given: Any, meaning: str) -> Any:

@@ -419,6 +419,20 @@ def test_a_tables_labels_are_compared_with_those_of_any_dimension():
             tw.trace(physics, box(), seeds, mass=masses[::-1], **run)
 
 
+@pytest.mark.parametrize(("kind", "other_kind"), [("Int64", "Int64"), ("Int64", object), ("Float64", float), (object, object)])
+@pytest.mark.parametrize("levels", [1, 2])
+def test_labels_that_hold_a_missing_one_must_be_in_one_order_too(kind, other_kind, levels):
+    def series(values, dtype):
+        index = pd.Index([np.nan if dtype is float else pd.NA, 1, 2], dtype)
+        return pd.Series(values, index if levels == 1 else pd.MultiIndex.from_arrays([index, [0, 0, 0]]))
+
+    physics, run = tw.physics(tw.rk4, mass=0.0), DAY | {"x": series([3e5, 4e5, 5e5], kind)}
+    mass = series([1.0, 2, 3], other_kind)
+    assert tw.trace(physics, box(), **run, mass=mass).mass.values[:, -1].tolist() == [1, 2, 3]
+    with pytest.raises(tw.BadInput, match="different orders"):
+        tw.trace(physics, box(), **run, mass=mass.iloc[::-1])
+
+
 def test_labels_that_are_no_reordering_of_each_other_are_paired_by_their_places():
     def masses(x, mass):
         return tw.trace(tw.physics(tw.rk4, mass=0.0), box(), **DAY | {"x": x}, mass=mass).mass.values[:, -1].tolist()
