@@ -16,7 +16,7 @@ import xarray as xr
 from .command import BadInput
 from .fills import note_fills
 from .job_file import escaped
-from .limits import blank_plain_marks, check_other_packings, settle_limits
+from .limits import blank_plain_marks, check_other_packings, check_plain_marks, settle_limits
 from .netcdf import open_raw, write
 from .origins import Origin, origins_of
 
@@ -294,10 +294,13 @@ def _write(
         origins = origins_of(str(key), dataset, own_first) if is_sampled else []
         note_fills(variable, origins)
         settle_limits(str(key), variable, is_sampled, own_first, copy.indexes)
+        has_forgotten_fill = is_from_zarr and not origins and "dtype" not in variable.encoding
         if key in wind:
             check_other_packings(str(key), variable, origins)
-            if is_from_zarr and not origins and "dtype" not in variable.encoding:
+            if has_forgotten_fill:
                 blank_plain_marks(variable)
+        elif is_sampled and has_forgotten_fill:
+            check_plain_marks(str(key), variable)
         if is_sampled:
             _recall_units_of_time(str(key), variable, origins, has_lost_file)
         encoding = _encoding_of_times(str(key), variable, is_sampled, options)

@@ -19,6 +19,7 @@ from .origins import Origin, is_all_of
 
 _KEYS = ("valid_range", "valid_min", "valid_max")
 _MARK, _MARKS_MAX = r"99+(\.9+)?|888+|777+|3276[678]", 4
+_USUAL_FILL = r"-999+(\.9+)?|-3276[78]|-?1e\+20|-?[\d.]+e\+3\d"
 _HEAP_MIN = 8  # points
 
 
@@ -79,6 +80,18 @@ def blank_plain_marks(wind: xr.Variable) -> None:
     """For a wind that has forgotten its store's fill value. No wind blows at -9999 or 1e20, far from all else."""
     if wind.dtype.kind in "iuf":
         _blank(wind, _marks_among(_beyond(wind, -998, 998)))
+
+
+def check_plain_marks(name: str, scalar: xr.Variable) -> None:
+    """For a scalar that may have forgotten its store's fill value. Unlike a wind, it could hold any number."""
+    if scalar.dtype.kind not in "iuf":
+        return
+    marks = _marks_among(_beyond(scalar, -90, 1e19))
+    if marks := [mark for mark in marks if re.fullmatch(_USUAL_FILL, f"{mark:g}")]:
+        raise BadInput(
+            f"field: `{name}` holds {marks[0]:g}, which may be the fill value of its Zarr store. Give the store's path. "
+            "Or if those values are missing, make them NaN with .where(); if they are good, write ds.drop_encoding()"
+        )
 
 
 def check_other_packings(name: str, wind: xr.Variable, origins: Sequence[Origin]) -> None:

@@ -352,13 +352,17 @@ def test_a_mark_that_arithmetic_has_changed_is_not_wind(tmp_path):
         assert statuses(opened.assign(u=(opened.u * 0.9).assign_attrs(units="m/s"))) == [MISSING_DATA, REACHED_END]
 
 
-@FORGOTTEN
-def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path):
+@pytest.mark.parametrize("fill", [-9999.0, 1e20, pytest.param(-500.0, marks=FORGOTTEN)])
+def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path, fill):
     @tw.physics(seen=0.0)
     def look(p, field, dt):
         p.seen = field.salt(p)
 
-    box(salt=(-9999.0, "1")).to_zarr(path := tmp_path / "a.zarr", consolidated=False, zarr_format=3, encoding={"salt": {"fill_value": -9999.0}})
+    box(salt=(fill, "1")).to_zarr(path := tmp_path / "a.zarr", consolidated=False, zarr_format=3, encoding={"salt": {"fill_value": fill}})
     opened = xr.load_dataset(path, engine="zarr", consolidated=False)
+    changed = opened.where(opened.x >= 0)
+    assert tw.trace(look, changed.drop_encoding(), **DAY).seen[0, -1] == pytest.approx(fill)
+    for good in (999.0, 1e10, -9999 + opened.x / 100):
+        assert tw.trace(look, changed.assign(salt=xr.zeros_like(changed.salt) + good), **DAY).status[0] == REACHED_END
     with contextlib.suppress(tw.BadInput):
-        assert not tw.trace(look, opened.where(opened.x >= 0), **DAY).seen[0, -1] < 0
+        assert tw.trace(look, changed, **DAY).seen[0, -1] != pytest.approx(fill)
