@@ -501,9 +501,89 @@ def chosen(p, field, dt):
     p.seen = (NORTH, SOUTH)[p.id % 2] + p.x
 
 
-@pytest.mark.parametrize("step", [turned, pytest.param(chosen, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-29"))])
+@pytest.mark.parametrize("step", [turned, chosen])
 def test_a_number_keeps_its_class(step):
     physics = tw.physics(step, seen=0.0)
+    with contextlib.suppress(tw.BadInput):
+        assert_same_bits(traced(physics), traced(physics, plain=True))
+
+
+CLASSED = """
+import enum
+class Odd(BASE):
+    def METHOD(self, *_):
+        return RESULT
+A, B, FLAG = Odd(3), Odd(5), enum.IntFlag("Flag", "A B")
+def pick(n):
+    if n % 2:
+        return A
+    return 2
+@tw.physics(seen=0.0, kept=1)
+def mine(p, field, dt):
+    n = p.id + 1
+"""
+CHOICES = {
+    "constant": "x = A",
+    "table": "x = (A, B)[n % 2]",
+    "row": "x, n = [(A, 1), (B, 2)][n % 2]\nn = n + 1",
+    "mixed": "x = (A, n)[n % 2]",
+    "branch": "x = B if n % 2 else A",
+    "returned": "x = pick(n)",
+    "or": "x = n % 2 or A",
+    "max": "x = max(A, n)",
+    "loop": "x = y = 1\nfor _ in range(n):\n    x, y = y, A",
+    "keyword": "x, p.kept = p.kept, A",
+}
+USES = {
+    "__add__": "p.seen = x + n",
+    "__radd__": "p.seen = sum([n, x])",
+    "__iadd__": "x += n\np.seen = x",
+    "__pow__": "p.seen = x ** -n",
+    "__neg__": "p.seen = -x",
+    "__abs__": "p.seen = abs(x)",
+    "__ge__": "p.seen = n <= x",
+    "__bool__": "p.seen = 1 if x else 2",
+    "__float__": "p.seen = float(x) + x * dt",
+    "__int__": "p.seen = int(x)",
+    "__round__": "p.seen = round(x)",
+    "__floor__": "p.seen = math.floor(x)",
+    "__divmod__": "p.seen = divmod(x, n)[1]",
+}
+
+
+def classed(tmp_path, base, method, body):
+    result = {"__bool__": "False", "__ge__": "True", "__eq__": "True", "__float__": "7.0", "__divmod__": "7, 7"}.get(method, "7")
+    head = CLASSED.replace("BASE", base).replace("METHOD", method).replace("RESULT", result)
+    return load(written(tmp_path, HEAD + head + textwrap.indent(body, "    ") + "\n"))
+
+
+@pytest.mark.parametrize("choice", [each for each in CHOICES if each != "constant"])
+@pytest.mark.parametrize("base", ["float", "int", "np.float64"])
+def test_a_number_that_is_chosen_per_particle_loses_no_method(tmp_path, base, choice):
+    for method, use in USES.items():
+        with pytest.raises(tw.BadInput, match=f"its own {method}"):
+            traced(classed(tmp_path, base, method, f"{CHOICES[choice]}\n{use}"))
+
+
+@pytest.mark.parametrize("method", USES)
+@pytest.mark.parametrize("base", ["float", "np.float64"])
+def test_a_constant_loses_no_method(tmp_path, base, method):
+    physics = classed(tmp_path, base, method, f"x = A\n{USES[method]}")
+    with contextlib.suppress(tw.BadInput):
+        assert_same_bits(traced(physics), traced(physics, plain=True))
+
+
+@pytest.mark.parametrize("choice", CHOICES)
+@pytest.mark.parametrize(("base", "method"), [("float", "__add__"), ("float", "__mul__"), ("int", "__eq__"), ("int", "__ne__"), ("int", "__rsub__")])
+def test_a_method_that_python_would_not_call_is_no_obstacle(tmp_path, base, method, choice):
+    use = "p.seen = float(x) * dt + x / n + math.radians(x) + np.square(x) + abs(x) + -x + +x + math.isnan(x) + (not x)"
+    physics = classed(tmp_path, base, method, f"{CHOICES[choice]}\n{use}")
+    assert_same_bits(traced(physics), traced(physics, plain=True))
+
+
+@pytest.mark.parametrize("flag", ["FLAG.A", "(FLAG.A, FLAG.B)[n % 2]", "(FLAG.A & n)"])
+def test_a_flag_is_not_inverted_as_an_integer(tmp_path, flag):
+    physics = classed(tmp_path, "int", "other", f"p.seen = ~{flag}")
     with contextlib.suppress(tw.BadInput):
         assert_same_bits(traced(physics), traced(physics, plain=True))
 

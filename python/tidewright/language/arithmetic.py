@@ -6,13 +6,13 @@ this machine's own answer may differ from theirs in the last bit.
 
 import operator
 from collections.abc import Callable
-from types import FunctionType
 from typing import Any
 
 import numpy as np
 
 from .api import Misuse
-from .builder import Builder, Float32, Kind, Row, Unusable, Value, describe, kind_of, own_methods, parts_of, type_for
+from .builder import Builder, Float32, Kind, Row, Unusable, Value, describe, kind_of, own_methods, own_of, parts_of, type_for
+from .subclasses import value_of
 
 Fold = Callable[[Any, Any], Any]
 
@@ -47,11 +47,22 @@ def plain(x: Any) -> Any:
     return x.item() if is_scalar and x.dtype.kind in "biufU" else x
 
 
-def refuse_own(x: Any, name: str) -> None:
-    """Only a number's value is compiled, so this refuses one whose class has its own `__name__`."""
-    method = getattr(type(x), f"__{name}__", None)
-    if isinstance(x, int | float) and isinstance(method, FunctionType) and method.__module__ != "enum":
-        raise Misuse(f"this number has its own __{name}__, which cannot be compiled; call a function, or use float(...)")
+def plain_unless_own(x: Any) -> Any:
+    return x if own_of(x) else plain(x)
+
+
+def refuse_own(x: Any, *methods: str) -> None:
+    """Only a number's value is compiled, so this refuses one whose class may have its own of these."""
+    for method in sorted(own_of(x).intersection(methods)):
+        raise Misuse(
+            f"this number {'may have' if isinstance(x, Value) else 'has'} its own {method}, which cannot be compiled; "
+            "call a function, or use float(...) or int(...) where it is defined"
+        )
+
+
+def name_of(symbol: str) -> str:
+    """That of an operator's method, without its underscores."""
+    return "pow" if symbol == "**" else (_ARITHMETIC.get(symbol) or _COMPARISONS[symbol])[0].__name__.rstrip("_")
 
 
 def widest(*numbers: Any) -> Kind:
@@ -77,23 +88,30 @@ class Arithmetic(Builder):
     def ints(self, operation: str, *arguments: Any, literal: int = 0) -> Value:
         return self.checked(operation, Kind.INT, *(self.value(x, Kind.INT) for x in arguments), literal=literal)
 
+    def bare(self, x: Any, *methods: str) -> Any:
+        """A number without its class, which must not have its own of these methods."""
+        refuse_own(x, *methods)
+        if isinstance(x, Value):
+            return self.having(x, frozenset())
+        return value_of(x) if own_of(x) else x
+
     def binary(self, symbol: str, a: Any, b: Any) -> Any:
         if symbol == "**":
             return self._power(a, b)
         fold, on_floats, on_ints = _ARITHMETIC[symbol]
-        kind = widest(a, b)
+        kind, left, right = widest(a, b), f"__{name_of(symbol)}__", f"__r{name_of(symbol)}__"
         if known(a, b) and (on_floats or kind < Kind.FLOAT):
             try:
-                return fold(plain(a), plain(b))
+                return fold(a, b) if left in own_of(a) or right in own_of(b) else fold(plain(a), plain(b))
             except (ArithmeticError, ValueError):  # perhaps no particle comes this way
                 pass
-        name = fold.__name__.rstrip("_")
-        refuse_own(a, name)
-        refuse_own(b, f"r{name}")
+        of_a_flag = own_of(a, b) & {"__invert__"}  # flags that are combined make a flag
+        a, b = self.bare(a, left), self.bare(b, right)
         if symbol == "/" and kind < Kind.FLOAT:
             self.demand(self.compare("!=", b, 0), "divided an integer by zero")
         if symbol in "&|^":
-            return self.pure(str(on_ints), min(kind, Kind.INT), self.value(a, Kind.INT), self.value(b, Kind.INT))
+            bits = self.pure(str(on_ints), min(kind, Kind.INT), self.value(a, Kind.INT), self.value(b, Kind.INT))
+            return self.having(bits, of_a_flag)
         if on_ints and (kind < Kind.FLOAT or not on_floats):
             return self.ints(on_ints, a, b)
         for product, other in ((a, b), (b, a)):
@@ -106,8 +124,7 @@ class Arithmetic(Builder):
         return result
 
     def _power(self, a: Any, b: Any) -> Any:
-        refuse_own(a, "pow")
-        refuse_own(b, "rpow")
+        a, b = self.bare(a, "__pow__"), self.bare(b, "__rpow__")
         if widest(a, b) < Kind.FLOAT and not (known(b) and b < 0):
             return plain(a) ** plain(b) if known(a, b) and b < 1024 else self.ints("int_power", a, b)
         if known(b) and b == 2:
@@ -116,16 +133,16 @@ class Arithmetic(Builder):
 
     def negate(self, x: Any) -> Any:
         if widest(x) < Kind.FLOAT:
-            refuse_own(x, "neg")
-            return self.binary("-", 0, x)
-        return -x if known(x) else self.floats("negate", x)
+            return self.binary("-", 0, self.bare(x, "__neg__"))
+        return -x if known(x) else self.floats("negate", self.bare(x, "__neg__"))
 
     def compare(self, symbol: str, a: Any, b: Any) -> Any:
         fold, operation, swapped = _COMPARISONS[symbol]
+        left, right = (f"__{name_of(each)}__" for each in (symbol, symbol.translate(str.maketrans("<>", "><"))))
         if known(a, b) and not any(isinstance(x, np.ndarray) for x in (a, b)):
-            return bool(fold(plain(a), plain(b)))
-        refuse_own(a, fold.__name__)
-        refuse_own(b, _COMPARISONS[symbol.translate(str.maketrans("<>", "><"))][0].__name__)
+            return bool(fold(a, b) if left in own_of(a) or right in own_of(b) else fold(plain(a), plain(b)))
+        refuse_own(a, left)
+        refuse_own(b, right)
         kind = max(widest(a, b), Kind.INT)
         values = [self.value(x, kind) for x in ((b, a) if swapped else (a, b))]
         return self.pure(operation if kind == Kind.FLOAT else f"int_{operation}", Kind.BOOL, *values)
@@ -141,6 +158,7 @@ class Arithmetic(Builder):
 
     def truth(self, x: Any) -> Any:
         if isinstance(x, Value):
+            x = self.bare(x, "__bool__")
             return x if x.kind == Kind.BOOL else self.compare("!=", x, 0)
         if isinstance(x, Row | np.ndarray | Float32 | Unusable):
             raise Misuse(f"a truth is needed here, and not {describe(x)}")
@@ -151,13 +169,18 @@ class Arithmetic(Builder):
         truth, kind = self.truth(condition), widest(a, b)
         if known(truth):
             return a if truth else b
-        return self.pure("select", kind, truth, self.value(a, kind), self.value(b, kind))
+        return self.having(self.pure("select", kind, truth, self.value(a, kind), self.value(b, kind)), own_of(a, b))
 
     def to_float(self, x: Any) -> Any:
-        return float(x) if known(x) else self.value(x, Kind.FLOAT)
+        return float(x) if known(x) else self.value(self.bare(x, "__float__"), Kind.FLOAT)
+
+    def handed_over(self, x: Any, kind: Kind) -> Value:
+        """To the engine, which takes float(x) where it wants a float."""
+        return self.value(self.to_float(x) if kind == Kind.FLOAT and own_of(x) else x, kind)
 
     def to_int(self, x: Any) -> Any:
         """Towards zero."""
+        x = int(x) if known(x) and "__int__" in own_of(x) else self.bare(x, "__int__")
         if widest(x) < Kind.FLOAT:
             return self.binary("|", x, 0)
         if known(x) and np.isfinite(x):
@@ -173,6 +196,8 @@ class Arithmetic(Builder):
             raise Misuse("this has a __getitem__ of its own, which cannot be compiled; make a plain list or array of it")
         if isinstance(sequence, Row):
             row = sequence
+        elif isinstance(sequence, list | tuple) and known(sequence) and (own := own_of(*sequence)):
+            return self.having(self.element([self.bare(x) for x in sequence], index), own)
         elif known(sequence) and not _has_rows_with_methods(sequence):
             entries = array_of(sequence)
             kind = Kind({"b": Kind.BOOL, "f": Kind.FLOAT}.get(entries.dtype.kind, Kind.INT))
@@ -189,6 +214,8 @@ class Arithmetic(Builder):
     def _choose(self, items: Any, index: Value) -> Any:
         if all(isinstance(item, tuple | list) and len(item) == len(items[0]) for item in items):
             return type_for(tuple, items)(self._choose(column, index) for column in zip(*items))
+        if known(items) and own_of(*items):
+            return self.element(items, index)
         chosen = items[0]
         for place, item in enumerate(items[1:], 1):
             chosen = self.select(self.compare("==", index, place), item, chosen)
@@ -205,7 +232,7 @@ def _has_its_own_indexing(table: Any) -> bool:
 
 def _has_rows_with_methods(table: Any) -> bool:
     rows = [row for row in table if isinstance(row, list | tuple)] if isinstance(table, list | tuple) else []
-    return any(own_methods(row.__class__) or _has_rows_with_methods(row) for row in rows)
+    return any(own_methods(row.__class__) or own_of(*row) or _has_rows_with_methods(row) for row in rows)
 
 
 def array_of(table: Any) -> Any:

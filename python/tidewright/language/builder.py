@@ -17,6 +17,7 @@ from typing import Any, NoReturn
 import numpy as np
 
 from .api import Misuse
+from .subclasses import Methods, methods_of, value_of
 
 INSTRUCTIONS_MAX = 50_000  # as in src/physics/program/program.hpp
 
@@ -35,6 +36,7 @@ class Value:
     block: "Block"
     factors: "tuple[Value, Value] | None" = None  # if it is a product
     part_of: "Value | None" = None  # if it is a variable that an outer one has absorbed
+    own: Methods = frozenset()  # what the class of some number that it stands for has of its own
 
     def itself(self) -> "Value":
         return self.part_of.itself() if self.part_of else self
@@ -127,6 +129,11 @@ def kind_of(x: Any) -> Kind | None:
     return Kind.FLOAT if isinstance(x, float | np.floating) else None
 
 
+def own_of(*numbers: Any) -> Methods:
+    """The special methods that any of them may have of its own."""
+    return frozenset().union(*(x.own if isinstance(x, Value | _Changing) else methods_of(x) for x in numbers))
+
+
 def bits_of(x: float) -> int:
     return int(struct.unpack("q", struct.pack("d", x))[0])
 
@@ -146,6 +153,8 @@ def _same(a: Any, b: Any) -> bool:
         return False
     if isinstance(a, tuple | list):
         return len(a) == len(b) and all(map(_same, a, b))
+    if methods_of(a):  # they may read its attributes
+        return not (hasattr(a, "__slots__") or vars(a) or vars(b)) and _same(value_of(a), value_of(b))
     return bits_of(a) == bits_of(b) if isinstance(a, float) else isinstance(a, int | str) and a == b
 
 
@@ -244,9 +253,17 @@ class Builder:
             raise Misuse("an integer is needed here, and this may be a float; write int(...)")
         if isinstance(x, Value):
             return self.pure("to_float", kind, x) if own < kind == Kind.FLOAT else x
+        x = value_of(x)
         if kind < Kind.FLOAT and not -(2**63) <= x < 2**63:
             raise Misuse(f"integers have 64 bits, and {x} needs more; use a float, or a smaller one")
         return self.pure("constant", kind, literal=bits_of(float(x)) if kind == Kind.FLOAT else int(x))
+
+    def having(self, x: Value, own: Methods) -> Value:
+        """The same number, with just these methods of its own."""
+        if x.own != own:
+            (x,) = self.emit("variable", [x.kind], x, pure=True)
+            x.own = own
+        return x
 
     @contextlib.contextmanager
     def routine(self) -> Iterator[Block]:
@@ -352,7 +369,7 @@ class Builder:
         initial = holds = entering if entering_kind is not None and entering_kind <= kind else False
         with self._inside(before):
             (variable,) = self.emit("variable", [kind], self.value(initial, kind), pure=True)
-        variable.block = self.open[-1]
+        variable.block, variable.own = self.open[-1], own_of(*items)
         for item, path in zip(items, exits):
             is_simple = not path.in_loop and not path.conditional
             if is_simple and self._can_absorb(item, holds, kind, path):
@@ -378,6 +395,7 @@ class Builder:
     def _carry(self, shape: Any, initial: Any, carried: list[Value]) -> Any:
         if isinstance(shape, _Changing):
             carried += self.emit("variable", [shape.kind], self.value(initial, shape.kind), pure=True)
+            carried[-1].own = shape.own
             return carried[-1]
         if shape is not initial and (columns := _columns([shape, initial])):
             return columns[0]([self._carry(part, value, carried) for part, value in columns[1]])
@@ -402,6 +420,7 @@ class _Changing:
     """A number that a loop changes."""
 
     kind: Kind
+    own: Methods
 
 
 def _has_methods_for(shape: Any, value: Any) -> bool:
@@ -422,7 +441,8 @@ def _widen(shape: Any, value: Any) -> Any:
     old, new = shape.kind if isinstance(shape, _Changing) else kind_of(shape), kind_of(value)
     if old is None or new is None:
         return value if isinstance(value, Unusable) else MIXED
-    return shape if isinstance(shape, _Changing) and new <= old else _Changing(max(old, new))
+    changing = _Changing(max(old, new), own_of(shape, value))
+    return shape if isinstance(shape, _Changing) and shape == changing else changing
 
 
 def describe(x: Any) -> str:

@@ -39,7 +39,7 @@ class Compiler(Expressions):
             self.refuse(f"objects cannot be changed here: {ONLY_ITS_OWN}")
         if isinstance(old := self.visit(node.target), list):
             self.refuse("a list cannot be changed here; make a new one, as in `items = items + [x]`")
-        self._store(node.target, self._binary(node.op, old, self.visit(node.value)))
+        self._store(node.target, self._binary(node.op, old, self.visit(node.value), in_place=True))
 
     def _If(self, node: ast.If) -> None:
         if node.orelse:
@@ -90,7 +90,7 @@ class Compiler(Expressions):
     def _For(self, node: ast.For) -> None:
         with self.b.block() as end:
             if isinstance(node.iter, ast.Call) and self._builtin(node.iter) is range and not node.iter.keywords:
-                self._over_range(node, end, self._spread(node.iter.args))
+                self._over_range(node, end, [self.b.bare(x) for x in self._spread(node.iter.args)])
             else:
                 self._unroll(node, end, self._iterable(node.iter))
             self.run(node.orelse)

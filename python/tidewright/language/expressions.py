@@ -20,8 +20,8 @@ import numpy as np
 from ..command import BadInput
 from . import api, library
 from .api import Misuse
-from .builder import UNSET, Block, Chosen, Float32, Kind, Maybe, Names, Row, Unusable, Value, describe, kind_of
-from .arithmetic import Arithmetic, known, plain, refuse_own
+from .builder import UNSET, Block, Chosen, Float32, Kind, Maybe, Names, Row, Unusable, Value, describe, kind_of, own_of
+from .arithmetic import Arithmetic, known, name_of, plain_unless_own, refuse_own
 from .physics import Physics
 from .source import Source, source_of
 
@@ -106,7 +106,7 @@ class Expressions:
                     self.refuse(
                         _REMEDIES.get(type(node), "this cannot be compiled; docs/python-physics.md says what can")
                     )
-                return plain(rule(node))
+                return plain_unless_own(rule(node))
         finally:
             frame.node = outer
 
@@ -127,7 +127,8 @@ class Expressions:
                 inspect.signature(rule).bind(self.b, *arguments, **keywords)
             except TypeError as error:
                 self.refuse(f"`{function.__name__}` cannot be compiled with these arguments: {error}")
-            return rule(self.b, *arguments, **keywords)
+            taken = functools.partial(library.argument_for, self.b, function)
+            return rule(self.b, *map(taken, arguments), **{name: taken(x) for name, x in keywords.items()})
         module = _home_of(function)
         if module == api.__name__:
             return function(*arguments, **keywords)
@@ -275,12 +276,15 @@ class Expressions:
         a, b = self.visit(node.left), self.visit(node.right)
         is_negated = isinstance(node.right, ast.UnaryOp) and isinstance(node.right.op, ast.USub)
         if isinstance(node.op, ast.Pow) and is_negated and not (known(a, b) and kind_of(b) == Kind.INT and b >= 0):
-            a = self.b.to_float(a) if kind_of(a) is not None else a  # 2 ** -n is hardly ever an integer
+            # 2 ** -n is hardly ever an integer.
+            a = self.b.to_float(self.b.bare(a, "__pow__")) if kind_of(a) is not None else a
         return self._binary(node.op, a, b)
 
-    def _binary(self, operator: ast.operator, a: Any, b: Any) -> Any:
+    def _binary(self, operator: ast.operator, a: Any, b: Any, in_place: bool = False) -> Any:
         if type(operator) not in _SYMBOLS:
             self.refuse("this operator cannot be compiled; write out the sum")
+        if in_place:
+            refuse_own(a, f"__i{name_of(_SYMBOLS[type(operator)])}__")
         kind = type(a).__bases__[0] if isinstance(a, Chosen) else type(a)
         if isinstance(a, tuple | list) and isinstance(operator, ast.Add) and isinstance(b, kind):
             return a + b  # type: ignore[operator]
@@ -295,14 +299,15 @@ class Expressions:
         if isinstance(node.op, ast.Not):
             return self.b.binary("^", self.b.truth(x), True)
         if isinstance(node.op, ast.Invert):
-            refuse_own(x, "invert")
+            if known(x) and "__invert__" in own_of(x):
+                return ~x
+            x = self.b.bare(x, "__invert__")
             if kind_of(x) == Kind.BOOL:
                 self.refuse("`~` on a truth means one thing to Python and another to numpy; write `not`")
             return self.b.binary("^", x, -1)
         if isinstance(node.op, ast.USub):
             return self.b.negate(x)
-        refuse_own(x, "pos")
-        return self.b.binary("*", x, 1)
+        return self.b.binary("*", self.b.bare(x, "__pos__"), 1)
 
     def _compare(self, operator: ast.cmpop, a: Any, b: Any) -> Any:
         if isinstance(operator, ast.Is | ast.IsNot):

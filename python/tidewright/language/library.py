@@ -8,8 +8,9 @@ from typing import Any
 import numpy as np
 
 from .api import Misuse
-from .builder import Float32, Kind, Row, Value
+from .builder import Float32, Kind, Row, Value, own_of
 from .arithmetic import Arithmetic, array_of, known, refuse_own, widest
+from .subclasses import OF_NUMPY, value_of
 
 Rule = Callable[..., Any]  # takes the Arithmetic, and then the function's own arguments
 
@@ -43,7 +44,7 @@ def _to_whole(operation: str) -> Rule:
 
 
 def _absolute(b: Arithmetic, x: Any, /) -> Any:
-    refuse_own(x, "abs")
+    x = b.bare(x, "__abs__")
     if known(x):
         return abs(b.binary("*", x, 1))
     return b.floats("absolute", x) if widest(x) == Kind.FLOAT else b.select(b.compare("<", x, 0), b.negate(x), x)
@@ -238,6 +239,27 @@ RULES |= {getattr(math, name): _strict(RULES[getattr(math, name)]) for name in _
 
 # These use up a generator at once, so it is as good as a list.
 CONSUMERS = (min, max, sum, tuple, list)
+
+# These work by a number's operators, or by a method that their rule knows.
+_BY_OPERATORS = (*CONSUMERS, abs, pow, any, all, bool, float, int)
+
+
+def argument_for(b: Arithmetic, function: Any, x: Any) -> Any:
+    """The others ask a number's class for one method, or else take its value."""
+    if function in _BY_OPERATORS or not own_of(x):
+        return x
+    if function is divmod:
+        return b.bare(x, "__divmod__", "__rdivmod__")
+    if function in (round, math.floor, math.ceil, math.trunc):
+        return b.bare(x, f"__{function.__name__}__")
+    if function is range or getattr(function, "__self__", None) is math and isinstance(x, float):
+        return b.bare(x)
+    if getattr(function, "__self__", None) is math:
+        return b.to_float(x)
+    refuse_own(x, *(name for name in OF_NUMPY if name.startswith("__") or name == function.__name__))
+    if known(x):
+        return value_of(function(x) if function in (np.float64, np.int64) else np.asarray(x)[()])
+    return b.bare(x, "__float__", *(["__int__"] if widest(x) < Kind.FLOAT or function is np.int64 else []))
 
 
 def remedy_for(function: Any) -> str:

@@ -7,10 +7,11 @@ from typing import Any
 import numpy as np
 
 from .api import IDENTITY, POSITION, Field, Misuse, Particle
-from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe
+from .builder import INSTRUCTIONS_MAX, Block, Float32, Instruction, Kind, Value, describe, own_of
 from .compiler import Compiler
-from .arithmetic import plain, widest
+from .arithmetic import plain_unless_own, widest
 from .physics import Physics, check_parameters, parameters_for
+from .subclasses import Methods
 
 VERSION = 1
 _KINDS = {"f": Kind.FLOAT, "i": Kind.INT, "b": Kind.BOOL}
@@ -20,10 +21,16 @@ class _Routines:
     """The Engine that emits code."""
 
     def __init__(
-        self, physics: Physics, parameters: Mapping[str, Any], kinds: dict[str, Kind], skips_printing: bool
+        self,
+        physics: Physics,
+        parameters: Mapping[str, Any],
+        kinds: dict[str, Kind],
+        owns: dict[str, Methods],
+        skips_printing: bool,
     ) -> None:
         self._physics, self._parameters, self._compiler = physics, parameters, Compiler(skips_printing)
         self.b, self.sources, self.kinds = self._compiler.b, self._compiler.sources, dict(kinds)
+        self.owns = dict(owns)  # by keyword, as in Value.own
         self.columns: list[dict[str, str]] = []
         self._recording = False
         with self._compiler.explaining():
@@ -33,7 +40,7 @@ class _Routines:
         if self._recording and name in ("uniform", "normal", "stop"):
             raise Misuse("recording cannot draw a random number or stop a particle; do that in the step")
         takes, gives = ([_KINDS[letter] for letter in side] for side in signature.split(">"))
-        values = [self.b.value(x, kind) for x, kind in zip(arguments, takes, strict=True)]
+        values = [self.b.handed_over(x, kind) for x, kind in zip(arguments, takes, strict=True)]
         results = self.b.emit(name, gives, *values, text=text, where=self.b.where())
         return results[0] if len(results) == 1 else tuple(results)
 
@@ -47,7 +54,7 @@ class _Routines:
         if self._recording:
             raise Misuse("recording cannot change the particle; do that in the step")
         widest(value)
-        self.b.names[name] = plain(value) if name in self.kinds else self.b.to_float(value)
+        self.b.names[name] = plain_unless_own(value) if name in self.kinds else self.b.to_float(value)
 
     def _load(self) -> dict[Any, Any]:
         def load(operation: str, kind: Kind, literal: int = 0) -> Value:
@@ -56,6 +63,7 @@ class _Routines:
         self.b.names |= {name: load("position", Kind.FLOAT, axis) for axis, name in enumerate(POSITION)}
         self.b.names |= {"time": load("time", Kind.FLOAT)} | {name: load(name, Kind.INT) for name in IDENTITY}
         self.b.names |= {name: load("keyword", kind, place) for place, (name, kind) in enumerate(self.kinds.items())}
+        self.b.names |= {name: self.b.having(self.b.names[name], own) for name, own in self.owns.items()}
         return dict(self.b.names)
 
     def _store(self, loaded: dict[Any, Any]) -> None:
@@ -65,6 +73,7 @@ class _Routines:
                     continue
                 if name in self.kinds:
                     self.kinds[name] = max(self.kinds[name], widest(value))
+                    self.owns[name] |= own_of(value)
                 self.b.emit(operation, [], self.b.value(value, self.kinds.get(name, Kind.FLOAT)), literal=place)
 
     def _run(self, function: Any, *more: Any) -> Any:
@@ -77,7 +86,8 @@ class _Routines:
             for place, (name, value) in enumerate(self._physics.keywords().items()):
                 kind = self.kinds[name]
                 operation = "starting_float" if kind == Kind.FLOAT else f"starting_{kind.name.lower()}"
-                self.b.names[name] = self.b.checked(operation, kind, self.b.value(value, kind), literal=place)
+                starting = self.b.checked(operation, kind, self.b.value(value, kind), literal=place)
+                self.b.names[name] = self.b.having(starting, own_of(value))
             for function in self._physics.seeds():
                 self._run(function)
             self._store(loaded)
@@ -110,7 +120,8 @@ class _Routines:
         is_short = isinstance(number, Float32)
         number = number.number if is_short else number
         kind = Kind.FLOAT if is_short else max(widest(number), Kind.INT)
-        self.b.emit("column", [], self.b.value(number, kind), literal=len(self.columns))
+        number = self.b.to_int(number) if kind == Kind.INT and own_of(number) else number
+        self.b.emit("column", [], self.b.handed_over(number, kind), literal=len(self.columns))
         self.columns.append(
             {"name": name, "type": "f32" if is_short else "f64" if kind == Kind.FLOAT else "i64", "units": units}
         )
@@ -165,8 +176,9 @@ def compile_physics(
     check_parameters(physics, parameters)
     kinds = {name: Kind.FLOAT if name in floats else widest(value) for name, value in physics.keywords().items()}
     # A keyword that starts as an int stays one, unless it is ever given a float.
-    while (routines := _Routines(physics, parameters, kinds, skips_printing)).kinds != kinds:
-        kinds = routines.kinds
+    owns: dict[str, Methods] = dict.fromkeys(kinds, frozenset())
+    while (routines := _Routines(physics, parameters, kinds, owns, skips_printing)).kinds != kinds or routines.owns != owns:
+        kinds, owns = routines.kinds, routines.owns
 
     code = {name: list(_flatten(block)) for name, block in {"setup": routines.b.setup, **routines.code}.items()}
     needed = _needed([each for routine in code.values() for each in routine])
