@@ -5,6 +5,10 @@ add_subdirectory(scale)
 
 add_executable(tidewright-sim main.cpp sweep.cpp)
 target_link_libraries(tidewright-sim PRIVATE tw_simtrial tw_simscale)
+# This seed has a job on wind files, which each process writes anew.
+add_test(NAME sim_repeats_in_other_processes
+         COMMAND bash -ec "first=$($0 --seed 10); for _ in {1..10}; do test \"$($0 --seed 10)\" = \"$first\"; done"
+                 $<TARGET_FILE:tidewright-sim>)
 add_test(NAME sim_scale COMMAND tidewright-sim scale ${PROJECT_SOURCE_DIR}/bench/workloads/jet.toml --set time.end=1
                                 --nodes 256 --losses 8 --pauses 2 --faults-from-s 0.1 --faults-until-s 0.3 --readers 4)
 add_test(NAME sim_scale_files

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/stored.hpp"
 #include "job/grids.hpp"
 #include "job/job_file.hpp"
 #include "physics/prepare.hpp"
@@ -252,6 +253,19 @@ SampleJob trace_alone(job::Submission submission) {
   return sample;
 }
 
+// The names, times and inodes of temporary files differ between processes, and so does the room that they
+// take in a job. The size of a frame decides when it arrives, so the job's text makes up the difference.
+void even_out_size(job::Job& job) {
+  constexpr std::size_t room_for_files = 2 * KiB;
+  if (job.field.flow != field::Flow::files) return;
+  job::Job bare = job;
+  bare.field.files = {};
+  bare.field.mesh.reset();
+  const std::size_t taken = stored::encode(job).size() - stored::encode(bare).size();
+  TW_CHECK(taken < room_for_files);
+  job.text += std::string(room_for_files - taken - 1, ' ') + '\n';
+}
+
 void doom(Dice& dice, SampleJob& sample) {
   const job::Track& track = sample.tracks[dice.below(sample.tracks.size())];
   if (track.steps.back() == track.steps.front()) return;
@@ -275,6 +289,7 @@ SampleJob draw_job(Dice dice, const std::string& name, bool with_grids, bool on_
   }
   SampleJob sample = trace_alone(std::move(submission));
   if (wanders && dice.chance(0.15)) doom(dice, sample);
+  even_out_size(sample.submission.job);
   return sample;
 }
 
