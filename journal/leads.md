@@ -14,6 +14,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A hung coordinator is borne for twenty minutes | scale-03, once the crowd has gone. While it lasts, a hung coordinator looks like a starved one. |
 | `flock` on a shared filesystem | durable-55, shown with FUSE. No real NFS was tried. |
 | The parents of new folders are not synced | They are, by `strace`. |
+| Some seeds of the simulator give another trace in another process | promises-20. |
 | A kill while etcd is defragmented | Five kills of all three members lost nothing. Power loss was not tried. |
 | A file is rewritten within a second, at one size | That is a change which keeps the pin, as [reading.md](../docs/reading.md) says. |
 | A `region` is checked at 101 by 101 places only | ocean-19 draws again. 3,000 seeds on a mesh full of holes were all in cells. |
@@ -40,5 +41,4 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.
-- Some seeds of the simulator give another trace in another process, probably since their jobs name a temporary folder.
 - Two first runs of Slurm's script on one STATE, and a volume that is mounted over a running node's folder, were not tried.
