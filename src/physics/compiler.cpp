@@ -84,21 +84,29 @@ std::vector<std::string> linking_options() {
       " ");
 }
 
+// g++ looks for a header here before it looks beside the user's file. So no header has the name of our copy
+// of that file, and the folder lies deep in a private one: "../x.h" must not lead out to where anyone may
+// write.
+constexpr char copy_name[] = "tidewright-copy.cpp";
+constexpr int scratch_depth = 64;
+
 class ScratchFolder {
  public:
   ScratchFolder() {
     std::error_code ignored;
     std::string pattern = fs::temp_directory_path(ignored) / "tidewright-XXXXXX";
-    if (mkdtemp(pattern.data())) path_ = pattern;
+    if (!mkdtemp(pattern.data())) return;
+    path_ = top_ = pattern;
+    for (int i = 0; i < scratch_depth; ++i) path_ /= "_";
   }
   ~ScratchFolder() {
     std::error_code ignored;
-    if (!path_.empty()) fs::remove_all(path_, ignored);
+    if (!top_.empty()) fs::remove_all(top_, ignored);
   }
   const fs::path& path() const { return path_; }
 
  private:
-  fs::path path_;
+  fs::path top_, path_;
 };
 
 std::optional<pid_t> spawn(const std::vector<std::string>& command, const fs::path& log) {
@@ -143,11 +151,11 @@ std::string summary_of(const std::string& log, const std::string& scratch) {
       quoting = false;
     }
   }
-  return summary.empty() ? fmt::format("\n{:.1000}", log) : summary;
+  return summary.empty() ? fmt::format("\n{:.1000}", boost::erase_all_copy(log, scratch + "/")) : summary;
 }
 
 bool write_kit(const fs::path& folder, std::string_view text) {
-  bool written = !folder.empty() && write_file(folder / "physics.cpp", text) &&
+  bool written = !folder.empty() && write_file(folder / copy_name, text) &&
                  write_file(folder / "exports", "{ global: tidewright_physics; local: *; };");
   for (const kit::File& file : kit::files())
     written = written && write_file(folder / file.name, file.contents);
@@ -216,7 +224,7 @@ struct Compilation::Run {
   // Without the name of the folder, which differs each time.
   Result<std::string> preprocess() {
     const fs::path& folder = scratch.path();
-    TW_TRY(start({folder / "physics.cpp", "-E", "-o", folder / "physics.ii"}));
+    TW_TRY(start({folder / copy_name, "-E", "-o", folder / "physics.ii"}));
     return take("physics.ii").map([&](const std::string& text) {
       return boost::erase_all_copy(text, folder.string());
     });

@@ -55,6 +55,20 @@ def test_a_header_that_is_saved_meanwhile_does_not_reach_the_cache(bench):
     assert [bench.trace(rate) for rate in (3, 4, 4)] == [(3, True), (4, False), (4, True)]
 
 
+@pytest.mark.parametrize("name", ["../rate.hpp", "../../rate.hpp", "physics.cpp"])
+def test_a_header_is_never_found_by_way_of_the_temporary_folder(tmp_path, name):
+    run, temporary = tmp_path / "project/runs/first", tmp_path / "public/tmp"
+    run.mkdir(parents=True)
+    temporary.mkdir(parents=True)
+    job = write_job(run, physics={"source": "variant.cpp"}, particles={"count": 1})
+    (run / "variant.cpp").write_text(RATED.replace("rate.hpp", name))
+    (run / name).write_text("constexpr int rate = 3;")
+    for folder in (temporary, temporary.parent):
+        (folder / "rate.hpp").write_text("constexpr int rate = 4;")
+    assert tidewright("reference", job, env={"TMPDIR": str(temporary)}).stdout.endswith(",3\n")
+    assert os.listdir(temporary) == ["rate.hpp"]
+
+
 def give_away(path):
     if os.geteuid() != 0:
         pytest.skip("only root can give a file to another user")
