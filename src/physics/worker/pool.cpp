@@ -215,8 +215,15 @@ Served<> Pool::try_once(const Attempt& attempt, const Precautions& precautions, 
   return served;
 }
 
-Result<> Pool::use(const Attempt& attempt) {
-  Precautions precautions;
+Result<> Pool::use(const Attempt& attempt, Precautions precautions) {
+  for (;;) {
+    const Result<bool> is_done = use_until_forgiven(attempt, precautions);
+    TW_TRY(is_done);
+    if (*is_done) return {};
+  }
+}
+
+Result<bool> Pool::use_until_forgiven(const Attempt& attempt, Precautions& precautions) {
   std::optional<Loss> of_batch;  // that is an error unless one of its particles explains it
   bool has_slept = false;
   const auto error_of = [&](const Loss& loss, std::string_view more = "") {
@@ -227,7 +234,7 @@ Result<> Pool::use(const Attempt& attempt) {
   for (int losses_from_outside = 0;;) {
     bool was_idle = false;
     const Served<> served = try_once(attempt, precautions, was_idle);
-    if (served) return of_batch ? error_of(*of_batch, only_together) : Result<>();
+    if (served) return of_batch ? error_of(*of_batch, only_together) : Result<bool>(true);
     const Loss& loss = served.error();
     const Progress& at = loss.progress;
     if (loss.kind == Loss::Kind::verdict) return tl::unexpected(loss.error);
@@ -245,6 +252,7 @@ Result<> Pool::use(const Attempt& attempt) {
       if (std::ranges::count(precautions.missing, step) > 0) return error_of(loss);
       precautions.missing.push_back(step);
       precautions.one_at_a_time = true;
+      return false;
     } else if (loss.kind != Loss::Kind::slept || std::exchange(has_slept, true)) {
       return error_of(loss);  // but one sleep is forgiven, since a frozen process looks asleep
     }

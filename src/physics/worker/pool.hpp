@@ -47,7 +47,10 @@ class Pool {
   Pool(job::SharedJob job, Manner manner);
 
   const Stage& stage() const { return stage_; }
-  Result<> use(const Attempt& attempt);
+  Result<> use(const Attempt& attempt, Precautions precautions = {});
+  // As use(), but says false as soon as a step has lost its worker after a fill value, and adds that step to
+  // the precautions.
+  Result<bool> use_until_forgiven(const Attempt& attempt, Precautions& precautions);
   void interrupt();
   void look_at_idle();
   std::string printed() const;

@@ -51,36 +51,108 @@ class WorkerStepper final : public Stepper {
   // Nearly every task fits on the desk. Any other goes in parts.
   Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
                                        Outlet& outlet) override {
-    std::vector<Visited> visited(task.visits.size());
-    std::vector<Visit> part;
-    std::size_t first = 0, bytes = 0;
-    const auto finish_part = [&](std::size_t next) -> Result<> {
-      const Task some{task.member, part, task.visit_time_max};
-      TW_TRY(pool_.use([&](Worker& worker, const Precautions& precautions) {
-        return attempt(worker, precautions, some, bricks, std::span(visited).subspan(first));
-      }));
-      delivery_.make(std::span(particles_).first(bytes),
-                     std::span(destinations_).first(bytes / particle_bytes_), records_, outlet);
-      part.clear();
-      first = next;
-      bytes = 0;
-      return {};
-    };
+    Turn turn{task, bricks, outlet};
+    Part part;
+    std::size_t bytes = 0;
     for (std::size_t i = 0; i < task.visits.size(); ++i) {
       ByteView rest = task.visits[i].particles;
       do {
-        if (bytes == desk_bytes_ || part.size() == Worker::visits_max) TW_TRY(finish_part(i));
+        if (bytes == desk_bytes_ || part.visits.size() == Worker::visits_max) {
+          TW_TRY(finish(turn, std::exchange(part, {.first = i})));
+          bytes = 0;
+        }
         const ByteView taken = rest.first(std::min(rest.size(), desk_bytes_ - bytes));
-        part.emplace_back(task.visits[i]).particles = taken;
+        part.visits.emplace_back(task.visits[i]).particles = taken;
         bytes += taken.size();
         rest = rest.subspan(taken.size());
       } while (!rest.empty());
     }
-    if (!part.empty()) TW_TRY(finish_part(0));
-    return visited;
+    if (!part.visits.empty()) TW_TRY(finish(turn, std::move(part)));
+    return std::move(turn.visited);
   }
 
  private:
+  // One call of advance().
+  struct Turn {
+    const Task& task;
+    field::BrickProvider& bricks;
+    Outlet& outlet;
+    std::vector<Visited> visited = std::vector<Visited>(task.visits.size());
+    std::chrono::steady_clock::time_point began = std::chrono::steady_clock::now();
+    bool has_lost = false, is_over = false;
+  };
+  // Some of a task's particles, from its visits `first` and on.
+  struct Part {
+    std::size_t first = 0;
+    std::vector<Visit> visits;
+  };
+
+  // A particle that loses its worker after a fill value is stepped alone, so that nobody meets it again. Any
+  // number may do that, so the rest go on only while the task has time. Otherwise they depart as they came.
+  Result<> finish(Turn& turn, Part whole) {
+    for (std::vector<Part> parts = {std::move(whole)}; !parts.empty();) {
+      const Part part = std::move(parts.back());
+      parts.pop_back();
+      if (turn.is_over) {
+        for (const Visit& visit : part.visits)
+          if (!visit.particles.empty()) turn.outlet.depart(visit.window, visit.brick, visit.particles);
+        continue;
+      }
+      Precautions precautions;
+      const Result<bool> is_done = pool_.use_until_forgiven(attempt_at(turn, part), precautions);
+      TW_TRY(is_done);
+      if (*is_done) {
+        deliver(turn, part);
+      } else {
+        const Trajectory lost =
+            turn.task.member * stage_.job->seeding.count + precautions.missing.back().first;
+        const std::optional<Part> alone = single_out(lost, part, parts);
+        if (!alone) return tl::unexpected(nonsense().value().error);
+        TW_TRY(pool_.use(attempt_at(turn, *alone), std::move(precautions)));
+        deliver(turn, *alone);
+        turn.has_lost = true;
+      }
+      turn.is_over =
+          turn.has_lost && std::chrono::steady_clock::now() - turn.began >= turn.task.visit_time_max;
+    }
+    return {};
+  }
+
+  // The rest of the part is added to `others`, in pieces, so that the next loss undoes less.
+  std::optional<Part> single_out(Trajectory trajectory, const Part& part, std::vector<Part>& others) const {
+    std::optional<Part> alone;
+    for (std::size_t i = 0; i < part.visits.size(); ++i) {
+      const auto part_of = [&](ByteView particles) {
+        Part piece{part.first + i, {part.visits[i]}};
+        piece.visits[0].particles = particles;
+        return piece;
+      };
+      ByteView rest = part.visits[i].particles;
+      for (std::size_t at = 0; !alone && at < rest.size(); at += particle_bytes_) {
+        if (load<job::ParticleHeader>(&rest[at]).trajectory != trajectory) continue;
+        if (at > 0) others.push_back(part_of(rest.first(at)));
+        alone = part_of(rest.subspan(at, particle_bytes_));
+        rest = rest.subspan(at + particle_bytes_);
+      }
+      if (!rest.empty()) others.push_back(part_of(rest));
+    }
+    return alone;
+  }
+
+  Pool::Attempt attempt_at(Turn& turn, const Part& part) {
+    return [this, &turn, &part](Worker& worker, const Precautions& precautions) {
+      return attempt(worker, precautions, {turn.task.member, part.visits, turn.task.visit_time_max},
+                     turn.bricks, std::span(turn.visited).subspan(part.first));
+    };
+  }
+
+  void deliver(Turn& turn, const Part& part) {
+    std::size_t bytes = 0;
+    for (const Visit& visit : part.visits) bytes += visit.particles.size();
+    delivery_.make(std::span(particles_).first(bytes),
+                   std::span(destinations_).first(bytes / particle_bytes_), records_, turn.outlet);
+  }
+
   // If it succeeds, it has added to `visited`, and left the outcomes in this process.
   Served<> attempt(Worker& worker, const Precautions& precautions, const Task& task,
                    field::BrickProvider& bricks, std::span<Visited> visited) {

@@ -148,6 +148,29 @@ TEST(Guest, WhatAStepDoesWithAFillValueIsNotItsFault) {
   EXPECT_TRUE(trace(batch) == expected);
 }
 
+TEST(Guest, StepsThatCrashOnFillValuesDoNotKeepATaskBeyondItsTime) {
+  constexpr int beached = 12;
+  Case coast = by_a_coast();
+  coast.start_at(std::vector<Vec>(beached, {90, 5, 5}));
+  const std::string read = "double u = field.wind({p.position[0] + 4, 5, 5}, p.time)[0]; p.state.x += u;";
+  Case test = stepping("", read + "assert(u == u)", coast);
+  test.time_limit = 0ns;
+  int tasks = 0;
+  test.before_each_visit = [&](const Program&) { ++tasks; };
+  EXPECT_TRUE(trace(test) == trace(stepping("", read, coast)));
+  EXPECT_EQ(tasks, beached);
+
+  std::vector<Vec> mixed(20);
+  for (std::size_t i = 0; i < mixed.size(); ++i) mixed[i] = {static_cast<double>(i * 7 % 40), 5, 5};
+  coast.start_at(mixed);
+  test.start_at(mixed);
+  const Outcome expected = trace(stepping("", read, coast));
+  for (const std::chrono::nanoseconds limit : {0ns, std::chrono::nanoseconds::max()}) {
+    test.time_limit = limit;
+    EXPECT_TRUE(trace(test) == expected);
+  }
+}
+
 TEST(Guest, AModeThatIsLeftOnAfterAFillValueReachesNoOtherParticle) {
   Case coast = by_a_coast();
   coast.start_at({{1, 5, 5}, {90, 5, 5}, {2, 5, 5}, {31, 5, 5}, {3, 5, 5}, {91, 5, 5}});
