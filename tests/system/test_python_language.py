@@ -348,6 +348,44 @@ def test_a_mistake_in_the_file_exits_2(tmp_path, text, said):
     assert said in tidewright("reference", write_job(tmp_path, physics={"source": "mine.py"}), expect=2).stderr
 
 
+AGEING = "@tw.physics(age=0.0)\ndef ageing(p, field, dt):\n    {}\n"
+
+
+@pytest.mark.parametrize(
+    "rest",
+    [
+        "control = tw.physics(tw.rk4)",
+        "control = tw.physics(tw.rk4)\nif __name__ == '__main__':\n    ageing.debug()\n    tw.trace(control)",
+        "from kernels import advect\nrun = tw.physics(advect)",
+        "import kernels\nrun = kernels.whole",
+        "physics = [tw.rk4, ageing]",
+        "from kernels import advect\nphysics = (advect,)",
+        "runs = {'control': [tw.rk4]}",
+        "tw.physics(tw.rk4, ageing)",
+    ],
+)
+def test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused(tmp_path, rest):
+    (tmp_path / "kernels.py").write_text(HEAD + "def advect(p, field, dt): pass\nwhole = tw.physics(advect)")
+    with pytest.raises(tw.BadInput, match="several physics|has no name"):
+        load(written(tmp_path, HEAD + AGEING.format("run = 1; p.age += run") + rest))
+
+
+@pytest.mark.parametrize(
+    ("before", "body", "after", "name"),
+    [
+        ("move = tw.physics(tw.rk4)", "move(p, field, dt)", "", "ageing"),
+        ("ways = [tw.euler, tw.rk4]\nway = ways[1]", "way(p, field, dt)", "", "ageing"),
+        ("ways = {}\na = tw.physics(tw.rk4)\nways[0] = a", "ways[0](p, field, dt)", "", "ageing"),
+        ("from kernels import *\nothers = [np.exp, max, 1]", "pass", "steps = [ageing]", "ageing"),
+        ("", "pass", "steps = [tw.rk4]\nsteps.append(ageing)\nrun = tw.physics(steps)", "rk4_ageing"),
+        ("a, b = tw.physics(tw.rk4), tw.physics(tw.euler)", "pass", "c = tw.physics(a or b, ageing)", "rk4_ageing"),
+    ],
+)
+def test_what_a_physics_is_made_from_is_no_second_one(tmp_path, before, body, after, name):
+    (tmp_path / "kernels.py").write_text(HEAD + "whole = tw.physics(tw.rk4)\nlisted = [tw.rk4]")
+    assert load(written(tmp_path, f"{HEAD}{before}\n{AGEING.format(body)}{after}")).__name__ == name
+
+
 def test_a_wrapper_of_a_built_in_step_is_compiled_like_any_function():
     @functools.wraps(tw.rk4)
     def unless_marked(p, field, dt):

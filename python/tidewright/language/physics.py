@@ -11,8 +11,10 @@ from typing import TYPE_CHECKING, Any
 import numpy as np
 
 from ..command import BadInput
+from ..times import bare
 from .api import ALIASES, IDENTITY, POSITION, Field, Particle
 from .neighbours import importing_from
+from .script import Script
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -155,13 +157,50 @@ def load(file: Path) -> Physics:
     with importing_from(file.parent):
         module = sys.modules["__physics__"] = types.ModuleType("__physics__")
         module.__file__ = str(file)
-        exec(compile(file.read_bytes(), str(file), "exec", dont_inherit=True), vars(module))
+        source = file.read_bytes()
+        exec(compile(source, str(file), "exec", dont_inherit=True), vars(module))
     found = list(dict.fromkeys(each for each in vars(module).values() if isinstance(each, Physics)))
     whole = [each for each in found if not any(each in other.parts() for other in found if other is not each)]
     own = [each for each in whole if any(step.__module__ == module.__name__ for step in each.steps())]
     if len(own or whole) == 1:
+        _refuse_rivals(file, Script(source), vars(module), (own or whole)[0])
         return (own or whole)[0]
     if not whole:
         raise BadInput(f"{file} has no physics; put @tw.physics() above a function of (p, field, dt)")
     names = ", ".join(each.__name__ for each in own or whole)
     raise BadInput(f"{file} has several physics; keep one, or run them in turn with `both = tw.physics({names})`")
+
+
+def _refuse_rivals(file: Path, script: Script, names: Mapping[str, Any], chosen: Physics) -> None:
+    """Any other physics or list of steps that the file makes may be the one that is meant, unless this one uses it."""
+    for line in script.lines_that_drop("physics"):
+        raise BadInput(f"{file}, line {line}: this physics has no name; write `run = tw.physics(...)`")
+    its_names = [name for name, value in names.items() if value is chosen]
+    for name in sorted(script.assigned - script.behind(its_names)):
+        value = names.get(name)
+        if isinstance(value, Physics) and value not in chosen.parts():
+            remedy = "keep one, and move any step that it does not use to another file"
+        elif _holds_steps(value) and not _lists_just(value, chosen):
+            remedy = f"remove `{name}`, or make a physics of it, as in `run = tw.physics([first, second])`"
+        else:
+            continue
+        raise BadInput(f"{file} has several physics, `{its_names[0]}` and `{name}`; {remedy}")
+
+
+def _items(value: Any) -> list[Any]:
+    return list(value.values() if isinstance(value, dict) else value if isinstance(value, list | tuple) else ())
+
+
+def _holds_steps(value: Any, depth: int = 3) -> bool:
+    return depth > 0 and any(_is_a_step(each) or _holds_steps(each, depth - 1) for each in _items(value))
+
+
+def _is_a_step(value: Any) -> bool:
+    try:
+        return callable(value) and list(inspect.signature(value).parameters)[2:3] == ["dt"]
+    except ValueError:  # as for many functions in C
+        return False
+
+
+def _lists_just(value: Any, chosen: Physics) -> bool:
+    return all(map(callable, _items(value))) and Physics(_items(value), {}).steps() == chosen.steps()

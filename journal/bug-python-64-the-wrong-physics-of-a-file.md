@@ -1,0 +1,14 @@
+# python-64: a file's kernel is run in place of the physics or the list that the file ends with
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_python_language.py::test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused`
+- Found by: an independent tester
+
+**How it showed.** A file defined a kernel under `@tw.physics`, and ended with `control = tw.physics(tw.rk4)` or with `physics = [tw.rk4, ageing]`. The job ran the kernel alone, without a word.
+
+**Cause.** To pass over imported physics, only those with a step from the file itself were counted. Lists were not looked at.
+
+**Fix.** The file is refused if it assigns any other physics, or any list, tuple or dict of steps, that the chosen one neither uses nor is made from. The file's text tells that. A `tw.physics(...)` whose result is dropped is refused too. A bare list is not run, since it may as well hold alternatives.
+
+**Cost.** A file that keeps a spare physics or list of steps is refused. So is one that hands such a thing to its kernel only in a way that the text does not show, such as through `globals()`.
