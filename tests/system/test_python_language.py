@@ -640,3 +640,27 @@ def test_numbers_of_other_classes_serve_where_their_own_operators_are_not_needed
         p.seen += (math.nan in MARKS) + 2 * (p.x in MARKS) + 4 * (MARKS[p.id % 2] in array) + 8 * (p.x in (p.y, p.x))
 
     assert_same_bits(traced(step), traced(step, plain=True))
+
+
+def with_durations(tmp_path, body):
+    head = HEAD + "LIFE, SECOND = np.timedelta64(2 * 10**9, 'ns'), np.timedelta64(1, 's')\n"
+    return load(written(tmp_path, head + AGEING.format(body)))
+
+
+@pytest.mark.parametrize(
+    "value", ["np.exp(-dt / LIFE)", "p.age >= LIFE", "LIFE", "np.floor(LIFE)", "(LIFE if p.x > 1 else 2 * LIFE) / 1e9"]
+)
+def test_a_duration_is_not_taken_for_a_count_of_its_units(tmp_path, value):
+    with pytest.raises(tw.BadInput, match="not a duration"):
+        traced(with_durations(tmp_path, f"p.age = {value}"))
+
+
+def test_a_ratio_of_durations_is_a_number(tmp_path):
+    physics = with_durations(tmp_path, "p.age = -LIFE * 3 / SECOND + float(LIFE) / 1e9")
+    assert (traced(physics).age[:, -1] == -4).all()
+
+
+@pytest.mark.parametrize("value", [np.timedelta64(5, "ns"), np.datetime64(5, "ns"), xr.DataArray(np.timedelta64(5, "ns"))])
+def test_a_keyword_does_not_start_at_a_count_of_nanoseconds(value):
+    with pytest.raises(tw.BadInput, match="not a duration"):
+        tw.physics(tw.rk4, life=value)

@@ -11,7 +11,21 @@ from typing import Any
 import numpy as np
 
 from .api import Misuse
-from .builder import Builder, Float32, Kind, Row, Unusable, Value, describe, kind_of, own_methods, own_of, parts_of, type_for
+from .builder import (
+    Builder,
+    Float32,
+    Kind,
+    Row,
+    Unusable,
+    Value,
+    describe,
+    kind_of,
+    own_methods,
+    own_of,
+    parts_of,
+    refuse_duration,
+    type_for,
+)
 from .subclasses import value_of
 
 Fold = Callable[[Any, Any], Any]
@@ -172,6 +186,7 @@ class Arithmetic(Builder):
         return self.having(self.pure("select", kind, truth, self.value(a, kind), self.value(b, kind)), own_of(a, b))
 
     def to_float(self, x: Any) -> Any:
+        refuse_duration(x)
         return float(x) if known(x) else self.value(self.bare(x, "__float__"), Kind.FLOAT)
 
     def handed_over(self, x: Any, kind: Kind) -> Value:

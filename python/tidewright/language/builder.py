@@ -129,6 +129,12 @@ def kind_of(x: Any) -> Kind | None:
     return Kind.FLOAT if isinstance(x, float | np.floating) else None
 
 
+def refuse_duration(x: Any) -> None:
+    """numpy counts one among its integers. It may be worked with other constants, but its unit cannot be compiled."""
+    if isinstance(x, np.timedelta64):
+        raise Misuse('a number is needed here, and not a duration; for seconds, divide it by np.timedelta64(1, "s") first')
+
+
 def own_of(*numbers: Any) -> Methods:
     """The special methods that any of them may have of its own."""
     return frozenset().union(*(x.own if isinstance(x, Value | _Changing) else methods_of(x) for x in numbers))
@@ -246,6 +252,7 @@ class Builder:
 
     def value(self, x: Any, kind: Kind) -> Value:
         """A number as a Value of this kind, which must be able to stand in for its own."""
+        refuse_duration(x)
         own = kind_of(x)
         if own is None:
             raise Misuse(f"a number is needed here, and not {describe(x)}")

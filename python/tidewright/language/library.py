@@ -127,7 +127,7 @@ def _sum(b: Arithmetic, items: Any, /, start: Any = 0) -> Any:
 
 
 def _float(b: Arithmetic, x: Any, /) -> Any:
-    return b.to_float(x)
+    return float(x) if isinstance(x, np.timedelta64) else b.to_float(x)
 
 
 def _range(b: Arithmetic, *bounds: Any) -> range:

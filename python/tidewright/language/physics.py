@@ -106,6 +106,8 @@ def physics(*steps: Function | Sequence[Function], **keywords: float | tuple[flo
 def _checked(name: str, value: Any) -> bool | int | float:
     if name in _TAKEN or name.startswith("_"):
         raise BadInput(f"@tw.physics({name}=...): that name is taken; choose another")
+    if isinstance(bare(value), np.timedelta64 | np.datetime64):  # item() might make it a count of nanoseconds
+        raise BadInput(f"@tw.physics({name}=...): a keyword is a number, and not a duration or a date; give seconds")
     value = value.item() if getattr(value, "shape", None) == () else value
     if not isinstance(value, numbers.Real):
         raise BadInput(
