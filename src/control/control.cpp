@@ -97,6 +97,7 @@ class Control::Parts final : public platform::Network::Receiver {
     const Duration now = watch_.now();
     strain_.note_lateness(lateness_.recurring(), platform_.clock.now(),
                           std::max(view().members.size(), election_ ? election_->nodes_seen() : 0));
+    strain_.note_frame(platform_.network.slowest_frame(), platform_.clock.now());
     Pace pace = own_pace();
     watch_.set_stride(pace.beat());
     reachability().set_patience(pace.detour());

@@ -69,4 +69,12 @@ void Strain::note_lateness(Duration recurring, platform::Instant now, std::size_
   value_ = std::min(value_, limit_);
 }
 
+// A report and its answer may each pass two links, and wait there behind a frame and a full socket.
+void Strain::note_frame(Duration took, platform::Instant now) {
+  constexpr Duration felt_from = 1s;
+  constexpr int factor = 8;
+  of_links_ = faded(of_links_, now - std::exchange(frame_noted_at_, now));
+  if (took > felt_from) of_links_ = std::clamp<Duration>(factor * took, of_links_, most);
+}
+
 }  // namespace tidewright::control

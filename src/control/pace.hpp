@@ -78,8 +78,8 @@ class LatenessMeter {
   std::size_t next_ = 0;
 };
 
-// How much longer a node waits for others because its own machine is crowded; 0 unless its alarms keep
-// ringing late. Every node has its own, so it needs no message to begin, and outlives any coordinator.
+// How much longer a node waits for others because its own machine or its links are crowded; 0 unless its
+// alarms keep ringing late, or frames are long in coming. Every node has its own, so it needs no message to begin, and outlives any coordinator.
 class Strain {
  public:
   static constexpr Duration most = 5min;
@@ -87,14 +87,16 @@ class Strain {
   static Duration faded(Duration strain, Duration after);
 
   void note_lateness(Duration recurring, platform::Instant now, std::size_t nodes);
+  // A frame from a node took this long to come in. Pulses and reports wait behind such frames.
+  void note_frame(Duration took, platform::Instant now);
   // The node was called absent, or a coordinator replaced. Under strain, that was probably for lack of
   // patience.
   void note_verdict() { value_ = std::min(2 * value_, limit_); }
-  Duration value() const { return value_; }
+  Duration value() const { return std::max(value_, of_links_); }
 
  private:
-  Duration value_{}, limit_{};
-  platform::Instant noted_at_{};
+  Duration value_{}, limit_{}, of_links_{};
+  platform::Instant noted_at_{}, frame_noted_at_{};
 };
 
 }  // namespace tidewright::control

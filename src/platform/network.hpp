@@ -5,6 +5,7 @@
 // always keep their order, but no protocol may depend on it, nor on hearing of a loss.
 #pragma once
 
+#include <chrono>
 #include <cstdint>
 #include <string>
 #include <string_view>
@@ -56,6 +57,9 @@ class Network {
   virtual std::size_t queued_on(Peer to, Channel /*channel*/) const { return queued_bytes(to); }
   // Whether any bytes have come from it since the last call, be they only part of a frame.
   virtual bool heard_from(Peer from) = 0;
+  // The longest that a frame from a node has been coming in, since the last call. Time in which nothing came
+  // is left out, so a pause or a cut does not look like a slow link.
+  virtual std::chrono::nanoseconds slowest_frame() { return {}; }
   // Frames and bytes written to sockets since the process began.
   virtual std::uint64_t frames_sent() const = 0;
   virtual std::uint64_t bytes_sent() const = 0;

@@ -37,6 +37,7 @@ class Overlay final : public Network, private Reachability::Owner {
     return direct_.queued_on(first_stop(to), channel);
   }
   bool heard_from(Peer from) override;
+  Duration slowest_frame() override { return direct_.slowest_frame(); }
   std::uint64_t frames_sent() const override { return direct_.frames_sent(); }
   std::uint64_t bytes_sent() const override { return direct_.bytes_sent(); }
 

@@ -14,6 +14,7 @@ using ErrorCode = boost::system::error_code;
 // acknowledges even when its process is slow, so this tells a cut link from a busy machine.
 constexpr int unacknowledged_ms_max = 5000;
 constexpr std::size_t handshake_bytes_max = 4 * KiB;
+constexpr std::chrono::seconds gap_in_frame_max{1};
 constexpr int reads_per_event_max = 4;
 
 void set_option(Tcp::socket& socket, int level, int name, int value) {
@@ -92,11 +93,20 @@ void Connection::receive() {
     if (got <= 0) return close();
     if (!trusted) handshake_bytes_ += got;
     if (!tls_) tls_.emplace(commons_.tls, TlsSession::Side::acceptor, commons_.sealed);
+    if (is_of_node_) time_frame();
     if (!take_in(ByteView(buffer).first(got))) return close();
     if (heard_goodbye_) return;
     if (std::size_t(got) < room) break;
   }
   await_input();
+}
+
+void Connection::time_frame() {
+  const auto now = std::chrono::steady_clock::now();
+  const auto gap = now - std::exchange(last_arrival_, now);
+  if (!reader_.is_within_frame() || gap > gap_in_frame_max) return;
+  frame_time_ += gap;
+  commons_.slowest_frame = std::max(commons_.slowest_frame, frame_time_);
 }
 
 bool Connection::take_in(ByteView received) {
@@ -120,8 +130,10 @@ bool Connection::take_in(ByteView received) {
 
 bool Connection::on_frame(FrameKind kind, ByteView body) {
   if (heard_goodbye_ || (kind == FrameKind::hello) != (stage_ == Stage::greeting)) return false;
+  frame_time_ = {};
   if (kind == FrameKind::hello) {
     const auto hello = wire::decode<Hello>(body);
+    is_of_node_ = hello && !hello->address.empty();
     if (dialled_) probe_when_silent(socket_, false);
     stage_ = Stage::open;
     quiet_ticks = 0;

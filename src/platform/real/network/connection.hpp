@@ -21,6 +21,7 @@ struct Commons {
   TlsContext tls;
   Hello hello;
   std::uint64_t frames_sent = 0, bytes_sent = 0;
+  std::chrono::nanoseconds slowest_frame{};  // see Network
   Bytes record, sealed;
   using Buffer = std::array<std::byte, batch_bytes>;
   std::unique_ptr<Buffer> received = std::make_unique_for_overwrite<Buffer>();
@@ -77,6 +78,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void connect(const Tcp::endpoint& to, const boost::asio::ip::address& source);
   void await_input();
   void receive();
+  void time_frame();
   bool take_in(ByteView received);
   bool on_frame(FrameKind kind, ByteView body);
 
@@ -95,6 +97,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool dialled_ = false;
   std::size_t handshake_bytes_ = 0;
   FrameReader reader_;
+  bool is_of_node_ = false;
+  std::chrono::steady_clock::time_point last_arrival_;
+  std::chrono::nanoseconds frame_time_{};  // of the one that is coming in
   bool said_hello_ = false, said_goodbye_ = false, heard_goodbye_ = false;
   Bytes body_;  // of the frame that is being sealed
   std::size_t body_sealed_ = 0;

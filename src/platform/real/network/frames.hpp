@@ -42,6 +42,7 @@ class FrameReader {
   // Of a longer frame only `kept_bytes_max` are delivered, as soon as they have come, and the rest is
   // skipped.
   bool feed(ByteView bytes, const Deliver& deliver, std::size_t kept_bytes_max = frame_bytes_max);
+  bool is_within_frame() const { return !partial_.empty(); }
 
  private:
   Bytes partial_;

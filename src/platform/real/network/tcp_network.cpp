@@ -130,6 +130,7 @@ class TcpNetwork final : public Network, Connection::Owner {
     return heard;
   }
 
+  Duration slowest_frame() override { return std::exchange(commons_.slowest_frame, {}); }
   std::uint64_t frames_sent() const override { return commons_.frames_sent; }
   std::uint64_t bytes_sent() const override { return commons_.bytes_sent; }
 
