@@ -79,7 +79,8 @@ class LatenessMeter {
 };
 
 // How much longer a node waits for others because its own machine or its links are crowded; 0 unless its
-// alarms keep ringing late, or frames are long in coming. Every node has its own, so it needs no message to begin, and outlives any coordinator.
+// alarms keep ringing late, or frames are long in coming. Every node has its own, so it needs no message to
+// begin, and outlives any coordinator.
 class Strain {
  public:
   static constexpr Duration most = 5min;

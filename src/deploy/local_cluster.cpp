@@ -82,12 +82,15 @@ class LocalNodes {
 
     const auto deadline = std::chrono::steady_clock::now() + patience;
     while (true) {
-      for (Node& node : nodes_) TW_TRY(keep_running(node));
+      for (Node& node : nodes_) node.started = node.started.and_then([&] { return keep_running(node); });
       ask(**client);
-      const auto late =
-          std::ranges::find_if(nodes_, [](Node& node) { return !node.ready && !node.process.paused(); });
+      const auto late = std::ranges::find_if(
+          nodes_, [](Node& node) { return node.started && !node.ready && !node.process.paused(); });
+      const bool is_over = late == nodes_.end() || std::chrono::steady_clock::now() > deadline;
+      if (is_over)
+        for (const Node& node : nodes_) TW_TRY(node.started);
       if (late == nodes_.end()) return {};
-      if (std::chrono::steady_clock::now() > deadline) {
+      if (is_over) {
         return unavailable(fmt::format("the node at {} is not ready after {} s; see {}. {}", late->address,
                                        patience.count(), late->process.log().string(), trouble_));
       }
@@ -99,6 +102,7 @@ class LocalNodes {
   struct Node {
     Process process;
     std::string address;
+    Result<> started{};  // the others do not wait for one that cannot be
     unsigned starts = 0;
     std::uint64_t incarnation = 0, dead_incarnation = 0;
     bool ready = false;
@@ -201,6 +205,23 @@ Result<> check_no_twin(const fs::path& folder, const ClusterFile& cluster, const
   return {};
 }
 
+// Those that were started for this path, and whose own folders have since been moved or removed. They can
+// serve nobody, and would be taken for the processes of what is there now. Returns whether there were any.
+Result<bool> end_homeless(const fs::path& folder) {
+  const Process::Census census = Process::take_census();
+  std::vector<Process> homeless;
+  for (const auto& [data, pid] : census) {
+    const fs::path kind = data.parent_path().parent_path();
+    if (data.filename() != "data" || (kind != folder / "nodes" && kind != folder / "etcd")) continue;
+    std::error_code error;
+    std::ignore = fs::exists(data, error);
+    if (Process process(data.parent_path(), census); !error && !process.data_is_in_use())
+      homeless.push_back(std::move(process));
+  }
+  TW_TRY(Process::end(homeless, SIGKILL));
+  return !homeless.empty();
+}
+
 Result<> end_all(const fs::path& folder) {
   const Process::Census census = Process::take_census();
   auto nodes = processes_in(folder / "nodes", census), etcd = processes_in(folder / "etcd", census);
@@ -219,6 +240,7 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
   const auto lock = platform::lock_folder(folder, patience);
   TW_TRY(lock);
   TW_TRY(check_contents(folder));
+  TW_TRY(end_homeless(folder));
   const bool is_new = !fs::exists(cluster_file_in(folder));
   const auto settings = LocalSettings::update(folder, options);
   TW_TRY(settings);
@@ -245,10 +267,15 @@ Result<> up(const fs::path& given, const LocalOptions& options) {
 Result<> down(const fs::path& given) {
   std::error_code ignored;
   if (!fs::exists(cluster_file_in(given), ignored) && !fs::exists(given / "nodes", ignored)) {
+    const Result<bool> ended =
+        end_homeless(fs::weakly_canonical(fs::absolute(given) / "nodes", ignored).parent_path());
+    TW_TRY(ended);
+    if (*ended) return {};
     return bad_input(given.string() + " holds no cluster; give the --dir that you gave to `tidewright up`");
   }
   const auto lock = platform::lock_folder(given, patience);
   TW_TRY(lock);
+  TW_TRY(end_homeless(fs::canonical(given)));
   return end_all(fs::canonical(given));
 }
 

@@ -5,8 +5,8 @@ import time
 
 import jobs
 import pytest
-from machines import apart, one_way
-from product import until
+from machines import Machines, apart, one_way
+from product import until, write_job
 from rig import frozen, kill, repeating
 
 
@@ -222,3 +222,21 @@ def test_connections_are_reset_with_data_in_them(separate, kind):
             until(lambda: sum(resets) > 0, "a connection has been reset")
         trial.advance(job, legs=2)
         trial.finish(job)
+
+
+def test_links_that_are_full_are_not_taken_for_cut(root, begin, tmp_path):
+    """Chunks of 4 MiB take seconds to cross, and pulses and reports wait behind them."""
+    trial = begin(Machines(tmp_path, 5))
+    rig, steps = trial.rig, {"end": 1.2, "step": 0.001, "record_every": 0.001}
+    file = write_job(trial.folder, time=steps, particles={"count": 2500}, tuning={"leg_steps": 300, "shard_size": 500})
+    job = trial.submit(jobs.Job(file, 2500))
+    trial.clients.watched.clear()
+    trial.await_state(job, "done")
+    rig.throttle("2mbit")
+    kill(rig.pids(rest(rig, rig.etcd_nodes)[:1]))
+    before = rig.count_in_logs("taking over as coordinator")
+    trial.await_state(job, "repairing")
+    time.sleep(50)
+    assert (rig.count_in_logs("taking over as coordinator") - before).total() <= 3
+    rig.throttle("1gbit")
+    trial.await_state(job, "done")

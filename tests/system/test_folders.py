@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import pytest
-from harness import BINARY, Cluster, command_line, tidewright
+from harness import BINARY, Cluster, command_line, tidewright, until, write_job
 
 STRANGER = 61001
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
@@ -213,3 +213,42 @@ def test_a_copy_of_a_folder_is_not_started_while_the_other_answers(start_cluster
     finally:
         copy.down()
         shutil.rmtree(copy.folder)
+
+
+def test_a_backup_that_is_put_in_place_of_a_running_cluster_is_left_whole(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    job_id = cluster.trace(write_job(tmp_path))
+    tracks = cluster.read(job_id)
+    cluster.down()
+    backup = shutil.copytree(cluster.folder, tmp_path / "backup")
+    cluster.up()("delete", job_id)
+    until(lambda: not list(cluster.folder.glob(f"nodes/*/data/{job_id}*")), "the job is erased")
+    saved = sorted(path.relative_to(backup) for path in backup.glob("nodes/*/data/*"))
+    cluster.folder.rename(tmp_path / "broken")
+    backup.rename(cluster.folder)
+    time.sleep(12)  # two listings
+    assert sorted(path.relative_to(cluster.folder) for path in cluster.folder.glob("nodes/*/data/*")) == saved
+    assert cluster.up().read(job_id) == tracks
+    shutil.rmtree(tmp_path / "broken")
+
+
+@pytest.mark.parametrize("command", ["up", "down"])
+def test_the_processes_of_a_folder_that_was_removed_are_ended(start_cluster, tmp_path, command):
+    cluster = start_cluster(2)
+    lines = [Path(f"/proc/{pid}/cmdline") for pid in cluster.pids() + cluster.etcd_pids()]
+    until(lambda: shutil.rmtree(cluster.folder, ignore_errors=True) or not cluster.folder.exists(), "it is removed")
+    tidewright(command, "--dir", cluster.folder, *(["--nodes", 2, "--threads", 1] if command == "up" else []))
+    for line in lines:
+        with contextlib.suppress(OSError):
+            assert not line.read_text()
+    cluster.up(2, 1).trace(write_job(tmp_path))
+
+
+def test_a_node_that_cannot_be_started_does_not_hold_up_the_others(start_cluster, tmp_path):
+    cluster = start_cluster(3)
+    job_id = cluster.trace(write_job(tmp_path))
+    tracks = cluster.read(job_id)
+    cluster.down()
+    (cluster.node_folder(0) / "pid.new").mkdir()  # so its pid cannot be written, as on a full disk
+    assert "nodes/0/pid" in tidewright("up", "--dir", cluster.folder, expect=1).stderr
+    assert cluster.read(job_id) == tracks

@@ -196,10 +196,20 @@ class FolderDisk final : public Disk {
   }
 
  private:
+  // What has been put at its path may be a backup, or another node's.
+  Result<> check_not_replaced() const {
+    struct stat named {
+    }, locked{};
+    if (::stat(folder_.c_str(), &named) != 0 || ::fstat(lock_.folder.get(), &locked) != 0 ||
+        (named.st_dev == locked.st_dev && named.st_ino == locked.st_ino))
+      return {};
+    return failure(folder_.string() + " is not the folder that the node started on; restart the node");
+  }
+
   template <class T, class Work>
-  static void run(Background& thread, Done<T> done, Work work) {
+  void run(Background& thread, Done<T> done, Work work) {
     auto result = std::make_shared<Result<T>>();
-    thread.run([result, work = std::move(work)] { *result = work(); },
+    thread.run([this, result, work = std::move(work)] { *result = check_not_replaced().and_then(work); },
                [result, done = std::move(done)] { done(std::move(*result)); });
   }
 
