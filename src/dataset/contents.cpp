@@ -58,7 +58,7 @@ Result<Contents> look_into(platform::Objects& objects, const Paths& paths,
   const std::string& path = paths.front();
   Result<field::File> file = find_all(buffered, request.format, paths);
   TW_TRY(file);
-  const OpenContainer container = open_container(buffered, request.format, *file, {names, true});
+  const OpenContainer container = open_container(buffered, request.format, *file, {names, true, true});
   TW_TRY(container);
 
   Contents contents{std::move(*file)};

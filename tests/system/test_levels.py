@@ -2,6 +2,7 @@
 
 import functools
 
+import eccodes
 import model_levels as model
 import numpy as np
 import pandas as pd
@@ -104,6 +105,94 @@ def test_level_numbers_need_a_table(tmp_path):
 def test_levels_in_doubt_are_refused(tmp_path, arrays, attributes, word):
     write(tmp_path / "a.nc", NOMINAL_HPA, arrays=arrays, units="hPa", **attributes)
     refused(write_job(tmp_path), "a.nc", word, "half_levels")
+
+
+def numbered(path, first, table, stored, kind="full", centre=None, rows=None, **attributes):
+    """All levels but the top one. Their numbers, their table and their values each begin at the "top" or the "ground"."""
+    way = {"top": np.s_[:], "ground": UP}
+    ap, b, half_ap, half_b = (values[way[table]] for values in (AP, B, HALF_AP, HALF_B))
+    arrays = {
+        "full": [("hyam", ["rows"], ap, "Pa"), ("hybm", ["rows"], b, "1")],
+        "half": [("hyai", ["rows"], half_ap, "Pa"), ("hybi", ["rows"], half_b, "1")],
+    }.get(kind, []) + ([] if rows is None else [("rows", ["rows"], rows, None)])
+    attributes |= {"GRIB_pv": np.append(half_ap, half_b)} if kind == "pv" else {}
+    write(path, NUMBERS[way[first]], levels=np.arange(1, 8)[way[stored]], arrays=arrays, long_name="hybrid level", **attributes)
+    with model.netCDF4.Dataset(path, "a") as file:
+        file.setncatts(centre or {})
+
+
+CDO_ECMWF = {"institution": "European Centre for Medium-Range Weather Forecasts"}
+CDO_NCEP = {"institution": "National Centers for Environmental Prediction"}
+NUMBERINGS = {
+    "cdo invertlev": ("top", "ground", "ground", {"positive": "down"}),
+    "and sorted again": ("top", "ground", "top", {"positive": "down", "centre": CDO_ECMWF}),
+    "only the levels turned": ("top", "top", "ground", {"positive": "down"}),
+    "from the ground": ("ground", "ground", "ground", {"positive": "up"}),
+    "from the ground, unsaid": ("ground", "ground", "top", {}),
+    "ncep by cdo": ("ground", "ground", "ground", {"positive": "down", "centre": CDO_NCEP}),
+}
+
+
+@pytest.mark.parametrize("kind", ["full", "half"])
+@pytest.mark.parametrize("case", NUMBERINGS)
+def test_a_table_may_run_against_the_numbers(tmp_path, case, kind):
+    *ends, options = NUMBERINGS[case]
+    numbered(tmp_path / "a.nc", *ends, kind, **options)
+    assert_true(write_job(tmp_path))
+
+
+@pytest.mark.parametrize(("first", "table"), [("top", "ground"), ("ground", "top")])
+def test_a_table_against_the_numbers_must_show_that_it_was_turned(tmp_path, first, table):
+    positive = "down" if first == "top" else "up"
+    numbered(tmp_path / "a.nc", first, table, first, "half", positive=positive)
+    refused(write_job(tmp_path), "a.nc", "`positive`", "half_levels")
+    numbered(tmp_path / "a.nc", first, table, table, "half", rows=np.arange(9, 0, -1))
+    assert_true(write_job(tmp_path))
+
+
+def with_table(folder, **field):
+    (folder / "half.csv").write_text("a,b\n" + "".join(f"{a},{b}\n" for a, b in zip(HALF_AP, HALF_B, strict=True)))
+    return write_job(folder, field={"half_levels": "half.csv"} | field)
+
+
+@pytest.mark.parametrize("stored", ["top", "ground"])
+def test_the_jobs_table_serves_levels_numbered_from_the_ground(tmp_path, stored):
+    numbered(tmp_path / "a.nc", "ground", "top", stored, None, positive="up")
+    assert_true(with_table(tmp_path))
+    write(tmp_path / "a.nc", NUMBERS[UP] - 0.5, long_name="model level", positive="up")
+    refused(with_table(tmp_path), "number them from 1")
+
+
+@pytest.mark.parametrize("source", ["grib", "netcdf"])
+@pytest.mark.parametrize(("centre", "first", "has_pv"), [("ecmf", "top", True), ("kwbc", "ground", True), ("kwbc", "ground", False)])
+def test_grib_levels_are_numbered_as_their_centre_does(tmp_path, source, centre, first, has_pv):
+    """The pv begins at the ground: NCEP's by itself, and ECMWF's after `cdo invertlev`."""
+    field = {"source": source, "files": ["a.*"]}
+    if source == "netcdf":  # as by cfgrib
+        numbered(tmp_path / "a.nc", first, "ground", first, "pv" if has_pv else None, {"GRIB_centre": centre}, positive="down")
+    else:
+        write_grib(tmp_path / "a.grib", centre, NUMBERS if first == "top" else NUMBERS[UP], has_pv)
+    if has_pv:
+        assert_true(write_job(tmp_path, field=field))
+    assert_true(with_table(tmp_path, **field))
+
+
+def write_grib(path, centre, numbers, has_pv):
+    grid = {"Ni": 21, "Nj": 16, "iDirectionIncrement": 10**6, "jDirectionIncrement": 10**6}
+    grid |= {"latitudeOfFirstGridPoint": 55 * 10**6, "latitudeOfLastGridPoint": 40 * 10**6}
+    grid |= {"longitudeOfFirstGridPoint": 0, "longitudeOfLastGridPoint": 20 * 10**6}
+    with path.open("wb") as file:
+        for name, t, k in [(name, t, k) for name in ("u", "v", "w", "sp") for t in range(3) for k in range(1 if name == "sp" else 8)]:
+            handle = eccodes.codes_grib_new_from_samples("regular_ll_sfc_grib2")
+            keys = {"centre": centre, "dataDate": 20200101, "dataTime": 300 * t, "shortName": name, "bitsPerValue": 24} | grid
+            for key, value in (keys | ({} if name == "sp" else {"typeOfLevel": "hybrid", "level": int(numbers[k])})).items():
+                eccodes.codes_set(handle, key, value)
+            if has_pv:
+                eccodes.codes_set(handle, "PVPresent", 1)
+                eccodes.codes_set_array(handle, "pv", np.append(HALF_AP[UP], HALF_B[UP]))
+            eccodes.codes_set_values(handle, (VALUES["ps"][t] if name == "sp" else VALUES[name][t, k]).astype(float).ravel())
+            eccodes.codes_write(handle, file)
+            eccodes.codes_release(handle)
 
 
 def test_a_cluster_has_the_same_bits(cluster, tmp_path):

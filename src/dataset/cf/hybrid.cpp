@@ -4,6 +4,7 @@
 
 #include <boost/algorithm/string.hpp>
 #include <cmath>
+#include <functional>
 #include <sstream>
 
 #include "dataset/cf/units.hpp"
@@ -25,6 +26,22 @@ struct Doubt {
 bool is_monotonic(const Values& values) {
   return std::ranges::adjacent_find(values, std::greater_equal()) == values.end() ||
          std::ranges::adjacent_find(values, std::less_equal()) == values.end();
+}
+
+// The end of the column at which a table begins, or from which levels are numbered.
+enum class End { top, ground };
+
+End start_of(const Hybrid& table) {
+  const bool falls =
+      std::pair(table.b.front(), table.ap.front()) > std::pair(table.b.back(), table.ap.back());
+  return falls ? End::ground : End::top;
+}
+
+// GRIB does not say which way levels are numbered, but each centre keeps to its own.
+std::optional<End> first_level_at(const std::string& centre) {
+  if (has_any_of(centre, {"ecmf", "european centre for medium", "edzw", "lfpw"})) return End::top;
+  if (has_any_of(centre, {"kwbc", "national centers for environmental pred", "rjtd"})) return End::ground;
+  return std::nullopt;
 }
 
 Terms terms_of(const Array& array) {
@@ -71,21 +88,21 @@ class Finder {
     const HalfLevels& table = variable_.request().half_levels;
     if (!terms.empty() && !terms.contains("ps") && !terms.contains("ap") && !terms.contains("p0"))
       throw Doubt{"its formula has no surface pressure, and levels of other kinds are not supported"};
-    if (!table.b.empty()) return {between(table.ap, table.ap, table.b), between(table.b, table.ap, table.b)};
+    if (!table.b.empty()) return between({table.ap, table.b}, [&] { return first_level_for_the_job(); });
     if (!terms.empty()) return by_terms(terms);
-    for (const Array* holder : {&level_, &variable_.array()})
-      if (const Values pv = holder->numbers("GRIB_pv"); !pv.empty()) return by_grib(pv);
+    if (const Values pv = grib_pv(); !pv.empty()) return by_grib(pv);
     if (level_.text("standard_name") == "air_pressure" && !variable_.request().levels_are_hybrid)
       throw Doubt{
           "it also says that it is air_pressure; if the levels are hybrid, set [field] levels = \"hybrid\""};
     using Names = std::pair<const char*, const char*>;
     for (const auto& [a, b] : {Names{"hyam", "hybm"}, {"ap", "b"}, {"a", "b"}, {"akm", "bkm"}})
-      if (container_.find(a) && container_.find(b))
-        return {at_levels(pressures_in(a), a), at_levels(values_in(b), b)};
+      if (container_.find(a) && container_.find(b)) return at_levels({pressures_in(a), values_in(b)}, a, b);
     for (const auto& [a, b] : {Names{"pk", "bk"}, {"ak", "bk"}, {"hyai", "hybi"}, {"vct_a", "vct_b"}}) {
       if (!container_.find(a) || !container_.find(b)) continue;
-      const Values ap = pressures_in(a), bs = values_in(b);
-      return {between(ap, ap, bs, container_.find(b)), between(bs, ap, bs, container_.find(b))};
+      const Hybrid halves{pressures_in(a), values_in(b)};
+      const Array* source = container_.find(b);
+      return between(
+          halves, [&] { return first_level_in(halves, *source); }, source);
     }
     throw Doubt{"the file lacks their coefficients"};
   }
@@ -97,7 +114,8 @@ class Finder {
     };
     if (terms.contains("sigma")) {
       const double top = terms.contains("ptop") ? pressure_in(name_of("ptop")) : 0;
-      Hybrid hybrid{.b = at_levels(values_in(name_of("sigma")), name_of("sigma"))};
+      const Values sigmas = values_in(name_of("sigma"));
+      Hybrid hybrid{.b = at_levels({sigmas, sigmas}, name_of("sigma"), name_of("sigma")).b};
       for (const double sigma : hybrid.b) hybrid.ap.push_back(top * (1 - sigma));
       return hybrid;
     }
@@ -112,16 +130,79 @@ class Finder {
     } else {
       ap = terms.contains("p0") ? scaled(values_in(a), pressure_in(name_of("p0"))) : pressures_in(a);
     }
-    return {at_levels(ap, a), at_levels(values_in(b), b)};
+    return at_levels({ap, values_in(b)}, a, b);
   }
 
   Hybrid by_grib(const Values& pv) const {
     const std::string kind = variable_.array().text("GRIB_typeOfLevel");
     if (pv.size() % 2 != 0 || !(kind.empty() || kind == "hybrid" || kind == "hybridPressure"))
       throw Doubt{fmt::format("{} levels are not supported", kind)};
-    const Values ap(pv.begin(), pv.begin() + pv.size() / 2), b(pv.begin() + pv.size() / 2, pv.end());
-    if (!are_numbers_up_to(ap.size() - 1)) throw Doubt{"its pv does not reach all of them"};
-    return {between(ap, ap, b), between(b, ap, b)};
+    if (!are_numbers_up_to(pv.size() / 2 - 1)) throw Doubt{"its pv does not reach all of them"};
+    return between(table_of(pv), [&] { return first_level_in(pv); });
+  }
+
+  Values grib_pv() const { return (level_.has("GRIB_pv") ? level_ : variable_.array()).numbers("GRIB_pv"); }
+
+  static Hybrid table_of(const Values& pv) {
+    const auto middle = pv.begin() + std::ssize(pv) / 2;
+    return {Values(pv.begin(), middle), Values(middle, pv.end())};
+  }
+
+  std::string of_file(const std::string& attribute) const {
+    const auto found = container_.attributes().find(attribute);
+    return found == container_.attributes().end() ? variable_.array().text(attribute) : found->second.text;
+  }
+
+  std::optional<End> first_level_by_positive() const {
+    if (has_any_of(level_.text("positive"), {"up"})) return End::ground;
+    return has_any_of(level_.text("positive"), {"down"}) ? std::optional(End::top) : std::nullopt;
+  }
+
+  static Doubt against_positive(End table) {
+    return {
+        fmt::format("their `positive` numbers them from the {} and their coefficients begin at the {}; "
+                    "correct the one that "
+                    "is wrong",
+                    table == End::top ? "ground" : "top", table == End::top ? "top" : "ground")};
+  }
+
+  // What comes from GRIB is "down" whichever way it is numbered. `cdo invertlev` turns pv, and keeps the
+  // numbers.
+  End first_level_in(const Values& pv) const {
+    const End table = start_of(table_of(pv));
+    if (first_level_by_positive() != End::ground)
+      return first_level_at(of_file("GRIB_centre")) == End::top ? End::top : table;
+    if (table == End::top) throw against_positive(table);
+    return table;
+  }
+
+  // For a table in the file, which may have been turned with the levels while they kept their numbers.
+  End first_level_in(const Hybrid& coefficients, const Array& source) const {
+    const End table = start_of(coefficients);
+    const std::optional<End> said = first_level_by_positive();
+    if (said == table) return table;
+    if (has_falling_numbers(source)) return table == End::top ? End::ground : End::top;
+    if (!said) return table;
+    if (said == End::ground) throw against_positive(table);
+    // CDO calls all hybrid levels "down". Its `invertlev` leaves their numbers falling.
+    if (const auto end = first_level_at(of_file("GRIB_centre") + " " + of_file("institution"))) return *end;
+    if (labels_.front() > labels_.back()) return End::top;
+    throw against_positive(table);
+  }
+
+  bool has_falling_numbers(const Array& table) const {
+    const Array* rows = table.dimensions.empty() ? nullptr : container_.find(table.dimensions.back().name);
+    if (!rows || rows->type == Type::other || unit_of(*rows)) return false;
+    const Values numbers = values_in(rows->name);
+    return std::ranges::adjacent_find(numbers, [](double a, double b) { return b != a - 1; }) ==
+           numbers.end();
+  }
+
+  // The job's table begins at the top, however the model counts.
+  End first_level_for_the_job() const {
+    if (first_level_by_positive() == End::ground) return End::ground;
+    if (const Values pv = grib_pv(); pv.size() >= 4) return first_level_in(pv);
+    return first_level_at(of_file("GRIB_centre")).value_or(End::top);
   }
 
   const Array& array_named(const std::string& name) const {
@@ -188,8 +269,22 @@ class Finder {
            std::ranges::all_of(labels_, [&](double n) { return n >= 1 && n <= last && n == std::floor(n); });
   }
 
+  // The place of each level among all of the model's.
+  std::vector<std::size_t> by_number(std::size_t all, bool is_backward) const {
+    std::vector<std::size_t> places;
+    for (const double label : labels_) {
+      const auto number = static_cast<std::size_t>(label);
+      places.push_back(is_backward ? all - number : number - 1);
+    }
+    return places;
+  }
+
+  Hybrid at_levels(const Hybrid& table, const std::string& a, const std::string& b) const {
+    return {at_levels(table.ap, a, table), at_levels(table.b, b, table)};
+  }
+
   // From an array of full levels: the variable's own, their bounds, or all of the model's.
-  Values at_levels(const Values& values, const std::string& name) const {
+  Values at_levels(const Values& values, const std::string& name, const Hybrid& table) const {
     const Array& array = array_named(name);
     const std::size_t count = labels_.size();
     Values chosen;
@@ -200,7 +295,8 @@ class Finder {
         chosen.push_back(pairs ? (values[2 * k] + values[2 * k + 1]) / 2
                                : (values[k] + values[count + k]) / 2);
     } else if (are_numbers_up_to(values.size())) {
-      for (const double number : labels_) chosen.push_back(values[static_cast<std::size_t>(number) - 1]);
+      for (const std::size_t k : by_number(values.size(), first_level_in(table, array) != start_of(table)))
+        chosen.push_back(values[k]);
     } else if (values.size() == count && to_pascals_) {  // check() holds them to the labels
       return values;
     } else {
@@ -210,27 +306,31 @@ class Finder {
     return chosen;
   }
 
-  // From half levels. `values` is `ap` or `b`. Level n, from 1, is the mean of half levels n - 1 and n.
-  Values between(const Values& values, const Values& ap, const Values& b,
+  // A level is the mean of the half levels on either side. `first_level` is asked only if they are numbered.
+  Hybrid between(const Hybrid& halves, const std::function<End()>& first_level,
                  const Array* source = nullptr) const {
-    if (ap.size() != b.size() || b.size() < 2) throw Doubt{"the half levels' coefficients differ in number"};
-    Values means;
-    for (const std::size_t k : layers_among(Hybrid{ap, b}.pressures(), source))
-      means.push_back((values[k] + values[k + 1]) / 2);
+    const std::size_t count = halves.b.size();
+    if (halves.ap.size() != count || count < 2) throw Doubt{"the half levels' coefficients differ in number"};
+    Hybrid means;
+    for (const std::size_t k : are_numbers_up_to(count - 1)
+                                   ? by_number(count - 1, first_level() != start_of(halves))
+                                   : layers_among(halves.pressures(), source)) {
+      means.ap.push_back((halves.ap[k] + halves.ap[k + 1]) / 2);
+      means.b.push_back((halves.b[k] + halves.b[k + 1]) / 2);
+    }
     return means;
   }
 
   std::vector<std::size_t> layers_among(const Values& halves, const Array* source) const {
     std::vector<std::size_t> layers;
     const std::size_t count = labels_.size();
-    if (are_numbers_up_to(halves.size() - 1)) {
-      for (const double number : labels_) layers.push_back(static_cast<std::size_t>(number) - 1);
-      return layers;
-    }
     // Labels that are nominal pressures, or shares of one, tell which way up the levels are.
     const bool are_nominal =
         to_pascals_ || std::ranges::any_of(labels_, [](double n) { return n != std::floor(n); });
     if (are_nominal && halves.size() == count + 1) {
+      // GEOS-Chem's shares of a pressure say "up" too, though they fall that way.
+      if (!to_pascals_ && first_level_by_positive() == End::ground && std::ranges::max(labels_) > 1.01)
+        throw Doubt{"they are positive up, so their labels may be heights or pressures; number them from 1"};
       const bool opposed = (std::abs(labels_[0]) < std::abs(labels_.back())) != (halves[0] < halves.back());
       for (std::size_t k = 0; k < count; ++k) layers.push_back(opposed ? count - 1 - k : k);
       return layers;

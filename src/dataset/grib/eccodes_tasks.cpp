@@ -125,7 +125,7 @@ Label label_of(ByteView header) {
   const auto [parameter, is_new] = parameters.try_emplace(std::move(codes));
   if (is_new)
     parameter->second = {message.text("shortName"), message.text("name"), message.text("cfName"),
-                         message.text("units")};
+                         message.text("units"), message.text("centre")};
   Label label = parameter->second;
   label.level_kind = message.text("typeOfLevel");
   label.level = message.find("level").value_or(0);
@@ -228,7 +228,7 @@ Bytes read_grid(ByteView question) {
       message.find("alternativeRowScanning").value_or(0) != 0) {
     grid.refusal = fmt::format(
         "its grid ({}) is a map projection, or is not in even rows, which is not supported yet; regrid it to "
-        "longitude and latitude, as `cdo remapbil` does",
+        "longitude and latitude, as `cdo remapbil` does, after turning any winds along it to east and north",
         kind);
     return wire::encode(grid);
   }

@@ -10,7 +10,7 @@ namespace tidewright::dataset::grib {
 
 // What a field is.
 struct Label {
-  std::string name, long_name, standard_name, units;
+  std::string name, long_name, standard_name, units, centre;
   std::string level_kind;  // ecCodes's typeOfLevel, but all pressure levels are "isobaricInhPa"
   double level = 0;
   double step = 0;  // seconds from the reference time to the valid time
@@ -18,7 +18,8 @@ struct Label {
   std::uint64_t coefficients_hash = 0;
 
   void serialize(auto& archive) {
-    archive(name, long_name, standard_name, units, level_kind, level, step, member, coefficients_hash);
+    archive(name, long_name, standard_name, units, centre, level_kind, level, step, member,
+            coefficients_hash);
   }
 };
 

@@ -276,6 +276,7 @@ class Messages final : public Container {
     array.attributes = texts({{"units", label.units},
                               {"standard_name", label.standard_name},
                               {"long_name", label.long_name},
+                              {"GRIB_centre", label.centre},
                               {"GRIB_typeOfLevel", label.level_kind}});
     if (label.member || members.size() > 1)
       add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
