@@ -326,6 +326,12 @@ class Describer {
       return found.refuse(fmt::format("it has no units; give them under [field.units], such as {}",
                                       fmt::join(lines.begin(), lines.begin() + 2, ", ")));
     }
+    if (v < 2 && found.grib_says_along_grid && !request_.along_grid &&
+        cf::is_any_of(found.toward, {"east", "west", "north", "south"}))
+      return found.refuse(fmt::format(
+          R"(its standard_name says {}ward, but its uvRelativeToGrid says along the grid; set [field] wind_along )"
+          R"(to "grid", or if the winds have been turned since they were GRIB, to "east and north")",
+          found.toward));
     if (!firsts_[v]) firsts_[v] = found;
     if (!first_ && !found.steady) first_ = found;
     // In a file with a single time, a scalar with none passes for a snapshot.

@@ -4,8 +4,8 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from ocean_files import a_grid, mitgcm, patch, saved
-from test_ocean import axis, refused
+from ocean_files import a_grid, error_km, mitgcm, patch, saved
+from test_ocean import A_GRID_KM, IN_PATCH, axis, refused
 from test_ocean_files import RISING, YX, c_grid_on_axes, rising
 from test_ocean_maps import LAMBERT, SPHERE, lambert, on_map
 
@@ -86,3 +86,20 @@ def test_a_curvilinear_grid_needs_its_points(tmp_path):
     sea = on_map(lambert, LAMBERT | SPHERE).drop_vars("crs").assign(crs=((), 0, {"grid_mapping_name": "rotated_latitude_longitude"}))
     sea = sea.assign_coords(x=axis("x", range(80), "degrees", standard_name="grid_longitude"), y=axis("y", range(70), "degrees"))
     refused(tmp_path, saved(tmp_path, sea), "has no longitudes and latitudes")
+
+
+@pytest.mark.parametrize("flagged", ["a.nc", "b.nc"])
+def test_eastward_winds_that_grib_says_are_along_the_grid(tmp_path, flagged):
+    def write(along_grid, flag, kind="lambert"):
+        for file, day in (("a.nc", 0), ("b.nc", 10)):
+            sea = a_grid(patch, 80, 70, along_grid).expand_dims("time").assign_coords(time=axis("time", [day], "days since 1970-01-01"))
+            for name, way in (("u", "eastward"), ("v", "northward")):
+                sea[name].attrs.update(standard_name=f"{way}_wind", GRIB_gridType=kind, GRIB_uvRelativeToGrid=flag * (file == flagged))
+            sea.to_netcdf(tmp_path / file)
+        return {"files": ["*.nc"]}
+
+    refused(tmp_path, field := write(True, 1), flagged, "uvRelativeToGrid", "wind_along")
+    assert error_km(tmp_path, field | {"wind_along": "grid"}, IN_PATCH) < A_GRID_KM
+    assert error_km(tmp_path, write(False, 1) | {"wind_along": "east and north"}, IN_PATCH) < A_GRID_KM
+    assert error_km(tmp_path, write(False, 0), IN_PATCH) < A_GRID_KM
+    assert error_km(tmp_path, write(False, 1, "mercator"), IN_PATCH) < A_GRID_KM

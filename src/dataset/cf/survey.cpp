@@ -194,6 +194,16 @@ Result<std::string> read_direction(const Variable& variable, const Coordinate& l
   return toward.empty() ? direction_described(variable.array().text("long_name"), level.positive) : toward;
 }
 
+// Readers of GRIB take the standard_name from a table of parameters, and keep the message's own flag beside
+// it.
+bool grib_says_along_grid(const Array& array) {
+  return std::ranges::any_of(std::array{"GRIB_", ""}, [&](const std::string& prefix) {
+    const std::string flag = prefix + "uvRelativeToGrid";
+    return (array.numbers(flag) == std::vector{1.0} || array.text(flag) == "1") &&
+           !is_any_of(array.text(prefix + "gridType"), {"regular_ll", "regular_gg", "mercator"});
+  });
+}
+
 }  // namespace
 
 Result<Survey> survey(Variable variable) {
@@ -241,6 +251,7 @@ Result<Survey> survey(Variable variable) {
   TW_TRY(keep(read_members(variable), found.members));
   TW_TRY(read_member_labels(variable, found));
   TW_TRY(keep(read_direction(variable, found.axes[z]), found.toward));
+  found.grib_says_along_grid = found.curved && grib_says_along_grid(array);
   return found;
 }
 
