@@ -34,7 +34,8 @@ struct MeshArray {
 };
 
 // A tripolar fold that the rows reach: point i of the last row is point column_sum - i of an earlier one, or
-// itself.
+// itself. Here and in MeshSource::fold, columns go round if the mesh does. If not, some may have no such
+// point.
 struct ClosedFold {
   std::int32_t column_sum = 0;
   std::int32_t rows_back = 0;  // 0 or 1

@@ -36,12 +36,14 @@ std::vector<Span> spans_of(const Description& field, std::uint32_t variable, int
   for (std::int32_t place = 0; place < box.size[a]; place += spans.back().size) {
     const std::int32_t shifted = box.first[a] + place + offsets.shifts[a];
     const std::int32_t point =
-        goes_round ? begin + (shifted % count + count) % count : std::min(shifted, end - 1);
+        goes_round ? begin + (shifted % count + count) % count : std::clamp(shifted, 0, end - 1);
     const std::int32_t in_file = axis.reversed ? own_length - 1 - point : point;
     const std::int32_t in_slab = in_file % slab_size;
     const std::int32_t to_slab_end = axis.reversed ? in_slab + 1 : slab_size - in_slab;
+    const bool is_cut_off = !goes_round && shifted < 0;  // across a fold. The first point stands in for it
     spans.push_back({in_file / slab_size, point,
-                     std::min({to_slab_end, end - point, box.size[a] - place, size_max}), place});
+                     std::min({to_slab_end, end - point, box.size[a] - place, is_cut_off ? 1 : size_max}),
+                     place});
   }
   return spans;
 }
@@ -101,11 +103,16 @@ void fill_empty_copies(const Bricks& bricks, BrickIndex brick, std::uint32_t var
   const Destination row =
       destination_of(bricks, brick, {{.variable = variable}, {}, {0, twice->place}}, values);
   const float* others = values + start_of_copies(bricks, variable, box);
+  const auto has_other = [&, &field = bricks.field()](std::int32_t x) {
+    const std::int32_t column = twice->other.first[0] + box.size[0] - 1 - x +
+                                field.variables[variable].offsets.value_or(Offsets{}).shifts[0];
+    return field.axes[0].period > 0 || (column >= 0 && column < length(field, variable, 0));
+  };
   for (std::int32_t z = 0; z < (bricks.field().variables[variable].on_surface ? 1 : box.size[2]); ++z)
     for (std::int32_t x = 0; x < box.size[0]; ++x) {
       float& own = reinterpret_cast<float*>(row.at(0, z))[x];
       const float other = others[(z + 1) * box.size[0] - 1 - x];
-      if (is_empty(own) && (std::isnan(own) || !is_empty(other))) own = twice->sign * other;
+      if (is_empty(own) && has_other(x) && (std::isnan(own) || !is_empty(other))) own = twice->sign * other;
     }
 }
 

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import xarray as xr
 from harness import Reference
 from ocean_files import (
     RADIUS,
@@ -191,3 +192,69 @@ def test_a_pole_on_a_fold(tmp_path, last_row):
     """Each half of the fold may give it another longitude."""
     shape = lambda i, j: turned(tripolar(i - 0.5, j + last_row), [0, 0, 0.3])
     assert error_km(tmp_path, saved(tmp_path, a_grid(shape, 240, 41, False)), OVER_POLE) < 2 * A_GRID_KM
+
+
+# Columns of a region that has both sides of the fold from column 35 to column 85.
+CUTS = {"both ends": np.r_[15:225], "uneven": np.r_[3:205], "uneven the other way": np.r_[34:236], "both poles": np.r_[15:105, 134:224]}
+IN_CUT = seeds_through(tripolar, (55, 65), (38, 42), 100)
+
+
+def open_fold(along_grid=False):
+    return a_grid(lambda i, j: tripolar(i, j + 0.5), 240, 40, along_grid)
+
+
+@pytest.mark.parametrize("along_grid", [False, True])
+@pytest.mark.parametrize("cut", CUTS)
+def test_an_open_fold_in_a_region(tmp_path, start_cluster, cut, along_grid):
+    whole = traced(write_job(tmp_path, field := saved(tmp_path, open_fold(along_grid)), IN_CUT))
+    saved(tmp_path, open_fold(along_grid).isel(x=CUTS[cut], y=np.s_[12:]))
+    job = write_job(tmp_path, field, IN_CUT, tuning={"brick": [13, 8]})
+    for way in ([], ["--fast"]):
+        np.testing.assert_allclose(traced(job, *way), whole, atol=1e-3)
+    if cut == "uneven":
+        cluster = start_cluster(2)
+        assert cluster.wait(cluster.submit(job))["digest"] == Reference(job).digest
+
+
+@pytest.mark.parametrize("order", ["yx", "xy"])
+@pytest.mark.parametrize("step", [1, -1])
+def test_a_region_may_have_its_fold_at_any_edge(tmp_path, order, step):
+    sea = open_fold().isel(x=CUTS["uneven"], y=np.s_[::step]).transpose(*order).rename(x="p", y="q")
+    assert error_km(tmp_path, saved(tmp_path, sea), IN_CUT) < 5 * A_GRID_KM
+
+
+def cut_files(folder, columns):
+    for path in folder.glob("*.nc"):
+        xr.load_dataset(path).isel(x=columns).to_netcdf(path)
+
+
+def test_a_region_whose_fold_cannot_be_closed_is_refused(tmp_path):
+    refused(tmp_path, saved(tmp_path, open_fold().roll(x=60, roll_coords=True).isel(x=np.s_[10:230])), "does not close along the fold", seeds=IN_CUT)
+    field = write_nemo(tmp_path, tripolar, 240, 40, 0.5)
+    cut_files(tmp_path, CUTS["uneven"])
+    refused(tmp_path, field, "does not close along the fold", seeds=IN_CUT)
+
+
+@pytest.mark.parametrize("flaw", ["empty copy", "blank points", "slit"])
+@pytest.mark.parametrize("cut", ["uneven", "uneven the other way"])
+@pytest.mark.parametrize(("grid", "last_row"), FOLDS)
+def test_a_closed_fold_in_a_region(tmp_path, grid, last_row, cut, flaw):
+    def spoil(file):
+        for name in set(names if flaw != "empty copy" else "uv") & set(file.variables):
+            if flaw == "slit":
+                file[name].values[-1] += 0.02 * (file[name].values[-2] - file[name].values[-1]) * (name == names[1])
+            elif name != "u" or grid == "A" or last_row > 0:  # or else u is short of the fold
+                file[name].values[-1, 120:] = np.nan if flaw == "blank points" else 0
+
+    field, _, names = write_fold(tmp_path, grid, last_row)
+    for path in tmp_path.glob("*.nc"):
+        edit(path, spoil)
+    whole = traced(job := write_job(tmp_path, field, IN_CUT, tuning={"brick": [13, 8]}))
+    cut_files(tmp_path, CUTS[cut])
+    np.testing.assert_allclose(traced(job, "--fast"), whole, atol=0.02)  # either of two cells that overlap may be used
+
+
+@pytest.mark.parametrize("last", [88, 89.5, 90])
+def test_a_sector_round_a_pole_has_no_fold(tmp_path, last):
+    shape = lambda i, j: vectors(i, j + last - 39)
+    assert error_km(tmp_path, saved(tmp_path, mitgcm(shape, 300, 40)), seeds_through(shape, (100, 200), (12, 22))) < 2 * C_GRID_KM

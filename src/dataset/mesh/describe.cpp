@@ -8,6 +8,7 @@
 #include "dataset/cf/grid.hpp"
 #include "dataset/cf/units.hpp"
 #include "dataset/mesh/agreement.hpp"
+#include "dataset/mesh/cut_fold.hpp"
 #include "dataset/mesh/points.hpp"
 #include "dataset/mesh/seams.hpp"
 #include "field/grids/locator.hpp"
@@ -274,7 +275,7 @@ class MeshFinder {
   Result<bool> close_seam_and_fold(Sheet& sheet, Winds winds) const {
     if (!trim_seam(sheet)) {
       const std::optional<Rows> round = find_seam_along_y(sheet);
-      if (!round) return false;
+      if (!round) return close_cut_fold(sheet, winds).map([] { return false; });
       if (winds != Winds::east_and_north) return close_along_y(sheet, *round).map([] { return false; });
       swap_axes(sheet);
       if (!trim_seam(sheet)) return false;
@@ -293,6 +294,28 @@ class MeshFinder {
           "its grid is tripolar, but does not close along the fold; add the row across the fold, or "
           "correct [field] coordinates or staggering");
     return true;
+  }
+
+  Result<> close_cut_fold(Sheet& sheet, Winds winds) const {
+    const std::optional<CutFold> fold = find_cut_fold(sheet);
+    if (!fold) return {};
+    const bool is_a_grid = staggering_ == Staggering::none,
+               can_be_last = (!fold->swaps_axes || winds == Winds::east_and_north) &&
+                             (!fold->reverses_rows || is_a_grid);
+    if (fold->is_open && (!can_be_last || !is_a_grid || fold->is_in_pieces))
+      return u_.refuse(
+          "its grid is cut from a tripolar one, and does not close along the fold; keep the model's last "
+          "row, "
+          "and its columns in their own order, or correct [field] coordinates or staggering");
+    if (!can_be_last) return {};
+    if (fold->swaps_axes) swap_axes(sheet);
+    if (fold->reverses_rows) reverse_rows(sheet);
+    sheet.keep(0, sheet.columns, fold->rows);
+    if (fold->is_open)
+      sheet.source.fold = fold->halves.column_sum;
+    else
+      sheet.source.closed_fold = fold->halves;
+    return {};
   }
 
   // With winds along the grid, x and y stay as the files have them.
@@ -314,7 +337,7 @@ class MeshFinder {
     const bool on_sphere = sheet.units.empty();
     const Result<bool> closed = close_seam_and_fold(sheet, winds);
     TW_TRY(closed);
-    join_edges(sheet);
+    join_edges(sheet, *closed);
     const bool is_periodic = *closed;
     for (field::Layout& layout : field_.files.layouts) {
       if (!sheet.source.swaps_axes) break;

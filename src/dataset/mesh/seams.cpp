@@ -239,19 +239,24 @@ std::optional<std::int32_t> find_fold(const Sheet& sheet, std::size_t rows_back)
   return sum || rows_back > 0 ? sum : find_partly_blank_open_fold(sheet, sheet.rows - 1);
 }
 
-void join_edges(Sheet& sheet) {
+void join_edges(Sheet& sheet, bool is_periodic) {
+  // Without a seam, the column across the fold may have been cut off.
+  const auto point_across = [&](std::size_t column_sum, std::size_t i, std::size_t j) {
+    const bool is_there = is_periodic || (i <= column_sum && column_sum - i < sheet.columns);
+    return is_there ? sheet.at(mirror(sheet, column_sum, i), j) : field::MeshPoint{NAN, NAN};
+  };
   const std::size_t last = sheet.rows - 1;
   const std::optional<std::int32_t> fold = sheet.source.fold;
   if (sheet.source.has_added_row()) {
     sheet.points.resize(++sheet.rows * sheet.columns);
     for (std::size_t i = 0; i < sheet.columns; ++i)
-      sheet.at(i, last + 1) = fold ? sheet.at(mirror(sheet, *fold, i), last) : sheet.at(i, 0);
+      sheet.at(i, last + 1) = fold ? point_across(*fold, i, last) : sheet.at(i, 0);
   }
   const std::optional<field::ClosedFold>& closed = sheet.source.closed_fold;
   for (std::size_t i = 0; i < sheet.columns && closed; ++i) {
     field::MeshPoint& own = sheet.at(i, last);
     const std::size_t across = mirror(sheet, closed->column_sum, i);
-    const field::MeshPoint other = sheet.at(across, last - closed->rows_back);
+    const field::MeshPoint other = point_across(closed->column_sum, i, last - closed->rows_back);
     const bool is_copy = closed->rows_back > 0 || across < i;
     if (is_missing(own) ||
         (is_copy && sheet.distance(own, other) < 2 * rough_copy * sheet.distance(own, sheet.at(i, last - 1))))

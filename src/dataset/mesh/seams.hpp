@@ -17,7 +17,7 @@ void keep_rows(Sheet& sheet, Rows rows);
 // out along x.
 bool is_an_ocean_along_y(const Sheet& sheet, bool needs_fold);
 // As its source says: adds the row across an open fold or seam, and makes edges that meet do so exactly.
-void join_edges(Sheet& sheet);
+void join_edges(Sheet& sheet, bool is_periodic);
 void swap_axes(Sheet& sheet);
 void reverse_rows(Sheet& sheet);
 

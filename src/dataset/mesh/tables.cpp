@@ -43,7 +43,7 @@ Result<GridTables> read_grid_tables(platform::Objects& objects, const field::Des
     return changed();
   keep_rows(*sheet, {static_cast<std::size_t>(source.first_row), rows});
   sheet->keep(source.first_column, columns, rows);
-  join_edges(*sheet);
+  join_edges(*sheet, field.axes[0].period > 0);
   if (hash_of(*sheet, field) != field.mesh->hash) return changed();
   return std::make_shared<field::Locator>(field, sheet->points);
 }
