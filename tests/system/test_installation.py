@@ -100,14 +100,27 @@ def test_the_package_takes_no_strangers_program_for_its_own(open_folder, tmp_pat
 
 
 @needs_root
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="guest-37: the loader looks in ../lib, whoever made it")
 def test_a_program_taken_out_of_the_bundle_loads_no_strangers_library(open_folder, tmp_path):
-    subprocess.run([ROOT / "tools/bundle", BINARY.parents[1], tmp_path / "bundle"], check=True)
+    def version(program):
+        return subprocess.run([program, "--version"], capture_output=True, text=True, check=False)
+
+    def assert_refused(program):
+        said = version(program)
+        assert said.returncode == 2 and "copy the whole bundle" in said.stderr and not (tmp_path / "mark").exists()
+
+    subprocess.run([ROOT / "tools/bundle", BINARY.parents[1], bundle := open_folder / "bundle"], check=True)
     (open_folder / "mine").mkdir()
-    program = (tmp_path / "bundle/bin/tidewright").rename(open_folder / "mine/tidewright")
-    shutil.rmtree(tmp_path / "bundle")
-    subprocess.run([program, "--version"], check=True)
+    (link := open_folder / "mine/link").symlink_to(bundle / "bin/tidewright")
+    program = shutil.copy(link, open_folder / "mine/tidewright")
     (open_folder / "lib").mkdir()
     (open_folder / "lib/libgcc_s.so.1").write_text("no library, so loading it fails")
-    os.chown(open_folder / "lib", STRANGER, STRANGER)
-    assert subprocess.run([program, "--version"], check=False).returncode == 0
+    write_marker(open_folder / "libexec/tidewright", tmp_path / "mark")
+    for folder in ("lib", "libexec"):
+        os.chown(open_folder / folder, STRANGER, STRANGER)
+    assert version(link).returncode == 0
+    assert_refused(program)
+
+    shutil.rmtree(open_folder / "libexec")
+    (bundle / "libexec").rename(open_folder / "libexec")
+    shutil.rmtree(bundle)
+    assert_refused(program)
