@@ -14,7 +14,14 @@ traced it. Since guest-31 such a helper is refused in a private base too.
 helper. But `step` may call a mistaken `seed` too, which gave wrong answers (guest-33), so it was undone. Defining `final` away would refuse
 more helpers, and `-fno-access-control` tells only whether a member can be called, not whether it was meant for the engine.
 
-**Cost.** A helper is refused if its first or second argument can be a State, a `Vec` or another of the engine's types.
+No fix is possible that brings back no wrong answer. `static void seed(State& s) { s.mass = 1; }`, which `step` calls, is a helper to one
+author. To another it is the engine's `seed`, which `step` also uses to release a particle again. The two files are the same, byte for byte, so
+whatever accepts the first starts the second's particles at zero. Nor does it help to look at what a template is called with: one that `step`
+calls only with a number may also have a branch for a particle. `test_a_mistaken_seed_is_refused_though_step_calls_one` has both. So the
+refusal stays, as for a type that is not final, and now says that a helper needs another name.
+
+**Cost.** A helper is refused if its first or second argument can be a State, a `Vec` or another of the engine's types. guest-36 adds the templates
+that may take a particle in any place.
 
 0.5.0 traced these too, which stay refused after guest-38, since each has the very signature of a mistake:
 

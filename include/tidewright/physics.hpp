@@ -261,6 +261,7 @@ class Recorder {
 #include "detail/entry.hpp"
 
 // g++ does not check access in the arguments of an explicit instantiation, so there a private member shows.
+// The last two lines are for physics/final_templates.cpp.
 #define TIDEWRIGHT_PHYSICS(...)                                                                       \
   extern "C" [[gnu::visibility("default")]] const ::tidewright::detail::Entry* tidewright_physics() { \
     static constexpr auto entry = ::tidewright::detail::entry_of<__VA_ARGS__>();                      \
@@ -269,4 +270,6 @@ class Recorder {
   template <bool seed, bool record>                                                                   \
   struct TidewrightCheck : ::tidewright::detail::OptionalFunctions<seed, record> {};                  \
   template struct TidewrightCheck<::tidewright::detail::Adapter<__VA_ARGS__>::hides_seed(),           \
-                                  ::tidewright::detail::Adapter<__VA_ARGS__>::hides_record()>;
+                                  ::tidewright::detail::Adapter<__VA_ARGS__>::hides_record()>;        \
+  using TidewrightType = __VA_ARGS__;                                                                 \
+  struct TidewrightEnd;

@@ -15,6 +15,7 @@
 
 #include "base/c_strings.hpp"
 #include "physics/compile_cache.hpp"
+#include "physics/final_templates.hpp"
 #include "physics/kit.hpp"
 
 namespace tidewright::physics {
@@ -44,6 +45,8 @@ Result<fs::path> find_compiler() {
   }
   return failure("compiling a physics file needs g++ 12 or later; install it, or put it on PATH");
 }
+
+constexpr char cannot_write[] = "cannot write to the temporary folder; free some space, or set TMPDIR";
 
 constexpr std::string_view prelude = R"(
 template <class T> constexpr T tidewright_hidden(T x) {
@@ -239,6 +242,25 @@ struct Compilation::Run {
     std::ranges::copy(linking_options(), std::back_inserter(arguments));
     return start(arguments);
   }
+
+  Result<std::string> diagnose(const std::string& text) {
+    const fs::path file = scratch.path() / "asked.ii";
+    if (!write_file(file, text)) return failure(cannot_write);
+    TW_TRY(start(
+        {file, "-fsyntax-only", "-fno-access-control", "-fmax-errors=0", "-fno-diagnostics-show-caret"}));
+    succeeds(child);
+    return read_file(scratch.path() / "log");
+  }
+
+  Result<std::string> take_library() {
+    Result<std::string> library = take("physics.so");
+    TW_TRY(library);
+    const Result<> checked = check_final_templates(*library, read_file(scratch.path() / "physics.ii"),
+                                                   [&](const std::string& text) { return diagnose(text); });
+    if (checked) return library;
+    if (checked.error().kind != Error::Kind::bad_input) return tl::unexpected(checked.error());
+    return bad_input(fmt::format("{} does not compile; correct this:\n  {}", path, checked.error().message));
+  }
 };
 
 Compilation::Compilation(const std::string& source, const std::string& path) {
@@ -247,8 +269,7 @@ Compilation::Compilation(const std::string& source, const std::string& path) {
     const std::string text = (std::ostringstream() << prelude << "#line 1 " << fs::path(path) << '\n'
                                                    << source << '\n')
                                  .str();
-    if (!write_kit(run->scratch.path(), text))
-      return failure("cannot write to the temporary folder; free some space, or set TMPDIR");
+    if (!write_kit(run->scratch.path(), text)) return failure(cannot_write);
     const Result<std::string> preprocessed = run->preprocess();
     TW_TRY(preprocessed);
     run->entry = entry_for(compiler, *preprocessed);
@@ -267,7 +288,7 @@ Compilation::~Compilation() { library(); }
 const Result<Bytes>& Compilation::library() {
   const std::unique_ptr<Run> run = std::move(run_);
   if (!run) return library_;
-  const Result<std::string> library = run->take("physics.so");
+  const Result<std::string> library = run->take_library();
   if (library && run->entry) keep_library(*run->entry, *library);
   return library_ = library.map(bytes_in);
 }

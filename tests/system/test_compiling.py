@@ -186,6 +186,13 @@ HELPERS = {
     "of-a-number": ("static auto seed(std::integral auto n) { return n / 2; }", "X = seed(2)"),
     "of-any-generator": ("static int seed(std::uniform_random_bit_generator auto&) { return 1; }", "std::mt19937 m; X = seed(m)"),
     "of-a-vector": ("template <class T> static T record(const std::vector<T>& v) { return v[0]; }", "X = record<int>({1})"),
+    "of-a-range": ("template <class It> static void seed(It& first, It last) { first = last; }", "seed(X, 1.0)"),
+    "of-an-array": ("template <class T, std::size_t n> static void record(std::array<T, n> a, T& x) { x = a[0]; }", "record(std::array{1.0}, X)"),
+    "of-a-table": ("template <class K, class V> static V seed(const tw::Particle<State>&, std::pair<K, V> v) { return v.second; }", "X = seed(p, std::pair(0, 1))"),
+    "of-a-generator-and-words": (
+        "template <class T> static int seed(std::uniform_random_bit_generator auto&, std::vector<T>) { return 1; }",
+        "std::mt19937 m; X = seed<int>(m, {})",
+    ),
     "of-any-precision": ("template <class T> static T seed(const tw::Vec&) { return 1; }", "X = seed<float>({})"),
 }
 LOOKALIKES = {
@@ -238,6 +245,12 @@ ONE, AGAIN = "tw::Particle<State>&", "tw::Random* r = nullptr; if (p.id == 99) s
 CALLED = {
     "private": ("private: void seed(auto&, tw::Random&) const {} public:", AGAIN),
     "of-a-private-base": ("", AGAIN, "struct B { template <class S> void seed(tw::Particle<S>&, tw::Random&) const {} };", ": private B"),
+    # Each has the signature of one of LOOKALIKES, and is called in the same way.
+    "of-a-state": ("static void seed(State& s) { s.mass = 1; }", "seed(p.state)"),
+    "of-anything": (
+        "private: void seed(auto& to, double x = 1) const { if constexpr (requires { to.state; }) to.state.mass = x; else to = x; } public:",
+        "seed(p.position[0], 1)",
+    ),
     "beside-a-getter": (f"void seed({ONE}, const tw::Parameters&) const {{}} int seed() const {{ return 1; }}", "seed()"),
 }
 
@@ -262,15 +275,36 @@ def test_a_mistaken_seed_is_refused_though_step_calls_one(tmp_path, mistake):
         "template <class Real> void NAME(auto&) const",
         f"template <class Real> void NAME(const {ONE}, const tw::Field&, tw::Recorder&) const",
         f"private: template <int n> void NAME({ONE}, tw::Random&) const",
-        pytest.param(
-            f"template <class K, class V> void NAME({ONE}, std::pair<K, V>&) const",
-            marks=pytest.mark.xfail(strict=True, reason="guest-36: no call that is tried suits this template"),
-        ),
+        f"template <class K, class V> void NAME({ONE}, std::pair<K, V>&) const",
+        f"private: template <class A, int b, template <class> class C> static int NAME({ONE}, tw::Random&)",
+        "using Drop = tw::Particle<State>; template <std::integral T, std::size_t n> void NAME(Drop&, std::array<T, n>) const",
+        "template <class S> using Drop = tw::Particle<S>; template <class S, class T> void NAME(Drop<S>&, std::vector<T>) const",
+        "template <class T> void NAME(State*, T (*)(int, int)) const",
+        f"template <int n, std::enable_if_t<(n < 0), int> = 0> void NAME({ONE}, tw::Random&) const",
+        "void NAME(std::same_as<tw::Particle<State>> auto& p, std::integral auto n) const",
+        "template <class P, class K, class V> void NAME(P& p, std::pair<K, V>&) const",
+        "template <class A, class B> void NAME(auto& p, auto& random) const",
+        "template <class T> void NAME(std::copyable auto& p, const std::vector<T>&) const",
     ],
 )
 def test_a_mistake_that_no_plain_call_suits_is_refused(tmp_path, form, name):
     job = write_helped(tmp_path, form.replace("NAME", name) + " {} public:", "")
     assert f"{name} must be" in tidewright("reference", job, expect=2).stderr
+
+
+UNSUITED = "template <class K, class V> void seed(Drop&, std::pair<K, V>&) const {}"
+IN_BASES = {
+    "private": ("", "", f"namespace {{ using Drop = tw::Batch<>; struct B {{ {UNSUITED} }}; }}", ": private B"),
+    "hidden": ("void seed(int) {}", "", f"struct A {{}}; struct B {{ using Drop = tw::Recorder; {UNSUITED} }};", ": A, std::mt19937, B"),
+    "of-a-template": ("", "", f"template <class S> struct B {{ using Drop = tw::Particle<S>; {UNSUITED} }};", ": B<int>"),
+    "given-to-a-template": ("", "", f"template <class Drop> struct B {{ {UNSUITED} }};", ": B<tw::Particle<>>"),
+    "called": (f"using Drop = tw::Particle<State>; {UNSUITED}", "std::pair<int, int> v; seed(p, v)"),
+}
+
+
+@pytest.mark.parametrize("mistake", IN_BASES)
+def test_a_template_that_no_call_suits_is_refused_wherever_it_is(tmp_path, mistake):
+    assert "seed must be" in tidewright("reference", write_helped(tmp_path, *IN_BASES[mistake]), expect=2).stderr
 
 
 def test_a_generator_in_a_private_base_excuses_no_seed_beside_it(tmp_path):

@@ -253,10 +253,11 @@ template <bool seed_is_wrong, bool record_is_wrong>
 struct OptionalFunctions {
   static_assert(!seed_is_wrong,
                 "seed must be `void seed(tw::Particle<State>&, tw::Random&) const`, and public. It may also "
-                "take a `const tw::Field&` before the Random, and a `const tw::Parameters&` after it");
+                "take a `const tw::Field&` before the Random, and a `const tw::Parameters&` after it. A "
+                "helper needs another name");
   static_assert(!record_is_wrong,
                 "record must be `void record(const tw::Particle<State>&, const tw::Field&, tw::Recorder&) "
-                "const`, and public");
+                "const`, and public. A helper needs another name");
 };
 
 // The processor's rounding mode and flush-to-zero.
@@ -325,6 +326,8 @@ struct Adapter {
   }
 
   static void create(void* physics, const Parameters& parameters, const void* /*shared*/) {
+    // This mark has its templates looked into: see physics/final_templates.hpp.
+    if constexpr (std::is_final_v<P> && !(seeds && records)) asm(".ident \"tidewright: a final physics\"");
     if constexpr (requires { new P(parameters); }) {
       ::new (physics) P(parameters);
     } else if constexpr (std::is_default_constructible_v<P>) {
