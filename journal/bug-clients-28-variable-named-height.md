@@ -1,14 +1,14 @@
 # clients-28: `field.height(p)` passes over a variable `height` that the job does not list
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_python_language.py::test_a_variable_named_height_is_not_passed_over_for_the_method` (expected to fail)
+- State: fixed
+- Test: `tests/system/test_python_language.py::test_a_variable_named_height_is_not_passed_over_for_the_method`, `tests/system/test_python_language.py::test_a_physics_says_which_height_it_means`
 - Found by: a developer, following a lead of the review of the Python package
 
 **How it showed.** A physics in Python meant the field's variable, and got the height above the ground.
 
-**Cause.** The call is refused as ambiguous only if `scalars` lists the variable.
+**Cause.** The call was refused as ambiguous only if `scalars` listed the variable. So it was in a job file with `air_temperature`, `air_density` and `surface_pressure`.
 
-**Fix.** None is possible. The documents define `field.height(p)` as the method, and a job that means it has the same physics, files and settings as one that means the variable. So any refusal, even only for a variable on the wind's whole grid, refuses a sound job: models write their levels' heights under that name. Write `field.scalar("height", p)`.
+**Fix.** The call is refused if any of the field's files has an array of that name with two dimensions or more. The message gives both ways to say what is meant: `field.scalar("height", p)`, and `field.height(p, builtin=True)`. The second is new, since a job that means the method had no way to say so. Nothing is refused if the physics reads the variable too, or if the job names the method's source with `temperature` or `surface_pressure`. `debug` gives the tracer the compiled physics, if there is one, so it refuses the same.
 
-**Cost.** None.
+**Cost.** A job that means the method, on files with such a variable, must add `builtin=True`. The format of a program is the same.

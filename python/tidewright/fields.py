@@ -96,7 +96,7 @@ def field_section(
     if "files" not in section:
         paths = [folder / f"field-{number}.nc" for number in range(len(members))]
         for member, path in zip(members, paths):
-            _write(member, list(wind), section["scalars"] or [], options, path)
+            _write(member, list(wind), section["scalars"] or [], options, operations, path)
         section |= {"source": "netcdf", "files": [escaped(str(path)) for path in paths]}
     return section
 
@@ -258,7 +258,12 @@ def _wind_among(variables: Variables, unseen: Sequence[str]) -> list[str]:
 
 
 def _write(
-    dataset: xr.Dataset, wind: Sequence[str], scalars: Collection[str], options: Mapping[str, Any], path: Path
+    dataset: xr.Dataset,
+    wind: Sequence[str],
+    scalars: Collection[str],
+    options: Mapping[str, Any],
+    operations: Collection[str],
+    path: Path,
 ) -> None:
     """Its values are written, and never the files that it came from, since it may have been changed."""
     for name in [*wind, *scalars]:
@@ -266,7 +271,7 @@ def _write(
             who = "wind" if name in wind else "the physics or `scalars`"
             raise BadInput(f"field: {who} names `{name}`, but it has only {', '.join(map(str, dataset.data_vars))}")
     sampled = {*wind, *scalars, *_texts_in(list(options.values()))}
-    used = set(sampled)
+    used = sampled | ({"height", "air_density"} & set(operations))  # the program asks which of the two is meant
     for each in dataset.variables.values():
         used.update(word for key in _REFERENCES for word in str((each.encoding | each.attrs).get(key, "")).split())
         sampled.update(str((each.encoding | each.attrs).get("formula_terms", "")).split())

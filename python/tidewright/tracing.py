@@ -123,7 +123,7 @@ def trace(
             "physics": given["physics"],
         }
         with _in_own_words(path):
-            write_job(path, job := changed(job, changes), program, columns, Path.cwd())
+            write_job(path, job := changed(job, changes), whole or program, columns, Path.cwd())
             if cluster:
                 dataset = _on_a_cluster(cluster, path, out, progress, _grid_flags(grid))
             else:

@@ -124,6 +124,7 @@ class Describer {
       TW_TRY(contents);
       given_units_.insert(contents->given_units.begin(), contents->given_units.end());
       if (field_.files.files.size() == first_file) others = contents->others;
+      TW_TRY(check_methods(*contents));
       TW_TRY(add_file(std::move(*contents), records));
     }
     for (std::size_t v = 0; v < names_.size(); ++v)
@@ -149,6 +150,23 @@ class Describer {
     else if (!request_.start)
       TW_TRY(add_hidden_openers(objects_, request_, openings_of(records[0]), match));
     return check_missing(field_, match, numbers.rbegin()->has_value(), lone_level_hpa());
+  }
+
+  // field.NAME(p) is a variable, unless NAME is a method. Those that the job lists are judged with its
+  // physics.
+  Result<> check_methods(const Contents& contents) const {
+    for (const std::string& name : request_.methods) {
+      const bool has_source = name == "surface_pressure" ? field_.vertical.surface_pressure.has_value()
+                                                         : name != "height" && field_.vertical.temperature;
+      if (has_source || std::ranges::count(names_, name) > 0 ||
+          std::ranges::count(contents.others, name) == 0)
+        continue;
+      return cf::refusal(contents.file.object.path, name,
+                         fmt::format("field.{0}() is built in, and does not read this variable; write "
+                                     "field.scalar(\"{0}\", p), or field.{0}(p, builtin=True)",
+                                     name));
+    }
+    return {};
   }
 
   std::map<std::string, double> openings_of(const Records& records) const {

@@ -93,6 +93,7 @@ struct Physics {
   std::string program;                // or if it is Python: see physics/program/program.hpp
   bool converses = false;             // see physics/program/conversation.hpp; it is never stored or sent
   std::vector<std::string> keywords;  // the program's, to which a seed file may give starting values
+  std::vector<std::string> methods;   // see program::methods_in_doubt(); it is never stored or sent
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;

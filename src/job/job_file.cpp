@@ -164,6 +164,7 @@ void read_files(const Section& field, const Section& time, field::Format format,
   }
   if (field.has("scalars")) request.scalars = field.texts("scalars", R"(["temperature"])");
   add_variables_of(job.physics, request.scalars);
+  request.methods = job.physics.methods;
   if (field.has("radius")) request.radius = field.positive("radius", "6371229");
   if (field.has("calendar")) request.calendar = field.text("calendar", "\"noleap\"");
   const Section units = field.section("units");

@@ -507,7 +507,6 @@ def test_a_row_of_a_matrix_is_not_taken_for_a_row_of_an_array():
     assert traced(tw.physics(element, seen=0.0)).seen[1, -1] == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-28")
 def test_a_variable_named_height_is_not_passed_over_for_the_method():
     @tw.physics(seen=0.0)
     def look(p, field, dt):
@@ -517,6 +516,24 @@ def test_a_variable_named_height_is_not_passed_over_for_the_method():
     field["sp"] = field.sp.isel(level=0, drop=True)
     with contextlib.suppress(tw.BadInput):
         assert tw.trace(look, field, lon=0, lat=0, z=500, runtime="1h", step="1h", surface_pressure="sp", **QUIET).seen[0, -1] == 7
+
+
+@pytest.mark.parametrize("way", ["dataset", "file", "listed", "debug"])
+def test_a_physics_says_which_height_it_means(tmp_path, way):
+    def seen(body, field):
+        if way == "file":
+            field.to_netcdf(field := tmp_path / "field.nc")
+        more = {"plain": way == "debug", "scalars": ["height"] if way == "listed" else None, "surface_pressure": "sp"}
+        return tw.trace(with_body(tmp_path, body), field, lon=0, lat=0, z=500, runtime="1h", step="1h", **more, **QUIET).mass[0, -1]
+
+    field = globe(height=(7.0, "m"), sp=(1e5, "Pa"))
+    field["sp"] = field.sp.isel(level=0, drop=True)
+    with pytest.raises(tw.BadInput, match="does not read.*field.scalar.*builtin=True"):
+        seen("p.mass = field.height(p)", field)
+    assert seen("p.mass = field.scalar('height', p)", field) == 7
+    assert seen("p.mass = field.height(p, builtin=True)", field) > 5000
+    if way != "listed":  # CMIP notes the height of a wind in this way
+        assert seen("p.mass = field.height(p)", field.drop_vars("height").assign(height=10.0)) > 5000
 
 
 class Bearing(float):

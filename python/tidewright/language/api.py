@@ -132,29 +132,33 @@ class Field:
     def has_ground(self) -> Any:
         return self._engine.call("has_ground", ">b")
 
-    def surface_pressure(self, *where: Any) -> Any:
+    def surface_pressure(self, *where: Any, builtin: bool = False) -> Any:
         """In the units of z."""
-        return self._engine.call("surface_pressure", "ffff>f", *_place(where))
+        return self._method("surface_pressure", where, builtin)
 
-    def height(self, *where: Any) -> Any:
+    def height(self, *where: Any, builtin: bool = False) -> Any:
         """In metres above the ground."""
-        return self._engine.call("height", "ffff>f", *_place(where))
+        return self._method("height", where, builtin)
 
     def z_at_height(self, *where_and_metres: Any) -> Any:
         """p.z = field.z_at_height(p, 100) puts a particle 100 m above the ground."""
         return self._engine.call("z_at_height", "fffff>f", *_place(where_and_metres[:-1]), where_and_metres[-1])
 
-    def air_temperature(self, *where: Any) -> Any:
+    def air_temperature(self, *where: Any, builtin: bool = False) -> Any:
         """In K. Without a field.temperature in the job, the air is the standard atmosphere."""
-        return self._engine.call("air_temperature", "ffff>f", *_place(where))
+        return self._method("air_temperature", where, builtin)
 
-    def air_density(self, *where: Any) -> Any:
+    def air_density(self, *where: Any, builtin: bool = False) -> Any:
         """In kg/m3."""
-        return self._engine.call("air_density", "ffff>f", *_place(where))
+        return self._method("air_density", where, builtin)
 
     def pascals_per_unit(self) -> Any:
         """Of z; 0 unless it is a pressure."""
         return self._engine.call("pascals_per_unit", ">f")
+
+    def _method(self, name: str, where: tuple[Any, ...], builtin: bool) -> Any:
+        """A field may have a variable of this name. Then the call is refused, unless it says `builtin=True`."""
+        return self._engine.call(name, "ffff>f", *_place(where), text="builtin" if builtin else "")
 
 
 class Variable:

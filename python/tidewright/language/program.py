@@ -211,8 +211,9 @@ def compile_physics(
 
 
 def operations_in(program: str) -> set[str]:
+    """Those that have no text, as `builtin=True` gives them."""
     parts = json.loads(program)
-    return {each[0] for each in parts["seed"] + parts["step"] + parts["record"]}
+    return {each[0] for each in parts["seed"] + parts["step"] + parts["record"] if not parts["texts"][each[3]]}
 
 
 def variables_in(program: str) -> list[str]:

@@ -23,6 +23,7 @@ struct Request {
   std::vector<std::string> patterns;  // `files`: shell patterns, each for one member or several
   std::vector<std::string> wind;      // two or three names
   std::vector<std::string> scalars;
+  std::vector<std::string> methods;          // those calls of a Python physics that could mean a variable
   std::map<std::string, std::string> units;  // [field.units]: by variable or coordinate; overrules the files
   std::string calendar;                      // if not empty, overrules the files
   double radius = 6'371'229;                 // used if the grid is in longitude and latitude

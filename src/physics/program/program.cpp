@@ -341,8 +341,30 @@ Result<Program> check(std::string_view text) {
   }
 }
 
+namespace {
+
+// The first that could be a mistake for the variable. A physics that reads that too knows the difference, and
+// so does a call that has a text: it said `builtin=True`.
+const Call* call_in_doubt(const Program& program, std::string_view name) {
+  const auto reads_it = [&](const Call& call) {
+    return call.function->names_a_variable && program.texts[call.text] == name;
+  };
+  const auto call = std::ranges::find_if(program.calls, [&, method = function_named(name)](const Call& each) {
+    return each.function == method && program.texts[each.text].empty();
+  });
+  return call == program.calls.end() || std::ranges::any_of(program.calls, reads_it) ? nullptr : &*call;
+}
+
+}  // namespace
+
+std::vector<std::string> methods_in_doubt(const Program& program) {
+  std::vector<std::string> names = {"air_temperature", "surface_pressure", "air_density", "height"};
+  std::erase_if(names, [&](const std::string& name) { return !call_in_doubt(program, name); });
+  return names;
+}
+
 Result<> check_variables(const Program& program, const field::Description& field) {
-  std::vector<std::string_view> names, read;
+  std::vector<std::string_view> names;
   for (const field::Variable& variable : field.variables) names.push_back(variable.name);
   const auto refuse = [&](const Call& call, const std::string& why) {
     return bad_input(
@@ -350,9 +372,9 @@ Result<> check_variables(const Program& program, const field::Description& field
   };
   for (const Call& call : program.calls) {
     if (!call.function->names_a_variable) continue;
-    if (std::ranges::count(names, read.emplace_back(program.texts[call.text])) > 0) continue;
+    if (std::ranges::count(names, program.texts[call.text]) > 0) continue;
     return refuse(call, fmt::format("the field has no `{}`, but only {}; add it to field.scalars",
-                                    read.back(), fmt::join(names, ", ")));
+                                    program.texts[call.text], fmt::join(names, ", ")));
   }
   // field.NAME(p) is a variable, unless it is one of these.
   const std::pair<std::string_view, std::optional<std::uint32_t>> methods_and_sources[] = {
@@ -362,13 +384,12 @@ Result<> check_variables(const Program& program, const field::Description& field
       {"height", std::nullopt},
       {"wind", std::nullopt}};
   for (const auto& [name, source] : methods_and_sources) {
-    const auto call = std::ranges::find(program.calls, function_named(name), &Call::function);
-    if (call == program.calls.end() || std::ranges::count(names, name) == 0 ||
-        std::ranges::count(read, name) > 0 || (source && names[*source] == name))
-      continue;
-    return refuse(*call, fmt::format("field.{0}() is built in, and does not read the variable `{0}`; write "
-                                     "field.scalar(\"{0}\", p), or take it out of field.scalars",
-                                     name));
+    const Call* call = call_in_doubt(program, name);
+    if (!call || std::ranges::count(names, name) == 0 || (source && names[*source] == name)) continue;
+    return refuse(*call,
+                  fmt::format("field.{0}() is built in, and does not read the variable `{0}`; write "
+                              "field.scalar(\"{0}\", p), or {1}",
+                              name, name == "wind" ? "take it out of field.scalars" : "add builtin=True"));
   }
   return {};
 }

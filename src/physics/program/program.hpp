@@ -75,6 +75,9 @@ struct Program {
 // Safe on any input.
 Result<Program> check(std::string_view text);
 
+// The NAME of each field.NAME(p) that calls a method, where the physics might have meant a variable.
+std::vector<std::string> methods_in_doubt(const Program& program);
+
 // Refuses a program that reads a variable which the field lacks, or only seems to read one, and says where.
 Result<> check_variables(const Program& program, const field::Description& field);
 

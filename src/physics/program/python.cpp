@@ -118,6 +118,7 @@ Result<> compile_python(job::Physics& physics) {
   }
   return check(physics.program).map([&](const Program& program) {
     physics.keywords = program.keywords;
+    physics.methods = methods_in_doubt(program);
     if (physics.source.empty()) physics.source = program.source;
   });
 }
