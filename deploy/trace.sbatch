@@ -47,7 +47,7 @@ keep_node_running() {
     sleep 1
   done
 }
-srun --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
+srun --export=ALL --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c "$(declare -f keep_node_running); keep_node_running \"\$@\"" node "$@" &
 nodes=$!
 trap 'kill $nodes 2>/dev/null || true; wait' EXIT
@@ -67,14 +67,14 @@ fingerprint=$("$TIDEWRIGHT" fingerprint "$job")
 known=$STATE/submitted/$fingerprint
 id=$(cat "$known" 2>/dev/null) || true
 
-# Whether the cluster denies the job, or it has ended without results.
+# Whether the cluster denies the job, or it has ended without results, or can never go on.
 is_gone() {
   local told status=0
   told=$("$TIDEWRIGHT" status --json "$id" 2>/dev/null) || status=$?
-  ((status == 2)) || grep -Eq '"state": *"(failed|cancelled)"' <<<"$told"
+  ((status == 2)) || grep -Eq '"state": *"(failed|cancelled)"|"reason": *"(etcd has lost the job|it was begun by Tidewright)' <<<"$told"
 }
 if [[ -n $id ]] && is_gone && await_nodes "$count" && is_gone; then
-  echo "Job $id was deleted or cancelled, or has failed or been lost. $job is traced anew." >&2
+  echo "Job $id was deleted or cancelled, or has failed, or been lost, or cannot go on. $job is traced anew." >&2
   id=
 elif [[ -z $id && -s $STATE/job ]]; then
   echo "$job is not the job that was traced last. That one, $(<"$STATE/job"), is kept until you delete it." >&2

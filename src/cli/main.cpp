@@ -71,6 +71,7 @@ void end_with_caller() {
 int main(int argc, char** argv) {
   using namespace tidewright;
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // a write beyond `ulimit -f` fails instead
   std::signal(SIGCHLD, SIG_DFL);  // if the caller ignored it, no child would tell how it ended
   end_with_caller();
 

@@ -130,14 +130,19 @@ Result<> Results::drive(Reader& reader, const std::function<Result<>()>& take) c
 
 Result<Verification> Results::verify() const {
   std::map<NodeId, std::string> holders;
+  std::map<DiskId, std::string> hosts;
   for (std::uint32_t first = 0; first < job_->shards(); first += shards_located_at_once) {
     const Result<control::Locations> locations =
         client_->locate(status_.id, first, std::min(first + shards_located_at_once, job_->shards()));
     TW_TRY(locations);
-    for (const auto& [node, member] : locations->nodes) holders[node] = member.address;
+    for (const auto& [node, member] : locations->nodes) {
+      holders[node] = member.address;
+      if (locations->several_hosts) hosts[member.disk] = member.host;
+    }
   }
   Connection& connection = client_->connection();
-  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, std::move(holders));
+  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, std::move(holders),
+                    std::move(hosts));
   run_until(connection, [&] { return verifier.finished(); });
   return verifier.result();
 }

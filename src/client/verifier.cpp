@@ -14,13 +14,14 @@ constexpr std::uint32_t busy_ticks_max = 600;
 }  // namespace
 
 Verifier::Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-                   std::map<NodeId, std::string> holders)
+                   std::map<NodeId, std::string> holders, std::map<DiskId, std::string> hosts)
     : StoreChannel(clock, network),
       id_(id),
       shards_(job.shards()),
       legs_(job.legs()),
       chunks_(std::size_t{shards_} * legs_),
       unasked_(std::move(holders)),
+      hosts_(std::move(hosts)),
       alarm_(clock.alarm([this] { tick(); })) {
   ask_more();
   alarm_->set(tick_interval);
@@ -51,12 +52,17 @@ void Verifier::on_message(platform::Peer, store::Message message) {
 
 void Verifier::count(const store::Verified& report) {
   counts_.damaged_copies += report.damaged;
+  const auto is_apart_from = [&](DiskId disk) {
+    const auto one = hosts_.find(disk), other = hosts_.find(report.disk);
+    return disk != report.disk &&
+           (one == hosts_.end() || other == hosts_.end() || one->second != other->second);
+  };
   for (const store::Verified::Copy& copy : report.intact) {
     if (copy.shard >= shards_ || copy.leg >= legs_) continue;
     ++counts_.intact_copies;
     Chunk& chunk = chunks_[std::size_t{copy.shard} * legs_ + copy.leg];
     if (chunk.disks == 0) chunk = {copy.fingerprint, report.disk, 1};
-    if (report.disk != chunk.disk) chunk.disks = 2;
+    if (is_apart_from(chunk.disk)) chunk.disks = 2;
     if (copy.fingerprint != chunk.fingerprint) chunk.differs = true;
   }
 }

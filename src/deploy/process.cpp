@@ -95,7 +95,11 @@ Process::Process(fs::path folder, const Census& census) : folder_(std::move(fold
 // By a rename, so that nobody reads it half written.
 bool Process::write_pid() const {
   const fs::path draft = folder_ / "pid.new";
-  return std::ofstream(draft) << pid_ << std::endl && ::rename(draft.c_str(), (folder_ / "pid").c_str()) == 0;
+  ::unlink(draft.c_str());  // `down` works in any folder, where this may be a stranger's link
+  const platform::Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0644));
+  const std::string text = fmt::format("{}\n", pid_);
+  return file && platform::write_all(file.get(), std::as_bytes(std::span(text))) &&
+         ::rename(draft.c_str(), (folder_ / "pid").c_str()) == 0;
 }
 
 bool Process::data_is_in_use() const {

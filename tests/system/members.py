@@ -7,8 +7,12 @@ import json
 import os
 import shutil
 import signal
+import socket
+import socketserver
 import ssl
 import subprocess
+import threading
+import time
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 
@@ -45,6 +49,32 @@ def flip(database, mark, offset=0, mask=1):
         while (at := content.find(mark, at + 1)) >= 0:
             count += os.pwrite(file.fileno(), bytes([content[at + offset] ^ mask]), at + offset)
     assert count > 0, "nothing to flip"
+
+
+@contextlib.contextmanager
+def far_away(address, delay_s):
+    """Another address for it, at which whatever it sends comes that much later."""
+
+    def carry(source, target, delay_s):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                time.sleep(delay_s)
+                target.sendall(data)
+            target.shutdown(socket.SHUT_WR)
+
+    class Relay(socketserver.BaseRequestHandler):
+        def handle(self):
+            with contextlib.suppress(OSError), socket.create_connection(address.split(":")) as there:
+                threading.Thread(target=carry, args=(self.request, there, 0), daemon=True).start()
+                carry(there, self.request, delay_s)
+
+    with socketserver.ThreadingTCPServer(("127.0.0.1", 0), Relay) as server:
+        server.daemon_threads = True
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        try:
+            yield f"127.0.0.1:{server.server_address[1]}"
+        finally:
+            server.shutdown()
 
 
 class Etcd:
@@ -125,10 +155,10 @@ class Members(Cluster):
     def database(self, node):
         return self.etcd_folder(node) / "data/member/snap/db"
 
-    def start(self, nodes):
+    def start(self, nodes, file=None, options=()):
         for node in nodes:
-            line = [BINARY, "node", "--cluster", self.file, "--data", self.node_folder(node) / "data", "--threads", "1"]
-            line += ["--listen", self.addresses[node], "--host", f"machine{node}"]
+            line = [BINARY, "node", "--cluster", file or self.file, "--data", self.node_folder(node) / "data"]
+            line += ["--threads", "1", "--listen", self.addresses[node], "--host", f"machine{node}", *options]
             self.node_folder(node).mkdir(parents=True, exist_ok=True)
             with open(self.node_folder(node) / "log", "a") as log:
                 self.processes[node] = subprocess.Popen(line, stderr=log, env=self._environment)

@@ -13,7 +13,8 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, PATIENCE_S, command_line, tidewright, until, write_job
-from members import Etcd, Members, encoded, flip, wrapped_etcd
+from members import Etcd, Members, encoded, far_away, flip, wrapped_etcd
+from ports import free_ports
 
 
 @pytest.fixture
@@ -550,3 +551,66 @@ def test_a_second_member_starts_blank_only_once_the_first_has_a_log(members, job
         (cluster.etcd_folder(node) / "gate").unlink()
     assert started == 1
     cluster.etcd.await_votes()
+
+
+def test_a_member_rejoins_though_the_others_answer_slowly(members):
+    cluster = members(3).start_all()
+    cluster.kill([2])
+    cluster.etcd.await_votes([0, 1])
+    first, second = (member["client"] for member in cluster.etcd.members[:2])
+    with far_away(first, 0.5) as slow_first, far_away(second, 0.5) as slow_second:
+        (file := cluster.folder / "far.toml").touch(0o600)
+        file.write_text(cluster.file.read_text().replace(first, slow_first).replace(second, slow_second))
+        cluster.start([2], file)
+        cluster.etcd.await_votes([2])
+
+
+def test_a_machine_that_was_replaced_does_not_take_its_seat_back(members):
+    cluster = members(3).start_all()
+    line = Path(f"/proc/{cluster.member_pid(2)}/cmdline").read_text().split("\0")[:-1]
+    cluster.kill([2])
+    # The member goes on at other ports, as the replacement's does on another machine.
+    line += [f"--listen-{kind}-urls=https://127.0.0.1:{port}" for kind, port in zip(("client", "peer"), free_ports(2))]
+    twin = subprocess.Popen(line)
+    try:
+        cluster.etcd.members[2]["client"] = line[-2].rpartition("/")[2]
+        cluster.etcd.await_votes()
+        (old := members(3, cluster.addresses)).start([2], cluster.file)
+        until(lambda: old.processes[2].poll() is not None or "rejoins" in old.log(2), "it has decided")
+        assert "another machine is running member 2" in old.log(2) and old.processes[2].wait() == 2
+        cluster.etcd.await_votes()
+    finally:
+        twin.kill()
+        twin.wait()
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="durable-66")
+def test_trusted_disks_bring_etcd_back_though_one_member_was_rejoining(members):
+    cluster = members(3).start_all()
+    cluster.restart_as_learner(1, through=0, held_by="gate")
+    cluster.kill([2, 1, 0])
+    (cluster.etcd_folder(1) / "gate").unlink()
+    cluster.start([0, 1], options=["--trust-etcd-disk"])
+    deadline = time.monotonic() + 30
+    while not cluster.etcd.votes(0):
+        if time.monotonic() > deadline:
+            raise TimeoutError("there is no quorum")
+        time.sleep(0.2)
+
+
+def test_verify_counts_the_copies_on_one_host_as_one(members, job):
+    cluster = members(1).start_all()
+
+    def join(name, host):
+        line = [BINARY, "node", "--cluster", cluster.file, "--data", cluster.folder / name, "--threads", "1"]
+        cluster.node_folder(name).mkdir()
+        cluster.processes[name] = subprocess.Popen([*line, "--listen", f"127.0.0.1:{free_ports(1)[0]}", "--host", host])
+
+    join("beside", "machine0")
+    job_id, _ = cluster.traced(job)
+    cluster("verify", job_id)
+    (cluster.folder / "apart").mkdir(0o700)
+    join("apart", "machine1")
+    resource.prlimit(cluster.processes["apart"].pid, resource.RLIMIT_FSIZE, (1000, 1000))  # it can take no chunk
+    until(lambda: "only one living copy" in cluster.status(job_id)["reason"], "the other host lacks its copies")
+    assert "only one disk or host" in cluster("verify", job_id, expect=1).stderr

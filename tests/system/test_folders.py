@@ -252,3 +252,12 @@ def test_a_node_that_cannot_be_started_does_not_hold_up_the_others(start_cluster
     (cluster.node_folder(0) / "pid.new").mkdir()  # so its pid cannot be written, as on a full disk
     assert "nodes/0/pid" in tidewright("up", "--dir", cluster.folder, expect=1).stderr
     assert cluster.read(job_id) == tracks
+
+
+def test_down_writes_through_no_link(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    (thesis := tmp_path / "thesis").write_text("mine")
+    (cluster.node_folder(0) / "pid").unlink()
+    (cluster.node_folder(0) / "pid.new").symlink_to(thesis)
+    cluster.down()
+    assert thesis.read_text() == "mine"

@@ -8,10 +8,12 @@ import signal
 import socket
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
 
 import pytest
 import stores
+import tomli_w
 import wind_files
 from harness import BINARY, PATIENCE_S, ROOT, Cluster, GatedJob, Reference, until, write_drifters
 from other_formats import exact_winds
@@ -117,12 +119,12 @@ def test_a_job_outlives_a_crash_a_lost_task_and_its_allocation(slurm, tmp_path):
     shutil.rmtree(state)
 
 
-def trace_to_its_end(slurm, state, job):
+def trace_to_its_end(slurm, state, job, options=("--nodes=3",)):
     """Returns the job's id."""
     out = state.parent / "out.nc"
     out.unlink(missing_ok=True)
     script = ROOT / "deploy/trace.sbatch"
-    slurm("sbatch", "--nodes=3", f"--output={state.parent}/%j.out", script, state, job, out, "--threads", "1")
+    slurm("sbatch", *options, f"--output={state.parent}/%j.out", script, state, job, out, "--threads", "1")
     until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
     assert Reference(job).digest.encode() in subprocess.check_output(["ncdump", "-h", out])
     return (state / "job").read_text()
@@ -160,3 +162,26 @@ def test_wind_from_a_server_that_gives_no_stamp_is_traced_anew_each_time(slurm, 
             wind_files.write(tmp_path / "w.nc", exact_winds(seed=seed), format="NETCDF3_64BIT_OFFSET")
             trace_to_its_end(slurm, tmp_path / "state", job)
     shutil.rmtree(tmp_path / "state")
+
+
+def test_variables_may_be_given_to_sbatch_by_name(slurm, tmp_path):
+    job = write_drifters(tmp_path, particles={"count": 50})
+    trace_to_its_end(slurm, tmp_path / "state", job, ["--nodes=3", "--export=TIDEWRIGHT,TIDEWRIGHT_PORT,SLURM_CONF,PATH"])
+    shutil.rmtree(tmp_path / "state")
+
+
+def test_a_job_whose_seed_file_was_lost_with_etcd_is_traced_anew(slurm, tmp_path):
+    state, job = tmp_path / "state", GatedJob(tmp_path)
+    (tmp_path / "seeds.csv").write_text("x,y,z\n" + "0.5,0.5,0\n" * 500)
+    text = tomllib.loads(job.file.read_text()) | {"particles": {"file": "seeds.csv"}}
+    job.file.write_text(tomli_w.dumps(text))
+    line = [ROOT / "deploy/trace.sbatch", state, job.file, tmp_path / "out.nc", "--threads", "1"]
+    allocation = slurm("sbatch", "--parsable", "--nodes=2", f"--output={tmp_path}/%j.out", *line)
+    first = until(lambda: (state / "job").exists() and (state / "job").read_text().strip(), "the job is submitted")
+    until(lambda: Cluster(state).status(first)["stored_until"] > 0 and list(state.glob("data/n2/*.job")), "it is kept")
+    slurm("scancel", allocation)
+    until(lambda: not slurm("squeue", "--noheader"), "the allocation has ended")
+    shutil.rmtree(state / "data/n1")
+    job.let_through()
+    assert trace_to_its_end(slurm, state, job.file, ["--nodes=2"]).strip() != first
+    shutil.rmtree(state)

@@ -1,12 +1,13 @@
 """Real data folders that are damaged, wiped, put back and filled."""
 
 import os
+import resource
 import shutil
 import signal
 import subprocess
 
 import pytest
-from harness import Reference, until, write_job
+from harness import Reference, command_line, until, write_job
 
 
 def logs(cluster, node="*"):
@@ -105,3 +106,15 @@ def test_a_full_disk_pauses_the_job_until_there_is_room(start_cluster, job):
         cluster("verify", job_id)
     finally:
         subprocess.run(["umount", "--lazy", data], check=True)
+
+
+def test_a_limit_on_the_size_of_files_kills_no_node(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    pids = cluster.pids()
+    for pid in pids:
+        resource.prlimit(pid, resource.RLIMIT_FSIZE, (500_000, 500_000))
+    job = write_job(tmp_path, time={"record_every": 0.02}, tuning={"leg_steps": 20, "shard_size": 250})
+    job_id = cluster.submit(job)
+    until(lambda: not all(map(command_line, pids)) or cluster.status(job_id)["state"] == "done", "the job has ended")
+    assert all(map(command_line, pids))
+    assert cluster.read(job_id) == Reference(job).csv

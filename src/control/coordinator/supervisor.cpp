@@ -189,9 +189,8 @@ std::string Supervisor::reason_to_pause(const Census& census, const Leave& leave
   if (!leave.trouble.empty()) return leave.trouble;
   if (wants_tracing() && crashes_.verdict()) return *crashes_.verdict();
   if (wants_tracing() && outline_.engine != TIDEWRIGHT_VERSION) {
-    return fmt::format(
-        "it was begun by Tidewright {}, and this is {}: run the nodes with that version, or submit it again",
-        outline_.engine, TIDEWRIGHT_VERSION);
+    return fmt::format("it was begun by Tidewright {}, and this is {}: submit it again", outline_.engine,
+                       TIDEWRIGHT_VERSION);
   }
   return set_aside_for_.empty() ? hindrance(census) : set_aside_for_;
 }

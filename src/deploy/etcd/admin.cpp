@@ -1,5 +1,7 @@
 #include "deploy/etcd/admin.hpp"
 
+#include <fmt/format.h>
+
 #include <map>
 #include <numeric>
 
@@ -16,7 +18,7 @@ using platform::EtcdGateway;
 
 constexpr auto call_timeout = 5s;
 // A read that is asked during an election may never be answered, so it is soon asked again.
-// If it was merely slow, its answer counts for the later asking.
+// If it was merely slow, the next asking waits for twice as long as its answer took.
 constexpr auto probe_wait = 400ms;
 constexpr std::uint64_t bytes_per_second_min = 16 * MiB;
 constexpr const char* turn_lease = "1";
@@ -27,6 +29,7 @@ EtcdAdmin::EtcdAdmin(platform::EventLoop& loop, const platform::ClusterFile& clu
     : loop_(loop),
       members_(cluster.etcd),
       last_read_(members_.size()),
+      read_times_(members_.size()),
       was_silent_(members_.size()),
       gateway_(loop, cluster.credentials) {}
 
@@ -47,12 +50,15 @@ std::vector<std::size_t> EtcdAdmin::probe(const std::vector<std::size_t>& member
   const auto began = std::chrono::steady_clock::now();
   const auto ended = std::make_shared<std::size_t>(0);
   const auto any_read = std::make_shared<const std::string>(R"({"key": "AA=="})");
+  platform::Duration wait = probe_wait;
   for (const std::size_t member : members) {
+    wait = std::max(wait, 2 * std::exchange(read_times_[member], {}));
     gateway_.call(members_[member].client, {"/v3/kv/range", any_read, call_timeout},
-                  [this, ended, member](const EtcdGateway::Reply& reply) {
+                  [this, ended, member, began](const EtcdGateway::Reply& reply) {
                     ++*ended;
-                    if (reply.outcome == EtcdGateway::Outcome::answered)
-                      last_read_[member] = std::chrono::steady_clock::now();
+                    if (reply.outcome != EtcdGateway::Outcome::answered) return;
+                    last_read_[member] = std::chrono::steady_clock::now();
+                    read_times_[member] = last_read_[member] - began;
                   });
   }
   const auto has_read = [&](std::size_t member) { return last_read_[member] > began; };
@@ -60,7 +66,7 @@ std::vector<std::size_t> EtcdAdmin::probe(const std::vector<std::size_t>& member
       [&] {
         return std::size_t(std::ranges::count_if(members, has_read)) >= enough || *ended == members.size();
       },
-      probe_wait);
+      std::min<platform::Duration>(wait, call_timeout));
   std::vector<std::size_t> found;
   std::ranges::copy_if(members, std::back_inserter(found), has_read);
   return found;
@@ -133,6 +139,19 @@ Result<std::vector<std::string>> EtcdAdmin::first_jobs(std::size_t through) {
   std::vector<std::string> keys;
   for (platform::EtcdEntry& entry : platform::etcd_entries_in(*reply)) keys.push_back(std::move(entry.key));
   return keys;
+}
+
+bool EtcdAdmin::is_following(std::size_t leader, const Seat& seat) {
+  const auto taken = [&](std::uint64_t id) {
+    const Json::json_pointer place(fmt::format("/raft.status/progress/{:x}/match", id));
+    const Json told = call(members_[leader].client, "/debug/vars", nullptr, call_timeout).value_or(Json());
+    return told.contains(place) && told[place].is_number_unsigned() ? told[place].get<std::uint64_t>() : 0;
+  };
+  const auto leading = status(leader);
+  const std::uint64_t before = leading ? taken(leading->leader) : 0;
+  if (before == 0 || !order(leader, "/v3/kv/deleterange", {{"key", "AA=="}})) return false;
+  loop_.run_until([&] { return loop_.stopped(); }, 50ms);
+  return taken(seat.id) > before;
 }
 
 Result<> EtcdAdmin::take_turn(std::size_t through) {

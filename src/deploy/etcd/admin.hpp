@@ -36,6 +36,8 @@ class EtcdAdmin {
                                        const std::function<bool()>& is_moot);
   Result<Status> status(std::size_t member);
   Result<std::vector<std::string>> first_jobs(std::size_t through);  // see Database
+  // Whether whoever has that seat takes an entry that is written now. False if the leader does not say.
+  bool is_following(std::size_t leader, const Seat& seat);
 
   // The right to change the seats, for a few seconds at most. It fails if another has it.
   Result<> take_turn(std::size_t through);
@@ -58,7 +60,8 @@ class EtcdAdmin {
   platform::EventLoop& loop_;
   std::vector<platform::ClusterFile::EtcdMember> members_;
   std::vector<std::chrono::steady_clock::time_point> last_read_;  // by member
-  std::vector<bool> was_silent_;                                  // likewise
+  std::vector<platform::Duration> read_times_;  // likewise: how long that took, if since it was last asked
+  std::vector<bool> was_silent_;                // likewise
   platform::EtcdGateway gateway_;
 };
 

@@ -70,6 +70,12 @@ class Supervisor final : public EtcdSupervisor {
         voter = 0;
       }
       Result<> tended = warden.tend();
+      // The two nodes would take each other's place in the view too, for as long as both ran.
+      if (!tended && warden.has_twin()) {
+        log_.error("{}", tended.error().message);
+        log_.flush();
+        std::_Exit(2);
+      }
       if (tended && process.paused()) tended = unavailable("it is paused");
       const auto now = std::chrono::steady_clock::now();
       if (tended) well_at = now;

@@ -24,6 +24,7 @@ class Warden {
   // Does what can be done now. Succeeds while every ward that is not paused votes in a quorum, and has been
   // checked. `unavailable` says what it is waiting for: call it again. Other errors need a person.
   Result<> tend();
+  bool has_twin() const { return rejoiner_.has_twin(); }
 
  private:
   using Time = std::chrono::steady_clock::time_point;

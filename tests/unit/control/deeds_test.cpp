@@ -301,6 +301,9 @@ TEST(Repair, AJobThatIsNotBeingTracedKeepsTwoCopiesOfWhatItStored) {
     }
     ASSERT_TRUE(cluster.await(1, state, 10s));
     cluster.world.run_for(10s);
+    if (state == JobState::paused) {
+      EXPECT_TRUE(cluster.status(1).reason.ends_with(": submit it again")) << "there is no way back";
+    }
     const double stored_until = cluster.status(1).stored_until;
     EXPECT_GE(stored_until, 30 * legs);
     for (std::size_t node = 0; node < 4; ++node) {
