@@ -50,7 +50,7 @@ keep_node_running() {
 srun --export=ALL --ntasks-per-node=1 --whole --cpu-bind=none --no-kill --kill-on-bad-exit=0 --wait=0 \
   bash -c "$(declare -f keep_node_running); keep_node_running \"\$@\"" node "$@" &
 nodes=$!
-trap 'kill $nodes 2>/dev/null || true; wait' EXIT
+trap 'kill $nodes $(jobs -p) 2>/dev/null || true; wait' EXIT
 
 ready() { "$TIDEWRIGHT" status --json 2>/dev/null | grep -o '"ready": *true' | wc -l; }
 await_nodes() {
@@ -67,13 +67,31 @@ fingerprint=$("$TIDEWRIGHT" fingerprint "$job")
 known=$STATE/submitted/$fingerprint
 id=$(cat "$known" 2>/dev/null) || true
 
-# Whether the cluster denies the job, or it has ended without results, or can never go on.
+# Whether the cluster denies the job, or it has ended without results.
 is_gone() {
   local told status=0
   told=$("$TIDEWRIGHT" status --json "$id" 2>/dev/null) || status=$?
-  ((status == 2)) || grep -Eq '"state": *"(failed|cancelled)"|"reason": *"(etcd has lost the job|it was begun by Tidewright)' <<<"$told"
+  ((status == 2)) || grep -Eq '"state": *"(failed|cancelled)"' <<<"$told"
 }
-if [[ -n $id ]] && is_gone && await_nodes "$count" && is_gone; then
+is_stuck() {
+  "$TIDEWRIGHT" status --json "$id" 2>/dev/null |
+    grep -E '"reason": *"(etcd has lost the job|it was begun by Tidewright)' >/dev/null
+}
+# Waits until the job has ended, or shows that it never can.
+cannot_end() {
+  echo "$id" >"$STATE/job"
+  "$TIDEWRIGHT" wait "$id" &
+  local waiting=$!
+  while kill -0 $waiting 2>/dev/null; do
+    if is_stuck && await_nodes "$count" && is_stuck; then
+      kill $waiting
+      return 0
+    fi
+    sleep 3
+  done
+  return 1
+}
+if [[ -n $id ]] && { is_gone && await_nodes "$count" && is_gone || cannot_end; }; then
   echo "Job $id was deleted or cancelled, or has failed, or been lost, or cannot go on. $job is traced anew." >&2
   id=
 elif [[ -z $id && -s $STATE/job ]]; then

@@ -1,6 +1,6 @@
 # guest-44: steps that loop or crash after fill values keep a thread from all other jobs
 
-- Class: hang
+- Class: hang or crash
 - State: fixed
 - Test: `tests/unit/physics/guest_test.cpp`, `Guest.StepsThatCrashOnFillValuesDoNotKeepATaskBeyondItsTime`
 - Found by: an independent tester

@@ -37,7 +37,7 @@ class WindFiles {
     job::Job job;
     const field::Date start, end{.seconds = snapshots - 1};
     job.field = dataset::describe(*platform::make_objects(),
-                                  {folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, 1, start, end})
+                                  {folder_, patterns_, {"u", "v", "w"}, {"q"}, {}, {}, {}, 1, start, end})
                     .value();
     job.timeline = {backward ? end.seconds : 0, backward ? -1.0 : 1.0, snapshots - 1};
     job.plan.bricks = {{8, 8, 3}, {2, 1, 1}};
