@@ -95,6 +95,12 @@ def test_hdf5(tmp_path, truth, storage):
     assert digest(tmp_path) == truth
 
 
+@pytest.mark.parametrize("growing", [0, 1, 2])
+def test_hdf5_whose_filter_only_the_library_decodes_with_any_index_of_chunks(tmp_path, truth, growing):
+    write_hdf5(tmp_path / "a.nc", WINDS, "v110", growing, chunks=CHUNKS, compression="szip")
+    assert digest(tmp_path) == truth
+
+
 def test_netcdf_with_a_checksum_under_its_compression(tmp_path, truth):
     write(tmp_path / "a.nc", WINDS, chunksizes=CHUNKS, zlib=True, fletcher32=True)
     assert digest(tmp_path) == truth

@@ -52,6 +52,7 @@ TW_DEFER(find_in_hdf5, H5Pget_filter2);
 TW_DEFER(find_in_hdf5, H5Pget_layout);
 TW_DEFER(find_in_hdf5, H5Pget_nfilters);
 TW_DEFER(find_in_hdf5, H5Premove_filter);
+TW_DEFER(find_in_hdf5, H5Pset_chunk);
 TW_DEFER(find_in_hdf5, H5Pset_driver);
 TW_DEFER(find_in_hdf5, H5Pset_fapl_core);
 TW_DEFER(find_in_hdf5, H5Pset_filter);

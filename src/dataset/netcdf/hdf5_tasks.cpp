@@ -91,17 +91,21 @@ std::vector<Filter> filters_of(hid_t creation) {
 }
 
 std::size_t checked_chunk_bytes = 0;
+bool was_checked = false;
 
 // The library copies a whole chunk out of whatever its filters return, however short. So the stored chunk
 // is moved to a file in memory, whose variable has one more filter, which checks the size.
-Id checked_copy_of(hid_t creation, std::uint32_t skipped) {
+Id checked_copy_of(hid_t creation, const std::vector<hsize_t>& shape, std::uint32_t skipped) {
   constexpr H5Z_filter_t size_check = 511;  // of those that are set aside for private use
   H5Z_class2_t check{H5Z_CLASS_T_VERS, size_check, 1, 1, "size check"};
   check.filter = [](unsigned, std::size_t, const unsigned*, std::size_t bytes, std::size_t*, void**) {
+    was_checked = true;
     return bytes == checked_chunk_bytes ? bytes : 0;
   };
   checked(H5Zregister(&check));
   const hid_t copy = checked(H5Pcopy(creation));
+  // This forgets the original's index of chunks, whose state would pass for a mask of filters to skip.
+  checked(H5Pset_chunk(copy, static_cast<int>(shape.size()), shape.data()));
   checked(H5Premove_filter(copy, H5Z_FILTER_ALL));
   checked(H5Pset_filter(copy, size_check, 0, 0, nullptr));
   for (const auto& [id, flags, parameters] : filters_of(creation)) {
@@ -176,10 +180,11 @@ class Variable {
     const Id file(H5Fcreate("/nonexistent/chunk", truncate, H5P_DEFAULT, in_memory));
     const Id space(H5Screate_simple(static_cast<int>(shape.size()), shape.data(), nullptr));
     checked_chunk_bytes = values.size();
-    const Id creation = checked_copy_of(creation_, skipped);
+    const Id creation = checked_copy_of(creation_, shape, skipped);
     const Id copy(H5Dcreate_anon(file, type_, space, creation, H5P_DEFAULT));
     checked(H5Dwrite_chunk(copy, H5P_DEFAULT, 0, origin.data(), stored.size(), stored.data()));
-    demand(H5Dread(copy, type_, H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()) >= 0,
+    was_checked = false;
+    demand(H5Dread(copy, type_, H5S_ALL, H5S_ALL, H5P_DEFAULT, values.data()) >= 0 && was_checked,
            "a chunk will not decompress");
     return values;
   }
