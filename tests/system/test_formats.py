@@ -101,6 +101,14 @@ def test_hdf5_whose_filter_only_the_library_decodes_with_any_index_of_chunks(tmp
     assert digest(tmp_path) == truth
 
 
+@pytest.mark.parametrize("plugin", [hdf5plugin.Bitshuffle(), hdf5plugin.Blosc2(), hdf5plugin.Zfp(reversible=True), hdf5plugin.LZ4()])
+def test_hdf5_with_a_plugin(tmp_path, truth, monkeypatch, plugin):
+    hdf5plugin.register()
+    write_hdf5(tmp_path / "a.nc", WINDS, chunks=CHUNKS, **plugin)
+    monkeypatch.setenv("HDF5_PLUGIN_PATH", hdf5plugin.PLUGIN_PATH)
+    assert digest(tmp_path) == truth
+
+
 def test_netcdf_with_a_checksum_under_its_compression(tmp_path, truth):
     write(tmp_path / "a.nc", WINDS, chunksizes=CHUNKS, zlib=True, fletcher32=True)
     assert digest(tmp_path) == truth

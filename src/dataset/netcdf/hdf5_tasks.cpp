@@ -1,8 +1,11 @@
 #include "dataset/netcdf/hdf5_tasks.hpp"
 
+#include <dlfcn.h>
 #include <fmt/format.h>
+#include <link.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/wire.hpp"
 #include "dataset/container.hpp"
@@ -90,6 +93,32 @@ std::vector<Filter> filters_of(hid_t creation) {
   return filters;
 }
 
+// When a variable is made, a plugin adds to its parameters. Those that were stored are complete already, so
+// the plugin that the library has loaded is registered again with nothing but its filter.
+void keep_parameters_of(H5Z_filter_t id) {
+  static std::set<H5Z_filter_t> done;
+  if (id < H5Z_FILTER_RESERVED || H5Zfilter_avail(id) <= 0 || !done.insert(id).second) return;
+  std::vector<std::string> loaded;
+  const auto note = [](dl_phdr_info* library, std::size_t, void* all) {
+    static_cast<std::vector<std::string>*>(all)->emplace_back(library->dlpi_name);
+    return 0;
+  };
+  ::dl_iterate_phdr(note, &loaded);
+  for (const std::string& path : loaded) {
+    void* library = ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
+    if (library == nullptr) continue;
+    const auto describe =
+        reinterpret_cast<const H5Z_class2_t* (*)()>(::dlsym(library, "H5PLget_plugin_info"));
+    const H5Z_class2_t* plugin = describe != nullptr ? describe() : nullptr;
+    ::dlclose(library);  // HDF5 still holds it
+    if (plugin == nullptr || plugin->version != H5Z_CLASS_T_VERS || plugin->id != id) continue;
+    // Nothing is encoded, but no variable can be made with a filter that says that it cannot.
+    const H5Z_class2_t bare{H5Z_CLASS_T_VERS, id, 1, 1, plugin->name, nullptr, nullptr, plugin->filter};
+    checked(H5Zregister(&bare));
+    return;
+  }
+}
+
 std::size_t checked_chunk_bytes = 0;
 bool was_checked = false;
 
@@ -109,6 +138,7 @@ Id checked_copy_of(hid_t creation, const std::vector<hsize_t>& shape, std::uint3
   checked(H5Premove_filter(copy, H5Z_FILTER_ALL));
   checked(H5Pset_filter(copy, size_check, 0, 0, nullptr));
   for (const auto& [id, flags, parameters] : filters_of(creation)) {
+    keep_parameters_of(id);
     if (skipped % 2 == 0) checked(H5Pset_filter(copy, id, flags, parameters.size(), parameters.data()));
     skipped /= 2;
   }
