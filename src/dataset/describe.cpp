@@ -79,6 +79,8 @@ class Describer {
     return std::move(field_);
   }
 
+  bool has_idle_file() const { return has_idle_file_; }
+
  private:
   Calendar calendar() const {
     return first_ ? first_->times.calendar
@@ -313,6 +315,8 @@ class Describer {
   Result<> add_file(Contents contents, std::vector<Records>& records) {
     const auto file = static_cast<std::uint32_t>(field_.files.files.size());
     field_.files.files.push_back(std::move(contents.file));
+    has_idle_file_ |=
+        std::ranges::none_of(contents.variables, [](const auto& each) { return each.has_value(); });
     for (std::size_t v = 0; v < names_.size(); ++v) {
       if (!contents.variables[v]) continue;
       const Survey& found = contents.variables[v]->survey;
@@ -514,6 +518,7 @@ class Describer {
   std::map<std::string, std::size_t> numbers_by_label_;  // of the present pattern's members
   // The first file and variable with each of its Survey::loose_labels.
   std::map<std::vector<std::string>, std::pair<std::string, std::string>> loosely_labelled_;
+  bool has_idle_file_ = false;  // with none of the variables
   Directions directions_;
   field::Description field_;
 };
@@ -524,9 +529,13 @@ Result<field::Description> describe(platform::Objects& objects, const Request& r
   TW_CHECK(!request.patterns.empty() && (request.wind.size() == 2 || request.wind.size() == 3));
   const Result<Matches> matches = match_patterns(objects, request);
   if (!matches) return bad_input(matches.error().message);
-  Result<field::Description> field = Describer(objects, request).run(*matches);
+  Describer alone(objects, request);
+  Result<field::Description> field = alone.run(*matches);
   // Files that are split by level never pass alone. Looking for those first would have all others read twice.
-  if (!field && field.error().kind == Error::Kind::bad_input && request.format == field::Format::grib)
+  // But a file with "100u" seems to have nothing of "u".
+  const bool may_be_split = field ? alone.has_idle_file() && field->axes[2].units == "m"
+                                  : field.error().kind == Error::Kind::bad_input;
+  if (may_be_split && request.format == field::Format::grib)
     if (const auto joined = join_levels(objects, request, *matches))
       field = Describer(objects, request).run(*joined);
   if (!field) return bad_input(field.error().message);

@@ -239,6 +239,28 @@ def test_grib_split_by_level_is_held_to_the_same_rules(tmp_path, members_truth):
     assert "levels disagree" in tidewright("describe", job, expect=2).stderr
 
 
+@pytest.mark.parametrize("way", ["one file", "a file for each level", "a file for each name"])
+def test_grib_heights_at_which_the_wind_has_other_names(tmp_path, way):
+    def at(heights, hours=slice(None)):
+        axes = WINDS.axes | {"time": WINDS.axes["time"][hours], "level": np.array(heights, float)}
+        values = {name: WINDS.values[name][hours, : len(heights)] for name in "uv"}
+        return replace(WINDS, axes=axes, values=values, units=WINDS.units | {"level": "m"}, seeds=WINDS.seeds * [1, 1, 0.2])
+
+    def messages(winds):
+        for z, height in enumerate(winds.axes["level"]):
+            for name in "uv":
+                one = replace(winds, axes=winds.axes | {"level": [height]}, values={name: winds.values[name][:, [z]]})
+                yield int(height), b"".join(grib_messages(one, typeOfLevel="heightAboveGround"))
+
+    winds = at([20, 50, 100, 150, 200])
+    write(tmp_path / "a.nc", winds)
+    for height, message in [*messages(winds), *messages(at([10], slice(2)))]:
+        name = height if way == "a file for each level" or way != "one file" and height in (10, 100, 200) else "u"
+        with open(tmp_path / f"{name}.grib", "ab") as file:
+            file.write(message)
+    assert digest(tmp_path, "grib", "*.grib", winds) == digest(tmp_path, winds=winds)
+
+
 def test_real_model_levels_in_a_file_each(tmp_path):
     job = shared_path("data/atmosphere/era5_grib_flexpart/job.toml")
     patterns = tomllib.loads(job.read_text())["field"]["files"]

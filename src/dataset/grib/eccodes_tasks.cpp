@@ -38,6 +38,7 @@ TW_DEFER(find_in_eccodes, codes_handle_new_from_message);
 TW_DEFER(find_in_eccodes, codes_handle_new_from_partial_message);
 TW_DEFER(find_in_eccodes, codes_is_missing);
 TW_DEFER(find_in_eccodes, codes_set_double);
+TW_DEFER(find_in_eccodes, codes_set_long);
 
 void demand(bool holds, const std::string& what) {
   if (!holds) throw std::runtime_error(fmt::format("ecCodes cannot make out a message's {}", what));
@@ -74,6 +75,7 @@ class Message {
     return values;
   }
   void set(const char* key, double value) { demand(codes_set_double(handle_, key, value) == 0, key); }
+  void set_whole(const char* key, long value) { demand(codes_set_long(handle_, key, value) == 0, key); }
 
  private:
   codes_handle* handle_;
@@ -113,21 +115,35 @@ double step_of(const Message& message, bool is_edition_2) {
   }
 }
 
+std::string name_at_other_heights(ByteView header, bool is_edition_2) {
+  constexpr long unusual_height = 12'347;
+  Bytes copy(header.begin(), header.end());  // the library writes to it
+  Message message = open_header(copy);
+  message.set_whole(is_edition_2 ? "scaledValueOfFirstFixedSurface" : "level", unusual_height);
+  return message.text("shortName");
+}
+
 Label label_of(ByteView header) {
   const Message message = open_header(header);
   const bool is_edition_2 = message.number("edition") == 2;
   // Each of these names is a search through thousands of parameters. One paramId may have several, by centre
   // and by table.
   static std::map<std::vector<double>, Label> parameters;
-  std::vector<double> codes;
+  const std::string level_kind = message.text("typeOfLevel");
+  const bool is_at_height = level_kind == "heightAboveGround";
+  std::vector<double> codes{is_at_height ? 1.0 : 0.0};
   for (const char* key : {"edition", "centre", "paramId", "table2Version", "indicatorOfParameter"})
     codes.push_back(message.find(key).value_or(-1));
-  const auto [parameter, is_new] = parameters.try_emplace(std::move(codes));
-  if (is_new)
-    parameter->second = {message.text("shortName"), message.text("name"), message.text("cfName"),
-                         message.text("units"), message.text("centre")};
+  auto parameter = parameters.find(codes);
+  if (parameter == parameters.end()) {
+    Label named{message.text("shortName"), message.text("name"), message.text("cfName"),
+                message.text("units"), message.text("centre")};
+    if (is_at_height) named.name_at_other_heights = name_at_other_heights(header, is_edition_2);
+    if (named.name_at_other_heights == named.name) named.name_at_other_heights.clear();
+    parameter = parameters.emplace(std::move(codes), std::move(named)).first;
+  }
   Label label = parameter->second;
-  label.level_kind = message.text("typeOfLevel");
+  label.level_kind = level_kind;
   label.level = message.find("level").value_or(0);
   // ecCodes cuts the fraction off a level of this edition.
   const std::optional<double> scaled =

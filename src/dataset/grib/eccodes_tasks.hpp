@@ -16,10 +16,11 @@ struct Label {
   double step = 0;  // seconds from the reference time to the valid time
   std::optional<double> member;
   std::uint64_t coefficients_hash = 0;
+  std::string name_at_other_heights;  // if it differs, as "u" does from "100u"
 
   void serialize(auto& archive) {
-    archive(name, long_name, standard_name, units, centre, level_kind, level, step, member,
-            coefficients_hash);
+    archive(name, long_name, standard_name, units, centre, level_kind, level, step, member, coefficients_hash,
+            name_at_other_heights);
   }
 };
 

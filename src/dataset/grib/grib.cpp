@@ -103,9 +103,39 @@ std::map<std::string, Attribute> time_attributes(const std::vector<Entry>& entri
   return attributes;
 }
 
-bool is_among(const std::vector<std::string>& variables, const Label& label) {
-  return std::ranges::any_of(
-      variables, [&](const std::string& name) { return name.substr(0, name.find('@')) == label.name; });
+bool is_among(const std::vector<std::string>& variables, const std::string& short_name) {
+  return !short_name.empty() && std::ranges::any_of(variables, [&](const std::string& name) {
+    return name.substr(0, name.find('@')) == short_name;
+  });
+}
+
+// ecCodes has other names for a parameter at a few heights, as "100u". They are levels of "u" too. Those
+// under its own levels stay apart, since "10u" and "2t" lie at heights that a job's other variables lack.
+void add_named_heights(Group& group, const std::vector<const Group*>& named, const Grids& grids) {
+  const double lowest = std::ranges::min(group.entries, {}, &Entry::level).level;
+  const Grid& grid = grids.at(*group.grids.begin());
+  std::set<std::pair<double, double>> snapshots;
+  for (const Entry& entry : group.entries)
+    if (std::isfinite(entry.time)) snapshots.emplace(entry.member, entry.time);
+  std::map<std::array<double, 4>, Entry> added;
+  for (const Group* other : named) {
+    const auto is_alike = [&](const auto& key) {
+      return grids.at(key).longitudes == grid.longitudes && grids.at(key).latitudes == grid.latitudes;
+    };
+    if (std::ranges::none_of(other->grids, is_alike)) continue;
+    for (const Entry& entry : other->entries) {
+      if (entry.level <= lowest || !std::isfinite(entry.time) ||
+          !snapshots.contains({entry.member, entry.time}))
+        continue;
+      group.grids.insert(other->grids.begin(), other->grids.end());
+      // The files of a forecast's surface fields may repeat it.
+      const auto [kept, is_new] =
+          added.try_emplace({entry.member, entry.time, entry.level, entry.step}, entry);
+      if (!is_new && entry.file == kept->second.file) group.entries.push_back(entry);
+      if (entry.file < kept->second.file) kept->second = entry;
+    }
+  }
+  for (auto& [place, entry] : added) group.entries.push_back(std::move(entry));
 }
 
 // Gives `take` each field of the file, with what ecCodes says of it.
@@ -142,7 +172,9 @@ class Messages final : public Container {
     std::vector<Result<>> outcomes(files_.size());
     const auto index_file = [&](std::size_t file) {
       outcomes[file] = label_all(objects, files_[file], [&](Field field, const Label& label) -> Result<> {
-        if (!purpose.with_others && !is_among(purpose.variables, label)) return {};
+        if (!purpose.with_others && !is_among(purpose.variables, label.name) &&
+            !is_among(purpose.variables, label.name_at_other_heights))
+          return {};
         const std::lock_guard lock(mutex);
         return sort_in(file, std::move(field), label,
                        groups[label.name].try_emplace(label.level_kind, Group{label}).first->second, grids);
@@ -150,6 +182,14 @@ class Messages final : public Container {
     };
     in_parallel(files_.size(), files_at_once, index_file, platform::is_url(files_[0].path) ? 1 : 8);
     for (const Result<>& outcome : outcomes) TW_TRY(outcome);
+    const std::string heights = "heightAboveGround";
+    std::map<std::string, std::vector<const Group*>> named;
+    for (const auto& [name, kinds] : groups)
+      if (kinds.contains(heights))
+        named[kinds.at(heights).label.name_at_other_heights].push_back(&kinds.at(heights));
+    for (auto& [name, kinds] : groups)
+      if (kinds.contains(heights) && is_among(purpose.variables, name))
+        add_named_heights(kinds.at(heights), named[name], grids);
     for (const auto& [name, kinds] : groups) add_parameter(name, kinds, grids, purpose);
     return {};
   }
@@ -334,10 +374,12 @@ Result<std::vector<Place>> places_in(platform::Objects& objects, const platform:
                                      const std::vector<std::string>& variables) {
   std::vector<Place> places;
   TW_TRY(label_all(objects, file, [&](const Field& field, const Label& label) {
-    const Place place{label.name + "@" + label.level_kind, label.member.value_or(0),
-                      field.reference_time + label.step, label.level};
-    if (is_among(variables, label) && std::isfinite(place.member + place.time + place.level))
-      places.push_back(place);
+    for (const std::string& name : {label.name, label.name_at_other_heights}) {
+      const Place place{name + "@" + label.level_kind, label.member.value_or(0),
+                        field.reference_time + label.step, label.level};
+      if (is_among(variables, name) && std::isfinite(place.member + place.time + place.level))
+        places.push_back(place);
+    }
     return Result<>();
   }));
   return places;

@@ -1,0 +1,14 @@
+# files-58: GRIB winds lose their levels at 100 and 200 m
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_formats.py::test_grib_heights_at_which_the_wind_has_other_names`
+- Found by: an independent tester of the clients and readers
+
+**How it showed.** With winds on heights above the ground, as AROME has them, `u` and `v` were interpolated across 100 and 200 m. Particles in a jet there went 108 km and not 324.
+
+**Cause.** ecCodes calls those fields `100u` and `200u`, and fields are grouped by name.
+
+**Fix.** ecCodes is also asked what a field would be called at another height. It is then a level of that variable too, if it is on its grid, at one of its times, and above its lowest level. Files that hold only such levels are joined to the others. Lower ones stay apart, since `10u` and `2t` lie at heights that a job's other variables lack.
+
+**Cost.** Such jobs have other levels and other bits. A wind at 80 m beside `100u` now has two levels, so its seeds need a `z`. One whose `100u` lacks some of its times is refused. On heights, `submit` reads the headers twice if a file has none of the job's variables.
