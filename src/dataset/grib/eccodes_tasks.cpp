@@ -246,6 +246,10 @@ Bytes read_grid(ByteView question) {
         "its grid ({}) is a map projection, or is not in even rows, which is not supported yet; regrid it to "
         "longitude and latitude, as `cdo remapbil` does, after turning any winds along it to east and north",
         kind);
+    if (message.find("uvRelativeToGrid") == 1)
+      grid.refusal +=
+          ". Its uvRelativeToGrid says that they do lie along it, and `cdo remapbil` does not turn them; "
+          "`wgrib2 -new_grid_winds earth -new_grid latlon ...` does both";
     return wire::encode(grid);
   }
   const double columns = message.number("Ni"), rows = message.number("Nj");
