@@ -369,6 +369,13 @@ class Describer {
     TW_TRY(cf::check_same_grid(*firsts_[v], found, false));
     if (!firsts_[v]->lone_level) firsts_[v]->lone_level = found.lone_level;
     if (!found.steady) TW_TRY(check_calendar(found));
+    if (v == field_.vertical.surface_pressure && found.holds_logarithms) {
+      if (firsts_[v]->holds_logarithms == !*found.holds_logarithms)
+        return found.refuse(
+            fmt::format("it is {}a logarithm here, unlike in earlier files; write them all in one way",
+                        *found.holds_logarithms ? "" : "not "));
+      firsts_[v]->holds_logarithms = found.holds_logarithms;
+    }
 
     const std::optional<double> factor = cf::conversion(found.units, firsts_[v]->units);
     if (!factor)

@@ -23,7 +23,7 @@ Result<> describe_ground(const cf::Survey& ground, const cf::Survey& wind, field
   }
   if (!variable.on_surface)
     return ground.refuse("it has levels; name another variable in [field] surface_pressure");
-  variable.logarithmic = ground.is_logarithm;
+  variable.logarithmic = ground.holds_logarithms.value_or(ground.is_logarithm);
   if (variable.logarithmic) variable.units = std::string("Pa");
   const std::optional<double> factor = cf::conversion(variable.units, field.axes[2].units);
   if (!factor) {

@@ -8,6 +8,7 @@ import numpy as np
 import pandas as pd
 import pytest
 import tidewright as tw
+import xarray as xr
 from harness import Reference, shared_path, tidewright
 from model_levels import AP, B, HALF_AP, HALF_B, NOMINAL_HPA, VALUES, records, write, write_job
 
@@ -72,6 +73,26 @@ FORMS = {
 def test_coefficients_are_found(tmp_path, form):
     FORMS[form](tmp_path / "a.nc")
     assert_true(write_job(tmp_path))
+
+
+def test_a_surface_pressure_may_keep_the_names_of_its_logarithm(tmp_path):
+    model.write_cf(tmp_path / "a.nc", names="uvw")
+    ps = VALUES["ps"].astype("f8")
+
+    def write_ground(file, name, values, units, hours=slice(None)):
+        write(tmp_path / file, NUMBERS, [], arrays=[(name, ["time", "lat", "lon"], values, units)])
+        ground = xr.load_dataset(tmp_path / file).isel(time=hours)
+        ground[name].attrs["long_name"] = "Logarithm of surface pressure"
+        ground.to_netcdf(tmp_path / file)
+
+    for name, values, units in [("sp", ps, "Pa"), ("lnsp", ps / 100, "hPa"), ("sp", np.log(ps), "Pa")]:
+        write_ground("b.nc", name, values, units)
+        assert_true(write_job(tmp_path))
+    write_ground("b.nc", "lnsp", ps, "~")
+    refused(write_job(tmp_path), "b.nc", "[field.units]")
+    write_ground("b.nc", "sp", ps, "Pa", slice(1))
+    write_ground("c.nc", "sp", np.log(ps), "Pa", slice(1, None))
+    refused(write_job(tmp_path), "c.nc", "logarithm")
 
 
 def test_level_numbers_need_a_table(tmp_path):

@@ -135,6 +135,17 @@ Result<> resolve_levels(const Variable& variable, Survey& found) {
   return {};
 }
 
+// Tools keep the names of a logarithm when they undo it. The logarithm of a pressure is about 11.
+Result<> look_for_logarithms(const Variable& variable, Survey& found) {
+  std::vector<double> samples;
+  // A job may never come to a piece that is damaged.
+  const Result<> read = variable.add_samples(variable.array(), samples, variable.dimensions()[z]);
+  if (!read && read.error().kind == Error::Kind::unavailable) return read;
+  std::erase_if(samples, [](double value) { return !(value > 0 && value < 2e5); });
+  if (!samples.empty()) found.holds_logarithms = std::ranges::min(samples) < 20;
+  return {};
+}
+
 // A coordinate with that part which is a single number.
 const Array* find_lone(const Variable& variable, Role role) {
   const auto found = std::ranges::find_if(variable.attached(), [&](const Array* other) {
@@ -242,6 +253,10 @@ Result<Survey> survey(Variable variable) {
   TW_TRY(resolve_levels(variable, found));
   TW_TRY(check_lengths(variable));
   TW_TRY(require_coordinates(variable, found));
+  if (found.is_logarithm)
+    TW_TRY(look_for_logarithms(variable, found));
+  else
+    found.holds_logarithms = false;
   if (const Array* level = find_lone(variable, z))
     TW_TRY(keep(read_axis(variable, level, z), found.lone_level));
   if (found.steady)

@@ -23,6 +23,7 @@ struct Survey {
   std::optional<Coordinate> lone_level;        // a level that is given as a single number, with no dimension
   std::optional<Hybrid> hybrid;                // then z's points are its pressures()
   bool is_logarithm = false;                   // as far as its names tell
+  std::optional<bool> holds_logarithms;        // if its names deny that, or its values tell
   std::optional<Curved> curved;                // then x and y only label its columns and rows
   std::array<std::string, 2> dimension_names;  // of x and y
   bool steady = false;                         // then it has one time, which means nothing

@@ -47,8 +47,9 @@ class Variable {
   // Unpacked. It refuses missing values.
   Result<std::vector<double>> values_of(const Array& coordinate) const;
   Result<std::vector<std::string>> labels_of(const Array& text) const;  // as Container::labels()
-  // Adds a few values from along its diagonal. Those that are missing are NaN.
-  Result<> add_samples(const Array& coordinate, std::vector<double>& samples) const;
+  // Adds a few values from along its diagonal. Those that are missing are NaN. All are from the first place
+  // along the dimension `flat`, if one is given.
+  Result<> add_samples(const Array& coordinate, std::vector<double>& samples, int flat = -1) const;
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {
     return refusal(path_, array_.name, problem_and_remedy);
   }
