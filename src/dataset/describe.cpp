@@ -46,8 +46,9 @@ void merge_editions(std::vector<field::File>& files) {
 
 class Describer {
  public:
-  Describer(platform::Objects& objects, const Request& request)
-      : objects_(objects), request_(request), names_(request.wind) {
+  // `wider` has a longer run, whose times are pinned.
+  Describer(platform::Objects& objects, const Request& request, const Request* wider = nullptr)
+      : objects_(objects), request_(request), wider_(wider), names_(request.wind) {
     names_.insert(names_.end(), request.scalars.begin(), request.scalars.end());
     field_.files.format = request.format;
     field_.wind_components = static_cast<std::uint32_t>(request.wind.size());
@@ -73,6 +74,11 @@ class Describer {
     TW_TRY(describe_variables());
     const Result<std::uint32_t> first_snapshot = check_run();
     TW_TRY(first_snapshot);
+    // Each array was pinned by its own times, but the ground is read at the wind's.
+    if (is_ground_thinned_ && !wider_ && request_.start && request_.format == field::Format::zarr) {
+      const Request wider = widened_to_snapshots();
+      return Describer(objects_, request_, &wider).run(matches);
+    }
     const Result<field::Vec> speed = estimate_speed_max(objects_, field_, *first_snapshot);
     TW_TRY(speed);
     field_.speed_max = *speed;
@@ -108,7 +114,8 @@ class Describer {
       in_parallel(
           looked_into_.size(), platform::is_url(path_of(file)) ? remote_threads : local_threads,
           [&](std::size_t i) {
-            looked_into_[i] = look_into(objects_, paths_[file + i], names_, request_, paths_.size());
+            looked_into_[i] =
+                look_into(objects_, paths_[file + i], names_, wider_ ? *wider_ : request_, paths_.size());
           },
           platform::is_url(path_of(file)) ? 1 : 4);
     }
@@ -257,12 +264,26 @@ class Describer {
   }
 
   // CMIP repeats the surface pressure in every variable's files, and an archive may have it more often.
-  void keep_those_of_the_wind(std::vector<Record>& records) const {
+  void keep_those_of_the_wind(std::vector<Record>& records) {
     const auto repeats = std::ranges::unique(records, {}, &Record::time);
     records.erase(repeats.begin(), repeats.end());
-    std::erase_if(records, [&](const Record& record) {
-      return !std::ranges::binary_search(field_.times, record.time);
-    });
+    is_ground_thinned_ |= std::erase_if(records, [&](const Record& record) {
+                            return !std::ranges::binary_search(field_.times, record.time);
+                          }) > 0;
+  }
+
+  // From the wind's last snapshot before the run to its first after it. The run has been checked.
+  Request widened_to_snapshots() const {
+    const std::vector<double>& times = field_.times;
+    const double start = *seconds_since_1970(*request_.start, calendar());
+    const double end =
+        request_.end ? *seconds_since_1970(*request_.end, calendar()) : start + request_.runtime;
+    const auto first = std::lower_bound(times.begin() + 1, times.end(), std::min(start, end)) - 1;
+    const auto last = std::upper_bound(times.begin(), times.end() - 1, std::max(start, end));
+    Request wider = request_;
+    wider.start = date_at(*first, calendar());
+    wider.end = date_at(*last, calendar());
+    return wider;
   }
 
   // Without the beginning and the end that all share, as "cold" of "v cold" and "v warm".
@@ -515,6 +536,8 @@ class Describer {
 
   platform::Objects& objects_;
   const Request& request_;
+  const Request* wider_;
+  bool is_ground_thinned_ = false;             // it has times that the wind lacks
   std::vector<std::string> names_;             // the wind, then the scalars
   std::vector<Paths> paths_;                   // of all patterns
   std::vector<Result<Contents>> looked_into_;  // the latest of them

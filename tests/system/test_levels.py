@@ -95,6 +95,18 @@ def test_a_surface_pressure_may_keep_the_names_of_its_logarithm(tmp_path):
     refused(write_job(tmp_path), "c.nc", "logarithm")
 
 
+@pytest.mark.parametrize(("start", "end", "step"), [("01", "05", "10min"), ("05", "04", "-10min")])
+def test_a_large_store_of_surface_pressure_is_pinned_at_the_times_of_the_wind(tmp_path, start, end, step):
+    model.write_cf(tmp_path / "a.nc")
+    whole, options = xr.load_dataset(tmp_path / "a.nc", decode_times=False), {"consolidated": False, "zarr_format": 2}
+    whole.drop_vars("ps").to_zarr(tmp_path / "a.zarr", **options)
+    ground = whole[["ps"]].drop_encoding().reindex(time=np.arange(4200) / 4)
+    ground.to_zarr(tmp_path / "b.zarr", encoding={"ps": {"chunks": (1, 16, 21)}}, write_empty_chunks=False, **options)
+    time = {"start": f"2020-01-01T{start}:00:00Z", "end": f"2020-01-01T{end}:00:00Z", "step": step}
+    expected = Reference(write_job(tmp_path, time=time)).digest
+    assert Reference(write_job(tmp_path, time=time, field={"source": "zarr", "files": ["*.zarr"]})).digest == expected
+
+
 def test_level_numbers_need_a_table(tmp_path):
     write(tmp_path / "a.nc", NUMBERS, "uvw", slice(1, None), long_name="model_level_number")
     job = write_job(tmp_path)
