@@ -67,12 +67,14 @@ def settle_limits(
     elif not (file and np.isin(outside, file.invalid).any()):
         if file and file.is_all_of_it or not _can_be_stored(outside, encoding):
             return  # a change has made them
-        if encoding is variable.encoding and len(outside) <= _MARKS_MAX:  # a change would have made more
+        are_few = encoding is variable.encoding and len(outside) <= _MARKS_MAX  # a change would have made more
+        if are_few and _stand_apart(outside, variable, low, high):
             return _blank(variable, outside)
-    key = next(iter(given))
+    key = "valid_max" if "valid_max" in given and outside[0] > high else next(iter(given))
     raise BadInput(
-        f"field: `{name}` has values such as {outside[0]:g} beyond its {key}, which may date from before a change. "
-        f"If they are good, write del ds[{name!r}].attrs[{key!r}]; if they are missing, make them NaN with .where()"
+        f"field: `{name}` has values such as {outside[0]:g} beyond its {key}, which may date from before a change, "
+        "or be only that of the first file that it was joined from. Give the files' paths. "
+        f"Or if they are good, write del ds[{name!r}].attrs[{key!r}]; if they are missing, make them NaN with .where()"
     )
 
 
@@ -127,12 +129,35 @@ def _limits_of(attributes: Mapping[Any, Any], stored: Any) -> dict[str, Any]:
 
 def _can_be_stored(values: Any, encoding: dict[Any, Any]) -> bool:
     """Whether all are numbers that unpacking gives."""
-    kind, (scale, offset) = np.dtype(encoding.get("dtype", "f8")), scale_and_offset(encoding)
-    if kind.kind == "f" or scale == 0:
+    ends, (scale, offset) = _ends_of(encoding), scale_and_offset(encoding)
+    if not ends or scale == 0:
         return True
-    ends = np.iinfo(f"u{kind.itemsize}" if str(encoding.get("_Unsigned")).lower() == "true" else kind)
-    codes = np.clip(np.round((values.astype(float) - offset) / scale), ends.min, ends.max)
+    codes = np.clip(np.round((values.astype(float) - offset) / scale), ends[0], ends[1])
     return bool(np.all(np.abs(codes * scale + offset - values) <= 3e-7 * (np.abs(codes * scale) + abs(offset))))
+
+
+def _stand_apart(outside: Any, variable: xr.Variable, low: float, high: float) -> bool:
+    """Whether they cannot be the good values of a file with wider limits, which was joined to the first.
+
+    Marks lie at an end of the packed type, or far from all valid values. Limits that those reach may be mere extremes.
+    """
+    valid = xr.DataArray(variable).where((variable >= low) & (variable <= high))
+    least, most = float(valid.min()), float(valid.max())
+    scale, offset = scale_and_offset(variable.encoding)
+    is_apart = (outside > 2 * most - least) & (most < high - abs(scale))
+    is_apart |= (outside < 2 * least - most) & (least > low + abs(scale))
+    for end in _ends_of(variable.encoding):
+        is_apart |= np.abs(outside - (end * scale + offset)) < (_MARKS_MAX + 0.5) * abs(scale)
+    return bool(is_apart.all())
+
+
+def _ends_of(encoding: dict[Any, Any]) -> tuple[int, ...]:
+    """Of the stored type, if that holds whole numbers."""
+    kind = np.dtype(encoding.get("dtype", "f8"))
+    if kind.kind == "f":
+        return ()
+    ends = np.iinfo(f"u{kind.itemsize}" if str(encoding.get("_Unsigned")).lower() == "true" else kind)
+    return ends.min, ends.max
 
 
 def _is_packed(encoding: dict[Any, Any]) -> bool:

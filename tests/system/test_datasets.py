@@ -85,6 +85,22 @@ def test_the_limits_of_a_packed_dataset_hold_in_every_file_that_it_was_joined_fr
     assert statuses(xr.concat(parts, "time")) == [MISSING_DATA, REACHED_END]
 
 
+@pytest.mark.parametrize("is_gone", [False, True])
+@pytest.mark.parametrize(("east", "margin"), [(1, 0), (-1, 0), (-1, 50)])
+def test_the_good_values_of_a_later_file_with_wider_limits_are_not_made_missing(tmp_path, east, margin, is_gone):
+    parts = []
+    for name, days, west in [("a.nc", slice(1), 1), ("b.nc", slice(1, None), 1.25)]:
+        field = box(u=(float(east), "m/s")).isel(time=days)
+        field.u[..., :4] = west
+        field.u.attrs["valid_range"] = np.array([(east + 16) * 1024 - margin, (west + 16) * 1024 + margin], "i2")
+        field.to_netcdf(tmp_path / name, encoding={"u": PACKING})
+        parts.append(xr.load_dataset(tmp_path / name))
+    if is_gone:
+        (tmp_path / "a.nc").unlink()
+    with pytest.raises(tw.BadInput, match="beyond its valid_range.*Give the files' paths"):
+        statuses(xr.concat(parts, "time"))
+
+
 def test_a_change_beside_invalid_packed_values_does_not_make_them_good(tmp_path):
     field = limited(tmp_path / "a.nc", 7)
     field.u[..., -1] = 4.0
