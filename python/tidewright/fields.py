@@ -47,6 +47,15 @@ _VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel"
 _TEMPERATURES = {"t", "T", "ta", "temp", "temperature", "air", "air_temperature"}
 _SURFACE_PRESSURES = r"(ln)?(sp|ps)|aps|psfc|(logarithm_of_)?surface_(air_)?pressure"
 _EPOCH = "seconds since 1970-01-01"
+_DURATIONS = {
+    "days": "d|days?",
+    "hours": "h|hrs?|hours?",
+    "minutes": "mins?|minutes?",
+    "seconds": "s|secs?|seconds?",
+    "milliseconds": "ms|msecs?|milliseconds?",
+    "microseconds": "us|microseconds?",
+    "nanoseconds": "ns|nanoseconds?",
+}
 _SAME_CALENDARS = {"gregorian": "standard", "365_day": "noleap", "366_day": "all_leap"}
 _REFERENCES = ("coordinates", "grid_mapping", "bounds", "formula_terms")
 
@@ -373,18 +382,27 @@ def _encoding_of_times(
     """
     own, encoding = _calendar_of(variable), variable.encoding
     as_stored = {"units": encoding["units"], "dtype": "float64"} if "units" in encoding else {}
+    units = options["units"].get(name) if isinstance(options.get("units"), Mapping) else None
+    if variable.dtype.kind == "m" and units and not as_stored:  # xarray would choose a unit of its own
+        return {"units": _unit_of_durations(name, str(units)), "dtype": "float64"}
     if not own:
         return as_stored if variable.dtype.kind == "m" else {}
     said = _usual_name(encoding.get("calendar", "standard"))
     if not as_stored or said != own and (variable.dtype.kind, said) != ("M", "standard"):  # converted since
         as_stored, said = {}, own
     is_overruled = _usual_name(options.get("calendar", said)) != said
-    units = options["units"].get(name) if isinstance(options.get("units"), Mapping) else None
     if as_stored and (is_sampled or units or is_overruled):
         return as_stored | {"calendar": said}
     if units and not re.fullmatch(rf"{_EPOCH}([ T]00:00(:00)?Z?)?", str(units)):
         raise BadInput(f"units: `{name}` holds dates, and no numbers that could be in {units}; leave it out")
     return None if is_overruled else {"units": _EPOCH, "dtype": "float64"}
+
+
+def _unit_of_durations(name: str, units: str) -> str:
+    for unit, spellings in _DURATIONS.items():
+        if re.match(rf"(?i)\s*({spellings})\b", units):
+            return unit
+    raise BadInput(f"units: `{name}` holds durations, which cannot be counted in {units}; use {', '.join(_DURATIONS)}")
 
 
 def _usual_name(calendar: object) -> str:

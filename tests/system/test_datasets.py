@@ -137,6 +137,19 @@ def test_dates_that_came_from_no_file_keep_their_days_in_another_calendar():
         tw.trace(tw.rk4, box(), **DAY, units={"time": "days since 2001-01-01"})
 
 
+@pytest.mark.parametrize("unit", ["hours", "s", "days"])
+def test_durations_that_came_from_no_file_keep_their_lengths_in_any_units(unit):
+    def end(time, **more):
+        field = box(time)
+        field.u[1:] = 1
+        return tw.trace(tw.rk4, field, **DAY, **more).x.values[:, -1].tolist()
+
+    durations = pd.timedelta_range("0h", periods=4, freq="750min")
+    assert end(durations, units={"time": f"{unit} since 2020-01-01"}) == end(pd.Timestamp("2020-01-01") + durations)
+    with pytest.raises(tw.BadInput, match="^units: `time` holds durations"):
+        end(durations, units={"time": "months since 2020-01-01"})
+
+
 def test_attributes_that_no_file_can_hold_do_no_harm():
     assert statuses(box().assign_attrs(made=None, checked=True, by={"name": "me"})) == [REACHED_END, REACHED_END]
 
