@@ -38,6 +38,7 @@ _ARGUMENTS = {
     **{"field.files": "field", "field.units": "units={...}", "physics.source": "physics", "particles.file": "seeds"},
     **{"physics.parameters": "parameters", "particles.from": "continue_from"},
 }
+_ATMOSPHERES_VARIABLES = ("boundary_layer", "cape", "cloud_top")  # the parameters that name what it reads
 _GRID_OPTIONS = {"quantity": "--as", "molar_mass": "--molar-mass"}
 _LOADED_BYTES_MAX = 2 << 30
 _SUBMIT_GRACE_S = 10
@@ -110,6 +111,8 @@ def trace(
         program = _program(python, parameters or {}, columns, plain) if python else None
         whole = _without_printing(python, parameters or {}) if plain and python else program
         read, operations = (variables_in(whole), operations_in(whole)) if whole else ([], set())
+        if str(given["physics"].get("name")) == "atmosphere":
+            read = [each for key in _ATMOSPHERES_VARIABLES if isinstance(each := (parameters or {}).get(key), str)]
         earlier, flags = _earlier(continue_from, cluster, path.with_name("earlier.nc"))
         job: dict[str, Any] = {
             "name": python.__name__ if python else Path(source or given["physics"].get("name", "job")).stem,

@@ -55,6 +55,18 @@ def test_marks_that_xarray_leaves_among_the_values_are_missing(tmp_path, kind, g
             assert statuses(form) == [MISSING_DATA, REACHED_END]
 
 
+def test_the_limits_hold_of_a_variable_that_a_built_in_physics_reads(tmp_path):
+    field = globe()
+    field["sp"] = xr.full_like(field.u.isel(level=0, drop=True), 85000).assign_attrs(units="Pa")
+    field["blh"] = xr.full_like(field.sp, 800).assign_attrs(units="m", valid_range=[0.0, 6000])
+    field.blh[..., 3:5] = 9999
+    field.to_netcdf(path := tmp_path / "a.nc")
+    run = {"lon": [20, 70], "lat": 0, "z": 820, "runtime": "1h", "step": "10min", "surface_pressure": "sp"} | QUIET
+    for form in (path, xr.load_dataset(path)):
+        result = tw.trace("atmosphere", form, parameters={"boundary_layer": "blh"}, top_and_bottom="reflect", **run)
+        assert result.status.values.tolist() == [REACHED_END, MISSING_DATA]
+
+
 def test_a_mark_that_was_masked_and_then_filled_in_is_a_value(tmp_path):
     opened = xr.load_dataset(with_a_hole(tmp_path / "a.nc", "f4", -1, 0, missing_value=np.float32(0)))
     assert statuses(opened) == [MISSING_DATA, REACHED_END]
