@@ -158,6 +158,17 @@ void check_capitals(const Section& particles, const std::string& path, const See
   }
 }
 
+// So is "Time" for "time", unless the physics takes it or the job gives the times.
+void check_capitals_of_time(const Section& particles, const std::string& path, const SeedTable& table,
+                            const Seeding& seeding) {
+  if (seeding.release || std::ranges::count(table.names(), "time") > 0) return;
+  for (const std::string& name : table.names())
+    if (boost::iequals(name, "time") && std::ranges::count(seeding.columns, name) == 0)
+      particles.refuse(
+          "file", fmt::format("{}: if `{}` has the times of release, name it `time`; if not, drop the column",
+                              path, name));
+}
+
 // Also finds which of the physics' keywords the file gives. Adds the numbers of the rows that it drops.
 std::vector<Seed> read_seed_file(const Section& particles, const std::string& path, Job& job,
                                  std::vector<std::size_t>& dropped) {
@@ -180,6 +191,7 @@ std::vector<Seed> read_seed_file(const Section& particles, const std::string& pa
         particles.refuse("values", fmt::format("{} has no column {}; add it", path, name));
       if (std::ranges::count(job.seeding.columns, name) == 0) job.seeding.columns.push_back(name);
     }
+    check_capitals_of_time(particles, path, table, job.seeding);
     std::vector places = {table.use("x"), table.use("y"), table.use("z"), table.use("time")};
     for (const std::string& name : job.seeding.columns) places.push_back(table.use(name));
     for (int a = 0; a < 3; ++a) {
