@@ -40,6 +40,24 @@ def test_a_forecast_is_valid_at_its_start_plus_its_step(tmp_path, given, listed)
     check(tmp_path, winds)
 
 
+@pytest.mark.parametrize("marks", [START, {}])
+@pytest.mark.parametrize("step", [0, 6, -3])
+def test_a_valid_time_must_be_the_start_plus_the_step(tmp_path, step, marks):
+    def write_moved(by):
+        with edit(write(tmp_path / "a.nc", winds)) as file:
+            file["time"].setncatts(marks | {"units": HOURS})
+            file["time"][:] = winds.axes["time"] / 3600 - step + by
+            add(file, "valid_time", ["time"], winds.axes["time"] / 3600, units=HOURS)
+            add(file, "step", [], step, units="hours")
+
+    winds = flat_winds()
+    write_moved(0)
+    check(tmp_path, winds)
+    for by in (-1, 9):
+        write_moved(by)
+        refused(write_job(tmp_path, winds), '"valid_time" is not "time" plus "step"')
+
+
 @pytest.mark.parametrize(("valid", "start"), [("time", "analysis_time"), ("valid_time", "time")])
 @pytest.mark.parametrize("others", [[], ["date"]])
 def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start, others):

@@ -247,6 +247,46 @@ Result<> check_stray(const Variable& variable, const Candidates& found, const Ti
       found.valid->name, lead_s < 0 ? "before" : "after", dates->name));
 }
 
+// Whoever moves a forecast's "time" or "step" may leave its valid times as they were. They then fit no
+// snapshot.
+Result<> check_against_start(const Variable& variable, const Candidates& found, const Times& valid) {
+  const auto leads = [&](const Array* other) {
+    return other != nullptr && (other == variable.coordinate(time) || other->name == "time");
+  };
+  const Array* start = found.start ? found.start : found.unmarked;
+  const Request& request = variable.request();
+  if (start == nullptr || leads(found.valid) || !(leads(start) || leads(found.period)) ||
+      found.valid->has("bounds") ||  // the times of a mean have other sums
+      request.units.contains(found.valid->name) || !(found.period || found.start) ||
+      (!request.calendar.empty() && variable.units_of(*start) != variable.units_of(*found.valid)))
+    return {};
+  const auto unless_away = [](const Error& error) {
+    return error.kind == Error::Kind::unavailable ? Result<>(tl::unexpected(error)) : Result<>();
+  };
+  const Result<Times> starts = read_dates(variable, *start);
+  if (!starts) return unless_away(starts.error());
+  const Result<std::vector<double>> periods =
+      found.period ? read_periods(variable, *found.period) : std::vector{0.0};
+  if (!periods) return unless_away(periods.error());
+  if (starts->calendar != valid.calendar || valid.seconds.empty()) return {};
+  const Result<double> one_s = rounding_s_of(variable, *start),
+                       other_s = rounding_s_of(variable, *found.valid);
+  TW_TRY(one_s);
+  TW_TRY(other_s);
+  const double rounding_s = std::max(*one_s, *other_s);
+  for (std::size_t i = 0; i < valid.seconds.size(); ++i) {
+    const double lead_s = valid.seconds[i] - starts->seconds[i % starts->seconds.size()];
+    if (found.period ? std::abs(lead_s - (*periods)[i % periods->size()]) <= rounding_s
+                     : lead_s >= -rounding_s)
+      return {};
+    if (!found.start && std::abs(lead_s) <= rounding_s) return {};  // an unmarked time may be the valid one
+  }
+  return variable.refuse(
+      fmt::format(R"("{0}" is {1} "{2}"{3}; if one was changed, change the other too, or drop "{0}")",
+                  found.valid->name, found.period ? "not" : "before", start->name,
+                  found.period ? " plus \"" + found.period->name + "\"" : ""));
+}
+
 }  // namespace
 
 const Array* time_coordinate(const Variable& variable) { return choose(Candidates(variable)); }
@@ -257,7 +297,10 @@ Result<Times> read_times(const Variable& variable) {
   Result<Times> times = read_dates(variable, *coordinate);
   TW_TRY(times);
   const bool is_full = found.is_full(coordinate);
-  if (is_full && coordinate == found.valid) TW_TRY(check_stray(variable, found, *times));
+  if (is_full && coordinate == found.valid) {
+    TW_TRY(check_stray(variable, found, *times));
+    TW_TRY(check_against_start(variable, found, *times));
+  }
   if (is_full && (coordinate == found.valid || (coordinate == found.unmarked && found.start))) return times;
 
   const auto unsure = [&] {
