@@ -18,7 +18,7 @@ class Ledger {
     std::uint32_t shard = 0;
     std::weak_ptr<bool> admitted;
     std::vector<job::Seed> rows;
-    Bytes particles;  // the answer; if it is put back, those of the first trajectories
+    Bytes particles;  // the answer; if it is put back, with zeros for those that are left
   };
 
   struct Sealing {

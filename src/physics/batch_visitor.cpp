@@ -80,6 +80,7 @@ class BatchVisitor final : public Visitor {
     window_begin_ = stage_.windows.begin(visit.window);
     window_end_ = stage_.windows.end(visit.window);
     grids_.begin(task.member);
+    boarding_ = Stint(task.visit_time_max);
     bunch_.size = 0;
     bunch_.seed = job_.seeding.seed;
     bunch_.member = task.member;
@@ -177,8 +178,10 @@ class BatchVisitor final : public Visitor {
     if (ending == Ending::not_yet && header.step == timeline.steps) ending = Ending::reached_end;
     endings_[lane] = ending;
     if (header.flags & ParticleHeader::unrecorded) TW_TRY(record(LaneMask{1} << lane));
-    if (ending != Ending::not_yet) leave(lane, Destination::home());
-    return ending == Ending::not_yet;
+    if (ending == Ending::not_yet) return true;
+    leave(lane, Destination::home());
+    if (boarding_.is_over()) put_off_those_waiting();
+    return false;
   }
 
   void plan_ahead(int lane) {
@@ -288,10 +291,13 @@ class BatchVisitor final : public Visitor {
   }
 
   void put_off_the_rest() {
-    const Destination here{visit_.window, visit_.brick};
-    for (int lane = 0; lane < bunch_.size; ++lane) leave(lane, here);
+    for (int lane = 0; lane < bunch_.size; ++lane) leave(lane, {visit_.window, visit_.brick});
     bunch_.size = 0;
-    while (!waiting_.empty()) pass_on(waiting_.take(), here);
+    put_off_those_waiting();
+  }
+
+  void put_off_those_waiting() {
+    while (!waiting_.empty()) pass_on(waiting_.take(), {visit_.window, visit_.brick});
   }
 
   Result<> record(LaneMask lanes) {
@@ -362,6 +368,8 @@ class BatchVisitor final : public Visitor {
   field::Edges::Interior interior_{};
   field::Edges::Vicinity vicinity_{};
   LineUp waiting_;
+  Stint boarding_{
+      std::chrono::nanoseconds::max()};  // particles that end at release take no step, but a record
   const Outcomes* outcomes_ = nullptr;
   Step window_begin_ = 0, window_end_ = 0;
   Stops last_stops_{.after = never};  // most particles of a visit board at the same step

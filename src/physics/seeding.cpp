@@ -4,6 +4,7 @@
 
 #include "job/buried.hpp"
 #include "job/places.hpp"
+#include "physics/stint.hpp"
 
 namespace tidewright::physics {
 
@@ -110,13 +111,15 @@ Result<> Seeder::keep_above_ground(job::ParticleHeader& particle, const Bunch& b
 }
 
 Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> rows, std::byte* particles,
-                      const std::stop_token& stop) {
+                      SeedingTurn turn, const std::stop_token& stop) {
   TW_CHECK(rows.size() == (job_.seeding.listed ? range.size() : 0));
   const auto row_of = [&](std::uint64_t i) { return rows.empty() ? nullptr : &rows[i]; };
+  const auto particle_at = [&](std::uint64_t i) { return particles + i * job_.particle_bytes(); };
   // Brick by brick, if it may read any.
   std::vector<std::pair<Place, std::uint64_t>> order;
   for (std::uint64_t i = 0;
        i < range.size() && (job_.field.vertical.surface_pressure || runner_.seeds_with_field()); ++i) {
+    if (is_seeded(particle_at(i))) continue;
     const job::Seed seed = placer_.place((range.first + i) % job_.seeding.count, row_of(i));
     order.emplace_back(place_of(range.first + i, seed.position, seed.release), i);
   }
@@ -124,15 +127,17 @@ Result<> Seeder::seed(job::TrajectoryRange range, std::span<const job::Seed> row
 
   Bunch one(runner_.state_size(), 1);
   Result<job::ParticleHeader> header;
-  std::memset(particles, 0, range.size() * job_.particle_bytes());
-  for (std::uint64_t nth = 0; nth < range.size(); ++nth) {
+  Stint stint{std::chrono::nanoseconds(turn.ns_max)};
+  for (std::uint64_t nth = 0; nth < (order.empty() ? range.size() : order.size()); ++nth) {
     const std::uint64_t i = order.empty() ? nth : order[nth].second;
+    std::byte* const place = particle_at(i);
+    if (is_seeded(place)) continue;
     header =
         stop.stop_requested() ? unavailable("the job has stopped") : seed(range.first + i, row_of(i), one);
     if (!header) break;
-    std::byte* const place = particles + i * job_.particle_bytes();
     std::memcpy(place, &*header, sizeof *header);
     copy_small({one.state(0), one.state_size()}, place + sizeof *header);
+    if (--turn.count_max == 0 || stint.is_over()) break;
   }
   runner_.let_go();
   focus_.reset();

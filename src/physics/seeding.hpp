@@ -16,10 +16,10 @@ class Seeder {
 
   // Leaves its State in lane 0 of the bunch. `row` is the particle's, if the job has any.
   Result<job::ParticleHeader> seed(Trajectory trajectory, const job::Seed* row, Bunch& bunch);
-  // Writes their travelling forms, one after another, and holds no brick afterwards.
+  // As Stepper::seed_some(). It holds no brick afterwards.
   // Once `stop` is requested, it ends before the next particle, as `unavailable`.
   Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, std::byte* particles,
-                const std::stop_token& stop = {});
+                SeedingTurn turn, const std::stop_token& stop = {});
 
  private:
   using Place = std::tuple<std::uint32_t, std::uint32_t, field::BrickIndex>;  // with its member and window

@@ -13,20 +13,19 @@ namespace {
 class LocalStepper final : public Stepper {
  public:
   LocalStepper(const Stage& stage, const detail::Entry& entry, std::stop_token stop)
-      : stage_(stage),
+      : Stepper(stage.job->particle_bytes()),
+        stage_(stage),
         stop_(std::move(stop)),
         runner_(*stage.job, stage.bricks, entry, stage.set),
         visitor_(make_visitor(stage, runner_)),
-        particle_bytes_(stage.job->particle_bytes()),
         delivery_(particle_bytes_) {}
 
-  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, field::BrickProvider& bricks,
-                Bytes& particles) override {
+  Result<> seed_some(job::TrajectoryRange range, std::span<const job::Seed> rows,
+                     field::BrickProvider& bricks, std::span<std::byte> particles,
+                     SeedingTurn turn) override {
     TW_TRY(runner_.construct());
-    const std::size_t before = particles.size();
-    particles.resize(before + range.size() * particle_bytes_);
     return Seeder(*stage_.job, stage_.bricks, runner_, bricks)
-        .seed(range, rows, particles.data() + before, stop_);
+        .seed(range, rows, particles.data(), turn, stop_);
   }
 
   Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
@@ -51,7 +50,6 @@ class LocalStepper final : public Stepper {
   const std::stop_token stop_;
   Runner runner_;
   const std::unique_ptr<Visitor> visitor_;
-  const std::size_t particle_bytes_;
   Bytes particles_;
   std::vector<Destination> destinations_;
   Records records_;

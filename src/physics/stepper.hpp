@@ -5,6 +5,7 @@
 
 #include "field/kernels/kernels.hpp"
 #include "job/job.hpp"
+#include "job/particle.hpp"
 #include "job/track.hpp"
 #include "sums/table.hpp"
 
@@ -59,23 +60,53 @@ struct Visited {
   void serialize(auto& archive) { archive(steps, strayed, worker_ns); }
 };
 
+// When to stop seeding. One particle at least is seeded, if any is left.
+struct SeedingTurn {
+  std::uint64_t count_max = ~std::uint64_t{0};
+  std::int64_t ns_max = std::chrono::nanoseconds::max().count();
+
+  void serialize(auto& archive) { archive(count_max, ns_max); }
+};
+
+// The place of a particle that is still to be seeded holds zeros, and every seed has a flag.
+inline bool is_seeded(const std::byte* particle) { return load<job::ParticleHeader>(particle).flags != 0; }
+inline std::uint64_t count_unseeded(ByteView particles, std::size_t particle_bytes) {
+  std::uint64_t count = 0;
+  for (std::size_t at = 0; at < particles.size(); at += particle_bytes)
+    count += is_seeded(&particles[at]) ? 0 : 1;
+  return count;
+}
+
 // For one thread at a time. If the physics throws, crashes, hangs, yields NaN or differs between
 // runs, the error names the particle and the step. A provider's errors are passed on unchanged.
 // An `unavailable` error is not the physics' fault. After any error, what the outlet was given must
 // be thrown away.
 class Stepper {
  public:
+  explicit Stepper(std::size_t particle_bytes) : particle_bytes_(particle_bytes) {}
   virtual ~Stepper() = default;
-  // Appends the particles, placed and seeded. `rows` are theirs, if the job has any.
+  // Places and seeds some of those that are not yet, in any order. `particles` has a place for each of the
+  // range, and `rows` are theirs, if the job has any. After an error, those that are seeded are still sound.
   // It reads bricks, a few at a time, only if the field has a ground or the physics' seed() takes the field.
-  virtual Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows,
-                        field::BrickProvider& bricks, Bytes& particles) = 0;
+  virtual Result<> seed_some(job::TrajectoryRange range, std::span<const job::Seed> rows,
+                             field::BrickProvider& bricks, std::span<std::byte> particles,
+                             SeedingTurn turn) = 0;
+  // Appends them all.
+  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, field::BrickProvider& bricks,
+                Bytes& particles) {
+    const std::size_t before = particles.size();
+    particles.resize(before + range.size() * particle_bytes_);
+    return seed_some(range, rows, bricks, std::span(particles).subspan(before), {});
+  }
   // The processor time that another process says it spent on the last such call.
   virtual double worker_seeding_s() const { return 0; }
   // Every particle departs or arrives, exactly once. Returns what came of each visit.
   // It may hold the two bricks of every visit at once, and a few more. It holds none once it returns.
   virtual Result<std::vector<Visited>> advance(const Task& task, field::BrickProvider& bricks,
                                                Outlet& outlet) = 0;
+
+ protected:
+  const std::size_t particle_bytes_;
 };
 
 enum class Pace : std::uint8_t {

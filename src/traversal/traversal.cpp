@@ -153,7 +153,11 @@ std::unique_ptr<Work> Traversal::next_work() {
   work->sealing = std::move(sealing);
   work->seeding = std::move(seeding);
   work->seeds_recount = seeds_recount;
-  work->seeds_max = kit_->job->physics.builtin.empty() ? seeds_at_once_ : kit_->job->plan.shard_size;
+  if (kit_->job->physics.builtin.empty()) {
+    work->seeding_turn.count_max = seeds_at_once_;
+    // Later seeds may be dearer than those that gave the count. In the simulator no task looks at a clock.
+    if (around_.visit_time_max != platform::Duration::max()) work->seeding_turn.ns_max = 400'000'000;
+  }
   work->errand = std::move(errand);
   work->visits = std::move(visits);
   work->visit_time_max = around_.visit_time_max;
@@ -186,7 +190,8 @@ void Traversal::finish_seeding(Work& work, const Workbench& bench) {
     used_s = std::max(platform::seconds(*work.processor_time - work.bricks.time_loading()), 0.0) +
              bench.stepper->worker_seeding_s();
   }
-  const double count = static_cast<double>(work.seeds_max) * turn_s / std::max(used_s, turn_s / 64);
+  const double count =
+      static_cast<double>(work.seeding_turn.count_max) * turn_s / std::max(used_s, turn_s / 64);
   seeds_at_once_ = static_cast<std::uint64_t>(std::clamp<double>(count, 1, kit_->job->plan.shard_size));
   put_seeding_back(work);
 }

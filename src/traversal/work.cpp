@@ -35,22 +35,16 @@ Task::Effort Work::run() {
   return effort;
 }
 
-// Returns how many it took on.
+// Returns how many it seeded.
 std::uint64_t Work::seed() {
   const job::TrajectoryRange all = kit->job->trajectories_of(seeding->shard);
   Bytes& particles = seeding->particles;
-  const std::uint64_t before = particles.size() / kit->particle_bytes,
-                      count = std::min(all.size() - before, seeds_max), first = all.first + before;
-  const std::span<const job::Seed> rows = seeding->rows;
-  particles.reserve(all.size() * kit->particle_bytes);
-  seeds_left = all.size() - before - count;
-  const Result<> done = bench->stepper->seed(
-      {first, first + count}, rows.empty() ? rows : rows.subspan(before, count), bricks, particles);
-  if (!done) {
-    error = done.error();
-    particles.resize(before * kit->particle_bytes);
-  }
-  return count;
+  particles.resize(all.size() * kit->particle_bytes);
+  const std::uint64_t before = physics::count_unseeded(particles, kit->particle_bytes);
+  const Result<> done = bench->stepper->seed_some(all, seeding->rows, bricks, particles, seeding_turn);
+  if (!done) error = done.error();
+  seeds_left = physics::count_unseeded(particles, kit->particle_bytes);
+  return before - seeds_left;
 }
 
 // Of `planned`, those that have particles.

@@ -66,7 +66,7 @@ class Work final : public Task, private physics::Outlet {
   std::unique_ptr<Workbench> bench;
   std::optional<ledger::Ledger::Seeding> seeding;
   bool seeds_recount = false;
-  std::uint64_t seeds_max = 0;  // of those that are left of it
+  physics::SeedingTurn seeding_turn;
   std::optional<ledger::Ledger::Sealing> sealing;
   std::optional<Errand> errand;
   std::vector<Visit> visits;

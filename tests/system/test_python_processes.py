@@ -83,6 +83,30 @@ def test_a_slow_seed_keeps_no_other_job_waiting(start_cluster, tmp_path, languag
     connection.submit(JOB | {"physics": {"name": "rk4"}}).wait(PATIENCE_S, progress=False)
 
 
+@pytest.mark.parametrize("language", ["Python", "C++"])
+def test_a_seed_that_turns_slow_keeps_no_other_job_waiting(start_cluster, tmp_path, language):
+    @tw.physics(turns=0.0)
+    def slow(p, field, dt):
+        pass
+
+    @slow.seed
+    def _(p, field):
+        for _ in range(4_000_000 if p.id % 50_000 >= 1100 else 0):
+            p.turns = p.turns * 0.5 + 1
+
+    def processor_ticks(pid):
+        children = [each for task in Path(f"/proc/{pid}/task").iterdir() for each in (task / "children").read_text().split()]
+        return sum(int(Path(f"/proc/{each}/stat").read_text().rpartition(") ")[2].split()[11]) for each in [pid, *children])
+
+    cluster = start_cluster(2)
+    connection, before = tw.Cluster(cluster.file), {pid: processor_ticks(pid) for pid in cluster.pids()}
+    (tmp_path / "slow.cpp").write_text(SLOW_SEED.replace("i < 4", "p.id % 50'000 >= 1100 && i < 4"))
+    physics = {"source": slow if language == "Python" else tmp_path / "slow.cpp"}
+    connection.submit(JOB | {"physics": physics}, {"particles.count": 2_000_000, "tuning.shard_size": 50_000})
+    until(lambda: all(processor_ticks(pid) > ticks + 100 for pid, ticks in before.items()), "both are seeding")
+    connection.submit(JOB | {"physics": {"name": "rk4"}}).wait(PATIENCE_S, progress=False)
+
+
 def test_a_shard_that_is_seeded_in_turns_has_the_references_bits(cluster):
     @tw.physics(mass=0.0)
     def weighed(p, field, dt):

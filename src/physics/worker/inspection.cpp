@@ -6,9 +6,10 @@ using job::Ending;
 using job::ParticleHeader;
 
 bool Inspection::are_seeds(Trajectory first, ByteView particles) const {
-  for (std::size_t at = 0; at < particles.size(); at += job_.particle_bytes()) {
+  for (std::size_t at = 0; at < particles.size(); at += job_.particle_bytes(), ++first) {
+    if (!is_seeded(&particles[at])) continue;
     const auto seed = load<ParticleHeader>(&particles[at]);
-    if (seed.trajectory != first++ || !is_finite(seed.position) || seed.step > job_.timeline.steps ||
+    if (seed.trajectory != first || !is_finite(seed.position) || seed.step > job_.timeline.steps ||
         seed.home != no_node || seed.ending != Ending::not_yet ||
         (seed.flags & ParticleHeader::unrecorded) == 0 ||
         (seed.flags & ~ParticleHeader::unrecorded) != ParticleHeader::at_release)

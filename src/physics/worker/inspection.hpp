@@ -12,7 +12,7 @@ class Inspection {
 
   // Of all the task's sums so far, the last `count` are new.
   bool are_sums(const Task& task, std::span<const sums::Entry> entries, std::size_t count) const;
-  // Whether they are the trajectories from `first` on, at their release.
+  // Whether they are the trajectories from `first` on, at their release, or else still to be seeded.
   bool are_seeds(Trajectory first, ByteView particles) const;
   std::uint64_t records_max(const Task& task) const;
   // The steps taken in each visit. Nothing, unless these could be the task's outcomes.

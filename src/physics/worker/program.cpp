@@ -12,36 +12,51 @@ constexpr std::size_t seeded_at_once_max = 4096;
 class WorkerStepper final : public Stepper {
  public:
   explicit WorkerStepper(Pool& pool)
-      : pool_(pool),
+      : Stepper(pool.stage().job->particle_bytes()),
+        pool_(pool),
         stage_(pool.stage()),
-        particle_bytes_(stage_.job->particle_bytes()),
         record_bytes_(stage_.job->record_bytes()),
         desk_bytes_(Desk::particle_bytes_max / particle_bytes_ * particle_bytes_),
         inspection_(stage_),
         delivery_(particle_bytes_) {}
 
-  Result<> seed(job::TrajectoryRange range, std::span<const job::Seed> rows, field::BrickProvider& bricks,
-                Bytes& particles) override {
+  Result<> seed_some(job::TrajectoryRange range, std::span<const job::Seed> rows,
+                     field::BrickProvider& bricks, std::span<std::byte> particles,
+                     SeedingTurn turn) override {
     const std::size_t rows_max = sizeof(Desk::message) / 2 / std::max(job::seed_row_bytes(*stage_.job), 1UL);
     const std::size_t most = std::min({seeded_at_once_max, desk_bytes_ / particle_bytes_, rows_max});
-    particles.reserve(particles.size() + range.size() * particle_bytes_);
+    const auto began = std::chrono::steady_clock::now();
     const std::uint64_t count = stage_.job->seeding.count;
     seeding_s_ = 0;
     for (Trajectory first = range.first, end = 0; first < range.end; first = end) {
       const auto member = static_cast<std::uint32_t>(first / count);
       end = std::min({first + most, range.end, (member + 1) * count});
-      Seed seed{{first, end}};
+      const auto places =
+          particles.subspan((first - range.first) * particle_bytes_, (end - first) * particle_bytes_);
+      const std::uint64_t wanted = count_unseeded(places, particle_bytes_);
+      if (wanted == 0) continue;
+      Seed seed{.range = {first, end}, .turn = turn};
       if (!rows.empty())
         seed.rows.assign(&rows[first - range.first], rows.data() + (seed.range.end - range.first));
+      std::uint64_t left = 0;
       const auto attempt_seeding = [&](Worker& worker, const Precautions&) -> Served<> {
+        std::ranges::copy(places, worker.desk().particles.data());
         const Served<Done> done = worker.carry_out(seed, &bricks, member);
         TW_TRY(done);
         for (const Visited& each : done->visited) seeding_s_ += static_cast<double>(each.worker_ns) / 1e9;
-        append(particles, std::span(worker.desk().particles).first(seed.range.size() * particle_bytes_));
-        const ByteView seeded = ByteView(particles).last(seed.range.size() * particle_bytes_);
-        return inspection_.are_seeds(first, seeded) ? Served<>() : nonsense();
+        const std::span seeded = room_in(particles_, places.size());
+        std::copy_n(worker.desk().particles.data(), seeded.size(), seeded.data());
+        left = count_unseeded(seeded, particle_bytes_);
+        const bool had_no_limit = turn.count_max >= wanted && turn.ns_max == SeedingTurn().ns_max;
+        if (left >= (had_no_limit ? 1 : wanted) || !inspection_.are_seeds(first, seeded)) return nonsense();
+        std::ranges::copy(seeded, places.data());
+        return {};
       };
       TW_TRY(pool_.use(attempt_seeding));
+      turn.count_max -= std::min(turn.count_max, wanted - left);
+      if (left > 0 || turn.count_max == 0 ||
+          std::chrono::steady_clock::now() - began >= std::chrono::nanoseconds(turn.ns_max))
+        break;
     }
     return {};
   }
@@ -219,7 +234,7 @@ class WorkerStepper final : public Stepper {
 
   Pool& pool_;
   const Stage& stage_;
-  const std::size_t particle_bytes_, record_bytes_, desk_bytes_;
+  const std::size_t record_bytes_, desk_bytes_;
   Bytes particles_;
   std::vector<Destination> destinations_;
   Records records_;

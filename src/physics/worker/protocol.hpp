@@ -48,10 +48,11 @@ struct Start {
   std::optional<std::uint64_t> grid_tables;  // the region that holds them, which is never unmapped
   void serialize(auto& archive) { archive(job, manner, owner, grid_tables); }
 };
-struct Seed {
+struct Seed {  // their places are on the desk
   job::TrajectoryRange range;
   std::vector<job::Seed> rows;
-  void serialize(auto& archive) { archive(range, rows); }
+  SeedingTurn turn;
+  void serialize(auto& archive) { archive(range, rows, turn); }
 };
 struct Advance {
   struct Visit {

@@ -167,7 +167,8 @@ class Server {
   Result<Done> operator()(const Seed& seed) {
     Loans loans(owner_, stage_.bricks);
     const auto began = processor_time();
-    TW_TRY(Seeder(job_, stage_.bricks, runner_, loans).seed(seed.range, seed.rows, desk_.particles.data()));
+    TW_TRY(Seeder(job_, stage_.bricks, runner_, loans)
+               .seed(seed.range, seed.rows, desk_.particles.data(), seed.turn));
     return Done{{{.worker_ns = static_cast<std::uint64_t>((processor_time() - began).count())}}};
   }
 

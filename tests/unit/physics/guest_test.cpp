@@ -171,6 +171,18 @@ TEST(Guest, StepsThatCrashOnFillValuesDoNotKeepATaskBeyondItsTime) {
   }
 }
 
+TEST(Guest, ParticlesThatEndAtReleaseDoNotKeepATaskBeyondItsTime) {
+  Case test = by_a_coast();
+  test.start_at(std::vector<Vec>(12, {1, 5, 5}));
+  test = stepping("void seed(tw::Particle<State>& p, tw::Random&) const { p.stopped = true; }", "", test);
+  const Outcome expected = trace(test);
+  test.time_limit = 0ns;
+  int tasks = 0;
+  test.before_each_visit = [&](const Program&) { ++tasks; };
+  EXPECT_TRUE(trace(test) == expected);
+  EXPECT_EQ(tasks, 12);
+}
+
 TEST(Guest, AModeThatIsLeftOnAfterAFillValueReachesNoOtherParticle) {
   Case coast = by_a_coast();
   coast.start_at({{1, 5, 5}, {90, 5, 5}, {2, 5, 5}, {31, 5, 5}, {3, 5, 5}, {91, 5, 5}});
