@@ -1,6 +1,8 @@
 """Nothing that is given to tw.trace, tw.reference or Cluster.submit is dropped, or taken for something else."""
 
 import collections
+import importlib
+import os
 import sys
 
 import netCDF4
@@ -188,6 +190,30 @@ def test_a_physics_file_gets_its_own_neighbours(tmp_path, monkeypatch):
     assert [seen("low", 1, "wave"), seen("high", 2, "wave")] == [1, 2]
     monkeypatch.setitem(sys.modules, "settings", pd)  # the script has one of its own
     assert seen("low", 4) == 4 and sys.modules["settings"] is pd
+
+
+@pytest.mark.parametrize("place", [".", "common"])
+def test_a_neighbour_is_read_afresh_though_the_session_has_imported_it(tmp_path, monkeypatch, place):
+    def write(rate):
+        file.write_text(f"import enum\nRATE = {rate}\nclass Kind(enum.Enum):\n    A = 1\n")
+        os.utime(file, (1e9, 1e9))  # as within one second, which a .pyc does not tell apart
+
+    (file := tmp_path / place / "own_rates.py").parent.mkdir(exist_ok=True)
+    (tmp_path / "physics.py").write_text(
+        "import tidewright as tw\nfrom own_rates import RATE, Kind\n"
+        "@tw.physics(seen=0)\ndef mine(p, field, dt, kind=None):\n    p.seen = RATE if kind == Kind.A else -1\n"
+    )
+    write(1)
+    monkeypatch.syspath_prepend(file.parent)
+    monkeypatch.setattr(sys, "dont_write_bytecode", False)
+    rates = importlib.import_module("own_rates")
+    try:
+        write(2)
+        parameters = {"kind": rates.Kind.A}
+        assert last(tw.trace(tmp_path / "physics.py", JET, parameters=parameters, **STEP), "seen") == 2
+        assert sys.modules["own_rates"] is rates and parameters["kind"] is rates.Kind.A
+    finally:
+        del sys.modules["own_rates"]
 
 
 def test_a_keyword_is_not_taken_for_the_fields_key_of_that_name():

@@ -152,11 +152,11 @@ def check_parameters(physics: Physics, given: Mapping[str, Any]) -> None:
         raise BadInput(f"no function takes the parameter `{name}`; remove it, or write def step(p, field, dt, {name})")
 
 
-def load(file: Path) -> Physics:
-    """Runs a file as a module, and returns its physics. It may import its neighbours."""
+def load(file: Path, parameters: dict[str, Any] | None = None) -> Physics:
+    """Runs a file as a module, and returns its physics. It may import its neighbours, and `parameters` follow those."""
     if not file.is_file():
         raise BadInput(f"physics: there is no file {file}")
-    with importing_from(file.parent):
+    with importing_from(file.parent, parameters or {}):
         module = sys.modules["__physics__"] = types.ModuleType("__physics__")
         module.__file__ = str(file)
         source = file.read_bytes()
