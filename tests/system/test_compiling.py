@@ -312,6 +312,43 @@ def test_a_generator_in_a_private_base_excuses_no_seed_beside_it(tmp_path):
     assert "seed must be" in tidewright("reference", write_helped(tmp_path, "", "", base, ": private B"), expect=2).stderr
 
 
+def write_with_particle(tmp_path, seed, step=f"void step({ONE} p, const tw::Field&, double, tw::Random&) const"):
+    code = f"""#include <tidewright/physics.hpp>
+        namespace tw = tidewright;
+        struct Mine {{
+          struct State {{ double mass; }};
+          {seed} {{ (void)p.id; }}
+          {step} {{ (void)p.id; }}
+        }};
+        TIDEWRIGHT_PHYSICS(Mine)"""
+    return write_job(tmp_path, code=code, particles={"count": 1})
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        "void seed(tw::Particle<State> p, tw::Random&) const",
+        "static void seed(tw::Particle<State> p, const tw::Field&, tw::Random)",
+        "void seed(auto p, auto&, const tw::Parameters&) const&",
+        "template <class S> void seed(tw::Particle<S> p, const tw::Field&, tw::Random&, const tw::Parameters&) const",
+    ],
+)
+def test_a_seed_that_takes_a_copy_of_its_particle_is_refused(tmp_path, seed):
+    assert "seed must be" in tidewright("reference", write_with_particle(tmp_path, seed), expect=2).stderr
+
+
+def test_a_static_step_that_takes_a_copy_of_its_particle_is_refused(tmp_path):
+    step = "static void step(tw::Particle<State> p, const tw::Field&, double, tw::Random&)"
+    job = write_with_particle(tmp_path, f"void seed({ONE} p, tw::Random&) const", step)
+    assert "step must be" in tidewright("reference", job, expect=2).stderr
+
+
+@pytest.mark.parametrize("particle", [f"const {ONE}", "auto&&", "std::same_as<tw::Particle<State>> auto&"])
+def test_any_reference_to_the_particle_will_do(tmp_path, particle):
+    step = f"auto step({particle} p, const tw::Field&, double, tw::Random&) const"
+    tidewright("reference", write_with_particle(tmp_path, f"auto seed({particle} p, tw::Random&) const", step))
+
+
 def test_complex_numbers_are_not_divided_by_the_machines_own_library(tmp_path):
     (tmp_path / "other.c").write_text("_Complex double __divdc3(double a, double b, double c, double d) { return 1; }")
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "other.so", tmp_path / "other.c"], check=True)

@@ -249,6 +249,56 @@ constexpr bool has_record(Types<P...>) {
   return (can_call_with_ours<RecordCalls, P, State>() || ...);
 }
 
+template <class P>
+struct CallOfSeed {
+  template <class... A>
+  static constexpr bool suits = requires(const P& p) {
+    p.seed(some<A>()...);
+  };
+  template <class One, class... A>
+  static constexpr bool suits_braces = requires(const P& p, One& one) {
+    p.seed({one}, some<A>()...);
+  };
+  template <class... A>
+  static constexpr bool has_type = requires(void (P::*member)(A...) const) {
+    member = &P::seed;
+  };
+};
+template <class P>
+struct CallOfStep {
+  template <class... A>
+  static constexpr bool suits = requires(const P& p) {
+    p.step(some<A>()...);
+  };
+  template <class One, class... A>
+  static constexpr bool suits_braces = requires(const P& p, One& one) {
+    p.step({one}, some<A>()...);
+  };
+  template <class... A>
+  static constexpr bool has_type = requires(void (P::*member)(A...) const) {
+    member = &P::step;
+  };
+};
+
+// A reference takes the first conversion. For a copy, neither is better.
+template <class One>
+struct OnlyForReferences {
+  operator One&() const;
+  operator One&&() const;
+};
+
+// Taken by value, the particle would be changed in vain. `A` are the other arguments.
+template <class Call, class State, class... A>
+constexpr bool takes_a_copy() {
+  using One = Particle<State>;
+  if constexpr (!Call::template suits<One, A...>)
+    return false;
+  else if constexpr (Call::template suits_braces<One, A...>)  // so its type is not deduced
+    return !Call::template suits<OnlyForReferences<One>, A...>;
+  else
+    return Call::template has_type<One, A...> || !Call::template suits<Uncopied<State>&, A...>;
+}
+
 template <bool seed_is_wrong, bool record_is_wrong>
 struct OptionalFunctions {
   static_assert(!seed_is_wrong,
@@ -305,11 +355,17 @@ struct Adapter {
     return false;
   }
   static constexpr std::array<bool, sizeof(State)> compared = compared_bytes<State>();
-  // Taken by value, the particle would be changed in vain.
-  static constexpr bool steps_a_copy =
-      requires(void(P::*by_value)(One, const Field&, double, Random&) const) {
-    by_value = &P::step;
-  };
+  static constexpr bool seeds_a_copy() {
+    if constexpr (seeds_with_all)
+      return takes_a_copy<CallOfSeed<P>, State, const Field&, Random&, const Parameters&>();
+    else if constexpr (seeds_with_field)
+      return takes_a_copy<CallOfSeed<P>, State, const Field&, Random&>();
+    else if constexpr (seeds_with_start)
+      return takes_a_copy<CallOfSeed<P>, State, Random&, const Parameters&>();
+    else
+      return takes_a_copy<CallOfSeed<P>, State, Random&>();
+  }
+  static constexpr bool steps_a_copy = takes_a_copy<CallOfStep<P>, State, const Field&, double, Random&>();
 
   static One take(const Bunch& bunch, int i) {
     return {{bunch.position[0][i], bunch.position[1][i], bunch.position[2][i]},
@@ -405,7 +461,8 @@ constexpr Entry entry_of() {
   static_assert((A::steps_one && !A::steps_a_copy) || A::steps_batch,
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
-  constexpr bool wrong_seed = !A::seeds && A::names_seed, wrong_record = !A::records && A::names_record;
+  constexpr bool wrong_seed = A::seeds ? A::seeds_a_copy() : A::names_seed,
+                 wrong_record = !A::records && A::names_record;
   static_cast<void>(OptionalFunctions<wrong_seed, wrong_record>());
   return {std::is_empty_v<State> ? 0 : std::uint32_t{sizeof(State)},
           A::compared.data(),
