@@ -12,3 +12,5 @@
 **Fix.** All missing labels count as the same, in every level of an index. Such seeds are refused, like any others in different orders.
 
 **Cost.** None.
+
+**Review.** An independent tester found that labels which are lists then raised a `TypeError`. Lists, sets and dictionaries are now compared by what they hold (`test_labels_may_be_lists_and_their_like`).

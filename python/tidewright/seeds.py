@@ -161,9 +161,15 @@ def _is_reordered(index: Any, other: Any) -> bool:
 
 
 def _comparable(label: Any) -> Any:
-    """pd.NA, NaN and NaT do not equal themselves."""
-    if isinstance(label, tuple):
+    """pd.NA, NaN and NaT do not equal themselves, and a list cannot be put in a set."""
+    if isinstance(label, np.ndarray):
+        label = label.tolist()
+    if isinstance(label, tuple | list):
         return tuple(map(_comparable, label))
+    if isinstance(label, set | dict):
+        return frozenset(map(_comparable, label.items() if isinstance(label, dict) else label))
+    if type(label).__hash__ is None:
+        return repr(label)
     return None if pd.isna(label) else label
 
 

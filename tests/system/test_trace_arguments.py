@@ -459,6 +459,17 @@ def test_labels_that_hold_a_missing_one_must_be_in_one_order_too(kind, other_kin
         tw.trace(physics, box(), **run, mass=mass.iloc[::-1])
 
 
+@pytest.mark.parametrize("form", [lambda n: [n, 0], lambda n: {n}, lambda n: {"run": n}])
+def test_labels_may_be_lists_and_their_like(form):
+    def series(values, labels):
+        return pd.Series(values, pd.Index(list(map(form, labels)), object))
+
+    physics, run = tw.physics(tw.rk4, mass=0.0), DAY | {"x": series([3e5, 4e5], [1, 2])}
+    assert tw.trace(physics, box(), **run, mass=series([1.0, 2], [3, 4])).mass.values[:, -1].tolist() == [1, 2]
+    with pytest.raises(tw.BadInput, match="different orders"):
+        tw.trace(physics, box(), **run, mass=series([1.0, 2], [2, 1]))
+
+
 def test_labels_that_are_no_reordering_of_each_other_are_paired_by_their_places():
     def masses(x, mass):
         return tw.trace(tw.physics(tw.rk4, mass=0.0), box(), **DAY | {"x": x}, mass=mass).mass.values[:, -1].tolist()
