@@ -12,3 +12,5 @@
 **Fix.** A missing name counts as a level if it is that of a file or folder which is there, with a fraction after its level, as ".5" or "p5".
 
 **Cost.** Braces that offer `850.1.grib` as another name for `850.grib` are refused if it is not there.
+
+**Review.** An independent tester found that 1.5 was still passed over beside 1.0, 2.0 and 3.0. A fraction now counts too if all the names that are there have a zero in its place, and its point may be "P" or "d". The test has such cases. A level written "1_5" is left to files-45.

@@ -215,15 +215,28 @@ bool names_another_level(const field::Description& field, const std::string& nam
          has_another_number(field, name, 1100, [&](std::size_t) { return std::round(*level_hpa); });
 }
 
-// As "2.5_jan.grib" or "2p5_jan.grib" beside "2_jan.grib", if the 2 is a level.
+// As "2.5_jan.grib" or "2p5_jan.grib" beside "2_jan.grib" or "2.0_jan.grib", if the 2 is a level.
 bool adds_a_fraction(const Levels& levels, const std::string& name) {
-  constexpr const char* digits = "0123456789";
-  for (std::size_t at = name.find_first_of(".p", 1); at != name.npos; at = name.find_first_of(".p", at + 1)) {
+  constexpr const char *digits = "0123456789", *points = ".pPd";
+  for (std::size_t at = name.find_first_of(points, 1); at != name.npos;
+       at = name.find_first_of(points, at + 1)) {
     const std::string whole = name.substr(0, at);
     const std::size_t end = std::min(name.find_first_not_of(digits, at + 1), name.size());
-    if (end > at + 1 && whole.find_last_of(digits) == at - 1 &&
-        levels.names.contains(whole + name.substr(end)) && levels.places.contains(words_in(whole).size() - 1))
-      return true;
+    if (end == at + 1 || whole.find_last_of(digits) != at - 1 ||
+        !levels.places.contains(words_in(whole).size() - 1))
+      continue;
+    if (levels.names.contains(whole + name.substr(end))) return true;
+    // A number that differs among those that are there may count the parts of a level.
+    const std::size_t place = words_in(name.substr(0, end)).size() - 1;
+    for (const std::string& zero : {std::string("0"), std::string(end - at - 1, '0')}) {
+      const auto has_it = [&](const std::string& other) {
+        const std::vector<std::string> words = words_in(other);
+        return place < words.size() && words[place] == zero;
+      };
+      if (levels.names.contains(name.substr(0, at + 1) + zero + name.substr(end)) &&
+          std::ranges::all_of(levels.names, has_it))
+        return true;
+    }
   }
   return false;
 }

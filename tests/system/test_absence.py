@@ -241,6 +241,9 @@ def test_a_level_whose_name_has_a_decimal_point_must_be_there_too(tmp_path):
         ["pl300", "pl500", "pl700", "pl850", "sfc"],
         ["1", "1.5", "2", "3", "4"],
         ["z1m", "z1p25m", "z2m", "z3m", "z4m"],
+        ["1.0", "1.25", "2.0", "3.0", "4.0"],
+        ["1P00", "1P50", "2P00", "3P00", "4P00"],
+        pytest.param(["1", "1_5", "2", "3", "4"], marks=pytest.mark.xfail(strict=True, reason="files-45: _5 may be a part of level 1")),
     ],
 )
 @pytest.mark.parametrize("between", "_/")
@@ -258,6 +261,16 @@ def test_the_names_of_levels_may_differ_in_their_number_of_words(tmp_path, level
     if between == "/":
         (tmp_path / levels[1]).rmdir()
     assert "is missing, and may hold" in tidewright("reference", job("*" if between == "/" else "{0,1}"), expect=2).stderr
+
+
+def test_the_number_after_a_levels_point_may_count_its_parts(tmp_path):
+    values = exact_winds()
+    values = replace(values, axes=values.axes | {"time": 3 * 3600.0 * np.arange(4)})
+    messages = np.array(grib_messages(values), object).reshape(2, 2, 5, 3)
+    for part, z in np.ndindex(2, 5):
+        (tmp_path / f"{z}.{part}.grib").write_bytes(b"".join(messages[part, :, z].ravel()))
+    job = lambda parts: write_job(tmp_path, values, source="grib", files=[f"{{0,1,2,3,4}}.{parts}.grib"])
+    assert Reference(job("{0,1}")).digest == Reference(job("{0,1,2}")).digest
 
 
 def test_a_steady_field_has_no_first_file_to_lose(tmp_path):
