@@ -29,6 +29,14 @@ bool is_telling(const std::string& word) {
   return way_of(word) != 0 || sign_of(word) != 0 || is_any_of(word, {"-", "not", "zero"});
 }
 
+// As in "times -1" and "* (-1)", but not in "s**-1".
+bool ends_in_a_product(std::string text) {
+  boost::trim_right_if(text, boost::is_any_of(" ("));
+  return !text.ends_with("**") && std::ranges::any_of(std::array{"*", "\u00d7", " x", "times",
+                                                                 "multiplied by", "divided by", "scaled by"},
+                                                      [&](const char* end) { return text.ends_with(end); });
+}
+
 // The "+" or "-" at that place is spelt out if it is surely a sign. Else it may be a sum or a dash.
 std::string symbol_at(const std::string& text, std::size_t at) {
   const auto is_letter = [](unsigned char c) { return std::isalnum(c) != 0; };
@@ -37,6 +45,7 @@ std::string symbol_at(const std::string& text, std::size_t at) {
   const bool is_plus = text[at] == '+', is_of_number = std::isdigit(static_cast<unsigned char>(after)) != 0;
   if (text.compare(at + 1, 2, "ve") == 0 && !is_letter(text[at + 3]))
     return is_plus ? "positive" : "negative";
+  if (!is_plus && is_of_number && ends_in_a_product(text.substr(0, at))) return "minus";
   // As in "z-wind" and "s**-1".
   if (!is_plus && (is_letter(text[at - 1]) || boost::is_any_of("*^{")(text[at - 1])) &&
       is_letter(text[at + 1]))
@@ -95,9 +104,14 @@ struct Said {
       const std::string &sign = run[is_sign_first ? at : at + 1],
                         &direction = run[is_sign_first ? at + 1 : at];
       const int way = way_of(direction);
-      by_sign |= way == 0 || sign_of(sign) == 0 || sign == "minus" ? both_ways
-                 : sign_of(sign) > 0                               ? way
-                                                                   : both_ways - way;
+      // These may be the terms of a sum, as in "resolved + downwelling" and "w (+ subsidence)".
+      const bool is_noun = !has_any_of(direction, {"ward"}) && !is_any_of(direction, {"up", "down"});
+      const bool may_be_term = (sign == "plus" && (is_noun || after != ".")) ||
+                               has_any_of(direction, {"dra", "scen", "subsid", "falling"});
+      if (way == 0 || sign_of(sign) == 0 || sign == "minus")
+        by_sign = both_ways;
+      else
+        (may_be_term ? mentioned : by_sign) |= sign_of(sign) > 0 ? way : both_ways - way;
     }
   }
 
@@ -108,10 +122,13 @@ struct Said {
         (is_any_of(before, {"spin", "set", "warm"}) ||
          is_any_of(after, {"to", "system", "region", "zone", "season", "test", "case", "run", "experiment"})))
       return;
-    const bool is_name =
-        is_adverb || (is_bare && before == "." && after == ".") ||
-        ((is_bare || has_any_of(word, {"well"})) && is_any_of(after, {"velocity", "speed", "rate"}));
-    (is_name ? by_name : mentioned) |= way_of(word);
+    const bool is_speed = is_any_of(after, {"velocity", "speed", "rate"});
+    const bool is_name = is_adverb || (is_bare && before == "." && (after == "." || is_speed)) ||
+                         (has_any_of(word, {"well"}) && is_speed);
+    // As in "integrated downward", "upward from the floor" and "upward-looking".
+    const bool is_of_method = is_any_of(after, {"from", "looking"}) ||
+                              (!is_speed && has_any_of(before + " " + after, {"integra", "ordered"}));
+    (is_name && !is_of_method ? by_name : mentioned) |= way_of(word);
   }
 };
 

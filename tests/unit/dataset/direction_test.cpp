@@ -43,13 +43,12 @@ TEST(Direction, IsNotFoundInWhatMostModelsWrite) {
 TEST(Direction, IsReadFromASignBesideItOrFromTheWindsName) {
   for (const char* description :
        {"Upward Water Velocity", "upward_sea_water_velocity", "Sea water upward velocity - daily mean",
-        "upward velocity (m s-1)", "w (m s-1 upward)", "Upwelling rate", "w (up)", "w (+ = ascent)",
-        "w (+ updraft)", "w (+ updraft, - downdraft)", "w (positive for ascent)", "w - positive up",
-        "Vertical velocity - upward positive", "w (positive up / negative down)", "w (-ve down)",
-        "w<0: sinking", "positive up (towards the surface)"})
+        "upward velocity (m s-1)", "w (m s-1 upward)", "Upwelling rate", "w (up)", "w +up",
+        "w (+ = upwelling)", "upward velocity (negative for descent)", "integrated upward velocity",
+        "w - positive up", "Vertical velocity - upward positive", "w (positive up / negative down)",
+        "w (-ve down)", "w<0: sinking", "positive up (towards the surface)"})
     expect_on_either_axis(description, "up");
-  for (const char* description : {"downward velocity", "w (+ = descent)", "w (+ downdraft)", "w (- = up)",
-                                  "w (negative for ascent)", "w, downwards is positive"})
+  for (const char* description : {"downward velocity", "w (- = up)", "w, downwards is positive"})
     expect_on_either_axis(description, "down");
 }
 
@@ -70,6 +69,9 @@ TEST(Direction, IsInDoubtInAnyOtherForm) {
                                   "w (-)",
                                   "w, not positive up",
                                   "minus upward velocity",
+                                  "upward velocity multiplied by -1",
+                                  "upward velocity * (-1)",
+                                  "w times -100",
                                   "upward velocity, sign reversed",
                                   "velocity towards the surface",
                                   "velocity along -z",
@@ -81,9 +83,19 @@ TEST(Direction, IsInDoubtInAnyOtherForm) {
 }
 
 TEST(Direction, ThatIsOnlyMentionedTurnsNoWindRound) {
-  EXPECT_EQ(direction_described("rate of descent", "down"), "");
-  EXPECT_EQ(direction_described("rate of descent", "up"), up_or_down);
-  EXPECT_EQ(direction_described("sinking velocity", "up"), up_or_down);
+  for (const char* description :
+       {"rate of descent", "sinking velocity", "w (+ = descent)", "w (+ downdraft)",
+        "w (negative for ascent)", "w (resolved + subsidence)", "w (+ subsidence)", "w plus downwelling",
+        "w (sinking + turbulence)", "resolved + downward eddy velocity", "top-down vertical velocity",
+        "w, integrated downward", "w, summed downward from the surface", "w of a downward-looking ADCP"}) {
+    EXPECT_EQ(direction_described(description, "down"), "") << description;
+    EXPECT_EQ(direction_described(description, "up"), up_or_down) << description;
+  }
+  for (const char* description : {"w (+ = ascent)", "w (+ updraft)", "w (+ updraft, - downdraft)",
+                                  "w (positive for ascent)", "bottom-up velocity"}) {
+    EXPECT_EQ(direction_described(description, "up"), "") << description;
+    EXPECT_EQ(direction_described(description, "down"), up_or_down) << description;
+  }
 }
 
 }  // namespace
