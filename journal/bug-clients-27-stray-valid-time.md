@@ -14,3 +14,5 @@
 **Cost.** None.
 
 **Review.** An independent tester showed the same with a `valid_time` of one value that has a dimension of its own, and is left from a variable that was dropped. That too is refused if it is the earlier.
+
+Nor is a `valid_time` compared with a time of another calendar, such as `julian` beside `standard`. One of the two may only have lost its `calendar`, and then they differ in a sound file.

@@ -12,3 +12,5 @@
 **Fix.** Both claim to be the time at which the wind is valid, so the file is refused if they differ. That does not hold if the wind names the `valid_time` or lies along its dimension, or if the file has a step or a marked start.
 
 **Cost.** A forecast is refused too if its start is marked as "time", and it has lost both its step and the mention of its `valid_time`. Name that in the wind's `coordinates`.
+
+**Review.** An independent tester found that the times were not compared if one calendar was `standard` and the other `proleptic_gregorian`, as xarray writes it. Both count the same seconds, so they are compared now, in the checks of clients-32 and clients-38 too. The test has both. Other mixtures of calendars are left to clients-27.

@@ -12,3 +12,5 @@
 **Fix.** Such labels are compared without the beginning and the end that all of a variable's share. If they are then the same as another's, in another order, the field is refused. Nothing is paired by parts of labels.
 
 **Cost.** None for files whose members are in one order.
+
+**Review.** An independent tester found that "ctrl_warm_v" and "ctrl_v" passed beside "ctrl" and "ctrl_warm", since their shared beginning took the "_" of their shared end. Labels are now also compared with the end taken off first (`test_a_label_may_be_the_beginning_of_the_others`).

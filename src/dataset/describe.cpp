@@ -286,14 +286,23 @@ class Describer {
     return wider;
   }
 
-  // Without the beginning and the end that all share, as "cold" of "v cold" and "v warm".
-  static std::vector<std::string> cores_of(std::vector<std::string> labels) {
-    for (int end = 0; end < 2; ++end) {
+  // Without the beginning and the end that all share, as "cold" of "v cold" and "v warm". In "a_v" and
+  // "a_b_v" those overlap, so it matters which goes first.
+  static std::vector<std::string> cores_of(std::vector<std::string> labels, bool is_end_first) {
+    const auto turn = [&] {
+      for (std::string& label : labels) std::ranges::reverse(label);
+    };
+    const auto strip = [&] {
       std::string shared = labels[0];
       for (const std::string& label : labels)
         shared.erase(std::ranges::mismatch(shared, label).in1, shared.end());
-      for (std::string& label : labels) std::ranges::reverse(label.erase(0, shared.size()));
-    }
+      for (std::string& label : labels) label.erase(0, shared.size());
+    };
+    if (!is_end_first) strip();
+    turn();
+    strip();
+    turn();
+    strip();
     return labels;
   }
 
@@ -304,7 +313,8 @@ class Describer {
     const bool are_known = std::ranges::any_of(
         found.member_labels, [&](const std::string& label) { return numbers_by_label_.contains(label); });
     if (!are_known && found.member_labels.size() > 1)
-      loosely_labelled_.try_emplace(cores_of(found.member_labels), found.path, found.name);
+      for (const bool is_end_first : {false, true})
+        loosely_labelled_.try_emplace(cores_of(found.member_labels, is_end_first), found.path, found.name);
     for (std::size_t m = 0; m < found.member_labels.size(); ++m) {
       const std::size_t if_new = are_known ? numbers_by_label_.size() : m;
       numbers[m] =

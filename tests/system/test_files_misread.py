@@ -42,10 +42,11 @@ def test_a_forecast_is_valid_at_its_start_plus_its_step(tmp_path, given, listed)
 
 @pytest.mark.parametrize("marks", [START, {}])
 @pytest.mark.parametrize("step", [0, 6, -3])
-def test_a_valid_time_must_be_the_start_plus_the_step(tmp_path, step, marks):
+@pytest.mark.parametrize("calendar", ["standard", "proleptic_gregorian"])
+def test_a_valid_time_must_be_the_start_plus_the_step(tmp_path, step, marks, calendar):
     def write_moved(by):
         with edit(write(tmp_path / "a.nc", winds)) as file:
-            file["time"].setncatts(marks | {"units": HOURS})
+            file["time"].setncatts(marks | {"units": HOURS, "calendar": calendar})
             file["time"][:] = winds.axes["time"] / 3600 - step + by
             add(file, "valid_time", ["time"], winds.axes["time"] / 3600, units=HOURS)
             add(file, "step", [], step, units="hours")
@@ -71,14 +72,15 @@ def test_a_time_along_which_no_variable_lies_is_the_winds(tmp_path, valid, start
 
 
 @pytest.mark.parametrize("hours_later", [-1, 0, 1])
-def test_a_valid_time_that_nothing_names_must_agree_with_a_time_that_is_marked(tmp_path, hours_later):
+@pytest.mark.parametrize("calendar", ["standard", "proleptic_gregorian"])
+def test_a_valid_time_that_nothing_names_must_agree_with_a_time_that_is_marked(tmp_path, hours_later, calendar):
     winds = exact_winds()
     truth = Reference(write_job(tmp_path, winds, start_h=1, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
     for record, seconds in enumerate(winds.axes["time"]):
         as_dataset(winds).isel(time=[record]).to_netcdf(tmp_path / f"{record}.nc")
         with edit(tmp_path / f"{record}.nc") as file:
             file["time"].standard_name = "time"
-            add(file, "valid_time", [], seconds + 3600 * hours_later, units=file["time"].units)
+            add(file, "valid_time", [], seconds + 3600 * hours_later, units=file["time"].units, calendar=calendar)
     if hours_later == 0:
         assert Reference(write_job(tmp_path, winds, start_h=1, end_h=6)).digest == truth
     else:
@@ -506,6 +508,18 @@ def test_members_whose_labels_cannot_be_matched_are_not_paired_by_their_places(t
     assert done.returncode == 2 or truth in done.stderr
 
 
+@pytest.mark.parametrize("end", ["_v", "_wind"])
+def test_a_label_may_be_the_beginning_of_the_others(tmp_path, end):
+    winds, labels = exact_winds(), ["ctrl", "ctrl_warm"]
+    data = as_dataset(winds, exact_winds(2), numbers=labels)
+    other = data[["v"]].assign_coords(number=[label + end for label in labels])
+    for name, part in {"a": data[["u", "w"]], "b": other, "c": other.isel(number=[1, 0]), "all": data}.items():
+        write_zarr(tmp_path / f"{name}.zarr", part)
+    job = lambda pattern: write_job(tmp_path, winds, source="zarr", files=[pattern])
+    assert Reference(job("{a,b}.zarr")).digest == Reference(job("all.zarr")).digest
+    refused(job("{a,c}.zarr"), "in another order")
+
+
 @pytest.mark.parametrize("hours_later", [0, 6])
 def test_a_valid_time_may_have_lost_its_mention(tmp_path, hours_later):
     winds = exact_winds()
@@ -518,14 +532,20 @@ def test_a_valid_time_may_have_lost_its_mention(tmp_path, hours_later):
     assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
 
 
-@pytest.mark.parametrize("hours_later", [-1, pytest.param(1, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27"))])
-def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path, hours_later):
+STRAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27")
+
+
+@pytest.mark.parametrize(
+    ("hours_later", "calendar"),
+    [(-1, "standard"), (-1, "proleptic_gregorian"), pytest.param(1, "standard", marks=STRAY), pytest.param(-1, "julian", marks=STRAY)],
+)
+def test_a_valid_time_that_no_variable_names_is_not_taken_for_the_winds(tmp_path, hours_later, calendar):
     winds = exact_winds()
     truth = Reference(write_job(tmp_path, winds, start_h=1, end_h=6, files=[write(tmp_path / "all", winds).name])).digest
     for record, seconds in enumerate(winds.axes["time"]):
         as_dataset(winds).isel(time=[record]).rename(time="t").to_netcdf(tmp_path / f"{record}.nc")
         with edit(tmp_path / f"{record}.nc") as file:
-            add(file, "valid_time", [], seconds + 3600 * hours_later, units=file["t"].units)
+            add(file, "valid_time", [], seconds + 3600 * hours_later, units=file["t"].units, calendar=calendar)
             add(file, "rain", [], 0)
     done = tidewright("reference", write_job(tmp_path, winds, start_h=1, end_h=6), expect=None)
     assert done.returncode == 2 or truth in done.stderr

@@ -222,6 +222,12 @@ Result<double> rounding_s_of(const Variable& variable, const Array& dates) {
   return std::max(least_s, step / 2 * unit_s_of(variable.units_of(dates)).value_or(0));
 }
 
+// The two Gregorian calendars count the same seconds since 1970.
+bool are_comparable(const Times& one, const Times& other) {
+  const auto counted = [](Calendar c) { return c == Calendar::proleptic_gregorian ? Calendar::standard : c; };
+  return counted(one.calendar) == counted(other.calendar);
+}
+
 // A valid time that the variable does not name outranks its own, which may be a forecast's start. But nothing
 // is valid before it starts, and a time that is marked as valid is no start.
 Result<> check_stray(const Variable& variable, const Candidates& found, const Times& valid) {
@@ -237,7 +243,7 @@ Result<> check_stray(const Variable& variable, const Candidates& found, const Ti
     return {};
   const Result<Times> own = read_dates(variable, *dates);
   if (!own && own.error().kind == Error::Kind::unavailable) return tl::unexpected(own.error());
-  if (!own || own->calendar != valid.calendar) return {};
+  if (!own || !are_comparable(*own, valid)) return {};
   const Result<double> rounding_s = rounding_s_of(variable, *dates);
   TW_TRY(rounding_s);
   const double lead_s = valid.seconds.front() - own->seconds.front();
@@ -268,7 +274,7 @@ Result<> check_against_start(const Variable& variable, const Candidates& found, 
   const Result<std::vector<double>> periods =
       found.period ? read_periods(variable, *found.period) : std::vector{0.0};
   if (!periods) return unless_away(periods.error());
-  if (starts->calendar != valid.calendar || valid.seconds.empty()) return {};
+  if (!are_comparable(*starts, valid) || valid.seconds.empty()) return {};
   const Result<double> one_s = rounding_s_of(variable, *start),
                        other_s = rounding_s_of(variable, *found.valid);
   TW_TRY(one_s);
