@@ -9,6 +9,6 @@
 
 **Cause.** xarray forgets how changed values were stored, and leaves out chunks that are all NaN. Sound data can be the same in every respect.
 
-**Fix.** None is possible without refusing that. python-63 refuses a scalar with one of the usual fill values, but -500 may be a depth. A packed wind's mark lies next to its least value, so after arithmetic it is a wind like any other, and the file cannot tell whether the user has filled its holes since. A variable that is NaN for every particle, such as the time of an event that has not come, leaves the same store as a lost chunk. Mask fill values first, or give the files' paths. Go on from the export itself.
+**Fix.** None is possible without refusing that. python-63 refuses a scalar with one of the usual fill values, but -500 may be a depth and 9999 a height. A packed wind's mark lies next to its least value, so after arithmetic it is a wind like any other, and the file cannot tell whether the user has filled its holes since. A variable that is NaN for every particle, such as the time of an event that has not come, leaves the same store as a lost chunk. Mask fill values first, or give the files' paths. Go on from the export itself.
 
 **Cost.** None.

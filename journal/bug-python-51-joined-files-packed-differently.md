@@ -11,4 +11,4 @@
 
 **Fix.** The other packings cannot be known, and most such Datasets are sound. So it is refused if it has more than its first file, that file has marks or limits which xarray leaves alone, and a snapshot of the wind in another packing has a heap of one value at an extreme. What that does not see is python-59.
 
-**Cost.** One more pass over such a wind. A sound one with such a heap, as a uniform wind has, is refused; `drop_encoding()` lets it pass.
+**Cost.** One more pass over such a wind. A sound one with such a heap, as a uniform wind has, is refused, and needs the files' paths. `drop_encoding()` lets it pass, but makes the first file's marks wind too, so the refusal does not advise it (python-63).

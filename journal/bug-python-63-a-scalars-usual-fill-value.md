@@ -9,6 +9,10 @@
 
 **Cause.** xarray does not mask that value, forgets it on a change, and does not remember where the store is. Only a wind was searched for such marks.
 
-**Fix.** Such a scalar is refused if it holds one of the usual fill values, far from its other values: -999 and longer runs of nines, -32767, -32768, 1e20, or 1e30 and more. A fill value that looks like data is left to clients-25.
+**Fix.** Such a scalar is refused if it holds one of the usual fill values, far from its other values: -999 and longer runs of nines, -9.99e8, -32767, -32768, 1e15, 1e20, 9.999e20, or 1e30 and more. A fill value that looks like data is left to clients-25.
 
-**Cost.** A Dataset from Zarr 3 in which such a number is meant needs `drop_encoding()`. The scalar is read once more.
+**Cost.** A Dataset from Zarr 3 in which such a number is meant needs a `dtype` in that variable's encoding, as the refusal says. That holds for a surface pressure too, even if the levels need none. The variable is read once more.
+
+**Review.** An independent tester followed the refusal's advice, which was `ds.drop_encoding()`. That took the wind's fill value too, and it was traced as -9999 m/s. The advice now touches the one variable, and a test follows it. The refusal of python-51 gave the same advice, and no longer does.
+
+The tester also found that -9999999, -9.99e8, 1e15 and 9.999e20 passed, and that netCDF's default fill value was refused, though the program knows it. Both are mended. A changed wind that holds one of the first two is refused as well. The tests are beside this entry's.

@@ -313,7 +313,7 @@ def _write(
             check_other_packings(str(key), variable, origins)
             if has_forgotten_fill:
                 blank_plain_marks(variable)
-        elif is_sampled and has_forgotten_fill:
+        if is_sampled and has_forgotten_fill:
             check_plain_marks(str(key), variable)
         if is_sampled:
             _recall_units_of_time(str(key), variable, origins, has_lost_file)

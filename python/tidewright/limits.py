@@ -6,11 +6,12 @@ xarray does not apply them, and keeps them through unpacking and arithmetic. So 
 import contextlib
 import itertools
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
 import xarray as xr
+from netCDF4 import default_fillvals
 
 from .command import BadInput
 from .fills import FILLS, PACKING, numbers_in, scale_and_offset
@@ -19,7 +20,7 @@ from .origins import Origin, is_all_of
 
 _KEYS = ("valid_range", "valid_min", "valid_max")
 _MARK, _MARKS_MAX = r"99+(\.9+)?|888+|777+|3276[678]", 4
-_USUAL_FILL = r"-999+(\.9+)?|-3276[78]|-?1e\+20|-?[\d.]+e\+3\d"
+_USUAL_FILL = r"-999+(\.9+)?|-3276[78]|-(1|9\.99+)e\+\d+|(1|9\.99+)e\+(15|20)|-?[\d.]+e\+3\d"  # as :g writes them
 _HEAP_MIN = 8  # points
 
 
@@ -84,15 +85,19 @@ def blank_plain_marks(wind: xr.Variable) -> None:
         _blank(wind, _marks_among(_beyond(wind, -998, 998)))
 
 
-def check_plain_marks(name: str, scalar: xr.Variable) -> None:
-    """For a scalar that may have forgotten its store's fill value. Unlike a wind, it could hold any number."""
-    if scalar.dtype.kind not in "iuf":
+def check_plain_marks(name: str, variable: xr.Variable) -> None:
+    """For one that may have forgotten its store's fill value. A scalar could hold any number.
+
+    The remedies touch no other variable, which would forget its own fill value.
+    """
+    if variable.dtype.kind not in "iuf":
         return
-    marks = _marks_among(_beyond(scalar, -90, 1e19))
-    if marks := [mark for mark in marks if re.fullmatch(_USUAL_FILL, f"{mark:g}")]:
+    marks = _marks_among(_beyond(variable, -90, 9e14), lambda x: re.fullmatch(_USUAL_FILL, f"{x:g}"))
+    if marks := [mark for mark in marks if mark != default_fillvals["f4"]]:  # the program knows that one
         raise BadInput(
-            f"field: `{name}` holds {marks[0]:g}, which may be the fill value of its Zarr store. Give the store's path. "
-            "Or if those values are missing, make them NaN with .where(); if they are good, write ds.drop_encoding()"
+            f"field: `{name}` holds {marks[0]:g}, which may be the fill value of its Zarr store. Give the store's "
+            f"path. Or if those values are missing, make them NaN with ds[{name!r}].where(); if they are good, write "
+            f"ds[{name!r}].encoding['dtype'] = ds[{name!r}].dtype"
         )
 
 
@@ -119,7 +124,7 @@ def check_other_packings(name: str, wind: xr.Variable, origins: Sequence[Origin]
                 raise BadInput(
                     f"field: `{name}` is {values[end]:g} at many points. That may mark what is missing in a file which "
                     "is packed otherwise than the first that it was joined with. Give the files' paths. Or if those "
-                    "values are missing, make them NaN with .where(); if they are good, write ds.drop_encoding()"
+                    "values are missing, make them NaN with .where()"
                 )
 
 
@@ -194,10 +199,14 @@ def _beyond(variable: xr.Variable, low: float, high: float) -> Any:
     return outside[np.isfinite(outside) & ~np.isin(outside, fills)]
 
 
-def _marks_among(values: Any) -> Any:
+def _is_mark(value: float) -> bool:
+    return abs(value) >= 1e9 or bool(re.fullmatch(_MARK, f"{abs(value):g}"))
+
+
+def _marks_among(values: Any, is_mark: Callable[[float], object] = _is_mark) -> Any:
     """A few such as -999 or 1e20, which files have for what is missing, if they are far from all the others."""
     largest = values[np.argsort(-np.abs(values.astype(float)))[: _MARKS_MAX + 1]].tolist()
-    marks = list(itertools.takewhile(lambda x: abs(x) >= 1e9 or re.fullmatch(_MARK, f"{abs(x):g}"), largest))
+    marks = list(itertools.takewhile(is_mark, largest))
     other = [*largest, 0][len(marks)]
     return marks if 0 < len(marks) <= _MARKS_MAX and abs(marks[-1]) > 10 * abs(other) else []
 

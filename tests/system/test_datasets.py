@@ -310,8 +310,9 @@ def test_files_that_are_packed_in_their_own_ways_are_refused_if_they_may_have_ma
     first = part("a.nc", [0], 1e-4)
     assert statuses(xr.concat([first, part("b.nc", [1, 2], scale)], "time")) == [REACHED_END, REACHED_END]
     joined = xr.concat([first, part("c.nc", [1, 2], scale, mark)], "time")
-    with pytest.raises(tw.BadInput, match="packed otherwise"):
+    with pytest.raises(tw.BadInput, match="packed otherwise") as refusal:
         statuses(joined)
+    assert "drop_encoding" not in str(refusal.value)  # the first file's marks would be wind
     assert statuses(joined.where(abs(joined.u - mark * scale) > 1e-6)) == [MISSING_DATA, REACHED_END]
 
 
@@ -397,7 +398,7 @@ def test_a_mark_that_arithmetic_has_changed_is_not_wind(tmp_path):
         assert statuses(opened.assign(u=(opened.u * 0.9).assign_attrs(units="m/s"))) == [MISSING_DATA, REACHED_END]
 
 
-@pytest.mark.parametrize("fill", [-9999.0, 1e20, pytest.param(-500.0, marks=FORGOTTEN)])
+@pytest.mark.parametrize("fill", [-9999.0, 1e20, -9999999.0, -9.99e8, 1e15, 9.999e20, *(pytest.param(each, marks=FORGOTTEN) for each in (-500.0, 9999.0))])
 def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path, fill):
     @tw.physics(seen=0.0)
     def look(p, field, dt):
@@ -411,3 +412,32 @@ def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path, fill):
         assert tw.trace(look, changed.assign(salt=xr.zeros_like(changed.salt) + good), **DAY).status[0] == REACHED_END
     with contextlib.suppress(tw.BadInput):
         assert tw.trace(look, changed, **DAY).seen[0, -1] != pytest.approx(fill)
+
+
+def land_in_zarr(path, fill):
+    field = box()
+    field["u"] = field.u.where(field.x > 3e5, fill)
+    field.to_zarr(path, consolidated=False, zarr_format=3, encoding={"u": {"fill_value": fill, "_FillValue": None}})
+    return xr.load_dataset(path, engine="zarr", consolidated=False)
+
+
+def test_the_remedy_for_a_scalar_like_a_fill_value_leaves_the_wind_its_own(tmp_path):
+    ds = land_in_zarr(tmp_path / "a.zarr", -9999.0)
+    ds["flag"] = ds.v.dims, np.full(ds.v.shape, -999.0)
+    with pytest.raises(tw.BadInput, match="`flag` holds -999") as refusal:
+        tw.trace(tw.rk4, ds, scalars=["flag"], **DAY)
+    exec(str(refusal.value).partition("if they are good, write ")[2], {"ds": ds})
+    assert tw.trace(tw.rk4, ds, scalars=["flag"], **DAY).status.values.tolist() == [MISSING_DATA, REACHED_END]
+
+
+def test_the_default_fill_value_needs_no_remedy(tmp_path):
+    ds = land_in_zarr(tmp_path / "a.zarr", netCDF4.default_fillvals["f4"])
+    ds["flag"] = ds.u.dims, ds.u.values
+    assert tw.trace(tw.rk4, ds, scalars=["flag"], **DAY).status.values.tolist() == [MISSING_DATA, REACHED_END]
+
+
+@pytest.mark.parametrize("fill", [-9999999.0, -9.99e8])
+def test_a_long_fill_value_in_zarr_is_not_wind_after_a_change(tmp_path, fill):
+    opened = land_in_zarr(tmp_path / "a.zarr", fill)
+    with pytest.raises(tw.BadInput, match="`u` holds"):
+        statuses(opened.where(opened.x >= 0))
