@@ -16,3 +16,8 @@ a name below `$ORIGIN` is a stranger's to make if the program lies in `/tmp` its
 
 **Cost.** A copy of `bin/tidewright` alone no longer runs, even where the libraries are installed; use a symbolic link, or `cmake --install`.
 Each command of a bundle takes one more `exec`. etcd is in `libexec` too. The program there still trusts `../lib`, so it is not to be copied out.
+
+**Review.** An independent tester did the same in a group's sticky folder (mode 3770), since only a folder that all can write to counted as open.
+Now a sticky folder that a group can write to counts too, also for the files of guest-24. Without that bit the group could replace the program itself.
+So an installation that lies directly in such a folder must be the user's, root's or the program's owner's. The tests run in both kinds of folder, and
+with only `lib` or only `libexec` a stranger's.

@@ -37,12 +37,18 @@ def _checkouts() -> Iterator[Path]:
         yield Path(urllib.parse.unquote(urllib.parse.urlparse(json.loads(origin)["url"]).path)).parent
 
 
+def _is_open(folder: Path) -> bool:
+    """To all, or to a group whose members cannot replace each other's files."""
+    mode = folder.stat().st_mode
+    return bool(mode & stat.S_IWOTH or mode & stat.S_IWGRP and mode & stat.S_ISVTX)
+
+
 def _could_be_planted(path: Path) -> bool:
-    """Whether a stranger has made part of the way to it, in a folder such as /tmp that is open to all."""
+    """Whether a stranger has made part of the way to it, in an open folder such as /tmp."""
     package = Path(__file__).resolve()
     trusted = (0, os.geteuid(), package.stat().st_uid)
     return any(
-        part.parent.stat().st_mode & stat.S_IWOTH and part.lstat().st_uid not in trusted
+        _is_open(part.parent) and part.lstat().st_uid not in trusted
         for part in (path, *path.parents)
         if part not in package.parents
     )

@@ -20,7 +20,9 @@ inline std::optional<std::filesystem::path> own_file(const std::filesystem::path
   if (!whole.is_absolute() || ::stat("/proc/self/exe", &own) != 0) return std::nullopt;
   std::filesystem::path reached;
   for (const auto& part : whole) {
-    const bool is_in_the_open = (status.st_mode & S_IWOTH) != 0;
+    // Unless its folder is sticky, a group that can write there could replace the program itself.
+    const bool is_shared = (status.st_mode & S_IWGRP) != 0 && (status.st_mode & S_ISVTX) != 0;
+    const bool is_in_the_open = is_shared || (status.st_mode & S_IWOTH) != 0;
     reached /= part;
     if (::lstat(reached.c_str(), &status) != 0) return std::nullopt;
     const bool is_ours = status.st_uid == 0 || status.st_uid == ::geteuid() || status.st_uid == own.st_uid;

@@ -57,10 +57,10 @@ def test_a_job_waits_while_a_library_is_being_replaced(start_cluster, tmp_path, 
     assert cluster.wait(job_id)["digest"] == Reference(job).digest
 
 
-@pytest.fixture
-def open_folder(tmp_path):
+@pytest.fixture(params=[0o1777, 0o3770], ids=["to all", "to a group"])
+def open_folder(tmp_path, request):
     (folder := tmp_path / "open").mkdir()
-    folder.chmod(0o1777)
+    folder.chmod(request.param)
     return folder
 
 
@@ -120,6 +120,10 @@ def test_a_program_taken_out_of_the_bundle_loads_no_strangers_library(open_folde
     assert version(link).returncode == 0
     assert_refused(program)
 
+    os.chown(open_folder / "lib", 0, 0)  # only libexec is the stranger's
+    assert_refused(program)
+
+    os.chown(open_folder / "lib", STRANGER, STRANGER)  # and only lib
     shutil.rmtree(open_folder / "libexec")
     (bundle / "libexec").rename(open_folder / "libexec")
     shutil.rmtree(bundle)
