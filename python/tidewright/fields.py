@@ -92,7 +92,8 @@ def field_section(
         if is_standard_air and (hidden := [name for name in of_air if name in variables]):
             raise BadInput(
                 f"field.{hidden[0]}() gives the standard atmosphere, and does not read the variable `{hidden[0]}`; "
-                f'write field.scalar("{hidden[0]}", p), or name the air\'s temperature with temperature="..."'
+                f'write field.scalar("{hidden[0]}", p), or field.{hidden[0]}(p, builtin=True), '
+                'for which temperature="..." names the air\'s temperature'
             )
         if not isinstance(members[0], xr.Dataset):
             section.setdefault("source", _format_of(members[0][0]))

@@ -131,7 +131,7 @@ def in_own_words(message: str, job: Path, arguments: Mapping[str, str]) -> str:
     )
     message = re.sub(rf"{re.escape(str(job))}: |physics\.source: {folder}/physics\.json: ?\n?", "", message)
     message = re.sub(seeds, "seeds", message)
-    spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)"
+    spelt = r"\[(\w+)\] (\w+)|\[(\w+)\.(\w+)\]|(?<![\w/.])(\w+)\.(\w+)\b(?!\()"  # a call is no key
     return re.sub(spelt, lambda m: arguments.get(".".join(filter(None, m.groups())), m[0]), message)
 
 

@@ -165,11 +165,7 @@ class Describer {
   // physics.
   Result<> check_methods(const Contents& contents) const {
     for (const std::string& name : request_.methods) {
-      const bool has_source = name == "surface_pressure" ? field_.vertical.surface_pressure.has_value()
-                                                         : name != "height" && field_.vertical.temperature;
-      if (has_source || std::ranges::count(names_, name) > 0 ||
-          std::ranges::count(contents.others, name) == 0)
-        continue;
+      if (std::ranges::count(names_, name) > 0 || std::ranges::count(contents.others, name) == 0) continue;
       return cf::refusal(contents.file.object.path, name,
                          fmt::format("field.{0}() is built in, and does not read this variable; write "
                                      "field.scalar(\"{0}\", p), or field.{0}(p, builtin=True)",

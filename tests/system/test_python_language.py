@@ -536,6 +536,26 @@ def test_a_physics_says_which_height_it_means(tmp_path, way):
         assert seen("p.mass = field.height(p)", field.drop_vars("height").assign(height=10.0)) > 5000
 
 
+@pytest.mark.parametrize("name", ["air_density", "air_temperature", "surface_pressure"])
+def test_a_variable_is_not_passed_over_for_a_method_that_has_another_source(tmp_path, name):
+    def seen(body):
+        sources = {"temperature": "t", "surface_pressure": "sp"}
+        return tw.trace(with_body(tmp_path, body), field, lon=0, lat=0, z=500, runtime="1h", step="1h", **sources, **QUIET).mass[0, -1]
+
+    field = globe(t=(250.0, "K"), sp=(1e5, "Pa"), **{name: (7.0, "1")})
+    field["sp"] = field.sp.isel(level=0, drop=True)
+    with pytest.raises(tw.BadInput, match=rf"does not read.*or field\.{name}\(p, builtin=True\)"):
+        seen(f"p.mass = field.{name}(p)")
+    assert seen(f"p.mass = field.{name}(p, builtin=True)") != 7
+
+
+def test_debug_misses_a_variable_only_when_it_is_read(tmp_path):
+    body = "p.mass = 2\nif p.x > {}:\n    p.mass = field.salt(p) + field.at('salt', 0, 0, 0, 0)"
+    assert (traced(with_body(tmp_path, body.format(99)), plain=True).mass[:, -1] == 2).all()
+    with pytest.raises(tw.TidewrightError, match="salt"):
+        traced(with_body(tmp_path, body.format(-99)), plain=True)
+
+
 class Bearing(float):
     def __add__(self, other):
         return (float(self) + other) % 360

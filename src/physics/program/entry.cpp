@@ -160,7 +160,7 @@ class Instance {
 Result<std::shared_ptr<const detail::Entry>> entry_for(const job::Job& job, field::InstructionSet set) {
   Result<Program> program = check(job.physics.program);
   TW_TRY(program);
-  TW_TRY(check_variables(*program, job.field));
+  TW_TRY(check_variables(*program, job.field, job.physics.converses));
   const auto loaded = std::make_shared<Loaded>(Loaded{job, set, std::move(*program)});
   loaded->entry = job.physics.converses
                       ? Instance<Conversation>::entry_of(*loaded, 1)

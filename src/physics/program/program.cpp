@@ -363,7 +363,7 @@ std::vector<std::string> methods_in_doubt(const Program& program) {
   return names;
 }
 
-Result<> check_variables(const Program& program, const field::Description& field) {
+Result<> check_variables(const Program& program, const field::Description& field, bool converses) {
   std::vector<std::string_view> names;
   for (const field::Variable& variable : field.variables) names.push_back(variable.name);
   const auto refuse = [&](const Call& call, const std::string& why) {
@@ -371,7 +371,7 @@ Result<> check_variables(const Program& program, const field::Description& field
         fmt::format("\n{}\n{}", quotable(program.texts[call.where], 3 * KiB), quotable(why, KiB)));
   };
   for (const Call& call : program.calls) {
-    if (!call.function->names_a_variable) continue;
+    if (converses || !call.function->names_a_variable) continue;
     if (std::ranges::count(names, program.texts[call.text]) > 0) continue;
     return refuse(call, fmt::format("the field has no `{}`, but only {}; add it to field.scalars",
                                     program.texts[call.text], fmt::join(names, ", ")));

@@ -79,6 +79,7 @@ Result<Program> check(std::string_view text);
 std::vector<std::string> methods_in_doubt(const Program& program);
 
 // Refuses a program that reads a variable which the field lacks, or only seems to read one, and says where.
-Result<> check_variables(const Program& program, const field::Description& field);
+// One that `converses` misses a variable only when Python comes to read it.
+Result<> check_variables(const Program& program, const field::Description& field, bool converses);
 
 }  // namespace tidewright::physics::program
