@@ -10,7 +10,7 @@ import numpy as np
 import pandas as pd
 
 from .command import BadInput
-from .times import moment_text
+from .times import bare, moment_text
 
 Columns = dict[str, Any]  # by name, each with a value for every seed
 
@@ -73,9 +73,16 @@ def _holds_numbers(column: Any) -> bool:
     if values.dtype.kind not in "OUS":
         return values.dtype.kind in "biuf"
     try:
-        return bool(np.isfinite(values.astype(np.float64)).any())
+        return not _holds_times(values) and bool(np.isfinite(values.astype(np.float64)).any())
     except (TypeError, ValueError, OverflowError):
         return False
+
+
+def _holds_times(values: Any) -> bool:
+    """Among objects too, numpy would make a duration or a date a count of its units."""
+    if values.dtype.kind != "O":
+        return values.dtype.kind in "mM"
+    return any(isinstance(bare(each), np.timedelta64 | np.datetime64) for each in values.flat)
 
 
 def doubtful_names(seeds: Any) -> list[str]:
@@ -180,7 +187,7 @@ def _checked(name: str, given: Any, meaning: str) -> Any:
     if meaning == "time":
         return values
     try:
-        if values.dtype.kind in "mMc":
+        if values.dtype.kind == "c" or _holds_times(values):
             raise TypeError
         numbers = values if values.dtype.kind in "biu" else values.astype(np.float64)
     except (TypeError, ValueError, OverflowError):

@@ -701,3 +701,11 @@ def test_a_ratio_of_durations_is_a_number(tmp_path):
 def test_a_keyword_does_not_start_at_a_count_of_nanoseconds(value):
     with pytest.raises(tw.BadInput, match="not a duration"):
         tw.physics(tw.rk4, life=value)
+
+
+@pytest.mark.parametrize("value", [np.timedelta64(5, "ns"), np.datetime64(5, "ns"), np.array(np.timedelta64(5, "ns"))])
+def test_a_seed_does_not_start_at_a_count_of_nanoseconds(value):
+    life = np.array([1.0, None])
+    life[1] = value
+    with pytest.raises(tw.BadInput, match="`life` must hold plain numbers"):
+        traced(tw.physics(tw.rk4, life=0.0), count=None, x=[1.0, 1.5], y=0.5, life=life)
