@@ -1,9 +1,12 @@
 """The decorator, and what it makes."""
 
+import contextlib
+import functools
 import inspect
 import numbers
 import sys
 import types
+from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
@@ -12,9 +15,10 @@ import numpy as np
 
 from ..command import BadInput
 from ..times import bare
-from .api import ALIASES, IDENTITY, POSITION, Field, Particle
+from .api import ALIASES, IDENTITY, POSITION, Field, Misuse, Particle
 from .neighbours import importing_from
-from .script import Script
+from .script import Script, is_a_formula
+from .source import source_of
 
 if TYPE_CHECKING:
     import xarray as xr
@@ -175,15 +179,26 @@ def load(file: Path, parameters: dict[str, Any] | None = None) -> Physics:
 
 def _refuse_rivals(file: Path, script: Script, names: Mapping[str, Any], chosen: Physics) -> None:
     """Any other physics or list of steps that the file makes may be the one that is meant, unless this one uses it."""
-    for line in script.lines_that_drop("physics"):
+    for line in script.lines_that_drop([name for name, value in names.items() if value is physics], "physics"):
         raise BadInput(f"{file}, line {line}: this physics has no name; write `run = tw.physics(...)`")
+    for line, listed in script.dropped_lists(names):
+        if _holds_steps(listed) and not _lists_just(listed, chosen):
+            raise BadInput(f"{file}, line {line}: this list of steps has no name; write `run = tw.physics([...])`")
     its_names = [name for name, value in names.items() if value is chosen]
+    its_own = [*chosen.parts(), *chosen.steps(), *chosen.seeds(), *chosen.records()]
+    script.follow_calls([name for name in script.assigned if _holds_steps(names.get(name))], but_for=its_names)
     for name in sorted(script.assigned - script.behind(its_names)):
         value = names.get(name)
-        if isinstance(value, Physics) and value not in chosen.parts():
+        if any(value is each for each in its_own):
+            continue
+        if isinstance(value, Physics):
             remedy = "keep one, and move any step that it does not use to another file"
-        elif _holds_steps(value) and not _lists_just(value, chosen):
+        elif _holds_steps(value):
+            if _lists_just(value, chosen) or name in script.read and _lists_some(value, chosen):
+                continue
             remedy = f"remove `{name}`, or make a physics of it, as in `run = tw.physics([first, second])`"
+        elif script.passes_on(name, its_names) or _takes_a_particle(value) and script.behind([name]) & {*its_names}:
+            remedy = f"remove `{name}`, or make a physics of it with `run = tw.physics({name})`"
         else:
             continue
         raise BadInput(f"{file} has several physics, `{its_names[0]}` and `{name}`; {remedy}")
@@ -197,12 +212,39 @@ def _holds_steps(value: Any, depth: int = 3) -> bool:
     return depth > 0 and any(_is_a_step(each) or _holds_steps(each, depth - 1) for each in _items(value))
 
 
+def _bare_function(value: Any) -> Any:
+    return value.func if isinstance(value, functools.partial) else value
+
+
+def _arguments_of(value: Any) -> list[str]:
+    for each in (value, _bare_function(value)):
+        with contextlib.suppress(TypeError, ValueError):  # it is no function, or one in C
+            return list(inspect.signature(each).parameters)
+    return []
+
+
+def _takes_a_particle(value: Any) -> bool:
+    arguments = _arguments_of(value)
+    return arguments[2:3] == ["dt"] and arguments[0] in ("p", "particle")
+
+
 def _is_a_step(value: Any) -> bool:
-    try:
-        return callable(value) and list(inspect.signature(value).parameters)[2:3] == ["dt"]
-    except ValueError:  # as for many functions in C
+    if _arguments_of(value)[2:3] != ["dt"]:
         return False
+    if isinstance(function := inspect.unwrap(_bare_function(value)), types.FunctionType):
+        with contextlib.suppress(Misuse):  # it has no source
+            return not is_a_formula(source_of(function).definition, _takes_a_particle(value))
+    return True
 
 
 def _lists_just(value: Any, chosen: Physics) -> bool:
-    return all(map(callable, _items(value))) and Physics(_items(value), {}).steps() == chosen.steps()
+    return _steps_in(value) == chosen.steps()
+
+
+def _lists_some(value: Any, chosen: Physics) -> bool:
+    return Counter(map(id, _steps_in(value))) < Counter(map(id, chosen.steps()))
+
+
+def _steps_in(value: Any) -> list[Any]:
+    functions = [each if callable(each) else None for each in _items(value)]
+    return [step for each in functions for step in (each.steps() if isinstance(each, Physics) else [each])]
