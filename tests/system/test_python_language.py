@@ -731,3 +731,37 @@ def test_a_seed_does_not_start_at_a_count_of_nanoseconds(value):
     life[1] = value
     with pytest.raises(tw.BadInput, match="`life` must hold plain numbers"):
         traced(tw.physics(tw.rk4, life=0.0), count=None, x=[1.0, 1.5], y=0.5, life=life)
+
+
+def with_a_seed():
+    @tw.physics()
+    def placed(p, field, dt, speed=0.0):
+        p.x += speed * dt
+
+    @placed.seed
+    def place(p, field):
+        p.y = 0.25
+
+    return placed, place
+
+
+@pytest.mark.parametrize("plain", [False, True])
+def test_a_physics_in_a_partial_keeps_its_seed(plain):
+    placed, _ = with_a_seed()
+    assert (traced(functools.partial(placed), plain=plain).y == 0.25).all()
+    with pytest.raises(tw.BadInput, match="partial.*parameters"):
+        traced([tw.rk4, functools.partial(placed, speed=1.0)], plain=plain)
+
+
+def test_a_physics_that_a_step_calls_does_not_lose_its_seed():
+    placed, place = with_a_seed()
+    faster = functools.partial(placed, speed=1.0)
+
+    @tw.physics()
+    def outer(p, field, dt):
+        faster(p, field, dt)
+
+    with pytest.raises(tw.BadInput, match="not its seed"):
+        traced(outer)
+    outer.seed(place)
+    assert (traced(outer).y == 0.25).all()

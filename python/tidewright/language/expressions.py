@@ -78,6 +78,7 @@ class Expressions:
         self.b.where = self.where
         self._frames: list[Frame] = []
         self.sources: dict[str, None] = {}  # of the functions that it has inlined
+        self.has_a_seed = False  # of the whole physics
 
     def where(self) -> str:
         return "\n".join(frame.source.point_at(frame.node) for frame in self._frames)
@@ -133,6 +134,11 @@ class Expressions:
         if module == api.__name__:
             return function(*arguments, **keywords)
         if isinstance(function, Physics):
+            if function.seeds() and not self.has_a_seed:
+                self.refuse(
+                    f"a call runs the steps of `{function.__name__}`, but not its seed; list it, as in "
+                    "tw.physics(first, second), or give the physics that calls it a seed"
+                )
             for step in function.steps():
                 self.call(step, arguments, keywords)
             return None

@@ -33,7 +33,7 @@ class Physics:
     """Steps that run in turn, with the keywords that travel with each particle."""
 
     def __init__(self, steps: Sequence[Function], keywords: Mapping[str, Any]) -> None:
-        self._steps = list(steps)
+        self._steps = list(map(_unwrapped, steps))
         pairs = {
             name: value for name, value in keywords.items() if isinstance(value, tuple) and isinstance(value[-1], str)
         }
@@ -105,6 +105,20 @@ def physics(*steps: Function | Sequence[Function], **keywords: float | tuple[flo
         return lambda step: physics(step, **keywords)
     listed: list[Any] = [each for step in steps for each in (step if isinstance(step, list | tuple) else [step])]
     return Physics(listed, keywords)
+
+
+def _unwrapped(step: Function) -> Function:
+    """A partial would hide a physics' keywords, its seed and its record."""
+    if not isinstance(step, functools.partial) or not isinstance(step.func, Physics):
+        return step
+    if not step.args and not step.keywords:
+        return step.func
+    if hasattr(step, "__wrapped__") and not step.func.seeds() and not any(map(callable, step.func.records())):
+        return step  # update_wrapper has made a plain step of it
+    raise BadInput(
+        f"physics: `{step.func.__name__}` is a whole physics, so functools.partial cannot give it arguments; "
+        "give them as the job's parameters"
+    )
 
 
 def _checked(name: str, value: Any) -> bool | int | float:

@@ -29,6 +29,7 @@ class _Routines:
         skips_printing: bool,
     ) -> None:
         self._physics, self._parameters, self._compiler = physics, parameters, Compiler(skips_printing)
+        self._compiler.has_a_seed = bool(physics.seeds())
         self.b, self.sources, self.kinds = self._compiler.b, self._compiler.sources, dict(kinds)
         self.owns = dict(owns)  # by keyword, as in Value.own
         self.columns: list[dict[str, str]] = []
