@@ -2,13 +2,15 @@
 
 - Class: wrong answer
 - State: fixed
-- Test: `tests/system/test_levels.py::test_a_table_may_run_against_the_numbers`, `tests/system/test_levels.py::test_grib_levels_are_numbered_as_their_centre_does`
+- Test: `tests/system/test_levels.py::test_a_table_that_may_run_against_the_numbers_is_refused`, `tests/system/test_levels.py::test_a_table_whose_rows_are_numbered_may_be_turned`, `tests/system/test_levels.py::test_a_pv_that_begins_at_the_ground`
 - Found by: an independent tester of the physics and grids
 
 **How it showed.** ERA5's levels 100 to 137 were put at 1 to 2366 Pa, and ends were 150 km off after six hours. With all levels the atmosphere was upside down, and `describe` looked right.
 
 **Cause.** CDO turns the table of coefficients with the levels, and they keep their numbers. Level n was always given row n.
 
-**Fix.** The table's direction is held to the numbering. Where it runs against `positive`, it is counted from its other end if the file shows that it was turned: by falling numbers of its rows or its levels, or by a centre that counts from the top. Otherwise the job is refused. GRIB has no `positive`, and its converters write "down" even for NCEP's levels, which rise from the ground. So there the centre decides.
+**Fix.** A table is counted from its other end only if the file's own numbers show that it was turned. If `positive`, the centre or the `history` speaks against it, the job is refused, with a remedy for either end.
 
-**Cost.** A file whose table runs against `positive`, with no such sign, is refused. `submit` reads each file's own attributes too. GRIB that was inverted, and is not from ECMWF, DWD or Météo-France, cannot be told from sound GRIB. Nor can NCEP's once it is NetCDF. `docs/levels.md` says not to invert those.
+**Cost.** Inverted files are refused, not traced. So is sound GRIB from the ground that CDO has converted, or cfgrib has read, if no centre is left in it: it needs `positive = "up"`. `submit` reads each file's own attributes too. Files with no sign are science-43.
+
+**Review.** The first fix turned the table for falling labels or a centre's name. An independent tester found that JMA's levels, converted by CDO and sorted by xarray, were then 150 km off, where 0.6.0 was right. Its refusal also advised `half_levels`, which traced them upside down. Neither turns a table now, and that advice is gone. The tests have those cases.

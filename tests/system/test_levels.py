@@ -147,6 +147,8 @@ def numbered(path, first, table, stored, kind="full", centre=None, rows=None, **
     arrays = {
         "full": [("hyam", ["rows"], ap, "Pa"), ("hybm", ["rows"], b, "1")],
         "half": [("hyai", ["rows"], half_ap, "Pa"), ("hybi", ["rows"], half_b, "1")],
+        "own": [("hybm", ["lev"], B[1:][way[stored]], "1")],
+        "iris": [("level_pressure", ["lev"], AP[1:][way[stored]], "Pa"), ("sigma", ["lev"], B[1:][way[stored]], "1")],
     }.get(kind, []) + ([] if rows is None else [("rows", ["rows"], rows, None)])
     attributes |= {"GRIB_pv": np.append(half_ap, half_b)} if kind == "pv" else {}
     write(path, NUMBERS[way[first]], levels=np.arange(1, 8)[way[stored]], arrays=arrays, long_name="hybrid level", **attributes)
@@ -156,31 +158,52 @@ def numbered(path, first, table, stored, kind="full", centre=None, rows=None, **
 
 CDO_ECMWF = {"institution": "European Centre for Medium-Range Weather Forecasts"}
 CDO_NCEP = {"institution": "National Centers for Environmental Prediction"}
+INVERTED = {"history": "Wed Jan 06: cdo -s invertlev a.nc b.nc"}
+TWICE = {"history": "Wed Jan 06: cdo invertlev -invertlev a.nc b_invertlev.nc"}
+FALLING = np.arange(9, 0, -1)
 NUMBERINGS = {
-    "cdo invertlev": ("top", "ground", "ground", {"positive": "down"}),
-    "and sorted again": ("top", "ground", "top", {"positive": "down", "centre": CDO_ECMWF}),
     "only the levels turned": ("top", "top", "ground", {"positive": "down"}),
+    "inverted twice": ("top", "top", "top", {"positive": "down", "centre": TWICE}),
     "from the ground": ("ground", "ground", "ground", {"positive": "up"}),
+    "from the ground, top first": ("ground", "ground", "top", {"positive": "up", "centre": CDO_ECMWF}),
     "from the ground, unsaid": ("ground", "ground", "top", {}),
     "ncep by cdo": ("ground", "ground", "ground", {"positive": "down", "centre": CDO_NCEP}),
+    "ncep from the top": ("top", "top", "top", {"positive": "down", "centre": CDO_NCEP}),
+}
+IN_DOUBT = {
+    "cdo invertlev": ("top", "ground", "ground", {"positive": "down", "centre": INVERTED}, "history"),
+    "and sorted again": ("top", "ground", "top", {"positive": "down", "centre": CDO_ECMWF}, "`positive`"),
+    "and unsaid": ("top", "ground", "top", {"centre": CDO_ECMWF}, "institution"),
+    "ncep inverted": ("ground", "top", "top", {"positive": "down", "centre": CDO_NCEP | INVERTED}, "history"),
+    "jma by cdo, top first": ("ground", "ground", "top", {"positive": "down"}, "`positive`"),
+    "up against the table": ("ground", "top", "ground", {"positive": "up"}, "`positive`"),
 }
 
 
 @pytest.mark.parametrize("kind", ["full", "half"])
 @pytest.mark.parametrize("case", NUMBERINGS)
-def test_a_table_may_run_against_the_numbers(tmp_path, case, kind):
+def test_a_table_may_begin_at_either_end(tmp_path, case, kind):
     *ends, options = NUMBERINGS[case]
     numbered(tmp_path / "a.nc", *ends, kind, **options)
     assert_true(write_job(tmp_path))
 
 
-@pytest.mark.parametrize(("first", "table"), [("top", "ground"), ("ground", "top")])
-def test_a_table_against_the_numbers_must_show_that_it_was_turned(tmp_path, first, table):
-    positive = "down" if first == "top" else "up"
-    numbered(tmp_path / "a.nc", first, table, first, "half", positive=positive)
-    refused(write_job(tmp_path), "a.nc", "`positive`", "half_levels")
-    numbered(tmp_path / "a.nc", first, table, table, "half", rows=np.arange(9, 0, -1))
+@pytest.mark.parametrize("kind", ["full", "half"])
+@pytest.mark.parametrize("case", IN_DOUBT)
+def test_a_table_that_may_run_against_the_numbers_is_refused(tmp_path, case, kind):
+    first, table, stored, options, sign = IN_DOUBT[case]
+    numbered(tmp_path / "a.nc", first, table, stored, kind, **options)
+    refused(write_job(tmp_path), "a.nc", sign, "reverse the coefficients")
+    numbered(tmp_path / "a.nc", first, first, stored, kind, positive="down" if first == "top" else "up")  # as it says
     assert_true(write_job(tmp_path))
+
+
+@pytest.mark.parametrize(("first", "table"), [("top", "ground"), ("ground", "top")])
+def test_a_table_whose_rows_are_numbered_may_be_turned(tmp_path, first, table):
+    numbered(tmp_path / "a.nc", first, table, table, "half", rows=FALLING)
+    assert_true(write_job(tmp_path))
+    numbered(tmp_path / "a.nc", table, table, table, "half", rows=FALLING)  # the levels alone were numbered again
+    refused(write_job(tmp_path), '"rows"')
 
 
 def with_table(folder, **field):
@@ -188,26 +211,73 @@ def with_table(folder, **field):
     return write_job(folder, field={"half_levels": "half.csv"} | field)
 
 
+IRIS_ECMWF = {"centre": "European Centre for Medium Range Weather Forecasts"}
+IRIS_NCEP = {"centre": "US National Weather Service, National Centres for Environmental Prediction"}
+
+
 @pytest.mark.parametrize("stored", ["top", "ground"])
-def test_the_jobs_table_serves_levels_numbered_from_the_ground(tmp_path, stored):
-    numbered(tmp_path / "a.nc", "ground", "top", stored, None, positive="up")
+@pytest.mark.parametrize(
+    ("first", "kind", "centre"), [("ground", "own", {}), ("top", "iris", IRIS_ECMWF), ("top", "iris", {}), ("ground", "iris", IRIS_NCEP)]
+)
+def test_the_jobs_table_is_counted_as_the_levels_own_coefficients_show(tmp_path, first, kind, centre, stored):
+    numbered(tmp_path / "a.nc", first, first, stored, kind, centre, positive="up")
     assert_true(with_table(tmp_path))
+
+
+@pytest.mark.parametrize(
+    ("first", "table", "kind", "centre", "positive", "sign"),
+    [
+        ("ground", "top", None, {}, "up", "`positive`"),
+        ("top", "top", None, IRIS_ECMWF, "up", "`positive`"),  # Iris's, without its sigma
+        ("ground", "ground", "full", {}, "down", "hybm"),  # JMA's, by CDO
+        ("ground", "ground", "half", CDO_NCEP, "down", "hybi"),
+        ("ground", "top", None, CDO_NCEP, "down", "institution"),
+        ("top", "top", None, {"GRIB_centre": "kwbc"}, "down", "GRIB_centre"),  # numbered again by its user
+        ("top", "ground", "pv", {}, "down", "pv"),  # inverted, by cfgrib
+        ("ground", "ground", "iris", IRIS_ECMWF, "up", "sigma"),
+    ],
+)
+def test_the_jobs_table_is_not_turned_on_a_guess(tmp_path, first, table, kind, centre, positive, sign):
+    numbered(tmp_path / "a.nc", first, table, first, kind, centre, positive=positive)
+    refused(with_table(tmp_path), "a.nc", sign, "number them from the top")
+
+
+def test_labels_that_may_be_heights_are_not_placed_in_the_jobs_table(tmp_path):
     write(tmp_path / "a.nc", NUMBERS[UP] - 0.5, long_name="model level", positive="up")
     refused(with_table(tmp_path), "number them from 1")
 
 
 @pytest.mark.parametrize("source", ["grib", "netcdf"])
-@pytest.mark.parametrize(("centre", "first", "has_pv"), [("ecmf", "top", True), ("kwbc", "ground", True), ("kwbc", "ground", False)])
-def test_grib_levels_are_numbered_as_their_centre_does(tmp_path, source, centre, first, has_pv):
-    """The pv begins at the ground: NCEP's by itself, and ECMWF's after `cdo invertlev`."""
+@pytest.mark.parametrize(("centre", "first"), [("ecmf", "top"), ("kwbc", "ground"), ("cwao", "ground")])
+def test_a_pv_that_begins_at_the_ground(tmp_path, source, centre, first):
+    """NCEP's does by itself, and ECMWF's after `cdo invertlev`."""
     field = {"source": source, "files": ["a.*"]}
     if source == "netcdf":  # as by cfgrib
-        numbered(tmp_path / "a.nc", first, "ground", first, "pv" if has_pv else None, {"GRIB_centre": centre}, positive="down")
+        numbered(tmp_path / "a.nc", first, "ground", first, "pv", {"GRIB_centre": centre}, positive="down")
     else:
-        write_grib(tmp_path / "a.grib", centre, NUMBERS if first == "top" else NUMBERS[UP], has_pv)
-    if has_pv:
+        write_grib(tmp_path / "a.grib", centre, NUMBERS if first == "top" else NUMBERS[UP], True)
+    if first == "top":
+        refused(write_job(tmp_path, field=field), "cdo invertlev")
+        assert_true(with_table(tmp_path, **field))
+    else:
         assert_true(write_job(tmp_path, field=field))
-    assert_true(with_table(tmp_path, **field))
+        refused(with_table(tmp_path, **field), "leave out half_levels")
+
+
+def test_grib_from_the_ground_is_in_doubt_without_its_pv_or_its_centre(tmp_path):
+    write_grib(tmp_path / "a.grib", "kwbc", NUMBERS[UP], False)
+    refused(with_table(tmp_path, source="grib", files=["a.grib"]), "kwbc")
+    numbered(tmp_path / "a.nc", "top", "ground", "top", "pv", positive="down")
+    refused(write_job(tmp_path), "`positive`")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="science-43: a sound file may be the same but for its winds")
+@pytest.mark.parametrize(("first", "table", "kind"), [("top", "ground", "pv"), ("ground", "top", "pv"), ("ground", "top", None)])
+def test_levels_that_show_no_sign_of_their_order_are_not_upside_down(tmp_path, first, table, kind):
+    numbered(tmp_path / "a.nc", first, table, first, kind, {"GRIB_centre": "cwao"}, positive="down")
+    job = write_job(tmp_path) if kind else with_table(tmp_path)
+    if "level 1" not in tidewright("describe", job, expect=None).stderr:
+        assert_true(job)
 
 
 def write_grib(path, centre, numbers, has_pv):

@@ -4,7 +4,6 @@
 
 #include <boost/algorithm/string.hpp>
 #include <cmath>
-#include <functional>
 #include <sstream>
 
 #include "dataset/cf/units.hpp"
@@ -31,16 +30,25 @@ bool is_monotonic(const Values& values) {
 // The end of the column at which a table begins, or from which levels are numbered.
 enum class End { top, ground };
 
+End opposite(End end) { return end == End::top ? End::ground : End::top; }
+const char* word_for(End end) { return end == End::top ? "top" : "ground"; }
+
 End start_of(const Hybrid& table) {
   const bool falls =
       std::pair(table.b.front(), table.ap.front()) > std::pair(table.b.back(), table.ap.back());
   return falls ? End::ground : End::top;
 }
 
+// What in a file says at which end level 1 is.
+struct Sign {
+  End first;
+  std::string what;
+};
+
 // GRIB does not say which way levels are numbered, but each centre keeps to its own.
 std::optional<End> first_level_at(const std::string& centre) {
   if (has_any_of(centre, {"ecmf", "european centre for medium", "edzw", "lfpw"})) return End::top;
-  if (has_any_of(centre, {"kwbc", "national centers for environmental pred", "rjtd"})) return End::ground;
+  if (has_any_of(centre, {"kwbc", "for environmental prediction", "rjtd"})) return End::ground;
   return std::nullopt;
 }
 
@@ -88,7 +96,7 @@ class Finder {
     const HalfLevels& table = variable_.request().half_levels;
     if (!terms.empty() && !terms.contains("ps") && !terms.contains("ap") && !terms.contains("p0"))
       throw Doubt{"its formula has no surface pressure, and levels of other kinds are not supported"};
-    if (!table.b.empty()) return between({table.ap, table.b}, [&] { return first_level_for_the_job(); });
+    if (!table.b.empty()) return between({table.ap, table.b});
     if (!terms.empty()) return by_terms(terms);
     if (const Values pv = grib_pv(); !pv.empty()) return by_grib(pv);
     if (level_.text("standard_name") == "air_pressure" && !variable_.request().levels_are_hybrid)
@@ -99,10 +107,7 @@ class Finder {
       if (container_.find(a) && container_.find(b)) return at_levels({pressures_in(a), values_in(b)}, a, b);
     for (const auto& [a, b] : {Names{"pk", "bk"}, {"ak", "bk"}, {"hyai", "hybi"}, {"vct_a", "vct_b"}}) {
       if (!container_.find(a) || !container_.find(b)) continue;
-      const Hybrid halves{pressures_in(a), values_in(b)};
-      const Array* source = container_.find(b);
-      return between(
-          halves, [&] { return first_level_in(halves, *source); }, source);
+      return between({pressures_in(a), values_in(b)}, container_.find(b));
     }
     throw Doubt{"the file lacks their coefficients"};
   }
@@ -138,7 +143,7 @@ class Finder {
     if (pv.size() % 2 != 0 || !(kind.empty() || kind == "hybrid" || kind == "hybridPressure"))
       throw Doubt{fmt::format("{} levels are not supported", kind)};
     if (!are_numbers_up_to(pv.size() / 2 - 1)) throw Doubt{"its pv does not reach all of them"};
-    return between(table_of(pv), [&] { return first_level_in(pv); });
+    return between(table_of(pv));
   }
 
   Values grib_pv() const { return (level_.has("GRIB_pv") ? level_ : variable_.array()).numbers("GRIB_pv"); }
@@ -158,51 +163,133 @@ class Finder {
     return has_any_of(level_.text("positive"), {"down"}) ? std::optional(End::top) : std::nullopt;
   }
 
-  static Doubt against_positive(End table) {
-    return {
-        fmt::format("their `positive` numbers them from the {} and their coefficients begin at the {}; "
-                    "correct the one that "
-                    "is wrong",
-                    table == End::top ? "ground" : "top", table == End::top ? "top" : "ground")};
+  std::optional<Sign> sign_of_centre() const {
+    for (const char* attribute : {"GRIB_centre", "centre", "institution"})
+      if (const auto end = first_level_at(of_file(attribute)))
+        return Sign{*end, fmt::format("the attribute {} (\"{}\")", attribute, of_file(attribute))};
+    return std::nullopt;
   }
 
-  // What comes from GRIB is "down" whichever way it is numbered. `cdo invertlev` turns pv, and keeps the
-  // numbers.
-  End first_level_in(const Values& pv) const {
-    const End table = start_of(table_of(pv));
-    if (first_level_by_positive() != End::ground)
-      return first_level_at(of_file("GRIB_centre")) == End::top ? End::top : table;
-    if (table == End::top) throw against_positive(table);
-    return table;
+  // The values, if they can be those of b. A job may bring a table because the file's is of no use.
+  Values shares_in(const std::string& name) const {
+    const Values values = readable_values_in(name);
+    const bool are_shares = std::ranges::all_of(values, [](double b) { return b > -0.01 && b < 1.01; });
+    return are_shares && std::ranges::is_sorted(values) != std::ranges::is_sorted(values, std::greater())
+               ? values
+               : Values();
   }
 
-  // For a table in the file, which may have been turned with the levels while they kept their numbers.
-  End first_level_in(const Hybrid& coefficients, const Array& source) const {
-    const End table = start_of(coefficients);
-    const std::optional<End> said = first_level_by_positive();
-    if (said == table) return table;
-    if (has_falling_numbers(source)) return table == End::top ? End::ground : End::top;
-    if (!said) return table;
-    if (said == End::ground) throw against_positive(table);
-    // CDO calls all hybrid levels "down". Its `invertlev` leaves their numbers falling.
-    if (const auto end = first_level_at(of_file("GRIB_centre") + " " + of_file("institution"))) return *end;
-    if (labels_.front() > labels_.back()) return End::top;
-    throw against_positive(table);
+  Values readable_values_in(const std::string& name) const {
+    try {
+      return values_in(name);
+    } catch (const Error& error) {
+      if (error.kind == Error::Kind::unavailable) throw;
+      return {};
+    } catch (const Doubt&) {
+      return {};
+    }
+  }
+
+  std::vector<std::string> names_of_b() const {
+    std::vector<std::string> names;
+    for (const auto& [term, name] : declared_terms())
+      if (term == "b" || term == "sigma") names.push_back(name);
+    names.insert(names.end(), {"hybm", "b", "bkm", "bk", "hybi", "vct_b", "sigma"});
+    return names;
+  }
+
+  // A coefficient that lies along the levels stays with its level, however they are turned or numbered.
+  std::optional<Sign> sign_along_levels() const {
+    for (const std::string& name : names_of_b()) {
+      const Array* array = container_.find(name);
+      if (!array || !spans(*array, variable_.dimension(z))) continue;
+      if (const Values b = shares_in(name); b.size() == labels_.size())
+        return Sign{(b.front() < b.back()) == (labels_.front() < labels_.back()) ? End::top : End::ground,
+                    fmt::format("\"{}\"", name)};
+    }
+    return std::nullopt;
+  }
+
+  // A table begins at level 1, unless it has been turned while the levels kept their numbers.
+  Sign sign_of(const Array& table, End start) const {
+    if (has_falling_numbers(table))
+      return {opposite(start), fmt::format("the numbering of \"{}\"", table.dimensions.back().name)};
+    std::istringstream history(is_any_of(table.name, {"hybm", "hybi"}) ? of_file("history") : "");
+    bool is_turned = false;
+    for (std::string word; history >> word;) is_turned ^= is_any_of(word, {"invertlev", "-invertlev"});
+    if (is_turned) return {opposite(start), "`cdo invertlev` in the history"};
+    return {start, fmt::format("the order of \"{}\"", table.name)};
+  }
+
+  std::optional<Sign> sign_of_the_files_table() const {
+    if (const Values pv = grib_pv(); pv.size() >= 4 && are_numbers_up_to(pv.size() / 2 - 1))
+      return Sign{start_of(table_of(pv)), "the order of its pv"};
+    for (const std::string& name : names_of_b()) {
+      const Array* array = container_.find(name);
+      if (!array || spans(*array, variable_.dimension(z))) continue;
+      if (const Values b = shares_in(name); are_numbers_up_to(b.size()))
+        return sign_of(*array, start_of({b, b}));
+    }
+    return std::nullopt;
+  }
+
+  // Whether level 1 is at the last row of the table, which is the job's, pv, or that of `source`. Only the
+  // file's own numbers can show that. Its attributes are too often false, and can only lead to a refusal.
+  bool is_numbered_backward(const Hybrid& table, const Array* source) const {
+    const End start = start_of(table), other = opposite(start);
+    const std::optional<End> positive = first_level_by_positive();
+    const std::optional<Sign> centre = sign_of_centre();
+    const bool centre_agrees = centre && centre->first == start;
+    if (const std::optional<Sign> own = sign_along_levels()) {
+      if (own->first == start) return false;
+      // Iris takes its sigma and level_pressure from pv, which may have been turned.
+      if (centre ? centre_agrees : positive == start || container_.find("level_pressure")) refuse(*own);
+      return true;
+    }
+    const std::optional<Sign> rows = source ? sign_of(*source, start) : sign_of_the_files_table();
+    if (rows && rows->first == other && !centre_agrees) {
+      if (source && has_falling_numbers(*source) && labels_.front() > labels_.back() && positive != start)
+        return true;
+      refuse(*rows);
+    }
+    // Iris calls all hybrid levels "up". CDO and cfgrib call them all "down", so there it says nothing.
+    if (positive == other && !(other == End::top && (centre_agrees || !of_file("GRIB_centre").empty())))
+      refuse({other, "their `positive`"});
+    // A file may be numbered unlike its centre's, if it says so itself.
+    if (centre && !centre_agrees && !(start == End::top ? rows.has_value() : positive == start))
+      refuse(*centre);
+    return false;
+  }
+
+  [[noreturn]] void refuse(const Sign& sign) const {
+    const End start = opposite(sign.first);
+    const bool is_the_jobs = !variable_.request().half_levels.b.empty();
+    const auto positive = [](End end) { return end == End::top ? "down" : "up"; };
+    const std::string remedy =
+        is_the_jobs
+            ? "number them from the top instead, and do the same; or if the file has its coefficients from "
+              "the ground, leave out half_levels, and make them positive \"up\""
+            : fmt::format(
+                  "reverse the coefficients, as a second `cdo invertlev` does, and make them positive \"{}\"",
+                  positive(sign.first));
+    throw variable_
+        .refuse(fmt::format(
+            "\"{}\" numbers model levels, and {} at the {}, but by {} level 1 is at the {}. If it is at the "
+            "{}, make them positive \"{}\", and remove what says otherwise. If it is at the {}, {}. GRIB "
+            "must "
+            "become NetCDF if its attributes are to be changed",
+            level_.name, is_the_jobs ? "[field] half_levels begins" : "their coefficients begin",
+            word_for(start), sign.what, word_for(sign.first), word_for(start), positive(start),
+            word_for(sign.first), remedy))
+        .value();
   }
 
   bool has_falling_numbers(const Array& table) const {
     const Array* rows = table.dimensions.empty() ? nullptr : container_.find(table.dimensions.back().name);
     if (!rows || rows->type == Type::other || unit_of(*rows)) return false;
-    const Values numbers = values_in(rows->name);
-    return std::ranges::adjacent_find(numbers, [](double a, double b) { return b != a - 1; }) ==
-           numbers.end();
-  }
-
-  // The job's table begins at the top, however the model counts.
-  End first_level_for_the_job() const {
-    if (first_level_by_positive() == End::ground) return End::ground;
-    if (const Values pv = grib_pv(); pv.size() >= 4) return first_level_in(pv);
-    return first_level_at(of_file("GRIB_centre")).value_or(End::top);
+    const Values numbers = readable_values_in(rows->name);
+    return numbers.size() > 1 && std::ranges::adjacent_find(
+                                     numbers, [](double a, double b) { return b != a - 1; }) == numbers.end();
   }
 
   const Array& array_named(const std::string& name) const {
@@ -280,11 +367,12 @@ class Finder {
   }
 
   Hybrid at_levels(const Hybrid& table, const std::string& a, const std::string& b) const {
-    return {at_levels(table.ap, a, table), at_levels(table.b, b, table)};
+    return {at_levels(table.ap, a, table, b), at_levels(table.b, b, table, b)};
   }
 
   // From an array of full levels: the variable's own, their bounds, or all of the model's.
-  Values at_levels(const Values& values, const std::string& name, const Hybrid& table) const {
+  Values at_levels(const Values& values, const std::string& name, const Hybrid& table,
+                   const std::string& b) const {
     const Array& array = array_named(name);
     const std::size_t count = labels_.size();
     Values chosen;
@@ -295,7 +383,7 @@ class Finder {
         chosen.push_back(pairs ? (values[2 * k] + values[2 * k + 1]) / 2
                                : (values[k] + values[count + k]) / 2);
     } else if (are_numbers_up_to(values.size())) {
-      for (const std::size_t k : by_number(values.size(), first_level_in(table, array) != start_of(table)))
+      for (const std::size_t k : by_number(values.size(), is_numbered_backward(table, &array_named(b))))
         chosen.push_back(values[k]);
     } else if (values.size() == count && to_pascals_) {  // check() holds them to the labels
       return values;
@@ -306,14 +394,13 @@ class Finder {
     return chosen;
   }
 
-  // A level is the mean of the half levels on either side. `first_level` is asked only if they are numbered.
-  Hybrid between(const Hybrid& halves, const std::function<End()>& first_level,
-                 const Array* source = nullptr) const {
+  // A level is the mean of the half levels on either side.
+  Hybrid between(const Hybrid& halves, const Array* source = nullptr) const {
     const std::size_t count = halves.b.size();
     if (halves.ap.size() != count || count < 2) throw Doubt{"the half levels' coefficients differ in number"};
     Hybrid means;
     for (const std::size_t k : are_numbers_up_to(count - 1)
-                                   ? by_number(count - 1, first_level() != start_of(halves))
+                                   ? by_number(count - 1, is_numbered_backward(halves, source))
                                    : layers_among(halves.pressures(), source)) {
       means.ap.push_back((halves.ap[k] + halves.ap[k + 1]) / 2);
       means.b.push_back((halves.b[k] + halves.b[k + 1]) / 2);
