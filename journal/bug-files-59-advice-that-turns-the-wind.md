@@ -9,6 +9,6 @@
 
 **Cause.** CDO regrids each component as a scalar. The advice did not look at `uvRelativeToGrid`.
 
-**Fix.** If that is 1, the refusal says that the winds lie along the grid, that `remapbil` does not turn them, and what does. A file that was regridded wrongly cannot be told from a sound one, since global files have that flag too.
+**Fix.** If that is 1, the refusal says that the winds lie along the grid, that `remapbil` does not turn them, and what does. A file that was regridded wrongly cannot be told from a sound one, since global files have that flag too. That is ocean-40.
 
 **Cost.** None.

@@ -11,4 +11,4 @@
 
 **Fix.** On a curved grid, a file in which the two disagree is refused until the job sets `wind_along`. The winds are not simply turned, since a user who has turned them may have kept the flag.
 
-**Cost.** Such a user must set `wind_along` too. `cdo -f nc copy` drops the flag, so its files cannot be told from true ones. `docs/ocean.md` says so.
+**Cost.** Such a user must set `wind_along` too. `cdo -f nc copy` drops the flag, so its files cannot be told from true ones. That is ocean-40.

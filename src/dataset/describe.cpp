@@ -366,6 +366,20 @@ class Describer {
     return {};
   }
 
+  Result<> check_turned(const Survey& wind) const {
+    if (wind.sign_of_grib_grid.empty()) return {};
+    if (!wind.curved && request_.along_grid.value_or(true))
+      return wind.refuse(fmt::format(
+          R"({}, but it is on longitudes and latitudes now; turn the winds to east and north before they are )"
+          R"(regridded, and once they point that way, set [field] wind_along = "east and north")",
+          wind.sign_of_grib_grid));
+    if (request_.along_grid || !cf::is_any_of(wind.toward, {"east", "west", "north", "south"})) return {};
+    return wind.refuse(fmt::format(
+        R"(its standard_name says {}ward, but {}; set [field] wind_along to "grid" if the GRIB's flag was 1 and )"
+        R"(the winds have not been turned since, or else to "east and north")",
+        wind.toward, wind.sign_of_grib_grid));
+  }
+
   // Checks a variable of one file against what came before, and returns its layout's number.
   Result<std::uint32_t> admit(std::size_t v, const Survey& found, field::Layout layout) {
     const bool is_scalar = v >= request_.wind.size();
@@ -375,12 +389,7 @@ class Describer {
       return found.refuse(fmt::format("it has no units; give them under [field.units], such as {}",
                                       fmt::join(lines.begin(), lines.begin() + 2, ", ")));
     }
-    if (v < 2 && found.grib_says_along_grid && !request_.along_grid &&
-        cf::is_any_of(found.toward, {"east", "west", "north", "south"}))
-      return found.refuse(fmt::format(
-          R"(its standard_name says {}ward, but its uvRelativeToGrid says along the grid; set [field] wind_along )"
-          R"(to "grid", or if the winds have been turned since they were GRIB, to "east and north")",
-          found.toward));
+    if (v < 2 && !is_scalar) TW_TRY(check_turned(found));
     if (!firsts_[v]) firsts_[v] = found;
     if (!first_ && !found.steady) first_ = found;
     // In a file with a single time, a scalar with none passes for a snapshot.

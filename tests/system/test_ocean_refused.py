@@ -4,7 +4,8 @@ import netCDF4
 import numpy as np
 import pytest
 import xarray as xr
-from ocean_files import a_grid, error_km, mitgcm, patch, saved
+from harness import tidewright
+from ocean_files import a_grid, error_km, mitgcm, patch, saved, traced, write_job
 from test_ocean import A_GRID_KM, IN_PATCH, axis, refused
 from test_ocean_files import RISING, YX, c_grid_on_axes, rising
 from test_ocean_maps import LAMBERT, SPHERE, lambert, on_map
@@ -103,3 +104,44 @@ def test_eastward_winds_that_grib_says_are_along_the_grid(tmp_path, flagged):
     assert error_km(tmp_path, write(False, 1) | {"wind_along": "east and north"}, IN_PATCH) < A_GRID_KM
     assert error_km(tmp_path, write(False, 0), IN_PATCH) < A_GRID_KM
     assert error_km(tmp_path, write(False, 1, "mercator"), IN_PATCH) < A_GRID_KM
+
+
+def test_winds_of_a_map_that_have_lost_gribs_flag(tmp_path):
+    sea = a_grid(patch, 80, 70, True)
+    for name, way in (("u", "eastward"), ("v", "northward")):
+        sea[name].attrs.update(standard_name=f"{way}_wind", GRIB_gridType="lambert")
+    refused(tmp_path, field := saved(tmp_path, sea), "GRIB_gridType", "wind_along")
+    assert error_km(tmp_path, field | {"wind_along": "grid"}, IN_PATCH) < A_GRID_KM
+
+
+def regridded(folder, angle, **attributes):
+    """A wind due east, in components along a map whose rows were at that angle to the parallels."""
+    parts = {"u": np.cos(angle), "v": np.sin(angle)}
+    winds = {name: (("lat", "lon"), np.full((21, 41), part), {"units": "m/s"} | attributes) for name, part in parts.items()}
+    axes = {"lon": axis("lon", range(41), "degrees_east"), "lat": axis("lat", range(30, 51), "degrees_north")}
+    return saved(folder, xr.Dataset(winds, axes))
+
+
+def assert_due_east(folder, field):
+    assert traced(write_job(folder, field, [(5, 40)]))[-1, 3] == pytest.approx(40)
+
+
+@pytest.mark.parametrize("flag", [{"GRIB_uvRelativeToGrid": 1}, {}])
+@pytest.mark.parametrize("kind", ["lambert", "polar_stereographic", "rotated_ll"])
+def test_winds_along_a_map_that_have_been_regridded(tmp_path, kind, flag):
+    field = regridded(tmp_path, 0.2, GRIB_gridType=kind, **flag)
+    for key in ({}, {"wind_along": "grid"}):
+        refused(tmp_path, field | key, "uvRelativeToGrid", "before they are regridded", seeds=[(5, 40)])
+    assert_due_east(tmp_path, regridded(tmp_path, 0, GRIB_gridType=kind, **flag) | {"wind_along": "east and north"})
+
+
+@pytest.mark.parametrize(("kind", "flag"), [("lambert", 0), ("regular_ll", 1), ("reduced_gg", 1), ("", 1)])
+def test_winds_that_never_lay_along_a_map(tmp_path, kind, flag):
+    assert_due_east(tmp_path, regridded(tmp_path, 0, GRIB_gridType=kind, GRIB_uvRelativeToGrid=flag))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ocean-40: a sound file may be the same in every byte")
+def test_unturned_winds_that_keep_no_sign_of_their_map_are_not_east_and_north(tmp_path):
+    field = regridded(tmp_path, 0.2)
+    if "wind_along" not in tidewright("describe", write_job(tmp_path, field, [(5, 40)]), expect=None).stderr:
+        assert_due_east(tmp_path, field)

@@ -205,14 +205,26 @@ Result<std::string> read_direction(const Variable& variable, const Coordinate& l
   return toward.empty() ? direction_described(variable.array().text("long_name"), level.positive) : toward;
 }
 
-// Readers of GRIB take the standard_name from a table of parameters, and keep the message's own flag beside
-// it.
-bool grib_says_along_grid(const Array& array) {
-  return std::ranges::any_of(std::array{"GRIB_", ""}, [&](const std::string& prefix) {
-    const std::string flag = prefix + "uvRelativeToGrid";
-    return (array.numbers(flag) == std::vector{1.0} || array.text(flag) == "1") &&
-           !is_any_of(array.text(prefix + "gridType"), {"regular_ll", "regular_gg", "mercator"});
-  });
+// Readers of GRIB take the standard_name from a table of parameters, and keep the message's own flag and
+// kind of grid beside it. Regridding keeps both, and CDO keeps only the kind.
+std::string sign_of_grib_grid(const Variable& variable, const Survey& found) {
+  const Array& array = variable.array();
+  const bool is_regridded =
+      !found.curved && has_any_of(found.axes[x].units, {"deg"}) && !variable.request().ignore_projection;
+  for (const std::string prefix : {"GRIB_", ""}) {
+    const std::string flag = prefix + "uvRelativeToGrid", kind = array.text(prefix + "gridType");
+    const bool is_set = array.numbers(flag) == std::vector{1.0} || array.text(flag) == "1";
+    const bool is_map =
+        has_any_of(kind, {"lambert", "stereographic", "rotated", "albers", "transverse", "space_view"});
+    if (is_map && (found.curved || is_regridded) && !array.has(flag))
+      return fmt::format(
+          "its {}gridType is {}, and it has no uvRelativeToGrid to say whether it is along that grid", prefix,
+          kind);
+    if (is_set &&
+        (found.curved ? !is_any_of(kind, {"regular_ll", "regular_gg", "mercator"}) : is_map && is_regridded))
+      return fmt::format("its {} says that it is along GRIB's grid", flag);
+  }
+  return {};
 }
 
 }  // namespace
@@ -266,7 +278,7 @@ Result<Survey> survey(Variable variable) {
   TW_TRY(keep(read_members(variable), found.members));
   TW_TRY(read_member_labels(variable, found));
   TW_TRY(keep(read_direction(variable, found.axes[z]), found.toward));
-  found.grib_says_along_grid = found.curved && grib_says_along_grid(array);
+  found.sign_of_grib_grid = sign_of_grib_grid(variable, found);
   return found;
 }
 

@@ -16,9 +16,9 @@ struct Coordinate {
 
 struct Survey {
   std::string path, name;
-  std::string units;                  // may be empty
-  std::string toward;                 // where a positive wind blows, such as "up" or "east", if the file says
-  bool grib_says_along_grid = false;  // on a grid where that is not east and north
+  std::string units;              // may be empty
+  std::string toward;             // where a positive wind blows, such as "up" or "east", if the file says
+  std::string sign_of_grib_grid;  // why a wind may lie along a map that it had as GRIB, if it may
   std::array<Coordinate, 3> axes;
   std::optional<Coordinate> lone_level;        // a level that is given as a single number, with no dimension
   std::optional<Hybrid> hybrid;                // then z's points are its pressures()

@@ -1,0 +1,14 @@
+# ocean-40: winds along a map that keep no sign of it are traced as east and north
+
+- Class: wrong answer
+- State: open
+- Test: `tests/system/test_ocean_refused.py::test_unturned_winds_that_keep_no_sign_of_their_map_are_not_east_and_north` (expected to fail)
+- Found by: independent testers, as the limits of ocean-37, ocean-39 and files-59
+
+**How it showed.** GRIB on HRRR's map went through `cdo -f nc copy` or `cdo remapbil`. A wind due east then took particles about 50 km off their parallel in 216 km.
+
+**Cause.** CDO does not turn the winds, and calls them `eastward_wind`. Its NetCDF has no `uvRelativeToGrid`. Its regridded GRIB may have the flag, but so do sound global files. Any regridding that drops the attributes does the same.
+
+**Fix.** None is possible: a sound file of another wind may be the same in every byte. Every sign that is left is heeded (ocean-37, ocean-39), and the refusal of GRIB on a map warns of this (files-59). Look at the GRIB's `uvRelativeToGrid`. If it is 1, set `wind_along = "grid"` on the map's own grid, or turn the winds before they are regridded.
+
+**Cost.** None.
