@@ -11,4 +11,6 @@
 
 **Fix.** Before it does, it makes an empty write and asks etcd's leader whether that seat has taken it. If so, another machine has the seat, and the node exits with 2 and says why.
 
-**Cost.** A rejoin takes 50 ms and four calls more. Two nodes of one name that run no member of etcd are not noticed.
+**Cost.** A rejoin takes four calls more, and up to 2 s if the leader has not yet missed the member. Two nodes of one name that run no member of etcd are not noticed.
+
+**Review.** An independent tester found that a replacement that led etcd was not noticed, nor one that was 40 ms away, which then was the one to exit. A seat that still leads after a write is in use, and the answer of a follower is awaited while the leader sends to it, for up to 2 s.

@@ -12,3 +12,5 @@
 **Fix.** It also does if etcd has lost what the job needs, or another version began it. `srun` is given `--export=ALL`, which `test_variables_may_be_given_to_sbatch_by_name` shows.
 
 **Cost.** None.
+
+**Review.** At first the script asked only once, which could be before the job's reason was known. An independent tester met that in 13 of 21 allocations. It now watches the job for as long as it waits.

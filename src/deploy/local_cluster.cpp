@@ -214,6 +214,11 @@ Result<bool> end_homeless(const fs::path& folder) {
     const fs::path kind = data.parent_path().parent_path();
     if (data.filename() != "data" || (kind != folder / "nodes" && kind != folder / "etcd")) continue;
     std::error_code error;
+    // In a container, or with a private /tmp, the same path is another folder.
+    const auto is_shared = [&, pid = pid](const char* what) {
+      return fs::equivalent(fmt::format("/proc/{}/{}", pid, what), fmt::format("/proc/self/{}", what), error);
+    };
+    if (!is_shared("ns/mnt") || !is_shared("root")) continue;
     std::ignore = fs::exists(data, error);
     if (Process process(data.parent_path(), census); !error && !process.data_is_in_use())
       homeless.push_back(std::move(process));

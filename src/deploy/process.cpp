@@ -47,7 +47,8 @@ pid_t number_in(std::string_view text) {
 }
 
 // Runs between fork and exec, so it may only make system calls.
-[[noreturn]] void become(char** arguments, char** environment, int log, bool ends_with_caller) {
+[[noreturn]] void become(char** arguments, char** environment, int log, bool ends_with_caller,
+                         const char* folder) {
   if (ends_with_caller) ::prctl(PR_SET_PDEATHSIG, SIGKILL);
   ::setsid();
   sigset_t none;
@@ -58,7 +59,7 @@ pid_t number_in(std::string_view text) {
   ::dup2(output, STDOUT_FILENO);
   ::dup2(output, STDERR_FILENO);
   ::closefrom(STDERR_FILENO + 1);
-  if (::chdir("/") == 0) ::execve(arguments[0], arguments, environment);
+  if (::chdir(folder) == 0) ::execve(arguments[0], arguments, environment);
   constexpr std::string_view complaint = "the program could not be run\n";
   platform::write_all(STDERR_FILENO, std::as_bytes(std::span(complaint)));
   ::_exit(could_not_run);
@@ -135,7 +136,9 @@ Result<> Process::start(const Command& command) {
   auto arguments = c_strings(command.arguments), environment = c_strings(command.environment);
   const pid_t child = ::fork();
   if (child < 0) return platform::system_failure("start", command.arguments[0]);
-  if (child == 0) become(arguments.data(), environment.data(), output.get(), command.ends_with_caller);
+  if (child == 0)
+    become(arguments.data(), environment.data(), output.get(), command.ends_with_caller,
+           command.works_in_folder ? folder_.c_str() : "/");
   pid_ = child;
   gave_up_ = false;
   if (write_pid()) return {};

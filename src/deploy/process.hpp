@@ -19,6 +19,7 @@ class Process {
     std::vector<std::string> arguments;  // one of them must be data(): that is how it is recognised
     std::vector<std::string> environment = inherited_environment();
     bool ends_with_caller = false;
+    bool works_in_folder = false;  // or else in /
   };
 
   // The daemons of this user that are running, by their data folders.

@@ -12,6 +12,7 @@ constexpr std::size_t slow_link_bytes_each_tick = MiB;
 constexpr std::uint32_t slow_disk_ticks = 15;
 constexpr std::uint32_t shunned_question_ticks = 5;
 constexpr std::uint32_t shunned_unasked_ticks_max = 50;
+constexpr std::size_t few_refusers = 8, refusers_counted_max = 64, rest_ticks_each_refuser = 5;
 constexpr std::size_t queued_bytes_max = 4 * MiB;
 
 // No job has this key, so the answer speaks only of the disk.
@@ -87,6 +88,7 @@ void Courier::on_answer(const Answer& answer) {
   const auto found = deliveries_.find({ticket.to, ticket.key});
   const bool ours = found != deliveries_.end() && found->second.ticket.fingerprint == ticket.fingerprint;
   if (kind == Kind::stored || kind == Kind::differs) {
+    refusers_.erase(ticket.to);
     if (ours) {
       usual_ticks_ += (found->second.ticks - usual_ticks_) / 4;
       deliveries_.erase(found);
@@ -94,7 +96,14 @@ void Courier::on_answer(const Answer& answer) {
     return listener_(ticket, answer.verdict);
   }
   if (!ours || ticket.attempt != found->second.ticket.attempt) return;
-  if (kind == Kind::refused) shun(ticket.to, answer.verdict.detail);
+  if (kind == Kind::refused) {
+    shun(ticket.to, answer.verdict.detail);
+    // A disk that is over its quota soon offers itself again. Many such would use up all the time.
+    refusers_.insert(ticket.to);
+    if (refusers_.size() > few_refusers)
+      shunned_.at(ticket.to).rest_ticks =
+          rest_ticks_each_refuser * std::min(refusers_.size(), refusers_counted_max);
+  }
   if (kind == Kind::wanted) put(found->second);
 }
 
@@ -127,6 +136,7 @@ void Courier::tick() {
                 [](const auto& entry) { return entry.second.unasked_ticks > shunned_unasked_ticks_max; });
   for (auto& [node, shunning] : shunned_) {
     ++shunning.unasked_ticks;
+    if (shunning.rest_ticks > 0 && --shunning.rest_ticks > 0) continue;
     if (shunning.ticks++ % shunned_question_ticks == 0)
       ask({.to = node, .key = no_chunk, .bytes = shunning.bytes});
   }

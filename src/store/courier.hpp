@@ -44,7 +44,7 @@ class Courier {
   struct Shunning {
     std::string why;
     std::uint32_t bytes = 0;  // of the chunk that it failed to take
-    std::uint32_t ticks = 0, unasked_ticks = 0;
+    std::uint32_t ticks = 0, unasked_ticks = 0, rest_ticks = 0;
   };
 
   void tick();
@@ -65,7 +65,8 @@ class Courier {
   NodeId self_ = no_node;
   std::map<Destination, Delivery> deliveries_;
   std::map<NodeId, Shunning> shunned_;
-  double usual_ticks_ = 0;  // for a delivery to succeed, of late
+  std::set<NodeId> refusers_;  // whose last answer to a chunk was no
+  double usual_ticks_ = 0;     // for a delivery to succeed, of late
 };
 
 }  // namespace tidewright::store

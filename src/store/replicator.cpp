@@ -7,8 +7,9 @@ namespace {
 
 constexpr std::uint32_t blocked_ticks_before_one_host = 8;
 constexpr std::uint32_t blocked_ticks_reported = 10;
-// When so many nodes have failed us the fault is general, and trying the rest would only cost sockets.
-constexpr std::size_t shunned_max = 40;
+// When so many nodes have failed us the fault is general, and trying the rest would only cost sockets. If it
+// lasts, more are tried by and by.
+constexpr std::size_t shunned_at_first = 40, shunned_max = 256;
 // Smaller chunks are not worth more connections.
 constexpr std::size_t bulk_bytes = 256 * KiB;
 
@@ -84,7 +85,9 @@ bool Replicator::advance(Pending& pending) {
   while (!stored_twice(*view_, planned, two_hosts)) {
     std::size_t passed_over = 0;
     const auto usable = [&](NodeId candidate) {
-      if (passed_over < shunned_max && courier_.usable(candidate)) return true;
+      if (passed_over < std::min(shunned_at_first + 2 * ticks_blocked_, shunned_max) &&
+          courier_.usable(candidate))
+        return true;
       ++passed_over;
       return false;
     };
@@ -118,6 +121,7 @@ void Replicator::tick() {
     }
     keys.push_back(key);
   }
+  if (!blocked.empty()) ++ticks_blocked_;
   if (blocked != blocked_) {
     blocked_ = std::move(blocked);
     changed_();

@@ -43,6 +43,7 @@ class Replicator {
   NodeId self_ = no_node;
   std::map<ChunkKey, Pending> pending_;
   std::map<JobId, std::string> blocked_;
+  std::size_t ticks_blocked_ = 0;  // in all
 };
 
 }  // namespace tidewright::store

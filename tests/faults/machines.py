@@ -202,11 +202,11 @@ class Machines(Rig):
             for node in nodes:
                 self._spaces[node].script("ss --kill --tcp >/dev/null; ip link set wire up")
 
-    def block(self, pairs, verdict="drop"):
-        """Replaces all rules. For each (a, b), what a sends does not reach b."""
+    def block(self, pairs, verdict="drop", only=""):
+        """Replaces all rules. For each (a, b), what a sends does not reach b. `only` narrows that, in nft's words."""
         for node in self.nodes:
             senders = ", ".join({self.ip(a) for a, b in pairs if b == node and a != b})
-            rule = f"ip saddr {{ {senders} }} meta l4proto tcp counter {verdict};" if senders else ""
+            rule = f"ip saddr {{ {senders} }} meta l4proto tcp {only} counter {verdict};" if senders else ""
             rules = f"flush ruleset\ntable ip faults {{ chain in {{ type filter hook input priority 0; {rule} }}; }}\n"
             shell(*self._spaces[node].entrance, "nft", "-f", "-", input=rules)
 

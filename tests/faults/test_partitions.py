@@ -8,6 +8,7 @@ import pytest
 from machines import Machines, apart, one_way
 from product import until, write_job
 from rig import frozen, kill, repeating
+from trial import STALL_S
 
 
 def rest(rig, nodes):
@@ -240,3 +241,15 @@ def test_links_that_are_full_are_not_taken_for_cut(root, begin, tmp_path):
     assert (rig.count_in_logs("taking over as coordinator") - before).total() <= 3
     rig.throttle("1gbit")
     trial.await_state(job, "done")
+
+
+def test_the_machine_of_etcds_leader_loses_large_packets(root, begin, tmp_path):
+    trial = begin(Machines(tmp_path, 5))
+    rig = trial.rig
+    sick = [rig.etcd_nodes[rig.etcd_leader()]]
+    rig.block(apart(sick, rest(rig, sick)), only="meta length > 1400")
+    for number in range(3):
+        job = jobs.Job(write_job(trial.folder, name=f"job{number}"), 1000)
+        until(lambda job=job: trial.clients.submit(job) and job.id, "a job is accepted", STALL_S)
+        trial.await_state(job, "done")
+    assert rig.packets_blocked() > 0

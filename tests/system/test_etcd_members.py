@@ -565,16 +565,19 @@ def test_a_member_rejoins_though_the_others_answer_slowly(members):
         cluster.etcd.await_votes([2])
 
 
-def test_a_machine_that_was_replaced_does_not_take_its_seat_back(members):
+@pytest.mark.parametrize("leads", [False, True])
+def test_a_machine_that_was_replaced_does_not_take_its_seat_back(members, leads):
     cluster = members(3).start_all()
     line = Path(f"/proc/{cluster.member_pid(2)}/cmdline").read_text().split("\0")[:-1]
     cluster.kill([2])
     # The member goes on at other ports, as the replacement's does on another machine.
     line += [f"--listen-{kind}-urls=https://127.0.0.1:{port}" for kind, port in zip(("client", "peer"), free_ports(2))]
-    twin = subprocess.Popen(line)
+    twin = subprocess.Popen(line, cwd=cluster.etcd_folder(2))
     try:
         cluster.etcd.members[2]["client"] = line[-2].rpartition("/")[2]
         cluster.etcd.await_votes()
+        wanted = cluster.etcd.call(2 if leads else 0, "/v3/maintenance/status", {})["header"]["member_id"]
+        cluster.etcd.call(cluster.etcd.leader(), "/v3/maintenance/transfer-leadership", {"targetID": wanted})
         (old := members(3, cluster.addresses)).start([2], cluster.file)
         until(lambda: old.processes[2].poll() is not None or "rejoins" in old.log(2), "it has decided")
         assert "another machine is running member 2" in old.log(2) and old.processes[2].wait() == 2

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from harness import BINARY, Cluster, command_line, tidewright, until, write_job
+from members import Etcd
 
 STRANGER = 61001
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
@@ -223,11 +224,13 @@ def test_a_backup_that_is_put_in_place_of_a_running_cluster_is_left_whole(start_
     backup = shutil.copytree(cluster.folder, tmp_path / "backup")
     cluster.up()("delete", job_id)
     until(lambda: not list(cluster.folder.glob(f"nodes/*/data/{job_id}*")), "the job is erased")
-    saved = sorted(path.relative_to(backup) for path in backup.glob("nodes/*/data/*"))
+    kept = lambda folder: sorted(path.relative_to(folder) for path in folder.glob("*/*/data/**/*"))  # noqa: E731
+    saved, etcd = kept(backup), Etcd(cluster.file)
     cluster.folder.rename(tmp_path / "broken")
     backup.rename(cluster.folder)
     time.sleep(12)  # two listings
-    assert sorted(path.relative_to(cluster.folder) for path in cluster.folder.glob("nodes/*/data/*")) == saved
+    etcd.age()  # it takes snapshots
+    assert kept(cluster.folder) == saved
     assert cluster.up().read(job_id) == tracks
     shutil.rmtree(tmp_path / "broken")
 
@@ -261,3 +264,13 @@ def test_down_writes_through_no_link(start_cluster, tmp_path):
     (cluster.node_folder(0) / "pid.new").symlink_to(thesis)
     cluster.down()
     assert thesis.read_text() == "mine"
+
+
+@needs_root
+def test_a_cluster_at_the_same_path_in_another_namespace_is_left_running(start_cluster):
+    cluster = start_cluster(2)
+    pids = cluster.pids() + cluster.etcd_pids()
+    script = f"mount -t tmpfs none {cluster.folder} && exec {BINARY} down --dir {cluster.folder}"
+    done = subprocess.run(["unshare", "--mount", "sh", "-c", script], capture_output=True, text=True, check=False)
+    assert all(map(command_line, pids))
+    assert "holds no cluster" in done.stderr or "unshare" in done.stderr

@@ -1,9 +1,11 @@
 """A node stays within its two flags, and the overhead that docs/cluster.md states."""
 
 import re
+import subprocess
 from pathlib import Path
 
-from harness import Reference, tidewright, until, write_job
+import pytest
+from harness import BINARY, Reference, tidewright, until, write_job
 
 FIELD_MIB, PARTICLE_MIB, OVERHEAD_MIB = 16, 64, 128
 
@@ -79,3 +81,17 @@ def test_shards_that_have_not_begun_take_no_memory(start_cluster, tmp_path):
         until(lambda: all(job_id in log.read_text() for log in cluster.folder.glob("nodes/*/log")), "all nodes have the job")
         cluster("cancel", job_id)
     assert max(map(peak_mib, cluster.pids())) <= FIELD_MIB + PARTICLE_MIB + OVERHEAD_MIB
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="core-43")
+def test_a_reader_of_very_many_legs_keeps_to_its_bound(start_cluster, tmp_path):
+    cluster = start_cluster(2)
+    steps = {"end": 100.0, "step": 0.01, "record_every": 10.0}
+    job = write_job(tmp_path, time=steps, particles={"count": 400}, tuning={"leg_steps": 1, "shard_size": 400})
+    line = [BINARY, "read", cluster.trace(job), "--cluster", cluster.file]
+    with subprocess.Popen(line, stdout=subprocess.PIPE) as reader:
+        assert len(reader.stdout.read(20_000)) == 20_000  # it then waits, with more than a pipe holds
+        peak = peak_mib(reader.pid)
+        reader.kill()
+    if peak > 80:
+        raise MemoryError(f"it took {peak} MiB")

@@ -171,7 +171,7 @@ void Coordinator::pulse() {
   tenure_.keep_vigil({.period = std::max<Duration>(busy_ ? 200ms : 400ms, pace.beat()),
                       .reached = nodes_ ? nodes_->with_sound_disks() : 0,
                       .nodes = pace.nodes,
-                      .yielding = is_slow()});
+                      .yielding = is_slow() || book_.cannot_load()});
   roster_.tick();
   if (nodes_) book_.tick();
   hurrying_ = false;

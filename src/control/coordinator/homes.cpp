@@ -69,6 +69,8 @@ class Homes::Chooser {
     return !is_full(std::get<NodeId>(*first_to_take(shard, no_node)), shard);
   }
 
+  void withdraw(NodeId node, std::uint32_t shard) { add(node, shard, -1); }
+
   // If another node would be clearly less loaded with a shard than `home` is, takes one off `home`.
   bool relieve(NodeId home, std::uint32_t shard) {
     if (std::get<double>(*queue_.begin()) >= static_cast<double>(shards_[home]) / threads_of(home))
@@ -329,6 +331,11 @@ std::size_t Homes::reconcile(const Catalog& catalog, const Census& census, const
     const bool homeless = needs_home(seen, census, present > 0);
     if (!homeless && !(spread && seen.homes.size() == 1 && !seen.ordered && first_leg + 2 < legs)) continue;
     if (!chooser) chooser.emplace(*this, census.view);
+    // An order that was lost must not take the room that is needed to give it again.
+    if (homeless && seen.ordered) {
+      chooser->withdraw(seen.chosen, index);
+      shards_.edit(index).ordered = false;
+    }
     if (chooser->are_all_stocked(index)) continue;
     // A member's sum shards can end only together, so none of them waits once one has a place.
     const bool is_of_sums = index >= outline_.particle_shards();

@@ -89,6 +89,7 @@ void JobBook::load_records() {
   if (std::exchange(loading_, true)) return;
   tenure_.get(keys::jobs, [this](const Result<Tenure::Entries>& stored) {
     loading_ = false;
+    if (!stored && failed_loads_++ == 0) first_failed_at_ = watch_.now();
     if (!stored) return;
     loaded_ = true;
     for (const auto& each : *stored) take(each);

@@ -21,6 +21,8 @@ class JobBook {
 
   void tick();
   bool loaded() const { return loaded_; }
+  // It has been trying for a while, and in vain.
+  bool cannot_load() const { return !loaded_ && failed_loads_ >= 2 && watch_.now() - first_failed_at_ > 3s; }
   const JobRecord* find(JobId id) const;  // null while it is uploading, or if its record is damaged
   bool is_damaged(JobId id) const { return entries_.contains(id) && entries_.at(id).damaged; }
   bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
@@ -82,6 +84,8 @@ class JobBook {
   std::function<void()> on_data_;
 
   bool loaded_ = false, loading_ = false;
+  std::uint64_t failed_loads_ = 0;
+  Duration first_failed_at_{};
   std::map<JobId, Entry> entries_;
   std::uint64_t last_place_ = 0;
 

@@ -124,8 +124,8 @@ Result<EtcdAdmin::Status> EtcdAdmin::status(std::size_t member) {
   TW_TRY(reply);
   const auto number = EtcdGateway::number;
   const Json header = reply->value("header", Json::object());
-  return Status{number(header, "cluster_id"), number(*reply, "raftTerm"), number(*reply, "leader"),
-                number(*reply, "dbSize"), number(*reply, "dbSizeInUse")};
+  return Status{number(header, "cluster_id"), number(*reply, "raftTerm"),    number(*reply, "leader"),
+                number(*reply, "dbSize"),     number(*reply, "dbSizeInUse"), number(*reply, "raftIndex")};
 }
 
 Result<std::vector<std::string>> EtcdAdmin::first_jobs(std::size_t through) {
@@ -142,16 +142,24 @@ Result<std::vector<std::string>> EtcdAdmin::first_jobs(std::size_t through) {
 }
 
 bool EtcdAdmin::is_following(std::size_t leader, const Seat& seat) {
-  const auto taken = [&](std::uint64_t id) {
-    const Json::json_pointer place(fmt::format("/raft.status/progress/{:x}/match", id));
+  const auto progress_of = [&](std::uint64_t id) {
+    const Json::json_pointer place(fmt::format("/raft.status/progress/{:x}", id));
     const Json told = call(members_[leader].client, "/debug/vars", nullptr, call_timeout).value_or(Json());
-    return told.contains(place) && told[place].is_number_unsigned() ? told[place].get<std::uint64_t>() : 0;
+    Json progress = told.contains(place) && told[place].is_object() ? told[place] : Json::object();
+    return std::pair(progress["match"].is_number_unsigned() ? progress["match"].get<std::uint64_t>() : 0,
+                     progress["state"] == "StateReplicate");
   };
   const auto leading = status(leader);
-  const std::uint64_t before = leading ? taken(leading->leader) : 0;
-  if (before == 0 || !order(leader, "/v3/kv/deleterange", {{"key", "AA=="}})) return false;
-  loop_.run_until([&] { return loop_.stopped(); }, 50ms);
-  return taken(seat.id) > before;
+  const std::uint64_t before = leading ? progress_of(leading->leader).first : 0;
+  if (before == 0 || !write_nothing(leader)) return false;
+  // It may be far away. But the leader soon stops sending to one that has gone.
+  const auto deadline = std::chrono::steady_clock::now() + 2s;
+  while (true) {
+    const auto [taken, is_sent_to] = progress_of(seat.id);
+    if (taken > before) return true;
+    if (!is_sent_to || loop_.stopped() || std::chrono::steady_clock::now() > deadline) return false;
+    loop_.run_until([&] { return loop_.stopped(); }, 50ms);
+  }
 }
 
 Result<> EtcdAdmin::take_turn(std::size_t through) {
@@ -182,7 +190,11 @@ Result<> EtcdAdmin::promote(std::size_t through, const Seat& seat) {
   TW_TRY(order(through, "/v3/cluster/member/promote", {{"ID", std::to_string(seat.id)}}));
   // A member saves the news that an entry is committed only with the next entry. Without this empty
   // one, a crash of all would bring the member back as a learner.
-  return order(through, "/v3/kv/deleterange", {{"key", "AA=="}});
+  return write_nothing(through);
+}
+
+Result<> EtcdAdmin::write_nothing(std::size_t through, std::size_t bytes) {
+  return order(through, "/v3/kv/deleterange", {{"key", std::string(bytes / 3 * 4, 'A') + "AA=="}});
 }
 
 Result<> EtcdAdmin::order(std::size_t through, const char* path, const Json& body) {

@@ -374,25 +374,29 @@ Result<> EtcdMember::launch(const char* state, const std::vector<Seat>& seats, s
   for (const Seat& seat : seats)
     peers.push_back(fmt::format("m{}={}", seat.member, peer_url(cluster_.etcd[seat.member])));
   Process::Command command{
-      .arguments = {*program, "--data-dir", process_.data(), fmt::format("--name=m{}", index_),
-                    "--listen-client-urls=" + *for_clients, "--advertise-client-urls=https://" + own.client,
-                    "--listen-peer-urls=" + *for_peers, "--initial-advertise-peer-urls=" + peer_url(own),
-                    fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
-                    fmt::format("--initial-cluster-state={}", state),
-                    // etcd makes its cluster's id from this, and talks to no member that has another.
-                    fmt::format("--initial-cluster-token={:x}", token),
-                    // A member that was cut off or paused does not unseat the leader when it returns.
-                    "--pre-vote",
-                    // It would refuse a learner until the others had been connected for five seconds.
-                    "--strict-reconfig-check=false",
-                    // These bound its disk, its memory and its log. Any stranger can cause a warning.
-                    "--auto-compaction-retention=1m", "--snapshot-count=2000", "--max-wals=2",
-                    "--max-snapshots=2", "--logger=zap", "--log-level=error",
-                    // Room for the seeds of deleted jobs, which linger until the next compaction. And more
-                    // than 0.4.0 gave it, so that one which was full can still record a deletion.
-                    fmt::format("--quota-backend-bytes={}", 9 * GiB)},
+      .arguments =
+          {*program, "--data-dir", process_.data(),
+           // This one counts. It follows a folder that is moved, and spares one that is put in its place.
+           "--data-dir=data", fmt::format("--name=m{}", index_), "--listen-client-urls=" + *for_clients,
+           "--advertise-client-urls=https://" + own.client, "--listen-peer-urls=" + *for_peers,
+           "--initial-advertise-peer-urls=" + peer_url(own),
+           fmt::format("--initial-cluster={}", fmt::join(peers, ",")),
+           fmt::format("--initial-cluster-state={}", state),
+           // etcd makes its cluster's id from this, and talks to no member that has another.
+           fmt::format("--initial-cluster-token={:x}", token),
+           // A member that was cut off or paused does not unseat the leader when it returns.
+           "--pre-vote",
+           // It would refuse a learner until the others had been connected for five seconds.
+           "--strict-reconfig-check=false",
+           // These bound its disk, its memory and its log. Any stranger can cause a warning.
+           "--auto-compaction-retention=1m", "--snapshot-count=2000", "--max-wals=2", "--max-snapshots=2",
+           "--logger=zap", "--log-level=error",
+           // Room for the seeds of deleted jobs, which linger until the next compaction. And more
+           // than 0.4.0 gave it, so that one which was full can still record a deletion.
+           fmt::format("--quota-backend-bytes={}", 9 * GiB)},
       .environment = {"GOMAXPROCS=4"},
-      .ends_with_caller = ends_with_caller_};
+      .ends_with_caller = ends_with_caller_,
+      .works_in_folder = true};
   std::ranges::copy(security_flags(certificate, key), std::back_inserter(command.arguments));
   ++failed_starts_;
   set_aside_.reset();

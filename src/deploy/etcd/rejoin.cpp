@@ -30,7 +30,7 @@ Result<> Rejoiner::rejoin(EtcdMember& ward, std::size_t through) {
   TW_TRY(ward.prepare_to_copy(status->founding, status->database_bytes));
   auto seats = admin_.seats(through);
   TW_TRY(seats);
-  TW_TRY(check_no_twin(ward, status->leader, *seats));
+  TW_TRY(check_no_twin(ward, through, status->leader, *seats));
   TW_TRY(await_others(ward, through, *seats));
   TW_TRY(check_leader(ward, status->leader, *seats));
 
@@ -45,11 +45,16 @@ Result<> Rejoiner::rejoin(EtcdMember& ward, std::size_t through) {
 }
 
 // A machine that was replaced may come back, and still believe that the name is its own.
-Result<> Rejoiner::check_no_twin(const EtcdMember& ward, std::uint64_t leader,
+Result<> Rejoiner::check_no_twin(const EtcdMember& ward, std::size_t through, std::uint64_t leader,
                                  const std::vector<Seat>& seats) {
   const auto own = std::ranges::find(seats, ward.index(), &Seat::member);
   const auto leading = std::ranges::find(seats, leader, &Seat::id);
-  if (own == seats.end() || leading == seats.end() || !admin_.is_following(leading->member, *own)) return {};
+  if (own == seats.end() || leading == seats.end()) return {};
+  const auto still_leads = [&] {
+    return admin_.write_nothing(through) &&
+           admin_.status(through).value_or(EtcdAdmin::Status()).leader == leader;
+  };
+  if (!(leading == own ? still_leads() : admin_.is_following(leading->member, *own))) return {};
   has_twin_ = true;
   return bad_input(fmt::format(
       "another machine is running member {} of etcd under this address; if it has replaced this one, give "

@@ -18,7 +18,8 @@ class Rejoiner {
   bool has_twin() const { return has_twin_; }
 
  private:
-  Result<> check_no_twin(const EtcdMember& ward, std::uint64_t leader, const std::vector<Seat>& seats);
+  Result<> check_no_twin(const EtcdMember& ward, std::size_t through, std::uint64_t leader,
+                         const std::vector<Seat>& seats);
   Result<> await_others(const EtcdMember& ward, std::size_t through, const std::vector<Seat>& seats);
   Result<> check_leader(EtcdMember& ward, std::uint64_t leader, const std::vector<Seat>& seats);
   Result<> change_seat(const EtcdMember& ward, std::size_t through, std::vector<Seat>& seats);

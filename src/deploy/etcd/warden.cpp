@@ -1,5 +1,6 @@
 #include "deploy/etcd/warden.hpp"
 
+#include <csignal>
 #include <thread>
 
 namespace tidewright::deploy {
@@ -13,6 +14,8 @@ using SteadyClock = std::chrono::steady_clock;
 constexpr auto settling_time = 2s;
 // Each is doubled whenever it may have been too short.
 constexpr auto election_time_max = 10s, catching_up_max = 90s;
+constexpr auto between_trials = 10s, deposing_time = 5s;  // of a leader
+constexpr std::size_t several_packets_bytes = 12 * KiB;
 constexpr auto between_inspections_min = 10s;
 constexpr int rest_for_each_inspection = 50;  // times as long as it took
 constexpr std::uint64_t unused_bytes_max = 64 * MiB;
@@ -45,6 +48,7 @@ Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, 
       rejoiner_(admin_, log) {}
 
 Result<> Warden::tend() {
+  if (wards_.size() < member_count_ && is_awake(wards_.front())) depose_if_stalled(wards_.front());
   const auto through = admin_.first_in_quorum(admin_.everyone());
   if (!through) return tend_without_quorum();
   outage_.reset();
@@ -115,6 +119,28 @@ bool Warden::reaches_leader(std::size_t through) {
   if (!status || !seats) return false;
   const auto leader = std::ranges::find(*seats, status->leader, &Seat::id);
   return leader != seats->end() && admin_.seats(leader->member);
+}
+
+// A leader whose links lose large packets keeps its office by heartbeats, and can commit nothing. Nor can it
+// hand over to those who lag. So it is paused until they have chosen another.
+void Warden::depose_if_stalled(EtcdMember& ward) {
+  Progress& progress = progress_[ward.index()];
+  const auto committed = [&] {
+    const auto status = admin_.status(ward.index());
+    return status && status->leader == ward.owner().seat ? status->committed : 0;
+  };
+  if (SteadyClock::now() < progress.trial_due) return;
+  progress.trial_due = SteadyClock::now() + between_trials;
+  if (committed() == 0 || admin_.write_nothing(ward.index(), several_packets_bytes)) return;
+  const std::uint64_t seen = committed();
+  if (seen == 0 || admin_.write_nothing(ward.index()) || committed() != seen) return;
+  if (!is_awake(ward)) return;
+  log_.warn(
+      "etcd member {} leads, but its writes reach no quorum, so it makes way; look at this machine's links",
+      ward.index());
+  ::kill(ward.process().pid(), SIGSTOP);
+  std::this_thread::sleep_for(deposing_time);
+  ::kill(ward.process().pid(), SIGCONT);
 }
 
 Result<> Warden::inspect() {

@@ -32,6 +32,7 @@ class Warden {
   Result<> tend_with_quorum(EtcdMember& ward, std::size_t through);
   Result<> admit(EtcdMember& ward, std::size_t through);
   bool reaches_leader(std::size_t through);
+  void depose_if_stalled(EtcdMember& ward);
   Result<> inspect();
   Result<> replace_if_damaged(EtcdMember& ward, const Audit& audit);
   Result<> tidy(EtcdMember& ward, const Audit& audit);
@@ -63,6 +64,7 @@ class Warden {
     unsigned stops = 0;
     pid_t learner = 0;  // the process that has called itself a learner, without a quorum
     Time learner_since;
+    Time trial_due = std::chrono::steady_clock::now() + std::chrono::seconds(10);
   };
   std::map<std::size_t, Progress> progress_;  // by member
 

@@ -1,4 +1,5 @@
 // Each of these failed once. journal/bugs-the-simulator-found.md tells how.
+#include "control/keys.hpp"
 #include "control/messages.hpp"
 #include "placement/blocks.hpp"
 #include "sim/stories/story.hpp"
@@ -223,6 +224,32 @@ TEST(Regression, PowerFailsWhileASubmissionFillsTheClientsQueue) {
       return false;
     });
   }));
+}
+
+TEST(Regression, ACoordinatorThatCannotReadTheJobsMakesWay) {
+  EXPECT_SOUND(tell(plain_scenario({"a", "b", "c"}), [](const Stage& stage) {
+    stage.world.registry.fails_to_read = [stage](std::size_t machine, const std::string& prefix) {
+      return machine == stage.cluster.machine(0).number && prefix == control::keys::jobs;
+    };
+  }));
+}
+
+TEST(Regression, TheOnlyTwoDisksWithRoomAreFoundAmongMany) {
+  std::vector<std::string> hosts(120);
+  for (std::size_t node = 0; node < hosts.size(); ++node) hosts[node] = fmt::format("h{}", node);
+  for (const bool by_quota : {false, true}) {
+    Scenario scenario = plain_scenario(hosts);
+    scenario.conditions.disk.sync_latency = 80ms;
+    EXPECT_SOUND(tell(scenario, [=](const Stage& stage) {
+      stage.world.after(900ms, [=] {
+        for (std::size_t node = 0; node < stage.cluster.size(); ++node) {
+          if (node == 17 || node == 30) continue;
+          stage.cluster.machine(node).drive.capacity_bytes = 0;
+          stage.cluster.machine(node).drive.hides_fullness = by_quota;
+        }
+      });
+    }));
+  }
 }
 
 TEST(Regression, AReaderAsksForNothingTwiceWhileBytesArrive) {

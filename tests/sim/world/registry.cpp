@@ -77,7 +77,13 @@ void Registry::call(std::function<Result<T>()> act, std::function<void(Result<T>
 }
 
 void Registry::get(const std::string& prefix, std::function<void(Result<std::vector<Entry>>)> done) {
-  call<std::vector<Entry>>([this, prefix] { return service_.get(prefix); }, std::move(done));
+  call<std::vector<Entry>>(
+      [this, prefix]() -> Result<std::vector<Entry>> {
+        if (service_.fails_to_read && service_.fails_to_read(machine_, prefix))
+          return unavailable("no answer in time");
+        return service_.get(prefix);
+      },
+      std::move(done));
 }
 
 void Registry::commit(Transaction transaction, std::function<void(Result<Revision>)> done) {

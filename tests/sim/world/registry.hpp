@@ -40,6 +40,7 @@ class RegistryService {
   std::multiset<std::size_t> cut_off;  // machines
   // A commit for which this gives a delay fails at once, and takes effect after that delay.
   std::function<std::optional<Duration>(const Transaction&)> hold_back;
+  std::function<bool(std::size_t machine, const std::string& prefix)> fails_to_read;
   std::function<void(const Transaction&)> on_commit;  // just after it took effect
 
  private:

@@ -1,6 +1,7 @@
 // Reconciliation, from submission to deletion, on virtual time.
 #include "base/stored.hpp"
 #include "control/keys.hpp"
+#include "control/messages.hpp"
 #include "unit/control/cluster.hpp"
 
 namespace tidewright::control {
@@ -100,6 +101,22 @@ TEST(Jobs, ShardsBeyondWhatNodesMayHaveInHandWaitForAHome) {
   cluster.world.run_for(200ms);
   for (const auto& node : cluster.nodes) EXPECT_EQ(node.tracer->orders.size(), 1024U);
   EXPECT_TRUE(cluster.await(1, JobState::done, 20s));
+}
+
+TEST(Jobs, OrdersThatWereLostAreGivenAgainThoughTheyFilledTheirNodes) {
+  Cluster cluster(2);
+  bool lost = false;
+  cluster.world.fabric.tap = [&](auto, auto, platform::Channel channel, Bytes& frame) {
+    const auto message =
+        channel == platform::Channel::control ? decode(platform::Overlay::contents_of(frame)) : std::nullopt;
+    const auto* pulse = message ? std::get_if<Pulse>(&*message) : nullptr;
+    const auto has_orders = [](const Directive& directive) { return !directive.orders.trace.empty(); };
+    return pulse == nullptr || std::ranges::none_of(pulse->directives, has_orders) ||
+           std::exchange(lost, true);
+  };
+  cluster.submit(1, 3000, 1);
+  EXPECT_TRUE(cluster.await(1, JobState::done, 20s));
+  EXPECT_TRUE(lost);
 }
 
 TEST(Jobs, AClientThatSleptThroughItsUploadIsNotToldThatItsJobWasTaken) {
