@@ -2,7 +2,7 @@
 
 - Class: hang or crash
 - State: fixed
-- Test: `tests/sim/stories/regression_test.cpp`, `Regression.TheOnlyTwoDisksWithRoomAreFoundAmongMany`
+- Test: `tests/unit/store/keep_test.cpp`, `Keep.TheOnlyOtherDiskWithRoomIsFoundAmongMany`
 - Found by: the simulator, in seed 1000071120391
 
 **How it showed.** Of 125 nodes, all but two had full disks. The job stayed paused, though those two could have finished it.

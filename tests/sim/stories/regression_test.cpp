@@ -234,24 +234,6 @@ TEST(Regression, ACoordinatorThatCannotReadTheJobsMakesWay) {
   }));
 }
 
-TEST(Regression, TheOnlyTwoDisksWithRoomAreFoundAmongMany) {
-  std::vector<std::string> hosts(120);
-  for (std::size_t node = 0; node < hosts.size(); ++node) hosts[node] = fmt::format("h{}", node);
-  for (const bool by_quota : {false, true}) {
-    Scenario scenario = plain_scenario(hosts);
-    scenario.conditions.disk.sync_latency = 80ms;
-    EXPECT_SOUND(tell(scenario, [=](const Stage& stage) {
-      stage.world.after(900ms, [=] {
-        for (std::size_t node = 0; node < stage.cluster.size(); ++node) {
-          if (node == 17 || node == 30) continue;
-          stage.cluster.machine(node).drive.capacity_bytes = 0;
-          stage.cluster.machine(node).drive.hides_fullness = by_quota;
-        }
-      });
-    }));
-  }
-}
-
 TEST(Regression, AReaderAsksForNothingTwiceWhileBytesArrive) {
   Scenario scenario = plain_scenario({"a", "b", "c"});
   scenario.errands[0].read_meanwhile = false;

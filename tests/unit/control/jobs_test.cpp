@@ -111,10 +111,13 @@ TEST(Jobs, OrdersThatWereLostAreGivenAgainThoughTheyFilledTheirNodes) {
         channel == platform::Channel::control ? decode(platform::Overlay::contents_of(frame)) : std::nullopt;
     const auto* pulse = message ? std::get_if<Pulse>(&*message) : nullptr;
     const auto has_orders = [](const Directive& directive) { return !directive.orders.trace.empty(); };
-    return pulse == nullptr || std::ranges::none_of(pulse->directives, has_orders) ||
-           std::exchange(lost, true);
+    if (pulse == nullptr || std::ranges::none_of(pulse->directives, has_orders)) return true;
+    lost = true;
+    return false;
   };
   cluster.submit(1, 3000, 1);
+  cluster.world.run_for(300ms);
+  cluster.world.fabric.tap = {};
   EXPECT_TRUE(cluster.await(1, JobState::done, 20s));
   EXPECT_TRUE(lost);
 }

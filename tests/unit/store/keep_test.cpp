@@ -124,6 +124,20 @@ TEST(Keep, FullDisksAreTroubleUntilThereIsRoom) {
   EXPECT_TRUE(cluster[0].troubles().empty());
 }
 
+TEST(Keep, TheOnlyOtherDiskWithRoomIsFoundAmongMany) {
+  for (const bool by_quota : {false, true}) {
+    for (const NodeId spared : {25, 55, 85, 115}) {
+      Cluster cluster(120);
+      cluster.world.conditions.disk.latency = 40ms;
+      for (NodeId node = 1; node < 120; ++node) {
+        if (node != spared) cluster.drive(node).capacity_bytes = 0;
+        cluster.drive(node).hides_fullness = by_quota;
+      }
+      EXPECT_TRUE(cluster.keep(0, first, 60s)) << spared << (by_quota ? " by quota" : "");
+    }
+  }
+}
+
 TEST(Keep, ADiskThatChunksHaveFilledSaysSo) {
   Cluster cluster(3);
   cluster.job = sample::make_job(400, 400, 8);
