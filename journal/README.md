@@ -76,6 +76,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The promise check](the-promise-check.md)
 - [The promise checks of 0.5.0](promise-checks-of-0.5.0.md)
 - [The promise checks of 0.6.0](promise-checks-of-0.6.0.md)
+- [The promise checks of 0.7.0](promise-checks-of-0.7.0.md)
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
@@ -120,6 +121,7 @@ Worst class first. Each entry names its test in full.
 | [durable-55](bug-durable-55-two-machines-on-one-data-folder.md) | two machines can use one data folder on a shared filesystem | lost data | `system/test_deploy.py` | fixed |
 | [durable-57](bug-durable-57-etcd-is-tended-before-the-folder-is-locked.md) | a second machine on one data folder takes part in etcd before it is refused | lost data | `system/test_etcd_members.py` | fixed |
 | [durable-59](bug-durable-59-a-job-of-0-4-0-that-is-only-in-the-log.md) | a job of 0.4.0 that is only in etcd's log is given up for another founding | lost data | `system/test_etcd_members.py` | fixed |
+| [durable-60](bug-durable-60-a-folder-replaced-under-its-nodes.md) | running nodes erase jobs from a backup that is put in their folder's place | lost data | `system/test_folders.py` | fixed |
 | [guest-32](bug-guest-32-a-hidden-holder.md) | under `hidepid`, two of a user's nodes run on one data folder | lost data | `system/test_folders.py` | fixed |
 | [promises-06](bug-promises-06-cancelled-jobs-are-not-repaired.md) | a cancelled or failed job's results are never repaired | lost data | `unit/control/deeds_test.cpp` | fixed |
 | [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
@@ -146,12 +148,17 @@ Worst class first. Each entry names its test in full.
 | [clients-25](bug-clients-25-what-xarray-leaves-no-sign-of.md) | missing data of which xarray leaves no sign is taken for data | wrong answer | `system/test_datasets.py` | open |
 | [clients-26](bug-clients-26-labels-that-cannot-be-matched.md) | members whose labels cannot be matched are paired by their place | wrong answer | `system/test_files_misread.py` | open |
 | [clients-27](bug-clients-27-stray-valid-time.md) | a stray `valid_time` is taken for the wind's | wrong answer | `system/test_files_misread.py` | open |
-| [clients-28](bug-clients-28-variable-named-height.md) | `field.height(p)` passes over a variable `height` that the job does not list | wrong answer | `system/test_python_language.py` | open |
-| [clients-29](bug-clients-29-numbers-lose-their-class.md) | a number that is chosen per particle loses its class | wrong answer | `system/test_python_language.py` | open |
+| [clients-28](bug-clients-28-variable-named-height.md) | `field.height(p)` passes over a variable `height` that the job does not list | wrong answer | `system/test_python_language.py` | fixed |
+| [clients-29](bug-clients-29-numbers-lose-their-class.md) | a number that is chosen per particle loses its class | wrong answer | `system/test_python_language.py` | fixed |
 | [clients-30](bug-clients-30-stale-metadata-on-the-web.md) | stale consolidated metadata on a web server hides an array | wrong answer | `system/test_absence.py` | fixed |
 | [clients-31](bug-clients-31-labels-that-were-passed-over.md) | members' labels are passed over if they are sharded, repeat or stand alone | wrong answer | `system/test_files_misread.py` | fixed |
 | [clients-32](bug-clients-32-a-valid-time-before-the-start.md) | a stray `valid_time` before the wind's own time is taken for it | wrong answer | `system/test_files_misread.py` | fixed |
 | [clients-33](bug-clients-33-a-numbers-own-operators.md) | a number's own operators are passed over, and `in` misses NaN | wrong answer | `system/test_python_language.py` | fixed |
+| [clients-34](bug-clients-34-the-first-files-limits.md) | good values of joined files are made missing by the first file's limits | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-35](bug-clients-35-durations-in-xarrays-units.md) | `units` stretches the durations of a Dataset that came from no file | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-36](bug-clients-36-what-the-atmosphere-reads.md) | the marks of a Dataset's boundary layer are taken for values | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-37](bug-clients-37-a-time-with-capitals.md) | a seed file's column `Time` is ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
+| [clients-38](bug-clients-38-a-time-that-was-moved.md) | moving a forecast's `time` has no effect | wrong answer | `system/test_files_misread.py` | fixed |
 | [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
@@ -177,7 +184,13 @@ Worst class first. Each entry names its test in full.
 | [files-43](bug-files-43-one-level-left-in-braces.md) | all levels but one are missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
 | [files-44](bug-files-44-first-file-behind-another-variable.md) | a run begins late if another variable's file is named before the missing first one | wrong answer | `system/test_absence.py` | fixed |
 | [files-45](bug-files-45-braces-that-may-be-a-choice.md) | a loss in braces that looks like a choice | wrong answer | `system/test_absence.py` | open |
-| [files-51](bug-files-51-the-only-level-with-a-decimal-point.md) | a lost level is passed over if it alone has a decimal point | wrong answer | `system/test_absence.py` | open |
+| [files-51](bug-files-51-the-only-level-with-a-decimal-point.md) | a lost level is passed over if it alone has a decimal point | wrong answer | `system/test_absence.py` | fixed |
+| [files-53](bug-files-53-a-stray-valid-time-outranks-a-marked-time.md) | a stray `valid_time` outranks a time that is marked as the wind's | wrong answer | `system/test_files_misread.py` | fixed |
+| [files-54](bug-files-54-labels-with-a-prefix-in-another-order.md) | members are paired by their place though their labels show another order | wrong answer | `system/test_files_misread.py` | fixed |
+| [files-56](bug-files-56-compressed-bytes-traced-as-wind.md) | the compressed bytes of some NetCDF-4 files are traced as wind | wrong answer | `system/test_formats.py` | fixed |
+| [files-58](bug-files-58-heights-with-names-of-their-own.md) | GRIB winds lose their levels at 100 and 200 m | wrong answer | `system/test_formats.py` | fixed |
+| [files-59](bug-files-59-advice-that-turns-the-wind.md) | the advice for a GRIB file on a map leaves its winds along the map | wrong answer | `system/test_formats.py` | fixed |
+| [files-60](bug-files-60-a-pressure-named-as-its-logarithm.md) | a surface pressure that has kept the names of its logarithm is exponentiated again | wrong answer | `system/test_levels.py` | fixed |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
@@ -188,7 +201,8 @@ Worst class first. Each entry names its test in full.
 | [guest-31](bug-guest-31-a-seed-in-a-private-base.md) | a `final` physics' `seed` in a private base is never called | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-33](bug-guest-33-a-seed-that-step-calls.md) | a `final` physics' mistaken `seed` is passed over if `step` calls any `seed` | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-35](bug-guest-35-a-seed-that-no-plain-call-suits.md) | a `final` physics' `seed` is passed over if it is marked `&&`, or is a mistaken template | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-36](bug-guest-36-a-template-that-no-call-suits.md) | a `final` physics' `seed` is passed over if it is a template that deduces from a foreign type | wrong answer | `system/test_compiling.py` | open |
+| [guest-36](bug-guest-36-a-template-that-no-call-suits.md) | a `final` physics' `seed` is passed over if it is a template that deduces from a foreign type | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-46](bug-guest-46-a-seed-of-a-copy.md) | a `seed` that takes its particle by value is accepted, and does nothing | wrong answer | `system/test_compiling.py` | fixed |
 | [ocean-01](bug-ocean-01-steps-cut-a-corner-of-land.md) | steps on a C-grid cut across a corner of land | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-02](bug-ocean-02-stranded-at-fold-and-pole.md) | particles on a coast are stranded at a fold and near a pole | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-03](bug-ocean-03-rounded-into-the-sea-floor.md) | particles are rounded into the sea floor | wrong answer | `system/test_ocean_coasts.py` | fixed |
@@ -220,6 +234,10 @@ Worst class first. Each entry names its test in full.
 | [ocean-34](bug-ocean-34-gap-on-a-rough-parallel.md) | a gap is a cell if its latitudes differ in the last bit | wrong answer | `system/test_ocean_files.py` | fixed |
 | [ocean-35](bug-ocean-35-lone-column-hides-a-gap.md) | a lone column hides a gap in an axis | wrong answer | `system/test_files_refused.py` | fixed |
 | [ocean-36](bug-ocean-36-unrotated-taken-for-rotated.md) | an "unrotated" axis is taken for a rotated one | wrong answer | `system/test_ocean_files.py` | fixed |
+| [ocean-37](bug-ocean-37-grib-winds-along-a-map-called-eastward.md) | winds along a map, as cfgrib labels them, are traced as east and north | wrong answer | `system/test_ocean_refused.py` | fixed |
+| [ocean-38](bug-ocean-38-fold-in-a-region-left-open.md) | the fold is not joined in a region cut from a tripolar grid | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-39](bug-ocean-39-regridded-winds-along-a-map.md) | winds along a map pass as east and north once they are regridded or cut | wrong answer | `system/test_ocean_refused.py` | fixed |
+| [ocean-40](bug-ocean-40-unturned-winds-with-no-sign.md) | winds along a map that keep no sign of it are traced as east and north | wrong answer | `system/test_ocean_refused.py` | open |
 | [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
 | [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -262,6 +280,13 @@ Worst class first. Each entry names its test in full.
 | [python-58](bug-python-58-change-stays-in-a-mapping.md) | a change stays in a parameter that is a mapping but no dict | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-59](bug-python-59-marks-of-another-packing-unseen.md) | some missing values of joined files that are packed differently cannot be seen | wrong answer | `system/test_datasets.py` | open |
 | [python-60](bug-python-60-dates-of-a-forgotten-store.md) | a physics reads a Zarr store's dates in other units after `where` | wrong answer | `system/test_datasets.py` | fixed |
+| [python-61](bug-python-61-texts-in-arrays.md) | a Dataset's attribute is not seen if its text is in an array | wrong answer | `system/test_datasets.py` | fixed |
+| [python-62](bug-python-62-labels-that-hold-na.md) | seeds are paired in the wrong order if their labels hold `pd.NA` | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-63](bug-python-63-a-scalars-usual-fill-value.md) | a scalar's fill value of Zarr 3 is data after a change | wrong answer | `system/test_datasets.py` | fixed |
+| [python-64](bug-python-64-the-wrong-physics-of-a-file.md) | a file's kernel is run in place of the physics or the list that the file ends with | wrong answer | `system/test_python_language.py` | fixed |
+| [python-65](bug-python-65-a-duration-as-nanoseconds.md) | a `timedelta64` is taken for a count of nanoseconds | wrong answer | `system/test_python_language.py` | fixed |
+| [python-66](bug-python-66-a-stale-neighbour.md) | a physics file gets the session's old copy of an edited neighbour | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-67](bug-python-67-a-wrapped-physics-loses-its-seed.md) | a physics in a `functools.partial`, or one that a step calls, loses its seed | wrong answer | `system/test_python_language.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
@@ -291,6 +316,10 @@ Worst class first. Each entry names its test in full.
 | [science-37](bug-science-37-other-padding-is-misread.md) | going on misreads other padding and units of time | wrong answer | `system/test_going_on.py` | fixed |
 | [science-38](bug-science-38-reshaped-variable-starts-again.md) | a variable of another shape starts again | wrong answer | `system/test_going_on.py` | fixed |
 | [science-39](bug-science-39-whole-numbers-beyond-64-bits.md) | a seed file's whole numbers beyond 64 bits are rounded | wrong answer | `system/test_going_on.py` | fixed |
+| [science-41](bug-science-41-inverted-levels-get-other-coefficients.md) | after `cdo invertlev`, model levels get the coefficients of the other end of the column | wrong answer | `system/test_levels.py` | fixed |
+| [science-42](bug-science-42-levels-from-the-ground-upside-down.md) | levels that are numbered from the ground are upside down with `half_levels` | wrong answer | `system/test_levels.py` | fixed |
+| [science-43](bug-science-43-levels-with-no-sign-of-their-order.md) | numbered model levels that show no sign of their order may be upside down | wrong answer | `system/test_levels.py` | open |
+| [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
 | [guest-05](bug-guest-05-what-a-reader-may-send.md) | a reader can grow a node by gigabytes, and forge its log | security | `unit/platform/network_test.cpp` | fixed |
@@ -301,7 +330,8 @@ Worst class first. Each entry names its test in full.
 | [guest-21](bug-guest-21-any-user-can-hold-a-lock.md) | any local user can hold a cluster's locks | security | `system/test_folders.py` | fixed |
 | [guest-24](bug-guest-24-code-beside-a-copied-program.md) | a program in `/tmp` runs what a stranger has put beside it | security | `system/test_installation.py` | fixed |
 | [guest-25](bug-guest-25-a-strangers-lock.md) | a user who once opened a folder can still hold its lock | security | `system/test_folders.py` | fixed |
-| [guest-37](bug-guest-37-a-strangers-libraries.md) | the bundle's program, copied alone to `/tmp/x`, loads a stranger's `/tmp/lib` | security | `system/test_installation.py` | open |
+| [guest-37](bug-guest-37-a-strangers-libraries.md) | the bundle's program, copied alone to `/tmp/x`, loads a stranger's `/tmp/lib` | security | `system/test_installation.py` | fixed |
+| [guest-43](bug-guest-43-header-from-the-temporary-folder.md) | `#include "../x.h"` finds another user's `/tmp/x.h` first | security | `system/test_compiling.py` | fixed |
 | [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
@@ -311,6 +341,12 @@ Worst class first. Each entry names its test in full.
 | [core-22](bug-core-22-a-shard-goes-back-to-a-dying-node.md) | a shard is given again and again to a node that keeps dying | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [core-30](bug-core-30-a-node-that-keeps-restarting-spoils-recounts.md) | one node that keeps restarting stops a job with a grid | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-34](bug-core-34-a-file-that-crashes-nodes-takes-nearly-all.md) | a file that crashes nodes can take nearly all of them | hang or crash | `unit/supply/supply_test.cpp` | fixed |
+| [core-35](bug-core-35-a-link-that-is-never-probed-again.md) | a job stands still for minutes after a cut link is mended | hang or crash | `unit/exchange/exchange_test.cpp` | fixed |
+| [core-36](bug-core-36-full-links-taken-for-cut.md) | on slow links, nodes are taken for absent over and over | hang or crash | `faults/test_partitions.py` | fixed |
+| [core-37](bug-core-37-a-limit-on-file-size.md) | a node under `ulimit -f` dies by a signal | hang or crash | `system/test_storage.py` | fixed |
+| [core-40](bug-core-40-lost-orders-fill-their-node.md) | a job of very many shards can stand still for good | hang or crash | `unit/control/jobs_test.cpp` | fixed |
+| [core-41](bug-core-41-a-coordinator-that-cannot-read.md) | a coordinator that cannot read the jobs from etcd keeps the lead | hang or crash | `sim/stories/regression_test.cpp` | fixed |
+| [core-42](bug-core-42-two-disks-among-many.md) | the last disks with room are not found in a large cluster | hang or crash | `unit/store/keep_test.cpp` | fixed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
@@ -332,6 +368,10 @@ Worst class first. Each entry names its test in full.
 | [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-56](bug-durable-56-a-copy-of-etcds-files-on-a-full-disk.md) | a member on a full disk does not carry the greatest log to the others | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members do not come back if the greatest log is linked only to a learner | hang or crash | `faults/test_harmed_members.py` | open |
+| [durable-62](bug-durable-62-a-replaced-machine-returns.md) | a replaced machine that comes back takes its replacement's seat in etcd | hang or crash | `system/test_etcd_members.py` | fixed |
+| [durable-65](bug-durable-65-slurm-waits-in-vain.md) | Slurm's script waits for a job that can never go on, or starts no node | hang or crash | `system/test_slurm.py` | fixed |
+| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` does not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | open |
+| [durable-67](bug-durable-67-a-leader-that-loses-large-packets.md) | one machine that loses large packets stops the cluster, if it has etcd's leader | hang or crash | `faults/test_partitions.py` | fixed |
 | [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
 | [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
 | [guest-03](bug-guest-03-workers-of-ended-threads.md) | `tw.trace` fails a sound physics on a machine with many cores | hang or crash | `unit/physics/bits_test.cpp` | fixed |
@@ -339,6 +379,8 @@ Worst class first. Each entry names its test in full.
 | [guest-17](bug-guest-17-forged-columns.md) | a forged column makes `export` abort | hang or crash | `unit/physics/bad_physics_test.cpp` | fixed |
 | [guest-26](bug-guest-26-crashes-and-wall-clocks.md) | a job crashes every node if their clocks disagree | hang or crash | `system/test_crashes.py` | fixed |
 | [guest-27](bug-guest-27-last-words-of-a-removed-program.md) | a job crashes every node if the program has been removed | hang or crash | `system/test_crashes.py` | fixed |
+| [guest-44](bug-guest-44-forgiven-steps-keep-the-thread.md) | steps that loop or crash after fill values keep a thread from all other jobs | hang or crash | `unit/physics/guest_test.cpp` | fixed |
+| [guest-45](bug-guest-45-a-seed-that-turns-slow.md) | a `seed` that is slow only for later particles keeps other jobs waiting | hang or crash | `system/test_python_processes.py` | fixed |
 | [ocean-18](bug-ocean-18-large-mesh-of-axes.md) | a very large mesh crashes the command | hang or crash | `system/test_ocean_files.py` | fixed |
 | [promises-13](bug-promises-13-a-living-member-is-forgotten.md) | a node that is out of descriptors takes its living member of etcd for gone | hang or crash | `system/test_etcd_members.py` | fixed |
 | [python-18](bug-python-18-seeding-outlives-delete.md) | a Python `seed` keeps every thread after `delete` | hang or crash | `system/test_python_processes.py` | fixed |
@@ -368,6 +410,9 @@ Worst class first. Each entry names its test in full.
 | [core-14](bug-core-14-locations-outgrow-a-frame.md) | a job with a million scattered copies cannot be located | other promise | `unit/control/catalog_test.cpp` | fixed |
 | [core-32](bug-core-32-slow-client-link.md) | a large request or answer never gets through a slow link | other promise | `sim/stories/reading_test.cpp` | fixed |
 | [core-33](bug-core-33-memory-for-every-shard.md) | the coordinator keeps 290 bytes for each shard of every job | other promise | `system/test_memory.py` | fixed |
+| [core-38](bug-core-38-verify-counts-disks-not-hosts.md) | `verify` passes with both copies on one host, while another host lives | other promise | `system/test_etcd_members.py` | fixed |
+| [core-39](bug-core-39-advice-to-go-back.md) | after an upgrade, `status` advises the older version | other promise | `unit/control/deeds_test.cpp` | fixed |
+| [core-43](bug-core-43-a-readers-memory.md) | a reader's memory grows with the number of legs | other promise | `system/test_memory.py` | open |
 | [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
 | [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |
@@ -378,6 +423,8 @@ Worst class first. Each entry names its test in full.
 | [durable-39](bug-durable-39-a-link-that-leads-nowhere.md) | one dangling link in a data folder takes the node out | other promise | `unit/platform/disk_test.cpp` | fixed |
 | [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | open |
 | [durable-44](bug-durable-44-a-name-cut-in-a-character.md) | a job's long name is cut within a character | other promise | `system/test_job_life.py` | fixed |
+| [durable-61](bug-durable-61-one-node-holds-up-the-rest.md) | one node that cannot be started keeps `up` from starting the later ones | other promise | `system/test_folders.py` | fixed |
+| [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |
@@ -390,6 +437,9 @@ Worst class first. Each entry names its test in full.
 | [files-27](bug-files-27-sound-braces-refused.md) | braces that name other spellings or other variables are refused | other promise | `system/test_absence.py` | fixed |
 | [files-30](bug-files-30-note-in-ranges-taken-for-a-change.md) | a note in ranges, or a redirect at the look-up, fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
 | [files-32](bug-files-32-anothers-pair-refuses-a-name.md) | sound braces are refused for a variable that is absent, if a later day is too | other promise | `system/test_absence.py` | fixed |
+| [files-52](bug-files-52-a-time-that-is-rounded-past-the-valid-time.md) | a file is refused if its own time is rounded past its `valid_time` | other promise | `system/test_files_misread.py` | fixed |
+| [files-57](bug-files-57-plugins-set-up-twice.md) | sound files with bitshuffle, blosc2 or zfp are called damaged | other promise | `system/test_formats.py` | fixed |
+| [files-61](bug-files-61-the-ground-pinned-at-its-own-times.md) | a job fails if its surface pressure is in a large store with more times than the wind | other promise | `system/test_levels.py` | fixed |
 | [guest-07](bug-guest-07-exists-and-perror.md) | `std::filesystem::exists` and `perror` fail a job | other promise | `unit/physics/guest_test.cpp` | fixed |
 | [guest-14](bug-guest-14-a-node-without-seccomp.md) | a node without seccomp fails the job | other promise | `system/test_workers.py` | fixed |
 | [guest-18](bug-guest-18-a-mode-left-on.md) | a float mode left on after a fill value fails another particle | other promise | `unit/physics/guest_test.cpp` | fixed |
@@ -403,6 +453,7 @@ Worst class first. Each entry names its test in full.
 | [ocean-17](bug-ocean-17-sound-jobs-refused.md) | three sound jobs on meshes are refused | other promise | `system/test_ocean_files.py` | fixed |
 | [ocean-25](bug-ocean-25-seam-along-y-refused.md) | a seam along y that lacks its last cells is refused | other promise | `system/test_ocean_seams.py` | fixed |
 | [ocean-28](bug-ocean-28-plain-lon-beside-a-pole-refused.md) | `lon` beside a rotated pole is refused where there is no doubt | other promise | `system/test_ocean_files.py` | fixed |
+| [promises-20](bug-promises-20-a-seed-in-another-process.md) | a seed of the simulator gives another run in another process | other promise | `sim/CMakeLists.txt` | fixed |
 | [python-22](bug-python-22-named-temperature.md) | a Dataset's named temperature is dropped | other promise | `system/test_trace_arguments.py` | fixed |
 | [python-23](bug-python-23-wait-outlives-python.md) | `wait` outlives a killed Python | other promise | `system/test_python_processes.py` | fixed |
 | [python-24](bug-python-24-false-warning.md) | parameters that are used draw a warning that they are not | other promise | `system/test_trace_arguments.py` | fixed |

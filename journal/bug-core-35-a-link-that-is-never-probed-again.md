@@ -3,7 +3,7 @@
 - Class: hang or crash
 - State: fixed
 - Test: `tests/unit/exchange/exchange_test.cpp`, `Exchange.ALinkIsProbedAgainWhenItsNodeReturnsToTheView`
-- Found by: the simulator, in seed 71013955 with `--unequal`
+- Found by: the simulator, in seeds 71013955 and 71190721 with `--unequal`
 
 **How it showed.** On two nodes whose link had been cut many times, a job stood still for two minutes, took a step, and stood still again. The link was sound by then.
 

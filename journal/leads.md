@@ -23,14 +23,16 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | `delete` is acknowledged though no disk can note it, and the job returns if etcd is then lost | It does. No record of the deletion has then survived, which is the limit that [storage.md](../docs/storage.md#deeds) states. |
 | The fix of clients-32 allows too little rounding for single-precision days since the year 1 | It did: files-52. |
 | A Dataset's attribute that is an array of bytes, and labels of seeds that hold `pd.NA` | Both gave wrong answers: python-61 and python-62. |
+| A member of etcd needed 88 s to vote, and it is stopped after 90 | By reading, the time doubles at each stop, so it gets through. |
+| A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed | At 2 Mbit/s a job went on after a home was killed. That run showed core-36. |
+| A volume is mounted over a running node's folder | Twelve runs lost nothing. Since durable-60 the node leaves it alone until it is restarted. |
+| An index page that is cut at the same place twice may pass for whole | Only if it has no closing tags, ends between two entries, and a proxy gives it a length. A whole page can have those very bytes, so no fix is possible. It is of a kind with clients-24. |
 
 ## Not settled
 
 - A particle was once seen stranded at eORCA1's fold. 40,000 particles there did not repeat it, and the case is lost.
 - On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. That was not run again, nor were the slow jobs on 102 machines, which cannot be.
 - With one member of etcd on an old disk, and a job's holders all away, `read` may take a done job for unfinished.
-- With 30 million rows of seeds, a member of etcd needed 88 s to vote, and it is stopped after 90.
-- A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed.
 - Under links that keep being reset, jobs with grids crawl through recounts.
 - By reading, two nodes that keep dying could pass a shard between them, and a coordinator that never lives for 3 s may never begin a repair.
 - By reading, a node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums. That needs sums that are not deterministic, and several faults.
@@ -41,4 +43,11 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.
-- Two first runs of Slurm's script on one STATE, and a volume that is mounted over a running node's folder, were not tried.
+- Two first runs of Slurm's script on one STATE were not tried. By reading, it does not check who owns STATE, and cannot resume a job with `from` once the earlier job is deleted.
+- A C++ physics that g++ 13 or later builds may not load beside a bundle's libstdc++, which is that of g++ 12. No such compiler was at hand.
+- A replaced machine that comes back under its old name is noticed only if it ran a member of etcd.
+- One node that loses a quarter of its packets slows all jobs. By reading, a coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time.
+- A logarithm of a surface pressure in hPa, or one that keeps the pressure's names, is misread. Particles then end as `missing_data`.
+- The search for a batch's fault, one particle at a time, has no limit on its time.
+- An A-grid that is cut just short of its fold's row is joined across the gap. One cut of a C-grid ended 10 km from the whole grid's paths, in 0.6.0 too, for no known reason.
+- Sound input that was seen to be refused: a Zarr 2 store that xarray appended to one snapshot at a time; `continue_from` an opened export in a model's calendar; `EPSG:3857` in a bundle; and host names that resolve only to `::1`.

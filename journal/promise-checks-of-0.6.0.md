@@ -42,6 +42,8 @@ Two runs at a time shared 32 cores with other work, at a load average of about 4
 | 863108 | `--minutes 2` | 20 | 73 (68) | 120, 76 | 41, 91 | 38 | 25.5 million | None |
 | 863109* | `--minutes 2 --rounds damaged_member,wrong_folder,store_away,blackout` | 22 | 202 (192) | 120, 114 | 42, 222 | 62 | 44.6 million | None |
 
-A last run, of e7ac4df with `--minutes 5 --etcd 5 --nodes 7` and seed 264377264, had 29 faults, 229 jobs and 73.3 million records, and broke no promise.
+A last run, of e7ac4df with `--minutes 5 --etcd 5 --nodes 7` and seed 264377264, had 29 faults, 229 jobs and 73.3 million records, and broke no promise. Nor did one of 2 minutes on e30906d, with seed 770131, 21 faults, 75 jobs and 27.2 million records.
+
+The kernel had no netem, as was [found later](promise-checks-of-0.7.0.md). So the faults `flapping` and `slow_links` did nothing in these runs, though they are counted. The same is likely of 0.5.0's.
 
 Three of the rounds were drawn only once. Copies were counted after a power cut 29 times, all with three members of etcd. The check does not start nodes while etcd is down, so it does not meet durable-41.
