@@ -12,3 +12,10 @@
 **Fix.** ecCodes is also asked what a field would be called at another height. It is then a level of that variable too, if it is on its grid, at one of its times, and above its lowest level. Files that hold only such levels are joined to the others. Lower ones stay apart, since `10u` and `2t` lie at heights that a job's other variables lack.
 
 **Cost.** Such jobs have other levels and other bits. A wind at 80 m beside `100u` now has two levels, so its seeds need a `z`. One whose `100u` lacks some of its times is refused. On heights, `submit` reads the headers twice if a file has none of the job's variables.
+
+**Review.** An independent tester found three holes. Each has a test beside the first.
+
+- `t` at 0 m took `2t` as a second level, and was refused, though 0.6.0 read it. `u` at 300 m did not take `100u` and `200u`, so it served for them. Now a variable with a single level takes all named heights above 10 m, and no others. So a wind at 300 m beside `100u` needs a `z` too. A scalar at one height beside such a name, as `ws` beside `100si`, has both levels, and is refused unless the wind has the same. `grib_copy -w` can keep one.
+- A file with `100u` was not joined to the others if it held a scalar that the job read. Now the headers are read twice if any file lacks a horizontal wind.
+
+What remains is clients-47.

@@ -85,7 +85,7 @@ class Describer {
     return std::move(field_);
   }
 
-  bool has_idle_file() const { return has_idle_file_; }
+  bool has_windless_file() const { return has_windless_file_; }
 
  private:
   Calendar calendar() const {
@@ -342,8 +342,7 @@ class Describer {
   Result<> add_file(Contents contents, std::vector<Records>& records) {
     const auto file = static_cast<std::uint32_t>(field_.files.files.size());
     field_.files.files.push_back(std::move(contents.file));
-    has_idle_file_ |=
-        std::ranges::none_of(contents.variables, [](const auto& each) { return each.has_value(); });
+    has_windless_file_ |= !contents.variables[0] || !contents.variables[1];
     for (std::size_t v = 0; v < names_.size(); ++v) {
       if (!contents.variables[v]) continue;
       const Survey& found = contents.variables[v]->survey;
@@ -563,7 +562,7 @@ class Describer {
   std::map<std::string, std::size_t> numbers_by_label_;  // of the present pattern's members
   // The first file and variable with each of its Survey::loose_labels.
   std::map<std::vector<std::string>, std::pair<std::string, std::string>> loosely_labelled_;
-  bool has_idle_file_ = false;  // with none of the variables
+  bool has_windless_file_ = false;  // which lacks a horizontal wind
   Directions directions_;
   field::Description field_;
 };
@@ -578,7 +577,7 @@ Result<field::Description> describe(platform::Objects& objects, const Request& r
   Result<field::Description> field = alone.run(*matches);
   // Files that are split by level never pass alone. Looking for those first would have all others read twice.
   // But a file with "100u" seems to have nothing of "u".
-  const bool may_be_split = field ? alone.has_idle_file() && field->axes[2].units == "m"
+  const bool may_be_split = field ? alone.has_windless_file() && field->axes[2].units == "m"
                                   : field.error().kind == Error::Kind::bad_input;
   if (may_be_split && request.format == field::Format::grib)
     if (const auto joined = join_levels(objects, request, *matches))

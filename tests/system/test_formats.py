@@ -261,6 +261,47 @@ def test_grib_heights_at_which_the_wind_has_other_names(tmp_path, way):
     assert digest(tmp_path, "grib", "*.grib", winds) == digest(tmp_path, winds=winds)
 
 
+def write_heights(path, heights, name_of):
+    """Each variable of WINDS that `name_of` has, under that name. It is stronger with the height."""
+    with open(path, "ab") as file:
+        for height, name in itertools.product(heights, name_of):
+            values = {name_of[name]: WINDS.values[name][:, :1] * (1 + height // 50)}
+            one = replace(WINDS, axes=WINDS.axes | {"level": [height]}, values=values)
+            file.write(b"".join(grib_messages(one, typeOfLevel="heightAboveGround")))
+
+
+def on_heights(folder, z, **keys):
+    winds = replace(WINDS, values={name: WINDS.values[name] for name in "uv"}, seeds=WINDS.seeds * [1, 1, 0] + [0, 0, z])
+    return digest(folder, "grib", "*.grib", winds, **keys)
+
+
+UV = {"u": "u", "v": "v"}
+
+
+def test_a_scalar_in_the_file_of_100u_does_not_change_the_wind(tmp_path):
+    write_heights(tmp_path / "a.grib", [20, 50, 150], UV)
+    write_heights(tmp_path / "b.grib", [10, 100], UV)
+    write_heights(tmp_path / "b.grib", [2], {"u": "t"})
+    assert on_heights(tmp_path, 100, scalars=["2t"]) == on_heights(tmp_path, 100)
+
+
+def test_a_grib_scalar_on_the_ground_takes_no_level_from_2t(tmp_path):
+    write_heights(tmp_path / "a.grib", [20, 50], UV)
+    write_heights(tmp_path / "a.grib", [0, 2], {"u": "t"})
+    assert on_heights(tmp_path, 30, scalars=["t"]) == on_heights(tmp_path, 30)
+
+
+@pytest.mark.parametrize("file", ["a.grib", "b.grib"])
+@pytest.mark.parametrize(
+    "z", [100, pytest.param(10, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-47"))]
+)
+def test_a_single_grib_height_does_not_serve_for_one_with_a_name_of_its_own(tmp_path, z, file):
+    write_heights(tmp_path / "a.grib", [300], UV)
+    alone = on_heights(tmp_path, z)
+    write_heights(tmp_path / file, [z], UV)
+    assert on_heights(tmp_path, z) != alone
+
+
 def test_real_model_levels_in_a_file_each(tmp_path):
     job = shared_path("data/atmosphere/era5_grib_flexpart/job.toml")
     patterns = tomllib.loads(job.read_text())["field"]["files"]

@@ -110,9 +110,12 @@ bool is_among(const std::vector<std::string>& variables, const std::string& shor
 }
 
 // ecCodes has other names for a parameter at a few heights, as "100u". They are levels of "u" too. Those
-// under its own levels stay apart, since "10u" and "2t" lie at heights that a job's other variables lack.
+// under its own levels stay apart, since a job's other variables may lack them. But a single level would
+// serve every z, so it is joined by all except the surface's own, as "10u" and "2t".
 void add_named_heights(Group& group, const std::vector<const Group*>& named, const Grids& grids) {
-  const double lowest = std::ranges::min(group.entries, {}, &Entry::level).level;
+  constexpr double surface_m = 10;
+  const auto [lowest, highest] = std::ranges::minmax(group.entries, {}, &Entry::level);
+  const double apart_up_to_m = lowest.level == highest.level ? surface_m : lowest.level;
   const Grid& grid = grids.at(*group.grids.begin());
   std::set<std::pair<double, double>> snapshots;
   for (const Entry& entry : group.entries)
@@ -124,7 +127,7 @@ void add_named_heights(Group& group, const std::vector<const Group*>& named, con
     };
     if (std::ranges::none_of(other->grids, is_alike)) continue;
     for (const Entry& entry : other->entries) {
-      if (entry.level <= lowest || !std::isfinite(entry.time) ||
+      if (entry.level <= apart_up_to_m || !std::isfinite(entry.time) ||
           !snapshots.contains({entry.member, entry.time}))
         continue;
       group.grids.insert(other->grids.begin(), other->grids.end());
