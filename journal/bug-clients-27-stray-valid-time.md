@@ -16,3 +16,5 @@
 **Review.** An independent tester showed the same with a `valid_time` of one value that has a dimension of its own, and is left from a variable that was dropped. That too is refused if it is the earlier.
 
 Nor is a `valid_time` compared with a time of another calendar, such as `julian` beside `standard`. One of the two may only have lost its `calendar`, and then they differ in a sound file.
+
+The same holds for what clients-38 leaves, where a changed `time` or `step` has no effect. With no step, a start that was moved back is a forecast like any other. An analysis that was given a step looks like a forecast whose start was moved on to its valid time. Times that still fit at one snapshot look like files that were joined and kept the first one's `step`. Set `valid_time` too. These are the cases of `test_a_time_that_was_moved_is_not_passed_over_for_the_old_valid_time` that are expected to fail.

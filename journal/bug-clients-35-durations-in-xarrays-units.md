@@ -12,3 +12,5 @@
 **Fix.** Durations with no units in their encoding are written in those that `units` gives. Months and unknown units are refused.
 
 **Cost.** None.
+
+**Review.** An independent tester stretched them again in two ways. Units given as `changes={"field.units.time": ...}` came only after the Dataset was written, and now come before. And the refusal's example said hours though a file counted minutes. It now keeps the file's unit, or says "if it counts hours" (`test_the_units_that_are_advised_for_saved_durations_keep_their_lengths`).

@@ -114,9 +114,13 @@ def trace(
         if str(given["physics"].get("name")) == "atmosphere":
             read = [each for key in _ATMOSPHERES_VARIABLES if isinstance(each := (parameters or {}).get(key), str)]
         earlier, flags = _earlier(continue_from, cluster, path.with_name("earlier.nc"))
+        options = sections["field"] | given.get("field", {})
+        if holds_datasets(field):  # its times are written by their units
+            units = {key.removeprefix("field."): changes[key] for key in changes if key.startswith("field.units.")}
+            options = changed(options, units) if units else options
         job: dict[str, Any] = {
             "name": python.__name__ if python else Path(source or given["physics"].get("name", "job")).stem,
-            "field": field_section(field, sections["field"] | given.get("field", {}), read, operations, path.parent),
+            "field": field_section(field, options, read, operations, path.parent),
             "time": {"start": start, "end": end, "runtime": runtime, "step": step, "record_every": record_every},
             "particles": sections["particles"]
             | given.get("particles", {})

@@ -56,7 +56,40 @@ def test_a_valid_time_must_be_the_start_plus_the_step(tmp_path, step, marks, cal
     check(tmp_path, winds)
     for by in (-1, 9):
         write_moved(by)
-        refused(write_job(tmp_path, winds), '"valid_time" is not "time" plus "step"')
+        refused(write_job(tmp_path, winds), '"valid_time" is not "time" plus "step"; set both')
+    write_moved(step)  # on to the valid time, as the refusal advises
+    check(tmp_path, winds)
+
+
+STRAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27")
+VALID = {"standard_name": "time"}
+
+
+@pytest.mark.parametrize(
+    ("marks", "step", "by"),
+    [(VALID, None, 9), (VALID, None, -5), (VALID, 6, 9), ({}, None, 9), (START, None, 9)]
+    + [
+        pytest.param(*each, marks=STRAY)
+        for each in [({}, None, -5), (START, None, -5), (START, 0, "all but the first"), (START, 6, 0)]
+    ],
+)
+def test_a_time_that_was_moved_is_not_passed_over_for_the_old_valid_time(tmp_path, marks, step, by):
+    """The last was an analysis, whose step was then set to 6."""
+
+    def write_at(times, valid):
+        with edit(write(tmp_path / "a.nc", winds)) as file:
+            file["time"].setncatts(marks | {"units": HOURS})
+            file["time"][:] = times
+            add(file, "valid_time", ["time"], valid, units=HOURS)
+            if step is not None:
+                add(file, "step", [], step, units="hours")
+
+    winds = flat_winds()
+    hours = winds.axes["time"] / 3600
+    write_at(hours + (9 * (hours > hours[0]) if isinstance(by, str) else by), hours)
+    assert "set both" in tidewright("describe", write_job(tmp_path, winds), expect=None).stderr
+    write_at(hours, hours)
+    check(tmp_path, winds)
 
 
 @pytest.mark.parametrize(("valid", "start"), [("time", "analysis_time"), ("valid_time", "time")])
@@ -530,9 +563,6 @@ def test_a_valid_time_may_have_lost_its_mention(tmp_path, hours_later):
             add(file, "valid_time", [], seconds, units=file["t"].units)
             file["t"][0] = seconds - 3600 * hours_later
     assert Reference(write_job(tmp_path, winds, end_h=6)).digest == truth
-
-
-STRAY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-27")
 
 
 @pytest.mark.parametrize(

@@ -185,11 +185,13 @@ Result<Times> read_dates(const Variable& variable, const Array& coordinate) {
   const bool doubtful =
       date && date->year < 1 && (calendar == Calendar::standard || calendar == Calendar::julian);
   const auto epoch = date && !doubtful ? seconds_since_1970(*date, *calendar) : std::nullopt;
+  // The example must not give the numbers another length.
+  const std::string unit = unit_s ? boost::trim_copy(std::string(units.begin(), since.begin())) : "hours";
   if (!unit_s || !epoch)
     return variable.refuse(fmt::format(
         "the units \"{}\" of \"{}\" are not seconds, minutes, hours or days since a date; give them "
-        "under [field.units], such as {} = \"hours since 2020-01-01\"{}",
-        units, coordinate.name, coordinate.name,
+        "under [field.units], such as {} = \"{} since 2020-01-01\"{}{}",
+        units, coordinate.name, coordinate.name, unit, unit_s ? "" : " if it counts hours",
         values_in(coordinate.shape()) == 1 ? ", or set [field] steady = true" : ""));
   Result<std::vector<double>> seconds = seconds_in(variable, coordinate, *unit_s, *epoch);
   TW_TRY(seconds);
@@ -259,13 +261,19 @@ Result<> check_against_start(const Variable& variable, const Candidates& found, 
   const auto leads = [&](const Array* other) {
     return other != nullptr && (other == variable.coordinate(time) || other->name == "time");
   };
-  const Array* start = found.start ? found.start : found.unmarked;
+  const Array* start = found.start      ? found.start
+                       : found.unmarked ? found.unmarked
+                                        : variable.coordinate(time);
   const Request& request = variable.request();
   if (start == nullptr || leads(found.valid) || !(leads(start) || leads(found.period)) ||
       found.valid->has("bounds") ||  // the times of a mean have other sums
-      request.units.contains(found.valid->name) || !(found.period || found.start) ||
+      request.units.contains(found.valid->name) ||
       (!request.calendar.empty() && variable.units_of(*start) != variable.units_of(*found.valid)))
     return {};
+  const bool is_marked_valid = !found.start && is_surely_valid_time(*start);
+  const Dimension* along = variable.dimension(time);
+  const bool are_twins = spans(*start, along) && spans(*found.valid, along) && !start->has("bounds");
+  if (!found.start && (is_marked_valid || !found.period) && !are_twins) return {};
   const auto unless_away = [](const Error& error) {
     return error.kind == Error::Kind::unavailable ? Result<>(tl::unexpected(error)) : Result<>();
   };
@@ -280,17 +288,21 @@ Result<> check_against_start(const Variable& variable, const Candidates& found, 
   TW_TRY(one_s);
   TW_TRY(other_s);
   const double rounding_s = std::max(*one_s, *other_s);
+  std::size_t equal = 0;
   for (std::size_t i = 0; i < valid.seconds.size(); ++i) {
     const double lead_s = valid.seconds[i] - starts->seconds[i % starts->seconds.size()];
     if (found.period ? std::abs(lead_s - (*periods)[i % periods->size()]) <= rounding_s
-                     : lead_s >= -rounding_s)
+                     : !is_marked_valid && lead_s >= -rounding_s)
       return {};
-    if (!found.start && std::abs(lead_s) <= rounding_s) return {};  // an unmarked time may be the valid one
+    if (std::abs(lead_s) <= rounding_s) ++equal;
   }
-  return variable.refuse(
-      fmt::format(R"("{0}" is {1} "{2}"{3}; if one was changed, change the other too, or drop "{0}")",
-                  found.valid->name, found.period ? "not" : "before", start->name,
-                  found.period ? " plus \"" + found.period->name + "\"" : ""));
+  // Any time may be the valid one: a start keeps its mark when it is moved on to that.
+  if (equal >= (found.start ? valid.seconds.size() : 1)) return {};
+  // Dropping the valid time is no remedy, since the step may then be added twice.
+  return variable.refuse(fmt::format(
+      R"("{0}" is {1} "{2}"{3}; set both "{0}" and "{2}" to the times at which the data is valid)",
+      found.valid->name, found.period || is_marked_valid ? "not" : "before", start->name,
+      found.period && !is_marked_valid ? " plus \"" + found.period->name + "\"" : ""));
 }
 
 }  // namespace
