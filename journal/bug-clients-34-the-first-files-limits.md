@@ -9,6 +9,6 @@
 
 **Cause.** xarray keeps the first file's limits. Since python-35, up to four packed values beyond them were missing if their file was not at hand.
 
-**Fix.** They are missing only if they lie at an end of the packed type, or if no valid value reaches that limit and they lie further from the valid values than those spread. Otherwise the Dataset is refused. A good value that stands so far apart cannot be told from a mark.
+**Fix.** They are missing only if they lie at an end of the packed type, or if no valid value reaches that limit and they lie further from the valid values than those spread. Otherwise the Dataset is refused. A good value that stands so far apart cannot be told from a mark (python-59).
 
 **Cost.** A Dataset with a few invalid values near its limits is refused, if they are only in a later file or its file has gone. Its paths can still be given.

@@ -12,3 +12,8 @@
 **Fix.** None is possible without refusing sound Datasets. python-51 refuses those that show a sign. It does not see fewer than eight marks in a snapshot, invalid values that all differ, those of a scalar, or any if the first file has gone. Give the files' paths.
 
 **Cost.** None.
+
+**Review.** Two fixes leave wrong answers of the same cause. Each has cases that are expected to fail.
+
+- clients-34: a later file's good value beyond the first's limits is still made missing if it lies at an end of the packed type, or far from all valid values. A mark is the same in every respect (`test_a_later_files_good_value_that_looks_like_a_mark_is_not_made_missing`).
+- clients-46: files that were joined while packed still take the first one's packing if that file has gone, or if they were cut so that they would fit into it. One file whose times were changed gives the same Dataset (`test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_packing`).

@@ -16,7 +16,7 @@ import xarray as xr
 from .command import BadInput
 from .fills import note_fills
 from .job_file import escaped
-from .limits import blank_plain_marks, check_other_packings, check_plain_marks, settle_limits
+from .limits import blank_plain_marks, check_joined_codes, check_other_packings, check_plain_marks, settle_limits
 from .netcdf import open_raw, write
 from .origins import Origin, origins_of
 
@@ -307,6 +307,7 @@ def _write(
         is_sampled = key in copy.data_vars and (key in sampled or any(map(_is_surface_pressure, words)))
         own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))
         origins = origins_of(str(key), dataset, own_first) if is_sampled else []
+        check_joined_codes(str(key), variable, origins)
         note_fills(variable, origins)
         settle_limits(str(key), variable, is_sampled, own_first, copy.indexes)
         has_forgotten_fill = is_from_zarr and not origins and "dtype" not in variable.encoding

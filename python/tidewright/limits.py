@@ -128,6 +128,18 @@ def check_other_packings(name: str, wind: xr.Variable, origins: Sequence[Origin]
                 )
 
 
+def check_joined_codes(name: str, variable: xr.Variable, origins: Sequence[Origin]) -> None:
+    """Files that are joined before they are unpacked leave only the first one's packing, or none."""
+    is_as_stored = variable.dtype.kind in "iu" and "dtype" in variable.encoding and not _is_packed(variable.encoding)
+    if not origins or not (_is_packed(variable.attrs) or is_as_stored):
+        return
+    if all(each.is_outgrown and scale_and_offset(each.stored) != (1, 0) for each in origins):
+        raise BadInput(
+            f"field: `{name}` is still packed, and seems to be joined from files that may each have their own "
+            "scale_factor and add_offset. Give the files' paths, or open them with mask_and_scale=True before they are joined"
+        )
+
+
 def _limits_of(attributes: Mapping[Any, Any], stored: Any) -> dict[str, Any]:
     return {key: numbers_in(attributes[key], stored) for key in _KEYS if key in attributes}
 

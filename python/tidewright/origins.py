@@ -17,6 +17,7 @@ class Origin(NamedTuple):
     stored: dict[Any, Any]  # as in an encoding: the attributes, the `dtype`, and the format's own `fill_value`
     is_all_of_it: bool  # a Dataset that was joined from several files remembers only the first
     is_guess: bool  # it has another name, so the variable may as well be the user's own
+    is_outgrown: bool  # the variable has more values, or is longer along a dimension
 
 
 def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[Origin]:
@@ -27,7 +28,9 @@ def origins_of(name: str, dataset: xr.Dataset, sources: Iterable[str]) -> list[O
     def origin(source: str, stored: xr.DataArray) -> Origin:
         fill = stored.encoding.get("fill_value") if os.path.isdir(source) else own_fill(source, str(stored.name))
         kept = stored.attrs | {"dtype": stored.dtype, "fill_value": fill}
-        return Origin(kept, is_all_of(variable, stored, dataset.indexes), stored.name != name)
+        is_longer = any(variable.sizes.get(axis, 0) > length for axis, length in stored.sizes.items())
+        is_outgrown = is_longer or variable.size > stored.size
+        return Origin(kept, is_all_of(variable, stored, dataset.indexes), stored.name != name, is_outgrown)
 
     for source in sources:
         with (

@@ -113,6 +113,48 @@ def test_the_good_values_of_a_later_file_with_wider_limits_are_not_made_missing(
         statuses(xr.concat(parts, "time"))
 
 
+UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="python-59")
+
+
+@UNSEEN
+@pytest.mark.parametrize("west", [1.25, 32767 / 1024 - 16], ids=["far from the rest", "at the type's end"])
+def test_a_later_files_good_value_that_looks_like_a_mark_is_not_made_missing(tmp_path, west):
+    parts = []
+    for name, days, most in [("a.nc", slice(1), -1), ("b.nc", slice(1, None), west)]:
+        field = box().isel(time=days)
+        field.u[..., :4] = most
+        field.u.attrs["valid_max"] = np.int16(min((most + 16) * 1024 + 50, 32767))
+        field.to_netcdf(tmp_path / name, encoding={"u": PACKING})
+        parts.append(xr.load_dataset(tmp_path / name))
+    with contextlib.suppress(tw.BadInput):
+        assert MISSING_DATA not in statuses(xr.concat(parts, "time"))
+
+
+@pytest.mark.parametrize(
+    "way", ["whole", "a region", "conflicts dropped", *(pytest.param(each, marks=UNSEEN) for each in ("few times", "no file"))]
+)
+def test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_packing(tmp_path, way):
+    def ends(field):
+        return tw.trace(tw.rk4, field, **DAY).x.values[:, -1].tolist()
+
+    paths = [tmp_path / "a.nc", tmp_path / "b.nc"]
+    for path, days, scale in zip(paths, ([0, 1], [2, 3]), (2.0**-10, 2.0**-9)):
+        box(pd.date_range("2020-01-01", periods=4, freq="12h")).isel(time=days).to_netcdf(path, encoding={"u": PACKING | {"scale_factor": scale}})
+    truth = ends(paths)
+    assert ends(xr.concat([xr.load_dataset(path) for path in paths], "time")) == truth
+    parts = [xr.load_dataset(path, mask_and_scale=False) for path in paths]
+    assert ends(parts[0].assign_coords(time=pd.date_range("2020-01-01", periods=2))) == truth
+    cut = {"a region": {"y": slice(4, 8)}, "few times": {"time": [0]}}.get(way, {})
+    attributes = "drop_conflicts" if way == "conflicts dropped" else "override"
+    joined = xr.concat([part.isel(cut) for part in parts], "time", combine_attrs=attributes)
+    if way == "no file":
+        paths[0].unlink()
+    try:
+        assert ends(joined) == truth
+    except tw.BadInput as error:
+        assert "still packed" in str(error)
+
+
 def test_a_change_beside_invalid_packed_values_does_not_make_them_good(tmp_path):
     field = limited(tmp_path / "a.nc", 7)
     field.u[..., -1] = 4.0
@@ -160,6 +202,15 @@ def test_durations_that_came_from_no_file_keep_their_lengths_in_any_units(unit):
     assert end(durations, units={"time": f"{unit} since 2020-01-01"}) == end(pd.Timestamp("2020-01-01") + durations)
     with pytest.raises(tw.BadInput, match="^units: `time` holds durations"):
         end(durations, units={"time": "months since 2020-01-01"})
+    changes = {"field.units.time": f"{unit} since 2020-01-01"}
+    assert end(durations, changes=changes, units={"u": "cm/s"}) == end(pd.Timestamp("2020-01-01") + durations, units={"u": "cm/s"})
+
+
+def test_the_units_that_are_advised_for_saved_durations_keep_their_lengths(tmp_path):
+    box(pd.timedelta_range("0h", periods=4, freq="750min")).to_netcdf(path := tmp_path / "a.nc")
+    for form in (path, xr.load_dataset(path)):
+        with pytest.raises(tw.BadInput, match='time = "minutes since 2020-01-01"'):
+            statuses(form)
 
 
 def test_attributes_that_no_file_can_hold_do_no_harm():
