@@ -329,6 +329,8 @@ def write_with_particle(tmp_path, seed, step=f"void step({ONE} p, const tw::Fiel
     [
         "void seed(tw::Particle<State> p, tw::Random&) const",
         "static void seed(tw::Particle<State> p, const tw::Field&, tw::Random)",
+        "auto seed(auto p, tw::Random) const noexcept",
+        "template <class S> static void seed(tw::Particle<S> p, tw::Random&)",
         "void seed(auto p, auto&, const tw::Parameters&) const&",
         "template <class S> void seed(tw::Particle<S> p, const tw::Field&, tw::Random&, const tw::Parameters&) const",
     ],
@@ -347,6 +349,51 @@ def test_a_static_step_that_takes_a_copy_of_its_particle_is_refused(tmp_path):
 def test_any_reference_to_the_particle_will_do(tmp_path, particle):
     step = f"auto step({particle} p, const tw::Field&, double, tw::Random&) const"
     tidewright("reference", write_with_particle(tmp_path, f"auto seed({particle} p, tw::Random&) const", step))
+
+
+SEED_REST, STEP_REST = "tw::Random& r", "const tw::Field& f, double dt, tw::Random& r"
+PLAIN_SEED, PLAIN_STEP = f"void seed({ONE} p, {SEED_REST}) const {{}}", f"void step({ONE} p, {STEP_REST}) const {{}}"
+TRIAL = "{ auto trial = p; trial.state.mass += dt; p = trial; }"
+
+
+def write_with_members(tmp_path, members):
+    code = f"""#include <tidewright/physics.hpp>
+        namespace tw = tidewright;
+        struct State {{ double mass; }};
+        using One = tw::Particle<State>;
+        template <class T> concept IsOne = std::same_as<std::remove_cvref_t<T>, One>;
+        struct Mine {{ using State = ::State; {members} }};
+        TIDEWRIGHT_PHYSICS(Mine)"""
+    return write_job(tmp_path, code=code, particles={"count": 1})
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        f"auto step(auto&& p, {STEP_REST}) const {TRIAL} void seed(IsOne auto&& p, {SEED_REST}) const {{}}",
+        f"static constexpr auto step = [](auto&& p, {STEP_REST}) {TRIAL};",
+        f"""struct {{ {PLAIN_SEED} }} inner;
+            template <class T> auto seed(T&& p, {SEED_REST}) const {{ return inner.seed(std::forward<T>(p), r); }}
+            {PLAIN_STEP} One step(One&& p, {STEP_REST}) const {{ step(p, f, dt, r); return p; }}""",
+        f"""{PLAIN_SEED} auto seed(auto number, {SEED_REST}) const {{ number += r.uniform(); }}
+            One& step(One& p, {STEP_REST}) const {{ return p; }} One step(One p, double) const {{ return p; }}""",
+    ],
+    ids=["trial copy, concept", "lambda", "forwarding, temporary", "helpers by value"],
+)
+def test_a_sound_function_is_not_taken_for_one_of_a_copy(tmp_path, members):
+    tidewright("reference", write_with_members(tmp_path, members))
+
+
+@pytest.mark.parametrize(
+    ("name", "members"),
+    [
+        ("seed", f"{PLAIN_STEP} One seed(const One& p, {SEED_REST}) const {{ return p; }}"),
+        ("step", f"auto step(const auto& p, {STEP_REST}) const {{ return p; }}"),
+    ],
+    ids=["seed", "step"],
+)
+def test_a_function_that_returns_a_copy_of_its_particle_is_refused(tmp_path, name, members):
+    assert f"{name} must be" in tidewright("reference", write_with_members(tmp_path, members), expect=2).stderr
 
 
 def test_complex_numbers_are_not_divided_by_the_machines_own_library(tmp_path):

@@ -249,54 +249,75 @@ constexpr bool has_record(Types<P...>) {
   return (can_call_with_ours<RecordCalls, P, State>() || ...);
 }
 
+// It takes any function, but no template, whose first parameter is of just this type.
+template <class One>
+struct First {
+  template <class R, class... A>
+  static void of(R (*)(One, A...));
+  template <class R, class P, class... A>
+  static void of(R (P::*)(One, A...) const);
+  template <class R, class P, class... A>
+  static void of(R (P::*)(One, A...) const&);
+};
+
 template <class P>
 struct CallOfSeed {
   template <class... A>
-  static constexpr bool suits = requires(const P& p) {
-    p.seed(some<A>()...);
-  };
+  static auto call() -> decltype(some<const P&>().seed(some<A>()...));
   template <class One, class... A>
   static constexpr bool suits_braces = requires(const P& p, One& one) {
     p.seed({one}, some<A>()...);
   };
-  template <class... A>
-  static constexpr bool has_type = requires(void (P::*member)(A...) const) {
-    member = &P::seed;
+  template <class Pointer>
+  static constexpr bool converts_to = requires(Pointer pointer) {
+    pointer = &P::seed;
+  }
+  || requires(Pointer pointer) { pointer = P::seed; };
+  template <class One>
+  static constexpr bool begins_with = requires {
+    First<One>::of(&P::seed);
   };
+  template <class R, class... A>
+  static constexpr bool has_type =
+      converts_to<R (P::*)(A...) const> || converts_to<R (P::*)(A...) const&> || converts_to<R (*)(A...)>;
 };
 template <class P>
 struct CallOfStep {
   template <class... A>
-  static constexpr bool suits = requires(const P& p) {
-    p.step(some<A>()...);
-  };
+  static auto call() -> decltype(some<const P&>().step(some<A>()...));
   template <class One, class... A>
   static constexpr bool suits_braces = requires(const P& p, One& one) {
     p.step({one}, some<A>()...);
   };
-  template <class... A>
-  static constexpr bool has_type = requires(void (P::*member)(A...) const) {
-    member = &P::step;
+  template <class Pointer>
+  static constexpr bool converts_to = requires(Pointer pointer) {
+    pointer = &P::step;
+  }
+  || requires(Pointer pointer) { pointer = P::step; };
+  template <class One>
+  static constexpr bool begins_with = requires {
+    First<One>::of(&P::step);
   };
+  template <class R, class... A>
+  static constexpr bool has_type =
+      converts_to<R (P::*)(A...) const> || converts_to<R (P::*)(A...) const&> || converts_to<R (*)(A...)>;
 };
 
-// A reference takes the first conversion. For a copy, neither is better.
-template <class One>
-struct OnlyForReferences {
-  operator One&() const;
-  operator One&&() const;
-};
+template <class A>
+using RandomByValue = std::conditional_t<std::is_same_v<A, Random&>, Random, A>;
 
-// Taken by value, the particle would be changed in vain. `A` are the other arguments.
-template <class Call, class State, class... A>
-constexpr bool takes_a_copy() {
-  using One = Particle<State>;
-  if constexpr (!Call::template suits<One, A...>)
-    return false;
-  else if constexpr (Call::template suits_braces<One, A...>)  // so its type is not deduced
-    return !Call::template suits<OnlyForReferences<One>, A...>;
+// Taken or returned by value, the particle would be changed in vain. `A` are the other arguments.
+// A template is never tried with another kind of particle than it really gets: its body might not compile.
+template <class Call, class One, class... A>
+constexpr bool changes_a_copy() {
+  using R = decltype(Call::template call<One&, A...>());
+  if constexpr (std::is_same_v<std::remove_cv_t<R>, One>)
+    return true;
+  else if constexpr (Call::template suits_braces<One, A...> && !Call::template suits_braces<const One, A...>)
+    return false;  // one overload takes `One&`, whatever the others take
   else
-    return Call::template has_type<One, A...> || !Call::template suits<Uncopied<State>&, A...>;
+    return Call::template begins_with<One> || Call::template has_type<R, One, A...> ||
+           Call::template has_type<R, One, RandomByValue<A>...>;
 }
 
 template <bool seed_is_wrong, bool record_is_wrong>
@@ -357,15 +378,19 @@ struct Adapter {
   static constexpr std::array<bool, sizeof(State)> compared = compared_bytes<State>();
   static constexpr bool seeds_a_copy() {
     if constexpr (seeds_with_all)
-      return takes_a_copy<CallOfSeed<P>, State, const Field&, Random&, const Parameters&>();
+      return changes_a_copy<CallOfSeed<P>, One, const Field&, Random&, const Parameters&>();
     else if constexpr (seeds_with_field)
-      return takes_a_copy<CallOfSeed<P>, State, const Field&, Random&>();
+      return changes_a_copy<CallOfSeed<P>, One, const Field&, Random&>();
     else if constexpr (seeds_with_start)
-      return takes_a_copy<CallOfSeed<P>, State, Random&, const Parameters&>();
-    else
-      return takes_a_copy<CallOfSeed<P>, State, Random&>();
+      return changes_a_copy<CallOfSeed<P>, One, Random&, const Parameters&>();
+    else if constexpr (seeds)
+      return changes_a_copy<CallOfSeed<P>, One, Random&>();
+    return false;
   }
-  static constexpr bool steps_a_copy = takes_a_copy<CallOfStep<P>, State, const Field&, double, Random&>();
+  static constexpr bool steps_a_copy() {
+    if constexpr (steps_one) return changes_a_copy<CallOfStep<P>, One, const Field&, double, Random&>();
+    return false;
+  }
 
   static One take(const Bunch& bunch, int i) {
     return {{bunch.position[0][i], bunch.position[1][i], bunch.position[2][i]},
@@ -458,7 +483,7 @@ constexpr Entry entry_of() {
   static_assert(
       std::is_default_constructible_v<P> || requires(const Parameters& given) { new P(given); },
       "the constructor must take (const tw::Parameters&), or nothing");
-  static_assert((A::steps_one && !A::steps_a_copy) || A::steps_batch,
+  static_assert((A::steps_one && !A::steps_a_copy()) || A::steps_batch,
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
   constexpr bool wrong_seed = A::seeds ? A::seeds_a_copy() : A::names_seed,
