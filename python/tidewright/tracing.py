@@ -81,9 +81,9 @@ def trace(
     changes = {key: value for key, value in (changes or {}).items() if key not in early}
     given = changed({"physics": _physics_section(physics, parameters)}, early)
     python, source = take_physics(given), given["physics"].get("source", "")
-    parameters = given["physics"].get("parameters")
     if source.endswith(".py"):
-        python = load(Path(source).absolute(), parameters)
+        python = load(Path(source).absolute())
+    parameters = given["physics"].get("parameters")
     keywords = python.keywords() if python else starting_values(given, seeds, Path.cwd())
     if plain and (cluster or not python):
         raise BadInput("plain: it runs a Python function in this process; give one, and no cluster")

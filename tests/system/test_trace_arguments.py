@@ -2,7 +2,6 @@
 
 import collections
 import importlib
-import os
 import sys
 
 import netCDF4
@@ -192,28 +191,56 @@ def test_a_physics_file_gets_its_own_neighbours(tmp_path, monkeypatch):
     assert seen("low", 4) == 4 and sys.modules["settings"] is pd
 
 
-@pytest.mark.parametrize("place", [".", "common"])
-def test_a_neighbour_is_read_afresh_though_the_session_has_imported_it(tmp_path, monkeypatch, place):
-    def write(rate):
-        file.write_text(f"import enum\nRATE = {rate}\nclass Kind(enum.Enum):\n    A = 1\n")
-        os.utime(file, (1e9, 1e9))  # as within one second, which a .pyc does not tell apart
+@pytest.fixture
+def own(tmp_path, monkeypatch):
+    """A folder with a user's modules, which the session can import."""
+    folder = tmp_path / "common"
+    (folder / "own_kit").mkdir(parents=True)
+    (folder / "own_rates.py").write_text("import enum\nRATE = 1\nclass Kind(enum.Enum):\n    A = 1\n")
+    (folder / "own_plots.py").write_text("")
+    (folder / "own_kit/__init__.py").write_text("from . import laws")
+    (folder / "own_kit/laws.py").write_text("import own_rates")
+    monkeypatch.syspath_prepend(folder)
+    monkeypatch.setattr(sys, "dont_write_bytecode", True)
+    yield folder
+    for name in [name for name in sys.modules if name.startswith("own_")]:
+        del sys.modules[name]
 
-    (file := tmp_path / place / "own_rates.py").parent.mkdir(exist_ok=True)
-    (tmp_path / "physics.py").write_text(
-        "import tidewright as tw\nfrom own_rates import RATE, Kind\n"
-        "@tw.physics(seen=0)\ndef mine(p, field, dt, kind=None):\n    p.seen = RATE if kind == Kind.A else -1\n"
+
+def seen_by(folder, imports, value, **parameters):
+    (folder / "physics.py").write_text(
+        f"import tidewright as tw\n{imports}\n"
+        f"@tw.physics(seen=0)\ndef mine(p, field, dt, given=None):\n    p.seen = {value}\n"
     )
-    write(1)
-    monkeypatch.syspath_prepend(file.parent)
-    monkeypatch.setattr(sys, "dont_write_bytecode", False)
+    return last(tw.trace(folder / "physics.py", JET, parameters=parameters, **STEP), "seen")
+
+
+@pytest.mark.parametrize(
+    ("place", "imports", "value"),
+    [
+        (".", "from own_rates import RATE", "RATE"),
+        ("..", "import own_kit", "own_kit.laws.own_rates.RATE"),
+        (".", "import importlib; rates = importlib.import_module('own_rates')", "rates.RATE"),
+    ],
+)
+def test_a_module_that_was_edited_since_the_session_loaded_it_is_refused(own, place, imports, value):
+    rates = importlib.import_module("own_kit").laws.own_rates
+    (own / "own_rates.py").write_text("RATE = 2")
+    with pytest.raises(tw.BadInput, match=r"own_rates\.py has been edited.*importlib\.reload.*restart"):
+        seen_by(own / place, imports, value)
+    importlib.reload(rates)
+    assert seen_by(own / place, imports, value) == 2
+
+
+def test_an_unedited_module_is_used_as_the_session_has_it(own, monkeypatch):
     rates = importlib.import_module("own_rates")
-    try:
-        write(2)
-        parameters = {"kind": rates.Kind.A}
-        assert last(tw.trace(tmp_path / "physics.py", JET, parameters=parameters, **STEP), "seen") == 2
-        assert sys.modules["own_rates"] is rates and parameters["kind"] is rates.Kind.A
-    finally:
-        del sys.modules["own_rates"]
+    importlib.import_module("own_plots")
+    rates.RATE = 7
+    (own / "own_rates.py").write_text((own / "own_rates.py").read_text())  # only saved again
+    (own / "own_plots.py").write_text("UNUSED = 1")
+    monkeypatch.setattr(sys, "path", sys.path[1:])  # as after a change of folder
+    value = "RATE if given() == Kind.A else -1"
+    assert seen_by(own.parent, "from own_rates import *", value, given=lambda: rates.Kind.A) == 7
 
 
 def test_a_keyword_is_not_taken_for_the_fields_key_of_that_name():

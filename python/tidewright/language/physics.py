@@ -16,6 +16,7 @@ import numpy as np
 from ..command import BadInput
 from ..times import bare
 from .api import ALIASES, IDENTITY, POSITION, Field, Misuse, Particle
+from .edits import refuse_edited_modules
 from .neighbours import importing_from
 from .script import Script, is_a_formula
 from .source import source_of
@@ -170,15 +171,16 @@ def check_parameters(physics: Physics, given: Mapping[str, Any]) -> None:
         raise BadInput(f"no function takes the parameter `{name}`; remove it, or write def step(p, field, dt, {name})")
 
 
-def load(file: Path, parameters: dict[str, Any] | None = None) -> Physics:
-    """Runs a file as a module, and returns its physics. It may import its neighbours, and `parameters` follow those."""
+def load(file: Path) -> Physics:
+    """Runs a file as a module, and returns its physics. It may import its neighbours."""
     if not file.is_file():
         raise BadInput(f"physics: there is no file {file}")
-    with importing_from(file.parent, parameters or {}):
+    with importing_from(file.parent):
         module = sys.modules["__physics__"] = types.ModuleType("__physics__")
         module.__file__ = str(file)
         source = file.read_bytes()
         exec(compile(source, str(file), "exec", dont_inherit=True), vars(module))
+        refuse_edited_modules(module, source)
     found = list(dict.fromkeys(each for each in vars(module).values() if isinstance(each, Physics)))
     whole = [each for each in found if not any(each in other.parts() for other in found if other is not each)]
     own = [each for each in whole if any(step.__module__ == module.__name__ for step in each.steps())]
