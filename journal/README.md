@@ -159,6 +159,8 @@ Worst class first. Each entry names its test in full.
 | [clients-36](bug-clients-36-what-the-atmosphere-reads.md) | the marks of a Dataset's boundary layer are taken for values | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-37](bug-clients-37-a-time-with-capitals.md) | a seed file's column `Time` is ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [clients-38](bug-clients-38-a-time-that-was-moved.md) | moving a forecast's `time` has no effect | wrong answer | `system/test_files_misread.py` | fixed |
+| [clients-46](bug-clients-46-joined-while-packed.md) | files that are joined while packed all take the first one's packing | wrong answer | `system/test_datasets.py` | fixed |
+| [clients-47](bug-clients-47-one-height-beside-10u.md) | a GRIB wind at one height serves for particles at 10 m, though the file has `10u` | wrong answer | `system/test_formats.py` | open |
 | [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
@@ -287,6 +289,7 @@ Worst class first. Each entry names its test in full.
 | [python-65](bug-python-65-a-duration-as-nanoseconds.md) | a `timedelta64` is taken for a count of nanoseconds | wrong answer | `system/test_python_language.py` | fixed |
 | [python-66](bug-python-66-a-stale-neighbour.md) | a physics file gets the session's old copy of an edited neighbour | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-67](bug-python-67-a-wrapped-physics-loses-its-seed.md) | a physics in a `functools.partial`, or one that a step calls, loses its seed | wrong answer | `system/test_python_language.py` | fixed |
+| [python-68](bug-python-68-an-edit-that-is-not-seen.md) | an edit of a module is not seen if the session loaded it unwatched | wrong answer | `system/test_trace_arguments.py` | open |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |

@@ -141,8 +141,7 @@ Result<Verification> Results::verify() const {
     }
   }
   Connection& connection = client_->connection();
-  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, std::move(holders),
-                    std::move(hosts));
+  Verifier verifier(connection.clock(), connection.network(), status_.id, *job_, std::move(holders), hosts);
   run_until(connection, [&] { return verifier.finished(); });
   return verifier.result();
 }

@@ -1,5 +1,9 @@
 #include "client/verifier.hpp"
 
+#include <array>
+
+#include "store/holders.hpp"
+
 namespace tidewright::client {
 namespace {
 
@@ -14,15 +18,18 @@ constexpr std::uint32_t busy_ticks_max = 600;
 }  // namespace
 
 Verifier::Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-                   std::map<NodeId, std::string> holders, std::map<DiskId, std::string> hosts)
+                   std::map<NodeId, std::string> holders, const std::map<DiskId, std::string>& hosts)
     : StoreChannel(clock, network),
       id_(id),
       shards_(job.shards()),
       legs_(job.legs()),
       chunks_(std::size_t{shards_} * legs_),
       unasked_(std::move(holders)),
-      hosts_(std::move(hosts)),
       alarm_(clock.alarm([this] { tick(); })) {
+  for (const auto& [disk, host] : hosts) {
+    places_[disk] = static_cast<NodeId>(holders_.members.size());
+    holders_.members.push_back({.host = host, .disk = disk});
+  }
   ask_more();
   alarm_->set(tick_interval);
 }
@@ -53,9 +60,9 @@ void Verifier::on_message(platform::Peer, store::Message message) {
 void Verifier::count(const store::Verified& report) {
   counts_.damaged_copies += report.damaged;
   const auto is_apart_from = [&](DiskId disk) {
-    const auto one = hosts_.find(disk), other = hosts_.find(report.disk);
-    return disk != report.disk &&
-           (one == hosts_.end() || other == hosts_.end() || one->second != other->second);
+    const auto one = places_.find(disk), other = places_.find(report.disk);
+    if (one == places_.end() || other == places_.end()) return disk != report.disk;
+    return store::stored_twice(holders_, std::array{one->second, other->second}, true);
   };
   for (const store::Verified::Copy& copy : report.intact) {
     if (copy.shard >= shards_ || copy.leg >= legs_) continue;

@@ -22,7 +22,7 @@ class Verifier : private StoreChannel {
  public:
   // `hosts` are those of the holders' disks, if copies on one host count as one.
   Verifier(platform::Clock& clock, platform::Network& network, JobId id, const job::Job& job,
-           std::map<NodeId, std::string> holders, std::map<DiskId, std::string> hosts = {});
+           std::map<NodeId, std::string> holders, const std::map<DiskId, std::string>& hosts = {});
 
   bool finished() const { return unasked_.empty() && calls_.empty(); }
   Verification result() const;
@@ -52,7 +52,8 @@ class Verifier : private StoreChannel {
   const std::uint32_t shards_, legs_;
   std::vector<Chunk> chunks_;  // by shard, then leg
   std::map<NodeId, std::string> unasked_;
-  std::map<DiskId, std::string> hosts_;
+  membership::View holders_;         // of those that `hosts` named
+  std::map<DiskId, NodeId> places_;  // in that
   std::map<std::uint64_t, Call> calls_;
   Verification counts_;
   std::unique_ptr<platform::Alarm> alarm_;

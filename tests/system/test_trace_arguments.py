@@ -1,6 +1,7 @@
 """Nothing that is given to tw.trace, tw.reference or Cluster.submit is dropped, or taken for something else."""
 
 import collections
+import contextlib
 import importlib
 import sys
 
@@ -230,6 +231,16 @@ def test_a_module_that_was_edited_since_the_session_loaded_it_is_refused(own, pl
         seen_by(own / place, imports, value)
     importlib.reload(rates)
     assert seen_by(own / place, imports, value) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="python-68")
+def test_so_is_one_that_was_loaded_unseen(own, monkeypatch):
+    with monkeypatch.context() as before:  # as before `import tidewright`
+        before.setattr(sys, "meta_path", [importlib.machinery.BuiltinImporter, importlib.machinery.PathFinder])
+        importlib.import_module("own_rates")
+    (own / "own_rates.py").write_text("RATE = 2")
+    with contextlib.suppress(tw.BadInput):
+        assert seen_by(own, "from own_rates import RATE", "RATE") == 2
 
 
 def test_an_unedited_module_is_used_as_the_session_has_it(own, monkeypatch):
