@@ -16,3 +16,5 @@
 **Review.** An independent tester followed the refusal's advice, which was `ds.drop_encoding()`. That took the wind's fill value too, and it was traced as -9999 m/s. The advice now touches the one variable, and a test follows it. The refusal of python-51 gave the same advice, and no longer does.
 
 The tester also found that -9999999, -9.99e8, 1e15 and 9.999e20 passed, and that netCDF's default fill value was refused, though the program knows it. Both are mended. A changed wind that holds one of the first two is refused as well. The tests are beside this entry's.
+
+A second tester found that this let good values above 9e14, such as a gas column's, hide a -9999. The two ends are now searched apart (`test_large_values_of_a_scalar_do_not_hide_its_fill_value`). Larger good values of the mark's own sign still hide it, which is left to clients-25.

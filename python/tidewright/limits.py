@@ -92,7 +92,9 @@ def check_plain_marks(name: str, variable: xr.Variable) -> None:
     """
     if variable.dtype.kind not in "iuf":
         return
-    marks = _marks_among(_beyond(variable, -90, 9e14), lambda x: re.fullmatch(_USUAL_FILL, f"{x:g}"))
+    outside, marks = _beyond(variable, -90, 9e14), []
+    for end in (outside[outside < 0], outside[outside > 0]):  # good values at one must not hide a mark at the other
+        marks += _marks_among(end, lambda x: re.fullmatch(_USUAL_FILL, f"{x:g}"))
     if marks := [mark for mark in marks if mark != default_fillvals["f4"]]:  # the program knows that one
         raise BadInput(
             f"field: `{name}` holds {marks[0]:g}, which may be the fill value of its Zarr store. Give the store's "

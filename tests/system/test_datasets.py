@@ -465,6 +465,19 @@ def test_a_scalars_fill_value_in_zarr_is_missing_after_a_change(tmp_path, fill):
         assert tw.trace(look, changed, **DAY).seen[0, -1] != pytest.approx(fill)
 
 
+@pytest.mark.parametrize(("least", "most"), [(3e15, 6e15), (2e25, 3e25), pytest.param(-1e15, 6e15, marks=FORGOTTEN)])
+def test_large_values_of_a_scalar_do_not_hide_its_fill_value(tmp_path, least, most):
+    ds = box()
+    ds["gas"] = ds.u.dims, np.resize([-9999.0, *np.linspace(least, most, 20)], ds.u.shape)
+    ds.to_zarr(path := tmp_path / "a.zarr", consolidated=False, zarr_format=3, encoding={"gas": {"fill_value": -9999.0, "_FillValue": None}})
+    opened, message = xr.load_dataset(path, engine="zarr", consolidated=False), ""
+    try:
+        tw.trace(tw.rk4, opened.where(opened.x >= 0), scalars=["gas"], **DAY)
+    except tw.BadInput as refusal:
+        message = str(refusal)
+    assert "`gas` holds -9999" in message
+
+
 def land_in_zarr(path, fill):
     field = box()
     field["u"] = field.u.where(field.x > 3e5, fill)
