@@ -2,10 +2,12 @@
 
 - Class: wrong answer
 - State: open
-- Test: `tests/system/test_levels.py::test_levels_that_show_no_sign_of_their_order_are_not_upside_down` (expected to fail)
+- Test: `tests/system/test_levels.py::test_levels_that_show_no_sign_of_their_order_are_not_upside_down`, `tests/system/test_levels.py::test_levels_that_were_inverted_while_merged_and_then_back` (expected to fail)
 - Found by: a developer and an independent tester, going through the limits of science-41 and science-42
 
 **How it showed.** Levels get the coefficients of the other end of the column, and the job ends well. That happens to GRIB after `cdo invertlev`, unless it is from ECMWF, DWD or Météo-France. It happens to NetCDF from the ground that was inverted and has lost its `history`. And with `half_levels` it happens to levels from the ground that have no coefficients, no known centre and no `positive = "up"`, or that were numbered from the ground by hand and still name ECMWF.
+
+The converse is a refusal. A sound file whose inputs were each inverted in one CDO command, and which was then inverted back, is refused until `invertlev` is taken out of its `history`. The history does not say which of its inversions fell on the same table.
 
 **Cause.** A level's number does not say from which end it counts. Each of these files has the labels, table and attributes of a sound one that is numbered the other way.
 

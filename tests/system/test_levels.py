@@ -1,6 +1,7 @@
 """Hybrid levels in the forms that models write them, and the ground."""
 
 import functools
+import re
 
 import eccodes
 import model_levels as model
@@ -160,6 +161,7 @@ CDO_ECMWF = {"institution": "European Centre for Medium-Range Weather Forecasts"
 CDO_NCEP = {"institution": "National Centers for Environmental Prediction"}
 INVERTED = {"history": "Wed Jan 06: cdo -s invertlev a.nc b.nc"}
 TWICE = {"history": "Wed Jan 06: cdo invertlev -invertlev a.nc b_invertlev.nc"}
+MERGED = {"history": "Wed Jan 06: cdo merge -invertlev u.nc -invertlev v.nc a.nc"}
 FALLING = np.arange(9, 0, -1)
 NUMBERINGS = {
     "only the levels turned": ("top", "top", "ground", {"positive": "down"}),
@@ -175,6 +177,7 @@ IN_DOUBT = {
     "and sorted again": ("top", "ground", "top", {"positive": "down", "centre": CDO_ECMWF}, "`positive`"),
     "and unsaid": ("top", "ground", "top", {"centre": CDO_ECMWF}, "institution"),
     "ncep inverted": ("ground", "top", "top", {"positive": "down", "centre": CDO_NCEP | INVERTED}, "history"),
+    "inverted while merged": ("ground", "top", "top", {"positive": "down", "centre": CDO_NCEP | MERGED}, "history"),
     "jma by cdo, top first": ("ground", "ground", "top", {"positive": "down"}, "`positive`"),
     "up against the table": ("ground", "top", "ground", {"positive": "up"}, "`positive`"),
 }
@@ -188,13 +191,43 @@ def test_a_table_may_begin_at_either_end(tmp_path, case, kind):
     assert_true(write_job(tmp_path))
 
 
+def follow_advice(folder, first, by_cdo=False):
+    """Does to the file what its refusal says for that end, and no more."""
+    message = tidewright("reference", write_job(folder), expect=2).stderr
+    advice = message.partition(f"If it is at the {first}, ")[2].partition(". ")[0]
+    with model.netCDF4.Dataset(folder / "a.nc", "a") as file:
+        history = getattr(file, "history", "")
+        if "reverse the coefficients" in advice:
+            for array in file.variables.values():
+                for along in {"rows", "lev" if by_cdo else "rows"} & set(array.dimensions):
+                    array[:] = np.flip(array[:], array.dimensions.index(along))
+            history = "Thu Jan 07: cdo invertlev b.nc a.nc\n" * by_cdo + history
+        file["lev"].positive = re.search(r'positive "(\w+)"', advice)[1]
+        if "remove any `invertlev`" in advice or ("remove what says otherwise" in advice and "history" in message.partition(". If")[0]):
+            history = history.replace("invertlev", "")
+        file.history = history
+
+
+@pytest.mark.parametrize("by_cdo", [False, True])
 @pytest.mark.parametrize("kind", ["full", "half"])
 @pytest.mark.parametrize("case", IN_DOUBT)
-def test_a_table_that_may_run_against_the_numbers_is_refused(tmp_path, case, kind):
+def test_a_table_that_may_run_against_the_numbers_is_refused(tmp_path, case, kind, by_cdo):
     first, table, stored, options, sign = IN_DOUBT[case]
     numbered(tmp_path / "a.nc", first, table, stored, kind, **options)
     refused(write_job(tmp_path), "a.nc", sign, "reverse the coefficients")
-    numbered(tmp_path / "a.nc", first, first, stored, kind, positive="down" if first == "top" else "up")  # as it says
+    follow_advice(tmp_path, first, by_cdo)
+    assert_true(write_job(tmp_path))
+
+
+UNCOUNTED = pytest.mark.xfail(strict=True, raises=AssertionError, reason="science-43: the history's inversions cannot be counted")
+
+
+@pytest.mark.parametrize("is_advised", [True, pytest.param(False, marks=UNCOUNTED)])
+def test_levels_that_were_inverted_while_merged_and_then_back(tmp_path, is_advised):
+    history = INVERTED["history"] + "\n" + MERGED["history"]
+    numbered(tmp_path / "a.nc", "top", "top", "top", positive="down", centre={"history": history})
+    if is_advised:
+        follow_advice(tmp_path, "top")
     assert_true(write_job(tmp_path))
 
 

@@ -216,7 +216,15 @@ class Finder {
       return {opposite(start), fmt::format("the numbering of \"{}\"", table.dimensions.back().name)};
     std::istringstream history(is_any_of(table.name, {"hybm", "hybi"}) ? of_file("history") : "");
     bool is_turned = false;
-    for (std::string word; history >> word;) is_turned ^= is_any_of(word, {"invertlev", "-invertlev"});
+    for (std::string command; std::getline(history, command);) {
+      boost::replace_all(command, "invertlev -invertlev ", " ");  // these undo each other
+      std::istringstream words(command);
+      int count = 0;
+      for (std::string word; words >> word;) count += is_any_of(word, {"invertlev", "-invertlev"}) ? 1 : 0;
+      // They may have turned one input each, or the same one again.
+      if (count > 1) return {opposite(start), "`cdo invertlev`, which one command of the history repeats,"};
+      is_turned ^= count == 1;
+    }
     if (is_turned) return {opposite(start), "`cdo invertlev` in the history"};
     return {start, fmt::format("the order of \"{}\"", table.name)};
   }
@@ -270,7 +278,8 @@ class Finder {
             ? "number them from the top instead, and do the same; or if the file has its coefficients from "
               "the ground, leave out half_levels, and make them positive \"up\""
             : fmt::format(
-                  "reverse the coefficients, as a second `cdo invertlev` does, and make them positive \"{}\"",
+                  "reverse the coefficients, as a second `cdo invertlev` does, then make the levels positive "
+                  "\"{}\", and remove any `invertlev` from the history",
                   positive(sign.first));
     throw variable_
         .refuse(fmt::format(
