@@ -161,6 +161,8 @@ Worst class first. Each entry names its test in full.
 | [clients-38](bug-clients-38-a-time-that-was-moved.md) | moving a forecast's `time` has no effect | wrong answer | `system/test_files_misread.py` | fixed |
 | [clients-46](bug-clients-46-joined-while-packed.md) | files that are joined while packed all take the first one's packing | wrong answer | `system/test_datasets.py` | fixed |
 | [clients-47](bug-clients-47-one-height-beside-10u.md) | a GRIB wind at one height serves for particles at 10 m, though the file has `10u` | wrong answer | `system/test_formats.py` | open |
+| [clients-48](bug-clients-48-a-direction-that-is-not-the-winds.md) | some wordings of a `long_name` give a vertical wind the wrong sign | wrong answer | `system/test_files_misread.py` | open |
+| [clients-49](bug-clients-49-a-rate-of-pressure-positive-upward.md) | "positive upward" on a wind in Pa/s is passed over | wrong answer | `system/test_files_misread.py` | fixed |
 | [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |

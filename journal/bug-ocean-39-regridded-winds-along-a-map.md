@@ -12,3 +12,7 @@
 **Fix.** Winds whose `GRIB_gridType` is a map or a rotated grid are in doubt on any grid, unless the flag is there and is 0. On longitudes and latitudes the map's angles are lost, so only `wind_along = "east and north"` is taken, and the refusal says to turn them first.
 
 **Cost.** Winds with those attributes that do point east and north need that key. Files with no sign are ocean-40.
+
+**Review.** An independent tester regridded such winds to 2-D longitudes and latitudes. The refusal advised `wind_along = "grid"`, which traced them 49 km off. It now says that this holds only on the GRIB's own points. The program does not check that.
+
+`projection = "ignore"` also skipped the check. It now does so only for a rotated grid, whose own axes are in degrees (`test_to_ignore_the_projection_turns_no_regridded_wind`). That case is left to ocean-40.

@@ -2,13 +2,13 @@
 
 - Class: wrong answer
 - State: open
-- Test: `tests/system/test_ocean_refused.py::test_unturned_winds_that_keep_no_sign_of_their_map_are_not_east_and_north` (expected to fail)
+- Test: `tests/system/test_ocean_refused.py::test_unturned_winds_that_keep_no_sign_of_their_map_are_not_east_and_north`, `tests/system/test_ocean_refused.py::test_to_ignore_the_projection_turns_no_regridded_wind` (expected to fail)
 - Found by: independent testers, as the limits of ocean-37, ocean-39 and files-59
 
-**How it showed.** GRIB on HRRR's map went through `cdo -f nc copy` or `cdo remapbil`. A wind due east then took particles about 50 km off their parallel in 216 km.
+**How it showed.** GRIB on HRRR's map went through `cdo -f nc copy` or `cdo remapbil`. A wind due east then took particles about 50 km off their parallel in 216 km. So do regridded winds of a rotated grid, if the job has `projection = "ignore"`.
 
-**Cause.** CDO does not turn the winds, and calls them `eastward_wind`. Its NetCDF has no `uvRelativeToGrid`. Its regridded GRIB may have the flag, but so do sound global files. Any regridding that drops the attributes does the same.
+**Cause.** CDO does not turn the winds, and calls them `eastward_wind`. Its NetCDF has no `uvRelativeToGrid`. Its regridded GRIB may have the flag, but so do sound global files. Any regridding that drops the attributes does the same. With `projection = "ignore"`, axes in degrees may be a rotated grid's own, so its attributes are not heeded.
 
-**Fix.** None is possible: a sound file of another wind may be the same in every byte. Every sign that is left is heeded (ocean-37, ocean-39), and the refusal of GRIB on a map warns of this (files-59). Look at the GRIB's `uvRelativeToGrid`. If it is 1, set `wind_along = "grid"` on the map's own grid, or turn the winds before they are regridded.
+**Fix.** None is possible: a sound file of another wind may be the same in every byte. The other signs are heeded (ocean-37, ocean-39), and the refusal of GRIB on a map warns of this (files-59). Look at the GRIB's `uvRelativeToGrid`. If it is 1, set `wind_along = "grid"` on the map's own grid, or turn the winds before they are regridded.
 
 **Cost.** None.

@@ -366,6 +366,16 @@ class Describer {
   }
 
   Result<> check_turned(const Survey& wind) const {
+    constexpr const char* remedy =
+        R"(if the GRIB's uvRelativeToGrid was 0, or the winds have been turned since, set [field] wind_along to )"
+        R"("east and north"; if not, set it to "grid", but only on the GRIB's own points: on any others, turn )"
+        R"(the winds before they are regridded)";
+    if (wind.is_named_by_iris && wind.curved && !request_.along_grid &&
+        cf::is_any_of(wind.toward, {"x", "y"}))
+      return wind.refuse(
+          fmt::format("its GRIB_PARAM shows that Iris named it, which calls GRIB's winds x and y whichever "
+                      "way they point; {}",
+                      remedy));
     if (wind.sign_of_grib_grid.empty()) return {};
     if (!wind.curved && request_.along_grid.value_or(true))
       return wind.refuse(fmt::format(
@@ -373,10 +383,8 @@ class Describer {
           R"(regridded, and once they point that way, set [field] wind_along = "east and north")",
           wind.sign_of_grib_grid));
     if (request_.along_grid || !cf::is_any_of(wind.toward, {"east", "west", "north", "south"})) return {};
-    return wind.refuse(fmt::format(
-        R"(its standard_name says {}ward, but {}; set [field] wind_along to "grid" if the GRIB's flag was 1 and )"
-        R"(the winds have not been turned since, or else to "east and north")",
-        wind.toward, wind.sign_of_grib_grid));
+    return wind.refuse(fmt::format("its standard_name says {}ward, but {}; {}", wind.toward,
+                                   wind.sign_of_grib_grid, remedy));
   }
 
   // Checks a variable of one file against what came before, and returns its layout's number.

@@ -203,6 +203,33 @@ def test_the_last_file_of_the_last_member_is_checked_like_the_first(tmp_path, wo
     refused(write_job(tmp_path, winds, files=["m0_*.nc", "m1_*.nc"]), "m1_4.nc", word)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-48: a description is known only by its words")
+@pytest.mark.parametrize(("long_name", "sign"), [("accumulated downward", 1), ("-1 x upward velocity", -1), ("vertical velocity (z downward)", 1)])
+def test_a_direction_in_a_description_may_not_be_the_winds(tmp_path, long_name, sign):
+    with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
+        file["w"].long_name = long_name
+        file["w"][:] *= sign
+    if "long_name" not in tidewright("describe", write_job(tmp_path, winds), expect=None).stderr:
+        check(tmp_path, winds)
+
+
+@pytest.mark.parametrize("attributes", [{"positive": "up"}, {"long_name": "omega (positive upward)"}])
+def test_a_rate_of_pressure_that_is_positive_upward(tmp_path, attributes):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        file["w"].setncatts(attributes)
+    refused(write_job(tmp_path, winds), "a.nc", '"w"', "positive upward", 'set its `positive` to "down"')
+    with edit(tmp_path / "a.nc") as file:
+        file["w"].positive = "down"
+    check(tmp_path, winds)
+
+
+@pytest.mark.parametrize("long_name", ["omega (positive downward)", "omega (negative upward)", "upward air velocity"])
+def test_a_rate_of_pressure_runs_along_its_axis(tmp_path, long_name):
+    with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
+        file["w"].long_name = long_name
+    check(tmp_path, winds)
+
+
 def test_negative_depths_against_an_upward_wind(tmp_path):
     with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:
         file["height"].standard_name = "depth"

@@ -110,8 +110,17 @@ def test_winds_of_a_map_that_have_lost_gribs_flag(tmp_path):
     sea = a_grid(patch, 80, 70, True)
     for name, way in (("u", "eastward"), ("v", "northward")):
         sea[name].attrs.update(standard_name=f"{way}_wind", GRIB_gridType="lambert")
-    refused(tmp_path, field := saved(tmp_path, sea), "GRIB_gridType", "wind_along")
+    refused(tmp_path, field := saved(tmp_path, sea), "GRIB_gridType", "wind_along", "only on the GRIB's own points")
     assert error_km(tmp_path, field | {"wind_along": "grid"}, IN_PATCH) < A_GRID_KM
+
+
+@pytest.mark.parametrize("way", ["grid", "east and north"])
+def test_winds_of_a_map_that_iris_has_named(tmp_path, way):
+    sea = a_grid(patch, 80, 70, way == "grid")
+    for name, along, number in (("u", "x", 2), ("v", "y", 3)):
+        sea[name].attrs.update(standard_name=f"{along}_wind", GRIB_PARAM=f"GRIB2:d000c002n00{number}")
+    refused(tmp_path, field := saved(tmp_path, sea), "GRIB_PARAM", "wind_along")
+    assert error_km(tmp_path, field | {"wind_along": way}, IN_PATCH) < A_GRID_KM
 
 
 def regridded(folder, angle, **attributes):
@@ -133,6 +142,16 @@ def test_winds_along_a_map_that_have_been_regridded(tmp_path, kind, flag):
     for key in ({}, {"wind_along": "grid"}):
         refused(tmp_path, field | key, "uvRelativeToGrid", "before they are regridded", seeds=[(5, 40)])
     assert_due_east(tmp_path, regridded(tmp_path, 0, GRIB_gridType=kind, **flag) | {"wind_along": "east and north"})
+
+
+NO_SIGN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="ocean-40: the key also means the rotated grid's own axes")
+
+
+@pytest.mark.parametrize("kind", ["lambert", "polar_stereographic", pytest.param("rotated_ll", marks=NO_SIGN)])
+def test_to_ignore_the_projection_turns_no_regridded_wind(tmp_path, kind):
+    attributes, key = {"GRIB_gridType": kind, "GRIB_uvRelativeToGrid": 1}, {"projection": "ignore"}
+    assert_due_east(tmp_path, regridded(tmp_path, 0, **attributes) | key | {"wind_along": "east and north"})
+    refused(tmp_path, regridded(tmp_path, 0.2, **attributes) | key, "before they are regridded", seeds=[(5, 40)])
 
 
 @pytest.mark.parametrize(("kind", "flag"), [("lambert", 0), ("regular_ll", 1), ("reduced_gg", 1), ("", 1)])

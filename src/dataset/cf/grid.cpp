@@ -204,6 +204,10 @@ Result<double> direction_of(const Survey& wind, int axis) {
     if (toward == up_or_down && conversion(wind.axes[2].units, "m"))
       return wind.refuse(
           R"(its long_name leaves in doubt which way it points; set its `positive` to "up" or "down")");
+    if (wind.is_said_positive_up && conversion_to_rate(wind.units, "Pa"))
+      return wind.refuse(
+          R"(it is said to be positive upward, but a rate of pressure is positive downward; negate it if it is )"
+          R"(positive where the air rises, and in either case set its `positive` to "down")");
     const bool opposed = (toward == "up" && positive == "down") || (toward == "down" && positive == "up");
     return opposed && conversion(wind.axes[2].units, "m") ? -1 : 1;
   }

@@ -209,10 +209,11 @@ Result<std::string> read_direction(const Variable& variable, const Coordinate& l
 // kind of grid beside it. Regridding keeps both, and CDO keeps only the kind.
 std::string sign_of_grib_grid(const Variable& variable, const Survey& found) {
   const Array& array = variable.array();
-  const bool is_regridded =
-      !found.curved && has_any_of(found.axes[x].units, {"deg"}) && !variable.request().ignore_projection;
   for (const std::string prefix : {"GRIB_", ""}) {
     const std::string flag = prefix + "uvRelativeToGrid", kind = array.text(prefix + "gridType");
+    // Only a rotated grid has axes of its own in degrees.
+    const bool is_regridded = !found.curved && has_any_of(found.axes[x].units, {"deg"}) &&
+                              !(variable.request().ignore_projection && has_any_of(kind, {"rotated"}));
     const bool is_set = array.numbers(flag) == std::vector{1.0} || array.text(flag) == "1";
     const bool is_map =
         has_any_of(kind, {"lambert", "stereographic", "rotated", "albers", "transverse", "space_view"});
@@ -225,6 +226,12 @@ std::string sign_of_grib_grid(const Variable& variable, const Survey& found) {
       return fmt::format("its {} says that it is along GRIB's grid", flag);
   }
   return {};
+}
+
+bool is_said_positive_up(const Array& array) {
+  if (array.has("positive")) return has_any_of(array.text("positive"), {"up"});
+  const std::string description = array.text("long_name");
+  return has_any_of(description, {"positive"}) && direction_described(description, "") == "up";
 }
 
 }  // namespace
@@ -279,6 +286,8 @@ Result<Survey> survey(Variable variable) {
   TW_TRY(read_member_labels(variable, found));
   TW_TRY(keep(read_direction(variable, found.axes[z]), found.toward));
   found.sign_of_grib_grid = sign_of_grib_grid(variable, found);
+  found.is_named_by_iris = array.has("GRIB_PARAM");
+  found.is_said_positive_up = is_said_positive_up(array);
   return found;
 }
 

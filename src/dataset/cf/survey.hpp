@@ -16,9 +16,11 @@ struct Coordinate {
 
 struct Survey {
   std::string path, name;
-  std::string units;              // may be empty
-  std::string toward;             // where a positive wind blows, such as "up" or "east", if the file says
-  std::string sign_of_grib_grid;  // why a wind may lie along a map that it had as GRIB, if it may
+  std::string units;                 // may be empty
+  std::string toward;                // where a positive wind blows, such as "up" or "east", if the file says
+  std::string sign_of_grib_grid;     // why a wind may lie along a map that it had as GRIB, if it may
+  bool is_named_by_iris = false;     // from GRIB: then it is x_wind or y_wind, whichever way it points
+  bool is_said_positive_up = false;  // in those words, and not just by a name such as "upward velocity"
   std::array<Coordinate, 3> axes;
   std::optional<Coordinate> lone_level;        // a level that is given as a single number, with no dimension
   std::optional<Hybrid> hybrid;                // then z's points are its pressures()
