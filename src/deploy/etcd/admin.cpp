@@ -124,8 +124,8 @@ Result<EtcdAdmin::Status> EtcdAdmin::status(std::size_t member) {
   TW_TRY(reply);
   const auto number = EtcdGateway::number;
   const Json header = reply->value("header", Json::object());
-  return Status{number(header, "cluster_id"), number(*reply, "raftTerm"),    number(*reply, "leader"),
-                number(*reply, "dbSize"),     number(*reply, "dbSizeInUse"), number(*reply, "raftIndex")};
+  return Status{number(header, "cluster_id"), number(*reply, "raftTerm"), number(*reply, "leader"),
+                number(*reply, "dbSize"), number(*reply, "dbSizeInUse")};
 }
 
 Result<std::vector<std::string>> EtcdAdmin::first_jobs(std::size_t through) {
@@ -193,8 +193,13 @@ Result<> EtcdAdmin::promote(std::size_t through, const Seat& seat) {
   return write_nothing(through);
 }
 
-Result<> EtcdAdmin::write_nothing(std::size_t through, std::size_t bytes) {
-  return order(through, "/v3/kv/deleterange", {{"key", std::string(bytes / 3 * 4, 'A') + "AA=="}});
+Result<> EtcdAdmin::write_nothing(std::size_t through) {
+  return order(through, "/v3/kv/deleterange", {{"key", "AA=="}});
+}
+
+bool EtcdAdmin::passes_large_packets(std::size_t member) {
+  return order(member, "/v3/kv/range", {{"key", std::string(12 * KiB, 'A')}, {"serializable", true}}) &&
+         call(members_[member].client, "/debug/vars", nullptr, call_timeout);
 }
 
 Result<> EtcdAdmin::order(std::size_t through, const char* path, const Json& body) {

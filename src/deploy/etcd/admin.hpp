@@ -13,7 +13,6 @@ class EtcdAdmin {
   struct Status {
     std::uint64_t founding = 0, term = 0, leader = 0;
     std::uint64_t database_bytes = 0, used_bytes = 0;
-    std::uint64_t committed = 0;  // the index of the last such entry
   };
 
   struct Seating {
@@ -46,7 +45,9 @@ class EtcdAdmin {
   Result<> remove(std::size_t through, const Seat& seat);
   Result<> add_learner(std::size_t through, std::size_t member);
   Result<> promote(std::size_t through, const Seat& seat);
-  Result<> write_nothing(std::size_t through, std::size_t bytes = 1);  // but an entry of that size in the log
+  Result<> write_nothing(std::size_t through);  // but an entry in the log
+  // To it and back. Nothing is written, since an entry that is stuck would hold up all later ones.
+  bool passes_large_packets(std::size_t member);
   Result<> move_lead(std::size_t leader, const Seat& to);
 
   // Any call to a member's gateway. One that goes through a database of `work_bytes` is given longer.

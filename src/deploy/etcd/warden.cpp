@@ -15,7 +15,6 @@ constexpr auto settling_time = 2s;
 // Each is doubled whenever it may have been too short.
 constexpr auto election_time_max = 10s, catching_up_max = 90s;
 constexpr auto between_trials = 10s, deposing_time = 5s;  // of a leader
-constexpr std::size_t several_packets_bytes = 12 * KiB;
 constexpr auto between_inspections_min = 10s;
 constexpr int rest_for_each_inspection = 50;  // times as long as it took
 constexpr std::uint64_t unused_bytes_max = 64 * MiB;
@@ -118,25 +117,41 @@ bool Warden::reaches_leader(std::size_t through) {
   const auto seats = admin_.seats(through);
   if (!status || !seats) return false;
   const auto leader = std::ranges::find(*seats, status->leader, &Seat::id);
-  return leader != seats->end() && admin_.seats(leader->member);
+  return leader != seats->end() && admin_.seats(leader->member) &&
+         admin_.passes_large_packets(leader->member);
 }
 
 // A leader whose links lose large packets keeps its office by heartbeats, and can commit nothing. Nor can it
 // hand over to those who lag. So it is paused until they have chosen another.
 void Warden::depose_if_stalled(EtcdMember& ward) {
   Progress& progress = progress_[ward.index()];
-  const auto committed = [&] {
-    const auto status = admin_.status(ward.index());
-    return status && status->leader == ward.owner().seat ? status->committed : 0;
-  };
   if (SteadyClock::now() < progress.trial_due) return;
   progress.trial_due = SteadyClock::now() + between_trials;
-  if (committed() == 0 || admin_.write_nothing(ward.index(), several_packets_bytes)) return;
-  const std::uint64_t seen = committed();
-  if (seen == 0 || admin_.write_nothing(ward.index()) || committed() != seen) return;
-  if (!is_awake(ward)) return;
+  const auto leads = [&] {
+    const auto status = admin_.status(ward.index());
+    return status && status->leader != 0 && status->leader == ward.owner().seat;
+  };
+  if (!leads()) return;
+  std::vector<Seat> others = admin_.seats(ward.index()).value_or(std::vector<Seat>());
+  std::erase_if(others, [&](const Seat& seat) { return seat.learner || seat.member == ward.index(); });
+  const std::size_t majority = (others.size() + 1) / 2 + 1;
+  // Those that failed the last time are asked last, since each costs a timeout.
+  std::ranges::stable_partition(others, [&](const Seat& seat) { return !unreached_.contains(seat.member); });
+  std::size_t sound = 1;
+  for (const Seat& seat : others) {
+    if (sound >= majority) break;
+    unreached_.insert(seat.member);
+    if (admin_.passes_large_packets(seat.member)) sound += unreached_.erase(seat.member);
+  }
+  if (sound >= majority) return;
+  // While small writes go through, it makes way only for others that can do without it.
+  const auto follows = [&](const Seat& seat) { return admin_.is_following(ward.index(), seat); };
+  if (admin_.write_nothing(ward.index()) && std::cmp_less(std::ranges::count_if(others, follows), majority))
+    return;
+  if (!leads() || !is_awake(ward)) return;
   log_.warn(
-      "etcd member {} leads, but its writes reach no quorum, so it makes way; look at this machine's links",
+      "etcd member {} leads, but its large packets reach no quorum, so it makes way; look at this machine's "
+      "links",
       ward.index());
   ::kill(ward.process().pid(), SIGSTOP);
   std::this_thread::sleep_for(deposing_time);

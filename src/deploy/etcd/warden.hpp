@@ -5,6 +5,7 @@
 #include <spdlog/logger.h>
 
 #include <map>
+#include <set>
 
 #include "deploy/etcd/audit.hpp"
 #include "deploy/etcd/courier.hpp"
@@ -57,6 +58,7 @@ class Warden {
   Courier* courier_;
   Rejoiner rejoiner_;
   Time inspection_due_;
+  std::set<std::size_t> unreached_;  // by large packets, when they were last tried
 
   struct Progress {
     pid_t admitted = 0;  // the process that was last seen to vote
