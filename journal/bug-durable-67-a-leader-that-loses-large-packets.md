@@ -9,6 +9,8 @@
 
 **Cause.** Raft's heartbeats are small, so the leader kept its office, while no larger entry got through.
 
-**Fix.** Every 10 s the leader's node makes an empty write of 12 KiB. If that fails, and a small one then fails too with nothing committed meanwhile, it pauses its member for 5 s, and the others choose another leader.
+**Fix.** Every 10 s the leader's node exchanges a large request and a large answer with the others. If that fails with too many for a quorum, it pauses its member for 5 s, and they choose another leader. While small writes still commit, it does so only if the others are a quorum without it.
 
-**Cost.** 12 KiB more in etcd's log every 10 s. A leader whose followers all stall for 10 s is paused for 5 s more. The members of `up` share a machine, and are not tried.
+**Cost.** Two more calls every 10 s. A leader whose followers all stall is paused for 5 s more. The members of `up` share a machine, and are not tried.
+
+**Review.** At first the trial was a large write. An independent tester found that this could itself block etcd's log, when one member was away, and get a follower stopped that 0.6.0 left running. Nothing is written now, and a member that lags is not stopped while large packets do not reach its leader. `test_nor_does_a_link_that_loses_them_stop_two_members` has the first case.

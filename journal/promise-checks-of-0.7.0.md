@@ -22,7 +22,7 @@ Two runs at a time shared 32 cores with other work, at a load average of about 5
 | 610611 | 5.5 minutes, with lasting delays and losses | 5 | 106 (97) | 46.0 million | None |
 
 **A hole in both checks.** The kernel had no netem, and the checks ignored the error. So `flapping` and `slow_links` did nothing in the first eight runs, though they are counted.
-The check in `tests/promises` now uses tbf where it must. The frozen one is as it was.
+The check in `tests/promises` now uses tbf where it must, so on such a kernel it throttles links and does not delay them. The frozen one is as it was.
 
 Five testers also went at the core, the clients, the operator's tools, the grids and users' physics with checkers of their own, and reported 35 finds.
 

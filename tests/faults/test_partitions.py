@@ -253,3 +253,13 @@ def test_the_machine_of_etcds_leader_loses_large_packets(root, begin, tmp_path):
         until(lambda job=job: trial.clients.submit(job) and job.id, "a job is accepted", STALL_S)
         trial.await_state(job, "done")
     assert rig.packets_blocked() > 0
+
+
+def test_nor_does_a_link_that_loses_them_stop_two_members(root, begin, tmp_path):
+    rig = begin(Machines(tmp_path, 3)).rig
+    kill(rig.pids(rest(rig, [rig.etcd_leader()])[:1]))
+    leader = rig.etcd_leader()
+    rig.block(apart([leader], rest(rig, [leader])), only="meta length > 1400")
+    time.sleep(25)  # two trials of the leader's links
+    assert rig.packets_blocked() > 0
+    until(lambda: rig.etcd(rig.etcd_leader(), "del", "nothing"), "a small write is committed", 60)

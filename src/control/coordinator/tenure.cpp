@@ -9,6 +9,7 @@ namespace tidewright::control {
 
 // A check costs etcd's members milliseconds, and one serves all who asked before it began.
 constexpr Duration between_checks_min = 40ms, between_checks_max = 3s;
+constexpr std::size_t one_packet_bytes = 512;  // of values, which grow on the way
 
 Tenure::Tenure(platform::Platform platform, Watch& watch, Epoch epoch, std::uint64_t incarnation)
     : platform_(platform),
@@ -29,9 +30,14 @@ void Tenure::get(const std::string& prefix, std::function<void(const Result<Entr
 void Tenure::commit(platform::Registry::Transaction transaction, std::function<void(Result<Revision>)> done) {
   const bool fence_alone = transaction.expect.empty();
   transaction.expect.emplace_back(keys::lead, static_cast<Revision>(epoch_));
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : transaction.put) bytes += value.size();
   auto answered = [this, self = std::weak_ptr(self_), began = platform_.clock.now(), fence_alone,
-                   before = latest_, done = std::move(done)](Result<Revision> revision) {
+                   is_large = bytes > one_packet_bytes, before = latest_,
+                   done = std::move(done)](Result<Revision> revision) {
     if (self.expired()) return;
+    if (is_large && revision) overtaken_ = 0;
+    if (is_large && !revision && held_at_ > began) ++overtaken_;
     if (revision && *revision == 0) {
       deposed_ |= fence_alone;
       revision = unavailable("the coordinator is changing");

@@ -30,6 +30,8 @@ class Tenure {
   bool went_back() const { return went_back_; }
   // How long the registry has gone without taking a write.
   Duration unanswered_for() { return watch_.now() - answered_at_; }
+  // Its large writes keep failing while later ones go through, as behind a wrong MTU.
+  bool cannot_write() const { return overtaken_ >= 3; }
   // It was still the coordinator at this moment, or later.
   platform::Instant held_at() const { return held_at_; }
   // The same, by a write or by a check.
@@ -46,6 +48,7 @@ class Tenure {
   std::shared_ptr<Tenure*> self_ = std::make_shared<Tenure*>(this);
 
   bool deposed_ = false, went_back_ = false, writing_vigil_ = false, checking_ = false;
+  unsigned overtaken_ = 0;  // large writes that failed so, in a row
   Duration answered_at_;
   platform::Instant held_at_, checked_at_ = held_at_, vigil_due_, check_due_ = vigil_due_;
   std::unique_ptr<platform::Alarm> check_alarm_;

@@ -234,6 +234,17 @@ TEST(Regression, ACoordinatorThatCannotReadTheJobsMakesWay) {
   }));
 }
 
+TEST(Regression, SoDoesOneWhoseLargeWritesNeverArrive) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.errands[0].job.submission.job.text.resize(2 * KiB, ' ');
+  EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
+    stage.world.registry.never_arrives = [stage](std::size_t machine, const auto& transaction) {
+      return machine == stage.cluster.machine(0).number &&
+             std::ranges::any_of(transaction.put, [](const auto& put) { return put.second.size() > KiB; });
+    };
+  }));
+}
+
 TEST(Regression, AReaderAsksForNothingTwiceWhileBytesArrive) {
   Scenario scenario = plain_scenario({"a", "b", "c"});
   scenario.errands[0].read_meanwhile = false;

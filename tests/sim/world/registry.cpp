@@ -87,6 +87,8 @@ void Registry::get(const std::string& prefix, std::function<void(Result<std::vec
 }
 
 void Registry::commit(Transaction transaction, std::function<void(Result<Revision>)> done) {
+  if (service_.never_arrives && service_.never_arrives(machine_, transaction))
+    return loop_.after(conditions_.timeout, [done] { done(unavailable("the registry does not answer")); });
   if (const auto delay = service_.hold_back ? service_.hold_back(transaction) : std::nullopt) {
     scheduler_.after(*delay, [this, transaction] { std::ignore = service_.commit(transaction); });
     return loop_.after({}, [done] { done(unavailable("the registry does not answer")); });

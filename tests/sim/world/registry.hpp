@@ -41,6 +41,7 @@ class RegistryService {
   // A commit for which this gives a delay fails at once, and takes effect after that delay.
   std::function<std::optional<Duration>(const Transaction&)> hold_back;
   std::function<bool(std::size_t machine, const std::string& prefix)> fails_to_read;
+  std::function<bool(std::size_t machine, const Transaction&)> never_arrives;
   std::function<void(const Transaction&)> on_commit;  // just after it took effect
 
  private:

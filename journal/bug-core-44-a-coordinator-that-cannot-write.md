@@ -1,0 +1,14 @@
+# core-44: a coordinator whose large writes never reach etcd keeps the lead
+
+- Class: hang or crash
+- State: fixed
+- Test: `tests/sim/stories/regression_test.cpp`, `Regression.SoDoesOneWhoseLargeWritesNeverArrive`
+- Found by: an independent tester of the fix of core-41
+
+**How it showed.** Its machine lost packets over 1,400 bytes on their way to etcd. Every `submit` was told that etcd was still writing the job.
+
+**Cause.** As in core-41, its small writes succeeded.
+
+**Fix.** After three large writes in a row have failed while later ones went through, it asks to be replaced.
+
+**Cost.** A coordinator may be replaced when etcd is too slow for three large writes.
