@@ -14,3 +14,5 @@
 **Cost.** A file that keeps a spare physics or list of steps is refused. So is one that hands such a thing to its kernel only in a way that the text does not show, such as through `globals()`.
 
 **Review.** An independent tester found three endings that still ran the kernel alone: an undecorated step that calls it, a list with no name, and a dropped `physics(...)` that was imported by name. They are refused, and so is a `functools.partial` of the kernel. A spare step that does not use the file's physics is still passed over. The tester also found sound files that were refused, and that 0.6.0 ran: a table of formulas whose third argument is `dt`, and a list that a function adds to the steps. Now a function that gives a value and changes no particle is no step. A call may fill any list of steps that it reaches, and a list that the file reads is no rival if it holds only some of the physics' steps.
+
+A later test found two more sound files that failed. One had a helper whose own argument or local function had the physics' name. Such names are now passed over. The other had a callable object whose `__getattr__` raised `KeyError`. It now counts as no step.

@@ -234,7 +234,7 @@ def _bare_function(value: Any) -> Any:
 
 def _arguments_of(value: Any) -> list[str]:
     for each in (value, _bare_function(value)):
-        with contextlib.suppress(TypeError, ValueError):  # it is no function, or one in C
+        with contextlib.suppress(Exception):  # it is no function, or one in C, or its own __getattr__ raises
             return list(inspect.signature(each).parameters)
     return []
 

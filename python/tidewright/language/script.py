@@ -40,9 +40,10 @@ class Script:
         """Whether what defines it calls one of these with its own arguments for the particle and the field."""
         nodes = [node for each in self._statements if name in _assigned_by(each) for node in ast.walk(each)]
         arguments = {node.arg for node in nodes if isinstance(node, ast.arg)}
+        own = arguments | _names(nodes, ast.Store) | {node.name for node in nodes if isinstance(node, _Definition)}
         for node in nodes:
             match node:
-                case ast.Call(ast.Name(called), [_, *_] as given) if called in functions:
+                case ast.Call(ast.Name(called), [_, *_] as given) if called in functions and called not in own:
                     if all(ast.unparse(each).lstrip("*") in arguments for each in given[:2]):
                         return True
         return False
