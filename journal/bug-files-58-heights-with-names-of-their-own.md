@@ -18,4 +18,6 @@
 - `t` at 0 m took `2t` as a second level, and was refused, though 0.6.0 read it. `u` at 300 m did not take `100u` and `200u`, so it served for them. Now a variable with a single level takes all named heights above 10 m, and no others. So a wind at 300 m beside `100u` needs a `z` too. A scalar at one height beside such a name, as `ws` beside `100si`, has both levels, and is refused unless the wind has the same. `grib_copy -w` can keep one.
 - A file with `100u` was not joined to the others if it held a scalar that the job read. Now the headers are read twice if any file lacks a horizontal wind.
 
+A later test found that `u` at 2 m took `100u`, but not the `10u` between them. Now a single level that is joined by any takes all named heights above it (`test_10u_is_a_level_between_a_single_grib_height_and_100u`). Such a job is refused if `10u` lacks some of its times.
+
 What remains is clients-47.

@@ -302,6 +302,13 @@ def test_a_single_grib_height_does_not_serve_for_one_with_a_name_of_its_own(tmp_
     assert on_heights(tmp_path, z) != alone
 
 
+def test_10u_is_a_level_between_a_single_grib_height_and_100u(tmp_path):
+    write_heights(tmp_path / "a.grib", [2, 100], UV)
+    without = on_heights(tmp_path, 10)
+    write_heights(tmp_path / "a.grib", [10], UV)
+    assert on_heights(tmp_path, 10) != without
+
+
 def test_real_model_levels_in_a_file_each(tmp_path):
     job = shared_path("data/atmosphere/era5_grib_flexpart/job.toml")
     patterns = tomllib.loads(job.read_text())["field"]["files"]

@@ -109,13 +109,8 @@ bool is_among(const std::vector<std::string>& variables, const std::string& shor
   });
 }
 
-// ecCodes has other names for a parameter at a few heights, as "100u". They are levels of "u" too. Those
-// under its own levels stay apart, since a job's other variables may lack them. But a single level would
-// serve every z, so it is joined by all except the surface's own, as "10u" and "2t".
-void add_named_heights(Group& group, const std::vector<const Group*>& named, const Grids& grids) {
-  constexpr double surface_m = 10;
-  const auto [lowest, highest] = std::ranges::minmax(group.entries, {}, &Entry::level);
-  const double apart_up_to_m = lowest.level == highest.level ? surface_m : lowest.level;
+void add_heights_between(double above_m, double up_to_m, Group& group, const std::vector<const Group*>& named,
+                         const Grids& grids) {
   const Grid& grid = grids.at(*group.grids.begin());
   std::set<std::pair<double, double>> snapshots;
   for (const Entry& entry : group.entries)
@@ -127,7 +122,7 @@ void add_named_heights(Group& group, const std::vector<const Group*>& named, con
     };
     if (std::ranges::none_of(other->grids, is_alike)) continue;
     for (const Entry& entry : other->entries) {
-      if (entry.level <= apart_up_to_m || !std::isfinite(entry.time) ||
+      if (entry.level <= above_m || entry.level > up_to_m || !std::isfinite(entry.time) ||
           !snapshots.contains({entry.member, entry.time}))
         continue;
       group.grids.insert(other->grids.begin(), other->grids.end());
@@ -139,6 +134,20 @@ void add_named_heights(Group& group, const std::vector<const Group*>& named, con
     }
   }
   for (auto& [place, entry] : added) group.entries.push_back(std::move(entry));
+}
+
+// ecCodes has other names for a parameter at a few heights, as "100u". They are levels of "u" too. Those
+// under its own levels stay apart, since a job's other variables may lack them. But a single level would
+// serve every z, so it is joined by all except the surface's own, as "10u" and "2t". Once it has several
+// levels, those are joined too.
+void add_named_heights(Group& group, const std::vector<const Group*>& named, const Grids& grids) {
+  constexpr double surface_m = 10;
+  const auto [lowest, highest] = std::ranges::minmax(group.entries, {}, &Entry::level);
+  const bool is_single = lowest.level == highest.level;
+  const std::size_t own = group.entries.size();
+  add_heights_between(is_single ? surface_m : lowest.level, INFINITY, group, named, grids);
+  if (is_single && group.entries.size() > own)
+    add_heights_between(lowest.level, surface_m, group, named, grids);
 }
 
 // Gives `take` each field of the file, with what ecCodes says of it.
