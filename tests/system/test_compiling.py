@@ -389,8 +389,10 @@ def test_a_sound_function_is_not_taken_for_one_of_a_copy(tmp_path, members):
     [
         ("seed", f"{PLAIN_STEP} One seed(const One& p, {SEED_REST}) const {{ return p; }}"),
         ("step", f"auto step(const auto& p, {STEP_REST}) const {{ return p; }}"),
+        ("seed", f"{PLAIN_STEP} State seed(const One&, {SEED_REST}) const {{ return {{1}}; }}"),
+        ("step", f"auto step(const auto& p, {STEP_REST}) const {{ return p.state; }}"),
     ],
-    ids=["seed", "step"],
+    ids=["seed", "step", "seed's state", "step's state"],
 )
 def test_a_function_that_returns_a_copy_of_its_particle_is_refused(tmp_path, name, members):
     assert f"{name} must be" in tidewright("reference", write_with_members(tmp_path, members), expect=2).stderr

@@ -311,7 +311,9 @@ using RandomByValue = std::conditional_t<std::is_same_v<A, Random&>, Random, A>;
 template <class Call, class One, class... A>
 constexpr bool changes_a_copy() {
   using R = decltype(Call::template call<One&, A...>());
-  if constexpr (std::is_same_v<std::remove_cv_t<R>, One>)
+  using State = decltype(One::state);  // if it is a plain number, a result of its type may mean anything
+  if constexpr (std::is_same_v<std::remove_cv_t<R>, One> ||
+                (std::is_class_v<State> && std::is_same_v<std::remove_cv_t<R>, State>))
     return true;
   else if constexpr (Call::template suits_braces<One, A...> && !Call::template suits_braces<const One, A...>)
     return false;  // one overload takes `One&`, whatever the others take
