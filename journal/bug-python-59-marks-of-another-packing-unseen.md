@@ -16,4 +16,4 @@
 **Review.** Two fixes leave wrong answers of the same cause. Each has cases that are expected to fail.
 
 - clients-34: a later file's good value beyond the first's limits is still made missing if it lies at an end of the packed type, or far from all valid values. A mark is the same in every respect (`test_a_later_files_good_value_that_looks_like_a_mark_is_not_made_missing`).
-- clients-46: files that were joined while packed still take the first one's packing if that file has gone, or if they were cut so that they would fit into it. One file whose times were changed gives the same Dataset (`test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_packing`).
+- clients-46: files that were joined while packed still take the first one's packing if that file has gone, or if they were cut so that they would fit into it. One file whose times were changed gives the same Dataset. They also take it if they are unpacked after the join, as in `xr.decode_cf(xr.concat(parts))`. That looks like files that were each unpacked first (`test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_packing`).

@@ -114,6 +114,7 @@ def test_the_good_values_of_a_later_file_with_wider_limits_are_not_made_missing(
 
 
 UNSEEN = pytest.mark.xfail(strict=True, raises=AssertionError, reason="python-59")
+UNSEEN_JOINS = ("few times", "no file", "decoded")
 
 
 @UNSEEN
@@ -131,7 +132,7 @@ def test_a_later_files_good_value_that_looks_like_a_mark_is_not_made_missing(tmp
 
 
 @pytest.mark.parametrize(
-    "way", ["whole", "a region", "conflicts dropped", *(pytest.param(each, marks=UNSEEN) for each in ("few times", "no file"))]
+    "way", ["whole", "a region", "conflicts dropped", *(pytest.param(each, marks=UNSEEN) for each in UNSEEN_JOINS)]
 )
 def test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_packing(tmp_path, way):
     def ends(field):
@@ -149,6 +150,8 @@ def test_files_that_were_joined_while_packed_do_not_all_take_the_first_ones_pack
     joined = xr.concat([part.isel(cut) for part in parts], "time", combine_attrs=attributes)
     if way == "no file":
         paths[0].unlink()
+    if way == "decoded":
+        joined = xr.decode_cf(joined)
     try:
         assert ends(joined) == truth
     except tw.BadInput as error:
