@@ -15,4 +15,4 @@
 
 **Review.** The first fix ran all of the user's modules again, and made parameters again with `pickle`. An independent tester showed that this broke sessions that 0.6.0 traced rightly, with no file edited. An `Enum` in a parameter no longer equalled the physics' own, `config.RATE = 7` was lost without a word, and a module could not be found after a change of folder. That fix is undone, and the session's modules are used as in 0.6.0. `test_an_unedited_module_is_used_as_the_session_has_it` has these cases.
 
-The tester then found that IPython 9's `%autoreload 2` had every edit of a function refused, since it patches a module with no reload. Now the text that it has applied counts as loaded, if the extension was there when the module was noted (`test_an_edit_that_autoreload_has_patched_in_is_accepted`). If it came later, the module needs one `importlib.reload`. This reads IPython's private records. If they change, such edits are refused again.
+Another tester found that an edit which IPython's `%autoreload 2` has patched in is refused too, though 0.6.0 traced some such edits rightly. To accept those was tried, and undone: a third tester then got an old value that was derived from the edited one, without a word. So that cost stays. `%autoreload 2 --full`, or `importlib.reload`, gets past it.

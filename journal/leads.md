@@ -48,6 +48,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - A replaced machine that comes back under its old name is noticed only if it ran a member of etcd.
 - One node that loses a quarter of its packets slows all jobs. By reading, a coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time.
 - A logarithm of a surface pressure in hPa, or one that keeps the pressure's names, is misread. Particles then end as `missing_data`.
+- A C++ `step` that takes a `const` particle and returns its new position compiles, and moves nothing. A last Python step that takes the file's kernel as a default argument is passed over.
 - The search for a batch's fault, one particle at a time, has no limit on its time.
 - An A-grid that is cut just short of its fold's row is joined across the gap. One cut of a C-grid ended 10 km from the whole grid's paths, in 0.6.0 too, for no known reason.
 - Sound input that was seen to be refused: a Zarr 2 store that xarray appended to one snapshot at a time; `continue_from` an opened export in a model's calendar; `EPSG:3857` in a bundle; and host names that resolve only to `::1`.

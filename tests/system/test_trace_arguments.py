@@ -4,7 +4,6 @@ import collections
 import contextlib
 import importlib
 import sys
-from types import SimpleNamespace
 
 import netCDF4
 import numpy as np
@@ -232,30 +231,6 @@ def test_a_module_that_was_edited_since_the_session_loaded_it_is_refused(own, pl
         seen_by(own / place, imports, value)
     importlib.reload(rates)
     assert seen_by(own / place, imports, value) == 2
-
-
-@pytest.mark.parametrize("way", ["patched", "not yet", "failed", "loaded after the edit"])
-def test_an_edit_that_autoreload_has_patched_in_is_accepted(own, monkeypatch, way):
-    sources = {"own_rates": (own / "own_rates.py").read_text()}
-    reloader = SimpleNamespace(deduper_reloader=SimpleNamespace(source_by_modname=sources), failed={})
-    magics = {"AutoreloadMagics": SimpleNamespace(_reloader=reloader)}
-    registry = {} if way == "loaded after the edit" else magics
-    shell = SimpleNamespace(magics_manager=SimpleNamespace(registry=registry))
-    with monkeypatch.context() as notebook:  # as IPython 9 has it
-        notebook.setitem(sys.modules, "IPython", SimpleNamespace(get_ipython=lambda: shell))
-        rates = importlib.import_module("own_rates")
-    registry |= magics
-    (own / "own_rates.py").write_bytes(b"RATE = 2\r\n")
-    if way != "not yet":
-        sources["own_rates"] = "RATE = 2\n"
-    if way == "failed":
-        reloader.failed[rates.__file__] = 0.0
-    if way == "patched":
-        rates.RATE = 2
-        assert seen_by(own, "from own_rates import RATE", "RATE") == 2
-    else:
-        with pytest.raises(tw.BadInput, match="has been edited"):
-            seen_by(own, "from own_rates import RATE", "RATE")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="python-68")

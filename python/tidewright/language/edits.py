@@ -11,7 +11,7 @@ import inspect
 import sys
 from collections.abc import Iterator
 from importlib.machinery import ModuleSpec, PathFinder
-from importlib.util import decode_source, resolve_name
+from importlib.util import resolve_name
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -31,8 +31,6 @@ def refuse_edited_modules(physics: ModuleType, source: bytes) -> None:
         if name in seen or not spec or (text := _users_text(spec)) is None:
             continue
         seen.add(name)
-        if _is_autoreloaded(spec, text):
-            vars(spec)["_tidewright_digest"] = hashlib.sha256(text).digest()
         if _first_digest(spec, text) != hashlib.sha256(text).digest():
             raise BadInput(
                 f"physics: {spec.origin} has been edited since this session loaded it; call importlib.reload on "
@@ -85,23 +83,11 @@ def _first_digest(spec: ModuleSpec, text: bytes) -> object:
     return vars(spec).setdefault("_tidewright_digest", hashlib.sha256(text).digest())
 
 
-def _is_autoreloaded(spec: ModuleSpec, text: bytes) -> bool:
-    """IPython's %autoreload patches a module in place, with no new spec, and keeps the text that it has applied."""
-    with contextlib.suppress(AttributeError, KeyError, SyntaxError, ValueError):
-        reloader = vars(spec)["_tidewright_reloader"]
-        is_taken = reloader.deduper_reloader.source_by_modname[spec.name] == decode_source(text)
-        return is_taken and spec.origin not in reloader.failed
-    return False
-
-
 def _note(spec: ModuleSpec | None) -> bool:
     """Whether it is the user's."""
     if not spec or (text := _users_text(spec)) is None:
         return False
     _first_digest(spec, text)
-    with contextlib.suppress(AttributeError, KeyError):  # one that starts later may keep a text that was never loaded
-        magics = sys.modules["IPython"].get_ipython().magics_manager.registry
-        vars(spec)["_tidewright_reloader"] = magics["AutoreloadMagics"]._reloader
     return True
 
 
