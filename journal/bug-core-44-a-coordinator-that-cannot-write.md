@@ -12,3 +12,5 @@
 **Fix.** After three large writes in a row have failed while later ones went through, it asks to be replaced.
 
 **Cost.** A coordinator may be replaced when etcd is too slow for three large writes.
+
+**Review.** An independent tester found that the success of a middling write, such as a record with a long name, set the count back. Only a write as large as those that failed does so now. `Regression.EvenIfItsMiddlingWritesDo` shows it.

@@ -14,3 +14,5 @@
 **Cost.** Two more calls every 10 s. A leader whose followers all stall is paused for 5 s more. The members of `up` share a machine, and are not tried.
 
 **Review.** At first the trial was a large write. An independent tester found that this could itself block etcd's log, when one member was away, and get a follower stopped that 0.6.0 left running. Nothing is written now, and a member that lags is not stopped while large packets do not reach its leader. `test_nor_does_a_link_that_loses_them_stop_two_members` has the first case.
+
+A second tester found two costs, which stay. A deposed member lags until its links are mended, so the loss of another member then stops jobs that 0.6.0 would have gone on with. And if the members' machines block each other's client port, a sound leader is paused every 20 s.

@@ -15,6 +15,6 @@
 
 **Review.** The first fix turned the table for falling labels or a centre's name. An independent tester found that JMA's levels, converted by CDO and sorted by xarray, were then 150 km off, where 0.6.0 was right. Its refusal also advised `half_levels`, which traced them upside down. Neither turns a table now, and that advice is gone. The tests have those cases.
 
-A second tester found that `cdo merge -invertlev u.nc -invertlev v.nc` counted as two inversions, and so as none. NCEP's levels were then 150 km off. A command that repeats the word is now a sign against the table, unless the two are adjacent. That only refuses. It also refuses such a file once it has been inverted back, which 0.6.0 traced rightly, until the word is taken out of its `history` (science-43).
+A second tester found that `cdo merge -invertlev u.nc -invertlev v.nc` counted as two inversions, and so as none. NCEP's levels were then 150 km off. A command that repeats the word is now a sign against the table, unless the two are adjacent. A third tester found that this could lift the refusal of `half_levels`, so it now counts against whichever table is used. It also refuses such a file once it has been inverted back, which 0.6.0 traced rightly, until the word is taken out of its `history` (science-43).
 
 The test's last step wrote a fresh file, and did not follow the advice. Now it does. That showed that the advice could lead to a second refusal, so it now says to remove `invertlev` from the history too.

@@ -191,6 +191,11 @@ def test_a_table_may_begin_at_either_end(tmp_path, case, kind):
     assert_true(write_job(tmp_path))
 
 
+def test_inversions_that_cannot_be_counted_do_not_vouch_for_half_levels(tmp_path):
+    numbered(tmp_path / "a.nc", "ground", "ground", "ground", "full", CDO_NCEP | MERGED, positive="down")
+    refused(with_table(tmp_path), "cdo invertlev")
+
+
 def follow_advice(folder, first, by_cdo=False):
     """Does to the file what its refusal says for that end, and no more."""
     message = tidewright("reference", write_job(folder), expect=2).stderr

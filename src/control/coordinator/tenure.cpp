@@ -32,12 +32,12 @@ void Tenure::commit(platform::Registry::Transaction transaction, std::function<v
   transaction.expect.emplace_back(keys::lead, static_cast<Revision>(epoch_));
   std::size_t bytes = 0;
   for (const auto& [key, value] : transaction.put) bytes += value.size();
-  auto answered = [this, self = std::weak_ptr(self_), began = platform_.clock.now(), fence_alone,
-                   is_large = bytes > one_packet_bytes, before = latest_,
-                   done = std::move(done)](Result<Revision> revision) {
+  auto answered = [this, self = std::weak_ptr(self_), began = platform_.clock.now(), fence_alone, bytes,
+                   before = latest_, done = std::move(done)](Result<Revision> revision) {
     if (self.expired()) return;
-    if (is_large && revision) overtaken_ = 0;
-    if (is_large && !revision && held_at_ > began) ++overtaken_;
+    if (revision && bytes >= overtaken_bytes_) overtaken_ = 0;
+    if (!revision && bytes > one_packet_bytes && held_at_ > began)
+      overtaken_bytes_ = overtaken_++ == 0 ? bytes : std::min(bytes, overtaken_bytes_);
     if (revision && *revision == 0) {
       deposed_ |= fence_alone;
       revision = unavailable("the coordinator is changing");

@@ -48,7 +48,8 @@ class Tenure {
   std::shared_ptr<Tenure*> self_ = std::make_shared<Tenure*>(this);
 
   bool deposed_ = false, went_back_ = false, writing_vigil_ = false, checking_ = false;
-  unsigned overtaken_ = 0;  // large writes that failed so, in a row
+  unsigned overtaken_ = 0;           // large writes that failed so, in a row
+  std::size_t overtaken_bytes_ = 0;  // of the least of them. A smaller one's success proves nothing
   Duration answered_at_;
   platform::Instant held_at_, checked_at_ = held_at_, vigil_due_, check_due_ = vigil_due_;
   std::unique_ptr<platform::Alarm> check_alarm_;

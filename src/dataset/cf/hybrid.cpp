@@ -210,8 +210,9 @@ class Finder {
     return std::nullopt;
   }
 
-  // A table begins at level 1, unless it has been turned while the levels kept their numbers.
-  Sign sign_of(const Array& table, End start) const {
+  // A table begins at level 1, unless it has been turned while the levels kept their numbers. A doubt must
+  // count against the table that is used, which begins at `used`.
+  Sign sign_of(const Array& table, End start, End used) const {
     if (has_falling_numbers(table))
       return {opposite(start), fmt::format("the numbering of \"{}\"", table.dimensions.back().name)};
     std::istringstream history(is_any_of(table.name, {"hybm", "hybi"}) ? of_file("history") : "");
@@ -222,7 +223,7 @@ class Finder {
       int count = 0;
       for (std::string word; words >> word;) count += is_any_of(word, {"invertlev", "-invertlev"}) ? 1 : 0;
       // They may have turned one input each, or the same one again.
-      if (count > 1) return {opposite(start), "`cdo invertlev`, which one command of the history repeats,"};
+      if (count > 1) return {opposite(used), "`cdo invertlev`, which one command of the history repeats,"};
       is_turned ^= count == 1;
     }
     if (is_turned) return {opposite(start), "`cdo invertlev` in the history"};
@@ -236,7 +237,7 @@ class Finder {
       const Array* array = container_.find(name);
       if (!array || spans(*array, variable_.dimension(z))) continue;
       if (const Values b = shares_in(name); are_numbers_up_to(b.size()))
-        return sign_of(*array, start_of({b, b}));
+        return sign_of(*array, start_of({b, b}), End::top);
     }
     return std::nullopt;
   }
@@ -254,7 +255,7 @@ class Finder {
       if (centre ? centre_agrees : positive == start || container_.find("level_pressure")) refuse(*own);
       return true;
     }
-    const std::optional<Sign> rows = source ? sign_of(*source, start) : sign_of_the_files_table();
+    const std::optional<Sign> rows = source ? sign_of(*source, start, start) : sign_of_the_files_table();
     if (rows && rows->first == other && !centre_agrees) {
       if (source && has_falling_numbers(*source) && labels_.front() > labels_.back() && positive != start)
         return true;
