@@ -248,7 +248,7 @@ TEST(Regression, SoDoesOneWhoseLargeWritesNeverArrive) {
 // The job's record alone gets through, and is written again after each failure to record its end.
 TEST(Regression, EvenIfItsMiddlingWritesDo) {
   Scenario scenario = plain_scenario({"a", "b", "c"});
-  scenario.errands[0].job.submission.job.name.resize(500, 'n');
+  scenario.errands[0].job.submission.job.name.resize(200, 'n');
   EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
     stage.world.after(2s, [stage] {
       stage.world.registry.never_arrives = [stage](std::size_t machine, const auto& transaction) {
