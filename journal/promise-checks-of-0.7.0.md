@@ -38,3 +38,25 @@ Five testers also went at the core, the clients, the operator's tools, the grids
 None gave a wrong answer or lost data. Five did not end: core-35 twice, core-40 twice, and core-42. A sixth, 3000071060189, ran out of the processor time that a seed is allowed, and passed on later code. Its cause was not traced.
 
 Further testers then tried to break each fix. All of them found holes, and most found a regression. Parts of the fixes of science-41, science-42 and python-66 were undone for that.
+
+## After the fixes
+
+These are of 055e36c, at load averages of 35 to 100. Later commits changed the Python package, three readers' rules, one refusal of a C++ physics, and the count of a coordinator's failed writes.
+
+| Seed | Options | Faults | Jobs (done) | Records | Broken |
+|---|---|---|---|---|---|
+| 1030899247* | `--minutes 5 --etcd 5 --nodes 7` | 8 | 169 (157) | 43.0 million | None |
+| 523421908 | `--minutes 5` | 19 | 107 (95) | 50.3 million | None |
+| 923553778* | `--minutes 3 --nodes 5 --rounds storm --faults slow_links,flapping,lossy` | 41 | 63 (57) | 21.6 million | None |
+| 499079324* | `--minutes 3 --etcd 5 --nodes 6 --rounds storm --faults slow_links,flapping,lossy` | 55 | 85 (78) | 24.8 million | None |
+| 14620256 | `--minutes 2 --etcd 5 --nodes 7 --rounds lasting --lasting lasting_loss_while_rejoining` | 2 | 131 (120) | 44.6 million | None |
+| 753420417 | `--minutes 2 --nodes 5 --rounds without_etcd,blackout,rot_and_verify` | 12 | 89 (84) | 29.3 million | None |
+| 313431630* | `--minutes 4 --nodes 5 --rounds damaged_member,wrong_folder,etcd_lost,files_away,store_away,shared_file,left_behind,cancelled_and_kept` | 12 | 235 (219) | 53.8 million | None |
+| 119163583* | `--minutes 2.5 --nodes 5 --rounds lasting --lasting lasting_bad_link,lasting_slowness,lasting_firewall` | 6 | 150 (138) | 41.6 million | None |
+| 725669308* | `--minutes 2 --etcd 5 --nodes 6 --rounds etcd_lost,damaged_member,wrong_folder,blackout` | 17 | 318 (296) | 64.9 million | None |
+
+Links were throttled, and not delayed. The round `files_away` and the fault `lasting_firewall` were asked for and never drawn.
+
+Also on 055e36c, `odd_inputs.py` passed, and the simulator ran 39,700 fresh seeds from 72,000,000 on in each family. One did not end: core-45.
+On a fresh Debian 12 root, `make demo` passed midway through the fixes, and `make test` on 4c5f5a1, beside other load.
+The varied soak ran for 15 minutes on 055e36c, with seed 7301: 230 faults, of which 13 missed, and 13.1 million records. It broke no promise.
