@@ -14,3 +14,4 @@
 **Cost.** A coordinator may be replaced when etcd is too slow for three large writes.
 
 **Review.** An independent tester found that the success of a middling write, such as a record with a long name, set the count back. Only a write as large as those that failed does so now. `Regression.EvenIfItsMiddlingWritesDo` shows it.
+A second tester found that sizes mislead too: one job's long record outweighed the values of another job's end, which is the larger request. So in 0.7.0 two jobs could stay `running` at 100%. Lost writes are now also counted for each job, whatever their size. `Regression.EvenIfAnotherJobsLargerRecordDoes` shows it.

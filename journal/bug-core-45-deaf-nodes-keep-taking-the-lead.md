@@ -1,14 +1,14 @@
 # core-45: slow jobs never end if half of the nodes are deaf for good
 
 - Class: hang or crash
-- State: open
-- Test: `tests/system/test_failing_seeds.py::test_slow_jobs_end_on_the_half_of_a_cluster_that_is_not_deaf` (expected to fail)
+- State: fixed
+- Test: `tests/sim/stories/headway_test.cpp`, `Headway.ALongLegEndsThoughHalfOfTheNodesAreLeftOutForGood`
 - Found by: the simulator, in seed 3000072000072
 
 **How it showed.** Two of four nodes heard no other node, but reached etcd. One of them took the lead every half minute. A job whose steps took half a second had not ended after 100 minutes. Nothing was lost or wrong.
 
-**Cause.** Half of the nodes are no majority, so the deaf ones keep trying whether they reach more. By the log, particles start again at each such turn. That was not traced further.
+**Cause.** Half of the nodes are no majority, so the deaf ones kept trying whether they reached more. The others heard such a coordinator, and took up its view, in which they were absent. Their particles then started again, and no leg was short enough to fit between two turns.
 
-**Fix.** None has been tried yet. A side that has found itself the smaller could wait longer each time, or a home could keep its particles through a short turn.
+**Fix.** After its third turn, a node doubles its wait each time that it takes the lead from a side that can run jobs and is not known to be smaller. It forgets the count once it is in a majority. The seed now ends after 28 changes of coordinator, where it had 460.
 
-**Cost.** Such a job ends only once the deaf nodes are mended or stopped.
+**Cost.** If no side has had a majority for long, one that then gains it out of the coordinator's hearing may wait about as long again for the lead. Jobs run on the coordinator's side meanwhile.

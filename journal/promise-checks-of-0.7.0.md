@@ -54,6 +54,8 @@ These are of 055e36c, at load averages of 35 to 100. Later commits changed the P
 | 313431630* | `--minutes 4 --nodes 5 --rounds damaged_member,wrong_folder,etcd_lost,files_away,store_away,shared_file,left_behind,cancelled_and_kept` | 12 | 235 (219) | 53.8 million | None |
 | 119163583* | `--minutes 2.5 --nodes 5 --rounds lasting --lasting lasting_bad_link,lasting_slowness,lasting_firewall` | 6 | 150 (138) | 41.6 million | None |
 | 725669308* | `--minutes 2 --etcd 5 --nodes 6 --rounds etcd_lost,damaged_member,wrong_folder,blackout` | 17 | 318 (296) | 64.9 million | None |
+| 861235 | `--minutes 4`, on ad99612 | 40 | 199 (183) | 58.5 million | None |
+| 861236* | `--minutes 3 --etcd 5 --nodes 7`, on ad99612 | 26 | 451 (425) | 82.9 million | None |
 
 Links were throttled, and not delayed. The round `files_away` and the fault `lasting_firewall` were asked for and never drawn.
 

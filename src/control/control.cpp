@@ -234,7 +234,8 @@ class Control::Parts final : public platform::Network::Receiver {
     }
     beat_ = pulse.beat;
     // A coordinator that has not heard this node says nothing of its side.
-    if (view().alive(id_) && recognised_ && own->serial > 0) election_->set_reached(beat_.reached);
+    if (view().alive(id_) && recognised_ && own->serial > 0)
+      election_->set_reached(beat_.reached, beat_.pace.nodes);
     pulse_sender_ = from;
     worker_.acknowledge_inventory(recognised_ ? own->inventory : 0);
     // A node that has crashed starts no job until the coordinator has had a report, which tells of that.

@@ -150,8 +150,12 @@ const char* Election::reason_to_replace(const Lead& lead, const Vigil& vigil) {
   // Each side of a partition learns its size by having a turn, and then the larger keeps the lead.
   // The smaller tries again now and then, since it may have grown. Whoever led longest ago goes first,
   // or two lone nodes could pass the lead between them for ever.
-  const Duration term = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
+  Duration term = reached_ > vigil.reached ? 2s : 18s + 12ms * (1000 * 1min / (now - led_at_ + 1min));
+  // Each turn costs a side that can run jobs the legs that it has begun. So turns grow rarer, until any leg
+  // fits between two.
+  if (would_disturb(vigil)) term *= 1 << (std::clamp(tries_, 2U, 18U) - 2);
   if (vigil.is_minority() && now - lead_since_ > term + pace_.slack + 4 * strain_) {
+    if (would_disturb(vigil)) ++tries_;
     return "it cannot reach most nodes";
   }
   return nullptr;

@@ -19,7 +19,10 @@ class Election {
   // The view fixes the order of succession, in which nodes wait their turn to look.
   void set_view(const membership::View& view, NodeId self);
   // The strength of this node's side, from a coordinator that counts it in.
-  void set_reached(std::uint32_t reached) { reached_ = reached; }
+  void set_reached(std::uint32_t reached, std::uint32_t nodes) {
+    reached_ = reached;
+    if (reached * 2 > nodes) tries_ = 0;
+  }
   void note(Reign reign) {
     if (reign.epoch > reign_.epoch || (reign.epoch == reign_.epoch && reign_.incarnation == 0))
       reign_ = reign;
@@ -41,6 +44,7 @@ class Election {
   const char* reason_to_replace(const Lead& lead, const Vigil& vigil);
   void take_lead(platform::Registry::Revision lead, platform::Registry::Revision vigil, const char* reason);
   void rest();
+  bool would_disturb(const Vigil& vigil) const { return vigil.reached >= std::max(reached_, 2U); }
   Duration turn() const;
   Duration back_off(std::uint32_t& attempts);
   // In a crowd etcd may take no write for long, and a successor would do no better.
@@ -69,7 +73,8 @@ class Election {
   std::uint32_t looks_ = 0, joins_ = 0;
   platform::Registry::Revision lead_seen_ = 0, vigil_seen_ = 0;
   Duration lead_since_{}, vigil_since_{};
-  Duration led_at_{};  // when it last took the lead
+  Duration led_at_{};   // when it last took the lead
+  unsigned tries_ = 0;  // turns that it took from a working side, since it was last in a majority
 };
 
 }  // namespace tidewright::control

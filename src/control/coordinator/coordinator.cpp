@@ -168,10 +168,11 @@ void Coordinator::pulse() {
   const Pace pace = nodes_ ? nodes_->census().pace : Pace{.busy = true};
   pulsed_at_ = platform_.clock.now();
   pulse_alarm_->set(pace.beat());
+  const bool cannot_write = tenure_.cannot_write() || book_.cannot_write();
   tenure_.keep_vigil({.period = std::max<Duration>(busy_ ? 200ms : 400ms, pace.beat()),
                       .reached = nodes_ ? nodes_->with_sound_disks() : 0,
                       .nodes = pace.nodes,
-                      .yielding = is_slow() || book_.cannot_load() || tenure_.cannot_write()});
+                      .yielding = is_slow() || book_.cannot_load() || cannot_write});
   roster_.tick();
   if (nodes_) book_.tick();
   hurrying_ = false;
@@ -184,10 +185,9 @@ void Coordinator::pulse() {
   take_stock();
   OrdersByNode orders = reconcile();
 
-  Beat beat{
-      .coordinator = self_.incarnation,
-      .yielding = is_slow() || tenure_.cannot_write() || tenure_.unanswered_for() > yield_after + pace.slack,
-      .informed = informed_};
+  Beat beat{.coordinator = self_.incarnation,
+            .yielding = is_slow() || cannot_write || tenure_.unanswered_for() > yield_after + pace.slack,
+            .informed = informed_};
   std::vector<Nodes::Definition> definitions;
   for (auto& [id, supervisor] : supervisors_) {
     if (!supervisor.is_traced()) continue;

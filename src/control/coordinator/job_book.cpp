@@ -102,6 +102,7 @@ void JobBook::take(const platform::Registry::Entry& stored) {
   if (!id || stored.key != keys::record(*id)) return platform_.log.error("ignoring a damaged key in etcd");
   Entry& entry = entries_[*id];
   if (entry.revision == stored.revision) return;
+  lost_writes_.erase(*id);
   auto record = stored::decode<JobRecord>(stored.value);
   if (!record || record->status.id != *id) {
     platform_.log.error("job {}: its record in etcd is damaged, so it is sought on the nodes",
@@ -142,8 +143,14 @@ void JobBook::shut_out_late_write(JobId id) {
                    Entry& written = entries_.at(id);
                    written.busy = false;
                    written.doubtful = !revision;
-                   if (revision) written.revision = *revision;
+                   if (!revision) return;
+                   written.revision = *revision;
+                   ++lost_writes_[id];
                  });
+}
+
+bool JobBook::cannot_write() const {
+  return std::ranges::any_of(lost_writes_, [](const auto& lost) { return lost.second >= 3; });
 }
 
 const JobRecord* JobBook::find(JobId id) const {

@@ -23,6 +23,8 @@ class JobBook {
   bool loaded() const { return loaded_; }
   // It has been trying for a while, and in vain.
   bool cannot_load() const { return !loaded_ && failed_loads_ >= 2 && watch_.now() - first_failed_at_ > 3s; }
+  // Its writes to one job keep being lost, though that job's record alone gets through.
+  bool cannot_write() const;
   const JobRecord* find(JobId id) const;  // null while it is uploading, or if its record is damaged
   bool is_damaged(JobId id) const { return entries_.contains(id) && entries_.at(id).damaged; }
   bool was_dropped(JobId id) const { return find(id) != nullptr && find(id)->dropped; }
@@ -87,6 +89,7 @@ class JobBook {
   std::uint64_t failed_loads_ = 0;
   Duration first_failed_at_{};
   std::map<JobId, Entry> entries_;
+  std::map<JobId, unsigned> lost_writes_;  // in a row
   std::uint64_t last_place_ = 0;
 
   std::deque<std::pair<std::string, SharedBytes>> cache_;  // oldest first

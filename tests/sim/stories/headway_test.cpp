@@ -54,6 +54,23 @@ TEST(Headway, ALegOfOverAnHourIsSteppedOnce) {
   EXPECT_FALSE(findings.marks.contains("seeds in which steps were repeated"));
 }
 
+// Neither side is a majority, and particles start again whenever the lead passes between them.
+TEST(Headway, ALongLegEndsThoughHalfOfTheNodesAreLeftOutForGood) {
+  for (const bool deaf : {true, false}) {
+    Scenario scenario = slow_scenario({"a", "b", "c", "d"}, sample_job(job_text(32, 16, 1, 200)), 2min);
+    scenario.extra_time = 60min;
+    EXPECT_SOUND(tell(scenario, [=](const Stage& stage) {
+      stage.world.after(5s, [=] {
+        for (const std::size_t node : {2, 3}) {
+          if (deaf) deafen(stage, node);
+          for (const std::size_t other : {0, 1})
+            if (!deaf) cut_link(stage, other, node);
+        }
+      });
+    }));
+  }
+}
+
 TEST(Headway, ALongRecountIsLeftToFinish) {
   const Scenario scenario =
       slow_scenario({"a", "b", "c"}, sample_job(job_text(96, 32, 1, 400) + std::string(grid)), 10min);

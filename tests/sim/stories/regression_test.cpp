@@ -258,6 +258,21 @@ TEST(Regression, EvenIfItsMiddlingWritesDo) {
   }));
 }
 
+// One job's record has more bytes than all the values of the other's end, and yet makes a smaller request.
+TEST(Regression, EvenIfAnotherJobsLargerRecordDoes) {
+  Scenario scenario = plain_scenario({"a", "b", "c"});
+  scenario.errands.push_back(scenario.errands[0]);
+  scenario.errands[0].job.submission.job.name = "n";
+  scenario.errands[1].job.submission.job.name.resize(200, 'n');
+  EXPECT_SOUND(tell(scenario, [](const Stage& stage) {
+    stage.world.after(2s, [stage] {
+      stage.world.registry.never_arrives = [stage](std::size_t machine, const auto& transaction) {
+        return machine == stage.cluster.machine(0).number && transaction.put.size() > 1;
+      };
+    });
+  }));
+}
+
 TEST(Regression, AReaderAsksForNothingTwiceWhileBytesArrive) {
   Scenario scenario = plain_scenario({"a", "b", "c"});
   scenario.errands[0].read_meanwhile = false;
