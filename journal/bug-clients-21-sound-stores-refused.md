@@ -11,4 +11,4 @@
 
 **Fix.** Beside consolidated metadata, an unreadable array is passed over unless an attribute names it or it has a telling name. Two pages are alike if they have as many links and the same ending, but for digits. A list may stay open if the page has `</body>`, a length or chunks. A folder that answers 500 to the last try has no index.
 
-**Cost.** A page with none of those three that leaves its list open is still refused, since a cut one has the same bytes; use braces. See also clients-24.
+**Cost.** A page with none of those three that leaves its list open is still refused, since a cut one has the same bytes; use braces. See also clients-24, and files-63, which refuses more such pages.

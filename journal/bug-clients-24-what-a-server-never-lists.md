@@ -5,7 +5,7 @@
 - Test: `tests/system/test_absence.py::test_coefficients_are_asked_for_by_name_if_a_store_has_no_index`, `tests/system/test_absence.py::test_stale_metadata_on_a_web_server_hides_no_coefficients`, `tests/system/test_absence.py::test_an_index_that_is_cut_short_may_come_with_a_length` (expected to fail)
 - Found by: a developer, going through the limits of clients-09 and clients-11
 
-**How it showed.** Hybrid levels pass for pressures if their coefficients have an unusual name on a server with no working index, or are missing from a store's stale consolidated metadata on such a server. Files drop out of a wildcard if the index is cut at the same place twice running, between tags, and a proxy passes it on as whole.
+**How it showed.** Hybrid levels pass for pressures if their coefficients have an unusual name on a server with no working index, or are missing from a store's stale consolidated metadata on such a server. Files drop out of a wildcard if the index is cut at the same place twice running, between tags, and nothing shows it: its links are in no list, or in a bare `<ul>` to which a proxy gives a length. Other lists are mended (files-63).
 
 **Cause.** The server's list is all there is to go by. The first and the last case give the same answers as a sound server with fewer files.
 

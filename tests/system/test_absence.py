@@ -605,7 +605,13 @@ def test_nor_is_one_excuse_pinned_that_has_no_telling_type(winds, headers, when)
 DAYS = "".join(f'<a href="{day}/">{day}/</a>\n' for day in (0, 2, 3, 1))
 
 
-@pytest.mark.parametrize(("start", "times"), [("<html><pre>", 1), ("<html>", 1), pytest.param("<html><pre>", 1000, marks=UNSEEN)])
+LISTS = ["<html><pre>", "<pre>", "<table>", "<html><ul>", "<body><ul>"]
+
+
+@pytest.mark.parametrize(
+    ("start", "times"),
+    [("<html><pre>", 1), ("<html>", 1), *((start, 1000) for start in LISTS), pytest.param("<html>", 1000, marks=UNSEEN)],
+)
 def test_an_index_that_is_cut_short_may_come_with_a_length(winds, start, times):
     page, left = f"{start}{DAYS}</pre></html>".encode(), iter(range(times))
 

@@ -105,12 +105,13 @@ Wholeness wholeness_of(const HttpResponse& response, const std::string& text) {
     const std::size_t at = page.rfind(start);
     return at != page.npos && page.find(end, at) == page.npos;
   };
-  // The ends of <html> and <body> may be left out. Some servers leave out that of a list too, and say where
-  // the page ends.
+  // The ends of <html> and <body> may be left out. That of a list may not, but some servers give a bare
+  // <ul> without it, and say where the page ends.
   const bool is_framed = !(response.header("content-length") + response.header("transfer-encoding")).empty();
-  const bool is_list_open =
-      is_open("<pre", "</pre") || is_open("<table", "</table") || is_open("<ul", "</ul");
-  const bool is_cut = is_open("<", ">") || is_open("<title", "</title") || (is_list_open && !is_framed);
+  const bool is_bare = !boost::contains(page, "<html") && !boost::contains(page, "<body");
+  const bool is_list_open = is_open("<pre", "</pre") || is_open("<table", "</table") ||
+                            (is_open("<ul", "</ul") && !(is_bare && is_framed));
+  const bool is_cut = is_open("<", ">") || is_open("<title", "</title") || is_list_open;
   return is_cut ? Wholeness::cut : Wholeness::unsure;
 }
 
