@@ -195,6 +195,7 @@ Worst class first. Each entry names its test in full.
 | [files-58](bug-files-58-heights-with-names-of-their-own.md) | GRIB winds lose their levels at 100 and 200 m | wrong answer | `system/test_formats.py` | fixed |
 | [files-59](bug-files-59-advice-that-turns-the-wind.md) | the advice for a GRIB file on a map leaves its winds along the map | wrong answer | `system/test_formats.py` | fixed |
 | [files-60](bug-files-60-a-pressure-named-as-its-logarithm.md) | a surface pressure that has kept the names of its logarithm is exponentiated again | wrong answer | `system/test_levels.py` | fixed |
+| [files-63](bug-files-63-an-index-cut-twice-inside-its-list.md) | an index page that is cut twice inside its list passes for whole | wrong answer | `system/test_absence.py` | fixed |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
@@ -432,6 +433,7 @@ Worst class first. Each entry names its test in full.
 | [durable-44](bug-durable-44-a-name-cut-in-a-character.md) | a job's long name is cut within a character | other promise | `system/test_job_life.py` | fixed |
 | [durable-61](bug-durable-61-one-node-holds-up-the-rest.md) | one node that cannot be started keeps `up` from starting the later ones | other promise | `system/test_folders.py` | fixed |
 | [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
+| [durable-68](bug-durable-68-a-deletion-that-no-disk-noted.md) | `delete` is acknowledged though no disk has noted it | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |

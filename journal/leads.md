@@ -20,13 +20,13 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A `region` is checked at 101 by 101 places only | ocean-19 draws again. 3,000 seeds on a mesh full of holes were all in cells. |
 | A node that cannot load HDF5 or ecCodes fails the job | It is passed over: 8 of 8 jobs were done. |
 | Under systemd, a worker that is killed for memory stops its node | By systemd's manual it would, so the unit now has `OOMPolicy=continue`. It was not run. |
-| `delete` is acknowledged though no disk can note it, and the job returns if etcd is then lost | It does. No record of the deletion has then survived, which is the limit that [storage.md](../docs/storage.md#deeds) states. |
+| `delete` is acknowledged though no disk can note it, and the job returns if etcd is then lost | It was: durable-68. |
 | The fix of clients-32 allows too little rounding for single-precision days since the year 1 | It did: files-52. |
 | A Dataset's attribute that is an array of bytes, and labels of seeds that hold `pd.NA` | Both gave wrong answers: python-61 and python-62. |
 | A member of etcd needed 88 s to vote, and it is stopped after 90 | By reading, the time doubles at each stop, so it gets through. |
 | A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed | At 2 Mbit/s a job went on after a home was killed. That run showed core-36. |
 | A volume is mounted over a running node's folder | Twelve runs lost nothing. Since durable-60 the node leaves it alone until it is restarted. |
-| An index page that is cut at the same place twice may pass for whole | Only if it has no closing tags, ends between two entries, and a proxy gives it a length. A whole page can have those very bytes, so no fix is possible. It is of a kind with clients-24. |
+| An index page that is cut at the same place twice may pass for whole | It did: files-63. What is left, for a page with no list or a bare `<ul>`, is open as part of clients-24. |
 
 ## Not settled
 

@@ -49,6 +49,7 @@ class Editor {
   void post(const JobStatus& status);
   // Only a new state or reason is worth posting: counts go with the beat.
   bool has_posted(JobId job, JobState state, const std::string& reason) const;
+  std::uint64_t posted_in(JobId job) const { return changed_in_.contains(job) ? changed_in_.at(job) : 0; }
   // News goes in pages. This is the version to which one takes a reader from `base`.
   std::uint64_t page_end(std::uint64_t base) const;
   News since(std::uint64_t base) const;

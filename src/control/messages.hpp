@@ -39,11 +39,13 @@ struct Report {
   std::vector<job::Activity> activities;
   std::map<JobId, Error> store_troubles;
   InventoryDelta inventory;
-  std::vector<job::Crash> crashes;  // of its earlier incarnations
+  std::uint64_t deletions_noted = 0;  // its disk has all those up to this version of the bulletin
+  std::vector<job::Crash> crashes;    // of its earlier incarnations
 
   void serialize(auto& archive) {
     archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, accused, time_spent,
-            control_messages, disk, etcd_fault, activities, store_troubles, inventory, crashes);
+            control_messages, disk, etcd_fault, activities, store_troubles, inventory, deletions_noted,
+            crashes);
   }
 };
 

@@ -13,6 +13,7 @@ void Worker::obey(const Pulse& pulse, const Directive& directive) {
   }
   start_and_stop(pulse.beat);
   if (std::exchange(erased_as_of_, bulletin_.version()) != bulletin_.version()) erase_deleted();
+  count_noted();
   if (std::exchange(buried_as_of_, bulletin_.version()) != bulletin_.version()) {
     for (const JobId job : bulletin_.deleted()) store_.bury(job);
   }
@@ -85,6 +86,10 @@ void Worker::erase_deleted() {
   std::erase_if(remembered_, [&](const Remembered& known) { return bulletin_.is_deleted(known.id); });
 }
 
+void Worker::count_noted() {
+  if (store_.has_noted_burials()) noted_as_of_ = buried_as_of_;
+}
+
 // It follows every chunk, so its cost must not grow with what the node holds.
 void Worker::feed_chunks() {
   if (!std::exchange(has_fed_all_, true)) feed_.update(store_.readable());
@@ -134,6 +139,8 @@ void Worker::describe_store(Report& report) {
   // Until it has all the news, it cannot tell which deletions are news to the coordinator.
   const bool has_all_news = bulletin_.is_whole() && epoch_of(bulletin_.version()) == report.epoch;
   report.inventory.complete &= has_all_news || store_.buried().empty();
+  count_noted();
+  report.deletions_noted = noted_as_of_;
   report.disk = store_.health();
   report.store_troubles = store_.troubles();
   for (auto& [job, trouble] : report.store_troubles) trouble.message = abridged(std::move(trouble.message));

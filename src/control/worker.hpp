@@ -31,6 +31,7 @@ class Worker {
   void remember(JobId id, ByteView definition);
   void start_and_stop(const Beat& beat);
   void erase_deleted();
+  void count_noted();
   void feed_chunks();
   void feed_deeds();
   Answer locate(const ask::Locate& question, NodeId self) const;
@@ -53,10 +54,10 @@ class Worker {
   InventoryFeed feed_;
   std::pair<std::uint64_t, std::uint64_t> fed_as_of_;  // a version of the bulletin, and the store's changes
   std::map<JobId, store::Holding> deeds_fed_;
-  bool has_fed_all_ = false;                           // the store may be older than this
-  bool last_leg_came_ = false;                         // of a started job
-  std::size_t endings_filed_ = 0;                      // likewise
-  std::uint64_t erased_as_of_ = 0, buried_as_of_ = 0;  // versions of the bulletin
+  bool has_fed_all_ = false;                                             // the store may be older than this
+  bool last_leg_came_ = false;                                           // of a started job
+  std::size_t endings_filed_ = 0;                                        // likewise
+  std::uint64_t erased_as_of_ = 0, buried_as_of_ = 0, noted_as_of_ = 0;  // versions of the bulletin
   // Deleted jobs that the coordinator does not know of, as of a version and of a number of burials.
   std::vector<JobId> untold_;
   std::pair<std::uint64_t, std::size_t> untold_as_of_;

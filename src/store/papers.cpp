@@ -216,7 +216,7 @@ void Papers::load_burials() {
   const auto take = [this](ByteView bytes) {
     std::set<JobId> found = burials_in(bytes, cluster_);
     burials_size_ = bytes.size();
-    unrecorded_.clear();
+    if (!burials_unsure_) unrecorded_.clear();
     std::ranges::set_difference(buried_, found, std::inserter(unrecorded_, unrecorded_.end()));
     burials_due_ = true;
     const std::size_t before = buried_.size();
@@ -245,6 +245,7 @@ void Papers::write_burials() {
   const std::size_t bytes = lines.size();
   append(burials_name, std::move(lines), [this, bytes, jobs = unrecorded_](bool synced) {
     if (burials_size_) *burials_size_ += bytes;
+    burials_unsure_ = !synced;
     if (synced) std::erase_if(unrecorded_, [&](JobId job) { return jobs.contains(job); });
   });
 }

@@ -18,6 +18,7 @@ class Papers {
   bool loaded() const { return loaded_; }
   const std::map<JobId, Filed>& filed() const { return filed_; }
   const std::set<JobId>& buried() const { return buried_; }
+  bool has_noted_burials() const { return unrecorded_.empty(); }
 
   // Best effort: it has worked when filed() says so. A record never replaces one of a higher rank.
   void file(JobId job, Deed deed);
@@ -63,6 +64,7 @@ class Papers {
   std::optional<std::uint64_t> burials_size_;
   std::uint64_t burials_listed_size_ = 0;
   bool burials_unread_ = false, burials_due_ = false;
+  bool burials_unsure_ = false;  // the last write failed, so what can be read may yet not be durable
 };
 
 }  // namespace tidewright::store

@@ -218,6 +218,8 @@ const std::map<JobId, Filed>& Store::deeds() const { return parts_->papers.filed
 
 const std::set<JobId>& Store::buried() const { return parts_->papers.buried(); }
 
+bool Store::has_noted_burials() const { return parts_->papers.has_noted_burials(); }
+
 std::vector<JobId> Store::jobs() const {
   std::set<JobId> jobs;
   for (const auto& [name, file] : parts_->shelf.log().files()) jobs.insert(file.job);

@@ -77,6 +77,7 @@ class Store final : public Keeper {
   void bury(JobId job);
   const std::map<JobId, Filed>& deeds() const;
   const std::set<JobId>& buried() const;
+  bool has_noted_burials() const;  // all of those are synced
 
   // All that have files of chunks here, in order.
   std::vector<JobId> jobs() const;

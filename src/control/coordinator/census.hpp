@@ -13,8 +13,9 @@ struct NodeFacts {
   // The node had obeyed the pulse sent at this time, and what we know of it is no older.
   Duration as_of{};
   NodeStatus status;
-  bool cannot_store = false;  // some chunk of its own
-  Duration joined_at{};       // its process did; 0 if before this coordinator's time
+  bool cannot_store = false;          // some chunk of its own
+  std::uint64_t deletions_noted = 0;  // as in its report
+  Duration joined_at{};               // its process did; 0 if before this coordinator's time
 };
 
 struct Census {

@@ -161,7 +161,7 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
   const JobId id = *job_in(question);
   const bool deleted = book_.find(id)->status.state == JobState::deleted;
   if (const auto* deletion = std::get_if<ask::Delete>(&question); deletion && deletion->repeated && deleted) {
-    return is_erased(id) || waited > erasure_max ? std::optional<Answer>(Accepted{}) : std::nullopt;
+    return judge_deletion(id, waited);
   }
   if (deleted) return no_such_job(id);
 
@@ -193,6 +193,22 @@ std::optional<Answer> Desk::look_up(const Question& question, Duration waited) {
     return std::nullopt;
   }
   return not_now("the job has only just arrived");
+}
+
+// Only a note on a disk outlasts the registry. Without one, any deed that is left would bring the job back.
+std::optional<Answer> Desk::judge_deletion(JobId id, Duration waited) const {
+  const std::uint64_t version = nodes_.editor().posted_in(id);
+  const Census census = nodes_.census();
+  std::size_t notes = 0;
+  for (NodeId node = 0; node < census.nodes.size(); ++node)
+    notes += census.view.alive(node) && census.nodes[node].deletions_noted >= version ? 1 : 0;
+  const bool is_settled = is_erased(id) && notes >= std::min<std::size_t>(2, nodes_.alive());
+  if (!is_settled && waited <= erasure_max) return std::nullopt;
+  if (notes > 0) return Accepted{};
+  return not_now(
+      fmt::format("job {} is deleted in etcd, but no disk has noted that, so it may come back if etcd "
+                  "is lost: free some space on a node, or mend its disk, and it is noted",
+                  job_id_text(id)));
 }
 
 bool Desk::is_erased(JobId id) const {

@@ -39,6 +39,7 @@ class Desk {
   // Returns false if the request must wait.
   bool try_to_answer(const Ticket& ticket, const Question& question);
   std::optional<Answer> look_up(const Question& question, Duration waited);
+  std::optional<Answer> judge_deletion(JobId id, Duration waited) const;
   bool is_erased(JobId id) const;
   job::ClusterShape shape() const;
   ClusterStatus cluster(JobId first_job) const;

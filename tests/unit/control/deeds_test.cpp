@@ -77,6 +77,61 @@ TEST(Deeds, AnOldDiskDoesNotBringBackADeletedJob) {
   }
 }
 
+// It is acknowledged, or the client gives up; and then all is lost but the disks. One node was away.
+void expect_deletion_to_hold(const std::function<void(sim::Drive&)>& harm, bool must_succeed) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    Cluster cluster(3, seed);
+    finish(cluster, 1);
+    cluster.world.run_for(10s);
+    cluster.nodes[cluster.other(0)].machine->kill();
+    cluster.world.run_for(5s + seed * 1s);
+    for (Cluster::Node& node : cluster.nodes) harm(node.machine->drive);
+    const auto erase = [&] {
+      for (const Duration end = cluster.world.now() + 10s; cluster.world.now() < end;) {
+        cluster.send(cluster.view().coordinator, ask::Delete{1, true});
+        cluster.world.run_until([&] { return cluster.reply.has_value(); }, 4s);
+        if (cluster.reply && std::holds_alternative<Accepted>(cluster.reply->answer)) return true;
+      }
+      return false;
+    };
+    const auto mend = [&] {
+      for (Cluster::Node& node : cluster.nodes) {
+        node.machine->drive.capacity_bytes = GiB;
+        node.machine->drive.sync_failure_chance = 0;
+      }
+    };
+    if (!erase()) {
+      ASSERT_FALSE(must_succeed);
+      ASSERT_TRUE(cluster.reply);
+      EXPECT_NE(std::get<Error>(cluster.reply->answer).message.find("no disk"), std::string::npos);
+      for (const Cluster::Node& node : cluster.nodes)
+        EXPECT_TRUE(node.machine->running() == nullptr || node.store->jobs().empty());
+      mend();
+      ASSERT_TRUE(erase());
+    }
+    cut_power(cluster);
+    mend();
+    cluster.world.registry.go_back_to({});
+    start_the_stopped(cluster);
+    cluster.world.run_for(15s);
+    EXPECT_TRUE(is_denied(ask_all(cluster, ask::Status{1})));
+  }
+}
+
+TEST(Deeds, ADeletionIsAcknowledgedOnlyOnceADiskHasNotedIt) {
+  expect_deletion_to_hold([](sim::Drive& drive) { drive.capacity_bytes = 0; }, false);
+  expect_deletion_to_hold([](sim::Drive& drive) { drive.sync_failure_chance = 1; }, false);
+}
+
+TEST(Deeds, ADeletionIsNotedInTheRoomThatItMakes) {
+  expect_deletion_to_hold(
+      [](sim::Drive& drive) {
+        ASSERT_TRUE(drive.append("0000000000000001.job", Bytes(32 * KiB)));
+        drive.capacity_bytes = drive.used_bytes();
+      },
+      true);
+}
+
 TEST(Deeds, AnotherClustersJobIsNeitherTakenNorRemoved) {
   Cluster cluster(2);
   finish(cluster, 1);
