@@ -398,6 +398,36 @@ def test_a_function_that_returns_a_copy_of_its_particle_is_refused(tmp_path, nam
     assert f"{name} must be" in tidewright("reference", write_with_members(tmp_path, members), expect=2).stderr
 
 
+@pytest.mark.parametrize(
+    ("name", "members"),
+    [
+        ("step", f"tw::Vec step(const One& p, {STEP_REST}) const {{ return f.wind(p.position, p.time); }}"),
+        ("step", f"auto step(auto& p, {STEP_REST}) const {{ return f.wind(p.position, p.time); }}"),
+        ("step", f"static double step(const One& p, {STEP_REST}) {{ return p.position[2] - dt; }}"),
+        ("step", f"auto step(const auto& p, {STEP_REST}) const {{ return std::pair(p.position[0] + dt, 0.5); }}"),
+        ("step", "tw::Vecs step(const tw::Batch<State>& batch, const tw::Field&, double) const { return batch.position; }"),
+        ("seed", f"{PLAIN_STEP} double seed(const One&, {SEED_REST}) const {{ return r.uniform(); }}"),
+    ],
+    ids=["const", "reference", "one axis", "pair", "batch", "seed"],
+)
+def test_a_function_that_returns_what_it_should_have_set_is_refused(tmp_path, name, members):
+    assert f"{name} must be" in tidewright("reference", write_with_members(tmp_path, members), expect=2).stderr
+
+
+@pytest.mark.parametrize(
+    "head",
+    [
+        f"bool step(One& p, {STEP_REST})",
+        f"auto step(auto& p, {STEP_REST})",
+        f"auto step(auto&& p, {STEP_REST})",
+        "auto step(auto& p, const auto&, float dt, tw::Random)",
+        f"double step(const One&, {STEP_REST}) const {{ return 0; }} double step(One& p, {STEP_REST})",
+    ],
+)
+def test_a_step_that_can_change_its_particle_may_return_a_number(tmp_path, head):
+    tidewright("reference", write_with_members(tmp_path, head + " const { return p.state.mass += dt; }"))
+
+
 def test_complex_numbers_are_not_divided_by_the_machines_own_library(tmp_path):
     (tmp_path / "other.c").write_text("_Complex double __divdc3(double a, double b, double c, double d) { return 1; }")
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", tmp_path / "other.so", tmp_path / "other.c"], check=True)

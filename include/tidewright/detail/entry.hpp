@@ -306,20 +306,32 @@ struct CallOfStep {
 template <class A>
 using RandomByValue = std::conditional_t<std::is_same_v<A, Random&>, Random, A>;
 
-// Taken or returned by value, the particle would be changed in vain. `A` are the other arguments.
+template <class Call, class R, class One, class... A>
+constexpr bool takes() {
+  return Call::template begins_with<One> || Call::template has_type<R, One, A...> ||
+         Call::template has_type<R, One, RandomByValue<A>...>;
+}
+
+// Taken or returned by value, the particle would be changed in vain. So would a position that is returned,
+// or any result of a function that cannot change its particle. `A` are the other arguments.
 // A template is never tried with another kind of particle than it really gets: its body might not compile.
 template <class Call, class One, class... A>
 constexpr bool changes_a_copy() {
   using R = decltype(Call::template call<One&, A...>());
   using State = decltype(One::state);  // if it is a plain number, a result of its type may mean anything
-  if constexpr (std::is_same_v<std::remove_cv_t<R>, One> ||
+  if constexpr (std::is_same_v<std::remove_cv_t<R>, One> || std::is_same_v<std::remove_cv_t<R>, Vec> ||
                 (std::is_class_v<State> && std::is_same_v<std::remove_cv_t<R>, State>))
     return true;
   else if constexpr (Call::template suits_braces<One, A...> && !Call::template suits_braces<const One, A...>)
     return false;  // one overload takes `One&`, whatever the others take
+  else if constexpr (takes<Call, R, One, A...>())
+    return true;
+  else if constexpr (std::is_void_v<R>)
+    return false;
+  else if constexpr (takes<Call, R, One&, A...>())
+    return false;
   else
-    return Call::template begins_with<One> || Call::template has_type<R, One, A...> ||
-           Call::template has_type<R, One, RandomByValue<A>...>;
+    return takes<Call, R, const One&, A...>();
 }
 
 template <bool seed_is_wrong, bool record_is_wrong>
@@ -390,7 +402,12 @@ struct Adapter {
     return false;
   }
   static constexpr bool steps_a_copy() {
-    if constexpr (steps_one) return changes_a_copy<CallOfStep<P>, One, const Field&, double, Random&>();
+    if constexpr (steps_batch) {
+      using R = decltype(CallOfStep<P>::template call<Batch<State>&, const Field&, double>());
+      return std::is_same_v<std::remove_cv_t<R>, Vecs>;
+    } else if constexpr (steps_one) {
+      return changes_a_copy<CallOfStep<P>, One, const Field&, double, Random&>();
+    }
     return false;
   }
 
@@ -485,7 +502,7 @@ constexpr Entry entry_of() {
   static_assert(
       std::is_default_constructible_v<P> || requires(const Parameters& given) { new P(given); },
       "the constructor must take (const tw::Parameters&), or nothing");
-  static_assert((A::steps_one && !A::steps_a_copy()) || A::steps_batch,
+  static_assert((A::steps_one || A::steps_batch) && !A::steps_a_copy(),
                 "step must be `void step(tw::Particle<State>&, const tw::Field&, double dt, tw::Random&) "
                 "const` or `void step(tw::Batch<State>&, const tw::Field&, double dt) const`");
   constexpr bool wrong_seed = A::seeds ? A::seeds_a_copy() : A::names_seed,
