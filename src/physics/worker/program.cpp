@@ -171,8 +171,10 @@ class WorkerStepper final : public Stepper {
   // If it succeeds, it has added to `visited`, and left the outcomes in this process.
   Served<> attempt(Worker& worker, const Precautions& precautions, const Task& task,
                    field::BrickProvider& bricks, std::span<Visited> visited) {
-    // A visit that ran out of time might not come to the fault that is being looked for.
-    const auto time_max = precautions.one_at_a_time ? std::chrono::nanoseconds::max() : task.visit_time_max;
+    // A search has the time to come to a batch's fault, and no more, since no particle may be at fault.
+    auto time_max = task.visit_time_max;
+    if (precautions.one_at_a_time && time_max != std::chrono::nanoseconds::max())
+      time_max *= 2 * batch_size_max;
     Advance advance{task.member, time_max.count(), {}, precautions};
     for (const Visit& visit : task.visits) {
       const auto count = static_cast<std::uint32_t>(visit.particles.size() / particle_bytes_);

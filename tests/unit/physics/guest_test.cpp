@@ -171,6 +171,31 @@ TEST(Guest, StepsThatCrashOnFillValuesDoNotKeepATaskBeyondItsTime) {
   }
 }
 
+// No particle is at fault, so the search for one would go through the whole task.
+TEST(Guest, ABatchThatIsTooSlowDoesNotKeepATaskBeyondItsTime) {
+  const auto steps_by_tasks = [](const std::string& code) {
+    Case test = by_a_coast();
+    test.start_at({{1, 5, 5}, {1, 5, 5}});
+    test.use_physics(fmt::format(R"(
+      struct State {{ double x; }};
+      void step(tw::Batch<State>& batch, const tw::Field&, double) const {{
+        for (int i = 0; i < batch.size; ++i) batch.state[i].x += 1;
+        {};
+      }})",
+                                 code));
+    test.job().physics.step_seconds_max = 0.2;
+    test.time_limit = 0ns;
+    int tasks = 0;
+    test.before_each_visit = [&](const Program&) { ++tasks; };
+    const Outcome outcome = trace(test);
+    return std::pair(outcome, tasks);
+  };
+  const auto [expected, expected_tasks] = steps_by_tasks("");
+  const auto [outcome, tasks] = steps_by_tasks("while (batch.size > 1 && batch.state[0].x == 1) {}");
+  EXPECT_TRUE(outcome == expected);
+  EXPECT_EQ(tasks, expected_tasks);
+}
+
 TEST(Guest, ParticlesThatEndAtReleaseDoNotKeepATaskBeyondItsTime) {
   Case test = by_a_coast();
   test.start_at(std::vector<Vec>(12, {1, 5, 5}));
