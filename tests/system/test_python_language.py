@@ -260,6 +260,44 @@ def test_expressions_are_worked_out_as_and_when_python_would(tmp_path, body):
     assert_same_bits(traced(physics), traced(physics, plain=True))
 
 
+@pytest.mark.parametrize(
+    "number",
+    [
+        "3 ** -n % 10",
+        "int(3 ** -n) % 10",
+        "round(3 ** -n) % 10",
+        "math.floor(3 ** -n) % 10",
+        "divmod(-(3 ** -n), 10)[1]",
+        "abs(3 ** -n) % 10",
+        "3 ** -n - 3**35",
+        "3 ** -n == 3**35 + 1",
+        "(3 ** -(n + 15) * 3**15) % 10",
+        "(3 ** -(n + 17)) ** 2 % 10",
+        "(3 ** -(n + 35) + 2**60) % 10",
+    ],
+)
+def test_a_negated_power_that_is_an_integer_is_not_rounded_silently(tmp_path, number):
+    with pytest.raises(tw.TidewrightError, match="(?s)needs every digit.*line 8"):
+        traced(with_body(tmp_path, f"n = p.id * 0 - 35\np.mass = {number}"))
+
+
+@pytest.mark.parametrize(
+    "body",
+    [
+        "n = p.id % 7 - 3\np.mass = 2 ** -n * 3 + 4 ** -n % 3 - int(2 ** -n) + (2 ** -n > 1) + abs(-(2 ** -n)) // 2",
+        "n = p.id % 3 - 70\np.mass = p.x * (5 * 2 ** -n + 1) if 2 ** -n > 5 else 0",
+        "n = p.id % 3 - 70\np.mass = float(2 ** -n) % 7 + 2.0 ** -n % 7 + 2 ** -n % 7.0 + 2 ** -n / 3",
+        "n = p.id % 5\nwhile True:\n    a = 2**60 * 2 ** -n\n    if n <= p.id % 3 + 1 and n > 0:\n        break\n"
+        "    n = 1 if n < 1 else n - 1\np.mass = a % 7",
+        "n = p.id % 3 + 1\np.mass = 2**60 * 2 ** -n % 7",
+        "a = 2 ** -p.id\nfor n in range(-2, p.id):\n    if p.x > n:\n        a = a + 2 ** -n\n    p.mass += a % 3",
+    ],
+)
+def test_a_negated_power_is_as_in_python(tmp_path, body):
+    physics = with_body(tmp_path, body)
+    assert_same_bits(traced(physics), traced(physics, plain=True))
+
+
 def test_lambdas_on_one_line_are_told_apart(tmp_path):
     lambdas = "f = lambda x: x + 1; g = lambda x: x * 100; h = [lambda x: 7, (lambda a: lambda x: a - x)(2)]\n"
     step = "@tw.physics(a=0, b=0, c=0, d=0)\ndef mine(p, field, dt):\n    p.a, p.b, p.c, p.d = f(3), g(3), h[0](3), h[1](3)\n"
@@ -369,6 +407,12 @@ AGEING = "@tw.physics(age=0.0)\ndef ageing(p, field, dt):\n    {}\n"
         "def whole(q, f, h):\n    tw.rk4(q, f, h)\n    ageing(q, f, h)\nphysics = whole",
         "def whole(p, field, dt):\n    for step in (tw.rk4, ageing):\n        step(p, field, dt)",
         "import functools\nphysics = functools.partial(ageing, rate=2)",
+        "def whole(p, field, dt, then=ageing):\n    tw.rk4(p, field, dt)\n    then(p, field, dt)",
+        "def whole(q, f, dt, then=ageing):\n    tw.rk4(q, f, dt)\n    then(q, f, dt)",
+        "def whole(p, f, h, *, ageing=ageing):\n    tw.rk4(p, f, h)\n    ageing(p, f, h)",
+        "def whole(q, f, h, steps=(tw.rk4, ageing)):\n    for step in steps:\n        step(q, f, h)",
+        "whole = lambda q, f, h, then=ageing: (tw.rk4(q, f, h), then(q, f, h))",
+        "kernel = ageing\ndef whole(q, f, h, then=kernel):\n    tw.rk4(q, f, h)\n    then(q, f, h)",
         "def sink(q, f, dt):\n    q.z += dt\n    return 0\nphysics = [sink]",
         "physics = [lambda p, field, dt: tw.rk4(p, field, dt)]",
         "physics = [ageing, ageing]\nprint(physics)",
@@ -396,6 +440,9 @@ def test_a_file_whose_kernel_may_not_be_what_is_meant_is_refused(tmp_path, rest)
         ("speeds = [lambda p, field, dt: p.age / dt]", "pass", "", "ageing"),
         ("", "pass", "def spare(p, field, dt): tw.rk4(p, field, dt)", "ageing"),
         ("", "pass", "def go(seeds, field, dt): tw.trace(ageing, field, seeds, step=dt)", "ageing"),
+        ("", "pass", "def go(seeds, field, dt, kernel=ageing): tw.trace(kernel, field, seeds, step=dt)", "ageing"),
+        ("", "pass", "def go(seeds, field, dt, kernel=ageing): print(seeds, field, kernel)", "ageing"),
+        ("", "pass", "def go(kernel=ageing, run=tw.trace, field=None): run(kernel, field, [])", "ageing"),
         ("", "pass", "def test(): ageing(object(), None, 1.0)\nageing.__name__, 1", "ageing"),
         ("", "pass", "def integrate(ageing, y, t): return ageing(y, t)", "ageing"),
         ("", "pass", "def exact(t, k):\n    def ageing(t, k): return t * k\n    return ageing(t, k)", "ageing"),

@@ -54,6 +54,8 @@ _COMPARISONS: dict[str, tuple[Fold, str, bool]] = {
     "!=": (operator.ne, "not_equal", False),
 }
 
+_KEEP_INTS = ("negate", "absolute", "floor", "ceil", "trunc", "rint")
+
 
 def plain(x: Any) -> Any:
     """numpy's scalars as Python's."""
@@ -97,7 +99,8 @@ class Arithmetic(Builder):
         self.tables: dict[bytes, int] = {}  # 8 bytes for each entry
 
     def floats(self, operation: str, *arguments: Any) -> Value:
-        return self.pure(operation, Kind.FLOAT, *(self.value(x, Kind.FLOAT) for x in arguments))
+        result = self.pure(operation, Kind.FLOAT, *(self.value(x, Kind.FLOAT) for x in arguments))
+        return self._int_if(result, self._are_ints(*arguments)) if operation in _KEEP_INTS else result
 
     def ints(self, operation: str, *arguments: Any, literal: int = 0) -> Value:
         return self.checked(operation, Kind.INT, *(self.value(x, Kind.INT) for x in arguments), literal=literal)
@@ -110,8 +113,42 @@ class Arithmetic(Builder):
         return value_of(x) if own_of(x) else x
 
     def binary(self, symbol: str, a: Any, b: Any) -> Any:
-        if symbol == "**":
-            return self._power(a, b)
+        result = self._power(a, b) if symbol == "**" else self._binary(symbol, a, b)
+        are_ints = symbol != "/" and self._are_ints(a, b)
+        if are_ints and symbol == "**":
+            are_ints = self.binary("&", are_ints, self.compare(">=", self.bare(b), 0.0))
+        elif symbol != "*":  # a product only grows, so its rounding shows later or never
+            self._demand_exact(are_ints, a, b, either=symbol in ("+", "-"))
+        return self._int_if(result, are_ints)
+
+    def float_power(self, a: Any, b: Any) -> Any:
+        """A float, even where Python makes an integer."""
+        a, b = self.bare(a, "__pow__"), self.bare(b, "__rpow__")
+        power = self._power(self.to_float(a), b)
+        are_ints = widest(a, b) < Kind.FLOAT or self._are_ints(a, b)
+        return self._int_if(power, are_ints and self.binary("&", are_ints, self.compare(">=", b, 0.0)))
+
+    def _are_ints(self, *numbers: Any) -> Any:
+        """For which particles they all are in Python, though some are floats here."""
+        truths = [isinstance(x, Value) and x.is_int for x in numbers if kind_of(x) == Kind.FLOAT]
+        return bool(truths) and all(truths) and self.binary("&", truths[0], truths[-1])
+
+    def _int_if(self, x: Any, truth: Any) -> Any:
+        if isinstance(x, Value) and x.is_int is not truth:
+            (x,) = self.emit("variable", [x.kind], x, pure=True)
+            x.is_int = truth
+        return x
+
+    def _demand_exact(self, are_ints: Any, a: Any, b: Any, *, either: bool = False) -> None:
+        """Fails where the last digits of a large integer are needed. For a difference, `either` may be small."""
+        if are_ints:
+            small = [self.compare("<", self.floats("absolute", x), 2.0**53) for x in (a, b)]
+            self.demand(
+                self.binary("|", self.binary("|" if either else "&", *small), self.binary("^", are_ints, True)),
+                "needs every digit of an integer like 3 ** -n that exceeds 2 ** 53; write 3.0 ** -n, or 3 ** abs(n)",
+            )
+
+    def _binary(self, symbol: str, a: Any, b: Any) -> Any:
         fold, on_floats, on_ints = _ARITHMETIC[symbol]
         kind, left, right = widest(a, b), f"__{name_of(symbol)}__", f"__r{name_of(symbol)}__"
         if known(a, b) and (on_floats or kind < Kind.FLOAT):
@@ -158,6 +195,7 @@ class Arithmetic(Builder):
         refuse_own(a, left)
         refuse_own(b, right)
         kind = max(widest(a, b), Kind.INT)
+        self._demand_exact(self._are_ints(a, b), a, b, either=True)
         values = [self.value(x, kind) for x in ((b, a) if swapped else (a, b))]
         return self.pure(operation if kind == Kind.FLOAT else f"int_{operation}", Kind.BOOL, *values)
 
@@ -187,7 +225,7 @@ class Arithmetic(Builder):
 
     def to_float(self, x: Any) -> Any:
         refuse_duration(x)
-        return float(x) if known(x) else self.value(self.bare(x, "__float__"), Kind.FLOAT)
+        return float(x) if known(x) else self._int_if(self.value(self.bare(x, "__float__"), Kind.FLOAT), False)
 
     def handed_over(self, x: Any, kind: Kind) -> Value:
         """To the engine, which takes float(x) where it wants a float."""
@@ -200,6 +238,7 @@ class Arithmetic(Builder):
             return self.binary("|", x, 0)
         if known(x) and np.isfinite(x):
             return int(x)
+        self._demand_exact(self._are_ints(x), x, 0)
         return self.checked("to_int", Kind.INT, self.value(x, Kind.FLOAT))
 
     def table(self, entries: Any) -> int:

@@ -37,6 +37,7 @@ class Value:
     factors: "tuple[Value, Value] | None" = None  # if it is a product
     part_of: "Value | None" = None  # if it is a variable that an outer one has absorbed
     own: Methods = frozenset()  # what the class of some number that it stands for has of its own
+    is_int: "Value | bool" = False  # whether it is a float that stands for an integer, as 3 ** -n may
 
     def itself(self) -> "Value":
         return self.part_of.itself() if self.part_of else self

@@ -282,8 +282,8 @@ class Expressions:
         a, b = self.visit(node.left), self.visit(node.right)
         is_negated = isinstance(node.right, ast.UnaryOp) and isinstance(node.right.op, ast.USub)
         if isinstance(node.op, ast.Pow) and is_negated and not (known(a, b) and kind_of(b) == Kind.INT and b >= 0):
-            # 2 ** -n is hardly ever an integer.
-            a = self.b.to_float(self.b.bare(a, "__pow__")) if kind_of(a) is not None else a
+            if kind_of(a) is not None:  # 2 ** -n is hardly ever an integer
+                return self.b.float_power(a, b)
         return self._binary(node.op, a, b)
 
     def _binary(self, operator: ast.operator, a: Any, b: Any, in_place: bool = False) -> Any:

@@ -41,9 +41,10 @@ class Script:
         nodes = [node for each in self._statements if name in _assigned_by(each) for node in ast.walk(each)]
         arguments = {node.arg for node in nodes if isinstance(node, ast.arg)}
         own = arguments | _names(nodes, ast.Store) | {node.name for node in nodes if isinstance(node, _Definition)}
+        callees = (set(functions) - own) | _given_by_default(nodes, functions)
         for node in nodes:
             match node:
-                case ast.Call(ast.Name(called), [_, *_] as given) if called in functions and called not in own:
+                case ast.Call(ast.Name(called), [_, *_] as given) if called in callees:
                     if all(ast.unparse(each).lstrip("*") in arguments for each in given[:2]):
                         return True
         return False
@@ -77,6 +78,19 @@ def is_a_formula(function: ast.FunctionDef | ast.Lambda, takes_a_particle: bool)
             case ast.Call(args=[ast.Name("p" | "particle"), _, _, *_]) if takes_a_particle:
                 return False
     return True
+
+
+def _given_by_default(nodes: list[ast.AST], functions: Collection[str]) -> set[str]:
+    """The arguments whose defaults name one of these, and the variables of loops over them."""
+    found = set[str]()
+    for node in nodes:
+        if isinstance(node, ast.arguments):
+            every = [*node.posonlyargs, *node.args, *node.kwonlyargs]
+            for argument, default in zip(every[::-1], [*node.defaults, *node.kw_defaults][::-1]):
+                if default and _names(ast.walk(default), ast.Load).intersection(functions):
+                    found.add(argument.arg)
+    loops = [node for node in nodes if isinstance(node, ast.For) and ast.unparse(node.iter) in found]
+    return found | _names((loop.target for loop in loops), ast.Store)
 
 
 def _values_in(node: ast.expr, names: Mapping[str, Any]) -> list[Any]:
