@@ -208,6 +208,7 @@ Worst class first. Each entry names its test in full.
 | [guest-35](bug-guest-35-a-seed-that-no-plain-call-suits.md) | a `final` physics' `seed` is passed over if it is marked `&&`, or is a mistaken template | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-36](bug-guest-36-a-template-that-no-call-suits.md) | a `final` physics' `seed` is passed over if it is a template that deduces from a foreign type | wrong answer | `system/test_compiling.py` | fixed |
 | [guest-46](bug-guest-46-a-seed-of-a-copy.md) | a `seed` that takes its particle by value is accepted, and does nothing | wrong answer | `system/test_compiling.py` | fixed |
+| [guest-47](bug-guest-47-a-step-that-returns-its-position.md) | a `step` that returns its new position is accepted, and moves nothing | wrong answer | `system/test_compiling.py` | fixed |
 | [ocean-01](bug-ocean-01-steps-cut-a-corner-of-land.md) | steps on a C-grid cut across a corner of land | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-02](bug-ocean-02-stranded-at-fold-and-pole.md) | particles on a coast are stranded at a fold and near a pole | wrong answer | `system/test_ocean_coasts.py` | fixed |
 | [ocean-03](bug-ocean-03-rounded-into-the-sea-floor.md) | particles are rounded into the sea floor | wrong answer | `system/test_ocean_coasts.py` | fixed |
@@ -243,6 +244,7 @@ Worst class first. Each entry names its test in full.
 | [ocean-38](bug-ocean-38-fold-in-a-region-left-open.md) | the fold is not joined in a region cut from a tripolar grid | wrong answer | `system/test_ocean_seams.py` | fixed |
 | [ocean-39](bug-ocean-39-regridded-winds-along-a-map.md) | winds along a map pass as east and north once they are regridded or cut | wrong answer | `system/test_ocean_refused.py` | fixed |
 | [ocean-40](bug-ocean-40-unturned-winds-with-no-sign.md) | winds along a map that keep no sign of it are traced as east and north | wrong answer | `system/test_ocean_refused.py` | open |
+| [ocean-41](bug-ocean-41-joined-across-a-lost-row.md) | a region that lacks the row on its fold is joined across the gap | wrong answer | `system/test_ocean_seams.py` | fixed |
 | [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
 | [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -293,6 +295,8 @@ Worst class first. Each entry names its test in full.
 | [python-66](bug-python-66-a-stale-neighbour.md) | a physics file gets the session's old copy of an edited neighbour | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-67](bug-python-67-a-wrapped-physics-loses-its-seed.md) | a physics in a `functools.partial`, or one that a step calls, loses its seed | wrong answer | `system/test_python_language.py` | fixed |
 | [python-68](bug-python-68-an-edit-that-is-not-seen.md) | an edit of a module is not seen if the session loaded it unwatched | wrong answer | `system/test_trace_arguments.py` | open |
+| [python-69](bug-python-69-a-kernel-as-a-default.md) | a last step that takes the file's kernel as a default argument is passed over | wrong answer | `system/test_python_language.py` | fixed |
+| [python-70](bug-python-70-a-negated-power-is-rounded.md) | `3 ** -n` is rounded where Python has an integer | wrong answer | `system/test_python_language.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
@@ -389,6 +393,7 @@ Worst class first. Each entry names its test in full.
 | [guest-27](bug-guest-27-last-words-of-a-removed-program.md) | a job crashes every node if the program has been removed | hang or crash | `system/test_crashes.py` | fixed |
 | [guest-44](bug-guest-44-forgiven-steps-keep-the-thread.md) | steps that loop or crash after fill values keep a thread from all other jobs | hang or crash | `unit/physics/guest_test.cpp` | fixed |
 | [guest-45](bug-guest-45-a-seed-that-turns-slow.md) | a `seed` that is slow only for later particles keeps other jobs waiting | hang or crash | `system/test_python_processes.py` | fixed |
+| [guest-48](bug-guest-48-a-search-with-no-limit.md) | the search for a batch's fault keeps a thread from all other jobs | hang or crash | `unit/physics/guest_test.cpp` | fixed |
 | [ocean-18](bug-ocean-18-large-mesh-of-axes.md) | a very large mesh crashes the command | hang or crash | `system/test_ocean_files.py` | fixed |
 | [promises-13](bug-promises-13-a-living-member-is-forgotten.md) | a node that is out of descriptors takes its living member of etcd for gone | hang or crash | `system/test_etcd_members.py` | fixed |
 | [python-18](bug-python-18-seeding-outlives-delete.md) | a Python `seed` keeps every thread after `delete` | hang or crash | `system/test_python_processes.py` | fixed |

@@ -27,6 +27,9 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A checkpoint is sought for a fixed time, which a large chunk on a slow link may exceed | At 2 Mbit/s a job went on after a home was killed. That run showed core-36. |
 | A volume is mounted over a running node's folder | Twelve runs lost nothing. Since durable-60 the node leaves it alone until it is restarted. |
 | An index page that is cut at the same place twice may pass for whole | It did: files-63. What is left, for a page with no list or a bare `<ul>`, is open as part of clients-24. |
+| A C++ `step` returns its new position. A last Python step takes the kernel as a default argument | Both gave wrong answers: guest-47 and python-69. |
+| The search for a batch's fault has no limit on its time | It had none: guest-48. |
+| An A-grid that is cut just short of its fold's row is joined across the gap | It was: ocean-41. |
 
 ## Not settled
 
@@ -48,7 +51,5 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - A replaced machine that comes back under its old name is noticed only if it ran a member of etcd.
 - One node that loses a quarter of its packets slows all jobs. By reading, a coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time.
 - A logarithm of a surface pressure in hPa, or one that keeps the pressure's names, is misread. Particles then end as `missing_data`.
-- A C++ `step` that takes a `const` particle and returns its new position compiles, and moves nothing. A last Python step that takes the file's kernel as a default argument is passed over.
-- The search for a batch's fault, one particle at a time, has no limit on its time.
-- An A-grid that is cut just short of its fold's row is joined across the gap. One cut of a C-grid ended 10 km from the whole grid's paths, in 0.6.0 too, for no known reason.
+- One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. Cuts of ORCA2 and eORCA1 were within 10 m. A made-up grid whose last cells lie astride the fold differed by 4 km with steps of a day, and 40 m with steps of ten minutes. Cut and whole had the same greatest error, so that is the error of the step.
 - Sound input that was seen to be refused: a Zarr 2 store that xarray appended to one snapshot at a time; `continue_from` an opened export in a model's calendar; `EPSG:3857` in a bundle; and host names that resolve only to `::1`.

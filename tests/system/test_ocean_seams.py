@@ -223,6 +223,17 @@ def test_a_region_may_have_its_fold_at_any_edge(tmp_path, order, step):
     assert error_km(tmp_path, saved(tmp_path, sea), IN_CUT) < 5 * A_GRID_KM
 
 
+@pytest.mark.parametrize("cut", CUTS)
+def test_a_region_that_lacks_the_row_on_its_fold_is_not_joined(tmp_path, cut):
+    """As in ORCA2, the gap of two cells narrows towards a pole."""
+    sea = a_grid(lambda i, j: tripolar(i, j + np.interp(abs(i - 119.5), [20, 30], [0.5, 0])), 240, 40, False)
+    seeds = np.stack(degrees(tripolar(*np.meshgrid([55, 60, 65, 174, 179, 184], [38.5]))), -1)[0]
+    whole = traced(job := write_job(tmp_path, saved(tmp_path, sea), seeds))
+    assert len(whole) < 11 * len(seeds)  # some leave
+    saved(tmp_path, sea.isel(x=CUTS[cut]))
+    np.testing.assert_allclose(traced(job), whole, atol=1e-3)
+
+
 def cut_files(folder, columns):
     for path in folder.glob("*.nc"):
         xr.load_dataset(path).isel(x=columns).to_netcdf(path)

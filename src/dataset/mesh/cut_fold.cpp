@@ -46,6 +46,18 @@ Match match(const Row& wanted, const Row& row, const std::vector<double>& cells,
   return best;
 }
 
+// The gap that a lost row leaves narrows towards the poles, where it looks like an open fold's one cell.
+bool lacks_a_row(const Row& row, const std::vector<double>& cells, std::int32_t column_sum) {
+  std::size_t near = 0, far = 0;
+  for (std::ptrdiff_t i = 0; i < std::ssize(row); ++i) {
+    if (i > column_sum || column_sum - i >= std::ssize(row)) continue;
+    const double gap = field::distance(row[i], row[column_sum - i]);
+    near += gap < 1.5 * cells[i] ? 1 : 0;
+    far += gap > 1.5 * cells[i] ? 1 : 0;
+  }
+  return far > near;
+}
+
 std::optional<CutFold> find_at_edge(const Sheet& sheet, bool swapped, bool reversed) {
   const std::size_t columns = swapped ? sheet.rows : sheet.columns,
                     all = swapped ? sheet.columns : sheet.rows;
@@ -84,7 +96,8 @@ std::optional<CutFold> find_at_edge(const Sheet& sheet, bool swapped, bool rever
     consider(match(last, row_at(rows - 1 - back), cells, 0.25), back, false);
   // A row along the fold may have only one copy of its points.
   if (std::ranges::any_of(last, is_blank)) consider(match(next, before, cells, 0.4), 0, false);
-  consider(match(next, last, cells, 0.7), 0, true);
+  const Match open = match(next, last, cells, 0.7);
+  if (open.is_in_pieces || !lacks_a_row(last, cells, open.column_sum)) consider(open, 0, true);
   return fold;
 }
 
