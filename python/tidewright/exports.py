@@ -114,6 +114,8 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
         raise BadInput("continue_from: give a Dataset of trajectories, as tw.trace returns one")
     dataset = dataset.reset_coords()
     dataset = dataset.drop_vars([name for name, each in dataset.variables.items() if each.dims == ("obs",)])
+    if dataset["time"].dtype.kind == "O":
+        dataset["time"] = _with_padding_undated(dataset)
     final = dataset.sizes["obs"] - 1
     places = final - dataset["time"].notnull().values[:, ::-1].argmax(axis=1)
     pairs = np.column_stack([places, np.minimum(places + 1, final)])
@@ -132,6 +134,17 @@ def write_last_records(dataset: xr.Dataset, path: Path) -> None:
         elif "units" not in encoding and last[name].dtype.kind in "Mm":
             raise BadInput(f"continue_from: the times in `{name}` have lost their units; give the export instead")
     write(last, path, {str(name): each | {"dtype": "f8"} for name, each in dates.items() if "units" in each})
+
+
+def _with_padding_undated(dataset: xr.Dataset) -> xr.Variable:
+    """In a model's calendar, xarray opens the padding of `time` as 1970-01-01. It has no position."""
+    time = dataset["time"].variable
+    place = next((dataset[name] for name in ("lon", "x") if name in dataset and dataset[name].dims == time.dims), None)
+    if place is None:
+        return time
+    dates, unplaced = time.values.copy(), place.isnull().values
+    dates[unplaced] = [np.nan if str(date) == "1970-01-01 00:00:00" else date for date in dates[unplaced]]
+    return time.copy(data=dates)
 
 
 def _in_seconds(dates: xr.Variable) -> xr.Variable:

@@ -141,6 +141,19 @@ def test_recorded_dates_beyond_numpys_years_stay_numbers(seconds):
     assert result.born[1, -1] == np.datetime64("1970-01-02")
 
 
+@pytest.mark.parametrize(("first_day", "second_day"), [("2020-01-01", "2020-01-02"), ("1969-12-31", "1970-01-01")])
+def test_an_opened_export_in_a_model_calendar_goes_on_though_xarray_dates_its_padding(tmp_path, first_day, second_day):
+    field = box(xr.date_range(first_day, periods=4, calendar="noleap", use_cftime=True))
+    run = {"runtime": "1d", "step": "6h", "record_every": "6h"} | QUIET
+    releases = [f"{first_day}T{hour}:00:00" for hour in ("00", "12", "00")]
+    tw.trace(tw.rk4, field, x=[4e5, 5e5, 1e4], y=5e5, z=50, time=releases, out=tmp_path / "a.nc", **run).close()
+    opened = xr.load_dataset(tmp_path / "a.nc")
+    before = opened.copy(deep=True)
+    later = [tw.trace(tw.rk4, field, continue_from=form, start=second_day, **run) for form in (opened, tmp_path / "a.nc")]
+    xr.testing.assert_equal(*later)
+    xr.testing.assert_equal(opened, before)
+
+
 def test_a_result_in_a_model_calendar_goes_on_though_it_is_padded(tmp_path):
     @tw.physics()
     def brief(p, field, dt):
