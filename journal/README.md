@@ -160,8 +160,8 @@ Worst class first. Each entry names its test in full.
 | [clients-37](bug-clients-37-a-time-with-capitals.md) | a seed file's column `Time` is ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
 | [clients-38](bug-clients-38-a-time-that-was-moved.md) | moving a forecast's `time` has no effect | wrong answer | `system/test_files_misread.py` | fixed |
 | [clients-46](bug-clients-46-joined-while-packed.md) | files that are joined while packed all take the first one's packing | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-47](bug-clients-47-one-height-beside-10u.md) | a GRIB wind at one height serves for particles at 10 m, though the file has `10u` | wrong answer | `system/test_formats.py` | open |
-| [clients-48](bug-clients-48-a-direction-that-is-not-the-winds.md) | some wordings of a `long_name` give a vertical wind the wrong sign | wrong answer | `system/test_files_misread.py` | open |
+| [clients-47](bug-clients-47-one-height-beside-10u.md) | a GRIB wind at one height serves for particles at 10 m, though the file has `10u` | wrong answer | `system/test_formats.py` | fixed |
+| [clients-48](bug-clients-48-a-direction-that-is-not-the-winds.md) | some wordings of a `long_name` give a vertical wind the wrong sign | wrong answer | `system/test_files_misread.py` | fixed |
 | [clients-49](bug-clients-49-a-rate-of-pressure-positive-upward.md) | "positive upward" on a wind in Pa/s is passed over | wrong answer | `system/test_files_misread.py` | fixed |
 | [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
@@ -329,6 +329,7 @@ Worst class first. Each entry names its test in full.
 | [science-41](bug-science-41-inverted-levels-get-other-coefficients.md) | after `cdo invertlev`, model levels get the coefficients of the other end of the column | wrong answer | `system/test_levels.py` | fixed |
 | [science-42](bug-science-42-levels-from-the-ground-upside-down.md) | levels that are numbered from the ground are upside down with `half_levels` | wrong answer | `system/test_levels.py` | fixed |
 | [science-43](bug-science-43-levels-with-no-sign-of-their-order.md) | numbered model levels that show no sign of their order may be upside down | wrong answer | `system/test_levels.py` | open |
+| [science-44](bug-science-44-an-absurd-surface-pressure.md) | a surface pressure in the wrong form is taken at its word | wrong answer | `system/test_levels.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
@@ -413,6 +414,8 @@ Worst class first. Each entry names its test in full.
 | [clients-12](bug-clients-12-restoring-behind-a-server.md) | restoring a file behind a web server fails the job that waits for it | other promise | `system/test_stores.py` | fixed |
 | [clients-14](bug-clients-14-series-taken-for-coefficients.md) | a series in time is taken for the coefficients of hybrid levels | other promise | `system/test_datasets.py` | fixed |
 | [clients-21](bug-clients-21-sound-stores-refused.md) | the checks of listings refuse sound stores | other promise | `system/test_absence.py` | fixed |
+| [clients-50](bug-clients-50-the-wind-is-not-found-at-a-url.md) | `tw.trace` does not find the wind at a URL, or in GRIB | other promise | `system/test_trace_arguments.py` | fixed |
+| [clients-51](bug-clients-51-padding-that-xarray-dates.md) | an export in a model's calendar cannot be continued once xarray has opened it | other promise | `system/test_python_results.py` | fixed |
 | [core-06](bug-core-06-recount-memory.md) | a recount ignores `--particle-memory` | other promise | `sim/stories/headway_test.cpp` | fixed |
 | [core-07](bug-core-07-many-legs.md) | nothing bounds the number of legs | other promise | `unit/job/job_file_test.cpp` | fixed |
 | [core-08](bug-core-08-sum-shard-memory.md) | sum shards take several times their stated memory | other promise | `system/test_memory.py` | fixed |

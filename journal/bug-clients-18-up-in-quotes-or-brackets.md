@@ -28,4 +28,4 @@ An independent tester found more: "(pos. up)", "upward (positive)", "upward (+)"
 
 **Review.** That tester found that the rewritten rule turned a wind round for a sum, as in "(resolved + subsidence)", which 0.6.0 traced rightly. So it did for "(+ subsidence)" and "top-down vertical velocity". The words that the rewrite had added, such as "descent" and "updraft", now turn no wind round, whatever sign is beside them. Nor does a "+" that may be a sum, or a bare "up" or "down" within a name. All are only mentions: the wind runs along its axis if they agree with it, and is refused otherwise. So "(+ = descent)" and "(resolved + subsidence)" need `positive` on an axis of height.
 
-As in 0.6.0, "integrated downward from the surface" was taken to name the wind, and "multiplied by -1" was passed over. The first is now a mention, and a negative factor is refused. Both are known by their words, so other wordings may still be misread (clients-48). The tests have these cases.
+As in 0.6.0, "integrated downward from the surface" was taken to name the wind, and "multiplied by -1" was passed over. The first is now a mention, and a negative factor is refused. Both are known by their words, so other wordings were still misread, until clients-48. The tests have these cases.

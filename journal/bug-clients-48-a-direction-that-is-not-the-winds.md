@@ -1,14 +1,16 @@
 # clients-48: some wordings of a `long_name` give a vertical wind the wrong sign
 
 - Class: wrong answer
-- State: open
-- Test: `tests/system/test_files_misread.py::test_a_direction_in_a_description_may_not_be_the_winds` (expected to fail)
+- State: fixed
+- Test: `tests/system/test_files_misread.py::test_a_direction_in_a_description_may_not_be_the_winds`, `tests/system/test_ocean_files.py::test_a_description_in_doubt_does_not_settle_nemos_w`, `tests/unit/dataset/direction_test.cpp`
 - Found by: a developer and an independent tester, as the limits of clients-18
 
-**How it showed.** On an axis of height, a wind that is positive upward is turned round if its `long_name` has "accumulated downward" or is "vertical velocity (z downward)". One that is "-1 x upward velocity" is taken to point upward. The job ends well.
+**How it showed.** On an axis of height, a wind that is positive upward was turned round if its `long_name` had "accumulated downward" or was "vertical velocity (z downward)". One that was "-1 x upward velocity" was taken to point upward. The job ended well.
 
-**Cause.** A word such as "downward" is taken to name the wind. A method, an axis or a factor is told from that only by lists of words.
+**Cause.** A word such as "downward" was taken to name the wind, unless a list of words showed that it belonged to a method or an axis. No list holds every wording (clients-18).
 
-**Fix.** None yet. The rule was mended several times and then rewritten, and new cases broke others each time (clients-18). No list holds every wording. To read no `long_name` would turn round the sound files that have nothing else, and to refuse them all would refuse a plain "upward velocity". Give the wind the attribute `positive`. Its `long_name` is then not read.
+**Fix.** The list now has the words that are harmless. A `long_name` turns a wind against its axis only if all of its words are on it. After a name such as "upward velocity", a phrase like "at ..." may have any. Otherwise the file is refused until the wind has a `positive`. On a C-grid with depths, where an unnamed w is not taken to run along its axis, such a description is refused if it says "down" too. So is a negative factor, on any axis.
 
-**Cost.** None.
+A wind whose description does not oppose its axis runs along it, as one with no description does. A negation in words that are not known, such as those of another language, is not seen.
+
+**Cost.** Some sound descriptions that 0.4.0 read rightly need `positive`, if the wind opposes its axis: "vertical velocity on model levels (positive upward)" or "GM upward velocity" beside depths. The first cannot be told from a remark on the levels. Files with `positive`, or a `standard_name` that has the direction, are not affected.

@@ -20,4 +20,4 @@
 
 A later test found that `u` at 2 m took `100u`, but not the `10u` between them. Now a single level that is joined by any takes all named heights above it (`test_10u_is_a_level_between_a_single_grib_height_and_100u`). Such a job is refused if `10u` lacks some of its times.
 
-What remains is clients-47.
+A single height beside `10u` alone is clients-47.

@@ -18,3 +18,5 @@
 A second tester found that `cdo merge -invertlev u.nc -invertlev v.nc` counted as two inversions, and so as none. NCEP's levels were then 150 km off. A command that repeats the word is now a sign against the table, unless the two are adjacent. A third tester found that this could lift the refusal of `half_levels`, so it now counts against whichever table is used. It also refuses such a file once it has been inverted back, which 0.6.0 traced rightly, until the word is taken out of its `history` (science-43).
 
 The test's last step wrote a fresh file, and did not follow the advice. Now it does. That showed that the advice could lead to a second refusal, so it now says to remove `invertlev` from the history too.
+
+The third tester's change had a cost that was not recorded. Levels from the top, with `invertlev` twice in one command, were traced rightly with `half_levels` by 0.6.0, and are refused since 0.7.0. But for that history they are like levels from the ground. Clearing the history, as advised, led to a second refusal for the order of `hybm`, and dropping that to a third for `hybi`. The advice now names all of the file's own tables, with the `ncks` command that drops them, and the file is then traced (`test_the_advice_for_half_levels_holds_for_levels_that_were_inverted_while_merged`).

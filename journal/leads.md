@@ -30,6 +30,9 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A C++ `step` returns its new position. A last Python step takes the kernel as a default argument | Both gave wrong answers: guest-47 and python-69. |
 | The search for a batch's fault has no limit on its time | It had none: guest-48. |
 | An A-grid that is cut just short of its fold's row is joined across the gap | It was: ocean-41. |
+| A logarithm of a surface pressure in hPa, or one that keeps the pressure's names, is misread | It was: science-44. |
+| `continue_from` an opened export in a model's calendar is refused | It was: clients-51. |
+| A Zarr 2 store that xarray appended to one snapshot at a time is refused | It is. The chunk of time 0 is not written, and the array has no fill value, so it looks just like a lost chunk of another time. The refusal names `write_empty_chunks=True`. |
 
 ## Not settled
 
@@ -50,6 +53,5 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - A C++ physics that g++ 13 or later builds may not load beside a bundle's libstdc++, which is that of g++ 12. No such compiler was at hand.
 - A replaced machine that comes back under its old name is noticed only if it ran a member of etcd.
 - One node that loses a quarter of its packets slows all jobs. By reading, a coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time.
-- A logarithm of a surface pressure in hPa, or one that keeps the pressure's names, is misread. Particles then end as `missing_data`.
 - One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. Cuts of ORCA2 and eORCA1 were within 10 m. A made-up grid whose last cells lie astride the fold differed by 4 km with steps of a day, and 40 m with steps of ten minutes. Cut and whole had the same greatest error, so that is the error of the step.
-- Sound input that was seen to be refused: a Zarr 2 store that xarray appended to one snapshot at a time; `continue_from` an opened export in a model's calendar; `EPSG:3857` in a bundle; and host names that resolve only to `::1`.
+- Sound input that was seen to be refused: `EPSG:3857` in a bundle, and host names that resolve only to `::1`.

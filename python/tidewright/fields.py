@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import json
 import os
 import re
 from collections.abc import Collection, Iterable, Mapping, Sequence
@@ -13,9 +14,9 @@ import numpy as np
 import pandas as pd
 import xarray as xr
 
-from .command import BadInput
+from .command import BadInput, run
 from .fills import note_fills
-from .job_file import escaped
+from .job_file import escaped, job_file
 from .limits import blank_plain_marks, check_joined_codes, check_other_packings, check_plain_marks, settle_limits
 from .netcdf import open_raw, write
 from .origins import Origin, origins_of
@@ -85,7 +86,11 @@ def field_section(
         variables: Variables = {}
         if "wind" not in section:
             variables, unseen = _variables_of(members)
-            section["wind"] = _wind_among(variables, unseen)
+            with contextlib.suppress(*[BadInput] if unseen else []):
+                section["wind"] = _wind_among(variables, unseen)
+            if "wind" not in section:
+                listed, is_sure = _listed_by_program(members, section.get("source") or _format_of(members[0][0]))
+                section["wind"] = _wind_among({**variables, **listed}, [] if is_sure else unseen)
         elif is_standard_air:
             with contextlib.suppress(BadInput):  # the program reads some files that xarray cannot
                 variables = _variables_of(members)[0]
@@ -242,6 +247,24 @@ def _variables_of(members: list[Any]) -> tuple[Variables, list[str]]:
             except (OSError, ValueError) as error:
                 raise BadInput(f"field: {path} cannot be read: {error}") from None
     return variables, unseen
+
+
+def _listed_by_program(members: list[Any], source: str) -> tuple[Variables, bool]:
+    """It reads URLs and GRIB. With them, whether no vertical wind can have been missed."""
+    files = [_pattern(name) for name in dict.fromkeys(name for member in members for name in member)]
+    try:
+        with job_file({"field": {"source": source, "files": files}}) as job:
+            listing = json.loads(run("describe", "--variables", job))
+    except BadInput:  # once the wind is named, the job says why
+        return {}, False
+    likenesses = {}
+    for name, each in listing["variables"].items():
+        sizes = {axis + "_" * (axis in listing["variables"]): 2 for axis, size in each["sizes"].items() if size > 1}
+        likenesses[name] = xr.Variable(list(sizes), np.broadcast_to(0, list(sizes.values())), each["attrs"])
+    variables = _variables_in(xr.Dataset(likenesses))
+    others = variables.keys() - {name for *horizontal, _ in _NAMES for name in horizontal}
+    may_rise = "etadot" in others or any(variables[name].may_be_vertical for name in others)
+    return variables, listing["is_whole"] and not may_rise
 
 
 def _wind_among(variables: Variables, unseen: Sequence[str]) -> list[str]:

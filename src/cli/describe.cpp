@@ -1,6 +1,8 @@
 // Shows what was understood of a job's field.
 #include <fmt/format.h>
 
+#include <nlohmann/json.hpp>
+
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "field/grids/grid.hpp"
@@ -66,6 +68,17 @@ void show_field(const Description& field) {
        fmt::format("{} files, {} bytes a snapshot", field.files.files.size(), field.snapshot_bytes()));
 }
 
+void show_listing(const dataset::Listing& listing) {
+  nlohmann::json all = {{"is_whole", listing.is_whole}, {"variables", nlohmann::json::object()}};
+  for (const auto& [name, array] : listing.variables) {
+    nlohmann::json& variable = all["variables"][name];
+    for (const char* key : {"standard_name", "long_name", "units"}) variable["attrs"][key] = array.text(key);
+    variable["sizes"] = nlohmann::json::object();
+    for (const dataset::Dimension& along : array.dimensions) variable["sizes"][along.name] = along.length;
+  }
+  fmt::print("{}\n", all.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
+}
+
 }  // namespace
 
 void add_describe(CLI::App& app, Action& action) {
@@ -75,7 +88,12 @@ void add_describe(CLI::App& app, Action& action) {
       *app.add_subcommand("describe", "Show what is understood of a job's field, and trace nothing");
   add_job_options(command, *job_file, *settings);
   command.footer("Example:\n  tidewright describe job.toml");
-  when_chosen(command, action, [=] { return job::read_field(*job_file, *settings).map(show_field); });
+  const auto lists = std::make_shared<bool>();
+  command.add_flag("--variables", *lists)->group("");  // for Python, which finds the wind among them
+  when_chosen(command, action, [=] {
+    return *lists ? job::read_listing(*job_file, *settings).map(show_listing)
+                  : job::read_field(*job_file, *settings).map(show_field);
+  });
 }
 
 }  // namespace tidewright::cli

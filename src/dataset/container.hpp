@@ -39,6 +39,7 @@ class Container {
 
   const std::vector<Array>& arrays() const { return arrays_; }
   const Array* find(const std::string& name) const;
+  bool is_listed() const { return is_listed_; }  // if not, it may have arrays that nobody asked for
   // Of the whole file, if it was opened for them.
   const std::map<std::string, Attribute>& attributes() const { return attributes_; }
 
@@ -58,6 +59,7 @@ class Container {
 
   std::vector<Array> arrays_;
   std::map<std::string, Attribute> attributes_;
+  bool is_listed_ = true;
 };
 
 using OpenContainer = Result<std::shared_ptr<const Container>>;

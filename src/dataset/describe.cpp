@@ -82,6 +82,7 @@ class Describer {
     const Result<field::Vec> speed = estimate_speed_max(objects_, field_, *first_snapshot);
     TW_TRY(speed);
     field_.speed_max = *speed;
+    TW_TRY(check_ground(objects_, request_, field_, *first_snapshot));
     return std::move(field_);
   }
 
@@ -397,6 +398,7 @@ class Describer {
                                       fmt::join(lines.begin(), lines.begin() + 2, ", ")));
     }
     if (v < 2 && !is_scalar) TW_TRY(check_turned(found));
+    if (v == 0 && found.height_apart) field_.vertical.height_apart = found.height_apart;
     if (!firsts_[v]) firsts_[v] = found;
     if (!first_ && !found.steady) first_ = found;
     // In a file with a single time, a scalar with none passes for a snapshot.

@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 
 #include "dataset/cf/units.hpp"
 #include "dataset/contents.hpp"
+#include "dataset/dataset.hpp"
 #include "dataset/parallel.hpp"
 
 namespace tidewright::dataset {
@@ -92,6 +94,45 @@ Result<> describe_vertical(std::span<const std::optional<cf::Survey>> surveys, f
       fmt::format("its units are \"{}\", but [field] temperature must be in K; name another "
                   "variable, or correct them under [field.units]",
                   temperature.units));
+}
+
+Result<> check_ground(platform::Objects& objects, const Request& request, const field::Description& field,
+                      std::uint32_t snapshot) {
+  constexpr double least_pa = 10'000, most_pa = 200'000, least_mark = 1e9;
+  constexpr std::uint64_t slabs_max = 8;
+  const std::optional<std::uint32_t> ground = field.vertical.surface_pressure;
+  if (!ground || std::abs(request.radius / Request().radius - 1) > 0.01) return {};
+  const field::Variable& variable = field.variables[*ground];
+  const Dataset dataset({std::shared_ptr<void>(), &field});
+  const field::Slabs slabs(field, {0, snapshot, *ground});
+  const std::uint64_t count = slabs.count(), sampled = std::min(count, slabs_max);
+  Pages pages;
+  std::optional<double> absurd;
+  for (std::uint64_t i = 0; i < sampled; ++i) {
+    const field::SlabKey key{0, snapshot, *ground,
+                             static_cast<std::uint32_t>((2 * i + 1) * count / (2 * sampled))};
+    const auto read = dataset.read(objects, std::span(&key, 1), pages);
+    if (!read && read.error().kind == Error::Kind::unavailable) TW_TRY(read);
+    if (!read) return {};  // a job may never come to a piece that is damaged
+    const field::Slab& slab = *read->front();
+    std::vector<float> values(slab.box.points());
+    slab.cut(slab.box, reinterpret_cast<std::byte*>(values.data()));
+    for (const double value : values) {
+      if (!(value > 0 && value < least_mark)) continue;
+      const double pascals = (variable.logarithmic ? std::exp(value) : value) * variable.to_grid_units *
+                             field.vertical.pascals_per_unit;
+      if (pascals >= least_pa && pascals <= most_pa) return {};
+      absurd = pascals;
+    }
+  }
+  if (!absurd) return {};
+  return cf::refusal(
+      slabs.file().path, variable.name,
+      fmt::format(
+          "it gives surface pressures such as {:.4g} Pa. If it is a pressure, correct its units under "
+          "[field.units]. If it is a logarithm, it must be the natural one of Pa, and be called lnsp. For "
+          "another planet, set [field] radius",
+          *absurd));
 }
 
 }  // namespace tidewright::dataset

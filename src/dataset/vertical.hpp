@@ -18,4 +18,8 @@ Result<std::string> name_surface_pressure(platform::Objects& objects, const Requ
 // `surveys` are of each variable's first file.
 Result<> describe_vertical(std::span<const std::optional<cf::Survey>> surveys, field::Description& field);
 
+// Refuses a surface pressure whose sample, of that snapshot, has no value that the Earth's could have.
+Result<> check_ground(platform::Objects& objects, const Request& request, const field::Description& field,
+                      std::uint32_t snapshot);
+
 }  // namespace tidewright::dataset

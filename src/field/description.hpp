@@ -88,6 +88,8 @@ struct Vertical {
   // Empty unless the levels are hybrid. Then point k of the axis is at ap[k] + b[k] * surface pressure,
   // and the axis itself holds the levels over the standard surface pressure.
   std::vector<double> ap, b;
+  // The wind has a single height, and the files have it at this one too, under another name such as "10u".
+  std::optional<double> height_apart;
 
   bool is_hybrid() const { return !b.empty(); }
   void fields(auto& visit) {
@@ -97,6 +99,7 @@ struct Vertical {
     visit(4, temperature);
     visit(5, ap);
     visit(6, b);
+    visit(100, height_apart);
   }
 };
 

@@ -184,16 +184,20 @@ void read_files(const Section& field, const Section& time, field::Format format,
   }
 }
 
-// A synthetic field's snapshots depend on the run, so that sets the timeline too.
-void read_any_field(const Section& field, const Section& time, const fs::path& folder, Job& job) {
+std::optional<field::Format> format_named(const std::string& source) {
   static const std::map<std::string, field::Format> formats = {
       {"netcdf", field::Format::netcdf}, {"zarr", field::Format::zarr}, {"grib", field::Format::grib}};
+  return formats.contains(source) ? std::optional(formats.at(source)) : std::nullopt;
+}
+
+// A synthetic field's snapshots depend on the run, so that sets the timeline too.
+void read_any_field(const Section& field, const Section& time, const fs::path& folder, Job& job) {
   static const std::map<std::string, field::Flow> flows = {{"double-gyre", field::Flow::double_gyre},
                                                            {"jet", field::Flow::jet},
                                                            {"vortices", field::Flow::vortices}};
   const std::string source = field.text("source", "\"netcdf\"");
-  if (formats.contains(source)) {
-    read_files(field, time, formats.at(source), folder, job);
+  if (const std::optional<field::Format> format = format_named(source)) {
+    read_files(field, time, *format, folder, job);
   } else if (flows.contains(source)) {
     read_synthetic(field, time, flows.at(source), job);
   } else {
@@ -341,6 +345,21 @@ Result<field::Description> read_field(const fs::path& file, const std::vector<st
     Job job;
     read_any_field(root.section("field"), root.section("time"), fs::absolute(file).parent_path(), job);
     return job.field;
+  });
+}
+
+Result<dataset::Listing> read_listing(const fs::path& file, const std::vector<std::string>& settings) {
+  const Result<std::string> text = read_text(file);
+  TW_TRY(text);
+  return parsed(*text, file, settings, [&](const toml::table& table) {
+    const Section root(table), field = root.section("field");
+    const std::optional<field::Format> format = format_named(field.text("source", "\"netcdf\""));
+    if (!format) field.refuse("source", R"(must be "netcdf", "zarr" or "grib")");
+    dataset::Request request{.folder = fs::absolute(file).parent_path(), .format = *format};
+    read_patterns(field, request);
+    Result<dataset::Listing> listing = dataset::list_variables(*platform::make_objects(), request);
+    if (!listing) throw Mistake{listing.error().message};
+    return std::move(*listing);
   });
 }
 

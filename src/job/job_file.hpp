@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <functional>
 
+#include "dataset/listing.hpp"
 #include "job/track.hpp"
 
 namespace tidewright::job {
@@ -27,6 +28,10 @@ Result<Submission> parse_job(std::string_view text, const std::filesystem::path&
 
 // Only the field. One that is in files needs no other table.
 Result<field::Description> read_field(const std::filesystem::path& file,
+                                      const std::vector<std::string>& settings);
+
+// What the field's files hold. Only its `source` and `files` are read.
+Result<dataset::Listing> read_listing(const std::filesystem::path& file,
                                       const std::vector<std::string>& settings);
 
 }  // namespace tidewright::job

@@ -34,7 +34,13 @@ Span extent_of(const field::Description& field, int a) {
 bool covers(const field::Description& field, int a, Span span) {
   if (a < 2) return field::Grid::of(field)->spans(a, span);
   const auto [low, high] = extent_of(field, a);
-  if (field.axes[a].points.size() == 1) return true;                    // a single level stands for any z
+  // A single level stands for any z, but not on the way to a nearer wind that the files have.
+  if (field.axes[a].points.size() == 1) {
+    const std::optional<double> apart = field.vertical.height_apart;
+    if (!apart) return true;
+    const double midway = (*apart + field.axes[a].points[0]) / 2;
+    return span[1] < std::min(*apart, midway) || span[0] > std::max(*apart, midway);
+  }
   const double slack = 1e-7 * std::max(std::abs(low), std::abs(high));  // files keep coordinates as floats
   return span[0] >= low - slack && span[1] <= high + slack;
 }
@@ -60,6 +66,10 @@ void check_on_grid(const Section& section, const field::Description& field, cons
 
 std::string extent_text(const field::Description& field, int a) {
   const auto [low, high] = extent_of(field, a);
+  if (const std::optional<double> apart = field.vertical.height_apart; apart && a == 2)
+    return fmt::format(
+        R"(the reach of "{0}", whose only height is z = {1} m: the files' "{2}{0}" is nearer, and field.wind may name that)",
+        field.variables[0].name, low, *apart);
   const std::string& units = field.axes[a].units;
   return fmt::format("the grid, whose {} runs from {} to {}{}{}", axis_names[a], low, high,
                      units.empty() ? "" : " ", units);

@@ -203,7 +203,6 @@ def test_the_last_file_of_the_last_member_is_checked_like_the_first(tmp_path, wo
     refused(write_job(tmp_path, winds, files=["m0_*.nc", "m1_*.nc"]), "m1_4.nc", word)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-48: a description is known only by its words")
 @pytest.mark.parametrize(("long_name", "sign"), [("accumulated downward", 1), ("-1 x upward velocity", -1), ("vertical velocity (z downward)", 1)])
 def test_a_direction_in_a_description_may_not_be_the_winds(tmp_path, long_name, sign):
     with edit(write(tmp_path / "a.nc", winds := flat_winds())) as file:

@@ -292,14 +292,30 @@ def test_a_grib_scalar_on_the_ground_takes_no_level_from_2t(tmp_path):
 
 
 @pytest.mark.parametrize("file", ["a.grib", "b.grib"])
-@pytest.mark.parametrize(
-    "z", [100, pytest.param(10, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-47"))]
-)
-def test_a_single_grib_height_does_not_serve_for_one_with_a_name_of_its_own(tmp_path, z, file):
+def test_a_single_grib_height_does_not_serve_for_one_with_a_name_of_its_own(tmp_path, file):
     write_heights(tmp_path / "a.grib", [300], UV)
-    alone = on_heights(tmp_path, z)
-    write_heights(tmp_path / file, [z], UV)
-    assert on_heights(tmp_path, z) != alone
+    alone = on_heights(tmp_path, 100)
+    write_heights(tmp_path / file, [100], UV)
+    assert on_heights(tmp_path, 100) != alone
+
+
+@pytest.mark.parametrize("file", ["a.grib", "b.grib"])
+@pytest.mark.parametrize(("own", "nearer", "free"), [(300, [10, 150], [0, 160, 300, 1000]), (2, [10], [0, 2, 50])])
+def test_a_single_grib_height_does_not_serve_where_10u_is_nearer(tmp_path, file, own, nearer, free):
+    write_heights(tmp_path / "a.grib", [own], UV)
+    alone = {z: on_heights(tmp_path, z) for z in [*nearer, *free]}
+    write_heights(tmp_path / file, [10], UV)
+    assert all(on_heights(tmp_path, z) == alone[z] for z in free)
+    job, seeds = tmp_path / "job.toml", tmp_path / "seeds.csv"
+    for z in nearer:
+        seeds.write_text(f"x,y,z\n20,0,{z}\n")
+        for settings in ([], [f"--set=particles={{count=1, region=[[20, 21], [0, 1], [{z}, {z}]]}}"]):
+            message = tidewright("reference", job, *settings, expect=2).stderr
+            assert '"10u"' in message and f"z = {own}" in message, message
+    assert on_heights(tmp_path, 10, wind=["10u", "10v"])
+    on_heights(tmp_path, own)
+    seeds.write_text("x,y\n20,0\n")
+    tidewright("reference", job)
 
 
 def test_10u_is_a_level_between_a_single_grib_height_and_100u(tmp_path):

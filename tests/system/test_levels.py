@@ -96,6 +96,32 @@ def test_a_surface_pressure_may_keep_the_names_of_its_logarithm(tmp_path):
     refused(write_job(tmp_path), "c.nc", "logarithm")
 
 
+@pytest.mark.parametrize(
+    ("name", "of_pascals", "units"),
+    [
+        ("lnsp", lambda ps: np.log(ps / 100), "hPa"),
+        ("lnsp", np.log10, "1"),
+        ("sp", np.log, "Pa"),
+        ("sp", np.log, "hPa"),
+        ("sp", lambda ps: ps / 100, "Pa"),
+        ("sp", lambda ps: ps, "hPa"),
+    ],
+)
+def test_an_absurd_surface_pressure_is_refused(tmp_path, name, of_pascals, units):
+    def write_ground(values, units):
+        write(tmp_path / "b.nc", NUMBERS, [], arrays=[(name, ["time", "lat", "lon"], values, units)])
+
+    model.write_cf(tmp_path / "a.nc", names="uvw")
+    write_ground(of_pascals(VALUES["ps"].astype("f8")), units)
+    message = tidewright("describe", write_job(tmp_path), expect=2).stderr
+    assert all(word in message for word in ("b.nc", f'"{name}"', "logarithm", "[field.units]")), message
+    tidewright("describe", write_job(tmp_path, field={"radius": 3_389_500}))
+    holed = VALUES["ps"].copy()
+    holed[:, 0] = 1
+    write_ground(holed, "Pa")
+    assert_true(write_job(tmp_path))
+
+
 @pytest.mark.parametrize(("start", "end", "step"), [("01", "05", "10min"), ("05", "04", "-10min")])
 def test_a_large_store_of_surface_pressure_is_pinned_at_the_times_of_the_wind(tmp_path, start, end, step):
     model.write_cf(tmp_path / "a.nc")
@@ -247,6 +273,20 @@ def test_a_table_whose_rows_are_numbered_may_be_turned(tmp_path, first, table):
 def with_table(folder, **field):
     (folder / "half.csv").write_text("a,b\n" + "".join(f"{a},{b}\n" for a, b in zip(HALF_AP, HALF_B, strict=True)))
     return write_job(folder, field={"half_levels": "half.csv"} | field)
+
+
+@pytest.mark.parametrize("centre", [MERGED, {}])
+def test_the_advice_for_half_levels_holds_for_levels_that_were_inverted_while_merged(tmp_path, centre):
+    numbered(tmp_path / "a.nc", "top", "ground", "ground", "full", centre, positive="down")
+    with model.netCDF4.Dataset(tmp_path / "a.nc", "a") as file:
+        file.createDimension("halves", len(HALF_B))
+        file.createVariable("hybi", "f8", ["halves"])[:] = HALF_B[UP]
+    message = tidewright("reference", with_table(tmp_path), expect=2).stderr
+    advice = message.partition("If it is at the top, ")[2].partition(". ")[0]
+    dropped = re.search(r"ncks -C -x -v ([\w,]+)", advice)
+    assert dropped, message
+    xr.load_dataset(tmp_path / "a.nc", decode_cf=False).drop_vars(dropped[1].split(",")).to_netcdf(tmp_path / "a.nc")
+    assert_true(with_table(tmp_path))
 
 
 IRIS_ECMWF = {"centre": "European Centre for Medium Range Weather Forecasts"}

@@ -4,14 +4,17 @@ import collections
 import contextlib
 import importlib
 import sys
+from dataclasses import replace
 
 import netCDF4
 import numpy as np
 import pandas as pd
 import pytest
+import stores
 import tidewright as tw
 import xarray as xr
 from harness import tidewright, write_job
+from other_formats import exact_winds, grib_messages
 from python_fields import JET, QUIET, box, globe
 
 DAY = {"x": 5e5, "y": 5e5, "z": 50, "runtime": "1d", "step": "6h"} | QUIET
@@ -152,6 +155,38 @@ def test_the_vertical_wind_is_found_in_any_file(tmp_path, monkeypatch):
         tw.trace(tw.rk4, ["data_1.nc", "http://127.0.0.1:1/w.nc"], **DAY)
     with pytest.raises(tw.BadInput, match="`w`"):
         tw.trace(tw.rk4, [box().drop_vars("w"), box()], **DAY)
+
+
+def test_the_wind_is_found_at_a_url(tmp_path):
+    (root := tmp_path / "root").mkdir()
+    field = box()
+    field[["u", "v"]].to_netcdf(root / "uv.nc")
+    field[["w"]].to_netcdf(root / "w.nc")
+    field.to_zarr(root / "a.zarr", zarr_format=2, consolidated=True)
+    field[["u", "v"]].to_zarr(root / "uv.zarr", zarr_format=2, consolidated=True)
+    field[["w"]].to_zarr(root / "unlisted.zarr", zarr_format=2, consolidated=False)
+    (root / "unlisted.zarr/index.html").write_text("<html></html>")
+    field.rename(w="lift").to_netcdf(root / "unknown.nc")
+    for name, meaning in zip("uvw", ["eastward_wind", "northward_wind", "upward_air_velocity"]):
+        field[name].attrs["standard_name"] = meaning
+    field.rename(u="a", v="b", w="c").to_netcdf(root / "standard.nc")
+    with stores.nginx(root, tmp_path / "nginx") as url:
+        for form in (f"{url}/{{uv,w}}.nc", [root / "uv.nc", f"{url}/w.nc"], f"{url}/a.zarr", f"{url}/standard.nc"):
+            assert last(tw.trace(tw.rk4, form, **DAY), "z") == pytest.approx(136.4)
+        assert last(tw.trace(tw.rk4, f"{url}/uv.nc", **DAY), "z") == 50
+        for name in ("{uv,unlisted}.zarr", "unknown.nc", "absent.nc"):
+            with pytest.raises(tw.BadInput, match="^wind: say which"):
+                tw.trace(tw.rk4, f"{url}/{name}", **DAY)
+
+
+def test_the_wind_is_found_in_grib(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    winds = exact_winds()
+    for name in "uvw":
+        (tmp_path / f"{name}.grib").write_bytes(b"".join(grib_messages(replace(winds, values={name: winds.values[name]}))))
+    for form, wind in [("*.grib", ["u", "v", "w"]), (["u.grib", "v.grib"], ["u", "v"])]:
+        found, named = (tw.trace(tw.rk4, form, **HOUR, **options) for options in ({}, {"wind": wind}))
+        assert found.z.equals(named.z) and found.lon.equals(named.lon) and (last(found, "z") != 500) == ("w" in wind)
 
 
 def test_what_is_only_named_like_a_vertical_wind_is_not_taken_for_one():

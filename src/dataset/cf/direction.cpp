@@ -37,6 +37,30 @@ bool ends_in_a_product(std::string text) {
                                                       [&](const char* end) { return text.ends_with(end); });
 }
 
+bool is_unit(const std::string& word) {
+  return is_any_of(word, {"m",   "cm",     "mm",  "km", "meter", "meters", "metre", "metres", "ms", "s",
+                          "sec", "second", "min", "h",  "hr",    "hour",   "d",     "day",    "yr", "year"});
+}
+
+// The "-" at that place begins a number, as in "-1 x w" and "(factor -1)", but not in "m s -1" and "at -1 m".
+bool begins_a_factor(const std::string& text, std::size_t at) {
+  if (std::isalnum(static_cast<unsigned char>(text[at - 1])) != 0 ||
+      std::isdigit(static_cast<unsigned char>(text[at + 1])) == 0)
+    return false;
+  const std::string before = boost::trim_right_copy_if(text.substr(0, at), boost::is_any_of(" ({"));
+  if (before.ends_with("**") || before.ends_with("^") ||
+      is_unit(before.substr(before.find_last_of(" .(/[*") + 1)))
+    return false;
+  const std::size_t end = text.find_first_not_of("0123456789.", at + 1);
+  const std::string after = boost::trim_left_copy_if(text.substr(end), boost::is_any_of(" )"));
+  const bool is_one =
+      boost::trim_right_copy_if(text.substr(at + 1, end - at - 1), boost::is_any_of(".0")) == "1" &&
+      text[at + 2] != '0';
+  return before == "." || (is_one && !is_unit(after.substr(0, after.find_first_of(" .,;)]")))) ||
+         std::ranges::any_of(std::array{"*", "\u00d7", "x ", "times"},
+                             [&](const char* start) { return after.starts_with(start); });
+}
+
 // The "+" or "-" at that place is spelt out if it is surely a sign. Else it may be a sum or a dash.
 std::string symbol_at(const std::string& text, std::size_t at) {
   const auto is_letter = [](unsigned char c) { return std::isalnum(c) != 0; };
@@ -45,7 +69,8 @@ std::string symbol_at(const std::string& text, std::size_t at) {
   const bool is_plus = text[at] == '+', is_of_number = std::isdigit(static_cast<unsigned char>(after)) != 0;
   if (text.compare(at + 1, 2, "ve") == 0 && !is_letter(text[at + 3]))
     return is_plus ? "positive" : "negative";
-  if (!is_plus && is_of_number && ends_in_a_product(text.substr(0, at))) return "minus";
+  if (!is_plus && is_of_number && (ends_in_a_product(text.substr(0, at)) || begins_a_factor(text, at)))
+    return "minus";
   // As in "z-wind" and "s**-1".
   if (!is_plus && (is_letter(text[at - 1]) || boost::is_any_of("*^{")(text[at - 1])) &&
       is_letter(text[at + 1]))
@@ -139,6 +164,96 @@ bool is_vague(const std::string& word) {
              "into", "away", "inward", "outward", "deeper", "shallower", "increasing", "decreasing"});
 }
 
+bool is_motion(const std::string& word) {
+  return is_any_of(word, {"velocity", "velocities", "vel", "speed", "rate", "wind", "current", "motion",
+                          "flow", "component"});
+}
+
+bool is_qualifier(const std::string& word) {
+  return is_any_of(word, {"vertical", "w", "air", "sea", "water", "seawater", "ocean", "fluid", "geometric",
+                          "eulerian", "residual", "bolus", "eddy", "total", "resolved", "true", "mean"});
+}
+
+// No direction can be said of any of these but the wind's. So none is an axis, a level or a method.
+bool is_plain(const std::string& word) {
+  return is_telling(word) || is_motion(word) || is_qualifier(word) || is_unit(word) ||
+         is_any_of(word, {".",
+                          "the",
+                          "of",
+                          "in",
+                          "at",
+                          "on",
+                          "for",
+                          "if",
+                          "when",
+                          "is",
+                          "are",
+                          "per",
+                          "ve",
+                          "values",
+                          "means",
+                          "indicate",
+                          "indicates",
+                          "denote",
+                          "denotes",
+                          "defined",
+                          "direction",
+                          "vertically",
+                          "going",
+                          "toward",
+                          "towards",
+                          "surface",
+                          "time",
+                          "average",
+                          "instantaneous",
+                          "hourly",
+                          "daily",
+                          "monthly",
+                          "annual",
+                          "t",
+                          "rho",
+                          "point",
+                          "points",
+                          "cell",
+                          "cells",
+                          "center",
+                          "centre",
+                          "face",
+                          "faces"});
+}
+
+// Whether every word is known, so that the direction can only be the wind's. Once the wind has been named, as
+// in "upward velocity at ...", the rest of that clause may say where it is.
+bool is_all_plain(const std::string& description) {
+  std::string text;
+  for (const char c : boost::to_lower_copy(description, std::locale::classic()))
+    text += c >= 'a' && c <= 'z' ? std::string(1, c) : boost::is_any_of(".,;()[]")(c) ? " . " : " ";
+  std::vector<std::string> words;
+  boost::split(words, text += " . .", boost::is_any_of(" "));
+  std::erase(words, "");
+  using Place = std::vector<std::string>::const_iterator;
+  // The end of a name such as "upward sea water velocity", or its beginning if there is none.
+  const auto end_of_name = [&](Place first) {
+    if (way_of(*first) == 0) return first;
+    const auto noun = std::find_if_not(first + 1, words.cend(),
+                                       [](auto& word) { return is_qualifier(word) || word == "z"; });
+    return is_motion(*noun) ? noun + 1 : first;
+  };
+  for (auto word = words.cbegin(); word + 1 != words.cend();) {
+    if (const auto end = end_of_name(word); end != word) {
+      word =
+          is_any_of(*end, {"at", "in", "on", "of", "from", "over"}) ? std::find(end, words.cend(), ".") : end;
+      continue;
+    }
+    const bool is_of_name = (*word == "z" && is_motion(word[1])) ||
+                            (is_any_of(*word, {"averaged", "integrated", "interpolated", "diagnosed"}) &&
+                             end_of_name(word + 1) != word + 1);
+    if (!is_plain(*word) && !is_of_name) return false;
+    ++word;
+  }
+  return true;
+}
+
 }  // namespace
 
 std::string direction_described(const std::string& description, const std::string& axis_positive) {
@@ -153,6 +268,7 @@ std::string direction_described(const std::string& description, const std::strin
   if (said.by_sign == 0 && std::ranges::any_of(words, is_vague)) return up_or_down;
   const int stated = said.by_sign | said.by_name;
   if (stated == 0) return said.mentioned == 0 || said.mentioned == way_of(axis_positive) ? "" : up_or_down;
+  if (stated != way_of(axis_positive) && !is_all_plain(description)) return up_or_down;
   constexpr std::array names = {"", "up", "down", up_or_down};
   return names[stated | said.mentioned];
 }

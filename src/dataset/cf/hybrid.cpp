@@ -1,9 +1,11 @@
 #include "dataset/cf/hybrid.hpp"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <boost/algorithm/string.hpp>
 #include <cmath>
+#include <set>
 #include <sstream>
 
 #include "dataset/cf/units.hpp"
@@ -259,7 +261,7 @@ class Finder {
     if (rows && rows->first == other && !centre_agrees) {
       if (source && has_falling_numbers(*source) && labels_.front() > labels_.back() && positive != start)
         return true;
-      refuse(*rows);
+      refuse(*rows, source ? "" : how_to_drop_tables());
     }
     // Iris calls all hybrid levels "up". CDO and cfgrib call them all "down", so there it says nothing.
     if (positive == other && !(other == End::top && (centre_agrees || !of_file("GRIB_centre").empty())))
@@ -270,7 +272,17 @@ class Finder {
     return false;
   }
 
-  [[noreturn]] void refuse(const Sign& sign) const {
+  // The job's table is held against each of the file's in turn, so all must go.
+  std::string how_to_drop_tables() const {
+    std::set<std::string> names;
+    for (const std::string& name : names_of_b())
+      if (container_.find(name) && are_numbers_up_to(shares_in(name).size())) names.insert(name);
+    if (names.empty() || variable_.request().half_levels.b.empty()) return "";
+    return fmt::format(", along with the file's own table, as `ncks -C -x -v {}` does",
+                       fmt::join(names, ","));
+  }
+
+  [[noreturn]] void refuse(const Sign& sign, const std::string& more_to_remove = "") const {
     const End start = opposite(sign.first);
     const bool is_the_jobs = !variable_.request().half_levels.b.empty();
     const auto positive = [](End end) { return end == End::top ? "down" : "up"; };
@@ -285,12 +297,12 @@ class Finder {
     throw variable_
         .refuse(fmt::format(
             "\"{}\" numbers model levels, and {} at the {}, but by {} level 1 is at the {}. If it is at the "
-            "{}, make them positive \"{}\", and remove what says otherwise. If it is at the {}, {}. GRIB "
+            "{}, make them positive \"{}\", and remove what says otherwise{}. If it is at the {}, {}. GRIB "
             "must "
             "become NetCDF if its attributes are to be changed",
             level_.name, is_the_jobs ? "[field] half_levels begins" : "their coefficients begin",
             word_for(start), sign.what, word_for(sign.first), word_for(start), positive(start),
-            word_for(sign.first), remedy))
+            more_to_remove, word_for(sign.first), remedy))
         .value();
   }
 

@@ -231,7 +231,7 @@ std::string sign_of_grib_grid(const Variable& variable, const Survey& found) {
 bool is_said_positive_up(const Array& array) {
   if (array.has("positive")) return has_any_of(array.text("positive"), {"up"});
   const std::string description = array.text("long_name");
-  return has_any_of(description, {"positive"}) && direction_described(description, "") == "up";
+  return has_any_of(description, {"positive"}) && direction_described(description, "up") == "up";
 }
 
 }  // namespace
@@ -285,7 +285,10 @@ Result<Survey> survey(Variable variable) {
   TW_TRY(keep(read_members(variable), found.members));
   TW_TRY(read_member_labels(variable, found));
   TW_TRY(keep(read_direction(variable, found.axes[z]), found.toward));
+  found.may_be_down = read_direction(variable, {.positive = "up"}).value_or("") == up_or_down;
   found.sign_of_grib_grid = sign_of_grib_grid(variable, found);
+  if (const std::vector<double> apart = array.numbers("GRIB_height_apart"); !apart.empty())
+    found.height_apart = apart[0];
   found.is_named_by_iris = array.has("GRIB_PARAM");
   found.is_said_positive_up = is_said_positive_up(array);
   return found;

@@ -21,8 +21,10 @@ struct Survey {
   std::string sign_of_grib_grid;     // why a wind may lie along a map that it had as GRIB, if it may
   bool is_named_by_iris = false;     // from GRIB: then it is x_wind or y_wind, whichever way it points
   bool is_said_positive_up = false;  // in those words, and not just by a name such as "upward velocity"
+  bool may_be_down = false;          // its long_name hints at that, but could not turn an upward wind round
   std::array<Coordinate, 3> axes;
   std::optional<Coordinate> lone_level;        // a level that is given as a single number, with no dimension
+  std::optional<double> height_apart;          // as in field::Vertical
   std::optional<Hybrid> hybrid;                // then z's points are its pressures()
   bool is_logarithm = false;                   // as far as its names tell
   std::optional<bool> holds_logarithms;        // if its names deny that, or its values tell

@@ -61,6 +61,7 @@ struct Group {
   Label label;  // of the first
   std::vector<Entry> entries;
   std::set<std::pair<std::uint64_t, std::uint64_t>> grids;
+  std::optional<double> height_apart;  // beside its single level, as that of "10u"
 };
 
 // A grid with its coefficients, by their hashes.
@@ -146,8 +147,12 @@ void add_named_heights(Group& group, const std::vector<const Group*>& named, con
   const bool is_single = lowest.level == highest.level;
   const std::size_t own = group.entries.size();
   add_heights_between(is_single ? surface_m : lowest.level, INFINITY, group, named, grids);
-  if (is_single && group.entries.size() > own)
-    add_heights_between(lowest.level, surface_m, group, named, grids);
+  if (!is_single) return;
+  if (group.entries.size() > own) return add_heights_between(lowest.level, surface_m, group, named, grids);
+  Group all = group;
+  add_heights_between(-INFINITY, surface_m, all, named, grids);
+  if (all.entries.size() > own && all.entries.back().level != lowest.level)
+    group.height_apart = all.entries.back().level;
 }
 
 // Gives `take` each field of the file, with what ecCodes says of it.
@@ -330,6 +335,7 @@ class Messages final : public Container {
                               {"long_name", label.long_name},
                               {"GRIB_centre", label.centre},
                               {"GRIB_typeOfLevel", label.level_kind}});
+    if (group.height_apart) array.attributes["GRIB_height_apart"] = {{}, {*group.height_apart}, Type::f64};
     if (label.member || members.size() > 1)
       add_dimension(array, "number", members, texts({{"standard_name", "realization"}}), false);
     add_dimension(array, "time", times, time_attributes(group.entries, times), false);

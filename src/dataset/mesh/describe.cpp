@@ -237,6 +237,10 @@ class MeshFinder {
 
   // A w that does not say which way it points has been taken to run along its axis. But NEMO's is upward.
   Result<> turn_unnamed_w() {
+    for (const auto& [toward, some] : directions_[2])
+      if (some.first.may_be_down)
+        return some.first.refuse(
+            R"(its long_name leaves in doubt which way it points; set its `positive` to "up" or "down")");
     const auto unnamed = directions_[2].find("");
     if (unnamed == directions_[2].end()) return {};
     Survey upward = unnamed->second.first;

@@ -277,6 +277,7 @@ class Store final : public Container {
   }
 
   Result<> add_by_asking(platform::Objects& objects) {
+    is_listed_ = false;
     std::vector<std::string> keys;
     boost::split(keys, telling_names, boost::is_any_of(" "));
     for (std::string& key : keys) key += is_version_3_ ? "/zarr.json" : "/.zarray";

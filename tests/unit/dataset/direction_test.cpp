@@ -98,5 +98,35 @@ TEST(Direction, ThatIsOnlyMentionedTurnsNoWindRound) {
   }
 }
 
+TEST(Direction, TurnsAWindRoundOnlyIfAllOfItIsPlain) {
+  for (const char* description :
+       {"accumulated downward", "vertical velocity (z downward)", "vertical velocity (z positive down)",
+        "vertical velocity at depth (positive downward)", "w, levels counted downwards",
+        "w (averaged downward)", "w, downward averaged", "w less the downward velocity of the float",
+        "non-downward velocity", "downward velocity, mirrored", "w on a downward axis", "w (k: downward)",
+        "downward z"}) {
+    EXPECT_EQ(direction_described(description, "down"), "down") << description;
+    EXPECT_EQ(direction_described(description, "up"), up_or_down) << description;
+  }
+  for (const char* description :
+       {"time-averaged upward sea water velocity", "upward velocity at the base of the mixed layer (cm/day)",
+        "Upward component of the current", "Vertical velocity at T points, positive upwards [m s**-1]",
+        "z-velocity (positive up)", "Monthly mean ocean vertical velocity (upward)", "upward z velocity",
+        "vertical velocity (m s\u207b\u00b9, upward)", "upward velocity from NEMO 4.2",
+        "upward wind (m s -1)"})
+    expect_on_either_axis(description, "up");
+}
+
+TEST(Direction, IsInDoubtBesideANegativeFactor) {
+  for (const char* description :
+       {"-1 x upward velocity", "(-1)*w", "-100 upward velocity", "upward velocity (factor -1)",
+        "upward velocity, scale = -1.0", "upward velocity (\u22121)", "w = -0.01 * upward velocity"})
+    expect_on_either_axis(description, up_or_down);
+  for (const char* description :
+       {"w - 1 day mean", "w at -1 m", "w (m day -1)", "w (m s-1 x 100)", "w (10^-1 m/s)", "w (m s -1 * 100)",
+        "w at level k-1", "w (cm s**(-1))", "w, z = -1.5 m"})
+    expect_on_either_axis(description, "");
+}
+
 }  // namespace
 }  // namespace tidewright::dataset::cf
