@@ -166,6 +166,7 @@ Worst class first. Each entry names its test in full.
 | [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
 | [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
 | [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
+| [durable-69](bug-durable-69-an-old-etcd-and-no-holder.md) | a done job is read in part while etcd has gone back and its holders are away | wrong answer | `system/test_deeds.py` | open |
 | [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
 | [files-02](bug-files-02-redirect-taken-for-absence.md) | a redirect makes Zarr chunks count as absent | wrong answer | `system/test_absence.py` | fixed |
 | [files-03](bug-files-03-listing-leaves-out-chunks.md) | a Zarr store on S3 with `//` in its URL is read as all fill values | wrong answer | `system/test_absence.py` | fixed |
@@ -429,6 +430,7 @@ Worst class first. Each entry names its test in full.
 | [core-38](bug-core-38-verify-counts-disks-not-hosts.md) | `verify` passes with both copies on one host, while another host lives | other promise | `system/test_etcd_members.py` | fixed |
 | [core-39](bug-core-39-advice-to-go-back.md) | after an upgrade, `status` advises the older version | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [core-43](bug-core-43-a-readers-memory.md) | a reader's memory grows with the number of legs | other promise | `system/test_memory.py` | open |
+| [core-46](bug-core-46-a-node-beyond-its-overhead.md) | large meshes, grids and numbers of shards take a node beyond its overhead | other promise | `system/test_memory.py` | open |
 | [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
 | [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |
@@ -442,6 +444,7 @@ Worst class first. Each entry names its test in full.
 | [durable-61](bug-durable-61-one-node-holds-up-the-rest.md) | one node that cannot be started keeps `up` from starting the later ones | other promise | `system/test_folders.py` | fixed |
 | [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
 | [durable-68](bug-durable-68-a-deletion-that-no-disk-noted.md) | `delete` is acknowledged though no disk has noted it | other promise | `unit/control/deeds_test.cpp` | fixed |
+| [durable-70](bug-durable-70-a-list-that-lacks-returning-jobs.md) | `status` leaves out jobs that are coming back, and does not say so | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |

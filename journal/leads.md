@@ -33,12 +33,13 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A logarithm of a surface pressure in hPa, or one that keeps the pressure's names, is misread | It was: science-44. |
 | `continue_from` an opened export in a model's calendar is refused | It was: clients-51. |
 | A Zarr 2 store that xarray appended to one snapshot at a time is refused | It is. The chunk of time 0 is not written, and the array has no fill value, so it looks just like a lost chunk of another time. The refusal names `write_empty_chunks=True`. |
+| With etcd on an old disk, and a job's holders all away, `read` may take a done job for unfinished | It does if all members are old: durable-69. |
+| While jobs come back from their deeds, `status` lists only some | It does, and now says so: durable-70. |
 
 ## Not settled
 
 - A particle was once seen stranded at eORCA1's fold. 40,000 particles there did not repeat it, and the case is lost.
 - On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. That was not run again, nor were the slow jobs on 102 machines, which cannot be.
-- With one member of etcd on an old disk, and a job's holders all away, `read` may take a done job for unfinished.
 - Under links that keep being reset, jobs with grids crawl through recounts.
 - By reading, two nodes that keep dying could pass a shard between them, and a coordinator that never lives for 3 s may never begin a repair.
 - By reading, a node may give a reader the outcomes of a `finished` deed that has the job's digest but other sums. That needs sums that are not deterministic, and several faults.
@@ -46,7 +47,6 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - If one reader opened each file first, a file that crashes nodes would take only two (core-34).
 - If all of etcd is killed in its first second, before it has settled its version, and only one of five members keeps its log, etcd refuses the blank ones and gets no quorum. That was seen in 3 of 72 such starts. No job can be there yet, so all its folders can be removed.
 - With four of five members of etcd wiped, one that is frozen as it starts holds up the rest until it goes on.
-- While jobs come back from their deeds, `status` lists only some.
 - `verify` keeps an entry for every shard and leg, and waits long for a frozen disk.
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.
 - Two first runs of Slurm's script on one STATE were not tried. By reading, it does not check who owns STATE, and cannot resume a job with `from` once the earlier job is deleted.

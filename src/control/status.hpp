@@ -89,7 +89,7 @@ struct ClusterStatus {
   membership::View view;
   std::vector<NodeStatus> nodes;   // by NodeId
   std::vector<JobStatus> jobs;     // oldest first
-  std::string trouble;             // why no job can be taken or finished just now; empty if all is well
+  std::string trouble;             // why no job can be taken or finished, or some are not listed; or empty
   std::optional<JobId> more_from;  // jobs from this id on did not fit
 
   static constexpr std::size_t page_bytes = 2 * MiB;

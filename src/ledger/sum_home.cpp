@@ -11,7 +11,8 @@ constexpr std::uint32_t open_legs_max = 24;
 constexpr std::size_t openings_bytes_max = MiB;
 constexpr std::size_t cells_max =
     4 * job::cells_per_sum_part;                  // of one leg; and as many in all, where it can
-constexpr std::size_t loose_cells_max = 180'000;  // of all legs, which take some 12 MiB
+constexpr std::size_t loose_cells_max = 180'000;  // of all homes and legs, which take some 12 MiB
+constexpr std::size_t cells_worth_packing = 2048;
 
 auto too_large() {
   return failure(
@@ -63,7 +64,7 @@ bool SumHome::is_balanced(std::uint32_t leg) const {
          found->second.opening_marks + found->second.marks == 0;
 }
 
-Result<> SumHome::take(std::uint32_t leg, const SumMessage& message) {
+Result<> SumHome::take(std::uint32_t leg, const SumMessage& message, std::size_t homes) {
   Account* account = open(leg);
   if (!account) return {};
   ++account->news;
@@ -82,17 +83,18 @@ Result<> SumHome::take(std::uint32_t leg, const SumMessage& message) {
   if (!entries || (!entries->empty() && entries->back().cell >= sums::Cells(job_).end())) return {};
   account->table.add(*entries);
   account->marks += message.marks;
-  keep_within_memory();
+  keep_within_memory(homes);
   cells_most_ = std::max(cells_most_, account->table.cells());
   if (cells_most_ > cells_max) return too_large();
   return {};
 }
 
-void SumHome::keep_within_memory() {
+void SumHome::keep_within_memory(std::size_t homes) {
   const auto loose_cells = [](const auto& entry) { return entry.second.table.loose_cells(); };
   std::size_t cells = 0;
   for (const auto& entry : legs_) cells += loose_cells(entry);
-  if (cells > loose_cells_max) std::ranges::max_element(legs_, {}, loose_cells)->second.table.pack();
+  if (cells > std::max(loose_cells_max / homes, cells_worth_packing))
+    std::ranges::max_element(legs_, {}, loose_cells)->second.table.pack();
 }
 
 void SumHome::hear(job::Recount recount) {

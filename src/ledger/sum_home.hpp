@@ -27,7 +27,8 @@ class SumHome {
       : job_(job), next_(first), end_leg_(end_leg) {}
 
   // What is malformed, or for a leg that is not open, is ignored. Fails if the cells are too many.
-  Result<> take(std::uint32_t leg, const SumMessage& message);
+  // The job's `homes` on this node share the room for cells that are not packed.
+  Result<> take(std::uint32_t leg, const SumMessage& message, std::size_t homes = 1);
   // Throws away what a new recount replaces.
   void hear(job::Recount recount);
 
@@ -50,7 +51,7 @@ class SumHome {
   };
 
   Account* open(std::uint32_t leg);
-  void keep_within_memory();
+  void keep_within_memory(std::size_t homes);
   bool is_balanced(std::uint32_t leg) const;
   std::uint32_t legs_with_room() const;
 

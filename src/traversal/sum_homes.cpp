@@ -31,7 +31,8 @@ void SumHomes::take(std::uint32_t member, std::uint32_t leg, const ledger::SumMe
   if (failure_ || member >= job_->field.members || message.part >= job_->plan.sum_parts) return;
   const auto found = shards_.find(job_->sum_shard(member, message.part));
   if (found == shards_.end()) return;
-  if (const Result<> taken = found->second->home.take(leg, message); !taken) failure_ = taken.error();
+  if (const Result<> taken = found->second->home.take(leg, message, shards_.size()); !taken)
+    failure_ = taken.error();
 }
 
 std::optional<Errand> SumHomes::next_sealing() {

@@ -193,5 +193,8 @@ class GatedJob:
     def let_through(self):
         self._gate.touch()
 
+    def hold_back(self):
+        self._gate.unlink()
+
     def reference(self):
         return Reference(self.file, "--set", 'physics.parameters.gate="/"')

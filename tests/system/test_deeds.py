@@ -94,6 +94,25 @@ def test_a_done_job_is_read_from_nodes_that_start_while_etcd_is_down(start_clust
         assert cluster.read(job_id) == Reference(job).csv
 
 
+@pytest.mark.xfail(strict=True, raises=EOFError, reason="durable-69")
+def test_a_done_job_is_not_read_in_part_while_etcd_is_old_and_its_holders_are_away(start_cluster, tmp_path):
+    cluster, job = start_cluster(2), GatedJob(tmp_path)
+    job_id = job.start(cluster)
+    cluster.down()
+    shutil.copytree(cluster.folder / "etcd", tmp_path / "old")
+    job.let_through()
+    whole = cluster.up().wait(job_id) and cluster.read(job_id)
+    cluster.down()
+    shutil.rmtree(cluster.folder / "etcd")
+    shutil.copytree(tmp_path / "old", cluster.folder / "etcd")
+    for node in range(2):
+        shutil.move(cluster.node_folder(node) / "data", tmp_path / f"away{node}")
+    job.hold_back()
+    read = cluster.up()("read", job_id, expect=None)
+    if read.returncode == 0 and read.stdout != whole:
+        raise EOFError("it gave prefixes, and exit 0")
+
+
 @pytest.mark.parametrize("started", [1, 2])
 def test_but_an_old_disk_does_not_bring_a_deleted_one_back(start_cluster, tmp_path, started):
     cluster = start_cluster(2)

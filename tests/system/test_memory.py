@@ -4,6 +4,7 @@ import re
 import subprocess
 from pathlib import Path
 
+import ocean_files
 import pytest
 from harness import BINARY, Reference, tidewright, until, write_job
 
@@ -72,6 +73,17 @@ def test_full_sum_shards_stay_within_their_memory(start_cluster, tmp_path):
     assert len({re.search(r"^digest (\w+)$", done.stderr, re.MULTILINE)[1] for done in exports}) == 1
 
 
+def test_a_home_of_many_sum_shards_keeps_to_its_overhead(start_cluster, tmp_path):
+    """Each node is home to 16, whose tables once took up to 12 MiB each."""
+    job = write_job(tmp_path, "jet", field={"cells": [16, 16, 16]}, time={"end": 1.0, "record_every": None}, particles={"count": 150_000})
+    job.write_text(job.read_text() + '\n[[grid]]\nname = "g"\nx = [0, 1, 3800]\ny = [0, 1, 3800]\n')
+    cluster = start_cluster(2, threads=1, field_memory="4MiB", particle_memory="48MiB")
+    job_id = cluster.trace(job, "--set=tuning.sum_parts=32")
+    assert max(map(peak_mib, cluster.pids())) <= 4 + 48 + OVERHEAD_MIB
+    exports = [cluster("export", job_id, "--grid=g", "-o", tmp_path / "a.nc"), tidewright("reference", job, "--fast", "--grid=g", "-o", tmp_path / "b.nc")]
+    assert len({re.search(r"^digest (\w+)$", done.stderr, re.MULTILINE)[1] for done in exports}) == 1
+
+
 def test_shards_that_have_not_begun_take_no_memory(start_cluster, tmp_path):
     """The coordinator once kept 290 bytes for each of them, which is 520 MiB for each of these jobs."""
     job = write_job(tmp_path, particles={"count": 1_900_000_000}, tuning={"shard_size": 1000})
@@ -94,4 +106,15 @@ def test_a_reader_of_very_many_legs_keeps_to_its_bound(start_cluster, tmp_path):
         peak = peak_mib(reader.pid)
         reader.kill()
     if peak > 80:
+        raise MemoryError(f"it took {peak} MiB")
+
+
+@pytest.mark.xfail(strict=True, raises=MemoryError, reason="core-46")
+def test_a_node_with_a_large_mesh_keeps_to_its_overhead(start_cluster, tmp_path):
+    sea = ocean_files.mitgcm(lambda i, j: ocean_files.patch(i / 30, j / 35), 2400, 2400)
+    job = ocean_files.write_job(tmp_path, ocean_files.saved(tmp_path, sea), ocean_files.seeds_through(ocean_files.patch, (30, 50), (25, 45), 4))
+    cluster = start_cluster(2, threads=1, field_memory=f"{FIELD_MIB}MiB", particle_memory="4MiB")
+    cluster.trace(job)
+    (tmp_path / "sea.nc").unlink()
+    if (peak := max(map(peak_mib, cluster.pids()))) > FIELD_MIB * 19 / 16 + 4 + OVERHEAD_MIB:
         raise MemoryError(f"it took {peak} MiB")

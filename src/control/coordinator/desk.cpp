@@ -239,6 +239,8 @@ job::ClusterShape Desk::shape() const {
 
 ClusterStatus Desk::cluster(JobId first_job) const {
   ClusterStatus status{.view = nodes_.view(), .trouble = outlook_.trouble};
+  if (status.trouble.empty() && deeds_.is_any_returning())
+    status.trouble = "etcd has lost jobs, or their ends, and is getting them back: some are not listed yet";
   const Census census = nodes_.census();
   for (const NodeFacts& node : census.nodes) status.nodes.push_back(node.status);
   std::multimap<std::uint64_t, JobStatus> by_place;

@@ -132,6 +132,36 @@ TEST(Deeds, ADeletionIsNotedInTheRoomThatItMakes) {
       true);
 }
 
+// A node keeps restarting, so the coordinator waits for what it may have to tell.
+TEST(Deeds, AListThatLacksJobsWhichAreComingBackSaysSo) {
+  Cluster cluster(4);
+  finish(cluster, 1);
+  cut_power(cluster);
+  cluster.world.registry.go_back_to({});
+  start_the_stopped(cluster);
+  ASSERT_TRUE(cluster.await([&] { return cluster.is_whole(); }, 10s));
+  const std::string coordinator = cluster.view().members[cluster.view().coordinator].address;
+  const std::size_t restless = cluster.nodes[0].machine->address == coordinator ? 1 : 0;
+  for (int second = 0; second < 8; ++second) {
+    cluster.world.after(second * 1s, [&] {
+      cluster.nodes[restless].machine->kill();
+      cluster.start(restless);
+    });
+  }
+  const auto address = [](const Cluster::Node& node) { return node.machine->address; };
+  cluster.send(std::ranges::find(cluster.nodes, coordinator, address) - cluster.nodes.begin(),
+               ask::Cluster{});
+  ASSERT_TRUE(cluster.world.run_until([&] { return cluster.reply.has_value(); }, 5s));
+  const auto early = std::get<ClusterStatus>(cluster.reply->answer);
+  ASSERT_TRUE(early.jobs.empty());
+  EXPECT_NE(early.trouble.find("not listed"), std::string::npos);
+
+  cluster.world.run_for(20s);
+  const auto late = std::get<ClusterStatus>(ask_all(cluster, ask::Cluster{}));
+  EXPECT_EQ(late.jobs.size(), 1U);
+  EXPECT_EQ(late.trouble, "");
+}
+
 TEST(Deeds, AnotherClustersJobIsNeitherTakenNorRemoved) {
   Cluster cluster(2);
   finish(cluster, 1);
