@@ -11,6 +11,7 @@ constexpr std::size_t flying_bytes_max = 4 * MiB;
 constexpr auto spare_rest_each_kib = 250us;  // 4 MiB a second
 constexpr int spare_slowdown_while_tracing = 16;
 constexpr auto tracing_lasts = 3s;
+constexpr auto standing_order_lasts = 2500ms;
 
 }  // namespace
 
@@ -19,13 +20,23 @@ Repairer::Repairer(platform::Clock& clock, const Shelf& shelf, Courier& courier)
 
 void Repairer::set_view(std::shared_ptr<const membership::View> view) { view_ = std::move(view); }
 
+// The coordinator tries one target after another, and cannot tell an order that failed from one that waits.
+// If all were carried out, a long queue would fill every disk.
 void Repairer::copy(const CopyOrder& order) {
-  std::deque<CopyOrder>& orders = order.spare ? spare_ : urgent_;
-  const auto same = std::ranges::find_if(orders, [&](const CopyOrder& other) {
-    return other.job == order.job && other.shard == order.shard && other.to == order.to &&
-           other.end_leg == order.end_leg && other.confirmed == order.confirmed;
+  std::deque<Task>& tasks = order.spare ? spare_ : urgent_;
+  const auto same = std::ranges::find_if(tasks, [&](const Task& task) {
+    const CopyOrder& other = task.order;
+    return other.job == order.job && other.shard == order.shard && (order.standing || other.to == order.to) &&
+           other.end_leg == order.end_leg && other.confirmed == order.confirmed &&
+           other.standing == order.standing;
   });
-  if (same == orders.end() && orders.size() < orders_max) orders.push_back(order);
+  const auto lapses_at = order.standing ? std::optional(clock_.now() + standing_order_lasts) : std::nullopt;
+  if (same == tasks.end()) {
+    std::erase_if(tasks, [&](const Task& task) { return has_lapsed(task); });
+    if (tasks.size() < orders_max) tasks.push_back({order, lapses_at});
+  } else if (same->lapses_at) {
+    same->lapses_at = lapses_at;
+  }
   advance();
 }
 
@@ -48,18 +59,24 @@ void Repairer::advance() {
   if (flights_.empty() && !rest_->is_set()) send_next(spare_);
 }
 
-bool Repairer::send_next(std::deque<CopyOrder>& orders) {
-  while (!orders.empty()) {
-    CopyOrder& order = orders.front();
+bool Repairer::is_flying(ChunkKey key) const {
+  return std::ranges::any_of(flights_, [&](const auto& flight) { return flight.first.second == key; });
+}
+
+bool Repairer::send_next(std::deque<Task>& tasks) {
+  while (!tasks.empty()) {
+    CopyOrder& order = tasks.front().order;
     const auto* held = shelf_.readable_from({order.job, order.shard, order.first_leg});
     if (held == nullptr || held->first >= ChunkKey{order.job, order.shard, order.end_leg} || !view_ ||
-        !view_->alive(order.to) || !courier_.usable(order.to)) {
-      orders.pop_front();
+        !view_->alive(order.to) || !courier_.usable(order.to) || has_lapsed(tasks.front())) {
+      tasks.pop_front();
       continue;
     }
     const auto& [key, entry] = *held;
     order.first_leg = key.leg + 1;
+    if (order.standing && is_flying(key)) continue;
     if (!flights_.try_emplace({order.to, key}, Flight{entry.bytes, order.spare}).second) continue;
+    tasks.front().lapses_at.reset();
     flying_bytes_ += entry.bytes;
     courier_.deliver({.to = order.to,
                       .key = key,

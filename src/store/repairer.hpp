@@ -23,14 +23,21 @@ class Repairer {
     bool spare = false;
   };
 
+  struct Task {
+    CopyOrder order;                             // `first_leg` rises as the legs are sent
+    std::optional<platform::Instant> lapses_at;  // unless it is repeated, or begun
+  };
+
   void advance();
-  bool send_next(std::deque<CopyOrder>& orders);
+  bool send_next(std::deque<Task>& tasks);
+  bool has_lapsed(const Task& task) const { return task.lapses_at && *task.lapses_at < clock_.now(); }
+  bool is_flying(ChunkKey key) const;
 
   platform::Clock& clock_;
   const Shelf& shelf_;
   Courier& courier_;
   std::shared_ptr<const membership::View> view_;
-  std::deque<CopyOrder> urgent_, spare_;  // `first_leg` rises as the legs are sent
+  std::deque<Task> urgent_, spare_;
   std::map<std::pair<NodeId, ChunkKey>, Flight> flights_;
   std::size_t flying_bytes_ = 0;
   std::unique_ptr<platform::Alarm> rest_;

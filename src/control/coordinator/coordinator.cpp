@@ -296,7 +296,13 @@ OrdersByNode Coordinator::reconcile() {
   // lost.
   leave.may_move_homes = census.pace.strain == 0s || tenure_.unanswered_for() < census.pace.strain / 2;
   std::multimap<std::uint64_t, JobId> by_place;  // restored jobs may share one
-  for (const auto& [id, supervisor] : supervisors_) by_place.emplace(supervisor.place(), id);
+  std::uint64_t unrepaired = 0;
+  for (const auto& [id, supervisor] : supervisors_) {
+    by_place.emplace(supervisor.place(), id);
+    if (supervisor.catalog().is_done()) unrepaired += supervisor.catalog().shortfall()[1];
+  }
+  if (unrepaired < std::exchange(unrepaired_, unrepaired)) repaired_at_ = census.now;
+  leave.repaired_at = repaired_at_;
 
   OrdersByNode orders;
   std::set<JobId> traced = choose_traced(true, census);

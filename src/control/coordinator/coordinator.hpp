@@ -60,7 +60,8 @@ class Coordinator final : private Nodes::Listener {
 
   Desk::Outlook outlook_;
   bool informed_ = false, told_ready_ = false, busy_ = false;
-  Duration began_at_{}, busy_at_{};
+  Duration began_at_{}, busy_at_{}, repaired_at_{};
+  std::uint64_t unrepaired_ = 0;  // shards of done jobs that lacked a copy, at the last pulse
   platform::Instant pulsed_at_;
   bool hurrying_ = false;
   std::unique_ptr<platform::Alarm> pulse_alarm_;

@@ -54,7 +54,7 @@ void Copies::mend(const Catalog& catalog, const Homes& homes, const Census& cens
       if (targets.empty() || orders[source].copy.size() >= orders_max) continue;
       const NodeId target = targets[choice % targets.size()];
       orders[source].copy.push_back({id_, index, stretch.first_leg, stretch.end_leg, target, false,
-                                     catalog.is_proven(source, index, stretch.first_leg)});
+                                     catalog.is_proven(source, index, stretch.first_leg), true});
     }
   }
 }
@@ -67,9 +67,10 @@ bool Copies::is_overdue(const Census& census) const {
   return false;
 }
 
-std::vector<std::uint32_t> Copies::take_stuck(const Census& census) {
+std::vector<std::uint32_t> Copies::take_stuck(const Census& census, Duration repaired_at) {
   std::vector<std::uint32_t> stuck;
-  if (census.now - moved_at_ < stuck_after + targets_max * census.pace.slack) return stuck;
+  if (census.now - std::max(moved_at_, repaired_at) < stuck_after + targets_max * census.pace.slack)
+    return stuck;
   moved_at_ = census.now;
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     if (shards_[index].first_ordered_at) stuck.push_back(index);

@@ -16,7 +16,8 @@ class Copies {
   // Whether some copy has not come about at the first try.
   bool is_overdue(const Census& census) const;
   // The shards that still await a copy when none has been made for a long time. Then that time starts again.
-  std::vector<std::uint32_t> take_stuck(const Census& census);
+  // Other jobs' copies count too, since this one's may be waiting behind them.
+  std::vector<std::uint32_t> take_stuck(const Census& census, Duration repaired_at);
   // For a done job whose last legs have its digest.
   void compare_leftovers(Catalog& catalog, const Census& census, OrdersByNode& orders);
   // Asks each node for one shard at a time.

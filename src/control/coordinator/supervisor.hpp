@@ -23,6 +23,7 @@ class Supervisor {
     bool may_move_homes = true;
     bool deed_is_safe = false;  // two disks have the job's end in its deed
     std::string trouble;        // of the cluster, which pauses any job
+    Duration repaired_at{};     // when a shard of some done job last got its second copy back
   };
 
   // `age` is how long ago the job was submitted.

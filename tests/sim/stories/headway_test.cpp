@@ -1,6 +1,8 @@
 // Long legs, long pauses, many shards and little memory: what the seeds' jobs are too short or small to meet.
 #include "control/messages.hpp"
+#include "sim/cluster/user.hpp"
 #include "sim/stories/story.hpp"
+#include "store/messages.hpp"
 #include "traversal/work.hpp"
 
 namespace tidewright::sim {
@@ -69,6 +71,52 @@ TEST(Headway, ALongLegEndsThoughHalfOfTheNodesAreLeftOutForGood) {
       });
     }));
   }
+}
+
+// The second job's copies wait for over a minute behind those of the first.
+TEST(Headway, ASlowRepairCopiesEachChunkOnce) {
+  Scenario scenario = scenario_of({"a", "b", "c", "d", "e", "f"}, sample_job(job_text(96, 1, 48, 1)), 2s);
+  scenario.errands.push_back(
+      {.job = sample_job("name = 'small'" + job_text(12, 1, 2, 1)), .submitted_at = 1500ms});
+  scenario.errands.push_back(
+      {.job = sample_job("name = 'late'" + job_text(1, 1, 1, 1)), .submitted_at = 8min});
+  scenario.extra_time = 10min;
+  std::map<store::ChunkKey, std::set<NodeId>> targets;
+  std::optional<User> visitor;
+  bool repairing = false, retraced = false;
+  Duration took{};
+  EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
+    stage.world.fabric.weigh = [&](platform::Channel channel, ByteView frame) {
+      const auto message = channel == platform::Channel::store ? store::decode_message(frame) : std::nullopt;
+      const auto* put = message && repairing ? std::get_if<store::Put>(&*message) : nullptr;
+      if (put == nullptr) return frame.size();
+      targets[put->ticket.key].insert(put->ticket.to);
+      return static_cast<std::size_t>(scenario.conditions.network.bytes_per_second / 16);
+    };
+    watch_pulses(stage,
+                 [&](const control::Pulse& pulse) { retraced |= repairing && !pulse.beat.traced.empty(); });
+    visitor.emplace(stage.world, stage.cluster, "visitor", [&, stage](client::Client& client) {
+      const auto await = [&](bool done) {
+        const auto is_done = [](const auto& job) { return job.state == control::JobState::done; };
+        while ((std::ranges::count_if(client.cluster_status().value().jobs, is_done) == 2) != done)
+          sleep(client, 100ms);
+      };
+      await(true);
+      repairing = true;
+      const Duration began = stage.world.now();
+      stage.cluster.machine(5).kill();
+      await(false);
+      await(true);
+      took = stage.world.now() - began;
+      repairing = false;
+    });
+    stage.world.after(2s, [&] { visitor->start(); });
+  }));
+  EXPECT_GT(took, 50s);
+  EXPECT_GT(targets.size(), 1000U);
+  const auto is_surplus = [](const auto& chunk) { return chunk.second.size() > 1; };
+  EXPECT_LE(std::ranges::count_if(targets, is_surplus), 30);
+  EXPECT_FALSE(retraced);
 }
 
 TEST(Headway, ALongRecountIsLeftToFinish) {
