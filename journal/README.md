@@ -298,6 +298,10 @@ Worst class first. Each entry names its test in full.
 | [python-68](bug-python-68-an-edit-that-is-not-seen.md) | an edit of a module is not seen if the session loaded it unwatched | wrong answer | `system/test_trace_arguments.py` | open |
 | [python-69](bug-python-69-a-kernel-as-a-default.md) | a last step that takes the file's kernel as a default argument is passed over | wrong answer | `system/test_python_language.py` | fixed |
 | [python-70](bug-python-70-a-negated-power-is-rounded.md) | `3 ** -n` is rounded where Python has an integer | wrong answer | `system/test_python_language.py` | fixed |
+| [python-71](bug-python-71-named-columns-taken-by-place.md) | named columns of seeds are taken by their places | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-72](bug-python-72-the-first-of-two-flows.md) | of a wind and a current, the first in a list is traced | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-73](bug-python-73-a-described-vertical-wind-left-out.md) | a vertical wind that is described as one is left out | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [python-74](bug-python-74-failures-with-sigchld-ignored.md) | if SIGCHLD is ignored, every failure passes for success | wrong answer | `system/test_python_processes.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |

@@ -4,7 +4,9 @@ import contextlib
 import functools
 import json
 import os
+import re
 import shutil
+import signal
 import stat
 import subprocess
 import sys
@@ -15,6 +17,8 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 
 StrPath = str | os.PathLike[str]
+
+_TOLD_STATUS = r"\ntidewright ends with (\d+)\n"
 
 
 class TidewrightError(Exception):
@@ -91,9 +95,10 @@ def started(*arguments: object, apart: bool = False) -> Iterator["subprocess.Pop
     command, pipe = [program(), *map(str, arguments)], subprocess.PIPE
     # It then ends with this thread, even if Python is killed. A cluster is not left half started or stopped.
     tie = {} if arguments[0] in ("up", "down") else {"TIDEWRIGHT_CALLER": str(os.getpid())}
+    settings = environment() | tie | {"TIDEWRIGHT_TELL_STATUS": "1"}
     with tempfile.TemporaryFile("w+", errors="replace") as said:
         process = subprocess.Popen(
-            command, stdin=pipe, stdout=pipe, stderr=said, text=True, env=environment() | tie, start_new_session=apart
+            command, stdin=pipe, stdout=pipe, stderr=said, text=True, env=settings, start_new_session=apart
         )
         try:
             yield process
@@ -104,17 +109,22 @@ def started(*arguments: object, apart: bool = False) -> Iterator["subprocess.Pop
             with contextlib.suppress(BrokenPipeError), process:  # it closes the pipes
                 pass
         said.seek(0)
-        # Lines of progress may come before the messages.
-        before, *messages = ("\n" + said.read()).split("\ntidewright: ")
+        text = said.read()
+    # If SIGCHLD is ignored, or a handler reaps the child, its status is lost, and `subprocess` makes that 0.
+    told = re.findall(_TOLD_STATUS, text)
+    status = process.returncode or (int(told[-1]) if told else 0)
+    # Lines of progress may come before the messages.
+    before, *messages = ("\n" + re.sub(_TOLD_STATUS, "", text)).split("\ntidewright: ")
     for warning in [message for message in messages if message.startswith("warning: ")]:
         messages.remove(warning)
         warnings.warn(warning.removeprefix("warning: ").partition("\n")[0], stacklevel=2)
-    if process.returncode != 0:
-        kind = BadInput if process.returncode == 2 else TidewrightError
-        raise kind(
-            "\n".join(messages).strip()
-            or before.strip()
-            or f"`tidewright {arguments[0]}` ended with status {process.returncode}"
+    reason = "\n".join(messages).strip()
+    if status != 0:
+        kind = BadInput if status == 2 else TidewrightError
+        raise kind(reason or before.strip() or f"`tidewright {arguments[0]}` ended with status {status}")
+    if not told and signal.getsignal(signal.SIGCHLD) != signal.SIG_DFL:
+        raise TidewrightError(
+            reason or f"`tidewright {arguments[0]}` did not finish; to learn why, leave SIGCHLD at its default"
         )
 
 

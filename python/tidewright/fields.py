@@ -36,14 +36,21 @@ _NAMES = [
 _STANDARD_NAMES = [
     r"(\w+_)?(eastward|x)_(wind|\w*velocity)\w*|sea_water_x_velocity",
     r"(\w+_)?(northward|y)_(wind|\w*velocity)\w*|sea_water_y_velocity",
-    r"(up|down)ward_(air|sea_water)_velocity|lagrangian_tendency_of_air_pressure",
+    r"(up|down)ward_(air|sea_water)_velocity|lagrangian_tendency_of_air_pressure"
+    r"|omega|vertical_air_velocity_expressed_as_tendency_of_pressure",
 ]
+_CURRENTS = ("uo", "vozocrtx", "UVEL", "water_u")  # of those names, the ocean's own
 _NOT_THE_FLOW = r"_ice_|stokes|tendency|shear|geostrophic|bolus|due_to"  # unless a file has nothing else
 _SPEED_UNITS = r"(?i)(/|per) ?s|s(ec\w*)?(\^|\*\*)?[{(]?-1|^(knot|kt)s?$"
 _RATE_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?+)[ ./*_]*(per[ _])?(s|min|h|d)"
 _FLOW_WORDS = r"(?i)veloc|current|flow|speed|wind|ward|zonal|meridional|\b[uv]\b"
 _VERTICAL_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?|h?pa|pascals?|mb|\w*bars?)[ ./*]*(per )?(s|min|h|d)"
-_VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel"
+_VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel|lagrangian"
+_VERTICAL_WIND = (
+    r"(?i)(vertical|upward|downward|\b[wz])[ _-]([a-z]+[ _]){0,2}(vel|wind|motion|current|speed|component)"
+    r"|omega|wvel|dzdt|^w $|tendency.of.(air.)?pressure"
+)
+_NOT_THE_VERTICAL_WIND = r"(?i)shear|flux|settl|sink|fall|terminal|deviation|varia|bolus|eddy|due.to|draft|max"
 # A field's vertical coordinate and built-in physics may need these, without the job's naming them.
 _TEMPERATURES = {"t", "T", "ta", "temp", "temperature", "air", "air_temperature"}
 _SURFACE_PRESSURES = r"(ln)?(sp|ps)|aps|psfc|(logarithm_of_)?surface_(air_)?pressure"
@@ -65,6 +72,9 @@ class _Variable(NamedTuple):
     standard_name: str
     is_speed: bool
     may_be_vertical: bool  # by its units, its description and its shape
+    seems_vertical: bool  # and nothing else, whatever its name
+    description: str
+    axes: int
 
 
 Variables = Mapping[str, _Variable]
@@ -205,6 +215,9 @@ def _variables_in(dataset: xr.Dataset) -> dict[str, _Variable]:
             _meaning_of(variable),
             _may_be_speed(variable, dataset),
             _may_be_vertical(variable),
+            _seems_vertical(variable),
+            _description_of(variable),
+            _axes_of(variable),
         )
         for name, variable in dataset.data_vars.items()
     }
@@ -220,11 +233,25 @@ def _may_be_speed(variable: xr.DataArray, dataset: xr.Dataset) -> bool:
     return variable.ndim >= 3 and bool(has_twin or re.search(_FLOW_WORDS, f"{name} {said}"))
 
 
+def _description_of(variable: xr.DataArray) -> str:
+    return " ".join(str(variable.attrs.get(key, "")) for key in ("standard_name", "long_name")).strip()
+
+
+def _axes_of(variable: xr.DataArray) -> int:
+    return sum(size > 1 and not re.search(r"(?i)time|^t$", str(name)) for name, size in variable.sizes.items())
+
+
 def _may_be_vertical(variable: xr.DataArray) -> bool:
-    said = " ".join(str(variable.attrs.get(key, "")) for key in ("standard_name", "long_name")).strip()
-    axes = [name for name, size in variable.sizes.items() if size > 1 and not re.search(r"(?i)time|^t$", str(name))]
+    said = _description_of(variable)
     has_its_units = re.match(_VERTICAL_UNITS, str(variable.attrs.get("units", "")))
-    return bool(len(axes) >= 3 and has_its_units and (not said or re.search(_VERTICAL_WORDS, said)))
+    return bool(_axes_of(variable) >= 3 and has_its_units and (not said or re.search(_VERTICAL_WORDS, said)))
+
+
+def _seems_vertical(variable: xr.DataArray) -> bool:
+    said, units = _description_of(variable), str(variable.attrs.get("units", ""))
+    if not _may_be_vertical(variable) or "2" in units or re.search(_NOT_THE_VERTICAL_WIND, said):
+        return False
+    return bool(re.search(_VERTICAL_WIND, f"{variable.name} {said}") or not said and re.match(r"(?i)h?pa", units))
 
 
 def _variables_of(members: list[Any]) -> tuple[Variables, list[str]]:
@@ -274,7 +301,8 @@ def _wind_among(variables: Variables, unseen: Sequence[str]) -> list[str]:
     east, north, vertical = map(meaning, _STANDARD_NAMES)
     for u, v, w in _NAMES:
         if u in variables and v in variables:
-            east, north, vertical = [u], [v], [name for name in w.split() if name in variables] or vertical
+            east = [u, *_rivals_of(u, east, variables)]
+            north, vertical = [v], [name for name in w.split() if name in variables] or vertical
             break
     else:
         is_lesser = any(re.search(_NOT_THE_FLOW, variables[name].standard_name) for name in east + north)
@@ -287,7 +315,34 @@ def _wind_among(variables: Variables, unseen: Sequence[str]) -> list[str]:
         among = f", from among {', '.join(variables)}" if variables else ""
         among += f" and those of {unseen[0]}" if variables and unseen else ""
         raise BadInput(f'wind: say which variables are the wind or the current, as in wind=["u", "v"]{among}')
+    missed = [name for name, each in variables.items() if each.seems_vertical and name not in east + north]
+    if missed and not vertical and variables[east[0]].axes >= 3:
+        pair = f'"{east[0]}", "{north[0]}"'
+        raise BadInput(
+            f'wind: `{missed[0]}` may be the vertical wind; give wind=[{pair}, "{missed[0]}"], or else wind=[{pair}]'
+        )
     return east + north + vertical
+
+
+def _rivals_of(chosen: str, standard: Sequence[str], variables: Variables) -> list[str]:
+    """The eastward components that may be meant as well. `standard` are those that have such a standard name.
+
+    A model's own output has its flow in several forms, and an ocean's has the wind that drove it. Those are none.
+    """
+    ours = variables[chosen]
+    usual = [u for u, v, _ in _NAMES if u != chosen and {u, v} <= variables.keys() and variables[u].is_speed]
+    currents = [name for name in usual if name in _CURRENTS] + [
+        name
+        for name in standard
+        if name != chosen
+        and "sea_water" in (meaning := variables[name].standard_name)
+        and not re.search(f"{_NOT_THE_FLOW}|barotropic", meaning)
+    ]
+    is_of_the_sea = chosen in _CURRENTS or re.search(r"(?i)water|current", ours.description)
+    if not is_of_the_sea and re.search(r"(?i)wind|_ice_|stokes", ours.description) and currents:
+        return currents
+    rivals = usual if is_of_the_sea or ours.description else usual + currents
+    return [name for name in rivals if variables[name].axes >= ours.axes]  # not a surface, nor a mean over depth
 
 
 def _write(

@@ -2,12 +2,13 @@
 
 import difflib
 import re
-from collections.abc import Collection, Mapping
+from collections.abc import Collection, Mapping, Sequence
 from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pandas as pd
+import xarray as xr
 
 from .command import BadInput
 from .times import bare, moment_text
@@ -20,6 +21,7 @@ ALIASES = {
     **dict.fromkeys(("z", "depth", "level"), "z"),
     "time": "time",
 }
+_NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
 def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -> Columns:
@@ -106,12 +108,70 @@ def _named(seeds: Any) -> list[tuple[str, Any]]:
         return [(str(name), seeds[name]) for name in seeds.variables]
     if hasattr(seeds, "keys") and any(isinstance(name, str) for name in seeds.keys()):
         return [(str(name), seeds[name]) for name in seeds.keys()]
+    if isinstance(seeds, tuple) and _gives_places(fields := getattr(seeds, "_fields", ())):
+        return list(zip(fields, seeds))
+    if named := _named_by_rows(seeds) if isinstance(seeds, Sequence) else _named_by_table(seeds):
+        return named
     rows = np.asanyarray(seeds)
     if rows.dtype.names:
         return [(name, rows[name]) for name in rows.dtype.names]
     if rows.ndim != 2 or rows.shape[1] not in (2, 3):
         raise BadInput(f"seeds: the shape is {rows.shape}; give (n, 3), or (n, 2) for a single level")
     return list(zip("xyz", rows.T))
+
+
+def _named_by_table(table: Any) -> list[tuple[str, Any]]:
+    """Nothing, if its columns have no names."""
+    if not (names := _names_along(table, -1)):
+        if _gives_places(_names_along(table, 0)):
+            raise BadInput("seeds: its rows are named as its columns should be; transpose it")
+        return []
+    if isinstance(table, pd.DataFrame | pd.Series | xr.DataArray):
+        cells: Any = table if isinstance(table, xr.DataArray) else table.iloc
+        return [(name, cells[:, at]) for at, name in enumerate(names) if table.ndim == 2]
+    try:
+        return [(name, np.asanyarray(table[name])) for name in names]
+    except (TypeError, LookupError):
+        raise BadInput(f"seeds: cannot take the columns {', '.join(names)} from it; give a dict of arrays") from None
+
+
+def _named_by_rows(rows: Sequence[Any]) -> list[tuple[str, Any]]:
+    """Nothing, if their values have no names."""
+    if set(map(type, rows)) <= {list, tuple, np.ndarray}:
+        return []
+    names = [_names_along(row, -1) for row in rows]
+    if any(each != names[0] for each in names):
+        raise BadInput("seeds: its rows do not all have the same names in the same order; give a dict of arrays")
+    values = [[row[key] for key in row.keys()] if hasattr(row, "keys") else list(row) for row in rows if names[0]]
+    return list(zip(names[0], map(list, zip(*values))))
+
+
+def _names_along(table: Any, axis: int) -> list[str]:
+    """Those of a table's rows (0), or of the columns (-1) of a table or a row. They may be on any level of labels."""
+    levels: list[Any]
+    if isinstance(table, xr.DataArray):
+        labels = [each for each in table.coords.values() if each.ndim == 1]
+        levels = [each.values.tolist() for each in labels if each.dims[0] == table.dims[axis]]
+    elif isinstance(table, pd.DataFrame | pd.Series):
+        index = table.axes[axis]
+        levels = [index.get_level_values(at) for at in range(index.nlevels)]
+    elif axis == 0 or isinstance(table, np.ndarray):
+        levels = []
+    elif hasattr(table, "keys"):
+        levels = [table.keys()]
+    else:
+        levels = [getattr(table, key) for key in ("_fields", "column_names", "columns") if hasattr(table, key)][:1]
+    texts = [
+        [each.decode(errors="replace") if isinstance(each, bytes) else str(each) for each in level]
+        for level in levels
+        if any(isinstance(each, str | bytes) for each in level)
+    ]
+    named = [names for names in texts if not all(re.fullmatch(_NO_NAME, name) for name in names)]
+    return max(named, key=lambda names: (_gives_places(names), len(set(names))), default=[])
+
+
+def _gives_places(names: Collection[str]) -> bool:
+    return {"x", "y"} <= {ALIASES.get(name.lower()) for name in names}
 
 
 def _labels(seeds: Any) -> list[tuple[str, Any]]:

@@ -66,9 +66,7 @@ void end_with_caller() {
   unsetenv("TIDEWRIGHT_CALLER");
 }
 
-}  // namespace
-
-int main(int argc, char** argv) {
+int run_program(int argc, char** argv) {
   using namespace tidewright;
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // a write beyond `ulimit -f` fails instead
@@ -94,4 +92,15 @@ int main(int argc, char** argv) {
   if (result) return 0;
   std::fprintf(stderr, "tidewright: %s\n", result.error().message.c_str());
   return result.error().kind == Error::Kind::bad_input ? 2 : 1;
+}
+
+}  // namespace
+
+// The Python package asks to be told the status, since a process that ignores SIGCHLD cannot learn it.
+int main(int argc, char** argv) {
+  const bool tells_status = std::getenv("TIDEWRIGHT_TELL_STATUS") != nullptr;
+  unsetenv("TIDEWRIGHT_TELL_STATUS");
+  const int status = run_program(argc, argv);
+  if (tells_status) std::fprintf(stderr, "\ntidewright ends with %d\n", status);
+  return status;
 }

@@ -2,6 +2,7 @@
 
 import json
 import os
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -11,6 +12,7 @@ import pytest
 import tidewright as tw
 from harness import BINARY, PATIENCE_S, ROOT, GatedJob, command_line, tidewright, until, write_job
 from python_fields import JET, QUIET, box
+from tidewright.command import started
 from xarray.backends import NetCDF4DataStore
 from xarray.backends.netCDF4_ import NETCDF4_PYTHON_LOCK
 
@@ -206,3 +208,25 @@ with concurrent.futures.ThreadPoolExecutor(6) as pool:
 """
     command = [sys.executable, "-c", script, cluster.file]
     subprocess.run(command, env=ENVIRONMENT, cwd=tmp_path, timeout=PATIENCE_S, check=True)
+
+
+@pytest.fixture
+def children_ignored():
+    """The system then keeps no child's status."""
+    before = signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+    yield
+    signal.signal(signal.SIGCHLD, before)
+
+
+def test_a_failure_raises_though_sigchld_is_ignored(children_ignored, tmp_path):
+    run = {"y": 5e5, "z": 50, "runtime": "1h", "step": "1h", "out": tmp_path / "a.nc"} | QUIET
+    with tw.trace(tw.rk4, box(), x=5e5, **run) as result:
+        assert result.x.values[0, -1] == 5e5 - 3600
+    with pytest.raises(tw.BadInput, match="^seeds: [^\n]*$"):
+        tw.trace(tw.rk4, box(), x=9e9, **run)
+
+
+def test_so_does_a_command_that_is_killed(children_ignored, tmp_path):
+    job = write_job(tmp_path, time={"end": 1000.0, "step": 1e-5, "record_every": 100.0})  # it would take hours
+    with pytest.raises(tw.TidewrightError, match="SIGCHLD"), started("reference", job) as process:
+        process.kill()

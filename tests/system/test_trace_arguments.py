@@ -604,3 +604,155 @@ def test_an_index_that_is_a_keyword_but_for_its_capitals_is_not_dropped(tmp_path
     assert last(tw.trace(physics, box(), table, mass=2.0, **run), "mass") == 2
     with pytest.raises(tw.BadInput, match="did you mean `mass`"):
         masses_in_reference(tmp_path, table.assign(x=0.5, y=0.5, z=0.5))
+
+
+class Table:
+    """Like polars' DataFrame and pyarrow's Table, it has names but no keys()."""
+
+    def __init__(self, frame, names):
+        self.frame = frame
+        setattr(self, names, list(frame))
+
+    def __getitem__(self, name):
+        return self.frame[name].tolist()
+
+    def __array__(self, dtype=None, copy=None):
+        return self.frame.to_numpy()
+
+
+TABLES = {
+    "polars": lambda frame: Table(frame, "columns"),
+    "pyarrow": lambda frame: Table(frame, "column_names"),
+    "named tuples": lambda frame: list(frame.itertuples(index=False)),
+    "Series": lambda frame: [row for _, row in frame.iterrows()],
+    "upper level": lambda frame: frame.groupby(level=0).agg(["mean"]),
+    "lower level": lambda frame: pd.concat({"start": frame}, axis=1),
+    "DataArray": xr.DataArray,
+    "no index": lambda frame: xr.DataArray(frame.values, {"name": ("j", np.array(list(frame), "S"))}, ("i", "j")),
+}
+
+
+def starts_of(seeds, folder):
+    (folder / "carry.py").write_text("import tidewright as tw\n@tw.physics(mass=1.0)\ndef carry(p, field, dt):\n    pass\n")
+    flat = {"source": "double-gyre", "cells": [8, 4], "interval": 0.25}
+    first = tw.reference(JOB | {"field": flat, "physics": {"source": folder / "carry.py"}}, seeds=seeds).isel(obs=0)
+    return [first[name].values.tolist() for name in ("x", "y", "mass")]
+
+
+@pytest.mark.parametrize("form", TABLES.values(), ids=list(TABLES))
+def test_named_columns_go_by_name_whatever_holds_them(tmp_path, form):
+    table = pd.DataFrame({"y": [0.25, 0.5], "x": [0.75, 0.125], "mass": [3.0, 500]})
+    assert starts_of(form(table), tmp_path) == [[0.75, 0.125], [0.25, 0.5], [3, 500]]
+    with pytest.raises(tw.BadInput, match="^seeds: name the columns"):
+        starts_of(form(table[["y", "x"]].set_axis(["north", "east"], axis=1)), tmp_path)
+
+
+def test_only_columns_without_names_go_by_their_places(tmp_path):
+    rows = np.array([[0.75, 0.25], [0.125, 0.5]])
+    table, named = pd.DataFrame(rows), pd.DataFrame(rows, columns=["x", "y"])
+    for seeds in (
+        *(rows, rows.tolist(), list(rows), tuple(map(tuple, rows)), table, xr.DataArray(rows), xr.DataArray(table)),
+        *(TABLES[form](table) for form in ("named tuples", "Series")),
+        Table(table.add_prefix("column_"), "columns"),
+        xr.DataArray(table.set_axis(["Paris", "Oslo"])),
+    ):
+        assert starts_of(seeds, tmp_path) == [[0.75, 0.125], [0.25, 0.5], [1, 1]]
+    columns = collections.namedtuple("Columns", "y x")(named.y.values, named.x.values)
+    assert starts_of(columns, tmp_path) == [[0.75, 0.125], [0.25, 0.5], [1, 1]]
+    for seeds in (named.T, xr.DataArray(named.T), [named.iloc[0], (0.5, 0.125)]):
+        with pytest.raises(tw.BadInput, match="^seeds: .*rows"):
+            starts_of(seeds, tmp_path)
+
+
+def with_pair(field, names, standard_name=None, **only):
+    """Adds two components at rest. `{}` in the standard name stands for their direction."""
+    for name, way in zip(names.split(), ("eastward", "northward")):
+        said = {"standard_name": standard_name.format(way)} if standard_name else {}
+        field = field.assign({name: xr.zeros_like(box().u.isel(only, drop=True)).assign_attrs(said)})
+    return field
+
+
+def described(**attributes):
+    field = box()
+    field.u.attrs.update(attributes)
+    return field
+
+
+@pytest.mark.parametrize(
+    "field",
+    [
+        with_pair(box(), "uo vo"),
+        with_pair(box(), "uwnd vwnd"),
+        with_pair(box(), "a b", "{}_sea_water_velocity"),
+        with_pair(described(standard_name="eastward_wind"), "uo vo", z=0),
+        with_pair(described(long_name="U component of wind"), "a b", "surface_{}_sea_water_velocity", z=0),
+        with_pair(described(standard_name="sea_ice_x_velocity"), "a b", "{}_sea_water_velocity"),
+    ],
+)
+def test_of_two_flows_none_is_chosen_silently(tmp_path, field):
+    field[["u", "v", "w"]].to_netcdf(tmp_path / "a.nc")
+    field.drop_vars(["u", "v", "w"]).to_netcdf(tmp_path / "b.nc")
+    for form in (field, [tmp_path / "a.nc", tmp_path / "b.nc"]):
+        with pytest.raises(tw.BadInput, match="^wind: say which"):
+            tw.trace(tw.rk4, form, **DAY)
+    assert last(tw.trace(tw.rk4, field, wind=["u", "v"], **DAY), "x") == 5e5 - 86400
+
+
+@pytest.mark.parametrize(
+    "field",
+    [
+        with_pair(described(standard_name="eastward_wind"), "u10 v10", "{}_wind", z=0),  # ERA5
+        with_pair(box(), "ubar vbar", "barotropic_{}_sea_water_velocity", z=0),  # ROMS
+        with_pair(described(long_name="u-momentum component"), "u_eastward v_northward", "{}_sea_water_velocity"),
+        with_pair(described(standard_name="sea_water_x_velocity"), "Uwind Vwind", "{}_wind", z=0),
+        with_pair(box(), "ua va", z=0),  # POM's means over depth
+        with_pair(box().rename(u="uo", v="vo"), "utotal vtotal", "surface_{}_sea_water_velocity"),
+        box(U=(1.0, "Sv"), V=(1.0, "Sv")),
+    ],
+)
+def test_the_flow_is_found_beside_its_usual_companions(field):
+    assert last(tw.trace(tw.rk4, field, **DAY), "x") == 5e5 - 86400
+
+
+def with_vertical(name, **attributes):
+    field = globe(**{name: (0.1, "Pa/s")})
+    field[name].attrs.update(attributes)
+    return field
+
+
+@pytest.mark.parametrize("alias", ["omega", "vertical_air_velocity_expressed_as_tendency_of_pressure"])
+def test_the_vertical_wind_is_found_by_its_older_standard_names(alias):
+    assert last(tw.trace(tw.rk4, with_vertical("a", standard_name=alias), **HOUR), "z") == pytest.approx(503.6)
+
+
+@pytest.mark.parametrize(
+    ("name", "attributes"),
+    [
+        ("Omega", {}),
+        ("vvel", {}),
+        ("VVEL", {"long_name": "Vertical velocity"}),
+        ("a", {"long_name": "Lagrangian tendency of air pressure"}),
+        ("wz", {"long_name": "Geometric vertical velocity", "units": "m s**-1"}),
+        ("dzdt", {"units": "m/s"}),
+    ],
+)
+def test_a_vertical_wind_of_unknown_name_is_not_left_out_silently(name, attributes):
+    field = with_vertical(name, **attributes)
+    with pytest.raises(tw.BadInput, match=f"^wind: `{name}` may be the vertical"):
+        tw.trace(tw.rk4, field, **HOUR)
+    assert last(tw.trace(tw.rk4, field, wind=["u", "v"], **HOUR), "z") == 500
+    assert last(tw.trace(tw.rk4, field.assign(w=globe(w=(0.1, "Pa/s")).w), **HOUR), "z") == pytest.approx(503.6)
+
+
+def test_other_vertical_quantities_are_no_reason_to_ask_for_the_wind():
+    for said, units in [
+        ("vertical eddy diffusivity", "m2/s"),
+        ("tendency of vertical velocity", "m s-2"),
+        ("vertical shear of the wind", "m/s"),
+        ("upward flux of water", "mm/day"),
+        ("vertical settling velocity", "m/s"),
+        ("standard deviation of vertical velocity", "m/s"),
+        ("wind speed on z levels", "m/s"),
+        ("", "m/s"),
+    ]:
+        assert last(tw.trace(tw.rk4, with_vertical("a", long_name=said, units=units), **HOUR), "z") == 500
