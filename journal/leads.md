@@ -51,6 +51,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.
 - Two first runs of Slurm's script on one STATE were not tried. By reading, it does not check who owns STATE, and cannot resume a job with `from` once the earlier job is deleted.
 - A C++ physics that g++ 13 or later builds may not load beside a bundle's libstdc++, which is that of g++ 12. No such compiler was at hand.
+- By reading: small jobs and etcd's own writes do not ask room for the next file of its log, 61 MiB, so they can still fill a member's disk that has less (core-48).
 - A replaced machine that comes back under its old name is noticed only if it ran a member of etcd.
 - One node that loses a quarter of its packets slows all jobs. By reading, a coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time.
 - One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. Cuts of ORCA2 and eORCA1 were within 10 m. A made-up grid whose last cells lie astride the fold differed by 4 km with steps of a day, and 40 m with steps of ten minutes. Cut and whole had the same greatest error, so that is the error of the step.

@@ -31,6 +31,16 @@ bool share_a_disk(const fs::path& one, const fs::path& other) {
          first.st_dev == second.st_dev;
 }
 
+// Of each of the members that share this folder's disk.
+control::EtcdRoom room_in(const fs::path& folder, std::size_t sharers, std::size_t disks) {
+  constexpr std::uint64_t margin_bytes = 16 * MiB;  // for deletions, and all else that is never refused
+  std::error_code error;
+  const fs::space_info space = fs::space(folder, error);
+  if (error || space.capacity == 0) return {};
+  return {(space.available - std::min<std::uint64_t>(space.available, margin_bytes)) / sharers,
+          static_cast<std::uint32_t>(disks)};
+}
+
 constexpr std::size_t log_bytes_max = 4 * MiB;  // and as much again in the file before it
 
 struct NodeOptions {
@@ -111,9 +121,12 @@ Result<> run_node(NodeOptions options) {
     etcd = std::move(*started);
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
+    options.settings.etcd_room = std::bind_front(room_in, *data / "etcd", 1, cluster->etcd.size());
   }
-  if (cluster->etcd.front().node.empty() &&
-      share_a_disk(*data, fs::path(options.cluster_file).replace_filename("etcd"))) {
+  const fs::path beside = fs::absolute(options.cluster_file, ignored).replace_filename("etcd");
+  if (cluster->etcd.front().node.empty() && fs::exists(beside / "0" / "data", ignored))
+    options.settings.etcd_room = std::bind_front(room_in, beside, cluster->etcd.size(), 1);
+  if (cluster->etcd.front().node.empty() && share_a_disk(*data, beside)) {
     // The members that `up` starts lie beside the cluster file. A small disk has little left beside them.
     options.settings.spared_disk_bytes = std::clamp<std::uint64_t>(
         fs::space(*data, ignored).capacity / 16, 16 * MiB, deploy::EtcdSupervisor::rejoining_bytes);

@@ -97,8 +97,9 @@ Result<JobId> Client::submit(job::Submission submission) {
   }
   for (std::uint64_t first = 0; first < rows; first += per_piece) {
     const auto piece = static_cast<std::uint32_t>(first / per_piece);
-    TW_TRY(acceptance_in(enquirer_->ask(
-        ask::UploadSeeds{id, piece, submission.rows_of({first, std::min(first + per_piece, rows)})})));
+    const std::uint64_t end = std::min(first + per_piece, rows);
+    TW_TRY(acceptance_in(enquirer_->ask(ask::UploadSeeds{id, piece, submission.rows_of({first, end}),
+                                                         static_cast<std::uint32_t>(rows - end)})));
   }
   const Result<> accepted = acceptance_in(enquirer_->ask(ask::Submit{id, std::move(submission.job)}));
   if (!accepted && accepted.error().kind == Error::Kind::unavailable) {

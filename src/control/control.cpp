@@ -12,12 +12,13 @@ namespace tidewright::control {
 class Control::Parts final : public platform::Network::Receiver {
  public:
   Parts(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-        EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal)
+        EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal, EtcdGauge etcd_room)
       : platform_(platform),
         self_(std::move(self)),
         store_(store),
         tracer_(tracer),
         etcd_fault_(std::move(etcd_fault)),
+        etcd_room_(std::move(etcd_room)),
         crashes_(std::move(crashes)),
         renewal_(std::move(renewal)),
         watch_(platform.clock),
@@ -312,6 +313,7 @@ class Control::Parts final : public platform::Network::Receiver {
     report.time_spent = tracer_.time_spent();
     report.control_messages = links_.messages();
     if (etcd_fault_) report.etcd_fault = etcd_fault_();
+    if (etcd_room_) report.etcd_room = etcd_room_();
     report.activities = tracer_.activities();
     for (job::Activity& activity : report.activities) {
       if (activity.trouble) activity.trouble->message = abridged(std::move(activity.trouble->message));
@@ -378,6 +380,7 @@ class Control::Parts final : public platform::Network::Receiver {
   store::Store& store_;
   Tracer& tracer_;
   EtcdFault etcd_fault_;
+  EtcdGauge etcd_room_;
   std::vector<job::Crash> crashes_;
   const platform::Instant began_ = platform_.clock.now();
   Renewal renewal_;
@@ -412,9 +415,9 @@ class Control::Parts final : public platform::Network::Receiver {
 };
 
 Control::Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-                 EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal)
+                 EtcdFault etcd_fault, std::vector<job::Crash> crashes, Renewal renewal, EtcdGauge etcd_room)
     : parts_(std::make_unique<Parts>(platform, std::move(self), store, tracer, std::move(etcd_fault),
-                                     std::move(crashes), std::move(renewal))) {}
+                                     std::move(crashes), std::move(renewal), std::move(etcd_room))) {}
 
 Control::~Control() = default;
 

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 
+#include "control/etcd_room.hpp"
 #include "control/reign.hpp"
 #include "control/tracer.hpp"
 #include "job/crash.hpp"
@@ -22,7 +23,8 @@ class Control {
 
   // Fills in the disk, incarnation and standing of `self`. Calls nothing of the tracer's before it returns.
   Control(platform::Platform platform, membership::Member self, store::Store& store, Tracer& tracer,
-          EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {}, Renewal renewal = {});
+          EtcdFault etcd_fault = {}, std::vector<job::Crash> crashes = {}, Renewal renewal = {},
+          EtcdGauge etcd_room = {});
   ~Control();
 
  private:

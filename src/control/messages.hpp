@@ -3,6 +3,7 @@
 #pragma once
 
 #include "control/bulletin.hpp"
+#include "control/etcd_room.hpp"
 #include "control/inventory_feed.hpp"
 #include "control/pace.hpp"
 #include "control/requests.hpp"
@@ -36,6 +37,7 @@ struct Report {
   std::uint64_t control_messages = 0;
   store::DiskHealth disk;
   std::string etcd_fault;
+  EtcdRoom etcd_room;
   std::vector<job::Activity> activities;
   std::map<JobId, Error> store_troubles;
   InventoryDelta inventory;
@@ -44,8 +46,8 @@ struct Report {
 
   void serialize(auto& archive) {
     archive(node, incarnation, self, serial, urgent, epoch, round, version, lateness, accused, time_spent,
-            control_messages, disk, etcd_fault, activities, store_troubles, inventory, deletions_noted,
-            crashes);
+            control_messages, disk, etcd_fault, etcd_room, activities, store_troubles, inventory,
+            deletions_noted, crashes);
   }
 };
 

@@ -32,9 +32,10 @@ struct Shape {
 struct UploadSeeds {
   JobId job = 0;
   std::uint32_t piece = 0;
-  std::vector<job::Seed> seeds;  // seeds_per_piece() of them, except in the last piece
+  std::vector<job::Seed> seeds;    // seeds_per_piece() of them, except in the last piece
+  std::uint32_t rows_to_come = 0;  // in later pieces
 
-  void serialize(auto& archive) { archive(job, piece, seeds); }
+  void serialize(auto& archive) { archive(job, piece, seeds, rows_to_come); }
 };
 // Answer: Accepted, once the job is durable. Its plan must be complete.
 struct Submit {

@@ -15,7 +15,8 @@ struct Node::Parts {
                  .threads = settings.threads,
                  .field_memory_bytes = settings.field_memory_bytes,
                  .particle_memory_bytes = settings.particle_memory_bytes},
-                store, tracing, settings.etcd_fault, settings.crashes, settings.renewal) {}
+                store, tracing, settings.etcd_fault, settings.crashes, settings.renewal, settings.etcd_room) {
+  }
 
   store::Store store;
   Tracing tracing;

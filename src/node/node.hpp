@@ -6,6 +6,7 @@
 #include <memory>
 #include <string>
 
+#include "control/etcd_room.hpp"
 #include "control/reign.hpp"
 #include "job/activity.hpp"
 #include "job/crash.hpp"
@@ -28,6 +29,7 @@ struct Settings {
   std::function<std::string()> etcd_fault;  // if it runs a member of etcd: why that has no vote, or nothing
   std::vector<job::Crash> crashes;          // of its earlier runs
   control::Renewal renewal;
+  control::EtcdGauge etcd_room;
   // Cuts a visit short by the real clock, so the simulator leaves it alone.
   platform::Duration visit_time_max = platform::Duration::max();
   supply::AwaitLoop await_loop;                             // the simulator has none

@@ -192,6 +192,33 @@ def test_a_member_keeps_its_seat_and_its_data_until_it_has_room(root, begin, tmp
     assert not (rig.data(2) / "etcd/data.old").exists()
 
 
+def check_that_only_a_small_job_is_taken(call, folder):
+    (folder / "seeds.csv").write_text("x,y\n" + "0.5,0.5\n" * 3_000_000)
+    large = call("submit", write_job(folder, particles={"count": None, "file": "seeds.csv"}))
+    assert large.returncode == 1 and "too large for the disk of etcd" in large.stderr, large.stderr
+    small = call("submit", write_job(folder, particles={"count": 50}))
+    assert small.returncode == 0, small.stderr
+    assert call("wait", small.stdout.strip()).returncode == 0
+
+
+def test_seeds_cannot_fill_the_disks_of_members(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 3, with_disks=True)).rig
+    accepts_a_job(rig)
+    check_that_only_a_small_job_is_taken(rig.call, tmp_path)
+
+
+def test_seeds_cannot_fill_the_disk_of_up(root, tmp_path):
+    (folder := tmp_path / "disk").mkdir()
+    disk, cluster = Disk(tmp_path / "image", folder), Cluster(folder / "cluster")
+    try:
+        cluster.up(2, 1).trace(write_job(tmp_path, particles={"count": 50}))
+        check_that_only_a_small_job_is_taken(lambda *arguments: cluster(*arguments, expect=None), tmp_path)
+    finally:
+        cluster.down()
+        disk.unmount()
+        shutil.rmtree(tmp_path)
+
+
 def test_up_starts_the_nodes_though_a_member_has_no_room(root, tmp_path):
     (folder := tmp_path / "disk").mkdir()
     disk, cluster = Disk(tmp_path / "image", folder), Cluster(folder / "cluster")

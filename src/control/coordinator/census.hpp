@@ -1,6 +1,7 @@
 // The coordinator's picture of the cluster, as jobs need it. All times are by its Watch.
 #pragma once
 
+#include "control/etcd_room.hpp"
 #include "control/pace.hpp"
 #include "control/status.hpp"
 
@@ -16,6 +17,7 @@ struct NodeFacts {
   bool cannot_store = false;          // some chunk of its own
   std::uint64_t deletions_noted = 0;  // as in its report
   Duration joined_at{};               // its process did; 0 if before this coordinator's time
+  EtcdRoom etcd_room;
 };
 
 struct Census {

@@ -59,10 +59,10 @@ void Desk::change(const Ticket& ticket, const Question& question) {
   const bool repeated = book_.find(*job_in(question)) != nullptr;
   if (!repeated && !outlook_.trouble.empty()) return reply(ticket, not_now(outlook_.trouble));
   if (const auto* piece = std::get_if<ask::UploadSeeds>(&question)) {
-    book_.upload(*piece, acknowledgement(ticket));
+    book_.upload(*piece, nodes_.census(), acknowledgement(ticket));
   } else {
     const auto& submission = std::get<ask::Submit>(question);
-    book_.submit(submission.job, submission.definition, acknowledgement(ticket));
+    book_.submit(submission.job, submission.definition, nodes_.census(), acknowledgement(ticket));
   }
 }
 

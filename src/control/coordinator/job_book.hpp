@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "control/coordinator/census.hpp"
 #include "control/coordinator/tenure.hpp"
 #include "control/requests.hpp"
 
@@ -31,8 +32,8 @@ class JobBook {
   bool is_busy(JobId id) const { return entries_.at(id).busy || entries_.at(id).doubtful; }
 
   // Each of these is `unavailable` while another write to the same job is under way.
-  void upload(const ask::UploadSeeds& piece, Done done);
-  void submit(JobId id, const job::Job& job, Done done);
+  void upload(const ask::UploadSeeds& piece, const Census& census, Done done);
+  void submit(JobId id, const job::Job& job, const Census& census, Done done);
   // With the outcomes, if it is done. Any job can be deleted, even one that the registry lacks.
   void end(const JobStatus& status, Done done, const Bytes& outcomes = {});
   // Writes what nodes have kept. The definition may be null if the registry has the job.
@@ -67,6 +68,8 @@ class JobBook {
   using Transaction = platform::Registry::Transaction;
 
   Result<> check_room(JobId id, const JobRecord& record) const;  // in etcd, if the job had this record
+  // Whether the members' disks can take the last `left` of `total` bytes. If so, `next` count as written.
+  Result<> claim_disks(const Census& census, std::uint64_t total, std::uint64_t left, std::uint64_t next);
   void load_records();
   void take(const platform::Registry::Entry& stored);
   void read_again(JobId id);
@@ -91,6 +94,7 @@ class JobBook {
   std::map<JobId, Entry> entries_;
   std::map<JobId, unsigned> lost_writes_;  // in a row
   std::uint64_t last_place_ = 0;
+  std::deque<std::pair<Duration, std::uint64_t>> lately_written_;  // bytes that reports may not yet show
 
   std::deque<std::pair<std::string, SharedBytes>> cache_;  // oldest first
   std::set<std::string> fetching_;

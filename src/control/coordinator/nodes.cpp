@@ -111,6 +111,7 @@ bool Nodes::on_report(const Report& report, NodeId relay) {
 
   facts_[node].cannot_store = cannot_store;
   facts_[node].deletions_noted = epoch_of(report.deletions_noted) == epoch_ ? report.deletions_noted : 0;
+  facts_[node].etcd_room = report.etcd_room;
   NodeStatus& status = facts_[node].status;
   status.time_spent = report.time_spent;
   status.control_messages = report.control_messages;

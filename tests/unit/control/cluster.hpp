@@ -97,6 +97,7 @@ class Cluster final : private platform::Network::Receiver {
     store::Store* store = nullptr;
     PretendTracer* tracer = nullptr;
     store::ClusterId cluster_id = 1;
+    EtcdRoom etcd_room;
 
     sim::Process& process() const { return *machine->running(); }
   };
@@ -128,7 +129,7 @@ class Cluster final : private platform::Network::Receiver {
     };
     process.host<Control>(process.platform(), membership::Member{node.machine->address, host}, *node.store,
                           *node.tracer, Control::EtcdFault(), std::vector<job::Crash>(),
-                          Renewal{start_anew, lapsed});
+                          Renewal{start_anew, lapsed}, [&node] { return node.etcd_room; });
   }
 
   bool await(const std::function<bool()>& condition, Duration limit) {

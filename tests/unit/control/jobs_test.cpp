@@ -168,6 +168,59 @@ TEST(Jobs, SeedsOfEarlierVersionsAndDefinitionsShareTheRegistry) {
   EXPECT_NE(std::get<Error>(answer).message.find("with their seed files"), std::string::npos);
 }
 
+// The first three nodes run etcd, and have so many MiB for it.
+void leave_room(Cluster& cluster, std::array<std::uint64_t, 3> mebibytes) {
+  for (std::size_t node = 0; node < 3; ++node) cluster.nodes[node].etcd_room = {mebibytes[node] * MiB, 3};
+  cluster.world.run_for(5s);
+}
+
+ask::UploadSeeds piece_of(JobId id, std::uint32_t piece, std::uint32_t rows) {
+  constexpr std::uint32_t each = plain_seeds_per_piece;
+  return {id, piece, std::vector<job::Seed>(each), rows - (piece + 1) * each};
+}
+
+TEST(Jobs, SeedsThatAMembersDiskCannotTakeAreRefusedBeforeAnyIsWritten) {
+  Cluster cluster(4);
+  leave_room(cluster, {9000, 144, 9000});
+  const Answer answer = cluster.ask(piece_of(1, 0, 5'000'000));
+  ASSERT_FALSE(accepted(answer));
+  EXPECT_NE(std::get<Error>(answer).message.find(cluster.nodes[1].machine->address), std::string::npos);
+  EXPECT_TRUE(cluster.world.registry.peek(keys::data(1)).empty());
+
+  leave_room(cluster, {9000, 9000, 9000});
+  EXPECT_TRUE(accepted(cluster.ask(piece_of(1, 0, 5'000'000))));
+  leave_room(cluster, {9000, 144, 9000});  // results have taken it meanwhile
+  EXPECT_FALSE(accepted(cluster.ask(piece_of(1, 1, 5'000'000))));
+  cluster.nodes[1].machine->kill();
+  cluster.world.run_for(20s);
+  EXPECT_TRUE(accepted(cluster.ask(piece_of(1, 1, 5'000'000))));
+}
+
+TEST(Jobs, ASmallJobIsRefusedOnlyIfMostMembersHaveNoRoom) {
+  Cluster cluster(4);
+  leave_room(cluster, {144, 144, 0});
+  EXPECT_TRUE(accepted(cluster.ask(piece_of(1, 0, 100'000))));
+  leave_room(cluster, {1, 1, 0});
+  cluster.submit(2, 1, 1);
+  cluster.nodes[0].etcd_room = cluster.nodes[1].etcd_room = {};  // they have not said
+  cluster.world.run_for(5s);
+  cluster.submit(3, 1, 1);
+  leave_room(cluster, {9000, 0, 0});
+  EXPECT_FALSE(accepted(cluster.ask(ask::Submit{4, Cluster::make_job(1, 1)})));
+  EXPECT_TRUE(accepted(cluster.ask(ask::Delete{2})));
+}
+
+TEST(Jobs, UploadsWaitForReportsThatShowWhatWasWritten) {
+  Cluster cluster(3);
+  leave_room(cluster, {9, 9, 9});  // for one piece
+  ASSERT_TRUE(accepted(cluster.ask(piece_of(1, 0, plain_seeds_per_piece))));
+  const auto next = piece_of(2, 0, plain_seeds_per_piece);
+  const Answer answer = cluster.ask(cluster.view().coordinator, next).value().answer;
+  ASSERT_FALSE(accepted(answer));
+  EXPECT_EQ(std::get<Error>(answer).kind, Error::Kind::unavailable);
+  EXPECT_TRUE(accepted(cluster.ask(next)));
+}
+
 TEST(Jobs, ASmallSeedFileTakesLittleRoom) {
   Cluster cluster(2);
   for (JobId id = 1; id <= 4200; ++id)
