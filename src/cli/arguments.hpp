@@ -50,6 +50,11 @@ void add_resource_options(CLI::App& command, auto& settings, const char* threads
       .add_option("--cache-disk", settings.cache_disk_bytes,
                   "A node's room on its own disk for wind that it has read, for later jobs (default 0)")
       ->transform(CLI::AsSizeValue(true).description(""))
+      ->check([](const std::string& text) {  // -1 wraps round, and TOML's integers are signed
+        return std::stoull(text) > INT64_MAX
+                   ? "that is more than any disk has; give a size such as 20GiB, or 0"
+                   : "";
+      })
       ->type_name("SIZE");
 }
 
