@@ -57,32 +57,39 @@ class Janitor {
       serve(ends[0], folder);
     }
     close(ends[0]);
-    return std::make_unique<Janitor>(child, ends[1]);
+    return std::make_unique<Janitor>(child, ends[1], folder);
   }
 
-  Janitor(pid_t child, int pipe) : child_(child), pipe_(pipe) {}
+  Janitor(pid_t child, int pipe, fs::path folder) : child_(child), pipe_(pipe), folder_(std::move(folder)) {}
   Janitor(const Janitor&) = delete;
   ~Janitor() {
     close(pipe_);
-    waitpid(child_, nullptr, 0);
+    if (int status = 0; waitpid(child_, &status, 0) == child_ && WIFSIGNALED(status)) clean_up(folder_);
   }
 
  private:
   [[noreturn]] static void serve(int pipe, const fs::path& folder) {
     setsid();  // out of reach of Ctrl-C
+    // And of signals that are sent by name, or to a whole control group.
+    for (const int signal : {SIGINT, SIGTERM, SIGHUP}) std::signal(signal, SIG_IGN);
     for (char ignored = 0; read(pipe, &ignored, 1) != 0;) {
     }
+    clean_up(folder);
+    _exit(0);
+  }
+
+  static void clean_up(const fs::path& folder) {
     std::error_code error;
     if (fs::exists(deploy::cluster_file_in(folder), error)) {
       const Result<> stopped = deploy::down(folder);
       if (!stopped) fmt::print(stderr, "tidewright: {}\n", stopped.error().message);
     }
     fs::remove_all(folder, error);
-    _exit(0);
   }
 
   pid_t child_;
   int pipe_;
+  fs::path folder_;
 };
 
 Result<> trace_and_export(const fs::path& folder, job::Submission submission, const Options& options) {

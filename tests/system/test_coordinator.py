@@ -101,6 +101,26 @@ def test_run_leaves_nothing_behind(tmp_path, end):
     assert not any(bytes(scratch) in part for pid in pids for part in command_line(pid))
 
 
+@pytest.mark.parametrize(("to_child", "to_run"), [(signal.SIGTERM, signal.SIGKILL), (signal.SIGKILL, signal.SIGTERM)])
+def test_run_leaves_nothing_behind_though_its_janitor_is_signalled_too(tmp_path, to_child, to_run):
+    """As by `pkill tidewright`."""
+    (scratch := tmp_path / "scratch").mkdir()
+    env = os.environ | {"TMPDIR": str(scratch)}
+    run = start("run", GatedJob(tmp_path).file, "--nodes", 2, "-o", tmp_path / "out.nc", env=env, stderr=subprocess.PIPE)
+    until(lambda: b"%" in run.stderr.readline(), "run shows progress")
+    pids = [int(file.read_text()) for file in scratch.glob("*/*/*/pid")]
+    others = {int(name) for name in os.listdir("/proc") if name.isdigit()} - {run.pid}
+    (janitor,) = (pid for pid in others if command_line(pid) == command_line(run.pid))
+
+    os.kill(janitor, to_child)
+    run.send_signal(to_run)
+    run.communicate(timeout=PATIENCE_S)
+    left, running = list(scratch.iterdir()), [pid for pid in pids if any(bytes(scratch) in part for part in command_line(pid))]
+    for folder in left:
+        subprocess.run([BINARY, "down", "--dir", folder], check=False)
+    assert not left and not running
+
+
 def test_run_under_nohup_outlasts_its_terminal(tmp_path):
     job, out = GatedJob(tmp_path), tmp_path / "out.nc"
     with subprocess.Popen(["nohup", BINARY, "run", job.file, "--nodes", "2", "-o", out], stdout=subprocess.DEVNULL, stderr=subprocess.PIPE) as run:
