@@ -141,6 +141,19 @@ def test_a_map_that_is_in_doubt_is_refused_with_the_key_to_set(tmp_path):
     refused(tmp_path, field | {"projection": "utm"}, "field.projection", seeds=seeds)
 
 
+def test_a_maps_parameters_are_not_passed_over(tmp_path):
+    def polar(**more):
+        return saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | SPHERE | more))
+
+    seeds = within(stereographic)
+    refused(tmp_path, polar(longitude_of_projection_origin=0.0), "two meridians", "[field] projection", seeds=seeds)
+    refused(tmp_path, polar(false_easting="500 km"), "false_easting", "[field] projection", seeds=seeds)
+    assert error_km(tmp_path, polar(longitude_of_projection_origin=-302.0, false_northing="0"), seeds) < 3 * A_GRID_KM
+    # A cone has one name for its meridian, so another may be the middle of the grid.
+    sea = on_map(lambert, LAMBERT | SPHERE | {"longitude_of_projection_origin": 12.0, "false_easting": "500"})
+    assert error_km(tmp_path, saved(tmp_path, sea.assign_coords(x=axis("x", sea.x + 500, "km"))), within(lambert)) < A_GRID_KM
+
+
 def test_nodes_with_other_maths_have_the_same_bits(tmp_path, start_cluster):
     job = write_job(tmp_path, saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | SPHERE)), within(stereographic), tuning={"brick": [13, 7]})
     cluster = start_cluster(3, env={"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2"})

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
+#include <cmath>
 
 namespace tidewright::dataset::cf {
 namespace {
@@ -12,7 +14,7 @@ using Parameter = std::pair<const char*, const char*>;
 
 struct Projection {
   std::string_view name, proj;
-  std::vector<Parameter> needed;
+  std::vector<Parameter> needed;  // the meridian comes first
   std::vector<Parameter> one_of;  // the first that is there
 };
 
@@ -37,14 +39,49 @@ const std::vector<Projection>& projections() {
   return all;
 }
 
+// The central meridian goes by three names, which files mix up. CF gives a polar map the first and the last.
+constexpr std::array meridians = {"straight_vertical_longitude_from_pole", "longitude_of_central_meridian",
+                                  "longitude_of_projection_origin"};
+
+// Some writers make text of a number.
+std::vector<double> numbers_in(const Array& mapping, const char* attribute) {
+  const std::string text = mapping.text(attribute);
+  double number = 0;
+  const char* last = text.data() + text.size();
+  const auto [end, error] = std::from_chars(text.data() + text.starts_with('+'), last, number);
+  return error == std::errc() && end == last && std::isfinite(number) ? std::vector{number}
+                                                                      : mapping.numbers(attribute);
+}
+
+// Refuses a parameter that would be passed over.
+Result<> check_parameters(const Array& mapping, const Projection& projection) {
+  std::vector<const char*> used = {"false_easting",   "false_northing",     "longitude_of_prime_meridian",
+                                   "semi_major_axis", "inverse_flattening", "semi_minor_axis"};
+  for (const Parameter& parameter : projection.one_of) used.push_back(parameter.second);
+  const char* own = projection.needed[0].second;
+  // The others matter only where the projection's own name does not settle it.
+  const bool is_settled = projection.name != "polar_stereographic" && !numbers_in(mapping, own).empty();
+  if (!is_settled) used.insert(used.end(), meridians.begin(), meridians.end());
+  for (const char* attribute : used)
+    if (!mapping.text(attribute).empty() && numbers_in(mapping, attribute).empty())
+      return bad_input(fmt::format("has no number in its {}", attribute));
+  if (is_settled) return {};
+  for (const char* one : meridians) {
+    for (const char* other : meridians) {
+      const std::vector<double> a = numbers_in(mapping, one), b = numbers_in(mapping, other);
+      if (!a.empty() && !b.empty() && std::abs(std::remainder(a[0] - b[0], 360)) > 1e-4)
+        return bad_input(fmt::format("has two meridians, {} = {} and {} = {}", one, a[0], other, b[0]));
+    }
+  }
+  return {};
+}
+
 // Empty if the mapping lacks it.
 std::string words_for(const Array& mapping, Parameter parameter) {
   const auto [key, attribute] = parameter;
-  std::vector<double> numbers = mapping.numbers(attribute);
-  // The central meridian goes by three names, which files mix up.
-  for (const char* other : {"straight_vertical_longitude_from_pole", "longitude_of_central_meridian",
-                            "longitude_of_projection_origin"})
-    if (numbers.empty() && key == std::string_view("lon_0")) numbers = mapping.numbers(other);
+  std::vector<double> numbers = numbers_in(mapping, attribute);
+  for (const char* other : meridians)
+    if (numbers.empty() && key == std::string_view("lon_0")) numbers = numbers_in(mapping, other);
   if (numbers.empty()) return {};
   return key == std::string_view("lat_1")
              ? fmt::format(" +lat_1={} +lat_2={}", numbers.front(), numbers.back())
@@ -55,7 +92,7 @@ std::string words_for(const Array& mapping, Parameter parameter) {
 std::string shape_of_earth(const Array& mapping) {
   const std::string major = words_for(mapping, {"a", "semi_major_axis"});
   if (major.empty()) return words_for(mapping, {"R", "earth_radius"});
-  if (std::ranges::any_of(mapping.numbers("inverse_flattening"), std::identity{}))
+  if (std::ranges::any_of(numbers_in(mapping, "inverse_flattening"), std::identity{}))
     return major + words_for(mapping, {"rf", "inverse_flattening"});
   return major + words_for(mapping, {"b", "semi_minor_axis"});
 }
@@ -68,6 +105,7 @@ Result<std::string> projection_of(const Array& mapping, double metres) {
     if (std::string text = mapping.text(attribute); !text.empty()) return text;
   const auto known = std::ranges::find(projections(), mapping.text("grid_mapping_name"), &Projection::name);
   if (known == projections().end()) return bad_input("is not one that is known");
+  TW_TRY(check_parameters(mapping, *known));
   const auto lacks = [](const char* attribute) { return bad_input(fmt::format("lacks {}", attribute)); };
 
   std::string text = fmt::format("+proj={}", known->proj);
@@ -80,7 +118,7 @@ Result<std::string> projection_of(const Array& mapping, double metres) {
   if (chosen != known->one_of.end()) text += words_for(mapping, *chosen);
   if (chosen == known->one_of.end() && !known->one_of.empty()) return lacks(known->one_of[0].second);
   for (const auto& [key, attribute] : {Parameter{"x_0", "false_easting"}, {"y_0", "false_northing"}})
-    if (const auto offset = mapping.numbers(attribute); !offset.empty())
+    if (const auto offset = numbers_in(mapping, attribute); !offset.empty())
       text += fmt::format(" +{}={}", key, offset[0] * metres);
   if (shape_of_earth(mapping).empty()) return lacks("earth_radius or semi_major_axis");
   return text + shape_of_earth(mapping) + words_for(mapping, {"pm", "longitude_of_prime_meridian"});
