@@ -151,7 +151,8 @@ def _in_seconds(dates: xr.Variable) -> xr.Variable:
     recorded, units = dates.notnull().values, "seconds since 1970-01-01"
     seconds = np.full(dates.shape, np.nan)
     seconds[recorded] = cftime.date2num(dates.values[recorded], units)
-    return xr.Variable(dates.dims, seconds, dates.attrs | {"units": units})
+    calendar = {"calendar": date.calendar for date in dates.values[recorded][:1]}
+    return xr.Variable(dates.dims, seconds, dates.attrs | {"units": units} | calendar)
 
 
 class _Decodable(BackendArray):

@@ -217,7 +217,7 @@ def _program(physics: Physics, parameters: Mapping[str, Any], columns: Columns |
             is_whole = type(physics.keywords().get(name)) is int and values.dtype.kind in "iuO"
             if is_whole and any(x != float(x) for x in values.tolist()):
                 raise BadInput(f"seeds: `{name}` has whole numbers that a double would round; give them in two parts")
-        return compile_physics(Physics([], physics.keywords()))
+        return compile_physics(Physics([], {name: (x, physics.units(name)) for name, x in physics.keywords().items()}))
     return compile_physics(physics, parameters, floats_in(columns))
 
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <bit>
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/find.hpp>
 #include <cmath>
 #include <fstream>
@@ -41,6 +42,7 @@ struct LastRecords {
   std::vector<double> members, times, endings;
   std::vector<Variable> variables;
   std::vector<std::string> sources;  // the job's
+  std::string z_positive, calendar;  // empty if it does not say
   // For an export, which a user may have cut: the job's clock, and the rows that have no padding.
   double start = NAN, end = NAN, every = NAN;
   std::vector<bool> is_full;
@@ -115,6 +117,8 @@ class Export {
     std::istringstream lines(names == container_->attributes().end() ? "" : names->second.text);
     for (std::string name; std::getline(lines, name);) found.sources.push_back(name);
     check_numbers(found.members);
+    found.calendar = array("time").text("calendar");
+    if (const Array* z = container_->find("z")) found.z_positive = boost::to_lower_copy(z->text("positive"));
     found.start = setting("start"), found.end = setting("end"), found.every = setting("record_every");
     for (const std::size_t last : lasts_)
       found.is_full.push_back(last + 1 == array("time").dimensions[1].length);
@@ -320,13 +324,9 @@ class Export {
   std::vector<std::size_t> doubtful_;  // rows whose last record may be padding
 };
 
-double value_at(const std::byte* place, Column::Type type) {
-  switch (type) {
-    case Column::Type::f32: return load<float>(place);
-    case Column::Type::i64: return starting_value(load<std::int64_t>(place));
-    case Column::Type::i32: return load<std::int32_t>(place);
-    default: return load<double>(place);
-  }
+double value_at(const std::byte* place, const Column& column) {
+  return column.type == Column::Type::i64 ? starting_value(load<std::int64_t>(place))
+                                          : column.number_at(place);
 }
 
 LastRecords last_records_of(const Origin& origin, const JobReader& read_job) {
@@ -340,7 +340,8 @@ LastRecords last_records_of(const Origin& origin, const JobReader& read_job) {
   if (job.trajectories() > seed_rows_max)
     origin.refuse(
         fmt::format("it has over {} trajectories, which is the most that can go on", seed_rows_max));
-  LastRecords found{.sources = job.seeding.sources()};
+  LastRecords found{
+      .sources = job.seeding.sources(), .z_positive = job.field.z_positive, .calendar = job.field.calendar};
   for (const Column& column : job.physics.columns) found.variables.push_back({column.name, column.units});
   check(done->tracks({0, job.trajectories()}, [&](std::span<const Track> tracks) -> Result<> {
     for (const Track& track : tracks) {
@@ -351,7 +352,7 @@ LastRecords last_records_of(const Origin& origin, const JobReader& read_job) {
       found.endings.push_back(static_cast<double>(track.ending));
       const std::byte* place = ByteView(track.values).last(job.record_bytes()).data();
       for (std::size_t i = 0; i < job.physics.columns.size(); place += job.physics.columns[i++].bytes())
-        found.variables[i].values.push_back(value_at(place, job.physics.columns[i].type));
+        found.variables[i].values.push_back(value_at(place, job.physics.columns[i]));
     }
     return {};
   }));
@@ -396,6 +397,54 @@ void read_positions(const Origin& earlier, LastRecords& last, const Job& job, st
       seeds[row].position[a] = found->values[row] * *factor;
     last.variables.erase(found);
   }
+}
+
+void check_direction(const Origin& earlier, const LastRecords& last, const Job& job,
+                     std::span<const Seed> seeds) {
+  const std::string &theirs = last.z_positive, &ours = job.field.z_positive;
+  const bool are_opposed = (theirs == "up" && ours == "down") || (theirs == "down" && ours == "up");
+  if (are_opposed && !dataset::cf::conversion(job.field.axes[2].units, "Pa") &&
+      std::ranges::any_of(seeds, [](const Seed& seed) { return seed.position[2] != 0; }))
+    earlier.refuse(
+        fmt::format("its z is positive {}, but the field's {}; use winds of the same kind, or negate its z "
+                    "and change its `positive`",
+                    theirs, ours));
+}
+
+// Times are seconds since 1970, which calendars count differently. The two Gregorian ones do not.
+void check_calendar(const Origin& earlier, const LastRecords& last, const Job& job, double time) {
+  using enum field::Calendar;
+  const auto theirs = field::calendar_named(last.calendar), ours = field::calendar_named(job.field.calendar);
+  if (last.calendar.empty() || job.field.calendar.empty() || !theirs || !ours) return;
+  const auto counted = [](field::Calendar each) { return each == proleptic_gregorian ? standard : each; };
+  if (counted(*theirs) == counted(*ours) ||
+      to_string(date_at(time, *theirs)) == to_string(date_at(time, *ours)))
+    return;
+  earlier.refuse(
+      fmt::format("its calendar is {}, but the field's is {}; use winds of the same calendar, or if they are "
+                  "mislabelled, set field.calendar",
+                  last.calendar, job.field.calendar));
+}
+
+// xarray respells those of a date.
+bool are_same_units(const std::string& one, const std::string& other) {
+  const std::size_t a = one.find(" since "), b = other.find(" since ");
+  if (a == std::string::npos || b == std::string::npos || one == other)
+    return dataset::cf::conversion(one, other) == 1;
+  const auto first = field::parse_date(one.substr(a + 7)), second = field::parse_date(other.substr(b + 7));
+  return dataset::cf::conversion(one.substr(0, a), other.substr(0, b)) == 1 && first && second &&
+         to_string(*first) == to_string(*second);
+}
+
+// A keyword takes up the number as it is.
+void check_units(const Origin& earlier, const LastRecords::Variable& variable, const Physics& physics) {
+  const auto ours = physics.keyword_units.find(variable.name);
+  if (ours == physics.keyword_units.end() || ours->second.empty() || variable.units.empty() ||
+      are_same_units(variable.units, ours->second))
+    return;
+  earlier.refuse(fmt::format(
+      R"(its '{0}' is in "{1}", but the physics takes it up in "{2}"; record it in "{2}", or convert it and set its units)",
+      variable.name, variable.units, ours->second));
 }
 
 // A new release must not get a number that an old particle has, even one that never had a name.
@@ -501,14 +550,17 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
   std::vector<Seed>& seeds = submission.seeds;
   seeds.resize(last.members.size());
   read_positions(earlier, last, job, seeds);
+  check_direction(earlier, last, job, seeds);
   seeding.earlier_sources = sources_of(earlier, last, has_releases);
   mark_reshaped(earlier, last, job.physics);
   for (LastRecords::Variable& variable : last.variables) {
     check_exact(earlier, variable, job.physics);
+    check_units(earlier, variable, job.physics);
     seeding.columns.push_back(variable.name);
     for (std::size_t row = 0; row < seeds.size(); ++row) seeds[row].values.push_back(variable.values[row]);
   }
   const std::vector<double>&times = last.times, &endings = last.endings;
+  bool has_dated = false;
   for (std::size_t row = 0; row < seeds.size(); ++row) {
     Seed& seed = seeds[row];
     if (endings[row] == 0 || !std::isfinite(seed.position[0] + seed.position[1] + seed.position[2]))
@@ -519,6 +571,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
       seed.release = Seed::ended;
       continue;
     }
+    if (!std::exchange(has_dated, true)) check_calendar(earlier, last, job, times[row]);
     if (std::abs(times[row] - job.timeline.start) >
         1e-6 * std::abs(job.timeline.dt) + rounding_slack(job.timeline))
       earlier.refuse(fmt::format("it ends at {}; make that time.start", moment_text(times[row], job.field)));

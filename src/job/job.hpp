@@ -76,6 +76,14 @@ struct Column {
   std::string units;
 
   std::size_t bytes() const { return type == Type::f64 || type == Type::i64 ? 8 : 4; }
+  double number_at(const std::byte* place) const {
+    switch (type) {
+      case Type::f32: return load<float>(place);
+      case Type::i64: return static_cast<double>(load<std::int64_t>(place));
+      case Type::i32: return load<std::int32_t>(place);
+      default: return load<double>(place);
+    }
+  }
   void fields(auto& visit) {
     visit(1, name);
     visit(2, type);
@@ -93,7 +101,8 @@ struct Physics {
   std::string program;                // or if it is Python: see physics/program/program.hpp
   bool converses = false;             // see physics/program/conversation.hpp; it is never stored or sent
   std::vector<std::string> keywords;  // the program's, to which a seed file may give starting values
-  std::vector<std::string> methods;   // see program::methods_in_doubt(); it is never stored or sent
+  std::map<std::string, std::string> keyword_units;  // where known; it is never stored or sent
+  std::vector<std::string> methods;  // see program::methods_in_doubt(); it is never stored or sent
   std::map<std::string, Parameter> parameters;
   std::uint32_t state_bytes = 0;  // a multiple of 8
   std::vector<Column> columns;

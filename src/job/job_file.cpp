@@ -246,6 +246,7 @@ Physics physics_in(const Section& section, const fs::path& folder) {
   physics.builtin = section.text("name", "\"rk4\"");
   if (physics.builtin == "atmosphere") {
     physics.keywords = {"mass", "source"};
+    physics.keyword_units = {{"mass", "kg"}};
     return physics;
   }
   if (physics.builtin != "rk4" && physics.builtin != "midpoint" && physics.builtin != "euler") {

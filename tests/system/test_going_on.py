@@ -409,3 +409,64 @@ def test_a_copy_of_an_export_that_has_lost_a_variables_chunk_is_refused(folder):
     xr.load_dataset(folder / "0.nc", decode_times=False).to_zarr(folder / "0.zarr", **ALL_CHUNKS)
     (folder / "0.zarr/mass/0.0").unlink()
     assert tidewright("reference", hour_job(folder, 1, "0.zarr", physics=STILL), expect=None).returncode == 2
+
+
+def calm(calendar="standard", positive="down"):
+    days = {"units": "days since 2020-01-01", "calendar": calendar}
+    axes = {"time": ("time", [0.0, 30], days), "z": ("z", [0.0, 50], {"units": "m", "positive": positive})}
+    axes |= {"lat": ("lat", [40.0, 50], {"units": "degrees_north"}), "lon": ("lon", [0.0, 10], {"units": "degrees_east"})}
+    return xr.Dataset({name: (list(axes), np.zeros((2, 2, 2, 2)), {"units": "m/s"}) for name in "uv"}, axes)
+
+
+def a_day(physics, field, earlier=None, z=20, **more):
+    start = {"start": "2020-01-20", "lon": [3], "lat": 42, "z": z} if earlier is None else {"start": "2020-01-21"}
+    return tw.trace(physics, field, continue_from=earlier, runtime="1d", step="1d", progress=False, **start | more)
+
+
+@pytest.mark.parametrize("plain", [False, True])
+def test_a_keyword_does_not_go_on_in_other_units(plain):
+    in_grams = tw.physics(tw.rk4, mass=(2.0, "kg"))
+
+    @in_grams.record
+    def _(p, field):
+        return {"mass": (p.mass * 1000, "g")}
+
+    earlier = a_day(in_grams, calm())
+    with pytest.raises(tw.BadInput, match='is in "g", but the physics takes it up in "kg"'):
+        a_day(in_grams, calm(), earlier, plain=plain)
+    assert a_day(tw.physics(tw.rk4, mass=(1.0, "g")), calm(), earlier, plain=plain).mass[0, -1] == 2000
+    assert "mass" not in a_day(tw.physics(tw.rk4, size=(1.0, "m")), calm(), earlier, plain=plain)
+
+
+def test_the_atmosphere_takes_up_only_kg(folder):
+    tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
+    with model.netCDF4.Dataset(folder / "0.nc", "a") as file:
+        file["mass"].units = "g"
+    assert 'is in "g"' in tidewright("reference", hour_job(folder, 1, "0.nc", physics=STILL), expect=2).stderr
+
+
+@pytest.mark.parametrize("form", ["dataset", "job"])
+def test_depths_do_not_go_on_as_heights_nor_dates_in_another_calendar(tmp_path, cluster, form):
+    def job(name, winds, day, particles):
+        winds.to_netcdf(tmp_path / f"{name}.nc")
+        time = {"start": f"2020-01-{day}", "end": f"2020-01-{day + 1}", "step": "1d"}
+        return write_job(tmp_path, [(3, 42, 20)], field={"files": [f"{name}.nc"], "wind": ["u", "v"]}, time=time, particles=particles)
+
+    def complaint(winds):
+        if form == "job":
+            return cluster("submit", job("later", winds, 21, NO_FILE | {"from": earlier}), expect=2).stderr
+        with pytest.raises(tw.BadInput) as refusal:
+            a_day(tw.rk4, winds, earlier)
+        return str(refusal.value)
+
+    earlier = cluster.trace(job("first", calm("noleap"), 20, {})) if form == "job" else a_day(tw.rk4, calm("noleap"))
+    assert "its z is positive down, but the field's up" in complaint(calm("noleap", "up"))
+    assert "its calendar is noleap, but the field's is standard" in complaint(calm())
+
+
+def test_what_means_the_same_goes_on():
+    assert a_day(tw.rk4, calm("365_day"), a_day(tw.rk4, calm("noleap"))).z[0, -1] == 20
+    assert a_day(tw.rk4, calm("proleptic_gregorian", "up"), a_day(tw.rk4, calm(), z=0)).z[0, -1] == 0
+    dated = tw.physics(tw.rk4, born=(3.0, "hours since 2020-01-01 00:00:00"))
+    earlier = xr.decode_cf(a_day(dated, calm()))
+    assert a_day(dated, calm(), earlier).born[0, -1] == earlier.born[0, -1]

@@ -208,6 +208,8 @@ def compile_physics(
         "texts": list(texts),
         "source": "\n".join(routines.sources),
     }
+    if units := {name: physics.units(name) for name in kinds if physics.units(name)}:
+        program["units"] = units
     return json.dumps(program, separators=(",", ":"))
 
 

@@ -317,6 +317,7 @@ Program program_in(const Json& json) {
   demand(program.keywords.size() <= keywords_max, "it has too many keywords");
   demand(!program.texts.empty() && program.texts.size() <= texts_max, "it has no texts, or too many");
   program.source = json.value("source", "");
+  program.units = json.value("units", program.units);
   for (const Json& column : list_in(json.at("columns"))) program.columns.push_back(column_in(column));
   for (const Json& table : list_in(json.at("tables"))) {
     std::ranges::transform(list_in(table), std::back_inserter(program.tables.emplace_back()), word_in);

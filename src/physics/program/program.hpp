@@ -3,7 +3,7 @@
 //
 //   {"version": 1, "setup": [...], "seed": [...], "step": [...], "record": [...], "keywords": ["mass"],
 //    "columns": [{"name": "mass", "type": "f64", "units": ""}], "tables": [[WORD, ...]], "texts": ["", ...],
-//    "source": "..."}
+//    "source": "...", "units": {"mass": "kg"}}
 //
 // A word has 64 bits, and is a double or an integer according to its use. A routine is a list of
 // [operation, [arguments], literal, text, where]. The last two index `texts`; `where` quotes the source.
@@ -61,8 +61,9 @@ struct Program {
   std::array<std::vector<Instruction>, routine_count> routines;
   std::vector<Call> calls;
   std::size_t registers = 1, depth = 1;
-  std::vector<std::string> keywords;  // the State is a word for each
-  std::vector<job::Column> columns;   // recorded after the position
+  std::vector<std::string> keywords;         // the State is a word for each
+  std::map<std::string, std::string> units;  // of the keywords that declare any
+  std::vector<job::Column> columns;          // recorded after the position
   std::vector<std::vector<Word>> tables;
   std::vector<std::string> texts;
   std::string source;  // its functions as they were written, for provenance

@@ -1,0 +1,14 @@
+# science-47: going on ignores the earlier job's units, its `positive` and its calendar
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_going_on.py::test_a_keyword_does_not_go_on_in_other_units`, `tests/system/test_going_on.py::test_the_atmosphere_takes_up_only_kg`, `tests/system/test_going_on.py::test_depths_do_not_go_on_as_heights_nor_dates_in_another_calendar`
+- Found by: an independent tester of the clients
+
+**How it showed.** A keyword in kg that was recorded in g grew a thousandfold with each job. A depth of 20 m went on as a height. A noleap job that ended on 21 January was said to end on the 9th, and went on in that day's winds.
+
+**Cause.** Only the position's units were read. Seconds since 1970 were compared across calendars.
+
+**Fix.** Each is refused. A compiled Python physics lists its keywords' units, under a key that may be absent. A Dataset with cftime's dates hands on its calendar.
+
+**Cost.** Units other than of length, time and pressure must be spelt alike: "kilogram" is not "kg". Nothing is compared if either side has no units, nor for a C++ physics, whose `seed` gets bare numbers.
