@@ -246,6 +246,7 @@ Worst class first. Each entry names its test in full.
 | [ocean-39](bug-ocean-39-regridded-winds-along-a-map.md) | winds along a map pass as east and north once they are regridded or cut | wrong answer | `system/test_ocean_refused.py` | fixed |
 | [ocean-40](bug-ocean-40-unturned-winds-with-no-sign.md) | winds along a map that keep no sign of it are traced as east and north | wrong answer | `system/test_ocean_refused.py` | open |
 | [ocean-41](bug-ocean-41-joined-across-a-lost-row.md) | a region that lacks the row on its fold is joined across the gap | wrong answer | `system/test_ocean_seams.py` | fixed |
+| [ocean-43](bug-ocean-43-map-parameters-passed-over.md) | a map's second meridian, or a parameter that is text, is passed over | wrong answer | `system/test_ocean_maps.py` | fixed |
 | [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
 | [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
@@ -335,6 +336,8 @@ Worst class first. Each entry names its test in full.
 | [science-42](bug-science-42-levels-from-the-ground-upside-down.md) | levels that are numbered from the ground are upside down with `half_levels` | wrong answer | `system/test_levels.py` | fixed |
 | [science-43](bug-science-43-levels-with-no-sign-of-their-order.md) | numbered model levels that show no sign of their order may be upside down | wrong answer | `system/test_levels.py` | open |
 | [science-44](bug-science-44-an-absurd-surface-pressure.md) | a surface pressure in the wrong form is taken at its word | wrong answer | `system/test_levels.py` | fixed |
+| [science-46](bug-science-46-footprint-off-by-the-weight.md) | a footprint is off by the particles' weight, unless that comes from a release | wrong answer | `system/test_grids.py` | fixed |
+| [science-47](bug-science-47-going-on-ignores-units-and-calendar.md) | going on ignores the earlier job's units, its `positive` and its calendar | wrong answer | `system/test_going_on.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
@@ -451,6 +454,8 @@ Worst class first. Each entry names its test in full.
 | [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
 | [durable-68](bug-durable-68-a-deletion-that-no-disk-noted.md) | `delete` is acknowledged though no disk has noted it | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-70](bug-durable-70-a-list-that-lacks-returning-jobs.md) | `status` leaves out jobs that are coming back, and does not say so | other promise | `unit/control/deeds_test.cpp` | fixed |
+| [durable-71](bug-durable-71-pkill-leaves-runs-cluster.md) | `pkill tidewright` leaves `run`'s etcd and its folder | other promise | `system/test_coordinator.py` | fixed |
+| [durable-72](bug-durable-72-cache-disk-minus-one.md) | `up --cache-disk -1` leaves a folder that no later `up` accepts | other promise | `system/test_deploy.py` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |

@@ -11,6 +11,8 @@ Result<> export_grid(const client::Results& results, const exports::GridRequest&
                                control::job_id_text(results.status().id),
                                control::name_of(results.status().state)));
   }
+  if (const job::Job& job = results.job(); exports::needs_tracks(job, request))
+    TW_TRY(results.source()(exports::trajectories_of(job, request), exports::track_checker(job, request)));
   const auto source = [&](sums::Sheet sheet) { return results.sheet(sheet); };
   return exports::write_grid(results.job(), source, request).map([](const job::Digest& digest) {
     fmt::print(stderr, "digest {}\n", digest.hex());

@@ -43,10 +43,7 @@ Result<job::Digest> write_grid(const job::Job& job, const job::TrackSource& sour
   exports::GridRequest request = options.grid;
   request.out = options.out;
   TW_TRY(exports::check(job, request));
-  const std::uint64_t first = request.only_member.value_or(0) * job.seeding.count;
-  const job::TrajectoryRange range{first,
-                                   request.only_member ? first + job.seeding.count : job.trajectories()};
-  TW_TRY(source(range, [](std::span<const job::Track>) { return Result<>(); }));
+  TW_TRY(source(exports::trajectories_of(job, request), exports::track_checker(job, request)));
   const sums::Entries entries = table.take_sorted();
   const auto sheets = [&](sums::Sheet sheet) {
     const std::span some = sums::within(entries, sums::Cells(job).range_of(sheet));

@@ -259,6 +259,23 @@ Result<> check(const job::Job& job, const GridRequest& request) {
   return {};
 }
 
+bool needs_tracks(const job::Job& job, const GridRequest& request) {
+  return request.quantity == Quantity::footprint &&
+         !job.grids[*job::grid_named(job, request.grid)].weight.empty();
+}
+
+job::TrackSink track_checker(const job::Job& job, const GridRequest& request) {
+  return [&](std::span<const job::Track> tracks) -> Result<> {
+    if (!needs_tracks(job, request)) return {};
+    return check_first_weights(job, job.grids[*job::grid_named(job, request.grid)], tracks);
+  };
+}
+
+job::TrajectoryRange trajectories_of(const job::Job& job, const GridRequest& request) {
+  const std::uint64_t first = request.only_member.value_or(0) * job.seeding.count;
+  return {first, request.only_member ? first + job.seeding.count : job.trajectories()};
+}
+
 Result<job::Digest> write_grid(const job::Job& job, const sums::SheetSource& source,
                                const GridRequest& request) {
   TW_TRY(check(job, request));

@@ -99,6 +99,36 @@ double released(const job::Job& job, const job::Grid& grid, std::uint32_t of_cla
 
 }  // namespace
 
+Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::span<const job::Track> tracks) {
+  const job::Seeding& seeding = job.seeding;
+  const auto column = std::ranges::find(job.physics.columns, grid.weight, &job::Column::name);
+  std::size_t offset = 0;
+  for (auto before = job.physics.columns.begin(); before != column; ++before) offset += before->bytes();
+  const bool is_shared_out = grid.weight == "mass" && !seeding.releases.empty();
+  // Any other may be a switch, such as "in the boundary layer", or a rate that only a step sets.
+  const bool is_amount = grid.weight == "mass" ||
+                         (seeding.continued == 0 && std::ranges::count(seeding.columns, grid.weight) > 0);
+  std::vector<std::uint64_t> ends;  // of each release's ids
+  for (const job::Release& release : seeding.releases)
+    ends.push_back((ends.empty() ? 0 : ends.back()) + release.count);
+  for (const job::Track& track : tracks) {
+    if (track.steps.size() < 2) continue;  // it took no step
+    double share = 1;
+    if (is_shared_out) {
+      const auto nth = std::ranges::upper_bound(ends, track.trajectory % seeding.count) - ends.begin();
+      share = seeding.releases[nth].mass / static_cast<double>(seeding.releases[nth].count);
+    }
+    const double first = column->number_at(&track.values[offset]);
+    if (std::abs(first - share) <= 1e-6 * share || (!is_amount && !(std::abs(first) > 0))) continue;
+    return bad_input(
+        fmt::format("--as footprint takes each particle's \"{}\" to start at {}, but trajectory {} starts at "
+                    "{}; record a "
+                    "weight that starts at 1, or a [[release]]'s own mass as \"mass\", or export the sums",
+                    grid.weight, share, track.trajectory, first));
+  }
+  return {};
+}
+
 Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass) {
   const std::string weight = weight_units(job, grid);
   const std::string what = grid.weight.empty() ? "particles" : grid.weight;

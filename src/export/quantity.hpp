@@ -1,7 +1,7 @@
 // From a grid's sums to what users want of them. docs/grids.md has the formulas.
 #pragma once
 
-#include "job/job.hpp"
+#include "job/track.hpp"
 
 namespace tidewright::exports {
 
@@ -18,5 +18,8 @@ struct Scaling {
 
 // With a molar mass, in g/mol, a mixing ratio is by volume and in ppm. Bad input, if the grid cannot give it.
 Result<Scaling> scaling_of(const job::Job& job, const job::Grid& grid, Quantity quantity, double molar_mass);
+
+// Bad input, unless each began with the weight that a footprint takes to have been released with it.
+Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::span<const job::Track> tracks);
 
 }  // namespace tidewright::exports

@@ -192,6 +192,44 @@ def test_what_is_derived(backward):
     assert derived("low", "concentration").units == "m-3"
 
 
+TWO_RELEASES = [{"name": name, "place": [3, 42, 50e3], "mass": mass, "count": 2} for name, mass in (("a", 5.0), ("b", 0.3))]
+
+
+@pytest.mark.parametrize(
+    ("weight", "default", "seeding", "given", "is_sound"),
+    [
+        ("mass", 5.0, "pass", None, False),
+        ("mass", 1.0, "p.mass = 1.0 + (p.id == 2)", None, False),
+        ("tracer", 1.0, "pass", [1, 1, 5], False),
+        ("tracer", 1.0, "pass", [1, 0, 1], False),
+        ("mass", 1.0, "p.mass *= 1000", TWO_RELEASES, False),
+        ("mass", 1.0, "pass", None, True),
+        ("mass", 5.0, "pass", TWO_RELEASES, True),
+        ("tracer", 5.0, "pass", [1, 1, 1], True),
+        ("switch", 0.0, "pass", None, True),
+    ],
+)
+def test_a_footprint_needs_the_weight_that_it_divides_by(tmp_path, cluster, weight, default, seeding, given, is_sound):
+    model.write_cf(tmp_path / "winds.nc", values={name: 0 * model.VALUES[name] for name in "uvw"})
+    (tmp_path / "own.py").write_text(
+        f"import tidewright as tw\n@tw.physics({weight}={default})\ndef step(p, field, dt):\n"
+        f"    p.{weight} += p.{weight} == 0\n@step.seed\ndef _(p, field):\n    {seeding}\n"
+    )
+    grid = {"name": "near", "x": [2, 4, 1], "y": [41, 43, 1], "z": [45e3, 55e3], "weight": weight}
+    placed = {"particles": {"file": None}, "release": given} if given is TWO_RELEASES else {}
+    time = {"start": "2020-01-01T01:00:00Z", "end": "2020-01-01T00:00:00Z"}
+    job = model.write_job(tmp_path, [(3, 42, 50e3)] * 3, time=time, physics={"source": "own.py"}, grid=[grid], **placed)
+    if given and not placed:
+        (tmp_path / "seeds.csv").write_text("x,y,z,tracer\n" + "".join(f"3,42,50000,{each}\n" for each in given))
+    for command in (["reference", job], ["export", cluster.trace(job)]):
+        run, out = tidewright if command[0] == "reference" else cluster, tmp_path / f"{command[0]}.nc"
+        said = run(*command, "--grid=near", "--as=footprint", "-o", out, expect=0 if is_sound else 2).stderr
+        if is_sound:
+            assert xr.load_dataset(out).footprint.sum() == pytest.approx(3600 * 0.0289644 * GRAVITY / 10e3)
+        else:
+            assert f'"{weight}" to start at' in said and not out.exists()
+
+
 @pytest.mark.parametrize(("vertical", "edges"), [("z", [45e3, 55e3]), ("height", [4e3, 7e3])])
 def test_a_mixing_ratio_in_ppm(tmp_path, vertical, edges):
     """A million tonnes of CO2 rest at 500 hPa, in air of 250 K."""

@@ -1,0 +1,14 @@
+# science-46: a footprint is off by the particles' weight, unless that comes from a release
+
+- Class: wrong answer
+- State: fixed
+- Test: `tests/system/test_grids.py::test_a_footprint_needs_the_weight_that_it_divides_by`
+- Found by: an independent tester of the clients
+
+**How it showed.** With `mass=(5.0, "kg")`, seeds and `weight = "mass"`, a footprint was five times too large. So it was with a seed column of another name.
+
+**Cause.** The sums were divided by the number of particles, or by the releases' mass. Nothing checked that the particles had started with that.
+
+**Fix.** Each particle's first record must have that weight, to a millionth, or the footprint is refused. That holds however the weight was set, and for jobs that are stored already. A weight that is neither `mass` nor a column of the seeds may also start at 0 or NaN.
+
+**Cost.** The refusal comes after the tracing. The export of a weighted footprint from a cluster reads the trajectories too. A factor that is meant to start at another value cannot be told from an amount, and is refused; so is a weight that has faded in an earlier job. Their sums can still be exported.
