@@ -303,6 +303,7 @@ Worst class first. Each entry names its test in full.
 | [python-72](bug-python-72-the-first-of-two-flows.md) | of a wind and a current, the first in a list is traced | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-73](bug-python-73-a-described-vertical-wind-left-out.md) | a vertical wind that is described as one is left out | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-74](bug-python-74-failures-with-sigchld-ignored.md) | if SIGCHLD is ignored, every failure passes for success | wrong answer | `system/test_python_processes.py` | fixed |
+| [python-75](bug-python-75-a-recorded-seed-overwritten.md) | `outside="drop"` overwrites a recorded variable named `seed` | wrong answer | `system/test_trace.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
@@ -340,6 +341,7 @@ Worst class first. Each entry names its test in full.
 | [science-47](bug-science-47-going-on-ignores-units-and-calendar.md) | going on ignores the earlier job's units, its `positive` and its calendar | wrong answer | `system/test_going_on.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
+| [files-67](bug-files-67-a-strangers-cache.md) | another user can forge the disk cache once it has been deleted | security | `unit/platform/disk_cache_test.cpp` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
 | [guest-05](bug-guest-05-what-a-reader-may-send.md) | a reader can grow a node by gigabytes, and forge its log | security | `unit/platform/network_test.cpp` | fixed |
 | [guest-06](bug-guest-06-read-only-memory.md) | a confined physics can hold any amount of memory | security | `unit/physics/guest_test.cpp` | fixed |
@@ -369,6 +371,7 @@ Worst class first. Each entry names its test in full.
 | [core-44](bug-core-44-a-coordinator-that-cannot-write.md) | a coordinator whose large writes never reach etcd keeps the lead | hang or crash | `sim/stories/regression_test.cpp` | fixed |
 | [core-45](bug-core-45-deaf-nodes-keep-taking-the-lead.md) | slow jobs never end if half of the nodes are deaf for good | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-48](bug-core-48-seeds-fill-the-disks-of-etcd.md) | one `submit` fills the disks of etcd's members for good | hang or crash | `faults/test_harmed_members.py` | fixed |
+| [core-49](bug-core-49-a-repair-that-never-resumes.md) | a repair that met a changed wind file never resumes | hang or crash | `system/test_deeds.py` | fixed |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |

@@ -139,6 +139,11 @@ def trace(
         if columns and not grid and job["particles"].get("outside") == "drop":
             dropped = np.array(Path(job["particles"]["dropped"]).read_text().split(), np.int64)
             kept = np.delete(np.arange(len(columns["x"])), dropped)
+            name = "seed"
+            while name in dataset.variables:
+                name = f"recorded_{name}"
+            if name != "seed":
+                dataset = dataset.rename(seed=name)
             dataset = dataset.assign_coords(seed=("trajectory", np.resize(kept, dataset.sizes["trajectory"])))
     return dataset
 

@@ -162,6 +162,25 @@ def test_results_that_are_traced_again_from_changed_wind_are_not_served(start_cl
     assert cluster.read(job_id) == truth.csv
 
 
+def test_a_repair_goes_on_once_the_wind_is_as_it_was(start_cluster, tmp_path):
+    winds, file = wind_files.globe_winds(), tmp_path / "a.nc"
+    wind_files.write(file, winds)
+    job = wind_files.write_job(tmp_path, winds)
+    cluster, truth = start_cluster(2), Reference(job)
+    job_id = cluster.trace(job)
+    cluster.down()
+    kept = file.rename(tmp_path / "kept")
+    shutil.copy(kept, file)
+    os.utime(file, (1, 1))
+    for path in cluster.folder.glob("nodes/*/data/*.chunks"):
+        path.unlink()
+    cluster.up()
+    until(lambda: "has changed" in cluster.status(job_id)["reason"], "the repair is refused")
+    kept.rename(file)
+    until(lambda: cluster.status(job_id)["state"] == "done", "it is repaired")
+    assert cluster.read(job_id) == truth.csv
+
+
 def done_unlike_its_first_leg(start_cluster, tmp_path):
     """A done job, its records, and two data folders with a first leg from a run that differed."""
     cluster, job = start_cluster(2), GatedJob(tmp_path)

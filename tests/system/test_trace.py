@@ -135,6 +135,15 @@ def test_seeds_outside_are_dropped_only_if_asked(field):
     assert (kept.seed.values.tolist(), kept.mass[:, 0].values.tolist()) == ([1, 3], [2, 4])
 
 
+def test_the_rows_that_were_kept_leave_a_recorded_seed_alone(field):
+    @tw.physics(seed=0)
+    def still(p, field, dt):
+        pass
+
+    kept = tw.trace(still, field, {"x": [1000, 3000], "y": 500, "seed": [7, 9]}, outside="drop", **RUN)
+    assert (kept.seed.values.tolist(), kept.recorded_seed[:, 0].values.tolist()) == ([0, 1], [7, 9])
+
+
 @pytest.mark.parametrize("where", ["here", "on a cluster"])
 def test_a_grid_sums_what_the_physics_carries(field, cluster, where):
     @tw.physics(mass=(1.0, "kg"), kind=0)

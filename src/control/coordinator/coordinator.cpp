@@ -261,6 +261,7 @@ void Coordinator::provide_for(Supervisor& job) {
 }
 
 // Of the open jobs, or of the repairs. One that is under way goes on, since to stop it would lose its legs.
+// A failure ends an open job. A repair is set aside for it, and so begins afresh: the cause may be mended.
 std::set<JobId> Coordinator::choose_traced(bool open, const Census& census) {
   std::set<std::tuple<bool, Duration, std::uint64_t, JobId>> line;
   for (const auto& [id, job] : supervisors_) {
@@ -276,7 +277,7 @@ std::set<JobId> Coordinator::choose_traced(bool open, const Census& census) {
         chosen.insert(id);
     } else if (!outlook_.trouble.empty() || !job.is_hindered(census)) {
       chosen.insert(id);
-    } else if (hindered < hindered_jobs_max) {
+    } else if (hindered < hindered_jobs_max && (open || !job.was_given_up(census))) {
       chosen.insert(id);
       ++hindered;
     } else {

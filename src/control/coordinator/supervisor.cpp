@@ -73,6 +73,7 @@ void Supervisor::report(NodeId node, const job::Activity* activity, const Error*
   nodes_[node] = {activity->counts,      activity->occupancy,       activity->leg_limits,
                   activity->sum_limits,  activity->waits_for_homes, activity->lacks_room,
                   activity->is_stepping, std::move(trouble)};
+  nodes_[node].has_given_up = activity->trouble && activity->trouble->kind != Error::Kind::unavailable;
   unfit_.report(node, activity->unfit);
   balancer_.report(node, activity->workload);
   homes_.report(node, activity->shards, census);

@@ -59,6 +59,8 @@ class Supervisor {
   bool can_be_traced() const;
   // Some living node cannot go on with it for now.
   bool is_hindered(const Census& census) const { return !hindrance(census).empty(); }
+  // Some living node has met a failure that it keeps for as long as the job is traced.
+  bool was_given_up(const Census& census) const;
   // It gives up its turn, and stays paused for the same reason until it has another.
   void set_aside(const Census& census);
   Duration set_aside_at() const { return set_aside_at_; }
@@ -83,6 +85,7 @@ class Supervisor {
     job::LegLimits leg_limits, sum_limits;
     bool waits_for_homes = false, lacks_room = false, is_stepping = false;
     std::optional<Error> trouble;
+    bool has_given_up = false;  // until the job is started afresh
   };
   void note_done();
   void retire(NodeId node);

@@ -29,6 +29,11 @@ std::string Supervisor::hindrance(const Census& census) const {
   return unfit_.is_every(census.view) ? unfit_.reason(census.view) : "";
 }
 
+bool Supervisor::was_given_up(const Census& census) const {
+  return std::ranges::any_of(
+      nodes_, [&](const auto& node) { return node.second.has_given_up && census.view.alive(node.first); });
+}
+
 void Supervisor::set_aside(const Census& census) {
   set_aside_at_ = census.now;
   set_aside_for_ = hindrance(census);

@@ -22,9 +22,6 @@ constexpr std::uint64_t write_back_bytes = MiB;
 constexpr std::size_t open_files_max = 32;
 constexpr auto lock_patience = 2s;  // a node that was killed a moment ago may not have let go yet
 
-// Where the folder is sticky, another user may have put a file in it.
-bool is_foreign(const struct stat& status) { return status.st_uid != 0 && status.st_uid != ::geteuid(); }
-
 // Carries out changes, on one thread.
 class Writer {
  public:

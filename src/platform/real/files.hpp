@@ -1,6 +1,9 @@
 // Blocking file operations, with errors that name the file.
 #pragma once
 
+#include <sys/stat.h>
+#include <unistd.h>
+
 #include <chrono>
 #include <filesystem>
 #include <string>
@@ -32,6 +35,11 @@ class Descriptor {
 
 // "cannot ACTION PATH: " and the meaning of errno.
 tl::unexpected<Error> system_failure(std::string_view action, const std::filesystem::path& path);
+
+// Where a folder is sticky, another user may have put a file in it.
+inline bool is_foreign(const struct stat& status) {
+  return status.st_uid != 0 && status.st_uid != ::geteuid();
+}
 
 bool write_all(int fd, ByteView bytes);  // false leaves the reason in errno
 Result<std::string> read_text(const std::filesystem::path& path);

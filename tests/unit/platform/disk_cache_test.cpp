@@ -1,5 +1,7 @@
 #include "platform/real/objects/disk_cache.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <fstream>
 #include <random>
@@ -58,6 +60,32 @@ struct DiskCacheTest : testing::Test {
   std::int64_t pass = 1;
   const Object a{"a", GiB, 1}, b{"b", GiB, 1};
 };
+
+TEST_F(DiskCacheTest, WritesThroughNoLink) {
+  restart(4);
+  scan(a, 0, 1);
+  const fs::path range = files().at(0), victim = folder.path / "victim";
+  cache->distrust(a);
+  std::ofstream(victim) << "mine";
+  fs::create_symlink(victim, range);
+  EXPECT_EQ(scan(a, 0, 1), 1U);
+  EXPECT_EQ(fs::file_size(victim), 4U);
+}
+
+TEST_F(DiskCacheTest, UsesNothingThatIsAnotherUsers) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can give a file to another user";
+  for (const int depth : {0, 1, 2}) {
+    fs::remove_all(folder.path / "cache");
+    restart(4);
+    scan(a, 0, 1);
+    EXPECT_EQ(scan(a, 0, 1), 0U);
+    fs::path planted = files().at(0);
+    for (int i = 0; i < depth; ++i) planted = planted.parent_path();
+    ASSERT_EQ(::chown(planted.c_str(), 61001, 61001), 0);
+    EXPECT_EQ(scan(a, 0, 1), 1U);
+    EXPECT_EQ(files().size(), depth == 0 ? 1U : 0U);
+  }
+}
 
 TEST_F(DiskCacheTest, KeepsNothingThatIsPinnedByItsSizeAlone) {
   restart(10);

@@ -76,6 +76,31 @@ bool refuses_more(const fs::path& folder) {
   return (!file || ::fallocate(file.get(), 0, 0, probe_bytes) != 0) && is_lack_of_room(errno);
 }
 
+Descriptor if_ours(Descriptor file) {
+  struct stat status {};
+  if (!file || (::fstat(file.get(), &status) == 0 && !is_foreign(status))) return file;
+  file = Descriptor();
+  errno = EACCES;
+  return file;
+}
+
+// The cache may be deleted at any time, and another user may then make its folders. The checksums would not
+// stop such a user, so nothing is read or written there.
+Descriptor open_range(const fs::path& folder, const fs::path& name, int flags) {
+  constexpr int as_folder = O_PATH | O_DIRECTORY | O_CLOEXEC;
+  if (Descriptor link = if_ours(Descriptor(::open(folder.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC))); !link)
+    return link;
+  Descriptor top = if_ours(Descriptor(::open(folder.c_str(), as_folder)));
+  if (!top) return top;
+  const fs::path part = name.parent_path();
+  if ((flags & O_CREAT) != 0 && ::mkdirat(top.get(), part.c_str(), 0700) != 0 && errno != EEXIST)
+    return Descriptor();
+  Descriptor inner = if_ours(Descriptor(::openat(top.get(), part.c_str(), as_folder | O_NOFOLLOW)));
+  if (!inner) return inner;
+  return if_ours(
+      Descriptor(::openat(inner.get(), name.filename().c_str(), flags | O_NOFOLLOW | O_CLOEXEC, 0600)));
+}
+
 }  // namespace
 
 DiskCache::DiskCache(std::unique_ptr<Objects> source, fs::path folder, Limits limits)
@@ -247,7 +272,7 @@ void DiskCache::distrust(const Object& object) {
 
 bool DiskCache::load(const Place& range, std::uint64_t range_bytes, std::uint64_t offset,
                      std::span<std::byte> to, Rank rank) const {
-  const Descriptor file(::open(path_of(range, range_bytes).c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor file = open_range(folder_, name_of(range, range_bytes), O_RDONLY);
   const std::uint64_t from = offset - range.offset, start = from / block_bytes * block_bytes;
   const std::uint64_t end = std::min(divide_up(from + to.size(), block_bytes) * block_bytes, range_bytes);
   Bytes wider(end - start == to.size() ? 0 : end - start);
@@ -305,11 +330,10 @@ int DiskCache::store(const Place& place, ByteView bytes, Rank rank) const {
   for (std::size_t at = 0; at < bytes.size(); at += block_bytes)
     sums.push_back(checksum(bytes.subspan(at, std::min(block_bytes, bytes.size() - at)), place.object,
                             place.offset + at));
-  const fs::path path = path_of(place, bytes.size());
   std::error_code error;
-  fs::create_directories(path.parent_path(), error);
+  fs::create_directories(folder_, error);
   if (error) return error.value();
-  const Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const Descriptor file = open_range(folder_, name_of(place, bytes.size()), O_WRONLY | O_CREAT | O_TRUNC);
   if (!file || !write_all(file.get(), bytes) || !write_all(file.get(), std::as_bytes(std::span(sums))))
     return errno;
   set_time(file, rank);
