@@ -197,6 +197,9 @@ Worst class first. Each entry names its test in full.
 | [files-59](bug-files-59-advice-that-turns-the-wind.md) | the advice for a GRIB file on a map leaves its winds along the map | wrong answer | `system/test_formats.py` | fixed |
 | [files-60](bug-files-60-a-pressure-named-as-its-logarithm.md) | a surface pressure that has kept the names of its logarithm is exponentiated again | wrong answer | `system/test_levels.py` | fixed |
 | [files-63](bug-files-63-an-index-cut-twice-inside-its-list.md) | an index page that is cut twice inside its list passes for whole | wrong answer | `system/test_absence.py` | fixed |
+| [files-64](bug-files-64-several-time-ranges.md) | a GRIB 2 message with several time ranges is dated by the innermost | wrong answer | `system/test_files_meaning.py` | fixed |
+| [files-65](bug-files-65-months-taken-for-levels.md) | a dimension in months is taken for levels | wrong answer | `system/test_trace_arguments.py` | fixed |
+| [files-66](bug-files-66-two-stars.md) | `**` in a pattern misses files at other depths | wrong answer | `system/test_files_refused.py` | fixed |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
@@ -304,6 +307,7 @@ Worst class first. Each entry names its test in full.
 | [python-73](bug-python-73-a-described-vertical-wind-left-out.md) | a vertical wind that is described as one is left out | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-74](bug-python-74-failures-with-sigchld-ignored.md) | if SIGCHLD is ignored, every failure passes for success | wrong answer | `system/test_python_processes.py` | fixed |
 | [python-75](bug-python-75-a-recorded-seed-overwritten.md) | `outside="drop"` overwrites a recorded variable named `seed` | wrong answer | `system/test_trace.py` | fixed |
+| [python-76](bug-python-76-spaces-around-a-name.md) | a column of seeds with spaces around its name is ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
@@ -483,6 +487,7 @@ Worst class first. Each entry names its test in full.
 | [guest-30](bug-guest-30-many-columns-of-seeds.md) | seeds with over 32 columns are refused | other promise | `system/test_trace_arguments.py` | fixed |
 | [guest-34](bug-guest-34-a-generator-as-a-base.md) | a `final` physics with a generator as its private base is refused | other promise | `system/test_compiling.py` | fixed |
 | [guest-38](bug-guest-38-helpers-that-are-templates.md) | a `final` physics is refused for a template that is only a helper | other promise | `system/test_compiling.py` | fixed |
+| [guest-49](bug-guest-49-a-node-with-a-limit-on-its-memory.md) | one node with a limit on its memory fails a sound job | other promise | `system/test_workers.py` | fixed |
 | [ocean-14](bug-ocean-14-zarr-mesh-away.md) | a Zarr mesh that is out of reach fails its job | other promise | `system/test_ocean_bits.py` | fixed |
 | [ocean-17](bug-ocean-17-sound-jobs-refused.md) | three sound jobs on meshes are refused | other promise | `system/test_ocean_files.py` | fixed |
 | [ocean-25](bug-ocean-25-seam-along-y-refused.md) | a seam along y that lacks its last cells is refused | other promise | `system/test_ocean_seams.py` | fixed |
@@ -496,6 +501,7 @@ Worst class first. Each entry names its test in full.
 | [python-29](bug-python-29-interrupted-submit.md) | an interrupt during `tw.trace`'s submit leaves the job running | other promise | `system/test_python_processes.py` | fixed |
 | [python-38](bug-python-38-attributes-of-a-dataset.md) | a Dataset with an attribute such as `None` cannot be traced | other promise | `system/test_datasets.py` | fixed |
 | [python-40](bug-python-40-going-on-in-a-model-calendar.md) | a padded result in a model calendar cannot be continued | other promise | `system/test_python_results.py` | fixed |
+| [python-78](bug-python-78-errors-that-are-not-badinput.md) | a time zone in a Dataset, and a dask DataFrame, raise errors that are not BadInput | other promise | `system/test_trace_arguments.py` | fixed |
 | [races-05](bug-races-05-cache-takes-the-last-inodes.md) | the disk cache takes the last inodes | other promise | `system/test_kept_wind.py` | fixed |
 | [scale-02](bug-scale-02-every-chunk-lists-the-disk.md) | each chunk costs a node as much as listing all that it holds | other promise | `unit/control/jobs_test.cpp` | fixed |
 | [science-21](bug-science-21-many-releases-cannot-be-submitted.md) | a job with 14,000 releases cannot be submitted | other promise | `system/test_going_on.py` | fixed |

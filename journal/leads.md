@@ -35,9 +35,13 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | A Zarr 2 store that xarray appended to one snapshot at a time is refused | It is. The chunk of time 0 is not written, and the array has no fill value, so it looks just like a lost chunk of another time. The refusal names `write_empty_chunks=True`. |
 | With etcd on an old disk, and a job's holders all away, `read` may take a done job for unfinished | It does if all members are old: durable-69. |
 | While jobs come back from their deeds, `status` lists only some | It does, and now says so: durable-70. |
+| GRIB 2 with two time ranges, a dimension in months, `**` in a pattern, and a column " time" | All gave wrong answers: files-64 to 66, and python-76. |
+| Seeds named `lon` and `lat` on a flat field are taken as metres | They are, as [python.md](../docs/python.md) says: those are other names for x and y. Parcels' scripts use them so, and degrees cannot be told from metres. The result has `x` and `y`. |
+| A Dataset with a time zone, and a dask DataFrame, raise errors that are not BadInput | They did: python-78. |
 
 ## Not settled
 
+- By reading, under strict overcommit a busy machine's `std::bad_alloc` is still blamed on the physics (guest-49).
 - A particle was once seen stranded at eORCA1's fold. 40,000 particles there did not repeat it, and the case is lost.
 - On 1,000 nodes, 50 kills and 50 pauses held the jet still for 75 s. That was not run again, nor were the slow jobs on 102 machines, which cannot be.
 - Under links that keep being reset, jobs with grids crawl through recounts.

@@ -381,6 +381,8 @@ def _write(
     copy.encoding, copy.attrs = {}, _writable(copy.attrs)
     counted = {}
     for key, variable in copy.variables.items():
+        if isinstance(variable.dtype, pd.DatetimeTZDtype):
+            raise BadInput(f"field: `{key}` has a time zone; give it in UTC without one, as pandas' tz_convert(None) does")
         words = (key, _meaning_of(variable))
         is_sampled = key in copy.data_vars and (key in sampled or any(map(_is_surface_pressure, words)))
         own_first = sorted(sources, key=lambda each: each != variable.encoding.get("source"))

@@ -28,6 +28,9 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     """`seeds` is None, rows of x, y and z, or anything with named columns. A lone value is for all seeds."""
     given: dict[str, tuple[str, Any]] = {}
     named = [*_named(seeds), *more.items()]
+    for name, _ in named + _labels(seeds):
+        if name != name.strip() and (name.strip() in keywords or name.strip().lower() in ALIASES):
+            raise BadInput(f"seeds: `{name}` has spaces around its name; rename the column, or drop it")
     taken = {name if name in keywords else ALIASES.get(name.lower()) for name, _ in named} | {None}
     named += [(n, each) for n, each in _labels(seeds) if (n if n in keywords else ALIASES.get(n.lower())) not in taken]
     lacking = [keyword for keyword in keywords if keyword not in dict(named)]
@@ -176,8 +179,11 @@ def _gives_places(names: Collection[str]) -> bool:
 
 def _labels(seeds: Any) -> list[tuple[str, Any]]:
     """The named levels of a DataFrame's index. Each stands for a column, unless there is one that says the same."""
-    names = seeds.index.names if hasattr(seeds, "iloc") and hasattr(seeds, "columns") else []
-    return [(name, seeds.index.get_level_values(at)) for at, name in enumerate(names) if isinstance(name, str)]
+    if not (hasattr(seeds, "iloc") and hasattr(seeds, "columns")):
+        return []
+    if not hasattr(seeds.index, "names"):
+        raise BadInput("seeds: its index cannot be read; give a pandas DataFrame, as dask's .compute() does")
+    return [(name, seeds.index.get_level_values(at)) for at, name in enumerate(seeds.index.names) if isinstance(name, str)]
 
 
 def _has_dimensions(seeds: Any) -> bool:

@@ -66,7 +66,7 @@ Result<> wait(client::Client& client, JobId id, const Options& options) {
   // However short the timeout, there is time for one answer.
   constexpr double timeout_s_min = 0.5;
   const auto began = std::chrono::steady_clock::now();
-  TW_TRY(await_done(client, id, [&] {
+  TW_TRY(await_done(client, id, [&](const std::string&) {
     return !options.timeout_s || platform::seconds(std::chrono::steady_clock::now() - began) <
                                      std::max(*options.timeout_s, timeout_s_min);
   }));

@@ -72,12 +72,13 @@ void Progress::conclude(const control::JobStatus& status) {
   }
 }
 
-Result<control::JobStatus> await_done(client::Client& client, JobId id, const std::function<bool()>& go_on) {
+Result<control::JobStatus> await_done(client::Client& client, JobId id,
+                                      const std::function<bool(const std::string&)>& go_on) {
   Progress progress;
   bool gave_up = false;
   Result<control::JobStatus> status = client.wait(id, [&](const Result<control::JobStatus>& latest) {
     progress.show(latest);
-    gave_up = !go_on();
+    gave_up = !go_on(latest ? latest->reason : "");
     return !gave_up;
   });
   const std::string name = "job " + control::job_id_text(id);

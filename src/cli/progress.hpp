@@ -34,6 +34,8 @@ class Progress {
 };
 
 // Waits, with progress, until the job has ended or `go_on` says no. Only `done` is success.
-Result<control::JobStatus> await_done(client::Client& client, JobId id, const std::function<bool()>& go_on);
+// `go_on` is given the reason in the job's status, if there is one.
+Result<control::JobStatus> await_done(client::Client& client, JobId id,
+                                      const std::function<bool(const std::string&)>& go_on);
 
 }  // namespace tidewright::cli

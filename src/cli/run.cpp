@@ -15,6 +15,7 @@
 #include "deploy/local_cluster.hpp"
 #include "deploy/process.hpp"
 #include "export/export.hpp"
+#include "physics/complaint.hpp"
 #include "physics/prepare.hpp"
 
 namespace tidewright::cli {
@@ -97,7 +98,12 @@ Result<> trace_and_export(const fs::path& folder, job::Submission submission, co
   TW_TRY(client);
   const Result<JobId> id = (*client)->submit(std::move(submission));
   TW_TRY(id);
-  const auto status = await_done(**client, *id, [] { return interrupted == 0; });
+  std::optional<std::string> hopeless;  // all its nodes have the same limits, and no other will come
+  const auto status = await_done(**client, *id, [&](const std::string& reason) {
+    if (reason.find(physics::under_a_limit) != reason.npos) hopeless = reason;
+    return interrupted == 0 && !hopeless;
+  });
+  if (!status && hopeless) return failure(*hopeless);
   TW_TRY(status);
 
   const auto results = client::Results::open(**client, *id);

@@ -49,6 +49,28 @@ Result<std::vector<Paths>> join(platform::Objects& objects, const std::vector<st
   return joined;
 }
 
+// "**/" is one level of folders here, and any number of them in other programs.
+Result<> check_double_stars(platform::Objects& objects, const Request& request, const std::string& pattern) {
+  constexpr int depth_max = 6;
+  const auto refuse = [&](const std::string& missed) {
+    return bad_input(fmt::format(
+        R"("**" in "{}" is only one level of folders, and {}; write "*/" for each level in [field] files, )"
+        R"(as in "{{*,*/*}}/*.nc")",
+        shown(request, pattern), missed));
+  };
+  for (std::size_t at = pattern.find("**/"); at != pattern.npos; at = pattern.find("**/", at + 1)) {
+    if (at > 0 && std::string_view("/{,").find(pattern[at - 1]) == pattern.npos) continue;
+    if (platform::is_url(pattern)) return refuse("may miss files");
+    std::string levels;
+    for (int depth = 0; depth <= depth_max; ++depth, levels += "*/") {
+      if (depth == 1) continue;
+      const auto found = expand(objects, request, std::string(pattern).replace(at, 3, levels));
+      if (found && !found->paths.empty()) return refuse("misses " + found->paths.front());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<platform::Globbed> expand(platform::Objects& objects, const Request& request,
@@ -74,6 +96,7 @@ Result<Matches> match_patterns(platform::Objects& objects, const Request& reques
     if (const auto more = request.more_patterns.find(member); more != request.more_patterns.end())
       patterns.insert(patterns.end(), more->second.begin(), more->second.end());
     for (const std::string& pattern : patterns) {
+      TW_TRY(check_double_stars(objects, request, pattern));
       Result<platform::Globbed> found = expand(objects, request, pattern);
       TW_TRY(found);
       if (found->paths.empty())

@@ -10,7 +10,7 @@ std::string describe_exception() {
   } catch (const Complaint::Misuse& misuse) {
     return misuse.what;
   } catch (const std::bad_alloc&) {
-    return "ran out of memory (std::bad_alloc); look for a leak";
+    return std::string(ran_out_of_memory);
   } catch (const std::exception& thrown) {
     return fmt::format("threw an exception: {:.500}", thrown.what());
   } catch (const char* thrown) {

@@ -234,3 +234,34 @@ def test_a_chunk_that_a_damaged_index_hides_is_not_taken_for_unwritten(tmp_path)
         damaged[inner[0] + 24 + 56 * child + 8] += 1  # the time of the child's first chunk
         (tmp_path / "w.nc").write_bytes(damaged)
         assert "index of chunks" in tidewright("reference", job, expect=None).stderr
+
+
+def with_time_ranges(message, *ranges):
+    """Each is a type of increment and a length in hours, the outermost first."""
+    handle = eccodes.codes_new_from_message(message)
+    eccodes.codes_set(handle, "productDefinitionTemplateNumber", 8)
+    eccodes.codes_set(handle, "forecastTime", 0)
+    message = eccodes.codes_get_message(handle)
+    start = eccodes.codes_get(eccodes.codes_new_from_message(message), "offsetSection4")
+    section = bytearray(message[start : start + 46])
+    for kind, hours in ranges:
+        section += bytes([0, kind, 1]) + hours.to_bytes(4) + bytes([1, 0, 0, 0, 0])
+    section[:4], section[41] = len(section).to_bytes(4), len(ranges)
+    whole = message[:start] + section + message[start + 58 :]
+    return whole[:8] + len(whole).to_bytes(8) + whole[16:]
+
+
+def test_a_grib_message_with_several_time_ranges_is_dated_by_the_outermost_that_runs_along_the_forecast(tmp_path):
+    winds = replace(WINDS, axes=WINDS.axes | {"time": 3600.0 * np.array([0, 6, 12, 240])})
+    messages = grib_messages(winds)
+
+    def job(ranges_until):
+        ends = (eccodes.codes_get(eccodes.codes_new_from_message(each), "endStep", int) for each in messages)
+        changed = (with_time_ranges(each, *ranges_until(end)) for each, end in zip(messages, ends))
+        (tmp_path / "w.grib").write_bytes(b"".join(changed))
+        return write_job(tmp_path, winds, end_h=4, source="grib", files=["w.grib"])
+
+    truth = Reference(job(lambda end: [(2, end)])).digest
+    assert Reference(job(lambda end: [(2, end), (2, end // 2)])).digest == truth
+    assert Reference(job(lambda end: [(1, 720), (2, end)])).digest == truth
+    assert "unusual kind" in tidewright("reference", job(lambda end: [(1, 720), (1, end)]), expect=2).stderr

@@ -235,3 +235,15 @@ def test_longitudes_that_merely_repeat_the_axis_are_no_reason_to_refuse(tmp_path
     with edit(write(tmp_path / "a.nc", winds := globe_winds())) as file:
         add_curved_longitudes(file, bend=0)
     tidewright("reference", write_job(tmp_path, winds))
+
+
+@pytest.mark.parametrize("folder", ["", "2020/02"])
+def test_two_stars_that_would_miss_files_at_another_depth(tmp_path, folder):
+    for each in ("2020", folder):
+        (tmp_path / each).mkdir(exist_ok=True)
+    write(tmp_path / "2020/a.nc", winds := flat_winds(), records=[0, 1, 4])
+    job = write_job(tmp_path, winds, files=["**/*.nc"])
+    tidewright("reference", job)
+    write(tmp_path / folder / "b.nc", winds, records=[2, 3])
+    refused(job, "b.nc", "one level", "[field] files")
+    refused(write_job(tmp_path, winds, files=["http://127.0.0.1:1/**/*.nc"]), "one level")

@@ -756,3 +756,36 @@ def test_other_vertical_quantities_are_no_reason_to_ask_for_the_wind():
         ("", "m/s"),
     ]:
         assert last(tw.trace(tw.rk4, with_vertical("a", long_name=said, units=units), **HOUR), "z") == 500
+
+
+@pytest.mark.parametrize(("name", "units"), [("lead", "months"), ("age", "days"), ("age", "years")])
+def test_a_dimension_that_counts_time_is_not_taken_for_levels(name, units):
+    def field(name, units):
+        return globe().rename(level=name).assign_coords({name: (name, [300.0, 500, 850], {"units": units})})
+
+    with pytest.raises(tw.BadInput, match=f'"{name}".*select one'):
+        tw.trace(tw.rk4, field(name, units), **HOUR)
+    assert last(tw.trace(tw.rk4, field("k", "m"), **HOUR), "z") == 500
+
+
+@pytest.mark.parametrize("physics", [tw.rk4, parameter])
+def test_a_column_with_spaces_around_its_name_is_not_ignored(physics):
+    seeds = pd.DataFrame({"lon": [20], "lat": 0, "z": 500, " note": "a", " time": pd.Timestamp("2020-01-02")})
+    hour = {"runtime": "1h", "step": "1h"} | QUIET
+    for each in (seeds, seeds.set_index(" time")):
+        with pytest.raises(tw.BadInput, match="^seeds: ` time` has spaces"):
+            tw.trace(physics, globe(), each, **hour)
+    assert last(tw.trace(physics, globe(), seeds.drop(columns=" time"), **hour), "z") == 500
+
+
+def test_time_zones_in_a_field_and_lazy_tables_of_seeds_are_bad_input():
+    with pytest.raises(tw.BadInput, match="^field: `time` has a time zone"):
+        tw.trace(tw.rk4, box(pd.date_range("2020-01-01", periods=4, tz="Asia/Tokyo")), **DAY)
+
+    class Lazy(dict):
+        """As dask's DataFrame, whose index has no `names`."""
+
+        iloc, index, columns = None, None, ["x", "y", "z"]
+
+    with pytest.raises(tw.BadInput, match="^seeds: .*compute"):
+        tw.trace(tw.rk4, box(), Lazy(x=[1], y=[1], z=[1]), runtime="1h", step="1h", **QUIET)

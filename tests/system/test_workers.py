@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import os
+import resource
 import signal
 import struct
 import subprocess
@@ -13,7 +14,7 @@ from pathlib import Path
 import pytest
 import stores
 import wind_files
-from harness import BINARY, Reference, command_line, tidewright, until, write_job
+from harness import BINARY, PATIENCE_S, Reference, command_line, tidewright, until, write_job
 
 # On a node that the folder names, it waits there until it is killed.
 DOOMED = """
@@ -205,3 +206,42 @@ def test_a_first_step_that_meets_a_fill_value_is_forgiven_too(start_cluster, tmp
     job, cluster = wind_files.write_job(tmp_path, winds, physics=CRASHES_ON_NODES), start_cluster(2)
     job_id = cluster("submit", job, cwd=tmp_path).stdout.strip()
     assert cluster.wait(job_id)["digest"] == Reference(job).digest
+
+
+HUNGRY = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+static void take(std::size_t mebibytes) { *(volatile char*)new char[mebibytes << 20] = 1; }
+struct Hungry {
+  Hungry() { take(TABLE); }
+  void step(tw::Particle<>& p, const tw::Field& field, double dt, tw::Random&) const {
+    while (LEAKS && p.id == 3 && p.time > 0.015) take(100);
+    tw::rk4(p, field, dt);
+  }
+};
+TIDEWRIGHT_PHYSICS(Hungry)
+"""
+TIGHT = (1800 << 20, 1800 << 20)
+
+
+def write_hungry(folder, table=1, leaks=0):
+    code = HUNGRY.replace("TABLE", str(table)).replace("LEAKS", str(leaks))
+    return write_job(folder, "jet", code=code, tuning={"shard_size": 100, "leg_steps": 50})
+
+
+@pytest.mark.parametrize("limit", [resource.RLIMIT_DATA, resource.RLIMIT_AS])
+def test_nodes_with_a_limit_on_their_memory_leave_a_job_to_one_that_has_none(start_cluster, tmp_path, limit):
+    cluster = start_cluster(2, field_memory="16MiB", particle_memory="16MiB", env={"MALLOC_ARENA_MAX": "1"})
+    for pid in cluster.pids():
+        resource.prlimit(pid, limit, TIGHT)
+    job_id = cluster.submit(job := write_hungry(tmp_path, table=1900))
+    until(lambda: is_paused(cluster, job_id, "ulimit"), "it pauses")
+    assert cluster.up(3).wait(job_id)["digest"] == Reference(job).digest
+    assert "look for a leak" in cluster("wait", cluster.submit(write_hungry(tmp_path, leaks=1)), expect=1).stderr
+
+
+@pytest.mark.parametrize("command", [["reference"], ["run", "--nodes=2", "--threads=1", "-o", "out.nc"]])
+def test_a_leak_under_a_limit_on_memory_ends_a_command_that_has_no_other_nodes(tmp_path, command):
+    words = ["prlimit", f"--data={TIGHT[0]}", BINARY, *command, write_hungry(tmp_path, leaks=1)]
+    done = subprocess.run(words, cwd=tmp_path, capture_output=True, text=True, timeout=PATIENCE_S, check=False)
+    assert done.returncode == 1 and "look for a leak" in done.stderr, done.stderr

@@ -145,7 +145,11 @@ Result<> Variable::find_roles() {
       return refuse(
           fmt::format("it has two dimensions of time, \"{}\" and \"{}\"; select one forecast or one step",
                       extra.name, dimension(time)->name));
-    if (free >= member || claimed != unknown || is_any_of(extra.name, {"expver"}))
+    const Array* coordinate = coordinate_of(extra);
+    const std::string units = coordinate ? units_of(*coordinate) : "";
+    const bool counts_time = has_any_of(units, {"month", "year"}) || conversion(units, "s");
+    if (free >= member || claimed != unknown || is_any_of(extra.name, {"expver"}) ||
+        (counts_time && free != time))
       return refuse(fmt::format(
           "its dimension \"{}\" is not x, y, level, time or member; select one of its values, or if they are "
           "members, give its coordinate the standard_name \"realization\"",

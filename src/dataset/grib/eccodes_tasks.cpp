@@ -96,6 +96,16 @@ double step_of(const Message& message, bool is_edition_2) {
     return common.contains(code) ? count * common.at(code) : NAN;
   };
   const double unit = message.find("indicatorOfUnitOfTimeRange").value_or(-1);
+  if (is_edition_2 && message.find("numberOfTimeRange").value_or(1) > 1) {
+    // The outermost comes first. As in ecCodes, that which runs along the forecast ends the step.
+    constexpr double along_the_forecast = 2;
+    const std::vector<double> kinds = message.numbers("typeOfTimeIncrement"),
+                              lengths = message.numbers("lengthOfTimeRange"),
+                              units = message.numbers("indicatorOfUnitForTimeRange");
+    const std::size_t range = std::ranges::find(kinds, along_the_forecast) - kinds.begin();
+    if (range >= std::min({kinds.size(), lengths.size(), units.size()})) return NAN;
+    return seconds(message.find("forecastTime").value_or(0), unit) + seconds(lengths[range], units[range]);
+  }
   if (is_edition_2)
     return seconds(message.find("forecastTime").value_or(0), unit) +
            seconds(message.find("lengthOfTimeRange").value_or(0),

@@ -90,10 +90,12 @@ void limit(int resource, rlim_t most) {
   setrlimit(resource, &wanted);
 }
 
-std::size_t data_bytes_in_use() {
+enum class Size { mapped = 1, data = 6 };  // as columns of statm
+
+std::size_t bytes_in_use(Size size) {
   std::size_t pages = 0;
   std::ifstream sizes("/proc/self/statm");
-  for (int column = 0; column < 6; ++column) sizes >> pages;
+  for (int column = 0; column < static_cast<int>(size); ++column) sizes >> pages;
   return pages * sysconf(_SC_PAGESIZE);
 }
 
@@ -146,6 +148,15 @@ class Filter {
 
 }  // namespace
 
+// Apart from its physics, a worker has no more than its owner.
+bool is_memory_limited() {
+  rlimit data{}, mapped{};
+  getrlimit(RLIMIT_DATA, &data);
+  getrlimit(RLIMIT_AS, &mapped);
+  return data.rlim_max < bytes_in_use(Size::data) + memory_bytes_max ||
+         mapped.rlim_cur < bytes_in_use(Size::mapped) + memory_bytes_max;
+}
+
 void report_faults_to(Progress& given) {
   progress = &given;
   static std::array<std::byte, 128 * KiB> handlers_stack;
@@ -161,7 +172,7 @@ void report_faults_to(Progress& given) {
 
   limit(RLIMIT_CORE, 0);
   limit(RLIMIT_STACK, stack_bytes);
-  limit(RLIMIT_DATA, data_bytes_in_use() + memory_bytes_max);
+  limit(RLIMIT_DATA, bytes_in_use(Size::data) + memory_bytes_max);
   std::ofstream("/proc/self/oom_score_adj") << 1000;  // if the machine runs short, workers go before nodes
 }
 

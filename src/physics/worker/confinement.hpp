@@ -7,6 +7,9 @@ namespace tidewright::physics::worker {
 
 constexpr std::size_t memory_bytes_max = 2 * GiB;
 
+// In an owner: whether the limits that its workers inherit may leave a physics less than that.
+bool is_memory_limited();
+
 // A crash, an abort or an uncaught exception will end the process by Progress::give_up().
 // The stack and the heap are bounded, so that a runaway is one of those.
 void report_faults_to(Progress& progress);

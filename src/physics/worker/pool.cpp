@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include "physics/complaint.hpp"
+#include "physics/worker/confinement.hpp"
 
 namespace tidewright::physics::worker {
 namespace {
@@ -226,9 +227,15 @@ Result<> Pool::use(const Attempt& attempt, Precautions precautions) {
 Result<bool> Pool::use_until_forgiven(const Attempt& attempt, Precautions& precautions) {
   std::optional<Loss> of_batch;  // that is an error unless one of its particles explains it
   bool has_slept = false;
+  // Another node may have the memory. A physics that forges the words holds up only its own job.
+  const auto excused = [&](Error error) {
+    if (setting_.confined && error.message.find(ran_out_of_memory) != std::string::npos &&
+        is_memory_limited())
+      return unavailable(fmt::format("{}, but {}", error.message, under_a_limit));
+    return tl::unexpected(std::move(error));
+  };
   const auto error_of = [&](const Loss& loss, std::string_view more = "") {
-    return tl::unexpected(
-        loss.progress.blame(*stage_.job, printable(loss.error.message) + std::string(more)));
+    return excused(loss.progress.blame(*stage_.job, printable(loss.error.message) + std::string(more)));
   };
   const auto began = std::chrono::steady_clock::now();
   for (int losses_from_outside = 0;;) {
@@ -237,7 +244,7 @@ Result<bool> Pool::use_until_forgiven(const Attempt& attempt, Precautions& preca
     if (served) return of_batch ? error_of(*of_batch, only_together) : Result<bool>(true);
     const Loss& loss = served.error();
     const Progress& at = loss.progress;
-    if (loss.kind == Loss::Kind::verdict) return tl::unexpected(loss.error);
+    if (loss.kind == Loss::Kind::verdict) return excused(loss.error);
     if (loss.kind == Loss::Kind::outside) {
       if (was_idle) continue;  // it may have ended long ago, with the thread that started it
       const bool is_slow = setting_.confined && std::chrono::steady_clock::now() - began > slow_losses_time;
