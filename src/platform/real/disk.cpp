@@ -21,6 +21,7 @@ using namespace std::chrono_literals;
 constexpr std::uint64_t write_back_bytes = MiB;
 constexpr std::size_t open_files_max = 32;
 constexpr auto lock_patience = 2s;  // a node that was killed a moment ago may not have let go yet
+constexpr int opening = O_NONBLOCK | O_CLOEXEC;  // another user may have put a pipe in a sticky folder
 
 // Carries out changes, on one thread.
 class Writer {
@@ -90,8 +91,7 @@ class Writer {
     if (const auto found = files_.find(name); found != files_.end()) return &found->second;
     // A file that is not yet synced stays open, or the kernel might forget that writing it failed.
     if (files_.size() >= open_files_max) close_synced_files();
-    Descriptor fd(
-        ::open((folder_ / name).c_str(), O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC | flags, 0600));
+    Descriptor fd(::open((folder_ / name).c_str(), O_WRONLY | O_APPEND | O_NOFOLLOW | opening | flags, 0600));
     struct stat status {};
     if (!fd || ::fstat(fd.get(), &status) != 0) return nullptr;
     if (is_foreign(status)) {
@@ -116,8 +116,10 @@ class Writer {
 };
 
 Result<Bytes> read_range(const fs::path& path, std::uint64_t offset, std::size_t size) {
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   struct stat status {};
+  if (::lstat(path.c_str(), &status) != 0) return system_failure("read", path);
+  if (is_foreign(status)) return failure(path.string() + " belongs to another user");
+  const Descriptor file(::open(path.c_str(), O_RDONLY | opening));
   if (!file || ::fstat(file.get(), &status) != 0) return system_failure("read", path);
   const std::uint64_t end = status.st_size;
   Bytes bytes(std::min<std::uint64_t>(size, end - std::min(offset, end)));
@@ -134,7 +136,7 @@ void drop_from_cache(const fs::path& path, std::uint64_t offset, std::size_t siz
   // The kernel keeps any page, even a huge one, that the range does not wholly cover.
   constexpr std::uint64_t page_bytes_max = 2 * MiB;
   const std::uint64_t before = offset % page_bytes_max;
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor file(::open(path.c_str(), O_RDONLY | opening));
   if (file)
     ::posix_fadvise(file.get(), off_t(offset - before), off_t(before + size + page_bytes_max),
                     POSIX_FADV_DONTNEED);

@@ -1,3 +1,8 @@
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <fstream>
+
 #include "support.hpp"
 
 namespace tidewright::platform {
@@ -40,6 +45,20 @@ TEST_F(RealDisk, ALinkThatLeadsNowhereHidesNoFile) {
   const auto files = await<std::vector<Disk::File>>(&Disk::list);
   ASSERT_TRUE(files);
   EXPECT_EQ(files->size(), 1u);
+}
+
+TEST_F(RealDisk, ReadsNoFileOfAnotherUser) {
+  if (::geteuid() != 0) GTEST_SKIP() << "only root can give a file to another user";
+  std::ofstream(folder / "planted") << "tide";
+  ASSERT_EQ(::chown((folder / "planted").c_str(), 61001, 61001), 0);
+  EXPECT_FALSE(await<Bytes>(&Disk::read, "planted", 0, 4));
+}
+
+TEST_F(RealDisk, APipeHoldsNothingUp) {
+  ASSERT_EQ(::mkfifo((folder / "pipe").c_str(), 0666), 0);
+  EXPECT_FALSE(append("pipe", "tide"));
+  EXPECT_EQ(await<Bytes>(&Disk::read, "pipe", 0, 4).value_or(Bytes()), Bytes());
+  EXPECT_TRUE(append("log", "tide"));
 }
 
 TEST_F(RealDisk, DoesNotCallAFileDurableThatWasRemovedBehindItsBack) {
