@@ -344,6 +344,7 @@ Worst class first. Each entry names its test in full.
 | [science-46](bug-science-46-footprint-off-by-the-weight.md) | a footprint is off by the particles' weight, unless that comes from a release | wrong answer | `system/test_grids.py` | fixed |
 | [science-47](bug-science-47-going-on-ignores-units-and-calendar.md) | going on ignores the earlier job's units, its `positive` and its calendar | wrong answer | `system/test_going_on.py` | fixed |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
+| [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [files-67](bug-files-67-a-strangers-cache.md) | another user can forge the disk cache once it has been deleted | security | `unit/platform/disk_cache_test.cpp` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
