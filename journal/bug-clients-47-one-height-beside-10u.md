@@ -9,6 +9,8 @@
 
 **Cause.** ecCodes calls the lower one `10u`. So `u` has a single level, and there z is free.
 
-**Fix.** files-58 tried joining such heights to a single level, and sound jobs were refused. Most files with a wind at one height have `10u` too, and jobs that mean that height give no `z`, or any. So the levels stay as they were. But a start from 10 m to halfway to the wind's own height is now outside the field, and the refusal names `10u` and that height. No `z`, `z = 0` and all others are traced as before.
+**Fix.** files-58 tried joining such heights to a single level, and sound jobs were refused. Most files with a wind at one height have `10u` too, and jobs that mean that height give no `z`, or any. So the levels stay as they were. But a start above 0 and up to halfway to the wind's own height is now outside the field (for a wind below 10 m, one from halfway up to 10 m), and the refusal names `10u` and that height. No `z`, `z = 0` and all others are traced as before.
 
-**Cost.** A job that meant the wind of 300 m, and gave such a `z` or a region that reaches it, cannot be told from one that did not. It must give `z = 300`, or none. To go on from particles at 10 m with the higher wind, take `10u` out of the files. A job stores the other height, in a member that older versions skip.
+**Cost.** A job that meant the wind of 300 m, and gave such a `z` or a region that reaches it, cannot be told from one that did not. It must give `z = 300`, or none. Particles that go on from an earlier job are not checked, so they take whichever wind the new job names. A job stores the other height, in a member that older versions skip.
+
+**Review.** An independent tester found that `continue_from` refused or dropped particles that had sunk from 80 m to 26 m, though one run traces them on. They now go on, as in 0.7.0 (`test_particles_that_have_sunk_towards_10u_go_on_as_in_one_run`). The tester also found that starts at 2 m and 9.9 m still took the wind of 80 m, since the refusal began at 10 m. It now begins just above 0.

@@ -14,3 +14,5 @@
 A wind whose description does not oppose its axis runs along it, as one with no description does. A negation in words that are not known, such as those of another language, is not seen.
 
 **Cost.** Some sound descriptions that 0.4.0 read rightly need `positive`, if the wind opposes its axis: "vertical velocity on model levels (positive upward)" or "GM upward velocity" beside depths. The first cannot be told from a remark on the levels. Files with `positive`, or a `standard_name` that has the direction, are not affected.
+
+**Review.** An independent tester found sound descriptions that 0.7.0 read and that were now refused. The exponent in `m s<sup>-1</sup>`, NCL's `m s~S~-1~N~` and "seconds -1" was taken for a factor. It no longer is. Beside depths, the others were "time-averaged vertical velocity (positive up)", "Ekman upwelling velocity", and some with "momentum", "anomaly" or "top of". These words are now on the list. "Layer" and "interface" are not, since they may be levels. `direction_test.cpp` has the cases.

@@ -9,6 +9,8 @@
 
 **Cause.** A hole in the fix of python-64, which took no argument for the kernel.
 
-**Fix.** An argument whose default names the kernel counts as the kernel. So does the variable of a loop over such an argument.
+**Fix.** An argument whose default names the kernel counts as the kernel. So does the variable of a loop over such an argument. And a function that could be a step is refused if it reaches the kernel in any way. It could be one if it can be called with three arguments, needs the first, reads all three, and starts no job with `trace`, `debug`, `submit` or `reference`.
 
-**Cost.** A helper that hands its own first two arguments to such a default is refused, as it is if it calls the kernel by name.
+**Cost.** A helper that hands its own first two arguments to such a default is refused, as it is if it calls the kernel by name. So is any other that could be a step and mentions the kernel, such as one that hands it to another module to be traced, or takes a title from it. 0.4.0 ran such files. Move the helper to another file.
+
+**Review.** An independent tester found more last steps that were passed over, as in 0.7.0. They reached the kernel by `for s in (tw.rk4, ageing)`, by a tuple with a name, by `then = then or ageing`, or by a call with keywords. So the general rule above was added, which does not ask how the kernel is called. The test has these cases.

@@ -511,9 +511,11 @@ std::vector<std::size_t> refuse_or_stop_outsiders(const Origin& earlier, const J
     seeds[row].release = Seed::ended;
     stopped.push_back(row);
   };
+  // A single level serves a particle that is under way at any z, as it would in one run.
+  const int bounded_axes = job.field.axes[2].points.size() == 1 ? 2 : 3;
   for (std::size_t row = 0; row < seeds.size(); ++row) {
     const Seed& seed = seeds[row];
-    for (int a = 0; a < 3 && seed.release != Seed::ended; ++a) {
+    for (int a = 0; a < bounded_axes && seed.release != Seed::ended; ++a) {
       if (const double x = seed.position[a]; !covers(job.field, a, {x, x}))
         leave_out(row, fmt::format(" ends at {}, outside {}", x, extent_text(job.field, a)));
     }

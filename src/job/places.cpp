@@ -39,7 +39,8 @@ bool covers(const field::Description& field, int a, Span span) {
     const std::optional<double> apart = field.vertical.height_apart;
     if (!apart) return true;
     const double midway = (*apart + field.axes[a].points[0]) / 2;
-    return span[1] < std::min(*apart, midway) || span[0] > std::max(*apart, midway);
+    if (*apart < midway) return span[1] <= 0 || span[0] > midway;  // z = 0 is as good as none
+    return span[1] < midway || span[0] > *apart;
   }
   const double slack = 1e-7 * std::max(std::abs(low), std::abs(high));  // files keep coordinates as floats
   return span[0] >= low - slack && span[1] <= high + slack;

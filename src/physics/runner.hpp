@@ -14,8 +14,9 @@ struct Precautions {
   bool one_at_a_time = false;  // so that a batch's fault has a particle
   // The ids and steps that are known to sample a fill value, and are not to be taken. It needs one_at_a_time.
   std::vector<std::pair<std::uint64_t, Step>> missing;
+  bool seeks_a_crash = false;  // of a batch; the job fails whether or not a particle explains it
 
-  void serialize(auto& archive) { archive(one_at_a_time, missing); }
+  void serialize(auto& archive) { archive(one_at_a_time, missing, seeks_a_crash); }
 };
 
 // For one thread at a time. All that it is given must outlive it.

@@ -17,6 +17,7 @@ import numcodecs
 import numpy as np
 import pytest
 import stores
+import tidewright as tw
 import xarray
 import zarr
 from harness import Reference, shared_path, tidewright
@@ -300,7 +301,9 @@ def test_a_single_grib_height_does_not_serve_for_one_with_a_name_of_its_own(tmp_
 
 
 @pytest.mark.parametrize("file", ["a.grib", "b.grib"])
-@pytest.mark.parametrize(("own", "nearer", "free"), [(300, [10, 150], [0, 160, 300, 1000]), (2, [10], [0, 2, 50])])
+@pytest.mark.parametrize(
+    ("own", "nearer", "free"), [(300, [2, 9.9, 10, 150], [0, 160, 300, 1000]), (2, [10], [0, 2, 50])]
+)
 def test_a_single_grib_height_does_not_serve_where_10u_is_nearer(tmp_path, file, own, nearer, free):
     write_heights(tmp_path / "a.grib", [own], UV)
     alone = {z: on_heights(tmp_path, z) for z in [*nearer, *free]}
@@ -316,6 +319,23 @@ def test_a_single_grib_height_does_not_serve_where_10u_is_nearer(tmp_path, file,
     on_heights(tmp_path, own)
     seeds.write_text("x,y\n20,0\n")
     tidewright("reference", job)
+
+
+@pytest.mark.parametrize("outside", [{}, {"outside": "drop"}])
+def test_particles_that_have_sunk_towards_10u_go_on_as_in_one_run(tmp_path, outside):
+    @tw.physics()
+    def sink(p, field, dt):
+        tw.rk4(p, field, dt)
+        p.z -= 0.015 * dt
+
+    def run(**keys):
+        return tw.trace(sink, tmp_path / "a.grib", wind=["u", "v"], step="10min", progress=False, **keys)
+
+    write_heights(tmp_path / "a.grib", [80, 10], UV)
+    whole, first = (run(lon=20, lat=0, z=80, runtime=runtime) for runtime in ("70min", "60min"))
+    rest = run(continue_from=first, start="2020-02-28T01:00:00", runtime="10min", **outside)
+    assert 10 < first.z[0, -1] < 45
+    assert all(float(rest[name][0, -1]) == float(whole[name][0, -1]) for name in ("lon", "lat", "z"))
 
 
 def test_10u_is_a_level_between_a_single_grib_height_and_100u(tmp_path):

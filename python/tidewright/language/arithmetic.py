@@ -117,9 +117,15 @@ class Arithmetic(Builder):
         are_ints = symbol != "/" and self._are_ints(a, b)
         if are_ints and symbol == "**":
             are_ints = self.binary("&", are_ints, self.compare(">=", self.bare(b), 0.0))
-        elif symbol != "*":  # a product only grows, so its rounding shows later or never
-            self._demand_exact(are_ints, a, b, either=symbol in ("+", "-"))
-        return self._int_if(result, are_ints)
+        elif are_ints and symbol in ("+", "-"):
+            self._demand_digits(are_ints, self._is_small(a), self._is_small(b), self._are_exact(a, b))
+        elif are_ints and symbol != "*":  # a product only grows, so its rounding shows later or never
+            self._demand_digits(are_ints, self.binary("&", self._is_small(a), self._is_small(b)))
+        result = self._int_if(result, are_ints)
+        if are_ints and symbol == "*":
+            by_one = self.binary("|", self.compare("==", self.bare(a), 1.0), self.compare("==", self.bare(b), 1.0))
+            result.is_exact = self.binary("&", by_one, self._are_exact(a, b))
+        return result
 
     def float_power(self, a: Any, b: Any) -> Any:
         """A float, even where Python makes an integer."""
@@ -139,14 +145,30 @@ class Arithmetic(Builder):
             x.is_int = truth
         return x
 
-    def _demand_exact(self, are_ints: Any, a: Any, b: Any, *, either: bool = False) -> None:
-        """Fails where the last digits of a large integer are needed. For a difference, `either` may be small."""
-        if are_ints:
-            small = [self.compare("<", self.floats("absolute", x), 2.0**53) for x in (a, b)]
-            self.demand(
-                self.binary("|", self.binary("|" if either else "&", *small), self.binary("^", are_ints, True)),
-                "needs every digit of an integer like 3 ** -n that exceeds 2 ** 53; write 3.0 ** -n, or 3 ** abs(n)",
-            )
+    def _is_small(self, x: Any) -> Any:
+        return self.compare("<", self.floats("absolute", x), 2.0**53)
+
+    def _are_exact(self, *integers: Any) -> Any:
+        """For which particles it is sure that they lose no digit as floats."""
+        truth = True
+        for x in map(self.bare, integers):
+            if known(x):
+                is_exact = float(x) == plain(x)
+            elif x.kind == Kind.FLOAT:
+                is_exact = x.is_exact
+            else:
+                is_exact = self.compare("==", self.binary("&", x, 2**10 - 1), 0)  # that leaves 53 bits
+            truth = self.binary("&", truth, self.binary("|", is_exact, self._is_small(x)))
+        return truth
+
+    def _demand_digits(self, are_ints: Any, *excuses: Any) -> None:
+        """Fails where the last digits of a large integer are needed: that is, where no excuse holds."""
+        truth = self.binary("^", are_ints, True)
+        for excuse in excuses:
+            truth = self.binary("|", truth, excuse)
+        self.demand(
+            truth, "needs every digit of an integer like 3 ** -n that exceeds 2 ** 53; write 3.0 ** -n, or 3 ** abs(n)"
+        )
 
     def _binary(self, symbol: str, a: Any, b: Any) -> Any:
         fold, on_floats, on_ints = _ARITHMETIC[symbol]
@@ -195,7 +217,10 @@ class Arithmetic(Builder):
         refuse_own(a, left)
         refuse_own(b, right)
         kind = max(widest(a, b), Kind.INT)
-        self._demand_exact(self._are_ints(a, b), a, b, either=True)
+        if are_ints := self._are_ints(a, b):
+            gap = self.floats("absolute", self.floats("subtract", a, b))
+            are_apart = self.compare(">", gap, self.floats("multiply", self.floats("absolute", a), 2.0**-30))
+            self._demand_digits(are_ints, self._is_small(a), self._is_small(b), self._are_exact(a, b), are_apart)
         values = [self.value(x, kind) for x in ((b, a) if swapped else (a, b))]
         return self.pure(operation if kind == Kind.FLOAT else f"int_{operation}", Kind.BOOL, *values)
 
@@ -238,7 +263,8 @@ class Arithmetic(Builder):
             return self.binary("|", x, 0)
         if known(x) and np.isfinite(x):
             return int(x)
-        self._demand_exact(self._are_ints(x), x, 0)
+        if is_int := self._are_ints(x):
+            self._demand_digits(is_int, self._are_exact(x))
         return self.checked("to_int", Kind.INT, self.value(x, Kind.FLOAT))
 
     def table(self, entries: Any) -> int:

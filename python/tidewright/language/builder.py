@@ -38,6 +38,7 @@ class Value:
     part_of: "Value | None" = None  # if it is a variable that an outer one has absorbed
     own: Methods = frozenset()  # what the class of some number that it stands for has of its own
     is_int: "Value | bool" = False  # whether it is a float that stands for an integer, as 3 ** -n may
+    is_exact: "Value | bool" = False  # whether that integer is sure to have all its digits, however large
 
     def itself(self) -> "Value":
         return self.part_of.itself() if self.part_of else self

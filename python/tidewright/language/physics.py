@@ -213,11 +213,22 @@ def _refuse_rivals(file: Path, script: Script, names: Mapping[str, Any], chosen:
             if _lists_just(value, chosen) or name in script.read and _lists_some(value, chosen):
                 continue
             remedy = f"remove `{name}`, or make a physics of it, as in `run = tw.physics([first, second])`"
-        elif script.passes_on(name, its_names) or _takes_a_particle(value) and script.behind([name]) & {*its_names}:
+        elif _may_be_a_step_with(script, name, value, its_names):
             remedy = f"remove `{name}`, or make a physics of it with `run = tw.physics({name})`"
         else:
             continue
         raise BadInput(f"{file} has several physics, `{its_names[0]}` and `{name}`; {remedy}")
+
+
+def _may_be_a_step_with(script: Script, name: str, value: Any, kernel: list[str]) -> bool:
+    if script.passes_on(name, kernel) or _takes_a_particle(value) and script.behind([name]).intersection(kernel):
+        return True
+    with contextlib.suppress(Exception):  # it is no function, or cannot be called as a step is
+        signature = inspect.signature(value)
+        given = list(signature.bind_partial("p", "field", "dt").arguments)
+        needs_a_particle = signature.parameters[given[0]].default is inspect.Parameter.empty
+        return needs_a_particle and not isinstance(value, type) and script.may_step_with(name, given, kernel)
+    return False
 
 
 def _items(value: Any) -> list[Any]:

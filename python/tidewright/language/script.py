@@ -7,6 +7,7 @@ from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 _Definition = ast.FunctionDef | ast.AsyncFunctionDef | ast.ClassDef
+_START_JOBS = ("trace", "debug", "submit", "reference", "reference_grid")
 
 
 class Script:
@@ -48,6 +49,16 @@ class Script:
                     if all(ast.unparse(each).lstrip("*") in arguments for each in given[:2]):
                         return True
         return False
+
+    def may_step_with(self, name: str, arguments: list[str], functions: Collection[str]) -> bool:
+        """Whether it reaches one of these in any way, reads all these arguments of its own, and starts no job."""
+        reached = self.behind([name])
+        if reached.isdisjoint(functions):
+            return False
+        reached -= self.behind(functions)
+        nodes = [node for each in self._statements if reached & _assigned_by(each) for node in ast.walk(each)]
+        called = {ast.unparse(node.func).rpartition(".")[2] for node in nodes if isinstance(node, ast.Call)}
+        return _names(nodes, ast.Load).issuperset(arguments) and called.isdisjoint(_START_JOBS)
 
     def lines_that_drop(self, functions: Collection[str], method: str) -> Iterator[int]:
         """Those that call one of them with something, and do nothing with the result."""
@@ -146,7 +157,8 @@ def _read_by(statement: ast.stmt) -> set[str]:
     if isinstance(statement, _Definition):
         body = [node for inner in statement.body for node in ast.walk(inner)]
         arguments = {node.arg for node in ast.walk(statement) if isinstance(node, ast.arg)}
-        own = set() if isinstance(statement, ast.ClassDef) else arguments | _names(body, ast.Store)
+        inner = {node.name for node in body if isinstance(node, _Definition)}
+        own = set() if isinstance(statement, ast.ClassDef) else arguments | inner | _names(body, ast.Store)
         read |= _names(body, ast.Load) - own
         read |= {name for node in body if isinstance(node, ast.Global) for name in node.names}
     return read

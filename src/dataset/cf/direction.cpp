@@ -38,8 +38,9 @@ bool ends_in_a_product(std::string text) {
 }
 
 bool is_unit(const std::string& word) {
-  return is_any_of(word, {"m",   "cm",     "mm",  "km", "meter", "meters", "metre", "metres", "ms", "s",
-                          "sec", "second", "min", "h",  "hr",    "hour",   "d",     "day",    "yr", "year"});
+  return is_any_of(word, {"m",  "cm",   "mm",      "km",     "meter",   "meters", "metre", "metres", "ms",
+                          "s",  "sec",  "second",  "min",    "h",       "hr",     "hour",  "d",      "day",
+                          "yr", "year", "seconds", "minute", "minutes", "hours",  "days",  "years"});
 }
 
 // The "-" at that place begins a number, as in "-1 x w" and "(factor -1)", but not in "m s -1" and "at -1 m".
@@ -170,56 +171,22 @@ bool is_motion(const std::string& word) {
 }
 
 bool is_qualifier(const std::string& word) {
-  return is_any_of(word, {"vertical", "w", "air", "sea", "water", "seawater", "ocean", "fluid", "geometric",
-                          "eulerian", "residual", "bolus", "eddy", "total", "resolved", "true", "mean"});
+  return is_any_of(
+      word, {"vertical", "w", "air", "sea", "water", "seawater", "ocean", "fluid", "geometric", "eulerian",
+             "residual", "bolus", "eddy", "total", "resolved", "true", "mean", "momentum", "ekman"});
 }
 
 // No direction can be said of any of these but the wind's. So none is an axis, a level or a method.
 bool is_plain(const std::string& word) {
   return is_telling(word) || is_motion(word) || is_qualifier(word) || is_unit(word) ||
-         is_any_of(word, {".",
-                          "the",
-                          "of",
-                          "in",
-                          "at",
-                          "on",
-                          "for",
-                          "if",
-                          "when",
-                          "is",
-                          "are",
-                          "per",
-                          "ve",
-                          "values",
-                          "means",
-                          "indicate",
-                          "indicates",
-                          "denote",
-                          "denotes",
-                          "defined",
-                          "direction",
-                          "vertically",
-                          "going",
-                          "toward",
-                          "towards",
-                          "surface",
-                          "time",
-                          "average",
-                          "instantaneous",
-                          "hourly",
-                          "daily",
-                          "monthly",
-                          "annual",
-                          "t",
-                          "rho",
-                          "point",
-                          "points",
-                          "cell",
-                          "cells",
-                          "center",
-                          "centre",
-                          "face",
-                          "faces"});
+         is_any_of(word,
+                   {".",          "the",           "of",        "in",      "at",      "on",      "for",
+                    "if",         "when",          "is",        "are",     "per",     "ve",      "values",
+                    "means",      "indicate",      "indicates", "denote",  "denotes", "defined", "direction",
+                    "vertically", "going",         "toward",    "towards", "surface", "time",    "average",
+                    "anomaly",    "instantaneous", "hourly",    "daily",   "monthly", "annual",  "t",
+                    "rho",        "point",         "points",    "cell",    "cells",   "center",  "centre",
+                    "face",       "faces"});
 }
 
 // Whether every word is known, so that the direction can only be the wind's. Once the wind has been named, as
@@ -248,16 +215,25 @@ bool is_all_plain(const std::string& description) {
     const bool is_of_name = (*word == "z" && is_motion(word[1])) ||
                             (is_any_of(*word, {"averaged", "integrated", "interpolated", "diagnosed"}) &&
                              end_of_name(word + 1) != word + 1);
-    if (!is_plain(*word) && !is_of_name) return false;
-    ++word;
+    if (!is_plain(*word) && !is_of_name && !(is_any_of(*word, {"top", "bottom"}) && word[1] == "of"))
+      return false;
+    word += *word == "time" && word[1] == "averaged" ? 2 : 1;
   }
   return true;
+}
+
+// With the superscripts of HTML and NCL as in "s^-1".
+std::string without_markup(std::string text) {
+  for (const char* start : {"<sup>", "~S~"}) boost::ireplace_all(text, start, "^", std::locale::classic());
+  for (const char* end : {"</sup>", "~N~"}) boost::ierase_all(text, end, std::locale::classic());
+  return text;
 }
 
 }  // namespace
 
 std::string direction_described(const std::string& description, const std::string& axis_positive) {
-  const std::vector<std::string> words = words_of(description);
+  const std::string text = without_markup(description);
+  const std::vector<std::string> words = words_of(text);
   Said said;
   for (auto end = words.begin();;) {
     const auto begin = std::find_if(end, words.end(), is_telling);
@@ -268,7 +244,7 @@ std::string direction_described(const std::string& description, const std::strin
   if (said.by_sign == 0 && std::ranges::any_of(words, is_vague)) return up_or_down;
   const int stated = said.by_sign | said.by_name;
   if (stated == 0) return said.mentioned == 0 || said.mentioned == way_of(axis_positive) ? "" : up_or_down;
-  if (stated != way_of(axis_positive) && !is_all_plain(description)) return up_or_down;
+  if (stated != way_of(axis_positive) && !is_all_plain(text)) return up_or_down;
   constexpr std::array names = {"", "up", "down", up_or_down};
   return names[stated | said.mentioned];
 }

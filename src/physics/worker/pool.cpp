@@ -240,6 +240,7 @@ Result<bool> Pool::use_until_forgiven(const Attempt& attempt, Precautions& preca
   const auto began = std::chrono::steady_clock::now();
   for (int losses_from_outside = 0;;) {
     bool was_idle = false;
+    precautions.seeks_a_crash = of_batch.has_value();
     const Served<> served = try_once(attempt, precautions, was_idle);
     if (served) return of_batch ? error_of(*of_batch, only_together) : Result<bool>(true);
     const Loss& loss = served.error();

@@ -172,7 +172,8 @@ class WorkerStepper final : public Stepper {
   Served<> attempt(Worker& worker, const Precautions& precautions, const Task& task,
                    field::BrickProvider& bricks, std::span<Visited> visited) {
     // A search has the time to come to a batch's fault, and no more, since no particle may be at fault.
-    auto time_max = task.visit_time_max;
+    // But one for a crash must come to it, and is the job's last.
+    auto time_max = precautions.seeks_a_crash ? std::chrono::nanoseconds::max() : task.visit_time_max;
     if (precautions.one_at_a_time && time_max != std::chrono::nanoseconds::max())
       time_max *= 2 * batch_size_max;
     Advance advance{task.member, time_max.count(), {}, precautions};

@@ -117,6 +117,23 @@ TEST(Direction, TurnsAWindRoundOnlyIfAllOfItIsPlain) {
     expect_on_either_axis(description, "up");
 }
 
+TEST(Direction, IsReadAmongCommonWordsForTheWindAndItsPlace) {
+  for (const char* description :
+       {"time-averaged vertical velocity (positive up)", "vertical momentum component (positive upward)",
+        "Vertical velocity at top of cell, positive up", "vertical velocity anomaly (positive upward)",
+        "Ekman upwelling velocity", "upward velocity (m s<sup>-1</sup>)"})
+    expect_on_either_axis(description, "up");
+  for (const char* description : {"downward averaged vertical velocity", "vertical velocity (top downward)",
+                                  "vertical velocity, layer downward"})
+    EXPECT_EQ(direction_described(description, "up"), up_or_down) << description;
+}
+
+TEST(Direction, IsNotInDoubtForTheExponentOfAUnit) {
+  for (const char* description : {"Vertical velocity (m s<sup>-1</sup>)", "Vertical velocity (m s~S~-1~N~)",
+                                  "Vertical velocity (meters seconds -1)", "w (cm days -1)"})
+    expect_on_either_axis(description, "");
+}
+
 TEST(Direction, IsInDoubtBesideANegativeFactor) {
   for (const char* description :
        {"-1 x upward velocity", "(-1)*w", "-100 upward velocity", "upward velocity (factor -1)",

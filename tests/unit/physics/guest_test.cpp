@@ -196,6 +196,25 @@ TEST(Guest, ABatchThatIsTooSlowDoesNotKeepATaskBeyondItsTime) {
   EXPECT_EQ(tasks, expected_tasks);
 }
 
+// The search is made in a new worker, which must first fill its table.
+TEST(Guest, ABatchsCrashIsTracedToItsParticleHoweverLongThatTakes) {
+  Case test = synthetic("jet", {"field.members=1", "tuning.brick=[99,99,99]"});
+  test.use_physics(R"(
+    struct State { double x; };
+    static double table() {
+      double sum = 0;
+      for (int i = 1; i < 200000000; ++i) sum += __builtin_sqrt(i + sum);
+      return sum;
+    }
+    void step(tw::Batch<State>& batch, const tw::Field&, double) const {
+      static const double filled = table();
+      for (int i = 0; i < batch.size; ++i)
+        if (++batch.state[i].x == 30 && batch.id[i] == 17 && filled > 0) *(volatile int*)0 = 1;
+    })");
+  test.time_limit = 2ms;
+  EXPECT_TRUE(mentions(error_of(test), {"particle 17, step", "segmentation"}));
+}
+
 TEST(Guest, ParticlesThatEndAtReleaseDoNotKeepATaskBeyondItsTime) {
   Case test = by_a_coast();
   test.start_at(std::vector<Vec>(12, {1, 5, 5}));
