@@ -48,7 +48,7 @@ _VERTICAL_UNITS = r"(?i)([cmk]?m|\w*met(er|re)s?|h?pa|pascals?|mb|\w*bars?)[ ./*
 _VERTICAL_WORDS = r"(?i)vertical|upward|downward|omega|\b[wz]\b|_z_|wvel|lagrangian"
 _VERTICAL_WIND = (
     r"(?i)(vertical|upward|downward|\b[wz])[ _-]([a-z]+[ _]){0,2}(vel|wind|motion|current|speed|component)"
-    r"|omega|wvel|dzdt|^w $|tendency.of.(air.)?pressure"
+    r"|vert(ical)?_?vel|omega|wvel|dzdt|^w $|tendency.of.(air.)?pressure"
 )
 _NOT_THE_VERTICAL_WIND = r"(?i)shear|flux|settl|sink|fall|terminal|deviation|varia|bolus|eddy|due.to|draft|max"
 # A field's vertical coordinate and built-in physics may need these, without the job's naming them.
@@ -251,7 +251,8 @@ def _seems_vertical(variable: xr.DataArray) -> bool:
     said, units = _description_of(variable), str(variable.attrs.get("units", ""))
     if not _may_be_vertical(variable) or "2" in units or re.search(_NOT_THE_VERTICAL_WIND, said):
         return False
-    return bool(re.search(_VERTICAL_WIND, f"{variable.name} {said}") or not said and re.match(r"(?i)h?pa", units))
+    is_pressure_rate = re.match(r"(?i)h?pa.*(/|per|[-⁻])", units)
+    return bool(re.search(_VERTICAL_WIND, f"{variable.name} {said}") or not said and is_pressure_rate)
 
 
 def _variables_of(members: list[Any]) -> tuple[Variables, list[str]]:

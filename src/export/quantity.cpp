@@ -111,6 +111,12 @@ Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::sp
   std::vector<std::uint64_t> ends;  // of each release's ids
   for (const job::Release& release : seeding.releases)
     ends.push_back((ends.empty() ? 0 : ends.back()) + release.count);
+  const auto greatest = [&](const job::Track& track) {
+    double most = 0;
+    for (std::size_t at = offset; at < track.values.size(); at += job.record_bytes())
+      most = std::max(most, column->number_at(&track.values[at]));
+    return most;
+  };
   for (const job::Track& track : tracks) {
     if (track.steps.size() < 2) continue;  // it took no step
     double share = 1;
@@ -120,6 +126,8 @@ Result<> check_first_weights(const job::Job& job, const job::Grid& grid, std::sp
     }
     const double first = column->number_at(&track.values[offset]);
     if (std::abs(first - share) <= 1e-6 * share || (!is_amount && !(std::abs(first) > 0))) continue;
+    if (seeding.continued > 0 && first >= 0 && first <= 1) continue;  // it has faded in the earlier job
+    if (is_shared_out && first == 0 && greatest(track) <= (1 + 1e-6) * share) continue;  // switched on later
     return bad_input(
         fmt::format("--as footprint takes each particle's \"{}\" to start at {}, but trajectory {} starts at "
                     "{}; record a "

@@ -5,6 +5,7 @@
 #include <bit>
 #include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/find.hpp>
+#include <boost/algorithm/string/trim.hpp>
 #include <cmath>
 #include <fstream>
 #include <ranges>
@@ -426,18 +427,31 @@ void check_calendar(const Origin& earlier, const LastRecords& last, const Job& j
                   last.calendar, job.field.calendar));
 }
 
+// In full, though it may lack its day, or its month too. Empty if it is no date.
+std::string epoch_in(const std::string& text) {
+  for (const char* rest : {"", "-01", "-01-01"})
+    if (const auto date = field::parse_date(text + rest)) return to_string(*date);
+  return {};
+}
+
 // xarray respells those of a date.
-bool are_same_units(const std::string& one, const std::string& other) {
+bool are_same_units(std::string one, std::string other) {
+  boost::trim(one);
+  boost::trim(other);
   const std::size_t a = one.find(" since "), b = other.find(" since ");
   if (a == std::string::npos || b == std::string::npos || one == other)
     return dataset::cf::conversion(one, other) == 1;
-  const auto first = field::parse_date(one.substr(a + 7)), second = field::parse_date(other.substr(b + 7));
-  return dataset::cf::conversion(one.substr(0, a), other.substr(0, b)) == 1 && first && second &&
-         to_string(*first) == to_string(*second);
+  const std::string epoch = epoch_in(one.substr(a + 7));
+  return dataset::cf::conversion(one.substr(0, a), other.substr(0, b)) == 1 && !epoch.empty() &&
+         epoch == epoch_in(other.substr(b + 7));
 }
 
 // A keyword takes up the number as it is.
-void check_units(const Origin& earlier, const LastRecords::Variable& variable, const Physics& physics) {
+void check_units(const Origin& earlier, const LastRecords::Variable& variable, const Job& job) {
+  // An export labels a column without units as the field's variable of that name, which is only a guess.
+  const auto same = std::ranges::find(job.field.variables, variable.name, &field::Variable::name);
+  if (same != job.field.variables.end() && are_same_units(variable.units, same->units)) return;
+  const Physics& physics = job.physics;
   const auto ours = physics.keyword_units.find(variable.name);
   if (ours == physics.keyword_units.end() || ours->second.empty() || variable.units.empty() ||
       are_same_units(variable.units, ours->second))
@@ -557,7 +571,7 @@ std::vector<std::size_t> read_continuation(const Section& particles, const std::
   mark_reshaped(earlier, last, job.physics);
   for (LastRecords::Variable& variable : last.variables) {
     check_exact(earlier, variable, job.physics);
-    check_units(earlier, variable, job.physics);
+    check_units(earlier, variable, job);
     seeding.columns.push_back(variable.name);
     for (std::size_t row = 0; row < seeds.size(); ++row) seeds[row].values.push_back(variable.values[row]);
   }

@@ -438,6 +438,59 @@ def test_a_keyword_does_not_go_on_in_other_units(plain):
     assert "mass" not in a_day(tw.physics(tw.rk4, size=(1.0, "m")), calm(), earlier, plain=plain)
 
 
+@pytest.mark.parametrize("plain", [False, True])
+@pytest.mark.parametrize("units", ["Celsius", "K"])
+def test_units_that_the_export_took_from_the_field_are_not_held_against_a_keyword(units, plain):
+    warm = tw.physics(tw.rk4, temp=(1.0, "degC"))
+
+    @warm.record
+    def _(p, field):
+        return {"temp": p.temp + 1, "sampled": field.scalar("temp", p)}
+
+    field = calm().assign(temp=calm().u.assign_attrs(units=units))
+    earlier = a_day(warm, field, plain=plain)
+    assert earlier.temp.units == units
+    assert a_day(warm, field, earlier, plain=plain).temp[0, -1] == 3
+    earlier.temp.attrs["units"] = "degF"
+    with pytest.raises(tw.BadInput, match='is in "degF"'):
+        a_day(warm, field, earlier, plain=plain)
+
+
+@pytest.mark.parametrize("units", [" kg ", "days since 2020", "days since 2020-01"])
+def test_a_keyword_goes_on_though_its_units_are_respelt(units):
+    earlier = a_day(tw.physics(tw.rk4, kept=(2.0, units)), calm())
+    assert a_day(tw.physics(tw.rk4, kept=(5.0, units)), calm(), earlier).kept[0, -1] == earlier.kept[0, -1]
+    with pytest.raises(tw.BadInput, match="takes it up in"):
+        a_day(tw.physics(tw.rk4, kept=(5.0, "days since 2021")), calm(), earlier)
+
+
+IN_GRAMS = """
+#include <tidewright/physics.hpp>
+namespace tw = tidewright;
+struct InGrams {
+  struct State { double kg; };
+  void seed(tw::Particle<State>& p, tw::Random&, const tw::Parameters& start) const { p.state.kg = start.number("mass", 2); }
+  void step(tw::Particle<State>&, const tw::Field&, double, tw::Random&) const {}
+  void record(const tw::Particle<State>& p, const tw::Field&, tw::Recorder& out) const {
+    out.position(p);
+    out("mass", 1000 * p.state.kg, "g");
+  }
+};
+TIDEWRIGHT_PHYSICS(InGrams)
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=ArithmeticError, reason="science-49")
+def test_a_cpp_physics_does_not_go_on_in_other_units(folder):
+    (folder / "grams.cpp").write_text(IN_GRAMS)
+    physics = {"source": "grams.cpp"}
+    tidewright("reference", hour_job(folder, 0, physics=physics), "-o", folder / "0.nc")
+    later = tidewright("reference", hour_job(folder, 1, "0.nc", physics=physics), "-o", folder / "1.nc", expect=None)
+    assert later.returncode in (0, 2)
+    if later.returncode == 0 and xr.load_dataset(folder / "1.nc").mass[0, -1] != 2000:
+        raise ArithmeticError("grams were taken for kg")
+
+
 def test_the_atmosphere_takes_up_only_kg(folder):
     tidewright("reference", hour_job(folder, 0, physics=STILL), "-o", folder / "0.nc")
     with model.netCDF4.Dataset(folder / "0.nc", "a") as file:

@@ -9,9 +9,11 @@ import model_levels as model
 import numpy as np
 import pandas as pd
 import pytest
+import tidewright as tw
 import tomli_w
 import xarray as xr
 from harness import tidewright, write_job
+from python_fields import QUIET, globe
 
 GRAVITY, GAS = 9.80665, 287.05287
 SMOKE = """
@@ -228,6 +230,50 @@ def test_a_footprint_needs_the_weight_that_it_divides_by(tmp_path, cluster, weig
             assert xr.load_dataset(out).footprint.sum() == pytest.approx(3600 * 0.0289644 * GRAVITY / 10e3)
         else:
             assert f'"{weight}" to start at' in said and not out.exists()
+
+
+def test_the_footprints_of_a_fading_tracer_add_up_over_two_jobs():
+    @tw.physics(left=1.0)
+    def fade(p, field, dt):
+        p.left *= 0.9
+
+    def footprint(**how):
+        grid = {"x": [0, 10, 1], "y": [0, 10, 1], "z": [400, 600], "quantity": "footprint", "weight": "left"}
+        return float(tw.trace(fade, globe(), grid=grid, step="10min", **how, **QUIET).footprint.sum())
+
+    receptor = {"start": "2020-01-02", "lon": [3, 4], "lat": 4, "z": 500}
+    earlier = tw.trace(fade, globe(), runtime="-2h", step="10min", **receptor, **QUIET)
+    rest = {"start": "2020-01-01T22:00", "runtime": "-2h"}
+    halves = footprint(runtime="-2h", **receptor) + footprint(continue_from=earlier, **rest)
+    assert halves == pytest.approx(footprint(runtime="-4h", **receptor))
+    with pytest.raises(tw.BadInput, match='"left" to start at'):
+        footprint(continue_from=earlier.assign(left=5 * earlier.left), **rest)
+
+
+def switched_footprint(folder, name, factor):
+    """Of releases whose weight is 0 in the first record, over what it should be. None if it is refused."""
+    model.write_cf(folder / "winds.nc", values={name: 0 * model.VALUES[name] for name in "uvw"})
+    (folder / "own.py").write_text(
+        "import tidewright as tw\n@tw.physics(mass=1.0, on=0.0)\ndef step(p, field, dt):\n    p.on = 1.0\n"
+        f"@step.record\ndef _(p, field):\n    return {{'{name}': {factor} * p.mass * p.on}}\n"
+    )
+    grid = {"name": "near", "x": [2, 4, 1], "y": [41, 43, 1], "z": [45e3, 55e3], "weight": name}
+    time = {"start": "2020-01-01T01:00:00Z", "end": "2020-01-01T00:00:00Z"}
+    job = model.write_job(folder, time=time, physics={"source": "own.py"}, grid=[grid], particles={"file": None}, release=TWO_RELEASES)
+    run = tidewright("reference", job, "--grid=near", "--as=footprint", "-o", folder / "out.nc", expect=None)
+    if run.returncode == 2 and f'"{name}" to start at' in run.stderr:
+        return None
+    return float(xr.load_dataset(folder / "out.nc").footprint.sum()) / (3600 * 0.0289644 * GRAVITY / 10e3)
+
+
+def test_a_releases_mass_may_be_switched_on_later_but_not_scaled_up(tmp_path):
+    assert switched_footprint(tmp_path, "mass", 1) == pytest.approx(1)
+    assert switched_footprint(tmp_path, "mass", 1000) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="science-48")
+def test_a_footprint_is_not_off_by_an_amount_that_starts_at_0(tmp_path):
+    assert switched_footprint(tmp_path, "kg", 1) in (None, pytest.approx(1))
 
 
 @pytest.mark.parametrize(("vertical", "edges"), [("z", [45e3, 55e3]), ("height", [4e3, 7e3])])

@@ -154,6 +154,12 @@ def test_a_maps_parameters_are_not_passed_over(tmp_path):
     assert error_km(tmp_path, saved(tmp_path, sea.assign_coords(x=axis("x", sea.x + 500, "km"))), within(lambert)) < A_GRID_KM
 
 
+@pytest.mark.parametrize("unset", ["longitude_of_projection_origin", "longitude_of_central_meridian"])
+def test_a_meridian_that_is_nan_is_none(tmp_path, unset):
+    field = saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | SPHERE | {unset: np.nan}))
+    assert error_km(tmp_path, field, within(stereographic)) < 3 * A_GRID_KM
+
+
 def test_nodes_with_other_maths_have_the_same_bits(tmp_path, start_cluster):
     job = write_job(tmp_path, saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | SPHERE)), within(stereographic), tuning={"brick": [13, 7]})
     cluster = start_cluster(3, env={"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2"})

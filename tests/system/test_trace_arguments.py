@@ -734,6 +734,8 @@ def test_the_vertical_wind_is_found_by_its_older_standard_names(alias):
         ("a", {"long_name": "Lagrangian tendency of air pressure"}),
         ("wz", {"long_name": "Geometric vertical velocity", "units": "m s**-1"}),
         ("dzdt", {"units": "m/s"}),
+        ("VerticalVelocity", {"units": "m/s"}),
+        ("vertVelocityTop", {"units": "m s-1"}),
     ],
 )
 def test_a_vertical_wind_of_unknown_name_is_not_left_out_silently(name, attributes):
@@ -742,6 +744,17 @@ def test_a_vertical_wind_of_unknown_name_is_not_left_out_silently(name, attribut
         tw.trace(tw.rk4, field, **HOUR)
     assert last(tw.trace(tw.rk4, field, wind=["u", "v"], **HOUR), "z") == 500
     assert last(tw.trace(tw.rk4, field.assign(w=globe(w=(0.1, "Pa/s")).w), **HOUR), "z") == pytest.approx(503.6)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="python-79")
+def test_nor_is_one_that_nothing_describes():
+    with pytest.raises(tw.BadInput, match="may be the vertical"):
+        tw.trace(tw.rk4, with_vertical("VVEL", units="m/s"), **HOUR)
+
+
+@pytest.mark.parametrize("units", ["pascal", "Pascals", "Pa s"])
+def test_a_pressure_is_not_taken_for_a_vertical_wind(units):
+    assert last(tw.trace(tw.rk4, with_vertical("a", units=units), **HOUR), "z") == 500
 
 
 def test_other_vertical_quantities_are_no_reason_to_ask_for_the_wind():

@@ -43,14 +43,16 @@ const std::vector<Projection>& projections() {
 constexpr std::array meridians = {"straight_vertical_longitude_from_pole", "longitude_of_central_meridian",
                                   "longitude_of_projection_origin"};
 
-// Some writers make text of a number.
+// Some writers make text of a number, and some write NaN for a parameter that they lack.
 std::vector<double> numbers_in(const Array& mapping, const char* attribute) {
   const std::string text = mapping.text(attribute);
   double number = 0;
   const char* last = text.data() + text.size();
   const auto [end, error] = std::from_chars(text.data() + text.starts_with('+'), last, number);
-  return error == std::errc() && end == last && std::isfinite(number) ? std::vector{number}
-                                                                      : mapping.numbers(attribute);
+  if (error == std::errc() && end == last && std::isfinite(number)) return {number};
+  std::vector<double> numbers = mapping.numbers(attribute);
+  if (std::ranges::all_of(numbers, [](double each) { return std::isnan(each); })) numbers.clear();
+  return numbers;
 }
 
 // Refuses a parameter that would be passed over.
