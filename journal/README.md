@@ -348,6 +348,7 @@ Worst class first. Each entry names its test in full.
 | [science-49](bug-science-49-units-that-cannot-be-compared.md) | a starting value goes on in other units where they cannot be compared | wrong answer | `system/test_going_on.py` | open |
 | [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
 | [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
+| [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
 | [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
 | [files-67](bug-files-67-a-strangers-cache.md) | another user can forge the disk cache once it has been deleted | security | `unit/platform/disk_cache_test.cpp` | fixed |
 | [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
@@ -467,6 +468,8 @@ Worst class first. Each entry names its test in full.
 | [durable-70](bug-durable-70-a-list-that-lacks-returning-jobs.md) | `status` leaves out jobs that are coming back, and does not say so | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-71](bug-durable-71-pkill-leaves-runs-cluster.md) | `pkill tidewright` leaves `run`'s etcd and its folder | other promise | `system/test_coordinator.py` | fixed |
 | [durable-72](bug-durable-72-cache-disk-minus-one.md) | `up --cache-disk -1` leaves a folder that no later `up` accepts | other promise | `system/test_deploy.py` | fixed |
+| [durable-75](bug-durable-75-closed-standard-descriptors.md) | `run` writes nothing if standard error is closed | other promise | `system/test_bad_input.py` | fixed |
+| [durable-76](bug-durable-76-members-whose-ports-collide.md) | `init` accepts members whose ports collide | other promise | `system/test_deploy.py` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |

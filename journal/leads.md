@@ -38,6 +38,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 | GRIB 2 with two time ranges, a dimension in months, `**` in a pattern, and a column " time" | All gave wrong answers: files-64 to 66, and python-76. |
 | Seeds named `lon` and `lat` on a flat field are taken as metres | They are, as [python.md](../docs/python.md) says: those are other names for x and y. Parcels' scripts use them so, and degrees cannot be told from metres. The result has `x` and `y`. |
 | A Dataset with a time zone, and a dask DataFrame, raise errors that are not BadInput | They did: python-78. |
+| Another user remakes `DATA/etcd`; the standard descriptors are closed; members' derived ports collide | All were bugs: durable-74 to 76. |
 
 ## Not settled
 
@@ -56,6 +57,9 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - Two first runs of Slurm's script on one STATE were not tried. By reading, it does not check who owns STATE, and cannot resume a job with `from` once the earlier job is deleted.
 - A C++ physics that g++ 13 or later builds may not load beside a bundle's libstdc++, which is that of g++ 12. No such compiler was at hand.
 - By reading: small jobs and etcd's own writes do not ask room for the next file of its log, 61 MiB, so they can still fill a member's disk that has less (core-48).
+- A passing error in reading the cluster file makes a node exit with 2, which neither systemd's unit nor Slurm's script restarts. Start it again by hand.
+- Under Slurm, if one task with a member of etcd is lost and another restarts, etcd waits for the lost one, and the allocation stalls. This was a tester's lead, and was not run again.
+- `up` exits with 2 ("another cluster") if one member's label, `certificate.pem` and database were all emptied. Move that member's data away, as it says. Nor can `up` start on a disk with no free inodes.
 - A replaced machine that comes back under its old name is noticed only if it ran a member of etcd.
 - One node that loses a quarter of its packets slows all jobs. By reading, a coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time.
 - One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. Cuts of ORCA2 and eORCA1 were within 10 m. A made-up grid whose last cells lie astride the fold differed by 4 km with steps of a day, and 40 m with steps of ten minutes. Cut and whole had the same greatest error, so that is the error of the step.

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <sys/prctl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
@@ -66,8 +68,17 @@ void end_with_caller() {
   unsetenv("TIDEWRIGHT_CALLER");
 }
 
+// Or the next files to be opened would take their numbers, and be printed into. Results that are printed to a
+// closed standard output must still fail.
+void fill_closed_descriptors() {
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (fcntl(number, F_GETFD) < 0) open("/dev/null", number == STDERR_FILENO ? O_WRONLY : O_RDONLY);
+  }
+}
+
 int run_program(int argc, char** argv) {
   using namespace tidewright;
+  fill_closed_descriptors();
   std::signal(SIGPIPE, SIG_IGN);
   std::signal(SIGXFSZ, SIG_IGN);  // a write beyond `ulimit -f` fails instead
   std::signal(SIGCHLD, SIG_DFL);  // if the caller ignored it, no child would tell how it ended

@@ -112,6 +112,17 @@ Result<fs::path> claim_folder(const fs::path& folder, Check check) {
   return found;
 }
 
+Result<> renew_claim(const fs::path& folder) {
+  Status status{};
+  if (::lstat(folder.c_str(), &status) != 0) {
+    if (::stat(folder.parent_path().c_str(), &status) != 0 || (status.st_mode & S_ISVTX) == 0) return {};
+    TW_TRY(platform::create_folder(folder));
+    if (::lstat(folder.c_str(), &status) != 0) return platform::system_failure("find", folder);
+  }
+  if (is_trusted(status.st_uid)) return {};
+  return refusal(folder, fmt::format("belongs to another user ({})", status.st_uid));
+}
+
 Result<> check_data_folder(const fs::path& data) {
   TW_TRY(check_access(data, true));
   std::error_code error;

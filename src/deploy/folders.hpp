@@ -20,4 +20,8 @@ Result<> check_data_folder(const std::filesystem::path& data);
 using Check = Result<> (*)(const std::filesystem::path&);
 Result<std::filesystem::path> claim_folder(const std::filesystem::path& folder, Check check = check_private);
 
+// For a folder that was claimed, before each later use. Bad input if it is now another user's. If it has gone
+// from a sticky folder, where anyone could take its name, it is made again.
+Result<> renew_claim(const std::filesystem::path& folder);
+
 }  // namespace tidewright::deploy

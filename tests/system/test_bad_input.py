@@ -107,3 +107,16 @@ def test_output_that_cannot_be_written_is_a_failure(cluster, tmp_path):
     with open("/dev/full", "w") as full:
         for line in (["submit", write_job(tmp_path)], ["status"], ["status", "--json"], ["status", "--prometheus"]):
             assert subprocess.run([BINARY, *line, "--cluster", cluster.file], stdout=full, check=False).returncode == 1
+
+
+@pytest.mark.parametrize("closing", ["2>&-", "<&- >&- 2>&-"])
+def test_a_run_needs_no_standard_descriptors(tmp_path, closing):
+    line = [BINARY, "run", write_job(tmp_path), "--nodes", "2", "--threads", "1", "-o", tmp_path / "out.nc"]
+    assert subprocess.run(["sh", "-c", f'exec "$@" {closing}', "sh", *line], check=False).returncode == 0
+    assert (tmp_path / "out.nc").exists()
+
+
+@pytest.mark.parametrize("closing", [">&-", "<&- >&- 2>&-"])
+def test_a_closed_standard_output_is_a_failure(cluster, tmp_path, closing):
+    line = [BINARY, "read", cluster.trace(write_job(tmp_path)), "--cluster", cluster.file]
+    assert subprocess.run(["sh", "-c", f'exec "$@" {closing}', "sh", *line], check=False).returncode == 1

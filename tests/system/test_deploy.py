@@ -102,6 +102,8 @@ def test_clusters_started_at_once_keep_their_own_ports(tmp_path):
         (["down", "--dir", "nowhere"], "nowhere"),
         (["init", "--cluster", "c.toml", "--etcd", "a:1,b:1"], "1, 3 or 5"),
         (["init", "--cluster", "c.toml", "--etcd", "a"], "HOST:PORT"),
+        (["init", "--cluster", "c.toml", "--etcd", "a:7400,a:8400,a:9400"], "both need a:8400"),
+        (["init", "--cluster", "c.toml", "--etcd", "a:10400,b:7400,a:7400"], "both need a:10400"),
         (["node", "--cluster", "missing.toml", "--data", "d", "--listen", "a:1"], "missing.toml"),
     ],
 )

@@ -617,3 +617,23 @@ def test_verify_counts_the_copies_on_one_host_as_one(members, job):
     resource.prlimit(cluster.processes["apart"].pid, resource.RLIMIT_FSIZE, (1000, 1000))  # it can take no chunk
     until(lambda: "only one living copy" in cluster.status(job_id)["reason"], "the other host lacks its copies")
     assert "only one disk or host" in cluster("verify", job_id, expect=1).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to another user")
+def test_a_folder_that_another_user_puts_in_place_of_a_members_is_not_used(members, tmp_path):
+    cluster = members(3).start_all()
+    folder, pid = cluster.etcd_folder(0), cluster.member_pid(0)
+    folder.parent.chmod(0o1777)
+    (theirs := tmp_path / "theirs").mkdir()
+    os.chown(theirs, 61001, 61001)
+    cluster.processes[0].send_signal(signal.SIGSTOP)
+    folder.rename(tmp_path / "removed")
+    theirs.rename(folder)
+    cluster.processes[0].send_signal(signal.SIGCONT)
+    os.kill(pid, signal.SIGKILL)
+    refusal = f"{folder} belongs to another user"
+    until(lambda: refusal in cluster.log(0) or (folder / "key.pem").exists(), "the node has looked at it")
+    assert not (folder / "key.pem").exists()
+    folder.rename(theirs)
+    cluster.etcd.await_votes([0])
+    assert folder.stat().st_uid == 0

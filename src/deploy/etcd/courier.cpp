@@ -6,6 +6,7 @@
 #include <random>
 
 #include "base/wire.hpp"
+#include "deploy/folders.hpp"
 #include "platform/real/files.hpp"
 
 namespace tidewright::deploy {
@@ -101,6 +102,7 @@ void Courier::on_frame(platform::Peer from, ByteView frame) {
     if (message->number == number_) answer_ = std::move(message);
     return;
   }
+  if (!renew_claim(own_data_.parent_path())) return;
   Message answer{.number = message->number, .is_answer = true, .files = files_in(own_data_)};
   if (!message->files.empty() && std::ranges::count(answer.files, message->files.front()) > 0) {
     const File& wanted = message->files.front();

@@ -11,6 +11,7 @@
 #include <sstream>
 
 #include "base/own_files.hpp"
+#include "deploy/folders.hpp"
 #include "deploy/ports.hpp"
 #include "platform/real/files.hpp"
 
@@ -158,6 +159,7 @@ Label EtcdMember::own_label() const {
 }
 
 Result<> EtcdMember::check_folder() const {
+  TW_TRY(renew_claim(process_.folder()));
   for (const fs::path& data : {process_.data(), old_data()}) {
     const auto label = read_label(data);
     TW_TRY(label);

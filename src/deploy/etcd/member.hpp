@@ -36,7 +36,7 @@ class EtcdMember {
   Sighting sighting();
   LogOwner owner() const { return read_log_owner(process_.data()).value_or(LogOwner()); }
 
-  // Bad input, naming the folder, if that is another cluster's or another member's.
+  // Bad input, naming the folder, if that is another user's, another cluster's or another member's.
   Result<> check_folder() const;
   // The same, and also if it is of another founding than this one.
   Result<> check_founding(std::uint64_t founding) const;

@@ -1,12 +1,14 @@
 #include "deploy/etcd/supervisor.hpp"
 
 #include <csignal>
+#include <map>
 #include <mutex>
 #include <set>
 #include <thread>
 
 #include "deploy/etcd/surveyor.hpp"
 #include "deploy/etcd/warden.hpp"
+#include "deploy/folders.hpp"
 #include "platform/real/address.hpp"
 #include "platform/real/files.hpp"
 #include "platform/real/services.hpp"
@@ -69,7 +71,8 @@ class Supervisor final : public EtcdSupervisor {
           log_.warn("our etcd member, process {}, has stopped: see {}", voter, process.log().string());
         voter = 0;
       }
-      Result<> tended = warden.tend();
+      Result<> tended = renew_claim(process.folder());
+      if (tended) tended = warden.tend();
       // The two nodes would take each other's place in the view too, for as long as both ran.
       if (!tended && warden.has_twin()) {
         log_.error("{}", tended.error().message);
@@ -129,6 +132,7 @@ Result<std::vector<ClusterFile::EtcdMember>> etcd_beside(const std::vector<std::
     return bad_input("--etcd takes the addresses of 1, 3 or 5 different nodes");
   }
   std::vector<ClusterFile::EtcdMember> members;
+  std::map<std::string, std::string> users;  // of each address
   for (const std::string& node : nodes) {
     const auto address = platform::Address::parse(node);
     TW_TRY(address);
@@ -139,6 +143,13 @@ Result<std::vector<ClusterFile::EtcdMember>> etcd_beside(const std::vector<std::
     const auto above = [&](unsigned offset) {
       return platform::Address{address->host, std::uint16_t(address->port + offset)}.text();
     };
+    for (const unsigned offset : {0U, client_port_offset, peer_port_offset, warden_port_offset}) {
+      const auto [used, is_new] = users.emplace(above(offset), node);
+      if (is_new) continue;
+      return bad_input(
+          fmt::format("--etcd: {} and {} would both need {}; choose other ports, such as consecutive ones",
+                      used->second, node, used->first));
+    }
     members.push_back({above(client_port_offset), above(peer_port_offset), node, above(warden_port_offset)});
   }
   return members;

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "base/wire.hpp"
+#include "deploy/folders.hpp"
 
 namespace tidewright::deploy {
 
@@ -71,6 +72,7 @@ void Surveyor::answer(Message question) {
     onward.way.push_back(std::uint8_t(next));
     send(next, onward);
   }
+  if (!renew_claim(own_.process().folder())) return;
   if (std::exchange(survey, question.survey) != question.survey) sighting = own_.sighting();
   question.sighting = sighting;
   send(question.way[question.way.size() - 2], question);
