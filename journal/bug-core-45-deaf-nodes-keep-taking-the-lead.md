@@ -12,3 +12,5 @@
 **Fix.** After its third turn, a node doubles its wait each time that it takes the lead from a side that can run jobs and is not known to be smaller. It forgets the count once it is in a majority. The seed now ends after 28 changes of coordinator, where it had 460.
 
 **Cost.** If no side has had a majority for long, one that then gains it out of the coordinator's hearing may wait about as long again for the lead. Jobs run on the coordinator's side meanwhile.
+
+**Review.** An independent tester split a real cluster in halves for five minutes, and every job ended. That tester also judged the story to be as strict as the test of the seed, which it replaces. If half of the nodes are gone for good, a node never forgets its count.

@@ -36,6 +36,8 @@ class Disk {
   virtual void sync(const std::string& name, Done<> done) = 0;
   virtual void remove(const std::string& name, Done<> done) = 0;
   virtual std::uint64_t free_bytes() const = 0;
+  // With the room that is spared for others, such as etcd.
+  virtual std::uint64_t all_free_bytes() const = 0;
 };
 
 }  // namespace tidewright::platform

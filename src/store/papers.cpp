@@ -236,7 +236,10 @@ void Papers::load_burials() {
 
 // If this fails, the next listing has it tried again. Deleting goes on regardless, since that makes room.
 void Papers::write_burials() {
-  if (unrecorded_.empty() || !has_room(unrecorded_.size() * burial_bytes)) return;
+  // Notes are tiny, and may use the room that is spared for etcd.
+  if (unrecorded_.empty() || shelf_.log().failing() ||
+      platform_.disk.all_free_bytes() < unrecorded_.size() * burial_bytes + room_left_bytes)
+    return;
   Bytes lines;
   for (const JobId job : unrecorded_) {
     const std::string line = burial_of(job, cluster_);

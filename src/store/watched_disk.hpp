@@ -37,6 +37,7 @@ class WatchedDisk final : public platform::Disk {
     disk_.remove(name, watched(changes_, std::move(done)));
   }
   std::uint64_t free_bytes() const override { return disk_.free_bytes(); }
+  std::uint64_t all_free_bytes() const override { return disk_.all_free_bytes(); }
 
  private:
   // Looks are counted, and not seconds, so that a process that was paused does not blame its disk.

@@ -218,7 +218,8 @@ void Supervisor::place_homes(const Census& census, const SeedSource& seeds, Orde
 
 // A holder may be heard through a relay, and yet reach no disk that has room. Returns whether there were any.
 bool Supervisor::retrace_stuck_shards(const Census& census, const Leave& leave) {
-  const std::vector<std::uint32_t> stuck = copies_.take_stuck(census, leave.repaired_at);
+  const std::vector<std::uint32_t> stuck =
+      copies_.take_stuck(census, is_open() ? Duration() : leave.repaired_at);
   if (stuck.empty() || !leave.trouble.empty()) return false;
   log_.info("job {}: no copy of {} shards can be made, so they are traced again", job_id_text(recorded_.id),
             stuck.size());

@@ -188,10 +188,12 @@ class FolderDisk final : public Disk {
     run(*changes_, std::move(done), [=, this] { return writer_.remove(name); });
   }
   std::uint64_t free_bytes() const override {
-    struct statvfs status {};
-    const std::uint64_t bytes =
-        ::fstatvfs(lock_.folder.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
+    const std::uint64_t bytes = all_free_bytes();
     return bytes - std::min(bytes, spared_bytes_);
+  }
+  std::uint64_t all_free_bytes() const override {
+    struct statvfs status {};
+    return ::fstatvfs(lock_.folder.get(), &status) == 0 ? status.f_bavail * status.f_frsize : 0;
   }
 
  private:

@@ -73,50 +73,68 @@ TEST(Headway, ALongLegEndsThoughHalfOfTheNodesAreLeftOutForGood) {
   }
 }
 
-// The second job's copies wait for over a minute behind those of the first.
-TEST(Headway, ASlowRepairCopiesEachChunkOnce) {
-  Scenario scenario = scenario_of({"a", "b", "c", "d", "e", "f"}, sample_job(job_text(96, 1, 48, 1)), 2s);
-  scenario.errands.push_back(
-      {.job = sample_job("name = 'small'" + job_text(12, 1, 2, 1)), .submitted_at = 1500ms});
-  scenario.errands.push_back(
-      {.job = sample_job("name = 'late'" + job_text(1, 1, 1, 1)), .submitted_at = 8min});
-  scenario.extra_time = 10min;
+struct SlowRepair {
   std::map<store::ChunkKey, std::set<NodeId>> targets;
+  bool retraced = false;
+  Duration took{}, last_job_took{};  // from the loss
+};
+
+// A node is lost once two jobs are done. The second job's copies wait for over a minute behind the first's.
+SlowRepair repair_slowly(bool beside_a_running_job) {
+  Scenario scenario = scenario_of({"a", "b", "c", "d", "e", "f"}, sample_job(job_text(96, 1, 48, 1)), 2s);
+  const auto add = [&](const std::string& name, const std::string& text, Duration at) {
+    scenario.errands.push_back({.job = sample_job("name = '" + name + "'" + text), .submitted_at = at});
+  };
+  add("small", job_text(12, 1, 2, 1), 1500ms);
+  if (beside_a_running_job) add("running", job_text(12, 1, 40, 40), 1700ms);
+  add("late", job_text(1, 1, 1, 1), 8min);
+  scenario.extra_time = 10min;
+  SlowRepair repair;
   std::optional<User> visitor;
-  bool repairing = false, retraced = false;
-  Duration took{};
+  bool repairing = false;
   EXPECT_SOUND(tell(scenario, [&](const Stage& stage) {
     stage.world.fabric.weigh = [&](platform::Channel channel, ByteView frame) {
       const auto message = channel == platform::Channel::store ? store::decode_message(frame) : std::nullopt;
       const auto* put = message && repairing ? std::get_if<store::Put>(&*message) : nullptr;
       if (put == nullptr) return frame.size();
-      targets[put->ticket.key].insert(put->ticket.to);
+      repair.targets[put->ticket.key].insert(put->ticket.to);
       return static_cast<std::size_t>(scenario.conditions.network.bytes_per_second / 16);
     };
-    watch_pulses(stage,
-                 [&](const control::Pulse& pulse) { retraced |= repairing && !pulse.beat.traced.empty(); });
+    watch_pulses(stage, [&](const control::Pulse& pulse) {
+      repair.retraced |= repairing && !pulse.beat.traced.empty();
+    });
     visitor.emplace(stage.world, stage.cluster, "visitor", [&, stage](client::Client& client) {
-      const auto await = [&](bool done) {
-        const auto is_done = [](const auto& job) { return job.state == control::JobState::done; };
-        while ((std::ranges::count_if(client.cluster_status().value().jobs, is_done) == 2) != done)
-          sleep(client, 100ms);
+      const auto count = [&](control::JobState state) {
+        return std::ranges::count(client.cluster_status().value().jobs, state, &control::JobStatus::state);
       };
-      await(true);
+      while (count(control::JobState::done) < 2) sleep(client, 100ms);
       repairing = true;
       const Duration began = stage.world.now();
       stage.cluster.machine(5).kill();
-      await(false);
-      await(true);
-      took = stage.world.now() - began;
+      while (count(control::JobState::repairing) == 0) sleep(client, 100ms);
+      for (; count(control::JobState::repairing) > 0; sleep(client, 100ms))
+        if (count(control::JobState::running) > 0) repair.last_job_took = stage.world.now() - began;
+      repair.took = stage.world.now() - began;
       repairing = false;
     });
     stage.world.after(2s, [&] { visitor->start(); });
   }));
-  EXPECT_GT(took, 50s);
-  EXPECT_GT(targets.size(), 1000U);
+  return repair;
+}
+
+TEST(Headway, ASlowRepairCopiesEachChunkOnce) {
+  const SlowRepair repair = repair_slowly(false);
+  EXPECT_GT(repair.took, 50s);
+  EXPECT_GT(repair.targets.size(), 1000U);
   const auto is_surplus = [](const auto& chunk) { return chunk.second.size() > 1; };
-  EXPECT_LE(std::ranges::count_if(targets, is_surplus), 30);
-  EXPECT_FALSE(retraced);
+  EXPECT_LE(std::ranges::count_if(repair.targets, is_surplus), 30);
+  EXPECT_FALSE(repair.retraced);
+}
+
+TEST(Headway, AndARunningJobDoesNotWaitForItsEnd) {
+  const SlowRepair repair = repair_slowly(true);
+  EXPECT_GT(repair.last_job_took, 0s);
+  EXPECT_LT(repair.last_job_took, repair.took - 15s);
 }
 
 TEST(Headway, ALongRecountIsLeftToFinish) {

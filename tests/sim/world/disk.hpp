@@ -19,7 +19,8 @@ class Disk : public platform::Disk {
   void append(const std::string& name, SharedBytes bytes, Done<> done) override;
   void sync(const std::string& name, Done<> done) override;
   void remove(const std::string& name, Done<> done) override;
-  std::uint64_t free_bytes() const override { return drive_.hides_fullness ? GiB : drive_.free_bytes(); }
+  std::uint64_t free_bytes() const override { return drive_.spares_all ? 0 : all_free_bytes(); }
+  std::uint64_t all_free_bytes() const override { return drive_.hides_fullness ? GiB : drive_.free_bytes(); }
 
   // The process died: an append under way is cut short, and later changes never happen.
   void stop();

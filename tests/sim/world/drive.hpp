@@ -45,6 +45,7 @@ class Drive {
 
   std::uint64_t capacity_bytes = 1024 * GiB;
   bool hides_fullness = false;  // as when another user of the filesystem takes the room at the last moment
+  bool spares_all = false;      // what is free is kept for etcd
   double sync_failure_chance = 0;
   bool unreadable = false;  // every read fails, as when a process is out of descriptors
   // Files with a bad sector, and its number: every read that touches those 4 KiB fails.

@@ -162,6 +162,10 @@ TEST(Deeds, AListThatLacksJobsWhichAreComingBackSaysSo) {
   EXPECT_EQ(late.trouble, "");
 }
 
+TEST(Deeds, OrInTheRoomThatIsSparedForEtcd) {
+  expect_deletion_to_hold([](sim::Drive& drive) { drive.spares_all = true; }, true);
+}
+
 TEST(Deeds, AnotherClustersJobIsNeitherTakenNorRemoved) {
   Cluster cluster(2);
   finish(cluster, 1);
