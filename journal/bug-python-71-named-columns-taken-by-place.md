@@ -12,3 +12,5 @@
 **Fix.** Names are taken from any of these, and from rows that have keys. Columns that are merely numbered, such as `column_0`, still go by their places. A table whose rows are named `lon` and `lat` is refused, and so are rows whose names differ.
 
 **Cost.** Such tables with unknown names, such as `east` and `north`, or `height` for z, are now refused as pandas' always were. They cannot be told from those in another order.
+
+**Review.** An independent tester tried some fifty forms of seeds, and found that a polars Series of structs still went by place. It is now refused, and `test_a_column_of_structs_is_not_taken_by_place` shows it.

@@ -115,6 +115,8 @@ def _named(seeds: Any) -> list[tuple[str, Any]]:
         return list(zip(fields, seeds))
     if named := _named_by_rows(seeds) if isinstance(seeds, Sequence) else _named_by_table(seeds):
         return named
+    if str(getattr(seeds, "dtype", "")).startswith("Struct("):  # polars gives numpy its values without names
+        raise BadInput("seeds: it is one column of structs; give a table, as its .struct.unnest() is")
     rows = np.asanyarray(seeds)
     if rows.dtype.names:
         return [(name, rows[name]) for name in rows.dtype.names]

@@ -428,6 +428,10 @@ AGEING = "@tw.physics(age=0.0)\ndef ageing(p, field, dt):\n    {}\n"
         "def whole(q, f, h, then=ageing):\n    tw.rk4(q, f, h)\n    then(p=q, field=f, dt=h)",
         "def whole(*given):\n    for s in (tw.rk4, ageing): s(*given)",
         "def chain(*steps):\n    return lambda q, f, h: [s(q, f, h) for s in steps]\nwhole = chain(tw.rk4, ageing)",
+        pytest.param(
+            "def whole(q, f, h):\n    for s in (tw.rk4, ageing): s(q, f, 600)",
+            marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="python-80"),
+        ),
         "def sink(q, f, dt):\n    q.z += dt\n    return 0\nphysics = [sink]",
         "physics = [lambda p, field, dt: tw.rk4(p, field, dt)]",
         "physics = [ageing, ageing]\nprint(physics)",

@@ -647,6 +647,19 @@ def test_named_columns_go_by_name_whatever_holds_them(tmp_path, form):
         starts_of(form(table[["y", "x"]].set_axis(["north", "east"], axis=1)), tmp_path)
 
 
+def test_a_column_of_structs_is_not_taken_by_place(tmp_path):
+    class Structs:
+        """Like such a Series of polars."""
+
+        dtype = "Struct({'y': Float64, 'x': Float64})"
+
+        def __array__(self, dtype=None, copy=None):
+            return np.array([[0.25, 0.75]])
+
+    with pytest.raises(tw.BadInput, match="^seeds: .*unnest"):
+        starts_of(Structs(), tmp_path)
+
+
 def test_only_columns_without_names_go_by_their_places(tmp_path):
     rows = np.array([[0.75, 0.25], [0.125, 0.5]])
     table, named = pd.DataFrame(rows), pd.DataFrame(rows, columns=["x", "y"])
