@@ -453,6 +453,7 @@ Worst class first. Each entry names its test in full.
 | [core-43](bug-core-43-a-readers-memory.md) | a reader's memory grows with the number of legs | other promise | `system/test_memory.py` | open |
 | [core-46](bug-core-46-a-node-beyond-its-overhead.md) | large meshes, grids and numbers of shards take a node beyond its overhead | other promise | `system/test_memory.py` | open |
 | [core-47](bug-core-47-repair-copies-to-node-after-node.md) | a long repair copies the same chunks to node after node | other promise | `sim/stories/headway_test.cpp` | fixed |
+| [core-50](bug-core-50-recounts-crawl.md) | recounts crawl if a job has far more particles than the nodes have room for | other promise | `system/test_failing_seeds.py` | open |
 | [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
 | [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
 | [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |
