@@ -472,6 +472,7 @@ Worst class first. Each entry names its test in full.
 | [durable-72](bug-durable-72-cache-disk-minus-one.md) | `up --cache-disk -1` leaves a folder that no later `up` accepts | other promise | `system/test_deploy.py` | fixed |
 | [durable-75](bug-durable-75-closed-standard-descriptors.md) | `run` writes nothing if standard error is closed | other promise | `system/test_bad_input.py` | fixed |
 | [durable-76](bug-durable-76-members-whose-ports-collide.md) | `init` accepts members whose ports collide | other promise | `system/test_deploy.py` | fixed |
+| [durable-77](bug-durable-77-no-vote-while-it-is-checked.md) | `status` says that a member has no vote for as long as it is being checked | other promise | `system/test_etcd_members.py` | fixed |
 | [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
 | [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
 | [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |

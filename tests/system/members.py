@@ -3,6 +3,7 @@
 import base64
 import contextlib
 import http.client
+import http.server
 import json
 import os
 import shutil
@@ -89,6 +90,7 @@ class Etcd:
         self._tls = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         self._tls.check_hostname, self._tls.verify_mode = False, ssl.CERT_NONE
         self._tls.load_cert_chain(pem)
+        self._pem = pem
 
     def call(self, member, path, body=None, port="client", times=1):
         """None if it fails."""
@@ -100,6 +102,36 @@ class Etcd:
                 text = reply.read()
             return json.loads(text) if reply.status == 200 else None
         return None
+
+    @contextlib.contextmanager
+    def deaf_to(self, member, ignores):
+        """Another address for that member, at which a request is never answered if it `ignores(body)`."""
+        address, to_member = self.members[member]["client"], self._tls
+        to_client = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        to_client.load_cert_chain(self._pem)
+
+        class Relay(http.server.BaseHTTPRequestHandler):
+            protocol_version = "HTTP/1.1"
+
+            def handle(self):
+                with contextlib.suppress(OSError, http.client.HTTPException):
+                    super().handle()
+
+            def do_POST(self):
+                if ignores(body := self.rfile.read(int(self.headers["Content-Length"]))):
+                    return
+                with contextlib.closing(http.client.HTTPSConnection(address, context=to_member)) as there:
+                    there.request("POST", self.path, body)
+                    text = (reply := there.getresponse()).read()
+                self.wfile.write(b"HTTP/1.1 %d -\r\nContent-Length: %d\r\n\r\n%s" % (reply.status, len(text), text))
+
+        with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Relay) as server:
+            server.socket = to_client.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+            threading.Thread(target=server.serve_forever, daemon=True).start()
+            try:
+                yield f"127.0.0.1:{server.server_address[1]}"
+            finally:
+                server.shutdown()
 
     def votes(self, member):
         return self.call(member, "/v3/kv/range", {"key": "AA=="}) is not None

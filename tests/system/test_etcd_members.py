@@ -1,6 +1,7 @@
 """No sound member of etcd loses its seat or its data to a wrong folder, a second fault or a flipped bit."""
 
 import fcntl
+import json
 import os
 import re
 import resource
@@ -563,6 +564,32 @@ def test_a_member_rejoins_though_the_others_answer_slowly(members):
         file.write_text(cluster.file.read_text().replace(first, slow_first).replace(second, slow_second))
         cluster.start([2], file)
         cluster.etcd.await_votes([2])
+
+
+def test_status_tells_of_a_vote_before_the_member_has_been_checked(members):
+    cluster = members(3).start_all()
+    cluster.kill([2])
+    cluster.etcd.await_votes([0, 1])
+
+    def faults():
+        done = cluster("status", "--json", expect=None)  # the coordinator may be changing
+        nodes = json.loads(done.stdout)["nodes"] if done.returncode == 0 else []
+        return [node["etcd_fault"] for node in nodes if node["standing"] != "absent"]
+
+    def checks(request):
+        """Members are compared at one revision. Before the member is started, that must be possible."""
+        return b'"revision"' in request and cluster.member_pid(2)
+
+    first, second = (member["client"] for member in cluster.etcd.members[:2])
+    with cluster.etcd.deaf_to(0, checks) as deaf_first, cluster.etcd.deaf_to(1, checks) as deaf_second:
+        (file := cluster.folder / "deaf.toml").touch(0o600)
+        file.write_text(cluster.file.read_text().replace(first, deaf_first).replace(second, deaf_second))
+        (gate := cluster.etcd_folder(2) / "gate").touch()
+        cluster.start([2], file)
+        until(lambda: any(faults()), "status tells that it has no vote")
+        gate.unlink()
+        cluster.etcd.await_votes([2])
+        until(lambda: faults() == ["", "", ""], "status tells of no fault")
 
 
 @pytest.mark.parametrize("leads", [False, True])

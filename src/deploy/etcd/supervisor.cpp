@@ -72,7 +72,13 @@ class Supervisor final : public EtcdSupervisor {
         voter = 0;
       }
       Result<> tended = renew_claim(process.folder());
-      if (tended) tended = warden.tend();
+      bool votes = false;
+      if (tended) {
+        tended = warden.tend([&] {
+          votes = true;
+          set_fault("");
+        });
+      }
       // The two nodes would take each other's place in the view too, for as long as both ran.
       if (!tended && warden.has_twin()) {
         log_.error("{}", tended.error().message);
@@ -83,7 +89,8 @@ class Supervisor final : public EtcdSupervisor {
       const auto now = std::chrono::steady_clock::now();
       if (tended) well_at = now;
       if (tended && voter == 0) voter = process.pid();
-      if (tended || voter == 0 || now - well_at > hiccup_max) report(tended);
+      votes = votes && process.running() && !process.paused();
+      if (tended || voter == 0 || now - well_at > hiccup_max) report(tended, votes);
       for (auto left = tended ? while_well : while_not; left > 0s && !loop_.stopped(); left -= while_not) {
         loop_.run_until([this] { return loop_.stopped(); }, while_not);
         if (!process.running()) break;
@@ -92,10 +99,14 @@ class Supervisor final : public EtcdSupervisor {
     if (const auto ended = Process::end({&member_.process(), 1}, SIGKILL); !ended) report(ended);
   }
 
-  void report(const Result<>& result) {
+  // A member that `votes` has no fault, even if it could not be checked.
+  void report(const Result<>& result, bool votes = false) {
     const std::string news = result ? "our etcd member votes in a quorum" : result.error().message;
     if (news != std::exchange(last_news_, news)) log_.info("{}", news);
-    std::string fault = result ? "" : "its etcd member has no vote: " + cause_of(news);
+    set_fault(result || votes ? "" : "its etcd member has no vote: " + cause_of(news));
+  }
+
+  void set_fault(std::string fault) {
     const std::scoped_lock lock(fault_mutex_);
     fault_ = std::move(fault);
   }

@@ -46,7 +46,7 @@ Warden::Warden(platform::EventLoop& loop, const platform::ClusterFile& cluster, 
       courier_(courier),
       rejoiner_(admin_, log) {}
 
-Result<> Warden::tend() {
+Result<> Warden::tend(const std::function<void()>& on_votes) {
   if (wards_.size() < member_count_ && is_awake(wards_.front())) depose_if_stalled(wards_.front());
   const auto through = admin_.first_in_quorum(admin_.everyone());
   if (!through) return tend_without_quorum();
@@ -61,6 +61,7 @@ Result<> Warden::tend() {
     rejoining |= stopped && ward.process().running();
     keep_first(result, std::move(tended));
   }
+  if (result && on_votes && std::ranges::all_of(wards_, is_awake)) on_votes();
   if (result || result.error().kind != Error::Kind::unavailable) keep_first(result, inspect());
   return result;
 }

@@ -24,7 +24,8 @@ class Warden {
 
   // Does what can be done now. Succeeds while every ward that is not paused votes in a quorum, and has been
   // checked. `unavailable` says what it is waiting for: call it again. Other errors need a person.
-  Result<> tend();
+  // If all wards vote, it calls `on_votes` before it checks them, which may take minutes.
+  Result<> tend(const std::function<void()>& on_votes = {});
   bool has_twin() const { return rejoiner_.has_twin(); }
 
  private:
