@@ -382,6 +382,7 @@ Worst class first. Each entry names its test in full.
 | [core-45](bug-core-45-deaf-nodes-keep-taking-the-lead.md) | slow jobs never end if half of the nodes are deaf for good | hang or crash | `sim/stories/headway_test.cpp` | fixed |
 | [core-48](bug-core-48-seeds-fill-the-disks-of-etcd.md) | one `submit` fills the disks of etcd's members for good | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [core-49](bug-core-49-a-repair-that-never-resumes.md) | a repair that met a changed wind file never resumes | hang or crash | `system/test_deeds.py` | fixed |
+| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd can die when its log needs a file that its disk has no room for | hang or crash | `Jobs.NothingIsTakenThatMayFillAMembersDisk` (expected to fail) | open |
 | [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
 | [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
 | [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |

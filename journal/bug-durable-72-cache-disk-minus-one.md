@@ -12,3 +12,5 @@
 **Fix.** A size of 2^63 or more is refused.
 
 **Cost.** None. A folder that has such a size is mended by removing `cache_disk_bytes` from its `settings.toml`.
+
+**Review.** An independent tester found that the check aborted on a number beyond 64 bits with no unit. That of `--field-memory` and `--particle-memory` did too. All now refuse it as too large.

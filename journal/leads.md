@@ -56,7 +56,6 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - Where records are rarer than legs, two runs' chunks can have the same links and other positions. Reads are right, but `verify` goes on objecting.
 - Two first runs of Slurm's script on one STATE were not tried. By reading, it does not check who owns STATE, and cannot resume a job with `from` once the earlier job is deleted.
 - A C++ physics that g++ 13 or later builds may not load beside a bundle's libstdc++, which is that of g++ 12. No such compiler was at hand.
-- By reading: small jobs and etcd's own writes do not ask room for the next file of its log, 61 MiB, so they can still fill a member's disk that has less (core-48).
 - A passing error in reading the cluster file makes a node exit with 2, which neither systemd's unit nor Slurm's script restarts. Start it again by hand.
 - Under Slurm, if one task with a member of etcd is lost and another restarts, etcd waits for the lost one, and the allocation stalls. This was a tester's lead, and was not run again.
 - `up` exits with 2 ("another cluster") if one member's label, `certificate.pem` and database were all emptied. Move that member's data away, as it says. Nor can `up` start on a disk with no free inodes.

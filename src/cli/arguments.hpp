@@ -2,6 +2,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <cstdlib>
 
 #include "client/client.hpp"
 #include "job/track.hpp"
@@ -25,7 +26,7 @@ void add_job_options(CLI::App& command, std::string& job_file, std::vector<std::
 
 void add_memory_option(CLI::App& command, const char* name, auto& bytes, const char* description) {
   const auto sensible = [](const std::string& text) {
-    const std::uint64_t size = std::stoull(text);
+    const std::uint64_t size = std::strtoull(text.c_str(), nullptr, 10);
     if (size > 65536 * GiB) return "that is more than any machine has; give a size such as 64MiB";
     return size >= 64 * KiB ? "" : "that is too little; give a unit, as in 64MiB";
   };
@@ -51,7 +52,7 @@ void add_resource_options(CLI::App& command, auto& settings, const char* threads
                   "A node's room on its own disk for wind that it has read, for later jobs (default 0)")
       ->transform(CLI::AsSizeValue(true).description(""))
       ->check([](const std::string& text) {  // -1 wraps round, and TOML's integers are signed
-        return std::stoull(text) > INT64_MAX
+        return std::strtoull(text.c_str(), nullptr, 10) > INT64_MAX
                    ? "that is more than any disk has; give a size such as 20GiB, or 0"
                    : "";
       })

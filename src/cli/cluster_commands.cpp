@@ -8,6 +8,7 @@
 #include "cli/arguments.hpp"
 #include "cli/commands.hpp"
 #include "client/results.hpp"
+#include "deploy/etcd/data_folder.hpp"
 #include "deploy/etcd/supervisor.hpp"
 #include "deploy/folders.hpp"
 #include "deploy/local_cluster.hpp"
@@ -31,14 +32,20 @@ bool share_a_disk(const fs::path& one, const fs::path& other) {
          first.st_dev == second.st_dev;
 }
 
-// Of each of the members that share this folder's disk.
-control::EtcdRoom room_in(const fs::path& folder, std::size_t sharers, std::size_t disks) {
+// Of each of the members that share this folder's disk, and have their data in these `members`.
+control::EtcdRoom room_in(const fs::path& folder, const std::vector<fs::path>& members, std::size_t disks) {
   constexpr std::uint64_t margin_bytes = 16 * MiB;  // for deletions, and all else that is never refused
   std::error_code error;
   const fs::space_info space = fs::space(folder, error);
   if (error || space.capacity == 0) return {};
-  return {(space.available - std::min<std::uint64_t>(space.available, margin_bytes)) / sharers,
-          static_cast<std::uint32_t>(disks)};
+  const std::uint64_t share =
+      (space.available - std::min<std::uint64_t>(space.available, margin_bytes)) / members.size();
+  std::uint64_t unused = 0;
+  if (share < GiB) {  // or it matters too little to open etcd's files for every report
+    unused = UINT64_MAX;
+    for (const fs::path& data : members) unused = std::min(unused, deploy::unused_log_bytes_in(data));
+  }
+  return {control::room_for_entries(share, unused), static_cast<std::uint32_t>(disks)};
 }
 
 constexpr std::size_t log_bytes_max = 4 * MiB;  // and as much again in the file before it
@@ -121,11 +128,16 @@ Result<> run_node(NodeOptions options) {
     etcd = std::move(*started);
     options.settings.spared_disk_bytes = deploy::EtcdSupervisor::rejoining_bytes;
     options.settings.etcd_fault = [&etcd] { return etcd->fault(); };
-    options.settings.etcd_room = std::bind_front(room_in, *data / "etcd", 1, cluster->etcd.size());
+    options.settings.etcd_room =
+        std::bind_front(room_in, *data / "etcd", std::vector{*data / "etcd" / "data"}, cluster->etcd.size());
   }
   const fs::path beside = fs::absolute(options.cluster_file, ignored).replace_filename("etcd");
-  if (cluster->etcd.front().node.empty() && fs::exists(beside / "0" / "data", ignored))
-    options.settings.etcd_room = std::bind_front(room_in, beside, cluster->etcd.size(), 1);
+  if (cluster->etcd.front().node.empty() && fs::exists(beside / "0" / "data", ignored)) {
+    std::vector<fs::path> members(cluster->etcd.size());
+    for (std::size_t index = 0; index < members.size(); ++index)
+      members[index] = beside / std::to_string(index) / "data";
+    options.settings.etcd_room = std::bind_front(room_in, beside, members, 1);
+  }
   if (cluster->etcd.front().node.empty() && share_a_disk(*data, beside)) {
     // The members that `up` starts lie beside the cluster file. A small disk has little left beside them.
     options.settings.spared_disk_bytes = std::clamp<std::uint64_t>(

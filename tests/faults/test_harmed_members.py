@@ -219,6 +219,37 @@ def test_seeds_cannot_fill_the_disk_of_up(root, tmp_path):
         shutil.rmtree(tmp_path)
 
 
+def job_with_seeds(folder, rows):
+    (folder / "seeds.csv").write_text("x,y\n" + "0.5,0.5\n" * rows)
+    one_step = {"end": 0.1, "step": 0.1}  # so that results take little room
+    return write_job(folder, particles={"count": None, "file": "seeds.csv"}, time=one_step)
+
+
+def test_small_seed_files_stop_before_a_log_file_that_has_no_room(root, begin, tmp_path):
+    rig = begin(machines.Machines(tmp_path, 5, with_disks=True)).rig
+    accepts_a_job(rig)
+    for node in rig.etcd_nodes:
+        leave_free(rig.data(node), 120)  # of which the database takes half before the log's file ends
+    job = job_with_seeds(tmp_path, 60_000)
+    while (answer := rig.call("submit", job)).returncode == 0:
+        pass
+    assert [len(list(rig.data(node).glob("etcd/data/member/wal/*.wal"))) for node in rig.etcd_nodes] == [1, 1, 1]
+    assert "too large for the disk of etcd" in answer.stderr
+    assert rig.call("submit", write_job(tmp_path, particles={"count": 50})).returncode == 0
+
+
+def test_seeds_that_fit_in_the_log_are_taken_on_a_small_disk(root, tmp_path):
+    (folder := tmp_path / "disk").mkdir()
+    disk, cluster = Disk(tmp_path / "image", folder), Cluster(folder / "cluster")
+    try:
+        cluster.up(2, 1).trace(write_job(tmp_path, particles={"count": 50}))
+        cluster("submit", job_with_seeds(tmp_path, 200_000))
+    finally:
+        cluster.down()
+        disk.unmount()
+        shutil.rmtree(tmp_path)
+
+
 def test_up_starts_the_nodes_though_a_member_has_no_room(root, tmp_path):
     (folder := tmp_path / "disk").mkdir()
     disk, cluster = Disk(tmp_path / "image", folder), Cluster(folder / "cluster")

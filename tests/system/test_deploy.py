@@ -99,6 +99,8 @@ def test_clusters_started_at_once_keep_their_own_ports(tmp_path):
         (["up", "--dir", "new", "--nodes", "2", "--field-memory", "64"], "64MiB"),
         (["up", "--dir", "new", "--cache-disk=-1"], "--cache-disk: that is more than"),
         (["up", "--dir", "new", "--cache-disk", str(2**63)], "--cache-disk: that is more than"),
+        (["up", "--dir", "new", "--cache-disk", "9" * 23], "--cache-disk: that is more than"),
+        (["up", "--dir", "new", "--field-memory", "9" * 23], "--field-memory: that is more than"),
         (["down", "--dir", "nowhere"], "nowhere"),
         (["init", "--cluster", "c.toml", "--etcd", "a:1,b:1"], "1, 3 or 5"),
         (["init", "--cluster", "c.toml", "--etcd", "a"], "HOST:PORT"),

@@ -14,9 +14,9 @@ constexpr std::size_t cache_bytes_max = 16 * MiB;
 constexpr std::size_t fetches_max = 8;
 constexpr std::size_t unfinished_jobs_max = 1000;
 constexpr std::uint64_t all_definitions_bytes_max = 5 * GiB;
-constexpr std::uint64_t all_bytes_max = 7 * GiB;      // of definitions and seeds: well within etcd's quota
-constexpr std::uint64_t log_file_bytes = 64'000'000;  // etcd's log grows by this much at once
-constexpr std::uint64_t small_upload_bytes = 4 * MiB;
+constexpr std::uint64_t all_bytes_max = 7 * GiB;  // of definitions and seeds: well within etcd's quota
+constexpr std::uint64_t tiny_upload_bytes = 64 * KiB, small_upload_bytes = 4 * MiB;
+constexpr std::uint64_t left_by_seeds_bytes = 8 * MiB;  // for tiny jobs and etcd's own entries
 constexpr Duration reported_within = 3s;
 constexpr Duration upload_given_up_after = 10min;
 constexpr Duration lacking_after = 500ms, sought_again_after = 2s, miss_forgotten_after = 5s;
@@ -204,12 +204,11 @@ Result<> JobBook::check_room(JobId id, const JobRecord& record) const {
 
 // A member whose disk is full dies, and without most of them no job can be deleted to make room.
 Result<> JobBook::claim_disks(const Census& census, std::uint64_t total, std::uint64_t left,
-                              std::uint64_t next) {
+                              std::uint64_t next, std::uint64_t margin) {
   const bool is_small = total <= small_upload_bytes;
-  // Each byte goes into the log and the database. The log's next file is asked in full only of a large job.
-  std::uint64_t needed = 2 * left + std::min(log_file_bytes, 16 * total);
-  // So that it need not stop halfway, once that file is made and the member's reserve has grown.
-  if (!is_small && left == total) needed += log_file_bytes + 2 * total;
+  std::uint64_t needed = left + margin;
+  // So that it need not stop halfway, once the member's reserve has grown.
+  if (!is_small && left == total) needed += total;
   const auto short_of = [&](std::uint64_t bytes) -> std::optional<NodeId> {
     std::uint32_t lacking = 0;
     for (NodeId node = 0; node < census.nodes.size(); ++node) {
@@ -220,12 +219,12 @@ Result<> JobBook::claim_disks(const Census& census, std::uint64_t total, std::ui
     return std::nullopt;
   };
   if (const std::optional<NodeId> node = short_of(needed)) {
-    return failure(
-        fmt::format("the job is too large for the disk of etcd at node {} ({}), where each member needs {} "
-                    "MiB more: free "
-                    "some space, delete a job, or place the particles in the physics' seed()",
-                    *node, census.view.members[*node].address,
-                    divide_up(needed - census.nodes[*node].etcd_room.bytes, MiB)));
+    const std::uint64_t lacking = needed - census.nodes[*node].etcd_room.bytes;
+    return failure(fmt::format(
+        "the job is too large for the disk of etcd at node {} ({}): free up to {} MiB for each member there "
+        "(`up` keeps three in its folder, and `run` in TMPDIR), delete any old jobs, or place the particles "
+        "in the physics' seed()",
+        *node, census.view.members[*node].address, divide_up(2 * lacking + log_file_bytes, MiB)));
   }
   while (!lately_written_.empty() && census.now - lately_written_.front().first > reported_within)
     lately_written_.pop_front();
@@ -248,8 +247,9 @@ void JobBook::upload(const ask::UploadSeeds& piece, const Census& census, Done d
   record.seed_bytes += bytes;
   if (Result<> room = check_room(piece.job, record); !room) return done(room);
   if (entries_.contains(piece.job) && is_busy(piece.job)) return done(busy());
-  if (Result<> room = claim_disks(census, record.seed_bytes + to_come, bytes + to_come, bytes); !room)
-    return done(room);
+  const std::uint64_t total = record.seed_bytes + to_come,
+                      margin = total > tiny_upload_bytes ? left_by_seeds_bytes : 0;
+  if (Result<> room = claim_disks(census, total, bytes + to_come, bytes, margin); !room) return done(room);
   record.status.id = piece.job;
   ++record.seed_pieces;
   write(record, {.put = {{keys::seeds(piece.job, piece.piece), wire::encode(piece.seeds)}}}, std::move(done));
@@ -276,7 +276,7 @@ void JobBook::submit(JobId id, const job::Job& job, const Census& census, Done d
   if (Result<> room = check_room(id, record); !room) return done(room);
   if (entries_.contains(id) && is_busy(id)) return done(busy());
   const std::uint64_t bytes = definition->size();
-  if (Result<> room = claim_disks(census, bytes, bytes, bytes); !room) return done(room);
+  if (Result<> room = claim_disks(census, bytes, bytes, bytes, 0); !room) return done(room);
 
   record.status = {.id = id,
                    .name = job.name.substr(0, character_at(job.name, 200)),

@@ -69,7 +69,8 @@ class JobBook {
 
   Result<> check_room(JobId id, const JobRecord& record) const;  // in etcd, if the job had this record
   // Whether the members' disks can take the last `left` of `total` bytes. If so, `next` count as written.
-  Result<> claim_disks(const Census& census, std::uint64_t total, std::uint64_t left, std::uint64_t next);
+  Result<> claim_disks(const Census& census, std::uint64_t total, std::uint64_t left, std::uint64_t next,
+                       std::uint64_t margin);
   void load_records();
   void take(const platform::Registry::Entry& stored);
   void read_again(JobId id);

@@ -106,6 +106,13 @@ std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes) {
 
 std::uint64_t database_bytes_in(const fs::path& data) { return size_of(data / "member/snap/db"); }
 
+// As soon as etcd begins its next file, it claims the one after. So that file does not count.
+std::uint64_t unused_log_bytes_in(const fs::path& data) {
+  std::uint64_t unused = 0;
+  for (const Slack& slack : slack_in(data)) unused += slack.bytes;
+  return unused - std::min(unused, segment_bytes);
+}
+
 // They need room for themselves and for one more segment: first to rewrite each, and then as etcd's next.
 std::uint64_t as_database_bytes(std::uint64_t files_bytes) {
   return (files_bytes - std::min(files_bytes, segment_bytes)) / 2;

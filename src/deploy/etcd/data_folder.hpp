@@ -40,6 +40,8 @@ Result<> discard_data(const std::filesystem::path& data);
 // What a member needs free to copy a database of this size.
 std::uint64_t bytes_to_rejoin(std::uint64_t database_bytes);
 std::uint64_t database_bytes_in(const std::filesystem::path& data);
+// What its log can take before etcd claims more of the disk. It is 0 where the file system does not tell.
+std::uint64_t unused_log_bytes_in(const std::filesystem::path& data);
 // The size of a database that needs as much room as a copy of another member's files of this size.
 std::uint64_t as_database_bytes(std::uint64_t files_bytes);
 

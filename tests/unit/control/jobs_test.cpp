@@ -1,4 +1,6 @@
 // Reconciliation, from submission to deletion, on virtual time.
+#include <gtest/gtest-spi.h>
+
 #include "base/stored.hpp"
 #include "control/keys.hpp"
 #include "control/messages.hpp"
@@ -219,6 +221,41 @@ TEST(Jobs, UploadsWaitForReportsThatShowWhatWasWritten) {
   ASSERT_FALSE(accepted(answer));
   EXPECT_EQ(std::get<Error>(answer).kind, Error::Kind::unavailable);
   EXPECT_TRUE(accepted(cluster.ask(next)));
+}
+
+TEST(Jobs, TheRoomForEntriesCountsWholeFilesOfTheLog) {
+  constexpr std::uint64_t file = log_file_bytes;
+  EXPECT_EQ(room_for_entries(40 * MiB, 60 * MiB), 40 * MiB);
+  EXPECT_EQ(room_for_entries(40 * MiB, 9 * MiB), 9 * MiB);
+  EXPECT_EQ(room_for_entries(file + 20 * MiB, 9 * MiB), 20 * MiB);
+  EXPECT_EQ(room_for_entries(2 * file + 20 * MiB, 9 * MiB), file + 9 * MiB);
+  EXPECT_EQ(room_for_entries(0, 0), 0);
+}
+
+// Each member has less free than its log's next file takes, and is at the end of this one.
+void end_the_logs(Cluster& cluster) {
+  for (std::size_t node = 0; node < 3; ++node)
+    cluster.nodes[node].etcd_room = {room_for_entries(42 * MiB, 0), 3};
+  cluster.world.run_for(5s);
+}
+
+TEST(Jobs, OnlyTinyJobsAreTakenAtTheEndOfTheLog) {
+  Cluster cluster(3);
+  end_the_logs(cluster);
+  EXPECT_FALSE(accepted(cluster.ask(piece_of(1, 0, plain_seeds_per_piece))));
+  EXPECT_TRUE(accepted(cluster.ask(ask::UploadSeeds{2, 0, std::vector<job::Seed>(2048)})));
+  cluster.submit(3, 1, 1);
+}
+
+// Expected to fail, strictly: core-51. Whether the real member then dies is a race.
+TEST(Jobs, NothingIsTakenThatMayFillAMembersDisk) {
+  Cluster cluster(3);
+  end_the_logs(cluster);
+  const bool tiny_job = accepted(cluster.ask(ask::Submit{1, Cluster::make_job(1, 1)}));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(tiny_job) << "core-51", "core-51");
+  leave_room(cluster, {144, 144, 0});
+  const bool small_seeds = accepted(cluster.ask(piece_of(2, 0, 100'000)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(small_seeds) << "core-51", "core-51");
 }
 
 TEST(Jobs, ASmallSeedFileTakesLittleRoom) {
