@@ -13,4 +13,4 @@
 
 **Cost.** Twelve bytes in each report and four in each piece. Seeds of more than 4 MiB are asked twice their room, so jobs of down to half the size that would fit are refused, as are those that only one member has no room for. `run` refuses 700,000 rows with a TMPDIR of 512 MiB, 1 million with 800 MiB and 2 million with 1 GiB; it takes 500,000 with 512 MiB and 1.5 million with 1 GiB. Any seeds of more than 64 KiB are refused if the log is within 8 MiB of its file's end and most members lack the room for another. With less than 1 GiB free for each member, a node looks at the log's files for each report. An upload that is refused halfway, because something else took the room, is dropped after ten minutes. A member that is away is not protected, nor is an etcd that Tidewright does not run. What else can fill a member's disk is [core-51](bug-core-51-a-log-file-with-no-room.md).
 
-**Review.** An independent tester found the first fix wrong both ways, since it guessed when the log would need its next file. `run` refused 100,000 rows on 512 MiB and 1 million on 1 GiB, which 0.7.0 traced. And a series of jobs of 60,000 rows was taken with less than a file free, passed the end of the log's file, and killed two of three members, once for good. The unused part of that file is now measured. The refusal also names TMPDIR, and says that its amount is for each member.
+**Review.** An independent tester found the first fix wrong both ways, since it guessed when the log would need its next file. `run` refused 100,000 rows on 512 MiB and 1 million on 1 GiB, which 0.7.0 traced. And a series of jobs of 60,000 rows was taken with less than a file free, passed the end of the log's file, and killed two of three members, once for good. The unused part of that file is now measured. The refusal also names TMPDIR, and says that its amount is for each member. A second tester found that on ext4, once a backup has read etcd's log, its unused part counts as used. With under about 225 MiB free, `up` may then refuse small seed files until it is restarted.

@@ -12,3 +12,5 @@
 **Fix.** If its units are months, years or any other time, it is refused as x, y or z.
 
 **Cost.** Levels that really are in such units need `axis = "Z"` or a `positive`.
+
+**Review.** An independent tester found that `weeks`, `yr` and `mon` still passed. They and their like are refused now. It is a list of words, beside the units of time that can be converted.

@@ -13,4 +13,4 @@
 
 **Cost.** A helper that hands its own first two arguments to such a default is refused, as it is if it calls the kernel by name. So is any other that could be a step and mentions the kernel, such as one that hands it to another module to be traced, or takes a title from it. 0.4.0 ran such files. Move the helper to another file.
 
-**Review.** An independent tester found more last steps that were passed over, as in 0.7.0. They reached the kernel by `for s in (tw.rk4, ageing)`, by a tuple with a name, by `then = then or ageing`, or by a call with keywords. So the general rule above was added, which does not ask how the kernel is called. The test has these cases.
+**Review.** An independent tester found more last steps that were passed over, as in 0.7.0. They reached the kernel by `for s in (tw.rk4, ageing)`, by a tuple with a name, by `then = then or ageing`, or by a call with keywords. So the general rule above was added, which does not ask how the kernel is called. The test has these cases. A second tester found that a helper is refused too if it starts its job through an alias, a `partial` or `dask.delayed`. That stays, as a cost: to pass whatever mentions `trace` could let a step through.

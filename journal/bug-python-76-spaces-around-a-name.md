@@ -12,3 +12,5 @@
 **Fix.** A column or an index is refused if, but for such spaces, it has the name of a place, the time or a keyword.
 
 **Cost.** None that is known.
+
+**Review.** An independent tester found the same with a byte order mark before the name, as from a file of Excel. That is refused too.

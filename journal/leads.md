@@ -63,3 +63,7 @@ The reviews of 0.4.0 left suspicions that had no script. Later testers left more
 - One node that loses a quarter of its packets slows all jobs. By reading, a coordinator on a link of 1 Mbit/s cannot write a piece of a seed file to etcd in time.
 - One cut of a C-grid ended 10 km from the whole grid's paths, and the case is lost. Cuts of ORCA2 and eORCA1 were within 10 m. A made-up grid whose last cells lie astride the fold differed by 4 km with steps of a day, and 40 m with steps of ten minutes. Cut and whole had the same greatest error, so that is the error of the step.
 - Sound input that was seen to be refused: `EPSG:3857` in a bundle, and host names that resolve only to `::1`.
+- `{**,x}/*.nc` and `**.nc` still match one level of folders, silently, as `*` does. A scalar coordinate with a time zone raises `ValueError`.
+- By reading, a check of the disk that takes over a minute at the start may cause needless copying, and third copies of many jobs may take a disk past half full.
+- With 4,790 kept jobs on crowded cores the lead changed 70 times, and jobs ended five times more slowly. All ended.
+- Five large uploads at once, with room on etcd's disks for one, were all refused, and kept their room for ten minutes.

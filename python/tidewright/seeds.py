@@ -29,8 +29,10 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     given: dict[str, tuple[str, Any]] = {}
     named = [*_named(seeds), *more.items()]
     for name, _ in named + _labels(seeds):
-        if name != name.strip() and (name.strip() in keywords or name.strip().lower() in ALIASES):
-            raise BadInput(f"seeds: `{name}` has spaces around its name; rename the column, or drop it")
+        plain = name.replace("\ufeff", "").strip()
+        if name != plain and (plain in keywords or plain.lower() in ALIASES):
+            extra = "a byte order mark in" if "\ufeff" in name else "spaces around"
+            raise BadInput(f"seeds: `{name}` has {extra} its name; rename the column, or drop it")
     taken = {name if name in keywords else ALIASES.get(name.lower()) for name, _ in named} | {None}
     named += [(n, each) for n, each in _labels(seeds) if (n if n in keywords else ALIASES.get(n.lower())) not in taken]
     lacking = [keyword for keyword in keywords if keyword not in dict(named)]

@@ -160,6 +160,12 @@ def test_a_meridian_that_is_nan_is_none(tmp_path, unset):
     assert error_km(tmp_path, field, within(stereographic)) < 3 * A_GRID_KM
 
 
+@pytest.mark.parametrize("lost", ["false_easting", "false_northing", "longitude_of_prime_meridian"])
+def test_but_an_offset_that_is_nan_is_not_zero(tmp_path, lost):
+    field = saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | SPHERE | {lost: np.nan}))
+    assert f"no number in its {lost}" in tidewright("reference", write_job(tmp_path, field, within(stereographic)), expect=2).stderr
+
+
 def test_nodes_with_other_maths_have_the_same_bits(tmp_path, start_cluster):
     job = write_job(tmp_path, saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | SPHERE)), within(stereographic), tuning={"brick": [13, 7]})
     cluster = start_cluster(3, env={"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2"})

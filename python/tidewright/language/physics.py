@@ -214,7 +214,7 @@ def _refuse_rivals(file: Path, script: Script, names: Mapping[str, Any], chosen:
                 continue
             remedy = f"remove `{name}`, or make a physics of it, as in `run = tw.physics([first, second])`"
         elif _may_be_a_step_with(script, name, value, its_names):
-            remedy = f"remove `{name}`, or make a physics of it with `run = tw.physics({name})`"
+            remedy = f"move `{name}` to another file, or make a physics of it with `run = tw.physics({name})`"
         else:
             continue
         raise BadInput(f"{file} has several physics, `{its_names[0]}` and `{name}`; {remedy}")

@@ -67,6 +67,9 @@ Result<> check_parameters(const Array& mapping, const Projection& projection) {
   for (const char* attribute : used)
     if (!mapping.text(attribute).empty() && numbers_in(mapping, attribute).empty())
       return bad_input(fmt::format("has no number in its {}", attribute));
+  for (const char* offset : {"false_easting", "false_northing", "longitude_of_prime_meridian"})
+    if (!mapping.numbers(offset).empty() && numbers_in(mapping, offset).empty())
+      return bad_input(fmt::format("has no number in its {}", offset));
   if (is_settled) return {};
   for (const char* one : meridians) {
     for (const char* other : meridians) {
