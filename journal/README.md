@@ -77,6 +77,7 @@ One file for each key decision: the problem, the options and their numbers, what
 - [The promise checks of 0.5.0](promise-checks-of-0.5.0.md)
 - [The promise checks of 0.6.0](promise-checks-of-0.6.0.md)
 - [The promise checks of 0.7.0](promise-checks-of-0.7.0.md)
+- [The promise checks of 0.8.0](promise-checks-of-0.8.0.md)
 - [Leads, and what became of them](leads.md)
 - [Fault tests that raced](tests-that-raced.md)
 - [Bounds that the fault tests could not find](missing-bounds.md)
@@ -200,6 +201,7 @@ Worst class first. Each entry names its test in full.
 | [files-64](bug-files-64-several-time-ranges.md) | a GRIB 2 message with several time ranges is dated by the innermost | wrong answer | `system/test_files_meaning.py` | fixed |
 | [files-65](bug-files-65-months-taken-for-levels.md) | a dimension in months is taken for levels | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [files-66](bug-files-66-two-stars.md) | `**` in a pattern misses files at other depths | wrong answer | `system/test_files_refused.py` | fixed |
+| [files-68](bug-files-68-an-unknown-unit-of-time.md) | a dimension in an unknown unit of time is taken for levels | wrong answer | `system/test_trace_arguments.py` | open |
 | [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
 | [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
 | [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |

@@ -13,4 +13,4 @@
 
 **Cost.** Levels that really are in such units need `axis = "Z"` or a `positive`.
 
-**Review.** An independent tester found that `weeks`, `yr` and `mon` still passed. They and their like are refused now. It is a list of words, beside the units of time that can be converted.
+**Review.** An independent tester found that `weeks`, `yr` and `mon` still passed. Another found `pentads`, `kyr` and more. Those are refused now, but it is a list of words, beside the units of time that can be converted. Any other spelling, such as `a` for years, still passes for a level.

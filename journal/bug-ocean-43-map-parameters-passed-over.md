@@ -13,4 +13,4 @@
 
 **Cost.** A polar map whose `longitude_of_projection_origin` was the true one of the two now needs `projection`: it cannot be told from the other case. So does one with a stray meridian of 0 under the third name, and any map with text such as "Greenwich" or "0 m" for a parameter, even one that is not used, or with NaN for one that it needs.
 
-**Review.** An independent tester found that a second meridian of NaN still won, as if it were 0, and the map lay 1,182 km off. The other meridian is now used. The tester's rare refusals of sound files stay, and are under Cost. A second tester found that a false origin of NaN had thereby become 0. That is refused again, as is such a prime meridian. A flattening of NaN counts as absent.
+**Review.** An independent tester found that a second meridian of NaN still won, as if it were 0, and the map lay 1,182 km off. The other meridian is now used. The tester's rare refusals of sound files stay, and are under Cost. A second tester found that a false origin of NaN had thereby become 0. That is refused again, as is such a prime meridian. So is a flattening of NaN that would leave a sphere, which a third tester found.

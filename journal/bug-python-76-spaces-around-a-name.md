@@ -13,4 +13,4 @@
 
 **Cost.** None that is known.
 
-**Review.** An independent tester found the same with a byte order mark before the name, as from a file of Excel. That is refused too.
+**Review.** An independent tester found the same with a byte order mark before the name, as from a file of Excel. Another found it with the `# ` that `np.savetxt` puts before a header. Those are refused too, and so are quotes. It is a list of marks.

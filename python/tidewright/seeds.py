@@ -21,6 +21,7 @@ ALIASES = {
     **dict.fromkeys(("z", "depth", "level"), "z"),
     "time": "time",
 }
+_MARKS = " #\"'\u200b\ufeff\xef\xbb\xbf"  # what a header may leave on a name; the last four are byte order marks
 _NO_NAME = r"(column_|f|_)?\d+"  # what polars, pyarrow and pandas call a column that has none
 
 
@@ -29,10 +30,9 @@ def columns_of(seeds: Any, more: Mapping[str, Any], keywords: Collection[str]) -
     given: dict[str, tuple[str, Any]] = {}
     named = [*_named(seeds), *more.items()]
     for name, _ in named + _labels(seeds):
-        plain = name.replace("\ufeff", "").strip()
+        plain = name.strip().strip(_MARKS).strip()
         if name != plain and (plain in keywords or plain.lower() in ALIASES):
-            extra = "a byte order mark in" if "\ufeff" in name else "spaces around"
-            raise BadInput(f"seeds: `{name}` has {extra} its name; rename the column, or drop it")
+            raise BadInput(f"seeds: `{name}` has spaces or marks around its name; rename the column, or drop it")
     taken = {name if name in keywords else ALIASES.get(name.lower()) for name, _ in named} | {None}
     named += [(n, each) for n, each in _labels(seeds) if (n if n in keywords else ALIASES.get(n.lower())) not in taken]
     lacking = [keyword for keyword in keywords if keyword not in dict(named)]

@@ -166,6 +166,12 @@ def test_but_an_offset_that_is_nan_is_not_zero(tmp_path, lost):
     assert f"no number in its {lost}" in tidewright("reference", write_job(tmp_path, field, within(stereographic)), expect=2).stderr
 
 
+@pytest.mark.parametrize("lost", ["inverse_flattening", "semi_minor_axis"])
+def test_nor_is_a_flattening(tmp_path, lost):
+    field = saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | {"semi_major_axis": 6378137.0, lost: np.nan}))
+    refused(tmp_path, field, f"no number in its {lost}", seeds=within(stereographic))
+
+
 def test_nodes_with_other_maths_have_the_same_bits(tmp_path, start_cluster):
     job = write_job(tmp_path, saved(tmp_path, on_map(stereographic, STEREOGRAPHIC | SPHERE)), within(stereographic), tuning={"brick": [13, 7]})
     cluster = start_cluster(3, env={"GLIBC_TUNABLES": "glibc.cpu.hwcaps=-FMA,-AVX2"})

@@ -784,7 +784,13 @@ def test_other_vertical_quantities_are_no_reason_to_ask_for_the_wind():
         assert last(tw.trace(tw.rk4, with_vertical("a", long_name=said, units=units), **HOUR), "z") == 500
 
 
-@pytest.mark.parametrize(("name", "units"), [("lead", "months"), ("age", "days"), ("age", "years"), ("lead", "weeks"), ("age", "yr")])
+@pytest.mark.parametrize(
+    ("name", "units"),
+    [
+        *[("lead", "months"), ("age", "days"), ("age", "years"), ("lead", "weeks"), ("age", "yr"), ("lead", "pentads")],
+        pytest.param("age", "a", marks=pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="files-68")),
+    ],
+)
 def test_a_dimension_that_counts_time_is_not_taken_for_levels(name, units):
     def field(name, units):
         return globe().rename(level=name).assign_coords({name: (name, [300.0, 500, 850], {"units": units})})
@@ -801,8 +807,9 @@ def test_a_column_with_spaces_around_its_name_is_not_ignored(physics):
     for each in (seeds, seeds.set_index(" time")):
         with pytest.raises(tw.BadInput, match="^seeds: ` time` has spaces"):
             tw.trace(physics, globe(), each, **hour)
-    with pytest.raises(tw.BadInput, match="^seeds: .* byte order mark"):
-        tw.trace(physics, globe(), seeds.rename(columns={" time": "\ufefftime"}), **hour)
+    for marked in ("\ufefftime", "\xef\xbb\xbftime", "# time", ' "time"'):
+        with pytest.raises(tw.BadInput, match="^seeds: .* marks around its name"):
+            tw.trace(physics, globe(), seeds.rename(columns={" time": marked}), **hour)
     assert last(tw.trace(physics, globe(), seeds.drop(columns=" time"), **hour), "z") == 500
 
 

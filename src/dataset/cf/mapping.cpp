@@ -67,9 +67,13 @@ Result<> check_parameters(const Array& mapping, const Projection& projection) {
   for (const char* attribute : used)
     if (!mapping.text(attribute).empty() && numbers_in(mapping, attribute).empty())
       return bad_input(fmt::format("has no number in its {}", attribute));
-  for (const char* offset : {"false_easting", "false_northing", "longitude_of_prime_meridian"})
-    if (!mapping.numbers(offset).empty() && numbers_in(mapping, offset).empty())
-      return bad_input(fmt::format("has no number in its {}", offset));
+  std::vector<const char*> not_nan = {"false_easting", "false_northing", "longitude_of_prime_meridian"};
+  if (!numbers_in(mapping, "semi_major_axis").empty() && numbers_in(mapping, "inverse_flattening").empty() &&
+      numbers_in(mapping, "semi_minor_axis").empty())
+    not_nan.insert(not_nan.end(), {"inverse_flattening", "semi_minor_axis"});  // or it would be a sphere
+  for (const char* attribute : not_nan)
+    if (!mapping.numbers(attribute).empty() && numbers_in(mapping, attribute).empty())
+      return bad_input(fmt::format("has no number in its {}", attribute));
   if (is_settled) return {};
   for (const char* one : meridians) {
     for (const char* other : meridians) {

@@ -147,8 +147,9 @@ Result<> Variable::find_roles() {
                       extra.name, dimension(time)->name));
     const Array* coordinate = coordinate_of(extra);
     const std::string units = coordinate ? units_of(*coordinate) : "";
-    const bool counts_time = has_any_of(units, {"week", "month", "year"}) ||
-                             is_any_of(units, {"wk", "mon", "yr", "yrs"}) || conversion(units, "s");
+    const bool counts_time =
+        has_any_of(units, {"pentad", "week", "fortnight", "month", "season", "year", "decade"}) ||
+        is_any_of(units, {"wk", "wks", "mo", "mon", "mons", "yr", "yrs", "kyr"}) || conversion(units, "s");
     if (free >= member || claimed != unknown || is_any_of(extra.name, {"expver"}) ||
         (counts_time && free != time))
       return refuse(fmt::format(
