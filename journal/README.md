@@ -312,6 +312,7 @@ Worst class first. Each entry names its test in full.
 | [python-76](bug-python-76-spaces-around-a-name.md) | a column of seeds with spaces around its name is ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
 | [python-79](bug-python-79-a-vertical-wind-with-no-sign.md) | a vertical wind that nothing describes is left out | wrong answer | `system/test_trace_arguments.py` | open |
 | [python-80](bug-python-80-a-step-that-looks-like-a-helper.md) | a last step that looks like a helper is passed over | wrong answer | `system/test_python_language.py` | open |
+| [python-81](bug-python-81-a-time-under-another-name.md) | a column of release times is ignored if its name is not quite `time` | wrong answer | `system/test_trace_arguments.py` | open |
 | [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
 | [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
 | [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |

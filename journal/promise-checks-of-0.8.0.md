@@ -21,7 +21,7 @@ Each run had four cores, which it shared with other work.
 | 125986055* | `--minutes 4 --nodes 4 --rounds storm` | 17 | 130 (124) | 41.3 million | None |
 | 60488529* | `--minutes 1 --nodes 5 --rounds cancelled_and_kept` | 6 | 62 (53) | 14.0 million | None |
 
-Three testers also went at the core, the clients and the operator's tools with checkers of their own, and reported 17 finds. None lost data. Those in the core broke P12 to P15, P32, P40, P50 and P54, at sizes that neither check reaches: core-47 to 49, guest-49 and durable-77.
+Three testers also went at the core, the clients and the operator's tools with checkers of their own, and reported 17 finds. None lost data. Those in the core broke P12 to P15, P32, P40, P45, P50, P53 and P54, at sizes and in states that neither check reaches: core-47 to 49, guest-49 and durable-77.
 
 | Their random runs | Result |
 |---|---|
@@ -50,6 +50,8 @@ These are of 8b56665, beside other load. One later commit refuses a few more nam
 | 888330259 | `--minutes 2.5 --nodes 6 --rounds lasting --lasting lasting_links,lasting_bad_link,lasting_disks` | 6 | 144 (126) | 53.3 million | None |
 
 Of these 271 faults, 12 did nothing for want of netem. On the history of the long run, `--plant` caught all of its 22 defects.
+That tester's own script broke P70, with a column named `# time`: python-76 now refuses it. On that later commit, 126c443, seed 1549556114 ran for 3 minutes with 18 faults and 82 jobs, and broke nothing.
+No run checked P116, or the promises that the list marks as not covered.
 
 **The simulator** ran 200,000 fresh seeds of 67f5531: 100,000 plain, 50,000 with `--unequal`, 30,000 with grids, 17,000 on meshes and 3,000 long hauls, from 75,000,000 on in their families.
 Of the code that it runs, only the check of room on etcd's disks has changed since. No seed gave a wrong answer or lost data. One took too long: core-50.

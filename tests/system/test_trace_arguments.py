@@ -813,6 +813,13 @@ def test_a_column_with_spaces_around_its_name_is_not_ignored(physics):
     assert last(tw.trace(physics, globe(), seeds.drop(columns=" time"), **hour), "z") == 500
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="python-81")
+def test_nor_is_one_with_more_in_its_name():
+    seeds = pd.DataFrame({"lon": [20], "lat": 0, "z": 500, "time [UTC]": pd.Timestamp("2020-01-02")})
+    with pytest.raises(tw.BadInput):
+        tw.trace(tw.rk4, globe(), seeds, **{"runtime": "1h", "step": "1h"} | QUIET)
+
+
 def test_time_zones_in_a_field_and_lazy_tables_of_seeds_are_bad_input():
     with pytest.raises(tw.BadInput, match="^field: `time` has a time zone"):
         tw.trace(tw.rk4, box(pd.date_range("2020-01-01", periods=4, tz="Asia/Tokyo")), **DAY)
