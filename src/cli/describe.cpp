@@ -66,6 +66,8 @@ void show_field(const Description& field) {
                                                                : "a fill value ends the particle");
   show("size",
        fmt::format("{} files, {} bytes a snapshot", field.files.files.size(), field.snapshot_bytes()));
+  for (const auto& [subject, choice, evidence] : field.decisions)
+    show("decided", fmt::format("{}: {}, by {}", subject, choice, evidence));
 }
 
 void show_listing(const dataset::Listing& listing) {

@@ -306,16 +306,16 @@ class Describer {
   // A label keeps the number of the place where it was first seen. Labels that are all new count by their
   // places, since they may name the variable or the date too.
   std::vector<double> member_numbers(const Survey& found) {
-    std::vector<double> numbers = found.members;
+    std::vector<double> numbers = found.members.numbers;
     const bool are_known = std::ranges::any_of(
-        found.member_labels, [&](const std::string& label) { return numbers_by_label_.contains(label); });
-    if (!are_known && found.member_labels.size() > 1)
+        found.members.labels, [&](const std::string& label) { return numbers_by_label_.contains(label); });
+    if (!are_known && found.members.labels.size() > 1)
       for (const bool is_end_first : {false, true})
-        loosely_labelled_.try_emplace(cores_of(found.member_labels, is_end_first), found.path, found.name);
-    for (std::size_t m = 0; m < found.member_labels.size(); ++m) {
+        loosely_labelled_.try_emplace(cores_of(found.members.labels, is_end_first), found.path, found.name);
+    for (std::size_t m = 0; m < found.members.labels.size(); ++m) {
       const std::size_t if_new = are_known ? numbers_by_label_.size() : m;
       numbers[m] =
-          static_cast<double>(numbers_by_label_.try_emplace(found.member_labels[m], if_new).first->second);
+          static_cast<double>(numbers_by_label_.try_emplace(found.members.labels[m], if_new).first->second);
     }
     return numbers;
   }
@@ -349,14 +349,15 @@ class Describer {
       const Survey& found = contents.variables[v]->survey;
       const Result<std::uint32_t> layout = admit(v, found, contents.variables[v]->layout);
       TW_TRY(layout);
+      for (const field::Decision& decision : found.decisions) field::add(field_.decisions, decision);
       if (v < request_.wind.size()) {
-        const auto [alike, is_new] = directions_[v].try_emplace(found.toward);
+        const auto [alike, is_new] = directions_[v].try_emplace(found.direction.toward);
         if (is_new) alike->second.first = found;
         alike->second.files.insert(file);
       }
       // One member's scalar, such as the control's land, may serve all.
-      if (found.loose_labels.size() > (v < request_.wind.size() ? 0 : 1))
-        loosely_labelled_.try_emplace(found.loose_labels, found.path, found.name);
+      if (found.members.loose_labels.size() > (v < request_.wind.size() ? 0 : 1))
+        loosely_labelled_.try_emplace(found.members.loose_labels, found.path, found.name);
       const std::vector<double> members = member_numbers(found);
       for (std::uint32_t m = 0; m < std::max<std::size_t>(members.size(), 1); ++m)
         for (std::uint32_t i = 0; i < found.times.seconds.size(); ++i)
@@ -364,28 +365,6 @@ class Describer {
               {found.times.seconds[i], file, *layout, i, m});
     }
     return {};
-  }
-
-  Result<> check_turned(const Survey& wind) const {
-    constexpr const char* remedy =
-        R"(if the GRIB's uvRelativeToGrid was 0, or the winds have been turned since, set [field] wind_along to )"
-        R"("east and north"; if not, set it to "grid", but only on the GRIB's own points: on any others, turn )"
-        R"(the winds before they are regridded)";
-    if (wind.is_named_by_iris && wind.curved && !request_.along_grid &&
-        cf::is_any_of(wind.toward, {"x", "y"}))
-      return wind.refuse(
-          fmt::format("its GRIB_PARAM shows that Iris named it, which calls GRIB's winds x and y whichever "
-                      "way they point; {}",
-                      remedy));
-    if (wind.sign_of_grib_grid.empty()) return {};
-    if (!wind.curved && request_.along_grid.value_or(true))
-      return wind.refuse(fmt::format(
-          R"({}, but it is on longitudes and latitudes now; turn the winds to east and north before they are )"
-          R"(regridded, and once they point that way, set [field] wind_along = "east and north")",
-          wind.sign_of_grib_grid));
-    if (request_.along_grid || !cf::is_any_of(wind.toward, {"east", "west", "north", "south"})) return {};
-    return wind.refuse(fmt::format("its standard_name says {}ward, but {}; {}", wind.toward,
-                                   wind.sign_of_grib_grid, remedy));
   }
 
   // Checks a variable of one file against what came before, and returns its layout's number.
@@ -397,7 +376,7 @@ class Describer {
       return found.refuse(fmt::format("it has no units; give them under [field.units], such as {}",
                                       fmt::join(lines.begin(), lines.begin() + 2, ", ")));
     }
-    if (v < 2 && !is_scalar) TW_TRY(check_turned(found));
+    if (v < 2 && !is_scalar) TW_TRY(cf::check_turned(found, request_));
     if (v == 0 && found.height_apart) field_.vertical.height_apart = found.height_apart;
     if (!firsts_[v]) firsts_[v] = found;
     if (!first_ && !found.steady) first_ = found;
@@ -570,7 +549,7 @@ class Describer {
   std::size_t dated_ = 0;                      // the first variable with times, if any has
   std::set<std::string> given_units_;          // the names in [field.units] that some file has
   std::map<std::string, std::size_t> numbers_by_label_;  // of the present pattern's members
-  // The first file and variable with each of its Survey::loose_labels.
+  // The first file and variable with each of its Members::loose_labels.
   std::map<std::vector<std::string>, std::pair<std::string, std::string>> loosely_labelled_;
   bool has_windless_file_ = false;  // which lacks a horizontal wind
   Directions directions_;

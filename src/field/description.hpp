@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "field/decision.hpp"
 #include "field/files.hpp"
 #include "field/mesh.hpp"
 
@@ -120,6 +121,7 @@ struct Description {
   Files files;
   // With this, the points of x and y only count its columns and rows. Their units are still a position's.
   std::optional<Mesh> mesh;
+  Decisions decisions;
 
   // At 4 bytes a value.
   std::uint64_t snapshot_bytes() const {

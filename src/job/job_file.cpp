@@ -273,8 +273,6 @@ Plan plan_in(const Section& tuning, const field::Description& field) {
   if (tuning.has("leg_steps")) plan.leg_steps = tuning.whole("leg_steps", 0, 1'000'000'000);
   if (tuning.has("teams")) plan.teams = tuning.whole("teams", 0, 1'000'000);
   if (tuning.has("sum_parts")) plan.sum_parts = tuning.whole("sum_parts", 0, 1024);
-  // Job files of 0.3.0 may have this. It no longer means anything.
-  if (tuning.has("crew_size")) tuning.whole("crew_size", 0, 1'000'000);
   return plan;
 }
 
@@ -288,7 +286,7 @@ Submission submission_in(const toml::table& table, const fs::path& file, const O
   particles.allow_only({"count", "seed", "region", "file", "release", "height", "uniform", "from", "values",
                         "outside", "dropped"});
   physics.allow_only({"name", "source", "parameters", "step_seconds_max"});
-  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "sum_parts", "crew_size"});
+  tuning.allow_only({"brick", "halo", "shard_size", "leg_steps", "teams", "sum_parts"});
 
   Submission submission;
   Job& job = submission.job;

@@ -45,10 +45,6 @@ def test_with_any_shards_and_legs(cluster, jobs, shard_size, leg_steps):
     check_all_at_once(cluster, {name: jobs[name] for name in ("jet", "drifters")}, *options)
 
 
-def test_with_a_tuning_key_that_no_longer_means_anything(cluster, jobs):
-    check_all_at_once(cluster, jobs, "--set", "tuning.crew_size=2")
-
-
 def test_with_members_that_share_nodes_or_wait_their_turn(start_cluster, tmp_path):
     cluster = start_cluster(4, 1)
     file = write_job(tmp_path, "vortices", field={"members": 5})

@@ -5,6 +5,11 @@
 
 #include "dataset/cf/variable.hpp"
 
+#include <fmt/format.h>
+
+#include "dataset/cf/survey.hpp"
+#include "dataset/cf/units.hpp"
+
 namespace tidewright::dataset::cf {
 namespace {
 
@@ -247,6 +252,120 @@ std::string direction_described(const std::string& description, const std::strin
   if (stated != way_of(axis_positive) && !is_all_plain(text)) return up_or_down;
   constexpr std::array names = {"", "up", "down", up_or_down};
   return names[stated | said.mentioned];
+}
+
+namespace {
+
+Result<std::string> read_toward(const Variable& variable, const Coordinate& level) {
+  const std::string meaning = variable.array().text("standard_name");
+  const std::string positive = variable.array().text("positive");
+  std::string toward = has_any_of(positive, {"up"}) ? "up" : has_any_of(positive, {"down"}) ? "down" : "";
+  if (meaning.starts_with("grid_eastward_")) return "x";
+  if (meaning.starts_with("grid_northward_")) return "y";
+  for (const std::string word : {"up", "down", "east", "west", "north", "south"}) {
+    if (!has_any_of("_" + meaning, {("_" + word + "ward_").c_str()})) continue;
+    const bool is_vertical = word == "up" || word == "down";
+    if (is_vertical && !toward.empty() && toward != word &&
+        conversion_to_rate(variable.units_of(variable.array()), "m"))
+      return variable.refuse(
+          fmt::format("it is {}, but positive {}; correct one of them", meaning, positive));
+    return word;
+  }
+  if (meaning.ends_with("x_wind") || has_any_of("_" + meaning, {"_x_velocity", "_x_sea_"})) return "x";
+  if (meaning.ends_with("y_wind") || has_any_of("_" + meaning, {"_y_velocity", "_y_sea_"})) return "y";
+  return toward.empty() ? direction_described(variable.array().text("long_name"), level.positive) : toward;
+}
+
+// Readers of GRIB take the standard_name from a table of parameters, and keep the message's own flag and
+// kind of grid beside it. Regridding keeps both, and CDO keeps only the kind.
+std::string sign_of_grib_grid(const Variable& variable, const Survey& found) {
+  const Array& array = variable.array();
+  for (const std::string prefix : {"GRIB_", ""}) {
+    const std::string flag = prefix + "uvRelativeToGrid", kind = array.text(prefix + "gridType");
+    // Only a rotated grid has axes of its own in degrees.
+    const bool is_regridded = !found.curved && has_any_of(found.axes[x].units, {"deg"}) &&
+                              !(variable.request().ignore_projection && has_any_of(kind, {"rotated"}));
+    const bool is_set = array.numbers(flag) == std::vector{1.0} || array.text(flag) == "1";
+    const bool is_map =
+        has_any_of(kind, {"lambert", "stereographic", "rotated", "albers", "transverse", "space_view"});
+    if (is_map && (found.curved || is_regridded) && !array.has(flag))
+      return fmt::format(
+          "its {}gridType is {}, and it has no uvRelativeToGrid to say whether it is along that grid", prefix,
+          kind);
+    if (is_set &&
+        (found.curved ? !is_any_of(kind, {"regular_ll", "regular_gg", "mercator"}) : is_map && is_regridded))
+      return fmt::format("its {} says that it is along GRIB's grid", flag);
+  }
+  return {};
+}
+
+bool is_said_positive_up(const Array& array) {
+  if (array.has("positive")) return has_any_of(array.text("positive"), {"up"});
+  const std::string description = array.text("long_name");
+  return has_any_of(description, {"positive"}) && direction_described(description, "up") == "up";
+}
+
+}  // namespace
+
+Result<Direction> read_direction(const Variable& variable, const Survey& found) {
+  Result<std::string> toward = read_toward(variable, found.axes[z]);
+  TW_TRY(toward);
+  return Direction{std::move(*toward), sign_of_grib_grid(variable, found), variable.array().has("GRIB_PARAM"),
+                   is_said_positive_up(variable.array()),
+                   read_toward(variable, {.positive = "up"}).value_or("") == up_or_down};
+}
+
+Result<double> direction_of(const Survey& wind, int axis) {
+  const std::string& toward = wind.direction.toward;
+  // A pressure tendency always runs along its axis.
+  if (axis == 2) {
+    const std::string& positive = wind.axes[2].positive;
+    if (const std::vector<double>& points = wind.axes[2].points; !toward.empty() && positive == "down" &&
+                                                                 std::ranges::max(points) <= 0 &&
+                                                                 std::ranges::min(points) < 0)
+      return wind.refuse(
+          fmt::format("\"{}\" has negative depths, which may be heights; set its `positive` to \"up\", or "
+                      "change their sign",
+                      wind.axes[2].name));
+    if (toward == up_or_down && conversion(wind.axes[2].units, "m"))
+      return wind.refuse(
+          R"(its long_name leaves in doubt which way it points; set its `positive` to "up" or "down")");
+    if (wind.direction.is_said_positive_up && conversion_to_rate(wind.units, "Pa"))
+      return wind.refuse(
+          R"(it is said to be positive upward, but a rate of pressure is positive downward; negate it if it is )"
+          R"(positive where the air rises, and in either case set its `positive` to "down")");
+    const bool opposed = (toward == "up" && positive == "down") || (toward == "down" && positive == "up");
+    return opposed && conversion(wind.axes[2].units, "m") ? -1 : 1;
+  }
+  const bool along_x = is_any_of(toward, {"east", "west", "x"}),
+             along_y = is_any_of(toward, {"north", "south", "y"});
+  if (axis == 0 ? along_y : along_x)
+    return wind.refuse(fmt::format(
+        "it blows {}, but is named as the wind along \"{}\"; put [field] wind in the order x, y, z",
+        toward.size() == 1 ? "along " + toward : toward + "ward", wind.axes[axis].name));
+  return toward == "west" || toward == "south" ? -1 : 1;
+}
+
+Result<> check_turned(const Survey& wind, const Request& request) {
+  constexpr const char* remedy =
+      R"(if the GRIB's uvRelativeToGrid was 0, or the winds have been turned since, set [field] wind_along to )"
+      R"("east and north"; if not, set it to "grid", but only on the GRIB's own points: on any others, turn )"
+      R"(the winds before they are regridded)";
+  if (wind.direction.is_named_by_iris && wind.curved && !request.along_grid &&
+      is_any_of(wind.direction.toward, {"x", "y"}))
+    return wind.refuse(
+        fmt::format("its GRIB_PARAM shows that Iris named it, which calls GRIB's winds x and y whichever "
+                    "way they point; {}",
+                    remedy));
+  if (wind.direction.sign_of_grib_grid.empty()) return {};
+  if (!wind.curved && request.along_grid.value_or(true))
+    return wind.refuse(fmt::format(
+        R"({}, but it is on longitudes and latitudes now; turn the winds to east and north before they are )"
+        R"(regridded, and once they point that way, set [field] wind_along = "east and north")",
+        wind.direction.sign_of_grib_grid));
+  if (request.along_grid || !is_any_of(wind.direction.toward, {"east", "west", "north", "south"})) return {};
+  return wind.refuse(fmt::format("its standard_name says {}ward, but {}; {}", wind.direction.toward,
+                                 wind.direction.sign_of_grib_grid, remedy));
 }
 
 }  // namespace tidewright::dataset::cf

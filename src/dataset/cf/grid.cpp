@@ -1,5 +1,4 @@
 #include "dataset/cf/grid.hpp"
-#include "dataset/cf/direction.hpp"
 
 #include <fmt/format.h>
 
@@ -187,37 +186,6 @@ Result<double> wind_to_grid_units(const Survey& wind, int axis, const field::Des
         "variable in [field] wind, or correct the units under [field.units]",
         wind.units, target, wind.axes[axis].name));
   return *factor;
-}
-
-Result<double> direction_of(const Survey& wind, int axis) {
-  const std::string& toward = wind.toward;
-  // A pressure tendency always runs along its axis.
-  if (axis == 2) {
-    const std::string& positive = wind.axes[2].positive;
-    if (const std::vector<double>& points = wind.axes[2].points; !toward.empty() && positive == "down" &&
-                                                                 std::ranges::max(points) <= 0 &&
-                                                                 std::ranges::min(points) < 0)
-      return wind.refuse(
-          fmt::format("\"{}\" has negative depths, which may be heights; set its `positive` to \"up\", or "
-                      "change their sign",
-                      wind.axes[2].name));
-    if (toward == up_or_down && conversion(wind.axes[2].units, "m"))
-      return wind.refuse(
-          R"(its long_name leaves in doubt which way it points; set its `positive` to "up" or "down")");
-    if (wind.is_said_positive_up && conversion_to_rate(wind.units, "Pa"))
-      return wind.refuse(
-          R"(it is said to be positive upward, but a rate of pressure is positive downward; negate it if it is )"
-          R"(positive where the air rises, and in either case set its `positive` to "down")");
-    const bool opposed = (toward == "up" && positive == "down") || (toward == "down" && positive == "up");
-    return opposed && conversion(wind.axes[2].units, "m") ? -1 : 1;
-  }
-  const bool along_x = is_any_of(toward, {"east", "west", "x"}),
-             along_y = is_any_of(toward, {"north", "south", "y"});
-  if (axis == 0 ? along_y : along_x)
-    return wind.refuse(fmt::format(
-        "it blows {}, but is named as the wind along \"{}\"; put [field] wind in the order x, y, z",
-        toward.size() == 1 ? "along " + toward : toward + "ward", wind.axes[axis].name));
-  return toward == "west" || toward == "south" ? -1 : 1;
 }
 
 }  // namespace tidewright::dataset::cf

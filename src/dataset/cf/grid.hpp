@@ -14,9 +14,6 @@ bool same_points(const Coordinate& a, const Coordinate& b);
 // A scalar may have a single level where the wind has many.
 Result<> check_same_grid(const Survey& first, const Survey& other, bool is_scalar);
 
-// 1 if the wind runs along its axis, and -1 if against it, as an upward wind does against depths.
-Result<double> direction_of(const Survey& wind, int axis);
-
 // Variable::to_grid_units, for the wind along one axis, but for its direction.
 Result<double> wind_to_grid_units(const Survey& wind, int axis, const field::Description& field);
 

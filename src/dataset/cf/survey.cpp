@@ -6,9 +6,7 @@
 #include <boost/algorithm/string.hpp>
 #include <cmath>
 #include <numeric>
-#include <set>
 
-#include "dataset/cf/direction.hpp"
 #include "dataset/cf/levels.hpp"
 #include "dataset/cf/packing.hpp"
 #include "dataset/cf/units.hpp"
@@ -16,8 +14,6 @@
 
 namespace tidewright::dataset::cf {
 namespace {
-
-constexpr std::uint64_t members_max = 65'536;
 
 Result<> refuse_staggering(const Variable& variable) {
   const Array& array = variable.array();
@@ -47,12 +43,6 @@ bool is_sigma_of_the_sea(const Variable& variable) {
   return along && along->length > 1 &&
          (is_any_of(along->name, {"s_rho", "s_w", "siglay", "siglev"}) ||
           (level && has_any_of(level->text("standard_name"), {"ocean_s", "ocean_double_sigma"})));
-}
-
-bool is_steady(const Variable& variable) {
-  const Dimension* along = variable.dimension(time);
-  if (variable.request().steady) return !along || along->length == 1;
-  return !along && !time_coordinate(variable);
 }
 
 Result<> require_coordinates(const Variable& variable, const Survey& found) {
@@ -146,94 +136,6 @@ Result<> look_for_logarithms(const Variable& variable, Survey& found) {
   return {};
 }
 
-// A coordinate with that part which is a single number.
-const Array* find_lone(const Variable& variable, Role role) {
-  const auto found = std::ranges::find_if(variable.attached(), [&](const Array* other) {
-    return other->type != Type::other && values_in(other->shape()) == 1 && variable.role_of(*other) == role;
-  });
-  return variable.dimension(role) || found == variable.attached().end() ? nullptr : *found;
-}
-
-Result<std::vector<double>> read_members(const Variable& variable) {
-  const Dimension* along = variable.dimension(member);
-  if (along && (along->length == 0 || along->length > members_max))
-    return variable.refuse(fmt::format("it has {} members; write from 1 to {}", along->length, members_max));
-  if (const Array* numbers = along ? variable.coordinate(member) : find_lone(variable, member))
-    return variable.values_of(*numbers);
-  std::vector<double> places(along && along->length > 1 ? along->length : 0);
-  std::iota(places.begin(), places.end(), 0);
-  return places;
-}
-
-// The first strings along their dimension that tell them all apart, or else the first that there are.
-Result<> read_member_labels(const Variable& variable, Survey& found) {
-  const Dimension* along = variable.dimension(member);
-  if (!along || variable.coordinate(member)) return {};
-  for (const Array* other : variable.attached()) {
-    if (other->type != Type::other || other->dimensions.empty() || other->dimensions[0] != *along) continue;
-    Result<std::vector<std::string>> labels = variable.labels_of(*other);
-    if (!labels && along->length == 1 && labels.error().kind != Error::Kind::unavailable) continue;
-    TW_TRY(labels);
-    if (labels->size() != along->length) continue;
-    if (along->length > 1 && std::set(labels->begin(), labels->end()).size() == along->length) {
-      found.member_labels = std::move(*labels);
-      found.loose_labels.clear();
-      break;
-    }
-    if (found.loose_labels.empty()) found.loose_labels = std::move(*labels);
-  }
-  return {};
-}
-
-Result<std::string> read_direction(const Variable& variable, const Coordinate& level) {
-  const std::string meaning = variable.array().text("standard_name");
-  const std::string positive = variable.array().text("positive");
-  std::string toward = has_any_of(positive, {"up"}) ? "up" : has_any_of(positive, {"down"}) ? "down" : "";
-  if (meaning.starts_with("grid_eastward_")) return "x";
-  if (meaning.starts_with("grid_northward_")) return "y";
-  for (const std::string word : {"up", "down", "east", "west", "north", "south"}) {
-    if (!has_any_of("_" + meaning, {("_" + word + "ward_").c_str()})) continue;
-    const bool is_vertical = word == "up" || word == "down";
-    if (is_vertical && !toward.empty() && toward != word &&
-        conversion_to_rate(variable.units_of(variable.array()), "m"))
-      return variable.refuse(
-          fmt::format("it is {}, but positive {}; correct one of them", meaning, positive));
-    return word;
-  }
-  if (meaning.ends_with("x_wind") || has_any_of("_" + meaning, {"_x_velocity", "_x_sea_"})) return "x";
-  if (meaning.ends_with("y_wind") || has_any_of("_" + meaning, {"_y_velocity", "_y_sea_"})) return "y";
-  return toward.empty() ? direction_described(variable.array().text("long_name"), level.positive) : toward;
-}
-
-// Readers of GRIB take the standard_name from a table of parameters, and keep the message's own flag and
-// kind of grid beside it. Regridding keeps both, and CDO keeps only the kind.
-std::string sign_of_grib_grid(const Variable& variable, const Survey& found) {
-  const Array& array = variable.array();
-  for (const std::string prefix : {"GRIB_", ""}) {
-    const std::string flag = prefix + "uvRelativeToGrid", kind = array.text(prefix + "gridType");
-    // Only a rotated grid has axes of its own in degrees.
-    const bool is_regridded = !found.curved && has_any_of(found.axes[x].units, {"deg"}) &&
-                              !(variable.request().ignore_projection && has_any_of(kind, {"rotated"}));
-    const bool is_set = array.numbers(flag) == std::vector{1.0} || array.text(flag) == "1";
-    const bool is_map =
-        has_any_of(kind, {"lambert", "stereographic", "rotated", "albers", "transverse", "space_view"});
-    if (is_map && (found.curved || is_regridded) && !array.has(flag))
-      return fmt::format(
-          "its {}gridType is {}, and it has no uvRelativeToGrid to say whether it is along that grid", prefix,
-          kind);
-    if (is_set &&
-        (found.curved ? !is_any_of(kind, {"regular_ll", "regular_gg", "mercator"}) : is_map && is_regridded))
-      return fmt::format("its {} says that it is along GRIB's grid", flag);
-  }
-  return {};
-}
-
-bool is_said_positive_up(const Array& array) {
-  if (array.has("positive")) return has_any_of(array.text("positive"), {"up"});
-  const std::string description = array.text("long_name");
-  return has_any_of(description, {"positive"}) && direction_described(description, "up") == "up";
-}
-
 }  // namespace
 
 Result<Survey> survey(Variable variable) {
@@ -283,14 +185,10 @@ Result<Survey> survey(Variable variable) {
   else
     TW_TRY(keep(read_times(variable), found.times));
   TW_TRY(keep(read_members(variable), found.members));
-  TW_TRY(read_member_labels(variable, found));
-  TW_TRY(keep(read_direction(variable, found.axes[z]), found.toward));
-  found.may_be_down = read_direction(variable, {.positive = "up"}).value_or("") == up_or_down;
-  found.sign_of_grib_grid = sign_of_grib_grid(variable, found);
+  TW_TRY(keep(read_direction(variable, found), found.direction));
   if (const std::vector<double> apart = array.numbers("GRIB_height_apart"); !apart.empty())
     found.height_apart = apart[0];
-  found.is_named_by_iris = array.has("GRIB_PARAM");
-  found.is_said_positive_up = is_said_positive_up(array);
+  found.decisions = variable.decisions();
   return found;
 }
 

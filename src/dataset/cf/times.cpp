@@ -353,4 +353,10 @@ Result<Times> read_times(const Variable& variable) {
   return times;
 }
 
+bool is_steady(const Variable& variable) {
+  const Dimension* along = variable.dimension(time);
+  if (variable.request().steady) return !along || along->length == 1;
+  return !along && !time_coordinate(variable);
+}
+
 }  // namespace tidewright::dataset::cf

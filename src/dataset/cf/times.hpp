@@ -16,4 +16,7 @@ const Array* time_coordinate(const Variable& variable);
 // There must be a time_coordinate().
 Result<Times> read_times(const Variable& variable);
 
+// Whether its only snapshot holds at all times.
+bool is_steady(const Variable& variable);
+
 }  // namespace tidewright::dataset::cf

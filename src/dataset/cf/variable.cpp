@@ -215,4 +215,11 @@ Result<std::vector<double>> Variable::values_of(const Array& coordinate) const {
   return values;
 }
 
+const Array* find_lone(const Variable& variable, Role role) {
+  const auto found = std::ranges::find_if(variable.attached(), [&](const Array* other) {
+    return other->type != Type::other && values_in(other->shape()) == 1 && variable.role_of(*other) == role;
+  });
+  return variable.dimension(role) || found == variable.attached().end() ? nullptr : *found;
+}
+
 }  // namespace tidewright::dataset::cf

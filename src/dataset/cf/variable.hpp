@@ -4,6 +4,7 @@
 #include "dataset/cf/request.hpp"
 #include "dataset/cf/sgrid.hpp"
 #include "dataset/container.hpp"
+#include "field/decision.hpp"
 
 namespace tidewright::dataset::cf {
 
@@ -53,6 +54,9 @@ class Variable {
   tl::unexpected<Error> refuse(const std::string& problem_and_remedy) const {
     return refusal(path_, array_.name, problem_and_remedy);
   }
+  // Notes what was taken from the metadata, and on what evidence, for `describe`.
+  void decide(field::Decision decision) const { field::add(decisions_, std::move(decision)); }
+  const field::Decisions& decisions() const { return decisions_; }
 
  private:
   const Array* coordinate_of(const Dimension& dimension) const;
@@ -67,9 +71,13 @@ class Variable {
   std::vector<const Array*> attached_;
   std::array<std::int8_t, 5> dimensions_{-1, -1, -1, -1, -1};
   std::array<const Array*, 5> coordinates_{};
+  mutable field::Decisions decisions_;
 };
 
 // Whether it has this dimension.
 bool spans(const Array& array, const Dimension* dimension);
+
+// A coordinate with that part which is a single number.
+const Array* find_lone(const Variable& variable, Role role);
 
 }  // namespace tidewright::dataset::cf

@@ -23,7 +23,7 @@ std::int32_t length(const Survey& survey, int axis) {
   return static_cast<std::int32_t>(survey.axes[axis].points.size());
 }
 bool is_geographic(const Survey& wind) {
-  return cf::is_any_of(wind.toward, {"east", "west", "north", "south"});
+  return cf::is_any_of(wind.direction.toward, {"east", "west", "north", "south"});
 }
 
 class MeshFinder {
@@ -94,7 +94,7 @@ class MeshFinder {
 
   Result<Winds> find_winds() const {
     const bool say_east = is_geographic(u_) && is_geographic(v_),
-               say_grid = u_.toward == "x" && v_.toward == "y";
+               say_grid = u_.direction.toward == "x" && v_.direction.toward == "y";
     if (staggering_ != Staggering::none) {
       if ((points_.is_on_axes() && !u_.curved) ||
           request_.along_grid.value_or(!is_geographic(u_) && !is_geographic(v_)))
@@ -238,7 +238,7 @@ class MeshFinder {
   // A w that does not say which way it points has been taken to run along its axis. But NEMO's is upward.
   Result<> turn_unnamed_w() {
     for (const auto& [toward, some] : directions_[2])
-      if (some.first.may_be_down)
+      if (some.first.direction.may_be_down)
         return some.first.refuse(
             R"(its long_name leaves in doubt which way it points; set its `positive` to "up" or "down")");
     const auto unnamed = directions_[2].find("");
@@ -247,10 +247,10 @@ class MeshFinder {
     if (staggering_ != Staggering::nemo)
       return upward.refuse(
           R"(it may be upward or downward; give it the standard_name "upward_sea_water_velocity")");
-    upward.toward = "up";
+    upward.direction.toward = "up";
     TW_TRY(cf::direction_of(upward, 2));
     // All files are brought to the direction of the first.
-    const bool is_first_unnamed = surveys_[2]->toward.empty();
+    const bool is_first_unnamed = surveys_[2]->direction.toward.empty();
     if (is_first_unnamed) field_.variables[2].to_grid_units *= -1;
     std::vector<field::Layout>& layouts = field_.files.layouts;
     for (field::Files::Member& member : field_.files.members)
