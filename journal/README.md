@@ -1,6 +1,7 @@
 # The journal
 
 One file for each key decision: the problem, the options and their numbers, what failed, and our wrong guesses.
+Bugs have [an index of their own](bugs/README.md).
 
 **The design**
 - [The job and the target](the-job-and-the-target.md)
@@ -92,436 +93,3 @@ One file for each key decision: the problem, the options and their numbers, what
 - [Python physics is data that the engine interprets](python-physics.md)
 - [One call and one install](one-call-and-one-install.md)
 - [Python and plots go through the program](python-and-plots.md)
-
-## The bugs of 0.4.0, and those found while mending them
-
-Worst class first. Each entry names its test in full.
-
-| Bug | What happened | Class | Tested in | State |
-|---|---|---|---|---|
-| [durable-01](bug-durable-01-files-that-were-away.md) | a node deletes intact chunk files that were out of sight | lost data | `unit/store/recovery_test.cpp` | fixed |
-| [durable-02](bug-durable-02-earlier-clusters-disk.md) | one disk from an earlier cluster makes both sound members delete their data | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-03](bug-durable-03-flipped-bit-spreads.md) | one flipped bit in etcd's leader is copied to every member | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-04](bug-durable-04-up-removes-living-members.md) | `up` without its pid files removes every living member of etcd | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-05](bug-durable-05-one-member-one-empty-disk.md) | with one member of etcd, one empty disk forgets every job | lost data | `unit/control/deeds_test.cpp` | fixed |
-| [durable-08](bug-durable-08-one-dead-learner.md) | with five members, one dead learner costs each later restart its vote | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-10](bug-durable-10-passing-read-errors.md) | a passing read error makes nodes forget a done job | lost data | `unit/store/recovery_test.cpp` | fixed |
-| [durable-11](bug-durable-11-old-jobs-outgrow-a-frame.md) | about 1,800 jobs that print crash every coordinator | lost data | `unit/control/deeds_test.cpp` | fixed |
-| [durable-14](bug-durable-14-learner-has-greatest-log.md) | a learner's log counts as the greatest, and the last voter is blanked | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-17](bug-durable-17-node-deletes-a-users-cache.md) | a node deletes a user's own folder named `cache` | lost data | `system/test_kept_wind.py` | fixed |
-| [durable-18](bug-durable-18-flipped-key.md) | one flipped bit in a key makes the cluster deny a done job | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-26](bug-durable-26-true-disks-wiped.md) | after one start on empty folders, each true disk is wiped as it returns | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-27](bug-durable-27-a-repair-that-differs.md) | a repair that differs is served, and fails a done job | lost data | `unit/control/deeds_test.cpp` | fixed |
-| [durable-28](bug-durable-28-a-done-job-needs-etcd.md) | a done job is gone if etcd's disks are | lost data | `unit/control/deeds_test.cpp` | fixed |
-| [durable-33](bug-durable-33-a-copy-of-the-folder.md) | `up` takes the processes of a copy of its folder for its own | lost data | `system/test_folders.py` | fixed |
-| [durable-40](bug-durable-40-a-disk-that-hangs.md) | copies on a disk that hangs count for ever | lost data | `unit/control/deeds_test.cpp` | fixed |
-| [durable-50](bug-durable-50-a-log-is-given-up-when-etcd-is-killed.md) | the only log with a write is given up if etcd ends three times on it | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-51](bug-durable-51-a-log-that-cannot-be-read-just-now.md) | a log that cannot be read just now is taken for a short or a damaged one | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-52](bug-durable-52-data-set-aside-for-a-log-that-is-lost.md) | data that was set aside does not count, though the log that was to replace it is lost | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-53](bug-durable-53-two-foundings-of-0.4.0.md) | jobs of 0.4.0 are given up for another founding that has the same id | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-55](bug-durable-55-two-machines-on-one-data-folder.md) | two machines can use one data folder on a shared filesystem | lost data | `system/test_deploy.py` | fixed |
-| [durable-57](bug-durable-57-etcd-is-tended-before-the-folder-is-locked.md) | a second machine on one data folder takes part in etcd before it is refused | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-59](bug-durable-59-a-job-of-0-4-0-that-is-only-in-the-log.md) | a job of 0.4.0 that is only in etcd's log is given up for another founding | lost data | `system/test_etcd_members.py` | fixed |
-| [durable-60](bug-durable-60-a-folder-replaced-under-its-nodes.md) | running nodes erase jobs from a backup that is put in their folder's place | lost data | `system/test_folders.py` | fixed |
-| [guest-32](bug-guest-32-a-hidden-holder.md) | under `hidepid`, two of a user's nodes run on one data folder | lost data | `system/test_folders.py` | fixed |
-| [promises-06](bug-promises-06-cancelled-jobs-are-not-repaired.md) | a cancelled or failed job's results are never repaired | lost data | `unit/control/deeds_test.cpp` | fixed |
-| [python-01](bug-python-01-long-failure-text.md) | a long failure text aborts the nodes, again at each start | lost data | `system/test_python_processes.py` | fixed |
-| [science-20](bug-science-20-killed-export-leaves-no-store.md) | an export that is killed as it replaces a store leaves none | lost data | `system/test_export_safety.py` | fixed |
-| [science-23](bug-science-23-export-deletes-a-users-store.md) | an export deletes a user's own Zarr store | lost data | `system/test_export_safety.py` | fixed |
-| [clients-01](bug-clients-01-a-read-error-ends-a-seed-file.md) | a read error in a seed file is taken for its end | wrong answer | `system/test_bad_input.py` | fixed |
-| [clients-04](bug-clients-04-default-fill-saved-again.md) | netCDF's default fill value is traced as wind in a file that was saved again | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-05](bug-clients-05-column-of-objects-dropped.md) | a column of seeds that holds its numbers as objects is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [clients-06](bug-clients-06-datasets-nominal-levels.md) | model levels pass for pressures if the field is a Dataset | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-07](bug-clients-07-going-on-from-a-holed-export.md) | going on from a Zarr export that has lost a file gives other particles | wrong answer | `system/test_going_on.py` | fixed |
-| [clients-08](bug-clients-08-positive-up-in-a-description.md) | a vertical wind whose `long_name` says "positive up" carries particles down | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-09](bug-clients-09-unlisted-zarr-loses-arrays.md) | a Zarr store that cannot be listed loses its land mask or its hybrid coefficients | wrong answer | `system/test_absence.py` | fixed |
-| [clients-11](bug-clients-11-index-cut-short.md) | an index page that is cut short drops files | wrong answer | `system/test_absence.py` | fixed |
-| [clients-13](bug-clients-13-zarr-store-away-at-submit.md) | a Zarr store that is away for a moment at `submit` gets fill values for its chunks | wrong answer | `system/test_absence.py` | fixed |
-| [clients-15](bug-clients-15-index-of-seeds-dropped.md) | a DataFrame's index of release times is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [clients-16](bug-clients-16-zarr-exports-numbers-unread.md) | going on from a Zarr export does not see its job's clock or members | wrong answer | `system/test_going_on.py` | fixed |
-| [clients-17](bug-clients-17-upwelling-in-a-name.md) | "upwelling" anywhere in a `long_name` turns a vertical wind round | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-18](bug-clients-18-up-in-quotes-or-brackets.md) | `positive "up"` and "(up)" in a `long_name` are passed over | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-19](bug-clients-19-coefficients-lost-without-an-index.md) | a Zarr store on a server with no index still loses its hybrid coefficients | wrong answer | `system/test_absence.py` | fixed |
-| [clients-20](bug-clients-20-one-answer-is-believed.md) | a cut index with a length, or an excuse with no telling type, is believed | wrong answer | `system/test_absence.py` | fixed |
-| [clients-22](bug-clients-22-padded-standard-name.md) | a space after a Dataset's standard name hides it | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-23](bug-clients-23-index-with-other-capitals.md) | an index `Mass`, for the keyword `mass`, is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [clients-24](bug-clients-24-what-a-server-never-lists.md) | what a web server never lists is not seen | wrong answer | `system/test_absence.py` | open |
-| [clients-25](bug-clients-25-what-xarray-leaves-no-sign-of.md) | missing data of which xarray leaves no sign is taken for data | wrong answer | `system/test_datasets.py` | open |
-| [clients-26](bug-clients-26-labels-that-cannot-be-matched.md) | members whose labels cannot be matched are paired by their place | wrong answer | `system/test_files_misread.py` | open |
-| [clients-27](bug-clients-27-stray-valid-time.md) | a stray `valid_time` is taken for the wind's | wrong answer | `system/test_files_misread.py` | open |
-| [clients-28](bug-clients-28-variable-named-height.md) | `field.height(p)` passes over a variable `height` that the job does not list | wrong answer | `system/test_python_language.py` | fixed |
-| [clients-29](bug-clients-29-numbers-lose-their-class.md) | a number that is chosen per particle loses its class | wrong answer | `system/test_python_language.py` | fixed |
-| [clients-30](bug-clients-30-stale-metadata-on-the-web.md) | stale consolidated metadata on a web server hides an array | wrong answer | `system/test_absence.py` | fixed |
-| [clients-31](bug-clients-31-labels-that-were-passed-over.md) | members' labels are passed over if they are sharded, repeat or stand alone | wrong answer | `system/test_files_misread.py` | fixed |
-| [clients-32](bug-clients-32-a-valid-time-before-the-start.md) | a stray `valid_time` before the wind's own time is taken for it | wrong answer | `system/test_files_misread.py` | fixed |
-| [clients-33](bug-clients-33-a-numbers-own-operators.md) | a number's own operators are passed over, and `in` misses NaN | wrong answer | `system/test_python_language.py` | fixed |
-| [clients-34](bug-clients-34-the-first-files-limits.md) | good values of joined files are made missing by the first file's limits | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-35](bug-clients-35-durations-in-xarrays-units.md) | `units` stretches the durations of a Dataset that came from no file | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-36](bug-clients-36-what-the-atmosphere-reads.md) | the marks of a Dataset's boundary layer are taken for values | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-37](bug-clients-37-a-time-with-capitals.md) | a seed file's column `Time` is ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
-| [clients-38](bug-clients-38-a-time-that-was-moved.md) | moving a forecast's `time` has no effect | wrong answer | `system/test_files_misread.py` | fixed |
-| [clients-46](bug-clients-46-joined-while-packed.md) | files that are joined while packed all take the first one's packing | wrong answer | `system/test_datasets.py` | fixed |
-| [clients-47](bug-clients-47-one-height-beside-10u.md) | a GRIB wind at one height serves for particles at 10 m, though the file has `10u` | wrong answer | `system/test_formats.py` | fixed |
-| [clients-48](bug-clients-48-a-direction-that-is-not-the-winds.md) | some wordings of a `long_name` give a vertical wind the wrong sign | wrong answer | `system/test_files_misread.py` | fixed |
-| [clients-49](bug-clients-49-a-rate-of-pressure-positive-upward.md) | "positive upward" on a wind in Pa/s is passed over | wrong answer | `system/test_files_misread.py` | fixed |
-| [core-31](bug-core-31-a-holder-that-lost-its-chunks-is-a-witness.md) | a holder that has lost its chunks is a witness that the job is not done | wrong answer | `sim/stories/reading_test.cpp` | fixed |
-| [durable-15](bug-durable-15-slurm-exports-earlier-job.md) | Slurm's script exports the earlier job for a new job file | wrong answer | `system/test_slurm.py` | fixed |
-| [durable-29](bug-durable-29-early-legs-of-another-run.md) | early legs of a run that differed can pass for a done job's | wrong answer | `system/test_deeds.py` | fixed |
-| [durable-69](bug-durable-69-an-old-etcd-and-no-holder.md) | a done job is read in part while etcd has gone back and its holders are away | wrong answer | `system/test_deeds.py` | open |
-| [files-01](bug-files-01-shared-slab-upside-down.md) | a job is traced through another job's slabs, upside down | wrong answer | `unit/supply/sharing_test.cpp` | fixed |
-| [files-02](bug-files-02-redirect-taken-for-absence.md) | a redirect makes Zarr chunks count as absent | wrong answer | `system/test_absence.py` | fixed |
-| [files-03](bug-files-03-listing-leaves-out-chunks.md) | a Zarr store on S3 with `//` in its URL is read as all fill values | wrong answer | `system/test_absence.py` | fixed |
-| [files-05](bug-files-05-pattern-passes-over-a-folder.md) | a pattern passes over a folder that it cannot list | wrong answer | `system/test_absence.py` | fixed |
-| [files-09](bug-files-09-grib-dates-and-calendar.md) | `calendar` moves GRIB's dates by days | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-10](bug-files-10-member-takes-anothers-scalar.md) | a member whose scalar is missing takes another's | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-12](bug-files-12-zarr-range-without-type.md) | packed winds that `nccopy` made into Zarr are all taken for missing | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-15](bug-files-15-grib-names-by-centre.md) | one centre's name for a GRIB parameter is given to another's | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-17](bug-files-17-formats-fill-value-taken-for-wind.md) | a format's own fill value of -9999 is taken for wind | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-18](bug-files-18-run-begins-after-a-missing-file.md) | a run without a start begins late if the first file in braces is missing | wrong answer | `system/test_absence.py` | fixed |
-| [files-19](bug-files-19-missing-level-in-braces.md) | a missing file of one level is passed over | wrong answer | `system/test_absence.py` | fixed |
-| [files-20](bug-files-20-scalar-with-members-wind-without.md) | a wind without members takes the first member of a scalar | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-21](bug-files-21-grib-names-by-table.md) | one table's name for a GRIB parameter is given to another's | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-22](bug-files-22-forecast-period-not-found.md) | a forecast's period is not found in a Zarr store that cannot be listed | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-31](bug-files-31-first-file-of-two-or-out-of-order.md) | a run begins late if the first of two files is lost, or braces are out of order | wrong answer | `system/test_absence.py` | fixed |
-| [files-33](bug-files-33-level-with-a-decimal-point.md) | a lost level is passed over if the names of levels have a decimal point | wrong answer | `system/test_absence.py` | fixed |
-| [files-40](bug-files-40-labelled-members-paired-by-place.md) | members that strings label are paired by their place | wrong answer | `system/test_files_misread.py` | fixed |
-| [files-41](bug-files-41-anothers-time.md) | a variable takes another variable's time | wrong answer | `system/test_files_misread.py` | fixed |
-| [files-42](bug-files-42-missing-hour-in-braces.md) | a whole hour of the day is missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
-| [files-43](bug-files-43-one-level-left-in-braces.md) | all levels but one are missing from braces, unnoticed | wrong answer | `system/test_absence.py` | fixed |
-| [files-44](bug-files-44-first-file-behind-another-variable.md) | a run begins late if another variable's file is named before the missing first one | wrong answer | `system/test_absence.py` | fixed |
-| [files-45](bug-files-45-braces-that-may-be-a-choice.md) | a loss in braces that looks like a choice | wrong answer | `system/test_absence.py` | open |
-| [files-51](bug-files-51-the-only-level-with-a-decimal-point.md) | a lost level is passed over if it alone has a decimal point | wrong answer | `system/test_absence.py` | fixed |
-| [files-53](bug-files-53-a-stray-valid-time-outranks-a-marked-time.md) | a stray `valid_time` outranks a time that is marked as the wind's | wrong answer | `system/test_files_misread.py` | fixed |
-| [files-54](bug-files-54-labels-with-a-prefix-in-another-order.md) | members are paired by their place though their labels show another order | wrong answer | `system/test_files_misread.py` | fixed |
-| [files-56](bug-files-56-compressed-bytes-traced-as-wind.md) | the compressed bytes of some NetCDF-4 files are traced as wind | wrong answer | `system/test_formats.py` | fixed |
-| [files-58](bug-files-58-heights-with-names-of-their-own.md) | GRIB winds lose their levels at 100 and 200 m | wrong answer | `system/test_formats.py` | fixed |
-| [files-59](bug-files-59-advice-that-turns-the-wind.md) | the advice for a GRIB file on a map leaves its winds along the map | wrong answer | `system/test_formats.py` | fixed |
-| [files-60](bug-files-60-a-pressure-named-as-its-logarithm.md) | a surface pressure that has kept the names of its logarithm is exponentiated again | wrong answer | `system/test_levels.py` | fixed |
-| [files-63](bug-files-63-an-index-cut-twice-inside-its-list.md) | an index page that is cut twice inside its list passes for whole | wrong answer | `system/test_absence.py` | fixed |
-| [files-64](bug-files-64-several-time-ranges.md) | a GRIB 2 message with several time ranges is dated by the innermost | wrong answer | `system/test_files_meaning.py` | fixed |
-| [files-65](bug-files-65-months-taken-for-levels.md) | a dimension in months is taken for levels | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [files-66](bug-files-66-two-stars.md) | `**` in a pattern misses files at other depths | wrong answer | `system/test_files_refused.py` | fixed |
-| [files-68](bug-files-68-an-unknown-unit-of-time.md) | a dimension in an unknown unit of time is taken for levels | wrong answer | `system/test_trace_arguments.py` | open |
-| [guest-01](bug-guest-01-states-lose-bytes.md) | a State with an array of padded structs has real bytes set to zero | wrong answer | `unit/physics/state_test.cpp` | fixed |
-| [guest-04](bug-guest-04-step-compiled-twice.md) | `step` is compiled twice, so a cluster's bits differ from `reference` | wrong answer | `unit/physics/bits_test.cpp` | fixed |
-| [guest-09](bug-guest-09-a-header-saved-meanwhile.md) | a header that is saved during a compilation poisons the cache | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-16](bug-guest-16-the-sign-of-a-zero.md) | the kernels and the sampler differ in the sign of a zero | wrong answer | `unit/physics/bits_test.cpp` | fixed |
-| [guest-19](bug-guest-19-a-final-physics.md) | a `final` physics' `seed` is never called | wrong answer | `unit/physics/bad_physics_test.cpp` | fixed |
-| [guest-22](bug-guest-22-a-private-seed-of-a-final-type.md) | a private `seed` or `record` of a `final` physics is never called | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-23](bug-guest-23-complex-division.md) | complex numbers are divided by each node's own library | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-31](bug-guest-31-a-seed-in-a-private-base.md) | a `final` physics' `seed` in a private base is never called | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-33](bug-guest-33-a-seed-that-step-calls.md) | a `final` physics' mistaken `seed` is passed over if `step` calls any `seed` | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-35](bug-guest-35-a-seed-that-no-plain-call-suits.md) | a `final` physics' `seed` is passed over if it is marked `&&`, or is a mistaken template | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-36](bug-guest-36-a-template-that-no-call-suits.md) | a `final` physics' `seed` is passed over if it is a template that deduces from a foreign type | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-46](bug-guest-46-a-seed-of-a-copy.md) | a `seed` that takes its particle by value is accepted, and does nothing | wrong answer | `system/test_compiling.py` | fixed |
-| [guest-47](bug-guest-47-a-step-that-returns-its-position.md) | a `step` that returns its new position is accepted, and moves nothing | wrong answer | `system/test_compiling.py` | fixed |
-| [ocean-01](bug-ocean-01-steps-cut-a-corner-of-land.md) | steps on a C-grid cut across a corner of land | wrong answer | `system/test_ocean_coasts.py` | fixed |
-| [ocean-02](bug-ocean-02-stranded-at-fold-and-pole.md) | particles on a coast are stranded at a fold and near a pole | wrong answer | `system/test_ocean_coasts.py` | fixed |
-| [ocean-03](bug-ocean-03-rounded-into-the-sea-floor.md) | particles are rounded into the sea floor | wrong answer | `system/test_ocean_coasts.py` | fixed |
-| [ocean-04](bug-ocean-04-other-bits-near-a-pole.md) | on a mesh, a cluster's bits are not the single machine's | wrong answer | `system/test_ocean_bits.py` | fixed |
-| [ocean-05](bug-ocean-05-first-of-two-coordinate-pairs.md) | of two pairs of coordinates, the first is taken | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-06](bug-ocean-06-variables-of-another-region.md) | on a C-grid, v and the scalars may be of another region | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-07](bug-ocean-07-nominal-axes-of-mom.md) | MOM5's tripolar output is traced on its nominal axes | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-08](bug-ocean-08-placeholders-cover-the-sea.md) | placeholder coordinates on land trap particles in open sea | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-09](bug-ocean-09-fold-or-seam-in-another-order.md) | a fold in the first row, or a seam along y, is a slit | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-10](bug-ocean-10-empty-copy-at-the-fold.md) | an empty copy in the fold's row is a wall | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-11](bug-ocean-11-stray-rotated-pole.md) | true longitudes are rotated by a pole that nothing refers to | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-12](bug-ocean-12-nemo-w-changes-sign.md) | NEMO's w changes sign between files | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-13](bug-ocean-13-later-files-taken-on-trust.md) | what a mesh's first file says is applied to all | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-15](bug-ocean-15-gap-is-one-vast-cell.md) | a gap in a C-grid's longitudes is one vast cell | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-16](bug-ocean-16-negative-depths-with-nemo-w.md) | negative depths turn NEMO's w round | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-19](bug-ocean-19-region-seeds-in-small-holes.md) | a region puts seeds in a mesh's small holes | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-20](bug-ocean-20-rough-points-open-a-fold.md) | rough points open a fold | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-21](bug-ocean-21-half-blank-points-at-a-fold.md) | a fold whose repeated points are blank is a slit | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-22](bug-ocean-22-point-on-the-pole-has-no-east.md) | a map's point on the pole gets an east that the file never gave | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-23](bug-ocean-23-pole-on-a-fold.md) | joining a fold turns the wind at a pole that lies on it | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-24](bug-ocean-24-pole-that-moves-nothing-scrambles-a-row.md) | a rotated pole that moves nothing scrambles the row at the true one | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-26](bug-ocean-26-slit-at-a-repeated-row.md) | a last row that nearly repeats the first leaves a slit | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-27](bug-ocean-27-tripolar-grid-on-its-side.md) | a tripolar grid on its side is traced with x and y exchanged | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-29](bug-ocean-29-gap-at-high-latitudes.md) | at high latitudes, a gap in a C-grid's longitudes is still one cell | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-30](bug-ocean-30-two-gaps-hide-each-other.md) | two gaps in an axis hide each other | wrong answer | `system/test_files_refused.py` | fixed |
-| [ocean-31](bug-ocean-31-rough-repeats-open-a-seam.md) | rough repeats leave a seam and a fold open | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-32](bug-ocean-32-blank-halo-along-y.md) | a seam along y with a blank halo stays open | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-33](bug-ocean-33-blanks-open-the-rest-of-a-fold.md) | blank points at an open fold leave the rest of it open | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-34](bug-ocean-34-gap-on-a-rough-parallel.md) | a gap is a cell if its latitudes differ in the last bit | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-35](bug-ocean-35-lone-column-hides-a-gap.md) | a lone column hides a gap in an axis | wrong answer | `system/test_files_refused.py` | fixed |
-| [ocean-36](bug-ocean-36-unrotated-taken-for-rotated.md) | an "unrotated" axis is taken for a rotated one | wrong answer | `system/test_ocean_files.py` | fixed |
-| [ocean-37](bug-ocean-37-grib-winds-along-a-map-called-eastward.md) | winds along a map, as cfgrib labels them, are traced as east and north | wrong answer | `system/test_ocean_refused.py` | fixed |
-| [ocean-38](bug-ocean-38-fold-in-a-region-left-open.md) | the fold is not joined in a region cut from a tripolar grid | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-39](bug-ocean-39-regridded-winds-along-a-map.md) | winds along a map pass as east and north once they are regridded or cut | wrong answer | `system/test_ocean_refused.py` | fixed |
-| [ocean-40](bug-ocean-40-unturned-winds-with-no-sign.md) | winds along a map that keep no sign of it are traced as east and north | wrong answer | `system/test_ocean_refused.py` | open |
-| [ocean-41](bug-ocean-41-joined-across-a-lost-row.md) | a region that lacks the row on its fold is joined across the gap | wrong answer | `system/test_ocean_seams.py` | fixed |
-| [ocean-43](bug-ocean-43-map-parameters-passed-over.md) | a map's second meridian, or a parameter that is text, is passed over | wrong answer | `system/test_ocean_maps.py` | fixed |
-| [promises-11](bug-promises-11-complete-dataset-with-prefixes.md) | a Dataset that is labelled complete holds prefixes, or nothing | wrong answer | `system/test_python_results.py` | fixed |
-| [python-02](bug-python-02-changes-to-physics.md) | `changes` to a Python physics are ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-04](bug-python-04-stale-valid-range.md) | a Dataset's stale `valid_range` turns good values into missing data | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-05](bug-python-05-vertical-wind.md) | the vertical wind is left out | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-06](bug-python-06-another-folders-module.md) | a physics file gets another folder's module | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-07](bug-python-07-other-records.md) | `Job.dataset` returns other records than were asked for | wrong answer | `system/test_python_results.py` | fixed |
-| [python-08](bug-python-08-times-beyond-2262.md) | times after 2262 or before 1678 become NaT | wrong answer | `system/test_python_results.py` | fixed |
-| [python-09](bug-python-09-radius-of-the-earth.md) | a particle's `radius=` becomes the Earth's | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-10](bug-python-10-variable-hidden-by-a-method.md) | `field.air_temperature` ignores a variable of that name | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-11](bug-python-11-seeds-lose-their-dimensions.md) | seeds given as xarray objects get each other's values | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-13](bug-python-13-ignored-seed-columns.md) | `submit` and `reference` ignore seed columns that `trace` passes on | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-14](bug-python-14-order-of-evaluation.md) | two orders of evaluation are not Python's | wrong answer | `system/test_python_language.py` | fixed |
-| [python-15](bug-python-15-second-lambda.md) | the second lambda on a line is compiled as the first | wrong answer | `system/test_python_language.py` | fixed |
-| [python-16](bug-python-16-going-on-from-a-cut-result.md) | going on from a result cut in time ends living particles | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-21](bug-python-21-errors-in-math.md) | errors in `math` give NaN in a done job | wrong answer | `system/test_python_language.py` | fixed |
-| [python-30](bug-python-30-ice-taken-for-the-current.md) | the drift of ice or waves is taken for a current of unknown name | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-31](bug-python-31-corners-of-the-language.md) | some integers are rounded, a list's own indexing is lost, and deep code has no clear refusal | wrong answer | `system/test_python_language.py` | fixed |
-| [python-32](bug-python-32-rounded-parameter.md) | a job file's whole parameter above 2^53 is rounded | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-34](bug-python-34-marks-that-xarray-leaves.md) | a Dataset's missing values are traced as wind if xarray does not mask them | wrong answer | `system/test_datasets.py` | fixed |
-| [python-35](bug-python-35-packed-dataset-without-its-file.md) | a packed Dataset's invalid values are traced if its file has gone | wrong answer | `system/test_datasets.py` | fixed |
-| [python-36](bug-python-36-calendar-shifts-a-dataset.md) | `calendar=` shifts a Dataset's times by days or months | wrong answer | `system/test_datasets.py` | fixed |
-| [python-37](bug-python-37-dates-among-the-scalars.md) | a physics reads a Dataset's dates and durations in other units than the file's | wrong answer | `system/test_datasets.py` | fixed |
-| [python-39](bug-python-39-recorded-dates-become-nat.md) | a recorded date beyond numpy's years becomes NaT | wrong answer | `system/test_python_results.py` | fixed |
-| [python-41](bug-python-41-record-a-step-away.md) | `Job.dataset(time=)` also gives records that are a step away | wrong answer | `system/test_python_results.py` | fixed |
-| [python-42](bug-python-42-wrapper-of-a-built-in-step.md) | a function that wraps `tw.rk4` takes the same branch for every particle | wrong answer | `system/test_python_language.py` | fixed |
-| [python-43](bug-python-43-debug-rounds-a-starting-value.md) | `debug` rounds a whole starting value above 2^53 | wrong answer | `system/test_python_language.py` | fixed |
-| [python-44](bug-python-44-change-within-a-parameter.md) | a change within a parameter stays for later runs | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-45](bug-python-45-column-in-capitals.md) | a column of seeds such as `Mass` is dropped | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-46](bug-python-46-ice-and-other-spellings.md) | the drift of ice is still taken for a current in `meters per second` | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-47](bug-python-47-containers-of-the-users-own.md) | a named tuple's `count`, and a container's own `in`, differ from Python's | wrong answer | `system/test_python_language.py` | fixed |
-| [python-48](bug-python-48-labels-of-a-table-and-an-array.md) | seeds in a table get each other's values from an xarray array | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-50](bug-python-50-formats-fill-in-a-dataset.md) | the fill value of Zarr 3 or HDF5 is wind in a Dataset | wrong answer | `system/test_datasets.py` | fixed |
-| [python-51](bug-python-51-joined-files-packed-differently.md) | missing values are wind in a Dataset of files that are each packed in their own way | wrong answer | `system/test_datasets.py` | fixed |
-| [python-52](bug-python-52-capitals-with-a-physics-file.md) | a column `Mass` is still dropped if the physics is named by its file | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-53](bug-python-53-chosen-container-loses-its-methods.md) | a container's own `in`, `+` and truth are lost once it is chosen per particle | wrong answer | `system/test_python_language.py` | fixed |
-| [python-54](bug-python-54-units-of-time-after-where.md) | a physics reads dates and durations in other units after `where` | wrong answer | `system/test_datasets.py` | fixed |
-| [python-55](bug-python-55-labels-of-other-names.md) | seeds get each other's values if their labels have different names | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-56](bug-python-56-ice-beside-other-speeds.md) | ice is traced beside a current in km/h, or with no units | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-57](bug-python-57-whole-objects-rounded.md) | a whole starting value is rounded if it is an object, or has over 64 bits | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-58](bug-python-58-change-stays-in-a-mapping.md) | a change stays in a parameter that is a mapping but no dict | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-59](bug-python-59-marks-of-another-packing-unseen.md) | some missing values of joined files that are packed differently cannot be seen | wrong answer | `system/test_datasets.py` | open |
-| [python-60](bug-python-60-dates-of-a-forgotten-store.md) | a physics reads a Zarr store's dates in other units after `where` | wrong answer | `system/test_datasets.py` | fixed |
-| [python-61](bug-python-61-texts-in-arrays.md) | a Dataset's attribute is not seen if its text is in an array | wrong answer | `system/test_datasets.py` | fixed |
-| [python-62](bug-python-62-labels-that-hold-na.md) | seeds are paired in the wrong order if their labels hold `pd.NA` | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-63](bug-python-63-a-scalars-usual-fill-value.md) | a scalar's fill value of Zarr 3 is data after a change | wrong answer | `system/test_datasets.py` | fixed |
-| [python-64](bug-python-64-the-wrong-physics-of-a-file.md) | a file's kernel is run in place of the physics or the list that the file ends with | wrong answer | `system/test_python_language.py` | fixed |
-| [python-65](bug-python-65-a-duration-as-nanoseconds.md) | a `timedelta64` is taken for a count of nanoseconds | wrong answer | `system/test_python_language.py` | fixed |
-| [python-66](bug-python-66-a-stale-neighbour.md) | a physics file gets the session's old copy of an edited neighbour | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-67](bug-python-67-a-wrapped-physics-loses-its-seed.md) | a physics in a `functools.partial`, or one that a step calls, loses its seed | wrong answer | `system/test_python_language.py` | fixed |
-| [python-68](bug-python-68-an-edit-that-is-not-seen.md) | an edit of a module is not seen if the session loaded it unwatched | wrong answer | `system/test_trace_arguments.py` | open |
-| [python-69](bug-python-69-a-kernel-as-a-default.md) | a last step that takes the file's kernel as a default argument is passed over | wrong answer | `system/test_python_language.py` | fixed |
-| [python-70](bug-python-70-a-negated-power-is-rounded.md) | `3 ** -n` is rounded where Python has an integer | wrong answer | `system/test_python_language.py` | fixed |
-| [python-71](bug-python-71-named-columns-taken-by-place.md) | named columns of seeds are taken by their places | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-72](bug-python-72-the-first-of-two-flows.md) | of a wind and a current, the first in a list is traced | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-73](bug-python-73-a-described-vertical-wind-left-out.md) | a vertical wind that is described as one is left out | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-74](bug-python-74-failures-with-sigchld-ignored.md) | if SIGCHLD is ignored, every failure passes for success | wrong answer | `system/test_python_processes.py` | fixed |
-| [python-75](bug-python-75-a-recorded-seed-overwritten.md) | `outside="drop"` overwrites a recorded variable named `seed` | wrong answer | `system/test_trace.py` | fixed |
-| [python-76](bug-python-76-spaces-around-a-name.md) | a column of seeds with spaces around its name is ignored | wrong answer | `system/test_trace_arguments.py` | fixed |
-| [python-79](bug-python-79-a-vertical-wind-with-no-sign.md) | a vertical wind that nothing describes is left out | wrong answer | `system/test_trace_arguments.py` | open |
-| [python-80](bug-python-80-a-step-that-looks-like-a-helper.md) | a last step that looks like a helper is passed over | wrong answer | `system/test_python_language.py` | open |
-| [python-81](bug-python-81-a-time-under-another-name.md) | a column of release times is ignored if its name is not quite `time` | wrong answer | `system/test_trace_arguments.py` | open |
-| [races-01](bug-races-01-cache-serves-old-damage.md) | after a damaged file is restored, the disk cache serves the damage | wrong answer | `system/test_kept_wind.py` | fixed |
-| [races-04](bug-races-04-no-etag-no-sharing.md) | from a server without ETags, a new job gets an earlier job's wind | wrong answer | `system/test_kept_wind.py` | fixed |
-| [science-01](bug-science-01-new-release-takes-an-old-source.md) | a job that goes on gives a new release an old one's `source` | wrong answer | `system/test_going_on.py` | fixed |
-| [science-02](bug-science-02-seed-runs-again-when-going-on.md) | going on seeds the old particles again (also python-03) | wrong answer | `system/test_going_on.py` | fixed |
-| [science-03](bug-science-03-renamed-variables-lost-when-going-on.md) | going on from an export loses the variables that it renamed (also python-12) | wrong answer | `system/test_going_on.py` | fixed |
-| [science-04](bug-science-04-seeds-above-the-top-hybrid-level.md) | a seed above the top hybrid level is accepted, and moved | wrong answer | `system/test_going_on.py` | fixed |
-| [science-05](bug-science-05-height-above-the-top-level.md) | a `height` above the top level is accepted, and the particle is mirrored | wrong answer | `system/test_going_on.py` | fixed |
-| [science-06](bug-science-06-diffusion-drifts-to-the-poles.md) | horizontal diffusion drifts to the poles | wrong answer | `system/test_well_mixed.py` | fixed |
-| [science-07](bug-science-07-diffusion-pumps-air-onto-mountains.md) | horizontal diffusion pumps air out of valleys and onto mountains | wrong answer | `system/test_well_mixed.py` | fixed |
-| [science-08](bug-science-08-mixing-above-the-top-level.md) | convection mixes up to a cloud top that lies above the top level | wrong answer | `system/test_well_mixed.py` | fixed |
-| [science-09](bug-science-09-export-borrows-wrong-units.md) | an export labels a recorded wind with the wrong units | wrong answer | `system/test_export_safety.py` | fixed |
-| [science-10](bug-science-10-plot-adds-up-concentrations.md) | `plot` adds up the times and layers of a grid named "concentration" | wrong answer | `system/test_plot.py` | fixed |
-| [science-11](bug-science-11-naming-a-physics-drops-parameters.md) | `--set physics.name` drops the parameters (also python-28) | wrong answer | `system/test_nothing_ignored.py` | fixed |
-| [science-12](bug-science-12-keys-that-name-nothing.md) | keys that name nothing, and bad values, are ignored | wrong answer | `system/test_nothing_ignored.py` | fixed |
-| [science-13](bug-science-13-parts-take-kilometres-for-metres.md) | `tw.atmosphere` takes kilometres for metres | wrong answer | `system/test_well_mixed.py` | fixed |
-| [science-14](bug-science-14-seed-rows-taken-for-comments.md) | a seed row whose first cell begins with `#` is skipped | wrong answer | `system/test_nothing_ignored.py` | fixed |
-| [science-18](bug-science-18-going-on-from-a-part-renumbers.md) | going on from an export made with `--ids` renumbers the particles | wrong answer | `system/test_going_on.py` | fixed |
-| [science-19](bug-science-19-large-integers-rounded-when-going-on.md) | whole numbers above 2^53 are rounded when a job goes on | wrong answer | `system/test_going_on.py` | fixed |
-| [science-24](bug-science-24-set-false-is-true.md) | `--set physics.parameters.decays=False` switches it on | wrong answer | `system/test_nothing_ignored.py` | fixed |
-| [science-25](bug-science-25-python-rounds-integers.md) | Python rounds large whole numbers (also python-17) | wrong answer | `system/test_python_results.py` | fixed |
-| [science-26](bug-science-26-gap-hides-a-height.md) | a release whose height a gap hides starts at a random level | wrong answer | `system/test_going_on.py` | fixed |
-| [science-28](bug-science-28-own-walk-drifts-to-the-poles.md) | a user's own random walk drifts to the poles | wrong answer | `system/test_well_mixed.py` | fixed |
-| [science-29](bug-science-29-long-vertical-jumps-unmix-the-air.md) | vertical jumps of kilometres unmix the air | wrong answer | `system/test_well_mixed.py` | fixed |
-| [science-33](bug-science-33-export-saved-again-is-misread.md) | going on from an export that was saved again misreads it | wrong answer | `system/test_going_on.py` | fixed |
-| [science-34](bug-science-34-seed-file-rounds-whole-numbers.md) | a seed file's whole numbers above 2^53 are rounded | wrong answer | `system/test_going_on.py` | fixed |
-| [science-35](bug-science-35-grid-by-a-recorded-z.md) | a grid by a recorded `z` has the units of the field's levels | wrong answer | `system/test_export_safety.py` | fixed |
-| [science-37](bug-science-37-other-padding-is-misread.md) | going on misreads other padding and units of time | wrong answer | `system/test_going_on.py` | fixed |
-| [science-38](bug-science-38-reshaped-variable-starts-again.md) | a variable of another shape starts again | wrong answer | `system/test_going_on.py` | fixed |
-| [science-39](bug-science-39-whole-numbers-beyond-64-bits.md) | a seed file's whole numbers beyond 64 bits are rounded | wrong answer | `system/test_going_on.py` | fixed |
-| [science-41](bug-science-41-inverted-levels-get-other-coefficients.md) | after `cdo invertlev`, model levels get the coefficients of the other end of the column | wrong answer | `system/test_levels.py` | fixed |
-| [science-42](bug-science-42-levels-from-the-ground-upside-down.md) | levels that are numbered from the ground are upside down with `half_levels` | wrong answer | `system/test_levels.py` | fixed |
-| [science-43](bug-science-43-levels-with-no-sign-of-their-order.md) | numbered model levels that show no sign of their order may be upside down | wrong answer | `system/test_levels.py` | open |
-| [science-44](bug-science-44-an-absurd-surface-pressure.md) | a surface pressure in the wrong form is taken at its word | wrong answer | `system/test_levels.py` | fixed |
-| [science-46](bug-science-46-footprint-off-by-the-weight.md) | a footprint is off by the particles' weight, unless that comes from a release | wrong answer | `system/test_grids.py` | fixed |
-| [science-47](bug-science-47-going-on-ignores-units-and-calendar.md) | going on ignores the earlier job's units, its `positive` and its calendar | wrong answer | `system/test_going_on.py` | fixed |
-| [science-48](bug-science-48-a-weight-that-starts-at-0.md) | a footprint is off by an amount that starts at 0 | wrong answer | `system/test_grids.py` | open |
-| [science-49](bug-science-49-units-that-cannot-be-compared.md) | a starting value goes on in other units where they cannot be compared | wrong answer | `system/test_going_on.py` | open |
-| [durable-64](bug-durable-64-down-writes-through-a-link.md) | `down` overwrites a file through another user's link | security | `system/test_folders.py` | fixed |
-| [durable-73](bug-durable-73-a-strangers-pipe.md) | another user's pipe in a sticky data folder hangs the node's disk | security | `unit/platform/disk_test.cpp` | fixed |
-| [durable-74](bug-durable-74-a-strangers-folder-for-etcd.md) | etcd is started in another user's folder once its own has been removed | security | `system/test_etcd_members.py` | fixed |
-| [files-11](bug-files-11-projection-names-a-file.md) | a wind file can make `submit` read another file | security | `system/test_files_meaning.py` | fixed |
-| [files-67](bug-files-67-a-strangers-cache.md) | another user can forge the disk cache once it has been deleted | security | `unit/platform/disk_cache_test.cpp` | fixed |
-| [guest-02](bug-guest-02-code-from-the-current-folder.md) | `plot`, and any command with a Python physics, runs code from the current folder | security | `system/test_python_processes.py` | fixed |
-| [guest-05](bug-guest-05-what-a-reader-may-send.md) | a reader can grow a node by gigabytes, and forge its log | security | `unit/platform/network_test.cpp` | fixed |
-| [guest-06](bug-guest-06-read-only-memory.md) | a confined physics can hold any amount of memory | security | `unit/physics/guest_test.cpp` | fixed |
-| [guest-08](bug-guest-08-another-users-cache.md) | the compile cache is believed whoever owns it | security | `system/test_compiling.py` | fixed |
-| [guest-11](bug-guest-11-one-message-takes-a-gigabyte.md) | one message from a reader or a physics fills a gigabyte | security | `system/test_workers.py` | fixed |
-| [guest-12](bug-guest-12-bucket-name-picks-the-host.md) | a bucket's name sends the AWS key id and token to any host | security | `system/test_absence.py` | fixed |
-| [guest-21](bug-guest-21-any-user-can-hold-a-lock.md) | any local user can hold a cluster's locks | security | `system/test_folders.py` | fixed |
-| [guest-24](bug-guest-24-code-beside-a-copied-program.md) | a program in `/tmp` runs what a stranger has put beside it | security | `system/test_installation.py` | fixed |
-| [guest-25](bug-guest-25-a-strangers-lock.md) | a user who once opened a folder can still hold its lock | security | `system/test_folders.py` | fixed |
-| [guest-37](bug-guest-37-a-strangers-libraries.md) | the bundle's program, copied alone to `/tmp/x`, loads a stranger's `/tmp/lib` | security | `system/test_installation.py` | fixed |
-| [guest-43](bug-guest-43-header-from-the-temporary-folder.md) | `#include "../x.h"` finds another user's `/tmp/x.h` first | security | `system/test_compiling.py` | fixed |
-| [core-02](bug-core-02-long-legs.md) | a job with a long leg never ends, with no fault | hang or crash | `sim/stories/headway_test.cpp` | fixed |
-| [core-03](bug-core-03-long-recounts.md) | after one lost node, a long recount is replaced for ever | hang or crash | `sim/stories/headway_test.cpp` | fixed |
-| [core-04](bug-core-04-wide-seed-rows.md) | a job with wide seed rows never begins | hang or crash | `system/test_memory.py` | fixed |
-| [core-05](bug-core-05-grid-with-many-shards.md) | a job with a grid deadlocks at 1,024 shards a node | hang or crash | `sim/stories/headway_test.cpp` | fixed |
-| [core-13](bug-core-13-a-recount-seeds-a-whole-shard.md) | a recount's slow `seed` keeps other jobs waiting | hang or crash | `sim/stories/headway_test.cpp` | fixed |
-| [core-20](bug-core-20-stalls-keep-a-repair-at-its-start.md) | disks that stall in turn keep a repair at 0% for ever | hang or crash | `unit/control/deeds_test.cpp` | fixed |
-| [core-22](bug-core-22-a-shard-goes-back-to-a-dying-node.md) | a shard is given again and again to a node that keeps dying | hang or crash | `unit/control/deeds_test.cpp` | fixed |
-| [core-30](bug-core-30-a-node-that-keeps-restarting-spoils-recounts.md) | one node that keeps restarting stops a job with a grid | hang or crash | `sim/stories/headway_test.cpp` | fixed |
-| [core-34](bug-core-34-a-file-that-crashes-nodes-takes-nearly-all.md) | a file that crashes nodes can take nearly all of them | hang or crash | `unit/supply/supply_test.cpp` | fixed |
-| [core-35](bug-core-35-a-link-that-is-never-probed-again.md) | a job stands still for minutes after a cut link is mended | hang or crash | `unit/exchange/exchange_test.cpp` | fixed |
-| [core-36](bug-core-36-full-links-taken-for-cut.md) | on slow links, nodes are taken for absent over and over | hang or crash | `faults/test_partitions.py` | fixed |
-| [core-37](bug-core-37-a-limit-on-file-size.md) | a node under `ulimit -f` dies by a signal | hang or crash | `system/test_storage.py` | fixed |
-| [core-40](bug-core-40-lost-orders-fill-their-node.md) | a job of very many shards can stand still for good | hang or crash | `unit/control/jobs_test.cpp` | fixed |
-| [core-41](bug-core-41-a-coordinator-that-cannot-read.md) | a coordinator that cannot read the jobs from etcd keeps the lead | hang or crash | `sim/stories/regression_test.cpp` | fixed |
-| [core-42](bug-core-42-two-disks-among-many.md) | the last disks with room are not found in a large cluster | hang or crash | `unit/store/keep_test.cpp` | fixed |
-| [core-44](bug-core-44-a-coordinator-that-cannot-write.md) | a coordinator whose large writes never reach etcd keeps the lead | hang or crash | `sim/stories/regression_test.cpp` | fixed |
-| [core-45](bug-core-45-deaf-nodes-keep-taking-the-lead.md) | slow jobs never end if half of the nodes are deaf for good | hang or crash | `sim/stories/headway_test.cpp` | fixed |
-| [core-48](bug-core-48-seeds-fill-the-disks-of-etcd.md) | one `submit` fills the disks of etcd's members for good | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [core-49](bug-core-49-a-repair-that-never-resumes.md) | a repair that met a changed wind file never resumes | hang or crash | `system/test_deeds.py` | fixed |
-| [core-51](bug-core-51-a-log-file-with-no-room.md) | a member of etcd can die when its log needs a file that its disk has no room for | hang or crash | `Jobs.NothingIsTakenThatMayFillAMembersDisk` (expected to fail) | open |
-| [durable-06](bug-durable-06-etcd-goes-back-in-time.md) | after etcd goes back in time, nodes ignore every coordinator | hang or crash | `unit/control/deeds_test.cpp` | fixed |
-| [durable-07](bug-durable-07-cut-link-and-restart.md) | one cut link and one restart take etcd's quorum away | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-09](bug-durable-09-up-on-a-full-disk.md) | `up` starts no node if one member has no room to rejoin | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-13](bug-durable-13-rejoin-on-a-filled-disk.md) | a restart on a nearly full disk costs a sound member its vote | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-21](bug-durable-21-each-others-folders.md) | members on each other's folders never form a quorum | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-22](bug-durable-22-paused-learner.md) | a member that is paused while it rejoins is never promoted | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-23](bug-durable-23-full-etcd.md) | a full etcd never recovers | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-24](bug-durable-24-survey-round-a-cut.md) | with one cut link the cluster does not come back from a power cut | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-25](bug-durable-25-name-server-away.md) | a name server that is away at start ends the node for good | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-30](bug-durable-30-shards-that-share-a-hash.md) | lost shards that share a hash are not traced again | hang or crash | `unit/control/catalog_test.cpp` | fixed |
-| [durable-31](bug-durable-31-greatest-log-at-the-end-of-a-row.md) | five members do not come back if the greatest log is linked to only one other | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-32](bug-durable-32-surveys-of-long-logs.md) | five members with long logs never finish comparing them | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-38](bug-durable-38-names-that-are-slow-to-look-up.md) | retired nodes whose names are slow to look up stop the cluster at its next fault | hang or crash | `unit/platform/resolve_test.cpp` | fixed |
-| [durable-42](bug-durable-42-a-frozen-disk-stops-a-repair.md) | one frozen disk stops the repair of a done job | hang or crash | `unit/control/deeds_test.cpp` | fixed |
-| [durable-43](bug-durable-43-a-new-coordinator-drops-a-repair.md) | each change of coordinator throws away a done job's repair | hang or crash | `unit/control/deeds_test.cpp` | fixed |
-| [durable-45](bug-durable-45-a-node-that-dies-as-it-checks.md) | a node that keeps dying as it checks its disk holds up all repairs | hang or crash | `unit/control/deeds_test.cpp` | fixed |
-| [durable-46](bug-durable-46-sums-counted-from-a-false-checkpoint.md) | a done job's lost sums are counted again from another run's checkpoints, for ever | hang or crash | `system/test_deeds.py` | fixed |
-| [durable-47](bug-durable-47-two-blank-members-wait-for-each-other.md) | two of five members that start blank together hang each other | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-54](bug-durable-54-no-way-back-on-a-full-disk.md) | a member does not come back on a disk that has under 16 MiB free | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-56](bug-durable-56-a-copy-of-etcds-files-on-a-full-disk.md) | a member on a full disk does not carry the greatest log to the others | hang or crash | `faults/test_harmed_members.py` | fixed |
-| [durable-58](bug-durable-58-a-learner-does-not-carry-the-greatest-log.md) | five members do not come back if the greatest log is linked only to a learner | hang or crash | `faults/test_harmed_members.py` | open |
-| [durable-62](bug-durable-62-a-replaced-machine-returns.md) | a replaced machine that comes back takes its replacement's seat in etcd | hang or crash | `system/test_etcd_members.py` | fixed |
-| [durable-65](bug-durable-65-slurm-waits-in-vain.md) | Slurm's script waits for a job that can never go on, or starts no node | hang or crash | `system/test_slurm.py` | fixed |
-| [durable-66](bug-durable-66-trust-with-a-learner.md) | `--trust-etcd-disk` does not help if a machine was lost while another member rejoined | hang or crash | `system/test_etcd_members.py` | open |
-| [durable-67](bug-durable-67-a-leader-that-loses-large-packets.md) | one machine that loses large packets stops the cluster, if it has etcd's leader | hang or crash | `faults/test_partitions.py` | fixed |
-| [files-08](bug-files-08-time-series-chunks-stall.md) | a file that is chunked for time series stalls the whole cluster | hang or crash | `system/test_kept_wind.py` | fixed |
-| [files-23](bug-files-23-hung-read-keeps-a-node-from-stopping.md) | a node with a hung read neither stops nor begins again | hang or crash | `system/test_kept_wind.py` | fixed |
-| [guest-03](bug-guest-03-workers-of-ended-threads.md) | `tw.trace` fails a sound physics on a machine with many cores | hang or crash | `unit/physics/bits_test.cpp` | fixed |
-| [guest-13](bug-guest-13-a-node-without-workers.md) | one node that cannot keep a worker stops the job, with no reason | hang or crash | `system/test_workers.py` | fixed |
-| [guest-17](bug-guest-17-forged-columns.md) | a forged column makes `export` abort | hang or crash | `unit/physics/bad_physics_test.cpp` | fixed |
-| [guest-26](bug-guest-26-crashes-and-wall-clocks.md) | a job crashes every node if their clocks disagree | hang or crash | `system/test_crashes.py` | fixed |
-| [guest-27](bug-guest-27-last-words-of-a-removed-program.md) | a job crashes every node if the program has been removed | hang or crash | `system/test_crashes.py` | fixed |
-| [guest-44](bug-guest-44-forgiven-steps-keep-the-thread.md) | steps that loop or crash after fill values keep a thread from all other jobs | hang or crash | `unit/physics/guest_test.cpp` | fixed |
-| [guest-45](bug-guest-45-a-seed-that-turns-slow.md) | a `seed` that is slow only for later particles keeps other jobs waiting | hang or crash | `system/test_python_processes.py` | fixed |
-| [guest-48](bug-guest-48-a-search-with-no-limit.md) | the search for a batch's fault keeps a thread from all other jobs | hang or crash | `unit/physics/guest_test.cpp` | fixed |
-| [ocean-18](bug-ocean-18-large-mesh-of-axes.md) | a very large mesh crashes the command | hang or crash | `system/test_ocean_files.py` | fixed |
-| [promises-13](bug-promises-13-a-living-member-is-forgotten.md) | a node that is out of descriptors takes its living member of etcd for gone | hang or crash | `system/test_etcd_members.py` | fixed |
-| [python-18](bug-python-18-seeding-outlives-delete.md) | a Python `seed` keeps every thread after `delete` | hang or crash | `system/test_python_processes.py` | fixed |
-| [python-19](bug-python-19-trace-from-threads.md) | `tw.trace` from several threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
-| [python-20](bug-python-20-dataset-in-threads.md) | a job's dataset in dask's threads kills Python | hang or crash | `system/test_python_processes.py` | fixed |
-| [python-33](bug-python-33-slow-seed-stalls-other-jobs.md) | a slow `seed` keeps other jobs waiting | hang or crash | `system/test_python_processes.py` | fixed |
-| [races-02](bug-races-02-hung-reads-stop-all-jobs.md) | hung reads of a few jobs stop all reading on a node | hang or crash | `unit/supply/sharing_test.cpp` | fixed |
-| [races-03](bug-races-03-a-limit-on-threads.md) | one job aborts every node that has a limit on threads | hang or crash | `system/test_workers.py` | fixed |
-| [scale-01](bug-scale-01-crowded-machine.md) | with many nodes to a core, coordinators depose each other and the job all but stops | hang or crash | `unit/control/crowd_test.cpp` | fixed |
-| [scale-03](bug-scale-03-a-hung-coordinators-last-words.md) | a coordinator that hangs in a crowd is borne long after the crowd has gone | hang or crash | `unit/control/crowd_test.cpp` | fixed |
-| [science-16](bug-science-16-values-naming-a-coordinate-crash.md) | `particles.values` that names a coordinate crashes the client | hang or crash | `system/test_nothing_ignored.py` | fixed |
-| [science-17](bug-science-17-full-disk-crashes-a-netcdf-export.md) | a NetCDF export onto a full disk ends in SIGSEGV | hang or crash | `system/test_export_safety.py` | fixed |
-| [science-22](bug-science-22-large-release-eats-the-clients-memory.md) | with `from`, each particle of a new release gets a row in the client's memory | hang or crash | `system/test_going_on.py` | fixed |
-| [clients-02](bug-clients-02-run-under-nohup.md) | `nohup tidewright run` ends when its terminal closes | other promise | `system/test_coordinator.py` | fixed |
-| [clients-03](bug-clients-03-output-that-is-not-written.md) | `submit` and `status` exit 0 though their output was not written | other promise | `system/test_bad_input.py` | fixed |
-| [clients-10](bug-clients-10-excuse-pinned-as-a-chunk.md) | an excuse in JSON or plain text is pinned as a Zarr chunk | other promise | `system/test_absence.py` | fixed |
-| [clients-12](bug-clients-12-restoring-behind-a-server.md) | restoring a file behind a web server fails the job that waits for it | other promise | `system/test_stores.py` | fixed |
-| [clients-14](bug-clients-14-series-taken-for-coefficients.md) | a series in time is taken for the coefficients of hybrid levels | other promise | `system/test_datasets.py` | fixed |
-| [clients-21](bug-clients-21-sound-stores-refused.md) | the checks of listings refuse sound stores | other promise | `system/test_absence.py` | fixed |
-| [clients-50](bug-clients-50-the-wind-is-not-found-at-a-url.md) | `tw.trace` does not find the wind at a URL, or in GRIB | other promise | `system/test_trace_arguments.py` | fixed |
-| [clients-51](bug-clients-51-padding-that-xarray-dates.md) | an export in a model's calendar cannot be continued once xarray has opened it | other promise | `system/test_python_results.py` | fixed |
-| [core-06](bug-core-06-recount-memory.md) | a recount ignores `--particle-memory` | other promise | `sim/stories/headway_test.cpp` | fixed |
-| [core-07](bug-core-07-many-legs.md) | nothing bounds the number of legs | other promise | `unit/job/job_file_test.cpp` | fixed |
-| [core-08](bug-core-08-sum-shard-memory.md) | sum shards take several times their stated memory | other promise | `system/test_memory.py` | fixed |
-| [core-09](bug-core-09-waiting-seed-rows.md) | shards that wait for room keep their seed rows in memory | other promise | `system/test_memory.py` | fixed |
-| [core-10](bug-core-10-spread-overflows.md) | the spread overflows or vanishes for legal weights | other promise | `system/test_grids.py` | fixed |
-| [core-11](bug-core-11-hung-mesh-gives-no-reason.md) | a filesystem that hangs under a mesh gives no reason | other promise | `system/test_ocean_bits.py` | fixed |
-| [core-12](bug-core-12-long-pause.md) | a long pause releases particles again and again | other promise | `sim/stories/headway_test.cpp` | fixed |
-| [core-14](bug-core-14-locations-outgrow-a-frame.md) | a job with a million scattered copies cannot be located | other promise | `unit/control/catalog_test.cpp` | fixed |
-| [core-32](bug-core-32-slow-client-link.md) | a large request or answer never gets through a slow link | other promise | `sim/stories/reading_test.cpp` | fixed |
-| [core-33](bug-core-33-memory-for-every-shard.md) | the coordinator keeps 290 bytes for each shard of every job | other promise | `system/test_memory.py` | fixed |
-| [core-38](bug-core-38-verify-counts-disks-not-hosts.md) | `verify` passes with both copies on one host, while another host lives | other promise | `system/test_etcd_members.py` | fixed |
-| [core-39](bug-core-39-advice-to-go-back.md) | after an upgrade, `status` advises the older version | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [core-43](bug-core-43-a-readers-memory.md) | a reader's memory grows with the number of legs | other promise | `system/test_memory.py` | open |
-| [core-46](bug-core-46-a-node-beyond-its-overhead.md) | large meshes, grids and numbers of shards take a node beyond its overhead | other promise | `system/test_memory.py` | open |
-| [core-47](bug-core-47-repair-copies-to-node-after-node.md) | a long repair copies the same chunks to node after node | other promise | `sim/stories/headway_test.cpp` | fixed |
-| [core-50](bug-core-50-recounts-crawl.md) | recounts crawl if a job has far more particles than the nodes have room for | other promise | `system/test_failing_seeds.py` | open |
-| [durable-12](bug-durable-12-paused-jobs-block-the-queue.md) | eight paused jobs keep all others from starting | other promise | `unit/control/turns_test.cpp` | fixed |
-| [durable-19](bug-durable-19-no-read-without-etcd.md) | after a restart, a done job cannot be read while etcd is down | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [durable-20](bug-durable-20-unmarked-chunks-on-full-disks.md) | after a power cut, a done job cannot be read from full disks | other promise | `unit/store/recovery_test.cpp` | fixed |
-| [durable-34](bug-durable-34-figures-of-a-cancelled-job.md) | a job that is cancelled while a holder is away shows too little for good | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [durable-35](bug-durable-35-slurm-and-wind-without-a-stamp.md) | Slurm's script never traces wind from a server that gives no stamp | other promise | `system/test_slurm.py` | fixed |
-| [durable-36](bug-durable-36-slurm-and-a-job-that-is-gone.md) | Slurm's script cannot trace a job file again once its job is gone | other promise | `system/test_slurm.py` | fixed |
-| [durable-37](bug-durable-37-a-paused-job-holds-back-third-copies.md) | one paused job keeps every done job from its third copy | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [durable-39](bug-durable-39-a-link-that-leads-nowhere.md) | one dangling link in a data folder takes the node out | other promise | `unit/platform/disk_test.cpp` | fixed |
-| [durable-41](bug-durable-41-nodes-that-start-without-etcd.md) | nodes that start while etcd is down serve no results | other promise | `system/test_deeds.py` | open |
-| [durable-44](bug-durable-44-a-name-cut-in-a-character.md) | a job's long name is cut within a character | other promise | `system/test_job_life.py` | fixed |
-| [durable-61](bug-durable-61-one-node-holds-up-the-rest.md) | one node that cannot be started keeps `up` from starting the later ones | other promise | `system/test_folders.py` | fixed |
-| [durable-63](bug-durable-63-slow-answers-never-count.md) | a member of etcd that is far from the others never rejoins | other promise | `system/test_etcd_members.py` | fixed |
-| [durable-68](bug-durable-68-a-deletion-that-no-disk-noted.md) | `delete` is acknowledged though no disk has noted it | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [durable-70](bug-durable-70-a-list-that-lacks-returning-jobs.md) | `status` leaves out jobs that are coming back, and does not say so | other promise | `unit/control/deeds_test.cpp` | fixed |
-| [durable-71](bug-durable-71-pkill-leaves-runs-cluster.md) | `pkill tidewright` leaves `run`'s etcd and its folder | other promise | `system/test_coordinator.py` | fixed |
-| [durable-72](bug-durable-72-cache-disk-minus-one.md) | `up --cache-disk -1` leaves a folder that no later `up` accepts | other promise | `system/test_deploy.py` | fixed |
-| [durable-75](bug-durable-75-closed-standard-descriptors.md) | `run` writes nothing if standard error is closed | other promise | `system/test_bad_input.py` | fixed |
-| [durable-76](bug-durable-76-members-whose-ports-collide.md) | `init` accepts members whose ports collide | other promise | `system/test_deploy.py` | fixed |
-| [durable-77](bug-durable-77-no-vote-while-it-is-checked.md) | `status` says that a member has no vote for as long as it is being checked | other promise | `system/test_etcd_members.py` | fixed |
-| [files-04](bug-files-04-slow-link-taken-for-hung.md) | a slow link is taken for a hung store | other promise | `system/test_kept_wind.py` | fixed |
-| [files-06](bug-files-06-zarr-restore-fails-the-job.md) | restoring a Zarr store fails its job | other promise | `system/test_kept_wind.py` | fixed |
-| [files-07](bug-files-07-time-last-chunk-takes-memory.md) | a chunk with time last takes several times the field memory | other promise | `system/test_kept_wind.py` | fixed |
-| [files-13](bug-files-13-sparse-netcdf4-called-damaged.md) | a sound, sparse NetCDF-4 file is called damaged | other promise | `system/test_files_meaning.py` | fixed |
-| [files-14](bug-files-14-excuse-taken-for-a-change.md) | an excuse that is not a web page fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
-| [files-16](bug-files-16-hung-mesh-gives-no-reason.md) | a job whose mesh lies on a store that hangs gives no reason | other promise | `system/test_kept_wind.py` | fixed |
-| [files-24](bug-files-24-picture-or-redirect-taken-for-a-change.md) | a picture, or a redirect to a plain file, fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
-| [files-25](bug-files-25-wrong-clock-blamed-on-keys.md) | a wrong clock is blamed on the AWS keys | other promise | `system/test_absence.py` | fixed |
-| [files-26](bug-files-26-newer-hdf5-called-damaged.md) | a sound file in a newer format of HDF5 is called damaged | other promise | `system/test_files_meaning.py` | fixed |
-| [files-27](bug-files-27-sound-braces-refused.md) | braces that name other spellings or other variables are refused | other promise | `system/test_absence.py` | fixed |
-| [files-30](bug-files-30-note-in-ranges-taken-for-a-change.md) | a note in ranges, or a redirect at the look-up, fails a job as "changed" | other promise | `system/test_absence.py` | fixed |
-| [files-32](bug-files-32-anothers-pair-refuses-a-name.md) | sound braces are refused for a variable that is absent, if a later day is too | other promise | `system/test_absence.py` | fixed |
-| [files-52](bug-files-52-a-time-that-is-rounded-past-the-valid-time.md) | a file is refused if its own time is rounded past its `valid_time` | other promise | `system/test_files_misread.py` | fixed |
-| [files-57](bug-files-57-plugins-set-up-twice.md) | sound files with bitshuffle, blosc2 or zfp are called damaged | other promise | `system/test_formats.py` | fixed |
-| [files-61](bug-files-61-the-ground-pinned-at-its-own-times.md) | a job fails if its surface pressure is in a large store with more times than the wind | other promise | `system/test_levels.py` | fixed |
-| [guest-07](bug-guest-07-exists-and-perror.md) | `std::filesystem::exists` and `perror` fail a job | other promise | `unit/physics/guest_test.cpp` | fixed |
-| [guest-14](bug-guest-14-a-node-without-seccomp.md) | a node without seccomp fails the job | other promise | `system/test_workers.py` | fixed |
-| [guest-18](bug-guest-18-a-mode-left-on.md) | a float mode left on after a fill value fails another particle | other promise | `unit/physics/guest_test.cpp` | fixed |
-| [guest-20](bug-guest-20-a-trial-that-meets-a-fill-value.md) | a first step that meets a fill value is not forgiven | other promise | `system/test_workers.py` | fixed |
-| [guest-28](bug-guest-28-a-library-being-replaced.md) | a sound file is called damaged while a library is being replaced | other promise | `system/test_installation.py` | fixed |
-| [guest-29](bug-guest-29-a-helper-named-seed.md) | a `final` physics with a helper named `seed` or `record` is refused | other promise | `system/test_compiling.py` | open |
-| [guest-30](bug-guest-30-many-columns-of-seeds.md) | seeds with over 32 columns are refused | other promise | `system/test_trace_arguments.py` | fixed |
-| [guest-34](bug-guest-34-a-generator-as-a-base.md) | a `final` physics with a generator as its private base is refused | other promise | `system/test_compiling.py` | fixed |
-| [guest-38](bug-guest-38-helpers-that-are-templates.md) | a `final` physics is refused for a template that is only a helper | other promise | `system/test_compiling.py` | fixed |
-| [guest-49](bug-guest-49-a-node-with-a-limit-on-its-memory.md) | one node with a limit on its memory fails a sound job | other promise | `system/test_workers.py` | fixed |
-| [ocean-14](bug-ocean-14-zarr-mesh-away.md) | a Zarr mesh that is out of reach fails its job | other promise | `system/test_ocean_bits.py` | fixed |
-| [ocean-17](bug-ocean-17-sound-jobs-refused.md) | three sound jobs on meshes are refused | other promise | `system/test_ocean_files.py` | fixed |
-| [ocean-25](bug-ocean-25-seam-along-y-refused.md) | a seam along y that lacks its last cells is refused | other promise | `system/test_ocean_seams.py` | fixed |
-| [ocean-28](bug-ocean-28-plain-lon-beside-a-pole-refused.md) | `lon` beside a rotated pole is refused where there is no doubt | other promise | `system/test_ocean_files.py` | fixed |
-| [promises-20](bug-promises-20-a-seed-in-another-process.md) | a seed of the simulator gives another run in another process | other promise | `sim/CMakeLists.txt` | fixed |
-| [python-22](bug-python-22-named-temperature.md) | a Dataset's named temperature is dropped | other promise | `system/test_trace_arguments.py` | fixed |
-| [python-23](bug-python-23-wait-outlives-python.md) | `wait` outlives a killed Python | other promise | `system/test_python_processes.py` | fixed |
-| [python-24](bug-python-24-false-warning.md) | parameters that are used draw a warning that they are not | other promise | `system/test_trace_arguments.py` | fixed |
-| [python-26](bug-python-26-untaken-branches.md) | branches that are not taken count against the limit on work | other promise | `unit/physics/program_test.cpp` | fixed |
-| [python-27](bug-python-27-dropped-seeds.md) | the list of dropped seeds is lost | other promise | `system/test_trace_arguments.py` | fixed |
-| [python-29](bug-python-29-interrupted-submit.md) | an interrupt during `tw.trace`'s submit leaves the job running | other promise | `system/test_python_processes.py` | fixed |
-| [python-38](bug-python-38-attributes-of-a-dataset.md) | a Dataset with an attribute such as `None` cannot be traced | other promise | `system/test_datasets.py` | fixed |
-| [python-40](bug-python-40-going-on-in-a-model-calendar.md) | a padded result in a model calendar cannot be continued | other promise | `system/test_python_results.py` | fixed |
-| [python-78](bug-python-78-errors-that-are-not-badinput.md) | a time zone in a Dataset, and a dask DataFrame, raise errors that are not BadInput | other promise | `system/test_trace_arguments.py` | fixed |
-| [races-05](bug-races-05-cache-takes-the-last-inodes.md) | the disk cache takes the last inodes | other promise | `system/test_kept_wind.py` | fixed |
-| [scale-02](bug-scale-02-every-chunk-lists-the-disk.md) | each chunk costs a node as much as listing all that it holds | other promise | `unit/control/jobs_test.cpp` | fixed |
-| [science-21](bug-science-21-many-releases-cannot-be-submitted.md) | a job with 14,000 releases cannot be submitted | other promise | `system/test_going_on.py` | fixed |
-| [science-27](bug-science-27-short-runs-on-dated-files.md) | a short run on dated files is refused as no whole number of steps | other promise | `system/test_nothing_ignored.py` | fixed |
-| [science-30](bug-science-30-killed-export-on-nfs-leaves-no-store.md) | on NFS, an export that is killed as it replaces a store leaves none | other promise | `system/test_export_safety.py` | fixed |
-| [science-31](bug-science-31-half-the-rows-can-go-on.md) | only half of the promised 67 million trajectories can go on | other promise | `unit/control/jobs_test.cpp` | fixed |
-| [science-32](bug-science-32-first-particles-of-each-member-refused.md) | the first particles of each member cannot go on | other promise | `system/test_going_on.py` | fixed |
-| [science-36](bug-science-36-metres-above-ground-refused.md) | a boundary layer in "m AGL" is refused | other promise | `system/test_well_mixed.py` | fixed |
-| [science-40](bug-science-40-more-ways-to-say-metres.md) | metres in "m (AGL)" and the like are refused | other promise | `system/test_well_mixed.py` | fixed |

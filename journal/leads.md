@@ -1,6 +1,6 @@
 # Leads, and what became of them
 
-The reviews of 0.4.0 left suspicions that had no script. Later testers left more. Bugs are in [the index](README.md#the-bugs-of-040-and-those-found-while-mending-them).
+The reviews of 0.4.0 left suspicions that had no script. Later testers left more. Bugs are in [the index](bugs/README.md).
 
 ## Settled
 

@@ -19,7 +19,7 @@ Stepping an A-grid in index space was left out for its accuracy: the review had 
 
 **Index space was also the cure for a wrong answer.** We took it for speed. But stages in longitude and latitude go straight where a coast bends, and land on it.
 Of 200 particles pressed against a bending coast for ten days, 0.4.0 put all 200 ashore, and now none goes. Our old test of sliding had too weak a current to show that.
-A step ends a billionth of a cell inside its face, or rounding the longitude would do the same. A step off the mesh's edge, across a fold or within 5° of a pole is still taken the old way, [unless it meets land](bug-ocean-02-stranded-at-fold-and-pole.md).
+A step ends a billionth of a cell inside its face, or rounding the longitude would do the same. A step off the mesh's edge, across a fold or within 5° of a pole is still taken the old way, [unless it meets land](bugs/bug-ocean-02-stranded-at-fold-and-pole.md).
 
 **A lane may remember its cell only if the past cannot matter.** Parcels walks from a particle's last cell. Where cells overlap, as along ORCA's fold, the answer then
 depends on which node had the particle. Our definition has no memory: it starts from a table of bins, walks, and falls back on a tree of boxes. Two things make the short cut agree with it:

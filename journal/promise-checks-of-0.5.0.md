@@ -58,7 +58,7 @@ The run's disks were not kept, but the same symptom comes with no fault of the n
 
 ## After the last fix: 0.5.0, at baaf850
 
-That failure is [durable-32](bug-durable-32-surveys-of-long-logs.md). Once it was mended, an independent review ran the check again, beside the full test suite.
+That failure is [durable-32](bugs/bug-durable-32-surveys-of-long-logs.md). Once it was mended, an independent review ran the check again, beside the full test suite.
 
 | Seed | Options | Faults | Jobs (done) | Broken |
 |---|---|---|---|---|

@@ -153,7 +153,7 @@ class Job:
         time: results.Time | slice | None = None,
         # Gives the prefixes of a job that is not done. Off, so that nobody takes them for the result. Turn it on to
         # look at a running or failed job. No gain was measured. See
-        # journal/bug-promises-11-complete-dataset-with-prefixes.md.
+        # journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
         partial: bool = False,
         chunks: Mapping[str, int] | None = None,
     ) -> xr.Dataset:

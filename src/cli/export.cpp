@@ -79,7 +79,7 @@ void add_export(CLI::App& app, Action& action) {
   command.add_option("--ids", options->ids, "Only trajectories A to B-1")->type_name("A:B");
   // Gives the prefixes of a job that is not done. Off, so that nobody takes such a file for the result. Turn
   // it on to look at a running job, or to save what a failed one stored. No gain was measured. See
-  // journal/bug-promises-11-complete-dataset-with-prefixes.md.
+  // journal/bugs/bug-promises-11-complete-dataset-with-prefixes.md.
   command.add_flag("--partial", options->partial, "Accept an unfinished job, and write its prefixes");
   // Takes the work off the client: for 773 MB from 8 local nodes it used 0.1 CPU seconds and not about 5, and
   // the export took 2.2 to 5.5 s and not 4.7 to 10.1. How far it scales was not measured. Off, since it needs

@@ -33,7 +33,7 @@ void read_ocean_keys(const Section& field, dataset::Request& request) {
     const std::string text = field.text("projection", "\"ignore\"");
     // It has files traced on their axes as they are, though they hint at a map or a mesh. Off, since where
     // the hint is true the trajectories would be wrong. Turn it on if the axes are known to be true. No gain
-    // was measured. See journal/bug-ocean-07-nominal-axes-of-mom.md.
+    // was measured. See journal/bugs/bug-ocean-07-nominal-axes-of-mom.md.
     request.ignore_projection = text == "ignore";
     if (!request.ignore_projection) request.projection = text;
     if (!request.ignore_projection && text.find("proj=") == text.npos && text.find('[') == text.npos)

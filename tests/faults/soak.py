@@ -217,7 +217,7 @@ def main():
     parser.add_argument("--cluster", help="an existing cluster's file; its nodes must see the folder's .nc file")
     parser.add_argument("--members", type=int, choices=(3, 5), help="harm so many members of etcd instead; needs root")
     # Reaches the faults of files that come and go. Off, since they take the place of the others; turn it on after a
-    # change to the store. No gain was measured. See journal/bug-durable-01-files-that-were-away.md.
+    # change to the store. No gain was measured. See journal/bugs/bug-durable-01-files-that-were-away.md.
     parser.add_argument("--files", action="store_true", help="hide files of results, and fail reads of them, instead")
     options = parser.parse_args()
     folder = options.folder.resolve()

@@ -24,7 +24,7 @@ DOCUMENTS = [
     for pattern in ("*.md", "docs/*.md", "examples/*/*.md", "deploy/*.md")
     for path in sorted(ROOT.glob(pattern))
 ]
-JOURNAL = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("journal/*.md"))]
+JOURNAL = [str(path.relative_to(ROOT)) for path in sorted(ROOT.glob("journal/**/*.md"))]
 
 
 class Block(NamedTuple):
@@ -125,6 +125,7 @@ def test_links_lead_somewhere(document):
         assert not anchor or anchor in anchors_in(target), f"{name}#{anchor}"
 
 
-def test_the_journals_index_is_complete():
-    listed = re.findall(r"\]\(([^)]*)\)", (ROOT / "journal/README.md").read_text())
-    assert set(JOURNAL) == {f"journal/{name}" for name in ["README.md", *listed]}
+@pytest.mark.parametrize("folder", ["journal", "journal/bugs"])
+def test_the_journals_index_is_complete(folder):
+    listed = re.findall(r"\]\(([^)/]*)\)", (ROOT / folder / "README.md").read_text())
+    assert {path.name for path in (ROOT / folder).glob("*.md")} == {"README.md", *listed}

@@ -11,7 +11,7 @@ the true ones, `read --ids` gave their records, with exit 0.
 **Cause.** Only a shard's last tally was confirmed, and a chunk did not name the one before it. So where one node's legs from two runs joined up, nothing told. It needs a physics that is not
 deterministic, or wind that changes unseen while the job runs, and a difference that no node met.
 
-**Fix.** Each chunk ends with [a link](../docs/storage.md#a-chunk): the hash of the tally that its leg began from. A node reports legs as one run only where the links hold, and of two chunks under one key
+**Fix.** Each chunk ends with [a link](../../docs/storage.md#a-chunk): the hash of the tally that its leg began from. A node reports legs as one run only where the links hold, and of two chunks under one key
 keeps the one that the next was begun from. The coordinator and every reader follow the links back from what was confirmed. A leg that does not lead there is not counted and not served, and is copied or traced again.
 Before "done", a link that does not hold fails the job, as two different chunks do.
 

@@ -13,4 +13,4 @@
 
 **Cost.** If two nodes die together while they are being asked for wind, a job on files stands still for up to 3 s more.
 
-**Review.** An independent tester found that this does not help with a file of many slabs, which nearly all nodes open at once: of twelve, two or fewer were left, as before. [control.md](../docs/control.md#a-job-that-crashes-nodes) states that limit. The job is failed, and the nodes can be started again.
+**Review.** An independent tester found that this does not help with a file of many slabs, which nearly all nodes open at once: of twelve, two or fewer were left, as before. [control.md](../../docs/control.md#a-job-that-crashes-nodes) states that limit. The job is failed, and the nodes can be started again.

@@ -9,7 +9,7 @@
 
 **Cause.** etcd held the only copy of a job's definition and record.
 
-**Fix.** Each node that holds a job's chunks keeps its [deed](../docs/storage.md#deeds), and every node notes every deletion. Nodes report what they keep, and the
+**Fix.** Each node that holds a job's chunks keeps its [deed](../../docs/storage.md#deeds), and every node notes every deletion. Nodes report what they keep, and the
 coordinator writes into etcd whatever outranks what etcd has: unfinished, finished, cancelled or failed, done, deleted.
 
 The deed with the digest is on two disks *before* etcd is told of done, so no client can hear of done first. But a `cancel` may still win in etcd. So that deed

@@ -19,4 +19,4 @@
 
 **Fix.** A job's sum shards on one node now share those 12 MiB. The rest is open. Every node needs the whole mesh to place a particle, so to count it against `--field-memory` would refuse sound jobs, and to load it in parts is a new design. So is keeping the coordinator's entries, or packed cells, on disk.
 
-**Cost.** The ensemble with grids took 20 s for 14, in single runs on a busy machine. For the rest, allow what [cluster.md](../docs/cluster.md#memory) lists on top of the overhead.
+**Cost.** The ensemble with grids took 20 s for 14, in single runs on a busy machine. For the rest, allow what [cluster.md](../../docs/cluster.md#memory) lists on top of the overhead.

@@ -9,7 +9,7 @@
 
 **Cause.** Only the whole job's digest was recorded, so new chunks counted before anything could check them. A difference then failed the job, done or not.
 
-**Fix.** Done is never taken back. With it goes a hash of each shard's last tally. Chunks that are [made again](../docs/storage.md#making-results-again) wait on their home's
+**Fix.** Done is never taken back. With it goes a hash of each shard's last tally. Chunks that are [made again](../../docs/storage.md#making-results-again) wait on their home's
 disk until an unbroken run of them has led to that tally, and are otherwise discarded. Marking them in the common store would not do: two homes' runs could mix there.
 A sum shard's tally now has a digest of its sums, which it lacked. Of two copies that contradict each other, a done job counts only one that matches.
 

@@ -5,7 +5,7 @@
 - Test: `tests/system/test_etcd_members.py::test_five_members_with_long_logs_come_back_from_a_stop_of_all`
 - Found by: an independent review's promise check
 
-**How it showed.** The [promise check](promise-checks-of-0.5.0.md) with five members and seed 906364 ended with no quorum, though every node was up. With 120 MB in etcd's log,
+**How it showed.** The [promise check](../promise-checks-of-0.5.0.md) with five members and seed 906364 ended with no quorum, though every node was up. With 120 MB in etcd's log,
 a stop of all was enough: each node read up to 14 GB in 45 s, and waited for the others.
 
 **Cause.** The fix of durable-24 brought this. Each answer to a survey checks up to two files of the log. Questions now also come by way of other members, and so out of order,
