@@ -1,0 +1,60 @@
+// The one table of known producers: how each is recognised, what it writes, and what it gets wrong.
+// docs/producers.md shows it to users, and journal/evidence-not-guesses.md gives its reasons.
+#pragma once
+
+#include <string_view>
+
+#include "dataset/container.hpp"
+
+namespace tidewright::dataset::cf {
+
+// Something that the producer itself writes. A word in free prose is never one.
+struct Mark {
+  enum Kind {
+    attribute,             // of the file or the variable
+    coordinate_attribute,  // of the coordinate of one of the variable's dimensions
+    dimension,             // of the variable
+  };
+  Kind kind;
+  std::string_view name;
+  std::string_view start = {};  // of the attribute's text, in any case; if empty, any value will do
+};
+
+struct Producer {
+  enum class Along { unknown, grid, east_and_north };
+  enum class End { unknown, top, ground };
+  struct Pair {
+    std::string_view u, v;
+    Along along = Along::unknown;  // on a curved grid
+  };
+  using Names = std::vector<std::string_view>;
+
+  std::string_view name;
+  std::vector<Mark> marks;  // any one is enough
+
+  // What it writes.
+  std::vector<Pair> winds = {};  // the horizontal components, the most usual first
+  Names upward = {};             // vertical speeds, which are positive upward whichever way its levels run
+  Names omega = {};              // rates of pressure
+  End level_one = End::unknown;  // of its model levels
+  std::string_view time = {};    // the variable that dates a snapshot
+
+  // What it gets wrong.
+  bool labels_level_numbers_as_heights = false;
+  bool calls_any_wind_eastward = false;  // even one that lies along a map's axes
+};
+
+struct Recognised {
+  const Producer* producer;
+  std::string evidence;  // such as `NEMO, by the dimension "depthw"`
+
+  const Producer* operator->() const { return producer; }
+};
+
+const std::vector<Producer>& known_producers();
+
+// All that have left a mark on this variable or its file: models, then centres, then tools such as CDO.
+// The container must have been opened with its attributes and its other arrays.
+std::vector<Recognised> producers_of(const Container& container, const Array& array);
+
+}  // namespace tidewright::dataset::cf
