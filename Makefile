@@ -8,7 +8,7 @@
 #   make check-promises CHECK="--seed 7"   holds a real cluster against the promises, under faults; as root
 #   make bundle   makes build/bundle, which runs on machines with none of our packages
 #   make wheel    makes build/wheel/tidewright-*.whl, for pip: the Python package with a bundle inside
-#   make format   rewrites the C++ in our layout
+#   make format   rewrites the C++ and the Python in our layout
 
 JOBS ?= $(shell nproc)
 SEEDS ?= 2000
@@ -50,7 +50,7 @@ bundle: all
 wheel: bundle venv
 	PYTHON=build/venv/bin/python tools/wheel build/bundle build/wheel
 
-test: test-unit test-sim test-system test-faults lint test-sanitize test-fuzz
+test: lint test-unit test-sim test-system test-faults test-sanitize test-fuzz
 
 test-unit: built
 	$(CTEST) --test-dir build
@@ -89,13 +89,15 @@ test-fuzz: packages-test venv
 	$(call build,fuzz)
 	tests/fuzz/run $(FUZZ_SECONDS)
 
-lint: packages-test
+lint: packages-test venv
+	@tools/lint-python
 	@clang-format-14 --dry-run -Werror $(SOURCES)
 	@tools/layers
 	cmake --preset release --log-level=WARNING >/dev/null
 	@tools/tidy $(JOBS)
 
-format: packages-test
+format: packages-test venv
+	@tools/lint-python --format
 	@clang-format-14 -i $(SOURCES)
 
 built: packages-test

@@ -162,11 +162,6 @@ def test_a_job_in_a_folder_whose_name_looks_like_a_pattern(tmp_path):
     assert tw.reference(write_sphere_job(folder), {"particles.count": 2}).sizes["trajectory"] == 4
 
 
-def test_it_is_typed(tmp_path):
-    mypy = [sys.executable, "-m", "mypy", "--cache-dir", tmp_path, "tidewright"]
-    assert subprocess.run(mypy, cwd=ROOT / "python", check=False).returncode == 0
-
-
 def test_once_installed_it_finds_the_program_of_its_checkout(tmp_path):
     checkout = tmp_path / "a checkout"
     shutil.copytree(ROOT / "python", checkout / "python", ignore=shutil.ignore_patterns("build", "*.egg-info"))
